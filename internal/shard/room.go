@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"time"
+
+	"pail/internal/commit"
+	"pail/internal/refusal"
+)
+
+const (
+	// lookAhead is how many epochs a holding may load beyond its first gap.
+	lookAhead = 64
+	// waryFor is how long after its memory was full a node looks less far ahead.
+	waryFor = time.Minute
+)
+
+var errNoRoom = refusal.Unavailable.Errorf("this node has no memory for more of the tail until compaction catches up: try again")
+
+// hasRoom decides which commits are worth memory. The oldest epoch always is,
+// so that compaction can go on however long the backlog; and a holding that is
+// far behind leaves its memory to the commits that compaction needs first.
+func (s *Server) hasRoom(h *holding, id commit.ID) bool {
+	full := s.used.Load() >= s.TailBytes
+	if !full && h.caughtUp.Load() {
+		return true
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	v := h.current()
+	if full {
+		s.lastFull.Store(time.Now().UnixNano())
+		return v.cp.Frontier(min(v.low+1, v.cp.Epoch)).Holds(id)
+	}
+	epoch := s.horizon(h)
+	return epoch >= v.cp.Epoch || v.cp.Frontier(epoch).Holds(id)
+}
+
+// horizon returns the last epoch that a holding which is behind should load. Only
+// the epochs before its first gap can be flushed. So if the backlog may not fit,
+// it loads hardly more beyond that gap than it has before it. h.mu must be held.
+func (s *Server) horizon(h *holding) uint64 {
+	v, through := h.current(), h.heldThrough()
+	if v.cp.Epoch-v.low > lookAhead || time.Since(time.Unix(0, s.lastFull.Load())) < waryFor {
+		return through + min(through-v.low+2, lookAhead)
+	}
+	return through + lookAhead
+}
+
+// heldThrough returns the last epoch of which nothing is missing. h.mu must be held.
+func (h *holding) heldThrough() uint64 {
+	v := h.current()
+	for h.through = max(h.through, v.low); h.through < v.cp.Epoch && len(h.missing(v.cp.Frontier(h.through+1), 1)) == 0; {
+		h.through++
+	}
+	return h.through
+}
