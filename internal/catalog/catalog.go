@@ -156,6 +156,15 @@ func (c *Catalog) Replace(ctx context.Context, base, next *Checkpoint) (*Checkpo
 	return c.Refresh(ctx)
 }
 
+// Follow refreshes the checkpoint at intervals until ctx ends, except while self is its author.
+func (c *Catalog) Follow(ctx context.Context, self commit.NodeID, interval time.Duration) {
+	for ctx.Err() == nil {
+		if seen := c.Current(); round.Sleep(ctx, interval) && seen.Author != self {
+			_, _ = c.Refresh(ctx) // a failure shows wherever the catalog is needed
+		}
+	}
+}
+
 // EndClosed ends each lane as soon as a checkpoint shows it closed, until ctx
 // ends, so that no write has to find the fence.
 func (c *Catalog) EndClosed(ctx context.Context, lanes *commit.Lanes) {

@@ -14,7 +14,6 @@ import (
 	"pail/internal/compact"
 	"pail/internal/ingest"
 	"pail/internal/query"
-	"pail/internal/round"
 	"pail/internal/rules"
 	"pail/internal/shard"
 	"pail/internal/signal"
@@ -105,13 +104,7 @@ func (n *Node) wireShards() {
 		Mine:   func(_ signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(s) == 0 },
 		Memory: cfg.mergeBytes(), Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
-	n.run(n.life, func(ctx context.Context) {
-		for ctx.Err() == nil {
-			if seen := n.catalog.Current(); round.Sleep(ctx, compact.CheckpointInterval) && seen.Author != n.id {
-				_, _ = n.catalog.Refresh(ctx) // a failure shows wherever the catalog is needed
-			}
-		}
-	})
+	n.run(n.life, func(ctx context.Context) { n.catalog.Follow(ctx, n.id, compact.CheckpointInterval) })
 }
 
 func (n *Node) wireReads() {
