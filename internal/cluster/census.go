@@ -184,6 +184,13 @@ func (s Steward) Claim(ctx context.Context, candidate *catalog.Checkpoint) bool 
 	return !c.census.holdsOff(true, len(sample)-len(c.gather(ctx, sample, false, censusPatience)), len(sample))
 }
 
+// Insist ends this node's holding off. If most members are dead, each of the rest
+// would otherwise hold off in turn, and be replaced before its time was up.
+func (s Steward) Insist() {
+	s.c.census.begin()
+	s.c.census.lonely = s.c.census.taken.Add(-holdOff)
+}
+
 // Ask implements catalog.Writers, and calls the roll of all known nodes too.
 func (s Steward) Ask(ctx context.Context, writers []commit.Writer) commit.Frontier {
 	c, census := s.c, &s.c.census

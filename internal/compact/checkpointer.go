@@ -31,6 +31,9 @@ type Steward interface {
 	// Arrange sets a candidate's members and shards, or returns false if this
 	// node should leave the checkpoint to another for now.
 	Arrange(candidate *catalog.Checkpoint) bool
+	// Insist says that this node has taken over from another that had only just
+	// done so, and is not to leave the checkpoint to a third.
+	Insist()
 	// Announce is told of each checkpoint that this node has stored.
 	Announce(before, after *catalog.Checkpoint)
 	// Impatient reports whether the author of cp is not worth waiting for.
@@ -129,6 +132,9 @@ func (c *Checkpointer) turn(ctx context.Context, seen *catalog.Checkpoint) error
 		}
 		if cp, err := c.Catalog.Replace(ctx, seen, claim); err != nil || cp.Author != c.Node {
 			return err
+		}
+		if c.successions > 0 {
+			c.Steward.Insist()
 		}
 	}
 	return c.Step(ctx)
