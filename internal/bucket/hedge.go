@@ -11,9 +11,9 @@ import (
 const (
 	// maxInFlight bounds the attempts of one call.
 	maxInFlight = 4
-	// linger is how long the losers of a race may run on. Cancelling a request
+	// Linger is how long the losers of a race may run on. Cancelling a request
 	// closes its connection, and a later request would pay for a new one.
-	linger = 6 * time.Second
+	Linger = 6 * time.Second
 )
 
 // call describes what a race is for.
@@ -82,7 +82,7 @@ func race[T any](ctx context.Context, c *Client, what call, next func() attempt[
 			switch {
 			case definite(o.err):
 				if len(r.flights) > 0 {
-					time.AfterFunc(linger, r.cancelAll)
+					time.AfterFunc(Linger, r.cancelAll)
 				}
 				return o.value, o.err
 			case o.flight.cancel != nil: // not one that was replaced

@@ -12,6 +12,7 @@ import (
 	"pail/internal/commit"
 	"pail/internal/keys"
 	"pail/internal/round"
+	"pail/internal/segment"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/wire"
@@ -46,12 +47,18 @@ type report struct {
 	lanes    commit.Frontier
 	draining bool
 	holdings []shard.Report
+	losers   []segment.ID
 }
 
 func (c *Cluster) serveStatus(_ context.Context, r *wire.Reader, reply func([]byte) error) error {
 	var holdings []shard.Report
-	if full := r.Bool(); full && c.Shards != nil {
+	var losers []segment.ID
+	full := r.Bool()
+	if full && c.Shards != nil {
 		holdings = c.Shards.Reports()
+	}
+	if full && c.Writer != nil {
+		losers = c.Writer.Losers()
 	}
 	return reply(message(func(w *wire.Writer) {
 		c.Self.Encode(w)
@@ -64,13 +71,14 @@ func (c *Cluster) serveStatus(_ context.Context, r *wire.Reader, reply func([]by
 			w.Int(h.Load)
 			wire.WriteList(w, h.Quantiles, func(key uint64, w *wire.Writer) { w.Fixed(key) })
 		})
+		wire.WriteList(w, losers, segment.ID.Encode)
 	}))
 }
 
 func decodeReport(r *wire.Reader) report {
 	return report{catalog.DecodeMember(r), commit.DecodeFrontier(r), r.Bool(), wire.ReadList(r, func(r *wire.Reader) shard.Report {
 		return shard.Report{Kind: signal.ReadKind(r), Keys: keys.DecodeRange(r), Ready: r.Bool(), Load: r.Int(), Quantiles: wire.ReadList(r, (*wire.Reader).Fixed)}
-	})}
+	}), wire.ReadList(r, segment.DecodeID)}
 }
 
 // gather returns the reports of the nodes that answer. It gives up once none has
@@ -161,10 +169,14 @@ type attendance struct {
 }
 
 // Steward is the part of the cluster that a checkpointer consults.
-type Steward struct{ c *Cluster }
+type Steward struct {
+	c *Cluster
+	// Discard, which may be nil, is given the losing copies of segments that a roll call hears of.
+	Discard func([]segment.ID)
+}
 
 // Steward returns the Steward.
-func (c *Cluster) Steward() Steward { return Steward{c} }
+func (c *Cluster) Steward() Steward { return Steward{c: c} }
 
 // Claim makes this node a member of a candidate, so that the others can find it.
 // It returns false if it seems to be cut off from them.
@@ -210,6 +222,9 @@ func (s Steward) Ask(ctx context.Context, writers []commit.Writer) commit.Fronti
 	}
 	for _, r := range reports {
 		present[r.Node] = &attendance{report: r}
+		if s.Discard != nil {
+			s.Discard(r.losers)
+		}
 	}
 	census.reports = present
 	return positions(reports)

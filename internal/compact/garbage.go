@@ -4,7 +4,8 @@
 // Any node may do any of these jobs, several may race, and any may die at any
 // point. A compactor only proposes, and the checkpoint takes a proposal whole or
 // not at all; the sweeper removes only what one stored checkpoint shows to be
-// garbage. No node's wall clock decides anything.
+// garbage, and the copies of a segment that their own writer has given up.
+// No node's wall clock decides anything.
 package compact
 
 import (

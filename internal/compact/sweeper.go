@@ -60,11 +60,14 @@ type SweeperOptions struct {
 //   - A cursor in each folder moves on by one page a pass, or further while it
 //     meets much garbage. It finds orphans, late re-creations and what a dead
 //     sweeper left, at a cost that does not grow with the bucket.
+//
+// The losing copies of segments do not wait for compaction: see Discard.
 type Sweeper struct {
 	client  *bucket.Client
 	catalog *catalog.Catalog
 	opt     SweeperOptions
-	brooms  []*broom
+	brooms  []*broom // that of commits first
+	losers  losers
 	history []reading // oldest first
 	// lastGarbage is when the sweeper last deleted something, or began.
 	lastGarbage time.Time
@@ -118,8 +121,12 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	defer cancel()
 	cp := s.catalog.Current()
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)
-	if mine {
-		if cp, err = s.catalog.Refresh(ctx); err != nil {
+	if lost := s.losers.take(); mine || len(lost) > 0 {
+		if cp, err = s.catalog.Refresh(ctx); err == nil {
+			err = s.delete(ctx, lost)
+		}
+		if err != nil {
+			s.losers.reset()
 			return err
 		}
 	}
@@ -137,6 +144,9 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 		default:
 			b.last = s.history[i].Checkpoint
 		}
+	}
+	if judged := s.brooms[0].last; judged != nil {
+		s.losers.forget(judged)
 	}
 	clear(s.history[:oldest])
 	s.history = s.history[oldest:]
@@ -175,7 +185,7 @@ func (s *Sweeper) sweep(ctx context.Context, b *broom, cp *catalog.Checkpoint) e
 func (s *Sweeper) deleteSuspects(ctx context.Context, b *broom, last, cp *catalog.Checkpoint) error {
 	var batch []string
 	for key := range b.suspects(last, cp) {
-		if Garbage(cp, key) {
+		if Garbage(cp, key) && !s.losers.has(key) {
 			batch = append(batch, key)
 		}
 		if len(batch) == bucket.PageSize {

@@ -83,14 +83,13 @@ func (w *Writer) try(ctx context.Context, lane *commit.Lane, b *batch, object []
 	claim := lane.Claim()
 	claim.Copies = b.copies
 	defer claim.Abandon()
-	key, err := w.Client.PutAny(ctx, b.copies, func() string { return commit.ObjectKey(segment.Folder, lane.Lane, claim.Number()) }, object)
+	winner, err := w.upload(ctx, lane.Lane, claim, object)
 	if err != nil {
 		report(attempt{lane: lane, err: fmt.Errorf("upload a segment: %w", err)})
 		return
 	}
 	report(attempt{lane: lane, uploaded: true})
-	_, number, _ := commit.ParseKey(segment.Folder, key)
-	id, err := claim.Commit(ctx, segment.Index{Number: number, Sections: sections}.Encode(), b.slice)
+	id, err := claim.Commit(ctx, segment.Index{Number: winner.Number, Sections: sections}.Encode(), b.slice)
 	report(attempt{lane: lane, id: id, err: err})
 }
 

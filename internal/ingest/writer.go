@@ -68,6 +68,7 @@ type Writer struct {
 	Config
 	life    context.Context
 	lanes   lanePair
+	losers  losers
 	flushes sync.WaitGroup
 	resent  prometheus.Counter
 

@@ -136,15 +136,17 @@ func (n *Node) wireRules() {
 
 func (n *Node) wireCatalog() {
 	cfg, steward := n.cfg, n.cluster.Steward()
+	sweeper := compact.NewSweeper(n.client, n.catalog, compact.SweeperOptions{
+		SweepTimes: cfg.Sweep,
+		Mine:       func(cp *catalog.Checkpoint) bool { return cp.Author == n.id },
+		Log:        cfg.Log, Registerer: cfg.Registerer,
+	})
+	steward.Discard = sweeper.Discard
 	checkpointer := &compact.Checkpointer{
 		Node: n.id, Client: n.client, Catalog: n.catalog, Survey: &catalog.Survey{Catalog: n.catalog, Writers: steward},
 		Steward: steward, Surveyed: n.roles.Proofs.Surveyed, Random: cfg.Random, Log: cfg.Log,
 	}
 	n.run(n.chores, checkpointer.Run)
-	n.run(n.chores, compact.NewSweeper(n.client, n.catalog, compact.SweeperOptions{
-		SweepTimes: cfg.Sweep,
-		Mine:       func(cp *catalog.Checkpoint) bool { return cp.Author == n.id },
-		Log:        cfg.Log, Registerer: cfg.Registerer,
-	}).Run)
+	n.run(n.chores, sweeper.Run)
 	n.run(n.life, func(ctx context.Context) { n.catalog.EndClosed(ctx, n.lanes) })
 }
