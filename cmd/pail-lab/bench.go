@@ -149,6 +149,8 @@ func printReport(report *bench.Report, asJSON bool) error {
 	}
 	if report.Violations > 0 || report.Crashes > 0 {
 		return fmt.Errorf("%d wrong answers and %d crashes: the run has no score", report.Violations, report.Crashes)
+	} else if why := report.Unfinished(); why != "" {
+		return fmt.Errorf("the run has no score: it was %s", why)
 	}
 	return nil
 }

@@ -61,10 +61,12 @@ type run struct {
 	ingesters, readers        *pool
 	meters                    meters
 	doubts                    doubts
+	store                     storeSample // the last that was read
 	remoteIngest, remoteQuery launch.Remote
 	faults                    Faults
 	loss                      *Loss
 	rules                     *Rules
+	audited                   bool
 
 	peers []*run     // of Pail's run
 	peer  *Peer      // nil in Pail's run
@@ -74,7 +76,11 @@ type run struct {
 	slots      chan struct{}  // bounds the operations in flight
 }
 
+// lastAnswers is how long the operations in flight may still take when a run is cut short. Then they are given up.
+const lastAnswers = 3 * time.Second
+
 // Run runs the benchmark. Wrong answers are in the report; an error means that there are no figures.
+// If ctx ends first, the load stops, and the report says what was left out.
 func Run(ctx context.Context, c Config) (*Report, error) {
 	if err := c.validate(); err != nil {
 		return nil, err
@@ -99,8 +105,11 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	defer watchers.Wait()
 	defer cancel()
 
-	r.background.Go(func() { r.sendWrites(ctx) })
-	r.background.Go(func() { r.sendQueries(ctx) })
+	inFlight, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswers, giveUp) })
+	r.background.Go(func() { r.sendWrites(ctx, inFlight) })
+	r.background.Go(func() { r.sendQueries(ctx, inFlight) })
 	for _, p := range r.peers {
 		defer p.client.http.CloseIdleConnections()
 		r.background.Go(func() { p.monitorPeer(ctx) })
@@ -116,13 +125,10 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	}
 	settled := r.settle(ctx)
 	for _, system := range append(r.peers, r) {
-		system.audit(ctx)
-		if r.KillAll {
+		system.audited = system.audit(ctx)
+		if r.KillAll && ctx.Err() == nil {
 			system.loss = system.countLoss(ctx)
 		}
-	}
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
 	}
 	return r.report(ctx, samples, settled), nil
 }

@@ -116,6 +116,9 @@ func (out *Report) add(p *Report) {
 	out.Violations, out.Errors, out.Checked = out.Violations+p.Violations, out.Errors+p.Errors, out.Checked+p.Checked
 	out.ViolationNotes, out.ErrorNotes, out.RetryNotes = joined(out.ViolationNotes, p.ViolationNotes), joined(out.ErrorNotes, p.ErrorNotes), joined(out.RetryNotes, p.RetryNotes)
 	out.Generators = append(out.Generators, p.Generators...)
+	if out.Unaudited = out.Unaudited || p.Unaudited; p.CutShort != nil && (out.CutShort == nil || *p.CutShort < *out.CutShort) {
+		out.CutShort = p.CutShort
+	}
 	a, b := out.Processes["generator"], p.Processes["generator"]
 	out.Processes["generator"] = Cost{a.Count + b.Count, rounded(a.Cores + b.Cores), rounded(a.MemoryGB + b.MemoryGB)}
 	for signal, b := range p.Sent {
@@ -123,6 +126,9 @@ func (out *Report) add(p *Report) {
 		out.Sent[signal] = Sent{a.Rows + b.Rows, a.Bytes + b.Bytes, a.RawBytes + b.RawBytes}
 	}
 	for i, b := range p.Timeline {
+		if i == len(out.Timeline) { // the parts so far were cut shorter
+			out.Timeline = append(out.Timeline, Point{Second: b.Second})
+		}
 		a := &out.Timeline[i]
 		a.Writes, a.Violations = rounded(a.Writes+b.Writes), a.Violations+b.Violations
 	}
@@ -155,7 +161,9 @@ func (out *Report) mergeLatencies(parts []*Report, tallies []*tally) {
 	for i := range out.Timeline {
 		var all spell
 		for _, t := range tallies {
-			all.add(&t.Timeline[i])
+			if i < len(t.Timeline) {
+				all.add(&t.Timeline[i])
+			}
 		}
 		out.Timeline[i].addLatencies(&all)
 	}

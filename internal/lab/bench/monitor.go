@@ -14,9 +14,15 @@ const timelineSeconds = 10
 type sample struct {
 	at                          time.Time
 	ingest, query, standIn, lab launch.Usage
-	store                       launch.Stats
+	store                       storeSample
 	offered, achieved           Load
 	latencies                   *spell
+}
+
+// storeSample is the stand-in's counters, and when they were read.
+type storeSample struct {
+	launch.Stats
+	at time.Time
 }
 
 // spell holds the latencies of the classes that the timeline shows.
@@ -38,13 +44,16 @@ func (p *Point) addLatencies(s *spell) {
 // samples is what was seen while the load was measured.
 type samples struct {
 	first, last sample
-	timeline    []Point
-	spells      []spell // one for each point
+	// measured is how much of the load's Duration the samples cover.
+	measured time.Duration
+	timeline []Point
+	spells   []spell // one for each point
 	// The resident bytes, each second.
 	ingestRSS, queryRSS []int64
 }
 
-func (r *run) sample(ctx context.Context) sample {
+// sample takes the totals. A stand-in that hangs takes seconds to ask, so it is asked only if need be.
+func (r *run) sample(ctx context.Context, askStore bool) sample {
 	m := &r.meters
 	s := sample{at: time.Now(), lab: launch.OwnUsage(), latencies: new(spell)}
 	for i, c := range timelineClasses {
@@ -57,42 +66,48 @@ func (r *run) sample(ctx context.Context) sample {
 	} else {
 		s.ingest, s.query = r.remoteIngest.Usage(), r.remoteQuery.Usage()
 	}
-	s.store = r.storeStats(ctx)
+	if askStore {
+		r.readStore(ctx)
+	}
+	s.store = r.store
 	return s
 }
 
-func (r *run) storeStats(ctx context.Context) launch.Stats {
+// readStore reads the stand-in's counters. If it cannot, the last ones stand.
+func (r *run) readStore(ctx context.Context) {
 	if r.Store == "" || r.Part > 0 {
-		return launch.Stats{}
+		return
 	}
-	stats, err := launch.Store{URL: r.Store}.Stats(ctx)
-	if err != nil {
+	if stats, err := (launch.Store{URL: r.Store}).Stats(ctx); err == nil {
+		r.store = storeSample{stats, time.Now()}
+	} else if ctx.Err() == nil {
 		r.meters.errors.note("store", err.Error())
 	}
-	return stats
 }
 
 // monitor samples each second of the measured load, and reports progress.
 func (r *run) monitor(ctx context.Context) *samples {
 	r.say("%d hosts and %d services, seed %d: %s of warm-up, then %s", r.fleet.Hosts(), r.fleet.Services(), r.Fleet.Seed, r.Warmup, r.Duration)
 	sleepUntil(ctx, r.opens)
-	s := &samples{first: r.sample(ctx)}
+	s := &samples{first: r.sample(ctx, true)}
 	previous := s.first
-	for second := 1; ctx.Err() == nil; second++ {
+	s.last = s.first
+	for second := 1; s.measured < r.Duration; second++ {
 		elapsed := min(time.Duration(second)*time.Second, r.Duration)
-		sleepUntil(ctx, r.opens.Add(elapsed))
-		s.last = r.sample(ctx)
+		if !sleepUntil(ctx, r.opens.Add(elapsed)) {
+			r.say("cut short after %s", s.measured)
+			break
+		}
+		isPoint := second%timelineSeconds == 0 || elapsed == r.Duration
+		s.last, s.measured = r.sample(ctx, isPoint), elapsed
 		s.ingestRSS, s.queryRSS = append(s.ingestRSS, s.last.ingest.RSS), append(s.queryRSS, s.last.query.RSS)
-		if second%timelineSeconds == 0 || elapsed == r.Duration {
+		if isPoint {
 			p, latencies := newPoint(elapsed, previous, s.last), s.last.latencies.since(previous.latencies)
 			p.addLatencies(&latencies)
 			_, p.Violations = r.meters.violations.read()
-			r.say("%4.0f s  p99 ms: ack %s, write-read %s, visible %s, rule %s  |  %.0f writes/s, %d in flight, %.1f cores, %.2f GB, %d objects, %d violations",
-				p.Second, p.AckP99, p.WriteReadP99, p.VisibleP99, p.RuleP99, p.Writes, len(r.slots), p.Cores, p.MemoryGB, p.Objects, p.Violations)
+			r.say("%4.0f s  p99 ms: ack %s, write-read %s, visible %s, rule %s  |  %.0f writes/s, %d in flight, %.1f cores, %.2f GB, %d objects of %s, %d violations",
+				p.Second, p.AckP99, p.WriteReadP99, p.VisibleP99, p.RuleP99, p.Writes, len(r.slots), p.Cores, p.MemoryGB, p.Objects, size(p.StoredBytes), p.Violations)
 			s.timeline, s.spells, previous = append(s.timeline, p), append(s.spells, latencies), s.last
-		}
-		if elapsed == r.Duration {
-			break
 		}
 	}
 	return s
@@ -112,7 +127,7 @@ func newPoint(elapsed time.Duration, from, to sample) Point {
 
 // settle waits for compaction and sweeping, and counts what they leave.
 func (r *run) settle(ctx context.Context) *Settled {
-	if r.Settle == 0 {
+	if r.Settle == 0 || ctx.Err() != nil {
 		return nil
 	}
 	r.say("settling for %s", r.Settle)
@@ -121,7 +136,10 @@ func (r *run) settle(ctx context.Context) *Settled {
 	}
 	sleepUntil(ctx, time.Now().Add(r.Settle))
 	r.background.Wait()
-	stats := r.storeStats(ctx)
+	if r.readStore(ctx); ctx.Err() != nil {
+		return nil
+	}
+	stats := r.store
 	return &Settled{
 		Seconds: r.Settle.Seconds(), Objects: stats.Objects, StoredBytes: stats.Bytes,
 		Folders: stats.Folders, EverPut: stats.Created, Share: float64(stats.Objects) / float64(max(1, stats.Created)),

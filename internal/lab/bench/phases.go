@@ -20,7 +20,7 @@ func (out *Report) AddPhases(parts []*Report, ends []float64) error {
 		if err != nil {
 			return fmt.Errorf("read the tally of part %d: %w", p.Part.Index, err)
 		}
-		for i := range spells {
+		for i := range t.Timeline {
 			spells[i].add(&t.Timeline[i])
 		}
 	}

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,8 @@ const (
 
 	auditedServices = 100
 	auditedWrites   = 300
+	// auditTimeout bounds the whole audit.
+	auditTimeout = 5 * time.Minute
 )
 
 // mix is the queries that arrive on their own, with their shares of queriesPerSecond.
@@ -42,7 +46,7 @@ var mix = []struct {
 }
 
 // sendQueries runs a Poisson process for each kind of query in the mix.
-func (r *run) sendQueries(ctx context.Context) {
+func (r *run) sendQueries(ctx, inFlight context.Context) {
 	for _, kind := range mix {
 		gap := float64(time.Second) * float64(r.Parts) / (queriesPerSecond * r.Fleet.Scale * kind.share)
 		r.background.Go(func() {
@@ -53,7 +57,7 @@ func (r *run) sendQueries(ctx context.Context) {
 				}
 				r.background.Go(func() {
 					r.observe(lag, due, time.Now(), true)
-					r.ask(ctx, kind.draw(r.fleet, rand.Uint64(), due), request{class: kind.class, due: due})
+					r.ask(inFlight, kind.draw(r.fleet, rand.Uint64(), due), request{class: kind.class, due: due})
 				})
 			}
 		})
@@ -130,7 +134,13 @@ func (r *run) violation(c class, what string) {
 // row is owed and the counts are exact. It takes the busiest services, a
 // sample of the rest, and a sample of single writes. The counts are by host,
 // so a part's own are exact whatever the other parts are still doing.
-func (r *run) audit(ctx context.Context) {
+// It reports whether every read was answered.
+func (r *run) audit(ctx context.Context) bool {
+	if ctx.Err() != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
+	defer cancel()
 	now := time.Now()
 	var queries []fleet.Query
 	for service := range min(auditedServices, r.fleet.Services()) {
@@ -147,20 +157,30 @@ func (r *run) audit(ctx context.Context) {
 		}
 	}
 	queries = slices.DeleteFunc(queries, func(q fleet.Query) bool { return !r.takes(fleet.SignalOf(q)) })
+	// The parts all ask about the busiest services. They must not do so all at once.
+	rand.Shuffle(len(queries), reflect.Swapper(queries))
 	r.say("auditing with %d strong reads", len(queries))
 	// One query that is given up ends the audit, as the rest would each take as long.
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
+	group.SetLimit(min(16, max(2, 64/r.Parts)))
+	var answered atomic.Int64
 	for _, q := range queries {
 		group.Go(func() error {
 			due := time.Now()
-			if _, ok := r.read(ctx, q, demand{strong: true}, request{class: audit, due: due}); !ok && time.Since(due) >= giveUpAfter {
+			if ctx.Err() != nil {
+				return nil
+			} else if _, ok := r.read(ctx, q, demand{strong: true}, request{class: audit, due: due}); ok {
+				answered.Add(1)
+			} else if time.Since(due) >= giveUpAfter {
 				return context.DeadlineExceeded
 			}
 			return nil
 		})
 	}
-	if err := group.Wait(); err != nil {
-		r.meters.errors.note(audit.String(), "a query was given up, so the audit is incomplete")
+	_ = group.Wait() // the count says it all
+	whole := int(answered.Load()) == len(queries)
+	if !whole {
+		r.meters.errors.note(audit.String(), fmt.Sprintf("only %d of %d reads were answered, so the audit is incomplete", answered.Load(), len(queries)))
 	}
+	return whole
 }

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -13,6 +14,11 @@ import (
 
 // Report is the result of a run. docs/benchmark.md says how each figure is measured.
 type Report struct {
+	// CutShort, if not nil, is the second of the measured load after which it was interrupted.
+	CutShort *float64 `json:"cut_short_after_s,omitempty"`
+	// Unaudited means that the closing audit was not made, or not to its end.
+	Unaudited bool `json:"unaudited,omitempty"`
+
 	Violations        int64   `json:"violations"`
 	AckP99            Millis  `json:"ack_p99_ms"`
 	WriteReadP99      Millis  `json:"write_read_p99_ms"`
@@ -125,14 +131,20 @@ type Point struct {
 func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report {
 	from, to := s.first, s.last
 	span := to.at.Sub(from.at)
-	rate := func(from, to int64) float64 { return perSecond(float64(to-from), span) }
+	rate := func(a, b int64) float64 { return perSecond(float64(b-a), to.store.at.Sub(from.store.at)) }
 	a, b := from.store.Requests, to.store.Requests
+	if from.store.at.IsZero() {
+		b = a // there is nothing to count from
+	}
 	out := &Report{
 		Scale: r.Fleet.Scale, Seed: r.Fleet.Seed, Seconds: r.Duration.Seconds(), WarmupSeconds: r.Warmup.Seconds(),
 		Puts: rate(a.Put, b.Put), Lists: rate(a.List, b.List), Gets: rate(a.Get, b.Get), Deletes: rate(a.Delete, b.Delete),
 		Offered: to.offered.rateSince(from.offered, span), Achieved: to.achieved.rateSince(from.achieved, span),
 		Objects: to.store.Objects, StoredBytes: to.store.Bytes, Checked: r.meters.checked.Load(),
 		Folders: to.store.Folders, Faults: r.faults, Rules: r.rules, Settled: settled, Timeline: s.timeline, Sent: map[string]Sent{},
+	}
+	if out.Unaudited = !r.audited; s.measured < r.Duration {
+		out.CutShort = new(s.measured.Seconds())
 	}
 	out.addLatencies(r.meters.latency)
 	out.addCosts(r, s)
@@ -159,6 +171,17 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 	return out
 }
 
+// Unfinished says what the run left out, or returns "".
+func (out *Report) Unfinished() string {
+	switch {
+	case out.CutShort != nil:
+		return fmt.Sprintf("cut short after %g of %g s, and not audited", *out.CutShort, out.Seconds)
+	case out.Unaudited:
+		return "not audited to the end"
+	}
+	return ""
+}
+
 func (m *meters) latency(c class) Latency {
 	return m.classes[c].latency.read().latency(m.classes[c].retries.Load())
 }
@@ -178,8 +201,8 @@ func (out *Report) addLatencies(latency func(class) Latency) {
 func (out *Report) addCosts(r *run, s *samples) {
 	from, to := s.first, s.last
 	span := to.at.Sub(from.at)
-	ingest := Cost{len(r.Ingesters), cores(from.ingest, to.ingest, span), gigabytes(slices.Max(s.ingestRSS))}
-	query := Cost{len(r.Queriers), cores(from.query, to.query, span), gigabytes(slices.Max(s.queryRSS))}
+	ingest := Cost{len(r.Ingesters), cores(from.ingest, to.ingest, span), gigabytes(slices.Max(append(s.ingestRSS, 0)))}
+	query := Cost{len(r.Queriers), cores(from.query, to.query, span), gigabytes(slices.Max(append(s.queryRSS, 0)))}
 	out.Processes = map[string]Cost{
 		"ingest": ingest, "query": query,
 		"stand_in":  {1, cores(from.standIn, to.standIn, span), gigabytes(to.standIn.RSS)},
@@ -226,6 +249,12 @@ func cores(from, to launch.Usage, span time.Duration) float64 {
 	return perSecond((to.CPU - from.CPU).Seconds(), span)
 }
 
-func perSecond(x float64, span time.Duration) float64 { return rounded(x / span.Seconds()) }
-func gigabytes(bytes int64) float64                   { return rounded(float64(bytes) / 1e9) }
-func rounded(x float64) float64                       { return math.Round(x*1000) / 1000 }
+func perSecond(x float64, span time.Duration) float64 {
+	if span <= 0 {
+		return 0
+	}
+	return rounded(x / span.Seconds())
+}
+
+func gigabytes(bytes int64) float64 { return rounded(float64(bytes) / 1e9) }
+func rounded(x float64) float64     { return math.Round(x*1000) / 1000 }

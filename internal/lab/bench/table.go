@@ -21,6 +21,9 @@ func (t *table) line(format string, args ...any) { t.text = fmt.Appendf(t.text, 
 func (out *Report) Table() string {
 	var t table
 	t.line("scale %g for %g s after %g s of warm-up, profile %q, seed %d", out.Scale, out.Seconds, out.WarmupSeconds, out.Profile, out.Seed)
+	if why := out.Unfinished(); why != "" {
+		t.line("UNFINISHED: %s", why)
+	}
 	t.line("\n%-18s %9s %9s %9s %9s %9s %9s %9s", "latency, ms", "count", "p50", "p99", "p99.9", "max", "retries", "given up")
 	for c := range classCount {
 		t.latency(c, out.Classes[c.String()])

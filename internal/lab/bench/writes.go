@@ -23,8 +23,8 @@ const (
 	otherTokenReadShare = 0.005
 )
 
-// sendWrites starts each write when it is due.
-func (r *run) sendWrites(ctx context.Context) {
+// sendWrites starts each write when it is due, until ctx ends. Those that it started go on until inFlight does.
+func (r *run) sendWrites(ctx, inFlight context.Context) {
 	var hosts []int
 	for host := r.Part; host < r.fleet.Hosts(); host += r.Parts {
 		hosts = append(hosts, host)
@@ -38,7 +38,7 @@ func (r *run) sendWrites(ctx context.Context) {
 			}
 			for _, signal := range fleet.Signals {
 				if r.takes(signal) {
-					r.background.Go(func() { r.offer(ctx, fleet.Write{Signal: signal, Host: host, Second: second}, due) })
+					r.background.Go(func() { r.offer(inFlight, fleet.Write{Signal: signal, Host: host, Second: second}, due) })
 				}
 			}
 		}
