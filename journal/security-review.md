@@ -98,8 +98,10 @@ epoch, decompressed, and a merge a row group of each of up to 32 inputs. Now:
 - A span may have 4 MiB. Larger ones are rejected, as lines over 1 MiB are.
 - A flush of spans that would pass a 16th of the memory writes more blocks. Decompressing in several passes would keep one
   block, but costs the square of the size. Flushes of logs already held one group at a time.
-- A merge of spans or logs weighs its inputs by their footers, and goes in steps if they pass an 8th. A fixed number
+- A merge weighs its inputs by their footers, and goes in steps if they pass an 8th. A fixed number
   of inputs would have to suit the worst block, and so be two on a small node. From 16 GiB on nothing is weighed.
+  For metrics the footer is not enough, since a row's labels are stored as what they add to the row before: a block of
+  3.5 KB took 3.4 MB to read. So up to a full row group, 3 MiB, is added. That is four times too much for short labels.
 - Row groups of spans are smaller on nodes under 2 GiB, since encoding one takes several copies.
 
 300 spans of 4 MB and 100 lines of 1 MB took the node to 569 MiB, and now to 419. With 150 spans that do not compress it is 437.
@@ -131,7 +133,7 @@ be reached", most by the ingester. We tried asking such owners anyway. Of some 6
   is minutes of a core, by estimate. A smaller case was still running 4 s after its client had gone.
 - One client's flood can have others' idle connections closed, and their requests refused.
 - An HTTP/2 stream whose reply has no body is not counted while it waits for a client that has stopped reading.
-- Merges of metrics are not weighed, and the limits together come to more than the memory.
+- The limits together come to more than the memory.
 - When every node is starved of CPU, some reads are refused as if no query node were there.
 
 ## Not tested

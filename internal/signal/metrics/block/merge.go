@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/keys"
 	"pail/internal/signal"
+	"pail/internal/signal/columns"
 	"pail/internal/signal/metrics/series"
 	"pail/internal/signal/pack"
 )
@@ -34,6 +35,21 @@ func Merge(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizon f
 		return err
 	}
 	return w.finish(ctx)
+}
+
+// Weigh implements signal.Weigher. A row's names and labels are stored as what they add to
+// those of the row before, so the footer's sizes do not show how much they decode to.
+func Weigh(ctx context.Context, b signal.Block) (int64, error) {
+	f, err := open(ctx, b)
+	if err != nil {
+		return 0, err
+	}
+	var texts int64
+	for _, g := range f.Groups {
+		texts = max(texts, min(int64(g.Rows)*g.Size, groupBytes))
+	}
+	rest, err := columns.Weigh(ctx, b, mergeReadAhead)
+	return texts + rest, err
 }
 
 // Replay calls add, in the order of rows, with at least the points of blocks from a time on.
