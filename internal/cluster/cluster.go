@@ -88,6 +88,7 @@ const (
 	methodLagging
 	methodRefollow
 	methodFetch
+	methodForward
 	methods
 )
 
@@ -152,6 +153,7 @@ func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte)
 		methodRefollow: (*Cluster).serveRefollow,
 		methodLagging:  (*Cluster).serveLagging,
 		methodWrite:    (*Cluster).serveWrite,
+		methodForward:  (*Cluster).serveForward,
 		methodClaim:    (*Cluster).serveClaim,
 	}
 	r := wire.NewReader(request)

@@ -37,5 +37,6 @@ func FuzzMessages(f *testing.F) {
 		// A node without roles decodes these calls, and then refuses them.
 		require.Error(t, new(Cluster).serveScan(t.Context(), wire.NewReader(data), nil))
 		require.Error(t, new(Cluster).serveWrite(t.Context(), wire.NewReader(data), nil))
+		require.Error(t, new(Cluster).serveForward(t.Context(), wire.NewReader(data), nil))
 	})
 }

@@ -22,9 +22,9 @@ const (
 	// before the write is sent again, as a client's retry would be.
 	relayPatience = 450 * time.Millisecond
 	maxRelays     = 3
-	// anyWait is the longest wait of a write that has nowhere else to go.
-	anyWait = time.Hour
 )
+
+var errNoWriter = errors.New("this node does not have the ingest role")
 
 // relayed is what became of a write that was sent to an ingester.
 type relayed struct {
@@ -71,7 +71,8 @@ func (c *Cluster) relay(ctx context.Context, r *rota, s segment.Slice) (commit.I
 	outcomes := make(chan outcome, maxRelays+1)
 	var tried []commit.NodeID
 	var refused error // by this node's own writer
-	slow := time.NewTimer(anyWait)
+	slow := time.NewTimer(0)
+	slow.Stop() // until another member is asked
 	defer slow.Stop()
 	for member, running, hedged, local := 0, 0, false, false; ; {
 		if !local {
@@ -120,7 +121,7 @@ func (c *Cluster) relayTo(ctx context.Context, r *rota, member int, wait time.Du
 		result.id, err = c.Writer.Write(ctx, s, terms)
 		return result, err
 	}
-	result, err = c.writeAt(ctx, r.pool[member].Writer, s, false, wait+r.gap())
+	result, err = c.writeAt(ctx, r.pool[member].Writer, s, wait+r.gap())
 	switch {
 	case result.declined:
 		r.correct(member, now, result.wait)
@@ -132,44 +133,26 @@ func (c *Cluster) relayTo(ctx context.Context, r *rota, member int, wait time.Du
 	return result, err
 }
 
-// forward commits s for a node without the ingest role.
-func (c *Cluster) forward(ctx context.Context, s segment.Slice, buffered bool) (commit.ID, error) {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
-	result, err := relayed{}, refusal.Unavailable.Errorf("no node with the ingest role can be reached: try again, or start one")
-	for _, m := range c.someOf(maxRelays, func(m catalog.Member) bool { return m.Ingest }) {
-		if result, err = c.writeAt(ctx, m.Writer, s, buffered, anyWait); !errors.Is(err, peer.ErrUnreachable) {
-			break
-		}
-	}
-	return result.id, err
-}
-
 // writeAt asks an ingester to commit s, unless its turn is more than maxWait away.
-func (c *Cluster) writeAt(ctx context.Context, to commit.Writer, s segment.Slice, buffered bool, maxWait time.Duration) (relayed, error) {
-	write := request(methodWrite, func(w *wire.Writer) { w.Bool(buffered); w.Int(int64(maxWait)); s.Encode(w) })
+func (c *Cluster) writeAt(ctx context.Context, to commit.Writer, s segment.Slice, maxWait time.Duration) (relayed, error) {
+	write := request(methodWrite, func(w *wire.Writer) { w.Int(int64(maxWait)); s.Encode(w) })
 	return callOnce(ctx, c, to, write, func(r *wire.Reader) relayed {
 		return relayed{commit.DecodeID(r), r.Bool(), time.Duration(r.Int())}
 	})
 }
 
 func (c *Cluster) serveWrite(ctx context.Context, r *wire.Reader, reply func([]byte) error) (err error) {
-	buffered, maxWait, s := r.Bool(), time.Duration(r.Int()), segment.DecodeSlice(r)
+	maxWait, s := time.Duration(r.Int()), segment.DecodeSlice(r)
 	if err := r.Done(); err != nil {
 		return err
 	} else if c.Writer == nil {
-		return errors.New("this node does not have the ingest role")
+		return errNoWriter
 	}
 	var result relayed
 	now := time.Now()
-	if maxWait == anyWait {
-		result.id, err = c.Write(ctx, s, buffered)
-	} else if terms := c.currentRota().ownTurn(now); terms.Due.Sub(now) <= maxWait {
-		result.id, err = c.Writer.Write(ctx, s, terms)
-	} else {
+	if terms := c.currentRota().ownTurn(now); terms.Due.Sub(now) > maxWait {
 		result = relayed{declined: true, wait: terms.Due.Sub(now)}
-	}
-	if err != nil {
+	} else if result.id, err = c.Writer.Write(ctx, s, terms); err != nil {
 		return err
 	}
 	return reply(message(func(w *wire.Writer) {
@@ -177,4 +160,33 @@ func (c *Cluster) serveWrite(ctx context.Context, r *wire.Reader, reply func([]b
 		w.Bool(result.declined)
 		w.Int(int64(result.wait))
 	}))
+}
+
+// forward hands s to an ingester, for a node without that role.
+func (c *Cluster) forward(ctx context.Context, s segment.Slice, buffered bool) (id commit.ID, err error) {
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	write := request(methodForward, func(w *wire.Writer) { w.Bool(buffered); s.Encode(w) })
+	err = refusal.Unavailable.Errorf("no node with the ingest role can be reached: try again, or start one")
+	for _, m := range c.someOf(maxRelays, func(m catalog.Member) bool { return m.Ingest }) {
+		if id, err = callOnce(ctx, c, m.Writer, write, commit.DecodeID); !errors.Is(err, peer.ErrUnreachable) {
+			break
+		}
+	}
+	return id, err
+}
+
+// serveForward takes a write as if a client had sent it here.
+func (c *Cluster) serveForward(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
+	buffered, s := r.Bool(), segment.DecodeSlice(r)
+	if err := r.Done(); err != nil {
+		return err
+	} else if c.Writer == nil {
+		return errNoWriter
+	}
+	id, err := c.Write(ctx, s, buffered)
+	if err != nil {
+		return err
+	}
+	return reply(message(id.Encode))
 }
