@@ -20,7 +20,9 @@ const (
 // fitCores gives the scheduler only as many cores as the process has use for,
 // until ctx ends. An ingester needs a fraction of one, and with the dozens of a
 // large machine spends much of its time waking threads that find nothing to do.
-func fitCores(ctx context.Context) {
+func fitCores(ctx context.Context) { fitCoresTo(ctx, cpuTime) }
+
+func fitCoresTo(ctx context.Context, cpuTime func() time.Duration) {
 	most := runtime.GOMAXPROCS(0)
 	var busy float64 // the recent peak, which fades
 	for cores, before, then := most, cpuTime(), time.Now(); round.Sleep(ctx, fitEvery); {
