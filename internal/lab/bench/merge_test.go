@@ -122,6 +122,7 @@ func TestTimelineAndPhasesHoldEveryPart(t *testing.T) {
 	for i, want := range []float64{500, 900} {
 		assert.InEpsilon(t, want, float64(whole.Timeline[i].AckP99), 0.02)
 		assert.InEpsilon(t, want, float64(whole.Phases[i].Classes["ack"].P99), 0.02)
+		assert.EqualValues(t, 2, whole.Phases[i].Classes["ack"].Count)
 	}
 	assert.True(t, math.IsNaN(float64(whole.Timeline[2].AckP99)), "no write, so no figure")
 }
