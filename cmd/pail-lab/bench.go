@@ -45,6 +45,7 @@ type benchCommand struct {
 	QueryURLs  []string `group:"Existing nodes" name:"query-urls" and:"existing" help:"Read from these nodes."`
 	S3URL      string   `group:"Existing nodes" name:"s3-url" env:"PAIL_S3_URL" help:"Their stand-in, for its request counts and --profile."`
 	Part       string   `group:"Existing nodes" placeholder:"I/N" help:"Be generator I (from 0) of N, which share a --seed and a --start."`
+	AnswersMB  int64    `group:"Existing nodes" name:"answers-mb" placeholder:"MB" help:"With --part, add up to this much of the doubted answers to the report, for merge to judge."`
 	Start      int64    `group:"Existing nodes" placeholder:"UNIX-SECONDS" help:"When the load begins."`
 }
 
@@ -89,6 +90,7 @@ func (c *benchCommand) config() (bench.Config, error) {
 		Warmup: c.Warmup, Duration: time.Duration(c.Seconds) * time.Second, Settle: c.Settle,
 		Ingesters: c.IngestURLs, Queriers: c.QueryURLs, Store: c.S3URL, Progress: os.Stderr, RulesPerMinute: c.RulesPerMinute,
 		KillEvery: c.KillEvery, KillQueriersAt: c.KillQueriersAt, RollingRestart: c.RollingRestart, KillAll: c.KillAll,
+		AnswerBytes: c.AnswersMB * 1e6,
 	}
 	for _, signal := range fleet.Signals {
 		if slices.Contains(c.Signals, signal.String()) {

@@ -24,6 +24,8 @@ type Config struct {
 	Warmup, Duration time.Duration
 	// This run sends the hosts whose number is Part modulo Parts, and that share of the queries.
 	Part, Parts int
+	// AnswerBytes is the room in a part's report for doubted answers, which the merge can then judge.
+	AnswerBytes int64
 	// Tenant, if not empty, is named in every request.
 	Tenant string
 	// Signals, if not empty, are the only ones written and read.

@@ -158,17 +158,17 @@ func TestAStaleAnswerIsWrongOnlyIfTheWriteIsOwed(t *testing.T) {
 		q := r.fleet.ReadBack(1, w)
 		violations := func() int64 { _, n := r.meters.violations.read(); return n }
 
-		answer, _ := r.read(t.Context(), q, demand{}, request{due: time.Now()})
+		answer, _ := r.read(t.Context(), asked{Query: q}, demand{}, request{due: time.Now()})
 		assert.Zero(t, violations())
-		r.read(t.Context(), q, demand{strong: true}, request{due: time.Now()})
+		r.read(t.Context(), asked{Query: q}, demand{strong: true}, request{due: time.Now()})
 		assert.EqualValues(t, 1, violations())
-		r.readBack(t.Context(), q, w, time.Now(), written, true)
+		r.readBack(t.Context(), asked{Query: q}, w, time.Now(), written, true)
 		assert.EqualValues(t, 2, violations())
 		answer.sent = written.answered.Add(visibleWithin - time.Second)
 		answer.answered = answer.sent.Add(2 * time.Second)
-		assert.True(t, r.check(rule, q, demand{}, answer))
+		assert.True(t, r.check(rule, asked{Query: q}, demand{}, answer))
 		answer.sent = answer.answered
-		assert.False(t, r.check(rule, q, demand{}, answer))
+		assert.False(t, r.check(rule, asked{Query: q}, demand{}, answer))
 	}
 }
 
@@ -179,7 +179,7 @@ func TestAProbeTimesUntilTheWriteShows(t *testing.T) {
 	r, w := newRun(c), fleet.Write{Signal: fleet.Logs}
 	written, _ := r.send(t.Context(), w, request{body: r.fleet.Request(w).Body, due: time.Now()})
 	written.answered = written.sent
-	r.probe(t.Context(), r.fleet.Probe(1, w), w, written)
+	r.probe(t.Context(), asked{Query: r.fleet.Probe(1, w)}, w, written)
 	took := float64(r.meters.classes[visible].latency.read().quantile(1))
 	assert.True(t, took >= 300 && took < 5000, took)
 }

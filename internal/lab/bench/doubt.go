@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 
 // doubt is an answer that is wrong if some writes of other parts were acknowledged in time.
 type doubt struct {
+	Number      int64 // within its part
 	Class, What string
 	// Sent and OwedBefore are stamps: the query had to see all that was acknowledged before the latter.
 	Sent, OwedBefore int32
@@ -63,23 +65,51 @@ func (l *ledger) presuming(d demand, sent, answered time.Time, note func(fleet.W
 
 // doubts counts them all, and keeps an even sample.
 type doubts struct {
-	mu    sync.Mutex
-	count int64
-	kept  []doubt
+	mu      sync.Mutex
+	count   int64
+	kept    []doubt
+	answers answers
 }
 
 // doubt records an answer that passed on what this part knows, and failed on what it presumes.
-func (r *run) doubt(c class, q fleet.Query, d demand, answer reply) {
+func (r *run) doubt(c class, q asked, d demand, answer reply) {
 	one := doubt{Class: c.String(), Sent: r.ledger.stamp(answer.sent), OwedBefore: r.ledger.owedBefore(d, answer.sent), Hosts: new(big.Int), First: math.MaxInt}
-	err := q.Check(answer.body, r.ledger.presuming(d, answer.sent, answer.answered, one.rests))
-	one.What = fmt.Sprintf("%.800s", r.describe(q, d, answer, err))
+	var place int64
+	if one.Number, place = r.doubts.enter(); place < keptDoubts { // a check can take a third of a second
+		err := q.Check(answer.body, r.ledger.presuming(d, answer.sent, answer.answered, one.rests))
+		one.What = fmt.Sprintf("%.800s", r.describe(q, d, answer, err))
+		r.doubts.keep(place, one)
+	}
+	if r.AnswerBytes <= 0 {
+		return
+	}
+	kept := keptAnswer{
+		Doubt: one.Number, Question: q.question, Node: answer.node, Token: d.write,
+		Sent: one.Sent, OwedBefore: one.OwedBefore, Answered: r.ledger.stamp(answer.answered),
+	}
+	if answer.body != nil {
+		kept.Body = slices.Clone(packer.EncodeAll(answer.body, nil))
+	}
 	r.doubts.mu.Lock()
 	defer r.doubts.mu.Unlock()
-	if r.doubts.count++; len(r.doubts.kept) < keptDoubts {
-		r.doubts.kept = append(r.doubts.kept, one)
-	} else if i := rand.Int64N(r.doubts.count); i < keptDoubts {
-		r.doubts.kept[i] = one
+	r.doubts.answers.add(kept, r.AnswerBytes)
+}
+
+// enter counts a doubt, and draws its place in the sample, which may be past the end.
+func (s *doubts) enter() (number, place int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.count++; s.count > keptDoubts {
+		return s.count, rand.Int64N(s.count)
 	}
+	s.kept = append(s.kept, doubt{})
+	return s.count, s.count - 1
+}
+
+func (s *doubts) keep(place int64, d doubt) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.kept[place] = d
 }
 
 // delays is what the merge needs of a part's history. For each signal, host and

@@ -108,7 +108,7 @@ func (r *run) killQueriers(ctx context.Context) {
 // awaitRightAnswer asks one node for a strong panel across all services until it is right.
 func (r *run) awaitRightAnswer(ctx context.Context, node string) bool {
 	for time.Now().Before(r.closes.Add(giveUpAfter)) {
-		q, d := r.fleet.Panel(rand.Uint64(), time.Now(), true), demand{strong: true}
+		q, d := r.draw(question{Class: panelAll, Draw: rand.Uint64(), At: time.Now()}), demand{strong: true}
 		answer, err := r.client.attempt(ctx, node, d.request(q, request{}))
 		if err == nil && answer.status == http.StatusOK && r.check(panelAll, q, d, answer) {
 			return true

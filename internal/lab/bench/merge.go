@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"pail/internal/lab/fleet"
 )
 
 // Part is what one of several generators adds to its report, so that Merge can join them.
@@ -29,6 +31,10 @@ type tally struct {
 	Timeline []spell
 	Delays   delays
 	Doubts   []doubt
+	// These are there only if the part had room for answers.
+	Fleet   fleet.Config
+	Acks    *acks
+	Answers []keptAnswer
 }
 
 // Generator says whether one part kept up. If not, the run measured it and not the nodes.
@@ -43,6 +49,9 @@ type Generator struct {
 
 func (r *run) part(timeline []spell) *Part {
 	t := &tally{Timeline: timeline, Delays: r.ledger.delays(), Doubts: r.doubts.kept}
+	if r.AnswerBytes > 0 {
+		t.Fleet, t.Acks, t.Answers = r.Fleet, r.ledger.acks(), r.doubts.answers.kept
+	}
 	for c := range classCount {
 		t.Classes[c] = *r.meters.classes[c].latency.read()
 	}
@@ -86,8 +95,10 @@ func Merge(parts []*Report) (*Report, error) {
 		out.add(p)
 	}
 	out.mergeLatencies(parts, tallies)
-	out.judge(parts, tallies)
 	out.addEfficiency()
+	if err := out.judge(parts, tallies); err != nil {
+		return nil, err
+	}
 	return &out, nil
 }
 
@@ -169,25 +180,42 @@ func (out *Report) mergeLatencies(parts []*Report, tallies []*tally) {
 	}
 }
 
-// judge turns into violations the doubts that the parts' histories uphold.
-func (out *Report) judge(parts []*Report, tallies []*tally) {
+// judge turns into violations the doubts that the parts' histories uphold, and
+// the kept answers that are wrong by them. The other kept answers are right.
+func (out *Report) judge(parts []*Report, tallies []*tally) error {
 	var histories []delays
 	for _, t := range tallies {
 		histories = append(histories, t.Delays)
 	}
+	wrong, err := checkAgain(tallies)
 	for i, t := range tallies {
-		out.Undecided += parts[i].Part.Doubts
+		decided := map[int64]bool{}
 		for _, d := range t.Doubts {
-			if !d.upheld(histories) {
+			if d.upheld(histories) {
+				decided[d.Number] = true
+				out.addViolation(d.Class, d.What, d.Sent)
+			}
+		}
+		for j, a := range t.Answers {
+			if wrong == nil || decided[a.Doubt] {
 				continue
+			} else if decided[a.Doubt] = true; wrong[i][j] != nil {
+				out.addViolation(a.Question.Class.String(), fmt.Sprintf("%.800s", wrong[i][j]), a.Sent)
+			} else {
+				out.Cleared++
 			}
-			out.Undecided, out.Violations = out.Undecided-1, out.Violations+1
-			out.ViolationNotes = joined(out.ViolationNotes, map[string]Notes{d.Class: {1, []string{d.What}}})
-			for j := range out.Timeline {
-				if p := &out.Timeline[j]; float64(d.Sent)/1000 <= out.WarmupSeconds+p.Second {
-					p.Violations++
-				}
-			}
+		}
+		out.Undecided += parts[i].Part.Doubts - int64(len(decided))
+	}
+	return err
+}
+
+func (out *Report) addViolation(class, what string, sent int32) {
+	out.Violations++
+	out.ViolationNotes = joined(out.ViolationNotes, map[string]Notes{class: {1, []string{what}}})
+	for i := range out.Timeline {
+		if p := &out.Timeline[i]; float64(sent)/1000 <= out.WarmupSeconds+p.Second {
+			p.Violations++
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (r *run) sendQueries(ctx, inFlight context.Context) {
 				}
 				r.background.Go(func() {
 					r.observe(lag, due, time.Now(), true)
-					r.ask(inFlight, kind.draw(r.fleet, rand.Uint64(), due), request{class: kind.class, due: due})
+					r.ask(inFlight, r.draw(question{Class: kind.class, Draw: rand.Uint64(), At: due}), request{class: kind.class, due: due})
 				})
 			}
 		})
@@ -65,15 +65,15 @@ func (r *run) sendQueries(ctx, inFlight context.Context) {
 }
 
 // ask puts a query of the mix to Pail and the peers alike, if its signal is in the load.
-func (r *run) ask(ctx context.Context, q fleet.Query, req request) {
-	if signal := fleet.SignalOf(q); r.takes(signal) {
+func (r *run) ask(ctx context.Context, q asked, req request) {
+	if signal := fleet.SignalOf(q.Query); r.takes(signal) {
 		r.forEach(signal, func(system *run) { system.read(ctx, q, demand{strong: req.class == ruleStrong}, req) })
 	}
 }
 
 // read asks a query, times it and checks its answer.
-func (r *run) read(ctx context.Context, q fleet.Query, d demand, req request) (answer reply, ok bool) {
-	q = r.translate(q)
+func (r *run) read(ctx context.Context, q asked, d demand, req request) (answer reply, ok bool) {
+	q.Query = r.translate(q.Query)
 	if req.class.inMix() {
 		r.meters.queriesOffered.Add(1)
 	}
@@ -105,7 +105,7 @@ func (d demand) request(q fleet.Query, req request) request {
 }
 
 // check reports whether an answer is right, and records it if it is not.
-func (r *run) check(c class, q fleet.Query, d demand, answer reply) bool {
+func (r *run) check(c class, q asked, d demand, answer reply) bool {
 	r.meters.checked.Add(1)
 	err := q.Check(answer.body, r.ledger.presuming(d, answer.sent, answer.answered, nil))
 	if err != nil && r.Parts > 1 {
@@ -142,27 +142,30 @@ func (r *run) audit(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	now := time.Now()
-	var queries []fleet.Query
+	var queries []asked
 	for service := range min(auditedServices, r.fleet.Services()) {
 		if service >= auditedServices/2 {
 			service = rand.IntN(r.fleet.Services())
 		}
-		queries = append(queries, r.fleet.Audit(rand.Uint64(), service, now)...)
+		draw := rand.Uint64()
+		for i, q := range r.fleet.Audit(draw, service, now) {
+			queries = append(queries, asked{q, question{Class: audit, Draw: draw, At: now, Service: service, Nth: i}})
+		}
 	}
 	ownHosts := (r.fleet.Hosts() - r.Part + r.Parts - 1) / r.Parts
 	for i := range auditedWrites {
 		w := fleet.Write{Signal: fleet.Signals[i%len(fleet.Signals)], Host: r.Part + r.Parts*rand.IntN(ownHosts), Second: rand.IntN(max(1, r.ledger.seconds-1))}
-		if q := r.fleet.Probe(rand.Uint64(), w); q != nil {
+		if q := r.draw(question{Class: audit, Draw: rand.Uint64(), About: &w}); q.Query != nil {
 			queries = append(queries, q)
 		}
 	}
-	queries = slices.DeleteFunc(queries, func(q fleet.Query) bool { return !r.takes(fleet.SignalOf(q)) })
+	queries = slices.DeleteFunc(queries, func(q asked) bool { return !r.takes(fleet.SignalOf(q.Query)) })
 	// The parts all ask about the busiest services. They must not do so all at once.
 	rand.Shuffle(len(queries), reflect.Swapper(queries))
 	r.say("auditing with %d strong reads", len(queries))
 	// One query that is given up ends the audit, as the rest would each take as long.
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(16, max(2, 64/r.Parts)))
+	group.SetLimit(min(16, max(2, 32/r.Parts)))
 	var answered atomic.Int64
 	for _, q := range queries {
 		group.Go(func() error {

@@ -34,6 +34,7 @@ type Report struct {
 	Achieved          Load    `json:"achieved"`
 	Checked           int64   `json:"answers_checked"`
 	Undecided         int64   `json:"answers_undecided,omitempty"`
+	Cleared           int64   `json:"answers_cleared,omitempty"`
 	GivenUp           int64   `json:"given_up"`
 	Retries           int64   `json:"retries"`
 	Errors            int64   `json:"errors"`

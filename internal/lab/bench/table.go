@@ -53,6 +53,9 @@ func (out *Report) Table() string {
 		t.peer(name, out.Peers[name])
 	}
 	t.line("\n%d answers checked: %d violations, %d errors, %d operations given up", out.Checked, out.Violations, out.Errors, out.GivenUp)
+	if out.Cleared > 0 {
+		t.line("%d answers that lack rows of other generators were checked again, and are right", out.Cleared)
+	}
 	if out.Undecided > 0 {
 		t.line("%d answers lack rows of other generators whose writes may have been late", out.Undecided)
 	}

@@ -47,7 +47,7 @@ func (r *run) sendWrites(ctx, inFlight context.Context) {
 
 // followUp is what is done with a write besides sending it.
 type followUp struct {
-	readBack, probe fleet.Query
+	readBack, probe asked
 	resendAt        time.Time // zero for never
 }
 
@@ -66,9 +66,9 @@ func (r *run) drawFollowUp(w fleet.Write) (f followUp) {
 		f.resendAt = time.Now().Add(rand.N(max(1, min(delays[rand.IntN(len(delays))], time.Until(r.closes)))))
 	}
 	if u := rand.Float64(); u < share {
-		f.readBack = r.fleet.ReadBack(rand.Uint64(), w)
+		f.readBack = r.draw(question{Class: ruleToken + class(w.Signal), Draw: rand.Uint64(), About: &w})
 	} else if u < share+probes/hosts/float64(len(fleet.Signals)) {
-		f.probe = r.fleet.Probe(rand.Uint64(), w)
+		f.probe = r.draw(question{Class: probePoll, Draw: rand.Uint64(), About: &w})
 	}
 	return f
 }
@@ -95,9 +95,9 @@ func (r *run) write(ctx context.Context, w fleet.Write, body fleet.Request, foll
 		traffic.achieve(body)
 	}
 	switch {
-	case follow.readBack != nil:
+	case follow.readBack.Query != nil:
 		r.readBack(ctx, follow.readBack, w, due, reply, ok)
-	case follow.probe != nil && ok:
+	case follow.probe.Query != nil && ok:
 		r.probe(ctx, follow.probe, w, reply)
 	}
 }
@@ -128,7 +128,7 @@ func (r *run) resend(ctx context.Context, w fleet.Write, body []byte, due time.T
 }
 
 // readBack finishes the main job: it reads a write by its token on another node.
-func (r *run) readBack(ctx context.Context, q fleet.Query, w fleet.Write, due time.Time, written reply, ok bool) {
+func (r *run) readBack(ctx context.Context, q asked, w fleet.Write, due time.Time, written reply, ok bool) {
 	var answer reply
 	if ok {
 		d := demand{token: written.header.Get(headerToken), write: &w}
@@ -139,7 +139,7 @@ func (r *run) readBack(ctx context.Context, q fleet.Query, w fleet.Write, due ti
 
 // probe asks one query node, without a token, until a write shows. The pauses
 // grow with the wait, so the time found is at most a fifth or 20 ms too long.
-func (r *run) probe(ctx context.Context, q fleet.Query, w fleet.Write, written reply) {
+func (r *run) probe(ctx context.Context, q asked, w fleet.Write, written reply) {
 	node := r.readers.pick(written.node)
 	for {
 		answer, ok := r.read(ctx, q, demand{}, request{class: probePoll, due: time.Now(), first: &node})
