@@ -87,7 +87,7 @@ gets a write at the wrong time says when its turn is. With no peer in reach, an 
 
 - A fifth more cores and a tenth more memory, in the table above.
 - Every write crosses the network once more, within its zone, and each segment is uploaded three
-  times. The losing copies sit in the bucket for about a minute.
+  times. The losing copies sit in the bucket [for about 15 s](sweeping.md#losing-copies).
 - The gain from copies rests on their delays being independent, as they are in the `stalls` profile.
   Where one client's requests are slow together, copies gain less. The gain from turns does not rest
   on that. Nothing here has run against S3 itself.
