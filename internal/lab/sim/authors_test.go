@@ -11,27 +11,66 @@ import (
 	"pail/internal/lab/check"
 )
 
-// A node claims the checkpoint if most of its nine neighbours answer, and then holds off if most
-// of all the members do not. Survivors for which both are so must not just replace each other.
+// narrowly starts eleven nodes, and divides them six to five. A node claims the checkpoint if
+// most of its nine neighbours answer, and then holds off if most of all the members do not.
+// Without the six, both are so for the first three of the five.
+func (s *stage) narrowly() (six, five []*Host) {
+	var hosts []*Host
+	for range 11 {
+		hosts = append(hosts, s.start(both))
+	}
+	s.until("all are members", func() bool { return len(s.checkpoint().Members) == len(hosts) })
+	slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(a.ID(), b.ID()) })
+	for i, h := range hosts {
+		if i < 9 && i%3 < 2 {
+			six = append(six, h)
+		} else {
+			five = append(five, h)
+		}
+	}
+	return six, five
+}
+
+// barred keeps some hosts from writing the checkpoint.
+func (s *stage) barred(hosts ...*Host) *Obstacle {
+	return s.Obstruct(Refuse, func(hop Hop) bool {
+		return slices.ContainsFunc(hosts, func(h *Host) bool { return requests(h, "put", "catalog/")(hop) })
+	})
+}
+
 func TestTheCheckpointGoesOnWhenJustOverHalfAreDead(t *testing.T) {
 	play(t, func(s *stage) {
-		var hosts []*Host
-		for range 11 {
-			hosts = append(hosts, s.start(both))
+		six, five := s.narrowly()
+		for _, h := range six {
+			h.Kill()
 		}
-		s.until("all are members", func() bool { return len(s.checkpoint().Members) == len(hosts) })
-		slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(a.ID(), b.ID()) })
-		// Those that follow two dead nodes miss only four of their nine. The last two would miss five or six.
-		for _, i := range []int{0, 1, 3, 4, 6, 7} {
-			hosts[i].Kill()
-		}
-		for _, h := range hosts[9:] {
-			defer s.Obstruct(Refuse, requests(h, "put", "catalog/")).Lift()
-		}
+		defer s.barred(five[3:]...).Lift()
 		time.Sleep(25 * time.Second)
 		require.Len(s.t, s.checkpoint().Members, 5)
-		tokens := s.write(hosts[2], 0)
+		tokens := s.write(five[0], 0)
 		s.rest()
-		s.sees(hosts[5], 1, check.Default, tokens...)
+		s.sees(five[1], 1, check.Default, tokens...)
+	})
+}
+
+func TestTheFirstOfAMinorityToClaimLeavesTheCheckpointToTheRest(t *testing.T) {
+	play(t, func(s *stage) {
+		six, five := s.narrowly()
+		author := s.checkpoint().Author
+		claimant := five[slices.IndexFunc(five, func(h *Host) bool { return h.ID() != author })]
+		inMinority := func(name string) bool {
+			return slices.ContainsFunc(five, func(h *Host) bool { return h.Name == name })
+		}
+		time.Sleep(10 * time.Second)
+		defer s.barred(slices.DeleteFunc(slices.Clone(five), func(h *Host) bool { return h == claimant })...).Lift()
+		slower := s.barred(six...)
+		defer s.Obstruct(Refuse, func(hop Hop) bool { return hop.Op == "call" && inMinority(hop.Caller) != inMinority(hop.Callee) }).Lift()
+		s.until("it has claimed", func() bool { return s.checkpoint().Author == claimant.ID() })
+		slower.Lift()
+		time.Sleep(25 * time.Second)
+		for _, h := range six {
+			_, member := s.checkpoint().Member(h.ID())
+			require.True(s.t, member)
+		}
 	})
 }
