@@ -105,6 +105,7 @@ epoch, decompressed, and a merge a row group of each of up to 32 inputs. Now:
 - Row groups of spans are smaller on nodes under 2 GiB, since encoding one takes several copies.
 
 300 spans of 4 MB and 100 lines of 1 MB took the node to 569 MiB, and now to 419. With 150 spans that do not compress it is 437.
+100 MB of random labels took a 256 MiB node to 313 MiB before merges of metrics were weighed, and now to 211, in one run each.
 An ordinary flush took 4.4, 4.3 and 4.0 µs a span before, and 4.2, 4.2 and 4.9 after.
 
 **Connections.** A limit on accepting would lock out peers, who share the port and are known only after their handshake.

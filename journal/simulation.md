@@ -72,7 +72,7 @@ included.
 
 ## What it found
 
-No lost write, duplicate or half-visible write. It found these, which are fixed, and [one that is not](#the-long-runs):
+No lost write, duplicate or half-visible write. It found these, which are fixed:
 
 | Found by | Bug |
 |---|---|
@@ -82,6 +82,7 @@ No lost write, duplicate or half-visible write. It found these, which are fixed,
 | staging hazard 17 | A tail's index was counted only five times a second, so loading a backlog took up to 316 KB where 131 KB were allowed. |
 | staging hazard 17, and 1 of 3,000 seeds | A backlog grew under load. A large flush went one part per checkpoint, and memory filled with scattered commits of 64 epochs, few of them whole. With an owner killed every 30 s, 160 epochs took until epoch 622 to work off; now until about epoch 188. |
 | 6 of the first 100,000 seeds | A flush that found its tail not yet loaded waited ten seconds, as if for a verdict. Nine epochs, each larger than memory, took 69 to 93 s; now under 26 s. |
+| 1 of the second 100,000 | With just over half the members dead, the survivors took the checkpoint from each other for two minutes, and none wrote it. [See below](#the-long-runs). |
 
 The first guess at the backlog was that the parts of a flush should not wait for their verdicts. That was
 needed, and changed little alone: there was rarely a second whole epoch in memory to flush.
@@ -138,7 +139,20 @@ made 3.5 million acknowledged writes, of which 1.3 million were sent more than o
 answered reads. Six failed, all by the slow recovery in the last row of the table above. No answer was
 wrong. All six pass with the fix.
 
-The same seeds ran again at 7957a49, in 37 minutes on 18 cores. No answer was wrong, and **one failed, which is not fixed**.
-In seed 49035 four nodes still refused reads two minutes after the last fault, for want of memory for a tail. One node there has
-16 KiB for its tails, and stays over that though it drops its cache. Flushes went on, but only five checkpoints were put in 20 s.
-A full node loads only the oldest epoch, so we think that it worked them off no faster than they came.
+The same seeds ran again at 7957a49, in 37 minutes on 18 cores. No answer was wrong, and one failed.
+In seed 49035 four nodes still refused reads two minutes after the last fault, for want of memory for a tail.
+
+We first thought that a full node worked off its epochs no faster than they came. That was wrong: no epoch came at all,
+and memory was only where it showed. Every checkpoint from 56 s to 176 s was a claim. Most of the members were dead. A node
+claims if most of nine neighbours answer, and three survivors had such neighbours. Each then called the whole roll, missed
+most, and [held off](slices-and-owners.md) for 9 s. After 6 s the next one claimed. So no flush was accepted, no dead lane was
+fenced and no dead member dropped. It takes more than nine members, and could happen with any amount of memory.
+
+| Fix | Why or why not |
+|---|---|
+| A claim does not restart the 9 s | Enough for three survivors. Among fifty, each would get its turn too seldom to remember the last |
+| Whoever wins a claim does not hold off | A third of the nodes, cut off, would often find five of nine among themselves, and drop the rest |
+| **The second in a row to claim does not hold off** | The majority has then had two chances to take over, and it needs nothing remembered by any one node |
+
+The seed takes the same course up to that second claim, and then recovers within 6 s. Two staged tests hold the rule from both sides.
+Seeds 200,001 to 208,000 passed with the fix, at aa1daa1. The 100,000 were not run again.

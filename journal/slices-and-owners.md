@@ -62,4 +62,5 @@ gossip version, so this is an argument and not a measurement.
 
 The weak spot is an author that is cut off from its peers but not from the bucket, and would declare
 them all dead. One that has lost most of its members therefore stops writing for 9 s, which is long
-enough for one of them to take over.
+enough for one of them to take over. If they are dead instead, those that take over would each stop in
+turn, so the second in a row [goes on](simulation.md#the-long-runs).
