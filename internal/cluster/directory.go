@@ -103,12 +103,12 @@ func (c *Cluster) members() []catalog.Member {
 	return d.sorted
 }
 
-// contact returns what is known of a peer. One that is not known is down.
+// contact returns what is known of a peer. One that is not known is lost.
 func (c *Cluster) contact(id commit.NodeID) contact {
 	c.directory.mu.Lock()
 	defer c.directory.mu.Unlock()
 	if c.sync(); c.directory.peers[id] == nil {
-		return contact{down: true}
+		return contact{down: true, lost: true}
 	}
 	return *c.directory.peers[id]
 }

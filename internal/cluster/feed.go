@@ -307,10 +307,11 @@ func (f *following) take(r *wire.Reader) (err error) {
 	return err
 }
 
-// Backfill passes on the tail of some keys from a node that is serving them.
+// Backfill passes on the tail of some keys from a node that has loaded it.
 func (c *Cluster) Backfill(ctx context.Context, kind signal.Kind, r keys.Range, each func(shard.Held)) {
 	backfill := request(methodBackfill, func(w *wire.Writer) { w.Byte(byte(kind)); r.Encode(w) })
-	for _, id := range c.Catalog.Current().ShardsIn(kind, r)[0].Serving {
+	s := c.Catalog.Current().ShardsIn(kind, r)[0]
+	for _, id := range slices.Concat(s.Serving, s.Owners) {
 		twin := c.contact(id)
 		if twin.down || id == c.Self.Node {
 			continue

@@ -27,8 +27,8 @@ const (
 	imbalance = 0.25
 	// maxMoves bounds the shards that one checkpoint moves for the sake of balance.
 	maxMoves = 32
-	// Among more than fewNodes, only one at a time loads a tail from the bucket.
-	fewNodes = 8
+	// stuckAfter is how many epochs behind a shard is when it is no longer waited for.
+	stuckAfter = 150
 )
 
 // place splits a candidate's shards and gives each its owners. It is a pure
@@ -39,9 +39,12 @@ func place(cp *catalog.Checkpoint, nodes []attendance) {
 	for _, a := range nodes {
 		p.load[a.Node], p.zoned = new([signal.Kinds]float64), p.zoned || a.Zone != nodes[0].Zone
 	}
+	var measured [signal.Kinds]bool
 	for kind := range signal.Kinds {
-		if len(nodes) > owners {
-			p.splitHot(cp, kind)
+		if measured[kind] = p.served(cp, kind); len(nodes) > owners {
+			if measured[kind] {
+				p.splitHot(cp, kind)
+			}
 			splitWidest(cp, kind, len(nodes))
 		}
 		p.weigh(cp, kind)
@@ -53,7 +56,7 @@ func place(cp *catalog.Checkpoint, nodes []attendance) {
 	for _, s := range p.shards {
 		p.staff(s)
 	}
-	for moves := 0; moves < maxMoves && p.rebalance(); moves++ {
+	for moves := 0; moves < maxMoves && p.rebalance(measured); moves++ {
 	}
 	for _, s := range p.shards {
 		slices.SortFunc(s.Owners, byAffinity(s.Keys))
@@ -82,6 +85,22 @@ func byAffinity(r keys.Range) func(a, b commit.NodeID) int {
 		return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, r.Lo), uint64(n))
 	}
 	return func(a, b commit.NodeID) int { return cmp.Compare(score(a), score(b)) }
+}
+
+// served reports whether every shard of a signal has a node that is ready. Until
+// then some loads are unknown, so the others look hot, and splitting or moving
+// them would only add to what the nodes have to load. One that is stuck does not count.
+func (p *placement) served(cp *catalog.Checkpoint, kind signal.Kind) bool {
+	for _, s := range cp.Shards[kind] {
+		if p.epoch < s.Watermark+stuckAfter && !p.servedBySome(placed{Shard: &s, kind: kind}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *placement) servedBySome(s placed) bool {
+	return slices.ContainsFunc(slices.Concat(s.Owners, s.Serving), func(id commit.NodeID) bool { return p.ready(id, s) })
 }
 
 // measure returns the load of each shard of a signal, and their sum. A shard
@@ -193,10 +212,9 @@ func (p *placement) staff(s placed) {
 }
 
 // cold reports whether a shard's tail must come from the bucket, which takes two
-// requests for every commit of every ingester, and there are too many nodes for all to do that.
+// requests for every commit of every ingester. With only two nodes, both do that at once.
 func (p *placement) cold(s placed) bool {
-	return len(p.nodes) > fewNodes && s.Watermark < p.epoch &&
-		!slices.ContainsFunc(slices.Concat(s.Owners, s.Serving), func(id commit.NodeID) bool { return p.ready(id, s) })
+	return len(p.nodes) > owners && s.Watermark < p.epoch && !p.servedBySome(s)
 }
 
 // crowds reports whether a node is in the zone of any of the others.
@@ -236,7 +254,7 @@ func (p *placement) lightest(s placed, others []commit.NodeID) (best commit.Node
 }
 
 // rebalance makes the one move that helps most, and reports whether any helps enough.
-func (p *placement) rebalance() bool {
+func (p *placement) rebalance(measured [signal.Kinds]bool) bool {
 	if len(p.nodes) <= owners {
 		return false
 	}
@@ -253,7 +271,7 @@ func (p *placement) rebalance() bool {
 			}
 			others := slices.Delete(slices.Clone(s.Owners), i, i+1)
 			// An owner that is ready is not replaced while its twin is still loading.
-			if p.cold(s) || p.ready(from, s) && !slices.ContainsFunc(others, func(id commit.NodeID) bool { return p.ready(id, s) }) {
+			if p.cold(s) || !measured[s.kind] && p.ready(from, s) || p.ready(from, s) && !slices.ContainsFunc(others, func(id commit.NodeID) bool { return p.ready(id, s) }) {
 				continue
 			}
 			to := p.lightest(s, others)

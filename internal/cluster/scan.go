@@ -103,12 +103,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 	refused := false // by a node that is alive
 	for due := true; ; {
 		if due {
-			alive := slices.ContainsFunc(attempts, func(a *scanAttempt) bool { return !a.ended && time.Since(a.heard) < silence })
+			alive := slices.ContainsFunc(attempts, c.mayAnswer)
 			if len(holders) == 0 && !alive && !refused {
-				holders = slices.DeleteFunc(c.awaitHolders(ctx, req.Kind, req.Keys), func(w commit.Writer) bool { return tried(attempts, w.Node) })
-				if len(holders) == 0 {
-					holders = c.standIn(req.Kind, req.Keys, attempts)
-				}
+				holders = c.lastResort(ctx, req.Kind, req.Keys, attempts)
 			}
 			if len(holders) > 0 {
 				a := &scanAttempt{node: holders[0].Node, heard: time.Now()}
@@ -143,21 +140,33 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 	}
 }
 
-// awaitHolders is holders, but on a new node that knows of none, it waits for the
-// checkpoint to list that node. If all were replaced at once, each knows only itself
-// until then, and would stand in for every shard.
-func (c *Cluster) awaitHolders(ctx context.Context, kind signal.Kind, r keys.Range) []commit.Writer {
+// mayAnswer reports whether an attempt is worth waiting for. A node that is silent
+// but not lost is short of CPU, and a stand-in would make that true of another.
+func (c *Cluster) mayAnswer(a *scanAttempt) bool {
+	if a.ended || time.Since(a.heard) < silence/2 {
+		return !a.ended
+	}
+	c.doubt(a.node)
+	return !c.contact(a.node).lost
+}
+
+// lastResort returns the holders that have not been tried, or else a stand-in. A new
+// node first waits for the checkpoint to name some: if all were replaced at once,
+// the first few would stand in for every shard.
+func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range, attempts []*scanAttempt) []commit.Writer {
 	for {
-		changed, holders := c.Catalog.Changed(), c.holders(kind, r)
-		_, listed := c.Catalog.Current().Member(c.Self.Node)
-		if left := joinPatience - time.Since(c.started); len(holders) > 0 || listed || left <= 0 || !round.Wait(ctx, changed, left) {
+		changed := c.Catalog.Changed()
+		if holders := slices.DeleteFunc(c.holders(kind, r), func(w commit.Writer) bool { return tried(attempts, w.Node) }); len(holders) > 0 {
 			return holders
+		}
+		if left := joinPatience - time.Since(c.started); left <= 0 || !round.Wait(ctx, changed, left) {
+			return c.standIn(kind, r, attempts)
 		}
 	}
 }
 
 // holders returns the nodes to ask about r, the best first: those serving it,
-// or failing that its owners.
+// or failing that its owners, or failing that those of either that are only slow.
 func (c *Cluster) holders(kind signal.Kind, r keys.Range) (nodes []commit.Writer) {
 	s := c.Catalog.Current().ShardsIn(kind, r)[0]
 	for _, ids := range [][]commit.NodeID{s.Serving, s.Owners} {
@@ -179,7 +188,12 @@ func (c *Cluster) holders(kind signal.Kind, r keys.Range) (nodes []commit.Writer
 			nodes = append(nodes, p.Writer)
 		}
 		if len(nodes) > 0 {
-			break
+			return nodes
+		}
+	}
+	for _, id := range slices.Concat(s.Serving, s.Owners) {
+		if p := c.contact(id); !p.lost && !slices.Contains(nodes, p.Writer) {
+			nodes = append(nodes, p.Writer)
 		}
 	}
 	return nodes

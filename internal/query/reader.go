@@ -181,7 +181,28 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 	if !s.request.Keys.Covers(r) {
 		return nil, fmt.Errorf("a scan of %s strays outside its query's keys %s", r, s.request.Keys)
 	}
-	return round.Map(ctx, s.Pieces(r), func(ctx context.Context, piece keys.Range) ([]byte, error) {
+	pieces := s.Pieces(r)
+	// Shards that are still loading are waited for first. Otherwise a read across all
+	// services would scan all the rest only to be refused, and again with each retry.
+	if loading := s.unserved(r); len(loading) > 0 && len(pieces) > 1 {
+		if _, err := s.scan(ctx, loading, nil); err != nil {
+			return nil, err
+		}
+	}
+	return s.scan(ctx, pieces, body)
+}
+
+func (s *session) unserved(r keys.Range) (pieces []keys.Range) {
+	for _, shard := range s.cp.ShardsIn(s.request.Kind, r) {
+		if len(shard.Serving) == 0 {
+			pieces = append(pieces, shard.Keys.Clip(r))
+		}
+	}
+	return pieces
+}
+
+func (s *session) scan(ctx context.Context, pieces []keys.Range, body []byte) ([][]byte, error) {
+	return round.Map(ctx, pieces, func(ctx context.Context, piece keys.Range) ([]byte, error) {
 		req := s.request
 		req.Keys, req.Body = piece, body
 		reply, err := s.shards.Scan(ctx, req)

@@ -14,6 +14,7 @@ import (
 // bringUp fills a new holding, from another if there is one, and keeps it
 // filled from the bucket until ctx ends.
 func (s *Server) bringUp(ctx context.Context, h, from *holding) {
+	began := time.Now()
 	take := func(held Held) {
 		if s.hasRoom(h, held.ID) {
 			_ = h.add(held.ID, held.Chunks, &s.used) // whatever fails is fetched, and fails again there
@@ -41,6 +42,9 @@ func (s *Server) bringUp(ctx context.Context, h, from *holding) {
 			continue
 		}
 		if h.caughtUp.Store(proven); proven && !h.loaded.Swap(true) {
+			if took := time.Since(began); took > time.Second {
+				s.Log.Info("loaded a tail", "signal", h.kind, "keys", h.keys, "owned", h.owned.Load(), "took", took.Round(tick))
+			}
 			go s.warm(ctx, h)
 		}
 		if proven, target = nextProven, next; h.loaded.Load() {

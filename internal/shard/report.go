@@ -116,8 +116,8 @@ func (s *Server) Arranged() <-chan struct{} { return s.arranged.Rung() }
 // Tail returns the commits in the tail of some keys, for another node that is to hold them.
 func (s *Server) Tail(kind signal.Kind, r keys.Range) ([]Held, error) {
 	h := s.find(kind, r)
-	if h == nil {
-		return nil, errors.New("this node does not hold those keys")
+	if h == nil || !h.loaded.Load() {
+		return nil, errors.New("this node has not loaded those keys")
 	}
 	return h.between(nil, nil, r), nil
 }

@@ -43,7 +43,8 @@ type Request struct {
 	Snapshot catalog.Snapshot
 	// Patience is how long covering the snapshot may take.
 	Patience time.Duration
-	Body     []byte
+	// Body is the signal's own request. Without one, the snapshot is only covered.
+	Body []byte
 	// Started, which may be nil, is called once the snapshot is covered.
 	Started func()
 }
@@ -59,6 +60,10 @@ func (s *Server) Scan(ctx context.Context, req Request) ([]byte, error) {
 		h, v, visible, err := s.cover(ctx, req)
 		if err != nil {
 			return nil, err
+		}
+		if len(req.Body) == 0 {
+			h.unpin(v)
+			return nil, nil
 		}
 		reply, gone := s.scanPinned(ctx, req, h, v, visible, pass)
 		if !errors.Is(gone, bucket.ErrNotFound) {
