@@ -14,7 +14,11 @@ const (
 	// maxPool bounds the connections of an ingester. A larger pool would gain
 	// little, as the wait for a turn is by then a small part of the whole.
 	maxPool = 48
-	shunFor = 2 * time.Second
+	// Every commit is work for every query node, whatever its size. So each further
+	// ingestersPerStretch make the turns come less often, up to maxStretch times.
+	ingestersPerStretch = 256
+	maxStretch          = 4
+	shunFor             = 2 * time.Second
 	// travelTime is how long before a turn a write must be sent to make it.
 	travelTime = 2 * time.Millisecond
 )
@@ -44,6 +48,17 @@ type rota struct {
 type shunning struct {
 	until time.Time
 	times int
+}
+
+// stretchFor returns by how many times the period is lengthened among some members.
+func stretchFor(members []catalog.Member) int {
+	ingesters := 0
+	for _, m := range members {
+		if m.Ingest {
+			ingesters++
+		}
+	}
+	return min(max((ingesters+ingestersPerStretch/2)/ingestersPerStretch, 1), maxStretch)
 }
 
 // poolOf returns the ingesters that take turns with self: some or all of those in its zone.
@@ -89,8 +104,9 @@ func (c *Cluster) currentRota() *rota {
 	defer c.turns.mu.Unlock()
 	if c.turns.seen != cp {
 		c.turns.seen = cp
-		if pool := poolOf(cp.Members, c.Self); c.turns.rota == nil || !slices.Equal(pool, c.turns.rota.pool) {
-			c.turns.rota = newRota(pool, c.Self, c.Writer.FlushInterval)
+		next := newRota(poolOf(cp.Members, c.Self), c.Self, c.Writer.FlushInterval*time.Duration(stretchFor(cp.Members)))
+		if was := c.turns.rota; was == nil || was.period != next.period || !slices.Equal(was.pool, next.pool) {
+			c.turns.rota = next
 		}
 	}
 	return c.turns.rota
