@@ -15,7 +15,8 @@ const (
 	// little, as the wait for a turn is by then a small part of the whole.
 	maxPool = 48
 	// Every commit is work for every query node, whatever its size. So each further
-	// ingestersPerStretch make the turns come less often, up to maxStretch times.
+	// ingestersPerStretch make the period longer, up to maxStretch times, and the
+	// pools larger in step, which keeps the wait for a turn the same.
 	ingestersPerStretch = 256
 	maxStretch          = 4
 	shunFor             = 2 * time.Second
@@ -68,7 +69,8 @@ func poolOf(members []catalog.Member, self catalog.Member) []catalog.Member {
 	if at < 0 {
 		return []catalog.Member{self}
 	}
-	pools := (len(zone) + maxPool - 1) / maxPool
+	most := maxPool * stretchFor(members)
+	pools := (len(zone) + most - 1) / most
 	for i := range pools {
 		if from, to := i*len(zone)/pools, (i+1)*len(zone)/pools; at < to {
 			return zone[from:to]
