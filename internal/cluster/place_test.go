@@ -21,6 +21,9 @@ type world struct {
 	nodes []catalog.Member
 	// writes are keys, each with an equal load, in order.
 	writes [signal.Kinds][]uint64
+	// loading is the keys that no node has finished loading.
+	loading []keys.Range
+	behind  uint64 // how many epochs every shard has yet to flush
 }
 
 func newWorld(nodes, zones int) *world {
@@ -64,6 +67,9 @@ func (w *world) round() (moves int) {
 					for i := 0; i < 32 && len(in) > 0; i++ {
 						r.Quantiles = append(r.Quantiles, in[(2*i+1)*len(in)/64])
 					}
+					if slices.ContainsFunc(w.loading, s.Keys.Overlaps) {
+						r = shard.Report{Kind: kind, Keys: s.Keys}
+					}
 					a.holdings = append(a.holdings, r)
 				}
 			}
@@ -72,7 +78,9 @@ func (w *world) round() (moves int) {
 	}
 	before := w.cp
 	w.cp, _ = catalog.Next(before, 1, nil, rand.Uint64)
+	w.cp.Epoch += w.behind
 	place(w.cp, nodes)
+	w.cp.Epoch -= w.behind
 	for kind := range signal.Kinds {
 		for _, s := range w.cp.Shards[kind] {
 			for _, id := range s.Owners {
@@ -187,4 +195,23 @@ func TestAHotServiceIsSpreadOverSeveralOwners(t *testing.T) {
 		require.True(t, hot.Contains(cut) || uint32(cut) == 0, "a service that is not hot was cut at %x", cut)
 	}
 	require.Less(t, w.heaviest(), 1.35)
+}
+
+func TestNothingSplitsOrMovesWhileSomeLoadsAreUnknown(t *testing.T) {
+	w := newWorld(6, 1)
+	w.settle(t)
+	before := w.copies()
+	w.behind = 1
+	w.loading = []keys.Range{{Lo: 0, Hi: 1 << 63}}
+	require.Zero(t, w.settle(t))
+	require.Equal(t, before, w.copies())
+
+	w.add(1)
+	w.add(1)
+	require.Zero(t, w.settle(t))
+	w.behind = stuckAfter
+	w.settle(t)
+	last := w.cp.Shards[signal.Logs][len(w.cp.Shards[signal.Logs])/2:]
+	require.True(t, slices.ContainsFunc(last, func(s catalog.Shard) bool { return slices.Max(s.Owners) > 6 }),
+		"a shard that is stuck must not keep the others from new nodes")
 }

@@ -99,6 +99,10 @@ func newRota(pool []catalog.Member, self catalog.Member, interval time.Duration)
 	return r
 }
 
+func rotaOf(members []catalog.Member, self catalog.Member, interval time.Duration) *rota {
+	return newRota(poolOf(members, self), self, interval*time.Duration(stretchFor(members)))
+}
+
 // currentRota returns the rota of the current checkpoint's members.
 func (c *Cluster) currentRota() *rota {
 	cp := c.Catalog.Current()
@@ -106,7 +110,7 @@ func (c *Cluster) currentRota() *rota {
 	defer c.turns.mu.Unlock()
 	if c.turns.seen != cp {
 		c.turns.seen = cp
-		next := newRota(poolOf(cp.Members, c.Self), c.Self, c.Writer.FlushInterval*time.Duration(stretchFor(cp.Members)))
+		next := rotaOf(cp.Members, c.Self, c.Writer.FlushInterval)
 		if was := c.turns.rota; was == nil || was.period != next.period || !slices.Equal(was.pool, next.pool) {
 			c.turns.rota = next
 		}

@@ -68,3 +68,12 @@ func TestASkewedMembersTurnIsLearned(t *testing.T) {
 		}
 	}
 }
+
+func TestCommitsAndTheWaitForATurnDoNotGrowWithManyIngesters(t *testing.T) {
+	for _, n := range []int{200, 500, 760, 1000} {
+		members := ingesters(n, 3)
+		r := rotaOf(members, members[0], 250*time.Millisecond)
+		require.InDelta(t, 225, float64(n)/r.period.Seconds(), 40, "commits a second of %d", n)
+		require.Less(t, r.gap(), 40*time.Millisecond, "among %d", n)
+	}
+}

@@ -147,7 +147,7 @@ func (c *Cluster) mayAnswer(a *scanAttempt) bool {
 		return !a.ended
 	}
 	c.doubt(a.node)
-	return !c.contact(a.node).lost
+	return !c.contact(a.node).lost && time.Since(a.heard) < 2*lostAfter
 }
 
 // lastResort returns the holders that have not been tried, or else a stand-in. A new

@@ -80,3 +80,40 @@ func TestANodeThatAnswersOnlyPingsKeepsItsShardsForHalfAMinute(t *testing.T) {
 		require.False(s.t, owns(late))
 	})
 }
+
+func TestNobodyStandsInForOwnersUntilTheyAreLost(t *testing.T) {
+	play(t, func(s *stage) {
+		reader := s.start(ingester)
+		s.start(querier)
+		s.start(querier)
+		third := s.start(querier)
+		s.write(reader, 0)
+		time.Sleep(20 * time.Second)
+		ask := func() check.Read { return s.ask(reader, s.books[1], check.Summed, check.Default) }
+		scans := s.count(func(hop Hop) bool { return hop.Callee == third.Name && callsOf(scanCall)(hop) })
+		// When the first owner is slow both are asked, which shows how many scans are the third node's own.
+		slow := s.Obstruct(Slow, func(hop Hop) bool { return hop.Key == scanCall && hop.Reply })
+		s.shows(ask(), 1)
+		slow.Lift()
+		own := scans.Swap(0)
+		fromOwners := func(hop Hop) bool {
+			return hop.Op == "call" && hop.Reply && hop.Caller == reader.Name && hop.Callee != third.Name
+		}
+
+		late := s.Obstruct(Hold, fromOwners)
+		first := meanwhile(ask)
+		time.Sleep(1500 * time.Millisecond)
+		second := meanwhile(ask) // by now both owners have missed a ping
+		time.Sleep(time.Second)
+		late.Lift()
+		s.shows(first(), 1)
+		s.shows(second(), 1)
+		require.LessOrEqual(s.t, scans.Swap(0), 2*own)
+
+		defer s.Obstruct(Hold, fromOwners).Lift()
+		began := time.Now()
+		s.shows(ask(), 1)
+		require.Greater(s.t, scans.Load(), own)
+		require.Less(s.t, time.Since(began), 6*time.Second)
+	})
+}

@@ -1,0 +1,53 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/admit"
+	"pail/internal/catalog"
+	"pail/internal/commit"
+	"pail/internal/keys"
+	"pail/internal/shard"
+	"pail/internal/signal"
+)
+
+// halfLoaded has the upper half of the keys, and the lower only once loaded is set.
+type halfLoaded struct {
+	loaded bool
+	scans  atomic.Int64
+}
+
+func (h *halfLoaded) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	if req.Keys.Lo == 0 && !h.loaded {
+		return nil, errors.New("still loading")
+	} else if len(req.Body) > 0 {
+		h.scans.Add(1)
+	}
+	return req.Body, nil
+}
+
+func TestNoShardIsScannedInVainWhileAnotherIsLoading(t *testing.T) {
+	cp := catalog.First(1)
+	cp.Split(signal.Metrics, 1<<63)
+	cp.Shards[signal.Metrics][1].Serving = []commit.NodeID{1}
+	pass, err := admit.NewGate(1<<20, 1).Enter(t.Context(), "", admit.Client)
+	require.NoError(t, err)
+	shards := new(halfLoaded)
+	s := &session{shards: shards, pass: pass, cp: cp, request: shard.Request{Kind: signal.Metrics, Keys: keys.All}}
+
+	for range 100 {
+		_, err = s.Scan(t.Context(), keys.All, []byte("x"))
+		require.ErrorContains(t, err, "still loading")
+	}
+	require.Zero(t, shards.scans.Load())
+
+	shards.loaded = true
+	replies, err := s.Scan(t.Context(), keys.All, []byte("x"))
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("x"), []byte("x")}, replies)
+}
