@@ -60,6 +60,7 @@ type Cluster struct {
 	started   time.Time
 	found     uint64 // the checkpoint's generation then
 	draining  atomic.Bool
+	wasListed atomic.Bool // by some checkpoint
 
 	directory directory
 	census    census
@@ -225,6 +226,7 @@ func (c *Cluster) introduce(ctx context.Context) {
 		changed, cp := c.Catalog.Changed(), c.Catalog.Current()
 		if _, listed := cp.Member(c.Self.Node); listed || c.draining.Load() {
 			pause = 0
+			c.wasListed.Store(true)
 			round.Wait(ctx, changed, time.Minute)
 			continue
 		}

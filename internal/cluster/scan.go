@@ -105,6 +105,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 		if due {
 			alive := slices.ContainsFunc(attempts, c.mayAnswer)
 			if len(holders) == 0 && !alive && !refused {
+				if err := c.CutOff(); err != nil {
+					return nil, err
+				}
 				holders = c.lastResort(ctx, req.Kind, req.Keys, attempts)
 			}
 			if len(holders) > 0 {

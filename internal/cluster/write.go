@@ -74,11 +74,11 @@ func (c *Cluster) relay(ctx context.Context, r *rota, s segment.Slice) (commit.I
 	slow := time.NewTimer(0)
 	slow.Stop() // until another member is asked
 	defer slow.Stop()
-	for member, running, hedged, local := 0, 0, false, false; ; {
+	for member, running, hedges, local := 0, 0, 0, false; ; {
 		if !local {
 			now, wait := time.Now(), time.Duration(0)
 			member, wait = r.next(now, func(id commit.NodeID) bool {
-				return len(tried) == maxRelays || slices.Contains(tried, id) || c.contact(id).down
+				return len(tried) == maxRelays || hedges == 2 || slices.Contains(tried, id) || c.contact(id).down
 			})
 			to := member
 			tried, local, running = append(tried, r.pool[to].Node), to == r.self, running+1
@@ -86,14 +86,15 @@ func (c *Cluster) relay(ctx context.Context, r *rota, s segment.Slice) (commit.I
 				result, err := c.relayTo(ctx, r, to, wait, s)
 				outcomes <- outcome{result, err}
 			}()
-			if !hedged && !local {
-				slow.Reset(wait + relayPatience)
+			if !local {
+				slow.Reset(wait + relayPatience<<hedges)
 			}
 		}
 		select {
 		case <-slow.C:
-			hedged = true
+			hedges++
 			r.shun(member)
+			c.doubt(r.pool[member].Node)
 		case o := <-outcomes:
 			if o.err == nil && !o.declined {
 				return o.id, nil

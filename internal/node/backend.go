@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"pail/internal/commit"
@@ -19,7 +20,7 @@ func (n *Node) Cuts(kind signal.Kind) keys.Cuts { return n.catalog.Current().Cut
 
 // Room implements api.Backend.
 func (n *Node) Room() error {
-	if err := n.catalog.Current().CheckBacklog(); err != nil || n.roles.Writer == nil {
+	if err := cmp.Or(n.catalog.Current().CheckBacklog(), n.cluster.CutOff()); err != nil || n.roles.Writer == nil {
 		return err
 	}
 	return n.roles.Writer.Room()
@@ -79,5 +80,8 @@ func (n *Node) claim(ctx context.Context, w signal.Write) (err error) {
 
 // Read implements api.Backend.
 func (n *Node) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if err := n.cluster.CutOff(); err != nil {
+		return nil, err
+	}
 	return n.reader.Read(ctx, q, run)
 }

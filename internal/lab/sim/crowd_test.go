@@ -143,3 +143,58 @@ func TestACrowdPollsTheLanesOfTheDeadWithinABudget(t *testing.T) {
 		assert.Less(s.t, c.bill("after the kill", 10*time.Second)["slot"], 13_000)
 	})
 }
+
+// apart matches the calls between some hosts and the rest.
+func apart(hosts ...*Host) func(Hop) bool {
+	inside := func(name string) bool {
+		return slices.ContainsFunc(hosts, func(h *Host) bool { return h.Name == name })
+	}
+	return func(hop Hop) bool { return hop.Op == "call" && inside(hop.Caller) != inside(hop.Callee) }
+}
+
+func TestAFewThatAreCutOffFromACrowdSendTheirClientsToIt(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.crowd()
+		time.Sleep(5 * time.Second)
+		s.write(c.ingesters[0], 0)
+		other := func(hosts []*Host) *Host {
+			return hosts[slices.IndexFunc(hosts, func(h *Host) bool { return h != c.author() })]
+		}
+		writer, reader := other(c.ingesters[1:]), other(c.queriers[1:])
+		cut := s.Obstruct(Lose, apart(writer, reader))
+
+		began := time.Now()
+		var writes sync.WaitGroup // the first is flushed at once, and the others are relayed
+		for _, book := range s.books {
+			w := s.batch(1, book)
+			writes.Go(func() { s.send(writer, w) })
+			time.Sleep(10 * time.Millisecond)
+		}
+		writes.Wait()
+		assert.Less(s.t, time.Since(began), 2*time.Second, "a write must not wait for members that are silent")
+
+		time.Sleep(15 * time.Second)
+		c.bill("cut", 0)
+		began = time.Now()
+		for _, h := range []*Host{writer, reader} {
+			assert.Contains(s.t, s.ask(h, s.books[1], check.Summed, check.Default).Text, "cut off")
+			assert.ErrorContains(s.t, h.Node().Room(), "cut off")
+		}
+		assert.Less(s.t, time.Since(began), 100*time.Millisecond)
+		s.sees(c.queriers[0], 2, check.Strong)
+
+		cut.Lift()
+		time.Sleep(10 * time.Second)
+		s.sees(reader, 3, check.Default, s.write(writer, 2)...)
+	})
+}
+
+func TestACrowdWithEveryLinkCutServesThroughTheBucket(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.crowd()
+		time.Sleep(5 * time.Second)
+		defer s.Obstruct(Refuse, calls(nil)).Lift()
+		time.Sleep(45 * time.Second)
+		s.sees(c.queriers[0], 1, check.Default, s.write(c.ingesters[0], 0)...)
+	})
+}

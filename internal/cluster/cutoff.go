@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"slices"
+
+	"pail/internal/catalog"
+	"pail/internal/refusal"
+)
+
+// manyMembers is the size past which a few nodes cannot do the work of the rest.
+const manyMembers = 32
+
+var errCutOff = refusal.Unavailable.Errorf("this node is cut off from most of the others: try another")
+
+// CutOff returns an error if this node is on the small side of a partition of a large cluster.
+//
+// It could go on through the bucket alone. But every query node would have to fetch each
+// commit that it made, and it would have to load every shard that it was asked about. So
+// it sends its clients to the others. If those are in fact dead, or every link is cut,
+// the checkpoint soon lists only a few nodes, and all serve again.
+func (c *Cluster) CutOff() error {
+	cp := c.Catalog.Current()
+	if len(cp.Members) <= manyMembers {
+		return nil
+	}
+	_, listed := cp.Member(c.Self.Node)
+	switch {
+	case !listed && c.wasListed.Load():
+		return errCutOff
+	case c.directory.pinging.Load() <= manyMembers/8: // a peer that is lost is being pinged
+		return nil
+	case c.Writer != nil && c.mostLost(c.currentRota().pool):
+		return errCutOff
+	case c.Shards != nil && c.mostLost(slices.DeleteFunc(slices.Clone(cp.Members), func(m catalog.Member) bool { return !m.Query })):
+		return errCutOff
+	}
+	return nil
+}
+
+func (c *Cluster) mostLost(members []catalog.Member) bool {
+	c.directory.mu.Lock()
+	defer c.directory.mu.Unlock()
+	lost := 0
+	for _, m := range members {
+		if p := c.directory.peers[m.Node]; p != nil && p.lost {
+			lost++
+		}
+	}
+	return lost > manyMembers/8 && 2*lost > len(members)
+}
