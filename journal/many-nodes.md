@@ -111,6 +111,20 @@ commits of an ingester that is cut off silently can go unnoticed until the next 
   at a second, and idling took 5.7 cores instead of 3.1. That cluster did not carry scale 0.003: reads
   were refused until the run ended. It was not tried at that load again.
 
+## Fewer commits among very many ingesters
+
+A commit costs each query node about 0.2 ms, rows or none. With 760 ingesters nearly every write is a commit. These are
+single runs of 50 s with 760 + 6 processes on 14 cores, at scale 0.02.
+
+| | PUTs a second | Acknowledgement, p50 and p99 |
+|---|---|---|
+| Each ingester has a turn every second | 3,126 | 92, 164 ms |
+| Every 3 s, in the same pools (e5d02eb) | 1,729 | 117, 186 ms |
+| **Every 3 s, in pools three times as large** | 1,705 | 97, 156 ms |
+
+The last keeps the wait for a turn as it was, and pays with up to three times the connections between ingesters.
+Their cores and memory were the same in all three, within 7%.
+
 ## What is left
 
 Every commit still sends two messages to every query node, with rows or without. That made scale 0.01

@@ -1,0 +1,56 @@
+# Recovery: the work that nobody needed
+
+## The problem
+
+After many query nodes died at once, Pail took far longer to answer again than there was work to do. At scale 0.1 it
+took 19 to 32 s and three times the memory, with 32 cores to spend. At scale 1 it [never came back](full-scale.md) from losing a third of
+the machines. We had blamed the bucket, and then the queries, and had built couriers and a limit on scans. Both helped, and neither was the cause.
+
+A sum showed that something else was. Six query nodes use 1.8 cores between them. Loading their tails should take about 40
+core-seconds. They took 480.
+
+## How we saw it
+
+We pinned scale 0.1 to 14 cores, which it nearly fills, killed all query nodes after 80 s, and logged each range as it was made,
+loaded, warmed and dropped. **The owners had their tails 5 s after they started.** The next 35 s went to ranges that nobody should have had:
+
+- **Stand-ins for owners that were only slow.** An owner that was half a second late with a ping counted as down, and one that was silent for a second
+  as dead. Whoever asked then had a third node load the range from the bucket. That made the third node late. One node held 19 ranges of metrics in 30 s, and owned 4 at a time.
+- **Stand-ins among the first to start.** Two new nodes were listed a second before the rest, and each stood in for half of everything.
+- **Splits and moves on missing figures.** A shard that is loading reports no load. So the total was low, the loaded shards looked hot, and they were split and
+  moved, and loaded again.
+- **Two owners loading the same tail** from the bucket, and warming the same cache, when cores were the thing in short supply.
+
+## What each change gave
+
+One run each, on the same 14 cores of a shared machine.
+
+| Build | Until p99s are back under 1 s | Right answers from every node | Memory at most |
+|---|---|---|---|
+| 5c94ed3 | 50 s; reads were given up | | 26 GB |
+| A slow owner is waited for. No splits or moves while a shard is unserved. A tail is copied from any owner that has it | 40 s | | 21 GB |
+| New nodes wait for owners to be named. A query of many shards waits for the loading ones first | 30 s | 19 s | 19 GB |
+| **One owner loads, and the second copies it**, also among 3 to 8 query nodes | 30 s, and nearly all in 20 | 12 s | 12 GB |
+
+The price: when both owners of a shard hang, a stand-in begins after 3.5 s and not after 1. And a shard that was lost has a single owner for some seconds longer.
+
+What is left is real work. Half of it is queries that read blocks while the cache of metrics is warmed, at 3 ms for each row group of 8,192 series.
+Smaller row groups in fresh blocks would cut that, and cost every flush. We did not try it.
+
+## The small side of a partition
+
+At scale 0.3 a partition gave a p99 of 8.5 s. Two causes were plain from the code once we looked for needless work.
+
+A write was relayed to a second member when the first was silent, but never to a third. On the small side nearly all members are silent, so
+writes hung until the connection timed out. Now the ingester commits the write itself after two, and pings those that were slow.
+
+And nodes on the small side went on serving, as the design allows. But each of them stood in for every shard, and each of their
+commits had to be fetched by every query node on the other side.
+
+| Option | |
+|---|---|
+| Go on through the bucket | Right, and the only choice for a small cluster. At scale 1, 20 lone ingesters would cost 17,000 GETs a second (worked out, not run) |
+| Refuse whenever peers are out of reach | With every link cut nothing would serve, though the bucket is fine |
+| **Refuse while the checkpoint lists over 32 nodes, and this one is not among them or has lost most of those it deals with** | The checkpoint says which side is large. If there is no large side, it soon lists few nodes |
+
+In the same partition at scale 0.3, on faster machines than before, the write-then-read p99 was 2.5 s in the worst 10 s, and under 0.6 s in the others.
