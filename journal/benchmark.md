@@ -50,3 +50,22 @@ The server that discards everything drew violations in every class of query.
   planted: Prometheus's engine, under the naive store, hid the second sample with the same timestamp.
   The naive store now shifts it by a millisecond. So a store on that engine can keep duplicates
   without any query showing them.
+
+## Answers that no generator can judge alone
+
+At scale 0.3, 10,185 of 172,000 answers were left undecided. One write that is given up makes a doubt of every later answer
+that covers it. The merge had only a list of the hosts that each doubt rested on, and only for 300 doubts a part.
+
+To judge one takes the answer itself and every part's acknowledgements, so `--answers-mb` hands on both. It is off by default, since
+the reports grow by megabytes. Three parts at scale 0.01, with the store down for 35 s, gave up 1,600 operations and doubted 1,312
+of 4,866 answers. The merge cleared them all in 0.2 s, from reports of at most 335 kB.
+
+## The end of a long run
+
+For one of 12 parts, after 15 minutes of scale 1, with a made-up history: the audit's 200 counts take 1.5 s to check, the
+report's tally 0.1 s to make, and the process 0.3 GB. The nodes' time for the audit was not measured at that size. All parts ask about the same
+50 busiest services, so each now asks in its own order, and many parts ask only two reads at a time.
+
+Two things would not have held. A stand-in that hung cost each second's sample 5 s, so the report could come an hour late. And by then
+a panel across all services takes 0.38 s to check, which is a core for each part, and a doubted one was checked three times. Now it is
+twice, except for the 300 doubts that are kept.

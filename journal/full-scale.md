@@ -78,4 +78,5 @@ commit is two messages to each of 240 nodes that have half a core.
 
 - Refuse a query across all services before it starts, if one of its shards is known to be loading.
 - Pass commits on in batches, one message for each pool.
-- Sweep the losing copies of a segment while compaction is behind. They are three quarters of the growth.
+
+Three quarters of the bucket's growth were losing copies of segments. They [no longer wait for compaction](sweeping.md#losing-copies).

@@ -79,6 +79,41 @@ swept only after the lane was forgotten, so the lane was simply found and closed
   and would have been given a new secret. Registrations now count as use.
 - The checkpoint let a merge drop a block if its oldest row had expired. It now asks that of the newest.
 
+## Losing copies
+
+At scale 1 each segment is put four times. While one shard could not flush, all four stayed, and the
+[stand-in ran out of memory](full-scale.md). A checkpoint cannot tell the losers from the winner, since only the record
+says which is which. The writer can: it names one number from each upload, and never uses a number twice.
+
+The requests are by arithmetic, for scale 1. Only the last option was built.
+
+| Option | More requests a second | Keys deleted twice |
+|---|---|---|
+| The sweeper reads every record | 200 GETs | none |
+| Each writer deletes its own, every 10 s | 20 DELETEs, against 1 now | every loser, since the sweeper does not know |
+| **Writers name their losers when the roll is called, and the sweeper deletes them** | 0.1 DELETEs at most | few: it remembers them until compaction has passed |
+
+A loser is named from 6 s after its race, when its put has been cancelled, and for 20 s, so a missed roll call loses nothing.
+If nobody calls the roll for that long, or the writer dies, or the put lands later still, it waits for compaction as before.
+The winner is never given up, even if its write fails: its record may yet land.
+
+`--scale 0.02 --ingesters 9 --seconds 150`, so three copies, three times each by turns. Other tests shared the cores in the first pair.
+
+| | Before (5c94ed3) | After |
+|---|---|---|
+| Bucket, mean from second 60, MB | 1,397, 1,260, 1,278 | 810, 790, 781 |
+| Bucket, most, MB | 1,641, 1,453, 1,541 | 1,089, 989, 969 |
+| Growth from second 20 to 50, before the first sweep by checkpoint, MB/s | 26.1, 26.8, 26.5 | 8.5, 10.0, 9.3 |
+| PUT and LIST a second | 75.1, 75.1, 75.0 | 75.1, 75.2, 74.9 |
+| DELETE a second | 0.08, 0.07, 0.07 | 0.14, 0.13, 0.13 |
+| Acknowledgement p99, ms | 232, 231, 226 | 234, 231, 230 |
+
+The DELETEs are one more batch in each pass, which shows only while batches are far from full.
+With the winner put among the losers on purpose, three tests and 7 of 40 seeds failed.
+
+One sweeper is enough. A pass over 400 lanes and 20,000 keys, which is twice what scale 1 leaves in 10 s, took 79 ms of CPU and 21
+DELETEs, on a bucket in memory. On `stalls` those would take about 1.5 s.
+
 ## Not swept
 
 The parts of a multipart upload whose writer died are not objects, and no LIST shows them. The bucket needs
