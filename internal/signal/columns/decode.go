@@ -14,17 +14,21 @@ import (
 	"pail/internal/wire"
 )
 
-// Pages holds some columns of one row group, still compressed.
+// Pages holds some columns of one row group, as a rule still compressed.
 type Pages struct {
 	Group, Rows int
 	columns     []Column
 	chunks      [][]byte
+	decoded     []Vector // in place of chunks, and shared with other readers
 }
 
 // Decode replaces v's contents with a column that was read. v then has exactly
 // the group's rows, and shares no memory with the block.
 func (p *Pages) Decode(column int, v *Vector) error {
-	v.Reset()
+	if v.Reset(); p.decoded != nil {
+		v.fill(&p.decoded[column])
+		return nil
+	}
 	if chunk := p.chunks[column]; chunk != nil && len(chunk) == 0 && p.columns[column].Shape != Required {
 		v.Ends = sized(v.Ends, p.Rows)
 		clear(v.Ends)
@@ -40,8 +44,8 @@ func (p *Pages) Decode(column int, v *Vector) error {
 
 // DecodeAll decodes each column that was read into the vector of the same number.
 func (p *Pages) DecodeAll(vectors []Vector) error {
-	for column, chunk := range p.chunks {
-		if chunk != nil {
+	for column := range p.columns {
+		if p.decoded != nil || p.chunks[column] != nil {
 			if err := p.Decode(column, &vectors[column]); err != nil {
 				return err
 			}

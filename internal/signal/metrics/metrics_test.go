@@ -137,6 +137,9 @@ func TestTheLastHourNeedsNoBlocks(t *testing.T) {
 		if restart {
 			require.NoError(t, b.Restart(t.Context(), cutsWithin(2, "api"), true))
 		}
+		for _, block := range b.Blocks() {
+			block.(*signaltest.Block).Forget()
+		}
 		b.blockReads()
 		b.check("sum_over_time(m[65m])")
 		reads, _ := b.blockReads()
@@ -144,6 +147,19 @@ func TestTheLastHourNeedsNoBlocks(t *testing.T) {
 		b.check("sum_over_time(m[100m])")
 		reads, _ = b.blockReads()
 		require.NotZero(t, reads)
+	}
+}
+
+func TestASmallBlockIsDecodedOnce(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, nil)
+	b.write(scrape(b.now, 0, 600))
+	b.compact()
+	require.NoError(t, b.Restart(t.Context(), cutsWithin(2, "api"), false))
+	for _, first := range []bool{true, false} {
+		b.check("sum_over_time(m[100m])")
+		reads, _ := b.blockReads()
+		require.Equal(t, first, reads > 0)
 	}
 }
 

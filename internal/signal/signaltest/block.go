@@ -72,6 +72,9 @@ func (b *Block) Fetch(ctx context.Context, s signal.Span, check func([]byte) err
 	return parts[0], nil
 }
 
+// Forget drops the memos, so that whatever is used next is counted.
+func (b *Block) Forget() { b.memos.Clear() }
+
 // Memo implements signal.Block.
 func (b *Block) Memo(ctx context.Context, name string, load func(context.Context) (any, int64, error)) (any, error) {
 	if v, ok := b.memos.Load(name); ok {

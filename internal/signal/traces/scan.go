@@ -139,7 +139,7 @@ func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit f
 			return err
 		})
 	}
-	pages, err := g.block.Read(ctx, []int{g.group}, columns)
+	pages, err := g.block.Revisit(ctx, []int{g.group}, columns)
 	if err := cmp.Or(err, fetching.Wait()); err != nil {
 		return err
 	}

@@ -28,7 +28,7 @@ func (s *Stretch) Fetch(ctx context.Context) (f Fetched, err error) {
 	}
 	slices.Sort(rowGroups)
 	f.Stretch = s
-	f.pages, err = s.file.file.Read(ctx, slices.Compact(rowGroups), s.columns)
+	f.pages, err = s.file.file.Revisit(ctx, slices.Compact(rowGroups), s.columns)
 	return f, err
 }
 

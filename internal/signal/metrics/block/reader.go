@@ -26,6 +26,7 @@ type reader struct {
 	groups    []int // yet to be fetched
 	columns   int   // how many of the first columns are read
 	readAhead int64
+	forQuery  bool
 
 	fetched   []columns.Pages
 	rows      *vectors
@@ -95,5 +96,8 @@ func (r *reader) fetch(ctx context.Context) ([]columns.Pages, error) {
 		wanted[i] = i
 	}
 	r.groups = r.groups[n:]
+	if r.forQuery {
+		return r.file.Revisit(ctx, groups, wanted)
+	}
 	return r.file.Read(ctx, groups, wanted)
 }

@@ -24,12 +24,16 @@ func Scan(ctx context.Context, h *keys.Hasher, b signal.Block, v signal.View, f 
 		columns = valuesColumn
 	}
 	groups := file.groupsFor(v.Tenant, f)
+	if len(groups) == 0 {
+		return nil
+	}
 	memory := file.memoryFor(groups)
 	if err := v.Charge(memory); err != nil {
 		return err
 	}
 	defer func() { _ = v.Charge(-memory) }() // giving back cannot fail
 	r := newReader(file, groups, columns, scanReadAhead)
+	r.forQuery = true
 	defer r.close()
 	m := matcher{keyer: keyer{hasher: h}, filter: f, within: v.Keys, clip: !v.Keys.Covers(b.Contents().Keys)}
 	for familyMatches := false; r.advance(ctx); {
