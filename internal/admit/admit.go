@@ -1,14 +1,16 @@
 // Package admit decides which queries run, so that overload is met with a
 // refusal and not with an out-of-memory kill.
 //
-// Nobody knows what a query will cost before it runs. So every query starts at
-// once, as a light one. When it has taken much time or memory it becomes heavy:
+// Nobody knows what a query will cost before it runs. So every query starts
+// as a light one. When it has taken much time or memory it becomes heavy:
 // it then waits for one of a few turns, which tenants get in rotation, and may
 // not use the memory that is kept for light queries.
 //
 // The queries that evaluate rules are a class apart, so that no client can keep
 // an alert from firing. They are not shed for want of CPU, wait only for each
 // other's turns, and have some memory that others may not use.
+//
+// While the CPU is short, a Turnstile holds back clients' reads, and a Throttle their writes.
 package admit
 
 import (
@@ -71,7 +73,6 @@ type queue struct {
 type tenant struct {
 	name          string
 	passes, heavy int
-	valve         Valve
 	used          atomic.Int64
 }
 
@@ -117,10 +118,6 @@ func (g *Gate) Enter(ctx context.Context, name string, class Class) (*Pass, erro
 	}
 	if t.passes == maxPerTenant {
 		return nil, errTooMany
-	} else if class == Client {
-		if _, err := t.valve.Enter(); err != nil {
-			return nil, err
-		}
 	}
 	t.passes++
 	p.tenant, p.entered = t, time.Now()
@@ -254,9 +251,6 @@ func (p *Pass) Finish() {
 }
 
 func (p *Pass) stop() {
-	if p.class == Client {
-		p.tenant.valve.Leave(p.entered)
-	}
 	q := &p.gate.queues[p.class]
 	q.mu.Lock()
 	defer q.mu.Unlock()

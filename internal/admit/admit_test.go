@@ -86,22 +86,6 @@ func TestClientsCannotStarveRules(t *testing.T) {
 	})
 }
 
-func TestRulesAreNotShed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := NewGate(memory, 1)
-		for class, shed := range map[Class]bool{Client: true, Rule: false} {
-			_, err := g.Enter(t.Context(), "a", class)
-			require.NoError(t, err)
-			v := &g.queues[class].tenants["a"].valve
-			v.underWay.Store(9 * crowd)
-			v.wait.Store(int64(4 * starvedAt))
-			_, err = g.Enter(t.Context(), "a", class)
-			require.Equal(t, shed, err != nil)
-		}
-		time.Sleep(2 * probeEvery)
-	})
-}
-
 func TestACancelledQueryStopsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(memory, 1)
@@ -128,30 +112,4 @@ func TestATenantsQueriesAreBounded(t *testing.T) {
 	_, err := g.Enter(t.Context(), "a", Client)
 	require.Equal(t, refusal.Busy, refusal.Of(err))
 	enter(t, g, "b")
-}
-
-func TestAValveShedsOnlyASlowCrowdThatIsShortOfCPU(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var v Valve
-		admits := func() bool {
-			entered, err := v.Enter()
-			if err == nil {
-				v.Leave(entered.Add(-v.took.get()))
-			}
-			time.Sleep(2 * probeEvery)
-			return err == nil
-		}
-		v.took.Store(int64(2 * slowAt))
-		v.wait.Store(int64(4 * starvedAt))
-		require.True(t, admits(), "a lone request was shed")
-		v.underWay.Store(2 * crowd)
-		require.False(t, admits())
-		v.took.Store(int64(slowAt / 2))
-		require.True(t, admits(), "a quick crowd was shed")
-		v.took.Store(int64(2 * slowAt))
-		for range 50 { // in virtual time, every probe finds a core at once
-			admits()
-		}
-		require.True(t, admits(), "a crowd that waits for the bucket was shed")
-	})
 }

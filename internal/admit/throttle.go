@@ -27,7 +27,8 @@ var errThrottled = refusal.Busy.Errorf("this node, or the query nodes behind it,
 type Throttle struct {
 	behind   func() bool
 	maxQueue int
-	cpu      Valve
+	cpu      CPU
+	pace     pace
 
 	mu       sync.Mutex
 	underWay int
@@ -65,7 +66,7 @@ func (t *Throttle) Enter(ctx context.Context) (entered time.Time, err error) {
 
 // Leave ends a write.
 func (t *Throttle) Leave(entered time.Time) {
-	t.cpu.ended(entered)
+	t.pace.ended(entered)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.underWay--
@@ -74,7 +75,7 @@ func (t *Throttle) Leave(entered time.Time) {
 
 // adjust moves the limit if that is due, and admits the waiting writes that fit.
 func (t *Throttle) adjust() {
-	starved := t.cpu.starved(int64(t.underWay))
+	starved := t.underWay > crowd && t.cpu.Short() && t.pace.slow(t.underWay)
 	if time.Since(t.adjusted) >= adjustEvery {
 		t.adjusted = time.Now()
 		switch busy := float64(t.underWay); {

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pail/internal/admit"
 	"pail/internal/bucket"
 	"pail/internal/catalog"
 	"pail/internal/commit"
@@ -69,6 +70,7 @@ type Cluster struct {
 	openings  chan struct{} // one for each first connection to a writer that is being made
 	turns     turns
 	hedges    hedgeBudget
+	cpu       admit.CPU
 	parcels   parcels
 }
 

@@ -25,6 +25,9 @@ const (
 	// That tells a long scan, which is not worth hedging, from a stuck one.
 	firstSign = 8 * time.Millisecond
 	signEvery = 50 * time.Millisecond
+	// One that is short of CPU says that too, and is then sparing: hundreds of slow scans
+	// would otherwise spend on their signs what they lack for their work.
+	starvedSignEvery = 250 * time.Millisecond
 	// hedgeSlack is how late a sign may be before the scan is sent to the twin too.
 	hedgeSlack = 12 * time.Millisecond
 	// One scan in hedgeShare may be hedged, and hedgeBurst at once: when all owners
@@ -45,7 +48,17 @@ const (
 	scanAnswered
 	scanOvertaken
 	scanBehind
+	// scanStarved is set in scanWaiting or scanRunning by a node that is short of CPU.
+	scanStarved scanReply = 1 << 7
 )
+
+// gap returns how long after this sign the next is due.
+func (s scanReply) gap() time.Duration {
+	if s&scanStarved != 0 {
+		return starvedSignEvery
+	}
+	return signEvery
+}
 
 // hedgeBudget counts the scans that would have to pay for the recent hedges.
 type hedgeBudget struct{ owed atomic.Int64 }
@@ -70,10 +83,11 @@ type scanEvent struct {
 }
 
 type scanAttempt struct {
-	node  commit.NodeID
-	heard time.Time // last, or when it began
-	said  bool
-	ended bool
+	node    commit.NodeID
+	heard   time.Time // last, or when it began
+	said    bool
+	running bool
+	ended   bool
 }
 
 func tried(attempts []*scanAttempt, node commit.NodeID) bool {
@@ -116,7 +130,7 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 				attempts, holders = append(attempts, a), holders[1:]
 				hedge.Reset(firstSign + hedgeSlack)
 			} else if alive {
-				hedge.Reset(signEvery)
+				hedge.Reset(min(max(signEvery, time.Since(start)/2), silence/2)) // a thousand scans may be waiting so
 			} else {
 				return nil, err
 			}
@@ -125,14 +139,15 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case <-hedge.C:
-			if due = len(holders) == 0 || time.Since(start) > hedgeAnyway || c.hedges.spend(); !due {
+			if due = len(holders) == 0 || c.mayHedge(req, start, attempts); !due {
 				hedge.Reset(hedgeAnyway)
 			}
 		case e := <-events:
 			e.from.heard, e.from.said, e.from.ended, due = time.Now(), true, e.ended, e.ended
 			switch {
-			case !e.ended && e.sign == scanRunning:
-				hedge.Reset(signEvery + 4*hedgeSlack)
+			case !e.ended && e.sign&^scanStarved == scanRunning:
+				e.from.running = true
+				hedge.Reset(e.sign.gap() + 4*hedgeSlack)
 			case !e.ended:
 			case e.err == nil || errors.Is(e.err, shard.ErrOvertaken) || !refusal.Of(e.err).Retryable():
 				return e.reply, e.err
@@ -141,6 +156,17 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 			}
 		}
 	}
+}
+
+// mayHedge reports whether a scan that is overdue may go to another node too.
+// In a crowd all scans are overdue, so only one may that has long waited, and is not running.
+func (c *Cluster) mayHedge(req shard.Request, start time.Time, attempts []*scanAttempt) bool {
+	if time.Since(start) <= hedgeAnyway {
+		return !req.Crowded && c.hedges.spend()
+	}
+	return !req.Crowded || !slices.ContainsFunc(attempts, func(a *scanAttempt) bool {
+		return a.running && !a.ended && time.Since(a.heard) < silence
+	})
 }
 
 // mayAnswer reports whether an attempt is worth waiting for. A node that is silent
@@ -237,6 +263,9 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, req shard.Reques
 		case scanBehind:
 			end.err = &shard.BehindError{Has: commit.DecodeFrontier(r), Reason: r.Text()}
 		default:
+			if sign&scanStarved != 0 && req.Starved != nil {
+				req.Starved()
+			}
 			tell(scanEvent{from: a, sign: sign})
 		}
 		return nil
@@ -273,22 +302,33 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		defer close(done)
 		answer, err = c.Shards.Scan(ctx, req)
 	}()
+	if err := signUntil(done, running.Load, c.cpu.Short, reply); err != nil {
+		return err
+	}
+	return replyToScan(answer, err, reply)
+}
+
+// signUntil tells the caller of a scan how it is doing, until it is done.
+func signUntil(done <-chan struct{}, running, short func() bool, reply func([]byte) error) error {
 	sign := time.NewTimer(firstSign)
 	defer sign.Stop()
 	for {
 		select {
 		case <-done:
-			return replyToScan(answer, err, reply)
+			return nil
 		case <-sign.C:
-			state := scanWaiting
-			if running.Load() {
-				state = scanRunning
-			}
-			if err := reply([]byte{byte(state)}); err != nil {
-				return err
-			}
-			sign.Reset(signEvery)
 		}
+		state := scanWaiting
+		if running() {
+			state = scanRunning
+		}
+		if short() {
+			state |= scanStarved
+		}
+		if err := reply([]byte{byte(state)}); err != nil {
+			return err
+		}
+		sign.Reset(state.gap())
 	}
 }
 

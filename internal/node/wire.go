@@ -120,7 +120,7 @@ func (n *Node) wireReads() {
 	n.roles.Proofs = query.NewProofs(n.life, survey, n.cluster, learn, n.cfg.Log)
 	n.reader = &query.Reader{
 		Catalog: n.catalog, Mint: n.mint, Proofs: n.roles.Proofs, Shards: n.cluster, Recent: n.cluster.Recent,
-		Gate: n.newGate(max(4*n.cfg.Cores, 16)),
+		Turnstile: admit.NewTurnstile(n.cfg.Cores, n.cfg.bodyBytes()), Gate: n.newGate(max(4*n.cfg.Cores, 16)),
 	}
 }
 

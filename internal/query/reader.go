@@ -47,7 +47,9 @@ type Reader struct {
 	Shards  Shards
 	// Recent returns the newest commits that this node has heard of.
 	Recent func(context.Context) catalog.Snapshot
-	Gate   *admit.Gate
+	// Turnstile admits the reads of clients, and Gate then shares memory among all reads.
+	Turnstile *admit.Turnstile
+	Gate      *admit.Gate
 }
 
 // Read calls run with a snapshot that satisfies q, and again, from the start,
@@ -59,6 +61,15 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if err != nil {
 		return nil, err
 	}
+	request := shard.Request{Tenant: q.Tenant, Class: q.Class, Kind: q.Kind, Keys: q.Keys, Patience: patience}
+	if q.Class == admit.Client {
+		ticket, err := r.Turnstile.Enter(ctx, q.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		defer ticket.Leave()
+		request.Starved, request.Crowded = ticket.Starved, r.Turnstile.Limited()
+	}
 	pass, err := r.Gate.Enter(ctx, q.Tenant, q.Class)
 	if err != nil {
 		return nil, err
@@ -69,7 +80,6 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if err != nil {
 		return nil, err
 	}
-	request := shard.Request{Tenant: q.Tenant, Class: q.Class, Kind: q.Kind, Keys: q.Keys, Patience: patience}
 	if q.Consistency == signal.Any {
 		warnings = []string{fmt.Sprintf("consistency is any: the answer may lack writes acknowledged in the last %s", proof.Age().Round(time.Millisecond))}
 		if len(owed) == 0 {

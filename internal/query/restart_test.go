@@ -28,23 +28,33 @@ func (f shardsFunc) Scan(_ context.Context, req shard.Request) ([]byte, error) {
 	return nil, f(req.Snapshot.Frontier.Covers(oneCommit.Frontier), req.Patience)
 }
 
-// readAny makes an 'any' read on a node that started with one snapshot, and has since heard of the commit.
+// newReader returns the Reader of a node that started with one snapshot, and has since heard of the commit.
+func newReader(t *testing.T, started catalog.Snapshot, shards Shards) *Reader {
+	ctx, client := t.Context(), bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
+	cat, err := catalog.Open(ctx, client)
+	require.NoError(t, err)
+	r := &Reader{
+		Catalog: cat, Shards: shards, Turnstile: admit.NewTurnstile(1, 1<<30), Gate: admit.NewGate(1<<20, 1000),
+		Proofs: NewProofs(ctx, nil, nil, func(catalog.Snapshot) {}, slog.New(slog.DiscardHandler)),
+		Recent: func(context.Context) catalog.Snapshot { return oneCommit },
+	}
+	r.Proofs.Keep(Proof{started, time.Now()})
+	return r
+}
+
+func scanAll(ctx context.Context, r *Reader, q signal.Query) error {
+	q.Keys = keys.All
+	_, err := r.Read(ctx, q, func(ctx context.Context, s signal.Scanner) error {
+		_, err := s.Scan(ctx, keys.All, nil)
+		return err
+	})
+	return err
+}
+
 func readAny(t *testing.T, started catalog.Snapshot, shards shardsFunc) (err error) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, client := t.Context(), bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
-		require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
-		cat, failure := catalog.Open(ctx, client)
-		require.NoError(t, failure)
-		r := &Reader{
-			Catalog: cat, Shards: shards, Gate: admit.NewGate(1<<20, 1),
-			Proofs: NewProofs(ctx, nil, nil, func(catalog.Snapshot) {}, slog.New(slog.DiscardHandler)),
-			Recent: func(context.Context) catalog.Snapshot { return oneCommit },
-		}
-		r.Proofs.Keep(Proof{started, time.Now()})
-		_, err = r.Read(ctx, signal.Query{Keys: keys.All, Consistency: signal.Any}, func(ctx context.Context, s signal.Scanner) error {
-			_, err := s.Scan(ctx, keys.All, nil)
-			return err
-		})
+		err = scanAll(t.Context(), newReader(t, started, shards), signal.Query{Consistency: signal.Any})
 	})
 	return err
 }

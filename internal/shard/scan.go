@@ -16,8 +16,12 @@ import (
 	"pail/internal/signal"
 )
 
-// feedPatience is how long a scan waits for an offer before it turns to the bucket.
-const feedPatience = 80 * time.Millisecond
+const (
+	// feedPatience is how long a scan waits for an offer before it turns to the bucket.
+	feedPatience = 80 * time.Millisecond
+	// longWait is more than a scan waits on a node that keeps up.
+	longWait = 500 * time.Millisecond
+)
 
 // ErrOvertaken means that blocks already hold commits from outside the
 // snapshot, so the query must start again on a newer one.
@@ -47,6 +51,10 @@ type Request struct {
 	Body []byte
 	// Started, which may be nil, is called once the snapshot is covered.
 	Started func()
+	// Starved, which may be nil, is called if a node that is asked is short of CPU.
+	Starved func()
+	// Crowded says that other reads are waiting for the CPU, so that a hedge would take their place.
+	Crowded bool
 }
 
 // Scan answers with exactly the rows inside the request's snapshot.
@@ -126,8 +134,8 @@ func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *r
 	start := time.Now()
 	for {
 		h := s.hold(req.Kind, req.Keys)
-		if s.strain.within(strainFor) && time.Since(start) > tick {
-			round.Sleep(ctx, tick) // to look again after every commit would keep the locks from the loader
+		if rest := s.rest(time.Since(start), req.Patience); rest > 0 {
+			round.Sleep(ctx, rest)
 		}
 		changed := h.changed.Rung()
 		v, visible, missing, err := h.pin(req.Snapshot)
@@ -160,6 +168,18 @@ func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *r
 			return nil, nil, nil, err
 		}
 	}
+}
+
+// rest returns how long a scan that has been waiting leaves its holding alone. If hundreds
+// looked again after every commit, they would keep the locks and the CPU from the loader.
+func (s *Server) rest(waited, patience time.Duration) time.Duration {
+	switch {
+	case waited > longWait:
+		return min(waited/4, patience-waited)
+	case waited > tick && s.strain.within(strainFor):
+		return tick
+	}
+	return 0
 }
 
 // feedSilence returns how long a writer may have been silent and still be waited for.
