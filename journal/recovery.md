@@ -7,7 +7,7 @@ took 19 to 32 s and three times the memory, with 32 cores to spend. At scale 1 i
 the machines. We had blamed the bucket, and then the queries, and had built couriers and a limit on scans. Both helped, and neither was the cause.
 
 A sum showed that something else was. Six query nodes use 1.8 cores between them. Loading their tails should take about 40
-core-seconds. They took 480.
+core-seconds. They took over 300.
 
 ## How we saw it
 
@@ -15,7 +15,7 @@ We pinned scale 0.1 to 14 cores, which it nearly fills, killed all query nodes a
 loaded, warmed and dropped. **The owners had their tails 5 s after they started.** The next 35 s went to ranges that nobody should have had:
 
 - **Stand-ins for owners that were only slow.** An owner that was half a second late with a ping counted as down, and one that was silent for a second
-  as dead. Whoever asked then had a third node load the range from the bucket. That made the third node late. One node held 19 ranges of metrics in 30 s, and owned 4 at a time.
+  as dead. Whoever asked then had a third node load the range from the bucket. That made the third node late. The six nodes made 82 ranges of metrics, 48 of them as stand-ins, for about 10 shards.
 - **Stand-ins among the first to start.** Two new nodes were listed a second before the rest, and each stood in for half of everything.
 - **Splits and moves on missing figures.** A shard that is loading reports no load. So the total was low, the loaded shards looked hot, and they were split and
   moved, and loaded again.
@@ -53,4 +53,5 @@ commits had to be fetched by every query node on the other side.
 | Refuse whenever peers are out of reach | With every link cut nothing would serve, though the bucket is fine |
 | **Refuse while the checkpoint lists over 32 nodes, and this one is not among them or has lost most of those it deals with** | The checkpoint says which side is large. If there is no large side, it soon lists few nodes |
 
-In the same partition at scale 0.3, on faster machines than before, the write-then-read p99 was 2.5 s in the worst 10 s, and under 0.6 s in the others.
+In the same partition at scale 0.3, on faster machines than before, the write-then-read p99 was 3.0 and 2.2 s in its two worst spans of 10 s.
+One in a hundred rules still took 6 s in one of them.
