@@ -31,8 +31,8 @@ var errNoCourier = errors.New("no other node can read the commit for this one")
 
 // parcels is the whole commits that this node has read for others.
 //
-// When many shards lose both owners at once, each new owner needs its own part of every
-// commit in the tail. So each commit has a courier, an ingester that reads it once for all.
+// When a writer is cut off, every query node needs its own part of that writer's commits. When many
+// shards lose both owners, each new owner needs a part of every commit in the tail. So each commit has a courier, an ingester that reads it once for all.
 type parcels struct {
 	mu    sync.Mutex
 	held  map[commit.ID]*parcel
@@ -57,8 +57,6 @@ func (c *Cluster) Fetch(ctx context.Context, id commit.ID, want segment.Ranges) 
 			courier = m
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, courierPatience)
-	defer cancel()
 	slice, err := callOnce(ctx, c, courier.Writer, request(methodFetch, func(w *wire.Writer) { id.Encode(w); want.Encode(w) }), segment.DecodeSlice)
 	if err != nil && ctx.Err() != nil {
 		c.doubt(courier.Node)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"pail/internal/bucket"
-	"pail/internal/catalog"
 	"pail/internal/commit"
 	"pail/internal/refusal"
 	"pail/internal/segment"
@@ -15,8 +14,10 @@ import (
 const (
 	fetchesAtOnce = 128
 	fetchTimeout  = 30 * time.Second
-	// bulkFor is how long after a holding was far behind its commits are read through other nodes.
-	bulkFor = 5 * time.Second
+	// courierPatience is how long another node may take to read a commit for this one. For
+	// bulkFor after a holding was far behind it has that long instead, since all are busy then.
+	courierPatience = 600 * time.Millisecond
+	bulkFor         = 5 * time.Second
 )
 
 // fetch is the reading of one commit that is known to exist.
@@ -58,13 +59,13 @@ func (s *Server) readKnown(ctx context.Context, id commit.ID) error {
 		}
 		return errNoRoom
 	}
-	if s.Fetch != nil && s.strain.within(bulkFor) {
-		if slice, err := s.Fetch(ctx, id, want); err == nil {
-			s.follower.fetched.Inc()
-			return s.offer(id, want, slice, (*holding).addFetched)
-		}
+	if slice, ok := s.askCourier(ctx, id, want); ok {
+		return s.offerFetched(id, want, slice)
 	}
-	gone := s.read(ctx, id)
+	rec, gone := s.readRecord(ctx, id)
+	if gone == nil {
+		gone = s.readSegments(ctx, rec)
+	}
 	if !errors.Is(gone, bucket.ErrNotFound) {
 		return gone
 	}
@@ -83,21 +84,41 @@ func (s *Server) wanting(id commit.ID) segment.Ranges {
 	return s.ranges(func(h *holding) bool { return h.lacks(id) && s.hasRoom(h, id) })
 }
 
-// read offers the commit in a slot. A fence is like an empty slot, since only
-// the checkpoint can say whether it ends the lane.
-func (s *Server) read(ctx context.Context, id commit.ID) error {
-	rec, err := commit.ReadSlot(ctx, s.Client, id)
-	if err != nil {
-		return err
-	} else if rec.Fence {
-		return bucket.ErrNotFound
+func (s *Server) askCourier(ctx context.Context, id commit.ID, want segment.Ranges) (slice segment.Slice, ok bool) {
+	if s.Fetch == nil || want.Empty() {
+		return slice, false
 	}
-	want := s.wanting(id)
+	patience := courierPatience
+	if s.strain.within(bulkFor) {
+		patience = bulkFor
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	slice, err := s.Fetch(ctx, id, want)
+	return slice, err == nil
+}
+
+// readRecord reads a slot. A fence is like an empty slot, since only
+// the checkpoint can say whether it ends the lane.
+func (s *Server) readRecord(ctx context.Context, id commit.ID) (commit.Record, error) {
+	rec, err := commit.ReadSlot(ctx, s.Client, id)
+	if err == nil && rec.Fence {
+		err = bucket.ErrNotFound
+	}
+	return rec, err
+}
+
+// readSegments offers what a record names.
+func (s *Server) readSegments(ctx context.Context, rec commit.Record) error {
+	want := s.wanting(rec.ID)
 	slice, err := segment.Read(ctx, s.Client, rec, want)
 	if err != nil {
 		return err
 	}
+	return s.offerFetched(rec.ID, want, slice)
+}
+
+func (s *Server) offerFetched(id commit.ID, want segment.Ranges, slice segment.Slice) error {
 	s.follower.fetched.Inc()
-	defer s.Learn(catalog.Snapshot{Frontier: commit.Frontier{rec.After()}})
 	return s.offer(id, want, slice, (*holding).addFetched)
 }

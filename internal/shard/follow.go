@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,18 +50,14 @@ func (s *Server) Expect(lanes commit.Frontier, while time.Duration) {
 	}
 }
 
-// coming reports whether all these commits are likely to be offered: their writers
-// are feeding this node, have not got that far, and were heard within a time.
-// A node that is merely behind with its feed would only fall further behind by
-// fetching them as well.
-func (s *Server) coming(within time.Duration, ids ...commit.ID) bool {
+// coming reports whether a commit is likely to be offered: its writer is feeding
+// this node, has not got that far, and was heard within a time. A node that is
+// merely behind with its feed would only fall further behind by fetching it as well.
+func (s *Server) coming(within time.Duration, id commit.ID) bool {
 	s.follower.mu.Lock()
 	defer s.follower.mu.Unlock()
-	now := time.Now()
-	return !slices.ContainsFunc(ids, func(id commit.ID) bool {
-		f := s.follower.expected[id.Lane]
-		return now.After(f.until) || id.Seq < f.next || now.Sub(f.heard) > within
-	})
+	f, now := s.follower.expected[id.Lane], time.Now()
+	return !now.After(f.until) && id.Seq >= f.next && now.Sub(f.heard) <= within
 }
 
 // Offer gives the holdings the rows of one commit. slice must have all of the

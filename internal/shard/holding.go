@@ -26,7 +26,7 @@ type holding struct {
 	kind    signal.Kind
 	keys    keys.Range
 	tail    signal.Tail
-	changed round.Bell
+	changed round.Bell // when it gets a new version, or is dropped
 
 	chunkBytes atomic.Int64
 	loaded     atomic.Bool // it has once held all that the node knew of
@@ -59,6 +59,7 @@ type heldLane struct {
 	base, next uint64
 	chunks     map[uint64][]signal.Chunk // of each commit in the tail, by seq
 	refs       int
+	grown      round.Bell
 }
 
 // lane returns the state of a lane, or nil if it has none and is retired.
@@ -124,7 +125,7 @@ func (h *holding) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) e
 	for l.chunks[id.Seq] = own; l.has(l.next); l.next++ {
 	}
 	h.mu.Unlock()
-	h.changed.Ring()
+	l.grown.Ring()
 	return nil
 }
 

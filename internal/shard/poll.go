@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/catalog"
 	"pail/internal/commit"
 	"pail/internal/round"
 )
@@ -76,11 +77,29 @@ func (s *Server) pollDue(ctx context.Context, lanes []commit.LaneID, pollers int
 func (s *Server) poll(ctx context.Context, lane commit.LaneID, p *poll) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	err := s.read(ctx, commit.ID{Lane: lane, Seq: s.Known().Frontier.At(lane).Next})
+	err := s.readNext(ctx, commit.ID{Lane: lane, Seq: s.Known().Frontier.At(lane).Next})
 	s.follower.mu.Lock()
 	defer s.follower.mu.Unlock()
 	if p.pause = min(p.pause+tick, slowestPoll); err == nil {
 		p.pause = 0
 	}
 	p.busy, p.due = false, time.Now().Add(max(p.pause, tick))
+}
+
+// readNext offers the commit in a slot that may be empty, and only then makes it known, so that no scan waits for it.
+func (s *Server) readNext(ctx context.Context, id commit.ID) error {
+	rec, err := s.readRecord(ctx, id)
+	if err != nil {
+		return err
+	}
+	want := s.wanting(id)
+	if slice, ok := s.askCourier(ctx, id, want); ok {
+		err = s.offerFetched(id, want, slice)
+	} else {
+		err = s.readSegments(ctx, rec)
+	}
+	if err == nil {
+		s.Learn(catalog.Snapshot{Frontier: commit.Frontier{rec.After()}})
+	}
+	return err
 }

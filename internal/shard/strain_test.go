@@ -30,20 +30,3 @@ func TestFewClientsScanWhileTheTailsAreFarBehind(t *testing.T) {
 		require.NoError(t, enter(Request{Patience: time.Minute}), "it runs once the strain is over")
 	})
 }
-
-func TestAScanThatHasWaitedLongLooksSeldom(t *testing.T) {
-	const patience, commitEvery = 6 * time.Second, time.Millisecond
-	var s Server
-	looks, waited := 0, time.Duration(0)
-	for ; waited < patience; waited += commitEvery {
-		rest := s.rest(waited, patience)
-		require.LessOrEqual(t, rest, waited/4)
-		if waited += rest; waited <= longWait {
-			require.Zero(t, rest, "a short wait ends as soon as its commit is there")
-		} else {
-			looks++
-		}
-	}
-	require.Less(t, looks, 15)
-	require.LessOrEqual(t, waited, patience+commitEvery)
-}

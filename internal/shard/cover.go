@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"pail/internal/catalog"
+	"pail/internal/commit"
+	"pail/internal/refusal"
+)
+
+// feedPatience is how long a scan waits for an offer before it turns to the bucket.
+const feedPatience = 80 * time.Millisecond
+
+// cover waits until a holding has all of the snapshot, and pins its version.
+func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *refSet, error) {
+	start := time.Now()
+	for {
+		h := s.hold(req.Kind, req.Keys)
+		changed := h.changed.Rung()
+		v, visible, missing, err := h.pin(req.Snapshot)
+		if v != nil || err != nil {
+			return h, v, visible, err
+		}
+		if ctx.Err() != nil {
+			return nil, nil, nil, context.Cause(ctx)
+		} else if h.dropped.Load() {
+			continue
+		}
+		waiting, cancel := context.WithDeadline(ctx, start.Add(req.Patience))
+		if len(missing) > 0 {
+			err = s.await(waiting, h, missing, changed, time.Since(start))
+		} else { // it is the checkpoint that is missing
+			_, err = s.Catalog.Refresh(waiting)
+			s.arrange()
+		}
+		cancel()
+		switch {
+		case err == nil || !refusal.Of(err).Retryable() || ctx.Err() != nil:
+		case !h.loaded.Load():
+			err = fmt.Errorf("this node is still catching up with the bucket, so try again: %w", err)
+		default:
+			h.mu.Lock()
+			err = &BehindError{h.frontier(), err.Error()}
+			h.mu.Unlock()
+		}
+		if err != nil {
+			return nil, nil, nil, err
+		}
+	}
+}
+
+// feedSilence returns how long a writer may have been silent and still be waited for.
+func feedSilence(waited time.Duration) time.Duration {
+	if waited < feedPatience {
+		return time.Hour
+	}
+	return 4 * feedPatience
+}
+
+// await returns when some commits have all arrived, or it is time to look again. It is
+// woken only by their lanes. If hundreds of scans went through all lanes after every
+// commit, they would keep the locks and the CPU from the feeds that they wait for.
+func (s *Server) await(ctx context.Context, h *holding, missing []commit.ID, changed <-chan struct{}, waited time.Duration) error {
+	fetches := make([]*fetch, len(missing))
+	for i, id := range missing {
+		// A commit from a writer that is feeding this node is sooner here than it could be fetched.
+		if fetches[i] = new(fetch); !s.coming(feedSilence(waited), id) {
+			fetches[i] = s.fetch(id)
+		}
+	}
+	again := time.NewTimer(max(feedPatience/2, waited/4))
+	defer again.Stop()
+	for i, id := range missing {
+		for grown := h.awaited(id); grown != nil; grown = h.awaited(id) {
+			select {
+			case <-grown:
+			case <-fetches[i].done:
+				if h.lacks(id) {
+					return fetches[i].err
+				}
+			case <-changed:
+				return nil
+			case <-again.C:
+				return nil
+			case <-ctx.Done():
+				return fmt.Errorf("commit %s has not arrived: %w", id, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
+// awaited returns a channel that is closed when a commit's lane has grown, or nil if the commit is here.
+func (h *holding) awaited(id commit.ID) <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if l := h.lane(id.Lane); !l.has(id.Seq) {
+		return l.grown.Rung()
+	}
+	return nil
+}
+
+// pin pins the current version if the holding covers the snapshot. Otherwise it
+// returns some of the commits that are missing.
+func (h *holding) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lastUsed, v = time.Now(), h.current()
+	if !v.cp.Inside(v.high, snapshot) {
+		return nil, nil, nil, ErrOvertaken
+	}
+	if v.low < snapshot.Floor {
+		return nil, nil, nil, nil
+	}
+	if missing = h.missing(snapshot.Frontier, 32); len(missing) > 0 {
+		return nil, nil, missing, nil
+	}
+	v.pins++
+	return v, h.among(func(l *heldLane) uint64 { return max(l.base, snapshot.Frontier.At(l.id).Next) }), nil, nil
+}
+
+func (h *holding) unpin(v *version) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	v.pins--
+}

@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/catalog"
+	"pail/internal/commit"
+	"pail/internal/keys"
+	"pail/internal/segment"
+)
+
+// waitingScan is a scan that lacks the first commit of lanes 1 and 2, of which 1 is being fed.
+type waitingScan struct {
+	*holding
+	fetched chan commit.ID
+	covered chan error
+}
+
+func newWaitingScan(t *testing.T) waitingScan {
+	h := &holding{keys: keys.All, tail: new(watchedTail), lanes: map[commit.LaneID]*heldLane{}}
+	h.begin(newVersion(catalog.First(1), h.kind, h.keys))
+	h.caughtUp.Store(true)
+	w := waitingScan{h, make(chan commit.ID, 10), make(chan error, 1)}
+	s := &Server{life: t.Context()}
+	s.TailBytes, s.Fetch = 1<<20, func(_ context.Context, id commit.ID, _ segment.Ranges) (segment.Slice, error) {
+		w.fetched <- id
+		return segment.Slice{}, nil
+	}
+	s.follower.init(promauto.With(nil))
+	s.holdings.Store(&[]*holding{h})
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(tick) {
+			s.Expect(commit.Frontier{{Lane: 1}}, time.Second)
+		}
+	}()
+	t.Cleanup(func() { time.Sleep(tick) })
+	synctest.Wait()
+	go func() {
+		snapshot := catalog.Snapshot{Frontier: commit.Frontier{{Lane: 1, Next: 1}, {Lane: 2, Next: 1}}}
+		_, _, _, err := s.cover(t.Context(), Request{Keys: keys.All, Snapshot: snapshot, Patience: time.Minute})
+		w.covered <- err
+	}()
+	return w
+}
+
+func TestAWaitingScanSeldomLooksAgainYetEndsWithItsLastCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, looks := newWaitingScan(t), map[time.Time]bool{}
+		for seq := range uint64(5000) {
+			time.Sleep(time.Millisecond)
+			require.NoError(t, w.add(commit.ID{Lane: 3, Seq: seq}, nil, new(atomic.Int64)))
+			synctest.Wait()
+			looks[w.lastUsed] = true
+		}
+		require.Less(t, len(looks), 25)
+
+		require.NoError(t, w.add(commit.ID{Lane: 1}, nil, new(atomic.Int64)))
+		synctest.Wait()
+		require.Len(t, w.covered, 1)
+		require.NoError(t, <-w.covered)
+	})
+}
+
+func TestAScanFetchesOnlyTheCommitsThatAreNotOnTheirWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWaitingScan(t)
+		time.Sleep(time.Second)
+		require.Len(t, w.fetched, 1)
+		require.Equal(t, commit.ID{Lane: 2}, <-w.fetched)
+		require.NoError(t, w.add(commit.ID{Lane: 1}, nil, new(atomic.Int64)))
+		require.NoError(t, <-w.covered)
+	})
+}
