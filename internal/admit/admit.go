@@ -94,10 +94,14 @@ type Pass struct {
 	tenant  *tenant
 	entered time.Time
 	limit   int64        // of its tenant, or 0
-	started atomic.Int64 // how long after it entered
+	started atomic.Int64 // how long after it entered, plus the time that it has been Away
+	away    atomic.Int32
 	used    atomic.Int64
 	heavy   atomic.Bool
 	turn    chan struct{} // closed once it has a turn
+
+	mu   sync.Mutex
+	left time.Time // when it last went Away
 }
 
 // Enter admits a query, which must Leave or Finish. It stops waiting when ctx ends.
@@ -128,6 +132,29 @@ func (g *Gate) Enter(ctx context.Context, name string, class Class) (*Pass, erro
 func (p *Pass) Restart() {
 	p.release()
 	p.started.Store(int64(time.Since(p.entered)))
+}
+
+// Away stops the query's clock until back is called, while it waits for other nodes. They
+// have turns of their own. If it took one here, the queries that wait for one slow shard
+// would have them all, and those whose shards have answered could not finish.
+func (p *Pass) Away() (back func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.away.Add(1) == 1 {
+		p.left = time.Now()
+	}
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.away.Load() == 1 {
+			p.started.Add(int64(time.Since(p.left)))
+		}
+		p.away.Add(-1)
+	}
+}
+
+func (p *Pass) slow() bool {
+	return p.away.Load() == 0 && time.Since(p.entered)-time.Duration(p.started.Load()) > heavyAfter
 }
 
 func (p *Pass) release() {
@@ -163,7 +190,7 @@ func (p *Pass) claim(bytes int64) error {
 	if large {
 		ceiling = ceilings[p.class].large
 	}
-	if large || p.heavy.Load() || time.Since(p.entered)-time.Duration(p.started.Load()) > heavyAfter {
+	if large || p.heavy.Load() || p.slow() {
 		p.awaitTurn()
 	}
 	if p.ctx.Err() != nil {

@@ -58,6 +58,27 @@ func TestANoisyTenantStarvesNeitherLightQueriesNorOtherTenants(t *testing.T) {
 	})
 }
 
+func TestOnlyTimeSpentHereMakesAQueryHeavy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(memory, 1)
+		hog, p := enter(t, g, "a"), enter(t, g, "a")
+		require.NoError(t, hog.Charge(memory/8))
+		time.Sleep(heavyAfter / 2)
+		first, second := p.Away(), p.Away()
+		time.Sleep(time.Second)
+		first()
+		time.Sleep(time.Second)
+		require.True(t, charging(p, 1)())
+		second()
+		require.True(t, charging(p, 1)())
+		time.Sleep(heavyAfter)
+		runs := charging(p, 1)
+		require.False(t, runs())
+		hog.Leave()
+		require.True(t, runs())
+	})
+}
+
 func TestClientsCannotStarveRules(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(memory, 1)

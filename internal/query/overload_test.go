@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"pail/internal/admit"
 	"pail/internal/catalog"
+	"pail/internal/keys"
 	"pail/internal/refusal"
 	"pail/internal/shard"
 	"pail/internal/signal"
@@ -64,4 +66,35 @@ func TestStarvedShardsSlowTheReadsAtTheDoor(t *testing.T) {
 func TestRulesAreNotShed(t *testing.T) {
 	refused, crowded := flood(t, admit.Rule)
 	require.Zero(t, refused+crowded)
+}
+
+// lateShards takes as many seconds as the first byte of a scan says.
+type lateShards struct{}
+
+func (lateShards) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	time.Sleep(time.Duration(req.Body[0]) * time.Second)
+	return req.Body, nil
+}
+
+func TestReadsThatWaitForAShardHoldUpNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t, catalog.Snapshot{}, lateShards{})
+		r.Gate = admit.NewGate(1<<20, 1)
+		read := func(scans ...byte) {
+			_, err := r.Read(t.Context(), signal.Query{Keys: keys.All}, func(ctx context.Context, s signal.Scanner) (err error) {
+				for _, seconds := range scans {
+					_, failure := s.Scan(ctx, keys.All, []byte{seconds})
+					err = errors.Join(err, failure)
+				}
+				return err
+			})
+			assert.NoError(t, err)
+		}
+		var stuck sync.WaitGroup
+		defer stuck.Wait()
+		stuck.Go(func() { read(1, 20) })
+		start := time.Now()
+		read(2)
+		require.Equal(t, 2*time.Second, time.Since(start))
+	})
 }

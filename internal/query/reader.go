@@ -212,6 +212,7 @@ func (s *session) unserved(r keys.Range) (pieces []keys.Range) {
 }
 
 func (s *session) scan(ctx context.Context, pieces []keys.Range, body []byte) ([][]byte, error) {
+	defer s.pass.Away()()
 	return round.Map(ctx, pieces, func(ctx context.Context, piece keys.Range) ([]byte, error) {
 		req := s.request
 		req.Keys, req.Body = piece, body
