@@ -104,7 +104,7 @@ model of five nodes and a store that is 1.6 s behind, 6% of the store's answers 
 The first guess was that reads of blocks took all of a node's 512 connections. They could, and now have their own. But nodes
 that only ingest, and read no blocks, had timed out too.
 
-### Run to the end, it still fails
+### Run to the end, it still failed
 
 The same seed was then run to its end three times, side by side, each on two cores of a crowded machine. **All three
 failed, with the fixes as without.** A minute after the last fault, some nodes had not both taken a write and answered
@@ -120,6 +120,22 @@ The audits ran this time: no write was lost and no answer was wrong. The load go
 attempts to write were acknowledged, and over half of the reads got 429, mostly for want of CPU. So the cluster sheds
 reads and does not stand still, but the rule is broken, and three runs do not show that the fixes helped with it.
 Whether service would have returned later is not known.
+
+### With reads held back at the door, it passes
+
+Most of the CPU went to reads that some shard then refused. [overload.md](overload.md#reads-held-back-at-the-door) has the causes and
+the changes. The check, its seed and its two cores are the same. The last three ran side by side.
+
+| Build | Kills | Every node served, after the last fault | Reads answered until then | Violations |
+|---|---|---|---|---|
+| 5c94ed3, before | 170 | not within a minute | none | 8 `incident` |
+| 4704837 | 172 | after 12 s | 25% | none |
+| 4704837 | 170 | after 14 s | 24% | none |
+| 4704837 | 172 | after 16 s | 25% | none |
+
+Ten more runs of builds on the way there came to their end. All passed, after 9 to 50 s. Over a whole run, 60 to 66% of reads are
+now answered, and 30% were before. Two cores are still too few for this load: three reads in four are refused while the nodes
+recover, and some take over 15 s. These builds also have other fixes, such as cd68c49, and no run tells their share apart.
 
 ## A refusal that blamed compaction
 

@@ -47,10 +47,63 @@ nodes restarted.
 The largest gain came after that, from not starting again when compaction passes. At scale 0.075, on a
 faster machine, the write-then-read p99 went from 18 s to 566 ms with 93% of the cores busy.
 
+## Reads: held back at the door
+
+Eight nodes on two cores [stopped answering reads](history-checker.md#a-run-that-starved), with both cores busy. It needs no fault:
+`pail-lab check --seconds 240 --faults none --rate 90` with the same nodes does it. Profiles and dumps of goroutines showed this:
+
+| Waste | How we saw it | Now |
+|---|---|---|
+| Each shard refused scans by itself. A read asks up to 18 shards, so nearly every read lost one, after the others had done their work | Fewer answers each minute, at the same CPU | A shard says that it is short of CPU, and answers. `admit.Turnstile` limits the reads at the node that the client called |
+| A tenant could have 48 reads under way on each node before any was shed | Reads took 4 s, pings were late, and live owners counted as down | The limit goes down to one read for each core, and at least two |
+| Some 700 blocks of a few kilobytes were decompressed again by every scan | Decoding was 38% of the nodes' CPU, and scans of blocks of metrics 30% | Small blocks are kept decoded. Those scans then took 5 to 15% |
+| Thousands of slow scans each sent a sign every 50 ms, and looked at their tail after every commit | Over a fifth of an ingester's CPU; 11% of all in `cover` | A starved node signs every 250 ms, a long wait looks ever less often, and a running scan is not hedged in a crowd |
+| Reads that waited for a loading shard became heavy, and took all turns of the node that they came in by | 3,700 replies waiting for a turn, and reads of 20 s | Waiting for shards does not count |
+
+The collector took 3 to 5%, so we left it alone.
+
+One run each, with three times the check's usual load and no faults. About 450 reads a second are offered, and they grow dearer as rows pile up.
+
+| | Reads/s after 220 s | Their median | Writes/s | Every node served |
+|---|---|---|---|---|
+| Shedding at every shard, 5c94ed3 | 40 | 4.4 s | 104 | not within a minute |
+| A limit at the door | 82 | 1.1 s | 122 | not within a minute |
+| And small blocks of metrics and spans kept decoded | 110 | 0.9 s | 121 | after 32 s |
+| And of logs, fewer signs, half the least limit, no stand-ins for slow owners | 148 | 0.6 s | 125 | after 37 s |
+
+A read first waited 2 s for a place. Under a lasting overload the newest go first, so an older one was only refused later, and
+its client had fewer tries. It now waits 500 ms. A read gives up its place after 3 s, or those stuck on one dead node would hold all.
+
+A healthy cluster does not notice. Scale 0.03 for 60 s on four cores, three runs each by turns, in ms:
+
+| | Ack p99 | Write-then-read p99 | Rule p99 | Log search p50 | Cores |
+|---|---|---|---|---|---|
+| Before, 1345bbb | 275, 278, 273 | 280, 275, 269 | 11.7, 10.3, 9.9 | 9.9, 10.3, 9.0 | 1.38, 1.34, 1.30 |
+| After | 267, 269, 267 | 282, 275, 273 | 9.5, 10.1, 9.5 | 10.0, 13.6, 13.9 | 1.35, 1.30, 1.36 |
+
+The searches of logs may be slower. A run has only about 140 of them.
+
+### Not solved: writes that leave reads nothing
+
+When indexing alone fills the query nodes, holding back reads frees nothing. Six ingesters and three query nodes shared two cores at
+scale 0.06, which offers 1,440 writes and about 118 queries a second. The generator had two other cores.
+
+| | Writes/s | Queries/s |
+|---|---|---|
+| Before, 1345bbb | 1,447, 1,441 | 16, 40 |
+| After, 4704837 | 1,435, 1,286 | 34, 61 |
+| A trial: loading excuses a node only in its first 15 s | 1,079 | 107 |
+
+Five runs of builds in between gave from 10 to 113 queries a second, so the first two rows may not differ. In the worst, two of
+the three query nodes were loading a shard for over a minute. So they never said that they lagged, the writes were not slowed, and the
+loading got no CPU. The trial breaks that loop. It is one run, and is not in Pail: its cost to acknowledgements while all
+query nodes restart has not been measured.
+
 ## Wrong guesses
 
 - We timed the lag by heartbeats. A follower that is far behind sees few of those, so it hardly ever
   complained. Now every message is stamped, and one that is still being indexed counts too.
 - We doubled the patience of hedges while the store was slow. That failed the outage test, and was dropped.
-- We shed writes by the time they took. A slow bucket looks the same, so the valve also times how long a
+- We shed writes by the time they took. A slow bucket looks the same, so `admit.CPU` also times how long a
   goroutine waits for a core.
+- We thought that a limit on reads would be enough. It doubled the answers, and the check still failed until reads were cheaper too.
