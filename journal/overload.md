@@ -93,10 +93,11 @@ scale 0.06, which offers 1,440 writes and about 118 queries a second. The genera
 | Before, 1345bbb | 1,447, 1,441 | 16, 40 |
 | After, 4704837 | 1,435, 1,286 | 34, 61 |
 | A trial: loading excuses a node only in its first 15 s | 1,079 | 107 |
+| A trial on an earlier build: loading is no excuse | 1,037 | 103 |
 
-Five runs of builds in between gave from 10 to 113 queries a second, so the first two rows may not differ. In the worst, two of
+Four runs of builds in between gave from 10 to 113 queries a second, so the first two rows may not differ. In the worst, two of
 the three query nodes were loading a shard for over a minute. So they never said that they lagged, the writes were not slowed, and the
-loading got no CPU. The trial breaks that loop. It is one run, and is not in Pail: its cost to acknowledgements while all
+loading got no CPU. The trials break that loop. Each is one run, and neither is in Pail: the cost to acknowledgements while all
 query nodes restart has not been measured.
 
 ## Wrong guesses
