@@ -85,6 +85,8 @@ func race[T any](ctx context.Context, c *Client, what call, next func() attempt[
 					time.AfterFunc(Linger, r.cancelAll)
 				}
 				return o.value, o.err
+			case len(r.flights) > 0 && errors.Is(o.err, context.DeadlineExceeded):
+				// It hung, and has its successors already. A backoff would only delay the next.
 			case o.flight.cancel != nil: // not one that was replaced
 				timer.Reset(r.failed(o.err))
 			}
