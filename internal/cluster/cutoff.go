@@ -20,7 +20,7 @@ var errCutOff = refusal.Unavailable.Errorf("this node is cut off from most of th
 // the checkpoint soon lists only a few nodes, and all serve again.
 func (c *Cluster) CutOff() error {
 	cp := c.Catalog.Current()
-	if len(cp.Members) <= manyMembers {
+	if len(cp.Members) <= manyMembers || c.draining.Load() {
 		return nil
 	}
 	_, listed := cp.Member(c.Self.Node)

@@ -194,38 +194,37 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 	}
 }
 
-// holders returns the nodes to ask about r, the best first: those serving it,
-// or failing that its owners, or failing that those of either that are only slow.
+// holders returns the nodes to ask about r, the best first: those serving it. Failing that,
+// those that are only slow to, and then its owners, for which a scan is much more work.
 func (c *Cluster) holders(kind signal.Kind, r keys.Range) (nodes []commit.Writer) {
 	s := c.Catalog.Current().ShardsIn(kind, r)[0]
-	for _, ids := range [][]commit.NodeID{s.Serving, s.Owners} {
-		var up []contact
+	add := func(ids []commit.NodeID, fit func(contact) bool) {
+		var found []contact
 		for _, id := range ids {
-			if p := c.contact(id); !p.down && !slices.Contains(nodes, p.Writer) {
-				up = append(up, p)
+			if p := c.contact(id); fit(p) && !slices.Contains(nodes, p.Writer) {
+				found = append(found, p)
 			}
 		}
-		// The first is preferred while both are idle, so that one cache serves the blocks.
-		cost := func(p contact) int {
-			if p.pinging {
-				return 1 << 20
-			}
-			return p.scans / 2
-		}
-		slices.SortStableFunc(up, func(a, b contact) int { return cmp.Compare(cost(a), cost(b)) })
-		for _, p := range up {
+		slices.SortStableFunc(found, func(a, b contact) int { return cmp.Compare(a.cost(), b.cost()) })
+		for _, p := range found {
 			nodes = append(nodes, p.Writer)
-		}
-		if len(nodes) > 0 {
-			return nodes
 		}
 	}
-	for _, id := range slices.Concat(s.Serving, s.Owners) {
-		if p := c.contact(id); !p.lost && !slices.Contains(nodes, p.Writer) {
-			nodes = append(nodes, p.Writer)
-		}
+	up, there := func(p contact) bool { return !p.down }, func(p contact) bool { return !p.lost }
+	if add(s.Serving, up); len(nodes) == 0 {
+		add(s.Serving, there)
+		add(s.Owners, up)
+		add(s.Owners, there)
 	}
 	return nodes
+}
+
+// cost orders the holders of a range. The first is preferred while both are idle, so that one cache serves the blocks.
+func (p contact) cost() int {
+	if p.pinging {
+		return 1 << 20
+	}
+	return p.scans / 2
 }
 
 // standIn returns the query node, if any is left, that all nodes would pick next for r.

@@ -25,9 +25,8 @@ type halfLoaded struct {
 func (h *halfLoaded) Scan(_ context.Context, req shard.Request) ([]byte, error) {
 	if req.Keys.Lo == 0 && !h.loaded {
 		return nil, errors.New("still loading")
-	} else if len(req.Body) > 0 {
-		h.scans.Add(1)
 	}
+	h.scans.Add(1)
 	return req.Body, nil
 }
 

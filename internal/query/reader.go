@@ -191,38 +191,40 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 	if !s.request.Keys.Covers(r) {
 		return nil, fmt.Errorf("a scan of %s strays outside its query's keys %s", r, s.request.Keys)
 	}
-	pieces := s.Pieces(r)
-	// Shards that are still loading are waited for first. Otherwise a read across all
-	// services would scan all the rest only to be refused, and again with each retry.
-	if loading := s.unserved(r); len(loading) > 0 && len(pieces) > 1 {
-		if _, err := s.scan(ctx, loading, nil); err != nil {
-			return nil, err
-		}
-	}
-	return s.scan(ctx, pieces, body)
-}
-
-func (s *session) unserved(r keys.Range) (pieces []keys.Range) {
-	for _, shard := range s.cp.ShardsIn(s.request.Kind, r) {
-		if len(shard.Serving) == 0 {
-			pieces = append(pieces, shard.Keys.Clip(r))
-		}
-	}
-	return pieces
-}
-
-func (s *session) scan(ctx context.Context, pieces []keys.Range, body []byte) ([][]byte, error) {
 	defer s.pass.Away()()
-	return round.Map(ctx, pieces, func(ctx context.Context, piece keys.Range) ([]byte, error) {
-		req := s.request
-		req.Keys, req.Body = piece, body
-		reply, err := s.shards.Scan(ctx, req)
-		if err != nil {
-			s.note(err)
+	// Shards that are still loading go first. Otherwise a read across all services
+	// would scan all the rest only to be refused, and again with each retry. A read
+	// that compaction has overtaken starts all at once, so that it is not overtaken again.
+	shards := s.cp.ShardsIn(s.request.Kind, r)
+	var loading, served []int
+	for i, shard := range shards {
+		if len(shard.Serving) == 0 && !signal.Restarted(ctx) {
+			loading = append(loading, i)
+		} else {
+			served = append(served, i)
+		}
+	}
+	replies := make([][]byte, len(shards))
+	for _, group := range [][]int{loading, served} {
+		if err := round.Each(ctx, group, len(group), func(ctx context.Context, i int) (err error) {
+			replies[i], err = s.scan(ctx, shards[i].Keys.Clip(r), body)
+			return err
+		}); err != nil {
 			return nil, err
 		}
-		return reply, s.pass.Charge(replyCost * int64(len(reply)))
-	})
+	}
+	return replies, nil
+}
+
+func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]byte, error) {
+	req := s.request
+	req.Keys, req.Body = piece, body
+	reply, err := s.shards.Scan(ctx, req)
+	if err != nil {
+		s.note(err)
+		return nil, err
+	}
+	return reply, s.pass.Charge(replyCost * int64(len(reply)))
 }
 
 func (s *session) Charge(bytes int64) error { return s.pass.Charge(bytes) }

@@ -38,8 +38,7 @@ type Request struct {
 	Snapshot catalog.Snapshot
 	// Patience is how long covering the snapshot may take.
 	Patience time.Duration
-	// Body is the signal's own request. Without one, the snapshot is only covered.
-	Body []byte
+	Body     []byte
 	// Started, which may be nil, is called once the snapshot is covered.
 	Started func()
 	// Starved, which may be nil, is called if a node that is asked is short of CPU.
@@ -59,10 +58,6 @@ func (s *Server) Scan(ctx context.Context, req Request) ([]byte, error) {
 		h, v, visible, err := s.cover(ctx, req)
 		if err != nil {
 			return nil, err
-		}
-		if len(req.Body) == 0 {
-			h.unpin(v)
-			return nil, nil
 		}
 		reply, gone := s.scanPinned(ctx, req, h, v, visible, pass)
 		if !errors.Is(gone, bucket.ErrNotFound) {
@@ -99,6 +94,13 @@ func (s *Server) scanPinned(ctx context.Context, req Request, h *holding, v *ver
 	if pass.Restart(); req.Started != nil {
 		req.Started()
 	}
+	var cold func() (func(), error)
+	if !h.warm.Load() {
+		cold = func() (func(), error) {
+			defer pass.Away()()
+			return s.cold.enter(ctx, req)
+		}
+	}
 	tenant := signal.TenantOf(req.Tenant)
 	return h.tail.Scan(ctx, signal.View{
 		Tenant:  req.Tenant,
@@ -106,6 +108,7 @@ func (s *Server) scanPinned(ctx context.Context, req Request, h *holding, v *ver
 		Visible: visible.has,
 		Expired: v.cp.Stored.Add(-v.cp.Retention.Of(req.Tenant)).UnixMilli(),
 		Charge:  pass.Charge,
+		Cold:    cold,
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {
 			for _, b := range v.blocks {
 				if b.MaxTime < minTime {

@@ -31,7 +31,9 @@ const (
 	tick = 100 * time.Millisecond
 	// keepUnowned is how long a range that this node does not own outlives its last scan.
 	keepUnowned = 10 * time.Second
+	tidyEvery   = 2 * tick
 	shedEvery   = 5 * time.Second
+	longLoad    = 15 * time.Second
 	// overtakenFor is how long a holding may lack commits that are compacted. It is less than the sweeper's grace.
 	overtakenFor = 15 * time.Second
 )
@@ -61,6 +63,7 @@ type Server struct {
 	life     context.Context
 	follower follower
 	strain   strain
+	cold     coldTurns
 	work     sync.WaitGroup
 
 	arranging sync.Mutex // held while holdings are made, replaced or dropped
@@ -69,6 +72,8 @@ type Server struct {
 	used      atomic.Int64 // by the tails
 	lastFull  atomic.Int64 // when they last had no room, in Unix nanoseconds
 	proven    atomic.Bool
+	// loadingFor is how many times in a row tidy has found some range loading.
+	loadingFor atomic.Int64
 
 	mu    sync.Mutex
 	known catalog.Snapshot
@@ -79,7 +84,7 @@ type Server struct {
 
 // NewServer returns a Server that works while Run runs, which must be given life.
 func NewServer(life context.Context, cfg Config) *Server {
-	s := &Server{Config: cfg, life: life}
+	s := &Server{Config: cfg, life: life, cold: newColdTurns(new(admit.CPU).Short)}
 	s.strain.turns = make(chan struct{}, strainedScans)
 	s.holdings.Store(new([]*holding))
 	metrics := promauto.With(cfg.Registerer)
@@ -149,8 +154,13 @@ func (s *Server) CaughtUp() bool {
 	return true
 }
 
-// Loading reports whether some range has yet to catch up for the first time.
+// Loading reports whether some range has yet to catch up for the first time, and should soon.
+// If the node has been loading for long, it is the writes that leave it no time.
 func (s *Server) Loading() bool {
+	return s.loading() && time.Duration(s.loadingFor.Load())*tidyEvery < longLoad
+}
+
+func (s *Server) loading() bool {
 	return slices.ContainsFunc(s.all(), func(h *holding) bool { return !h.loaded.Load() })
 }
 
@@ -169,7 +179,10 @@ func (s *Server) Run(ctx context.Context) {
 // tidy trims the tails, and keeps their memory within bounds.
 func (s *Server) tidy(ctx context.Context) {
 	var shed time.Time
-	for round.Sleep(ctx, 2*tick) {
+	for round.Sleep(ctx, tidyEvery) {
+		if s.loadingFor.Add(1); !s.loading() {
+			s.loadingFor.Store(0)
+		}
 		var used int64
 		for _, h := range s.all() {
 			h.trim()

@@ -194,6 +194,7 @@ type onePiece struct {
 	tail   signal.Tail
 	blocks []signal.Block
 	refuse error // of any charge
+	cold   func() (func(), error)
 }
 
 func (onePiece) Charge(int64) error { return nil }
@@ -206,6 +207,7 @@ func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]b
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  func(_, _ int64) []signal.Block { return p.blocks },
 		Charge:  func(int64) error { return p.refuse },
+		Cold:    p.cold,
 	}, request)
 	return [][]byte{reply}, err
 }

@@ -77,14 +77,17 @@ func (s shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	return query.Piece{Scan: scan, Charge: v.Charge}.Answer(ctx, request)
 }
 
+// Warm loads the last few minutes first, since they are all that most queries need.
 func (s shard) Warm(ctx context.Context, blocks []signal.Block) error {
-	loader := s.NewLoader()
-	if !loader.Cold() {
-		return nil
+	for _, from := range []func() int64{s.Recent, s.Horizon} {
+		loader := s.NewLoader(from())
+		if loader.From >= loader.Until {
+			continue
+		}
+		if err := block.Replay(ctx, s.hasher, blocks, loader.From, loader.Until, loader.Add); err != nil {
+			return err
+		}
+		loader.Finish()
 	}
-	if err := block.Replay(ctx, s.hasher, blocks, loader.Horizon, loader.Add); err != nil {
-		return err
-	}
-	loader.Finish()
 	return nil
 }

@@ -3,6 +3,7 @@ package metrics
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -148,6 +149,32 @@ func TestTheLastHourNeedsNoBlocks(t *testing.T) {
 		reads, _ = b.blockReads()
 		require.NotZero(t, reads)
 	}
+}
+
+func TestTheLastMinutesAreWarmedFirst(t *testing.T) {
+	t.Parallel()
+	b := newBench(t, nil)
+	for range 20 {
+		b.now += minute
+		b.write(scrape(b.now, 0, 10))
+		b.compact()
+	}
+	blocks := b.Blocks()
+	oldest := slices.MinFunc(blocks, func(a, b signal.Block) int { return cmp.Compare(a.Contents().MaxTime, b.Contents().MaxTime) })
+	clear(oldest.(*signaltest.Block).Data)
+	tail := newAt(&b.now).NewTail(keys.All, blocks)
+	require.Error(t, tail.(signal.Warmer).Warm(t.Context(), blocks))
+
+	errCold := errors.New("cold")
+	ask := func(text string) error {
+		statement, err := query.Parse(query.Query{Text: text, Start: b.now, End: b.now})
+		require.NoError(t, err)
+		scanner := onePiece{tail: tail, blocks: blocks, cold: func() (func(), error) { return nil, errCold }}
+		_, err = query.Client{Scanner: scanner, Hasher: hasher, Tenant: tenant}.Evaluate(t.Context(), statement)
+		return err
+	}
+	require.NoError(t, ask("sum_over_time(m[5m])"))
+	require.ErrorIs(t, ask("sum_over_time(m[10m])"), errCold)
 }
 
 func TestASmallBlockIsDecodedOnce(t *testing.T) {

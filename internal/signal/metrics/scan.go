@@ -45,6 +45,13 @@ func (s shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit 
 
 // scanBlocks reads blocks in parallel, and calls take with one row at a time.
 func (s shard) scanBlocks(ctx context.Context, v signal.View, f *series.Filter, take func(*block.Row) error) error {
+	if v.Cold != nil {
+		done, err := v.Cold()
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
 	var mu sync.Mutex
 	return round.Each(ctx, v.Blocks(f.MinTime, f.MaxTime), parallelBlocks, func(ctx context.Context, b signal.Block) error {
 		return block.Scan(ctx, s.hasher, b, v, f, func(r *block.Row) error {

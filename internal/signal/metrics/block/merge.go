@@ -52,10 +52,10 @@ func Weigh(ctx context.Context, b signal.Block) (int64, error) {
 	return texts + rest, err
 }
 
-// Replay calls add, in the order of rows, with at least the points of blocks from a time on.
-func Replay(ctx context.Context, h *keys.Hasher, blocks []signal.Block, from int64, add func(f *series.Family, jobKeys keys.Range, id uint64, set []byte, points series.Points)) error {
+// Replay calls add, in the order of rows, with at least the points of blocks between two times.
+func Replay(ctx context.Context, h *keys.Hasher, blocks []signal.Block, from, until int64, add func(f *series.Family, jobKeys keys.Range, id uint64, set []byte, points series.Points)) error {
 	k := keyer{hasher: h}
-	blocks = slices.DeleteFunc(slices.Clone(blocks), func(b signal.Block) bool { return b.Contents().MaxTime < from })
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(b signal.Block) bool { return b.Contents().MaxTime < from || b.Contents().MinTime > until })
 	return join(ctx, blocks, from, func(f *series.Family, set []byte, points series.Points) error {
 		jobKeys, id := k.identify(f, set)
 		add(f, jobKeys, id, set, points)

@@ -15,8 +15,8 @@ const maxLoadPoints = 1 << 19
 // Loader puts compacted points back into a tail's runs.
 type Loader struct {
 	tail *Tail
-	// Horizon is the time from which points are wanted.
-	Horizon int64
+	// Points are wanted from From on, and before Until, from which on the runs are complete.
+	From, Until int64
 
 	family  series.Family
 	jobKeys keys.Range
@@ -35,14 +35,13 @@ type loaded struct {
 }
 
 // NewLoader returns a Loader, which ends with Finish.
-func (t *Tail) NewLoader() *Loader { return &Loader{tail: t, Horizon: t.Horizon()} }
-
-// Cold reports whether some compacted points from the horizon on may be missing.
-func (l *Loader) Cold() bool { return l.tail.cold.Load() > l.Horizon }
+func (t *Tail) NewLoader(from int64) *Loader {
+	return &Loader{tail: t, From: from, Until: t.cold.Load()}
+}
 
 // Add takes normal points of a series. It is quickest if families come whole.
 func (l *Loader) Add(f *series.Family, jobKeys keys.Range, id uint64, set []byte, points series.Points) {
-	points = points.Between(l.Horizon, math.MaxInt64)
+	points = points.Between(l.From, l.last())
 	if points.Len() == 0 || !l.tail.keys.Contains(series.Key(jobKeys, id)) {
 		return
 	}
@@ -58,10 +57,18 @@ func (l *Loader) Add(f *series.Family, jobKeys keys.Range, id uint64, set []byte
 	l.batch = append(l.batch, s)
 }
 
-// Finish says that every compacted point from the horizon on has been added.
+// last returns the time of the last point wanted.
+func (l *Loader) last() int64 {
+	if l.Until == math.MaxInt64 { // which stands for never
+		return l.Until
+	}
+	return l.Until - 1
+}
+
+// Finish says that every compacted point that was wanted has been added.
 func (l *Loader) Finish() {
 	l.flush()
-	l.tail.cold.Store(min(l.tail.cold.Load(), l.Horizon))
+	l.tail.cold.Store(min(l.tail.cold.Load(), l.From))
 }
 
 func (l *Loader) flush() {
@@ -108,9 +115,12 @@ func (l *Loader) findPlaces(s *service, f *family, batch []loaded) {
 func (l *Loader) encode(batch []loaded) (runs []run) {
 	const spans = cacheSpan/sealAfter + 1
 	for i := range spans {
-		from, to := l.Horizon+i*sealAfter, l.Horizon+(i+1)*sealAfter-1
+		from, to := l.From+i*sealAfter, l.From+(i+1)*sealAfter-1
 		if i == spans-1 {
 			to = math.MaxInt64
+		}
+		if from >= l.Until {
+			break
 		}
 		l.writer.reset()
 		for _, s := range batch {

@@ -13,6 +13,8 @@ const (
 	minute = int64(time.Minute / time.Millisecond)
 	// cacheSpan covers a panel of an hour, the window of its first step, and some slack.
 	cacheSpan = 70 * minute
+	// recentSpan covers the window of most rules.
+	recentSpan = 6 * minute
 	// Each Trim makes a run. Every fanIn runs of one level are merged, and all
 	// open runs are merged and sealed once the oldest is sealAfter old.
 	fanIn     = 4
@@ -28,6 +30,9 @@ func (t *Tail) Trim(fate func(signal.Ref) signal.Fate) {
 
 // Horizon returns the time before which points are not worth caching.
 func (t *Tail) Horizon() int64 { return max(t.now()-cacheSpan, t.dropped.Load()) }
+
+// Recent returns the time from which points are most worth caching.
+func (t *Tail) Recent() int64 { return max(t.now()-recentSpan, t.Horizon()) }
 
 // Shed gives up the older half of the cached points.
 func (t *Tail) Shed() {
