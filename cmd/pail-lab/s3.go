@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"pail/internal/lab/check"
 	"pail/internal/lab/faults"
 	"pail/internal/lab/s3"
 )
@@ -19,6 +20,7 @@ type s3Command struct {
 	Dir     string   `help:"Keep the objects in this directory, not in memory."`
 	Seed    uint64   `default:"1" help:"The seed of the delays and faults."`
 	Servers []string `placeholder:"URL" help:"Hold nothing, and spread the bucket over these stand-ins instead."`
+	Links   bool     `hidden:"" help:"Open and cut links to the store when a check asks."`
 }
 
 func (c *s3Command) handler() (http.Handler, error) {
@@ -45,5 +47,8 @@ func (c *s3Command) Run(ctx context.Context) error {
 	ballast := make([]byte, 1<<30)
 	defer runtime.KeepAlive(ballast)
 	fmt.Fprintf(os.Stderr, "serving s3://%s?endpoint=http://%s with the profile %s\n", s3.BucketName, listener.Addr(), c.Profile)
-	return s3.Serve(ctx, listener, server)
+	if c.Links {
+		return check.ServeStore(ctx, listener, server)
+	}
+	return s3.Serve(ctx, listener, server, 0)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"pail/internal/lab/launch"
@@ -31,12 +32,15 @@ type Link struct {
 
 	listener    net.Listener
 	reservation io.Closer
+	places      *places // nil for no bound
 
 	mu      sync.Mutex
 	changed sync.Cond
 	cuts    map[string]Cut // by caller, and under everyone
 	open    map[net.Conn]bool
 	singled int
+	reset   chan struct{} // closed while the link is Reset for everyone
+	starved error
 }
 
 // NewLink returns a Link that has an address. Connections wait until Forward is called.
@@ -50,7 +54,7 @@ func NewLink() (*Link, error) {
 	if err != nil {
 		return nil, errors.Join(err, reservation.Close())
 	}
-	l := &Link{listener: listener, reservation: reservation, cuts: map[string]Cut{}, open: map[net.Conn]bool{}}
+	l := &Link{listener: listener, reservation: reservation, cuts: map[string]Cut{}, open: map[net.Conn]bool{}, reset: make(chan struct{})}
 	l.changed.L = &l.mu
 	return l, nil
 }
@@ -60,18 +64,53 @@ func (l *Link) Address() string { return l.listener.Addr().String() }
 
 // Forward carries connections to a host and port until Close.
 func (l *Link) Forward(target string) {
+	l.forward(func() (net.Conn, error) { return net.Dial("tcp", target) })
+}
+
+func (l *Link) forward(dial func() (net.Conn, error)) {
 	for {
 		caller, err := l.listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil: // such as a shortage of descriptors, which must not cut the link for good
+			l.noteIfStarved(err)
 			time.Sleep(10 * time.Millisecond)
 		default:
-			go l.carry(caller, target)
+			l.admit(caller, dial)
 			l.awaitSound()
 		}
 	}
+}
+
+// admit carries a connection once it has a place. Meanwhile later ones queue in the kernel. A reset waits for no place.
+func (l *Link) admit(caller net.Conn, dial func() (net.Conn, error)) {
+	l.mu.Lock()
+	reset := l.reset
+	l.mu.Unlock()
+	if !l.places.take(reset) {
+		_ = caller.Close()
+		return
+	}
+	go func() {
+		defer l.places.free()
+		l.carry(caller, dial)
+	}()
+}
+
+func (l *Link) noteIfStarved(err error) {
+	if errors.Is(err, syscall.EMFILE) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.starved = err
+	}
+}
+
+// Starved returns an error if the link ever lacked a descriptor, and so made a fault that nobody had asked for.
+func (l *Link) Starved() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.starved
 }
 
 // awaitSound waits while the link is silent, so that new connections queue in the kernel and take no descriptors.
@@ -91,13 +130,18 @@ func (l *Link) Set(cut Cut) { l.SetFor(everyone, cut) }
 func (l *Link) SetFor(caller string, cut Cut) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	wasReset := l.cuts[everyone] == Reset
 	if l.cuts[caller] = cut; cut == Mended {
 		delete(l.cuts, caller)
 	}
-	if l.cuts[everyone] == Reset {
+	switch isReset := l.cuts[everyone] == Reset; {
+	case isReset && !wasReset:
+		close(l.reset)
 		for conn := range l.open {
 			_ = conn.Close()
 		}
+	case wasReset && !isReset:
+		l.reset = make(chan struct{})
 	}
 	l.changed.Broadcast()
 }
@@ -115,7 +159,7 @@ func (l *Link) Close() error {
 	return errors.Join(l.listener.Close(), l.reservation.Close())
 }
 
-func (l *Link) carry(caller net.Conn, target string) {
+func (l *Link) carry(caller net.Conn, dial func() (net.Conn, error)) {
 	defer func() { _ = caller.Close() }()
 	name := sync.OnceValue(func() string { return l.Caller(caller) })
 	l.mu.Lock()
@@ -129,8 +173,9 @@ func (l *Link) carry(caller net.Conn, target string) {
 	if !l.passes(name, false) {
 		return
 	}
-	callee, err := net.Dial("tcp", target)
+	callee, err := dial()
 	if err != nil {
+		l.noteIfStarved(err)
 		return
 	}
 	go l.copy(caller, callee, name, true)
@@ -143,7 +188,7 @@ func (l *Link) copy(to, from net.Conn, caller func() string, replies bool) {
 	buffer := make([]byte, 32<<10)
 	for {
 		n, err := from.Read(buffer)
-		if !l.passes(caller, replies) {
+		if !l.passes(caller, replies) || n == 0 && err != nil {
 			return
 		}
 		if _, failed := to.Write(buffer[:n]); failed != nil || err != nil {

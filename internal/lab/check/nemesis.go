@@ -40,8 +40,9 @@ var Faults = []Fault{Kill, KillAll, Term, Pause, Down, CutBucket, CutPeers, Part
 // victim is a node and its links.
 type victim struct {
 	*launch.Process
-	toBucket, fromPeers *Link
-	clock               *launch.Clock
+	toBucket  string // the address of a link in the store's process
+	fromPeers *Link
+	clock     *launch.Clock
 	// held is locked by the fault that the node suffers.
 	held sync.Mutex
 }
@@ -126,15 +127,25 @@ func (n *nemesis) inject(ctx context.Context, fault Fault, random *rand.Rand) {
 	case Pause:
 		n.during(ctx, event, lasts, victims[0].Pause, victims[0].Resume)
 	case Down:
-		n.outage.Lock()
-		defer n.outage.Unlock()
-		set := func(profile string) {
-			n.client.Incident(n.cluster.Store.SetProfile(context.WithoutCancel(ctx), profile))
-		}
-		n.during(ctx, event, lasts*2/3, func() { set("down") }, func() { set(n.profile) })
+		n.takeStoreDown(ctx, lasts*2/3)
 	default:
 		event.Note, event.OneWay = string(cut), cut == Mute
-		n.during(ctx, event, lasts, func() { setLinks(fault, victims, cut) }, func() { setLinks(fault, victims, Mended) })
+		n.during(ctx, event, lasts, func() { n.setLinks(ctx, fault, victims, cut) }, func() { n.setLinks(ctx, fault, victims, Mended) })
+	}
+}
+
+// takeStoreDown records an outage only if the store said that it had begun. A switch that fails is an incident.
+func (n *nemesis) takeStoreDown(ctx context.Context, lasts time.Duration) {
+	n.outage.Lock()
+	defer n.outage.Unlock()
+	set := func(profile string) bool {
+		err := n.cluster.Store.SetProfile(context.WithoutCancel(ctx), profile)
+		n.client.Incident(err)
+		return err == nil
+	}
+	defer set(n.profile) // also after a failure, of which only the reply may have been lost
+	if set("down") {
+		n.during(ctx, Event{Fault: Down}, lasts, func() {}, func() {})
 	}
 }
 
@@ -171,10 +182,10 @@ func (n *nemesis) partition(ctx context.Context, random *rand.Rand, cut Cut, las
 	n.during(ctx, event, lasts, func() { set(cut) }, func() { set(Mended) })
 }
 
-func setLinks(fault Fault, victims []*victim, cut Cut) {
+func (n *nemesis) setLinks(ctx context.Context, fault Fault, victims []*victim, cut Cut) {
 	for _, v := range victims {
 		if fault != CutPeers {
-			v.toBucket.Set(cut)
+			n.client.Incident(n.cluster.Store.SetLink(context.WithoutCancel(ctx), v.toBucket, string(cut)))
 		}
 		if fault != CutBucket {
 			v.fromPeers.Set(cut)

@@ -48,7 +48,7 @@ type Config struct {
 // error means that there is no verdict.
 func Run(ctx context.Context, config Config) (report Report, err error) {
 	config.Cluster.Ingesters, config.Cluster.Queriers, config.Cluster.Logs = 0, 0, config.Dir
-	config.Cluster.StoreArgs = append(slices.Clone(config.Cluster.StoreArgs), "--seed", fmt.Sprint(config.Seed))
+	config.Cluster.StoreArgs = append(slices.Clone(config.Cluster.StoreArgs), "--seed", fmt.Sprint(config.Seed), "--links")
 	profile := config.Cluster.Profile
 	config.Cluster.Profile = "none"
 	client := NewClient()
@@ -100,6 +100,14 @@ func (n *nemesis) judge(ctx context.Context, config Config, watched map[string]i
 	stats, err := n.cluster.Store.Stats(ctx)
 	if err != nil {
 		return report, err
+	}
+	for _, v := range n.victims {
+		n.client.Incident(v.fromPeers.Starved())
+	}
+	if config.Remote == nil {
+		waits, err := n.cluster.Store.LinkWaits(ctx)
+		n.client.Incident(err)
+		watched["connections that waited for one of the store's descriptors"] = waits
 	}
 	history := n.client.History()
 	history.Healthy = n.profile != "hostile" && config.Remote == nil
@@ -171,19 +179,18 @@ func NodesOf(processes ...*launch.Process) (nodes []Node) {
 
 // startVictims starts the nodes, each with a link to the store and one from its peers.
 func (n *nemesis) startVictims(ctx context.Context, cluster *launch.Cluster, config Config) (err error) {
-	host := func(url string) string { return strings.TrimPrefix(url, "http://") }
 	var starting errgroup.Group
 	defer func() { err = errors.Join(err, starting.Wait()) }()
 	for _, role := range config.Roles {
 		v := &victim{}
 		n.victims = append(n.victims, v)
-		if v.toBucket, err = NewLink(); err != nil {
+		if v.toBucket, err = cluster.Store.OpenLink(ctx); err != nil {
 			return err
 		}
 		if v.fromPeers, err = NewLink(); err != nil {
 			return err
 		}
-		args := []string{"--bucket", launch.BucketAt("http://" + v.toBucket.Address()), "--advertise", v.fromPeers.Address()}
+		args := []string{"--bucket", launch.BucketAt("http://" + v.toBucket), "--advertise", v.fromPeers.Address()}
 		if v.Process, err = cluster.Define(role, args...); err != nil {
 			return err
 		}
@@ -191,8 +198,7 @@ func (n *nemesis) startVictims(ctx context.Context, cluster *launch.Cluster, con
 			return err
 		}
 		v.fromPeers.Caller = cluster.Caller
-		go v.toBucket.Forward(host(cluster.Store.URL))
-		go v.fromPeers.Forward(host(v.URL))
+		go v.fromPeers.Forward(strings.TrimPrefix(v.URL, "http://"))
 		starting.Go(func() error { return v.Restart(ctx) })
 	}
 	return nil
@@ -200,10 +206,8 @@ func (n *nemesis) startVictims(ctx context.Context, cluster *launch.Cluster, con
 
 func (n *nemesis) closeLinks() (err error) {
 	for _, v := range n.victims {
-		for _, link := range []*Link{v.toBucket, v.fromPeers} {
-			if link != nil {
-				err = errors.Join(err, link.Close())
-			}
+		if v.fromPeers != nil {
+			err = errors.Join(err, v.fromPeers.Close())
 		}
 	}
 	return err

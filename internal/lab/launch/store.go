@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
 
-const statsPath = "/_lab/stats"
+const statsPath, linksPath = "/_lab/stats", "/_lab/links"
 
 // Store controls a running S3 stand-in.
 type Store struct{ URL string }
@@ -45,6 +46,27 @@ func (s Store) Stats(ctx context.Context) (stats Stats, err error) {
 func (s Store) SetProfile(ctx context.Context, name string) error {
 	_, err := call(ctx, http.MethodPut, s.URL+"/_lab/profile", name)
 	return err
+}
+
+// OpenLink returns the address of a new link to a stand-in that was started with --links.
+func (s Store) OpenLink(ctx context.Context) (address string, err error) {
+	body, err := call(ctx, http.MethodPost, s.URL+linksPath, "")
+	return string(body), err
+}
+
+// SetLink cuts or mends such a link.
+func (s Store) SetLink(ctx context.Context, address, cut string) error {
+	_, err := call(ctx, http.MethodPut, s.URL+linksPath+"/"+address, cut)
+	return err
+}
+
+// LinkWaits returns how many connections waited for a place on those links. It fails if one ever lacked a descriptor.
+func (s Store) LinkWaits(ctx context.Context) (int, error) {
+	body, err := call(ctx, http.MethodGet, s.URL+linksPath, "")
+	if err != nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(body))
 }
 
 // Ready reports whether the node at a base URL says that it can answer.

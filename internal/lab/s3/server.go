@@ -61,8 +61,26 @@ func New(opt Options) (*Server, error) {
 }
 
 // Serve answers on l until ctx ends, and then closes every connection.
-func Serve(ctx context.Context, l net.Listener, h http.Handler) error {
-	server := &http.Server{Handler: h}
+// While more than keepAlive connections are open, each is closed after its reply,
+// so no more than that many are ever left idle. Zero keeps them all.
+func Serve(ctx context.Context, l net.Listener, h http.Handler, keepAlive int) error {
+	var open atomic.Int64
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if keepAlive > 0 && open.Load() > int64(keepAlive) {
+				w.Header().Set("Connection", "close")
+			}
+			h.ServeHTTP(w, r)
+		}),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			switch state {
+			case http.StateNew:
+				open.Add(1)
+			case http.StateClosed, http.StateHijacked:
+				open.Add(-1)
+			}
+		},
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
 		return err
