@@ -97,8 +97,8 @@ scale 0.06, which offers 1,440 writes and about 118 queries a second. The genera
 
 Four runs of builds in between gave from 10 to 113 queries a second, so the first two rows may not differ. In the worst, two of
 the three query nodes were loading a shard for over a minute. So they never said that they lagged, the writes were not slowed, and the
-loading got no CPU. The trials break that loop. Each is one run, and neither is in Pail: the cost to acknowledgements while all
-query nodes restart has not been measured.
+loading got no CPU. The trials break that loop, and each is one run. Pail now has a variant of the first: loading excuses
+a node until it has been at it for 15 s on end, however old the node is.
 
 ## Wrong guesses
 

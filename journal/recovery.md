@@ -34,8 +34,40 @@ One run each, on the same 14 cores of a shared machine.
 
 The price: when both owners of a shard hang, a stand-in begins after 3.5 s and not after 1. And a shard that was lost has a single owner for some seconds longer.
 
-What is left is real work. Half of it is queries that read blocks while the cache of metrics is warmed, at 3 ms for each row group of 8,192 series.
-Smaller row groups in fresh blocks would cut that, and cost every flush. We did not try it.
+We wrote here that what was left was real work. It was not: those runs had only 80 s of data, and 20 ingesters. Scale 1 showed two more loops.
+
+## Waiting scans kept the feeds from their work
+
+In [run 5](full-scale.md) a partition made the query nodes a little late, and they never caught up. Their profiles had 30% in `cover`.
+A scan that lacked a commit was woken by every commit, and each time compared all 400 lanes under the lock that the feed needs to add one.
+Hundreds of scans times 200 commits a second left the feed no room, so more scans waited.
+
+| Option | |
+|---|---|
+| Sleep between looks, for longer as the wait goes on (84299ac) | Simple, but a scan may oversleep its commit by a quarter of its wait |
+| **Each lane has a bell, and a scan waits for the lanes that it lacks** | No delay, and no work for other lanes' commits. In a later partition `cover` took under 1% |
+
+The same scan also fetched all that it lacked if any one commit was not on its way. And all 54 query nodes fetched the cut-off ingesters' segments
+for themselves, which filled the network of one server of the stand-in for a minute. Now a scan fetches only what is not coming, and
+large clusters use couriers for every fetch.
+
+## Queries kept the cache from being warmed
+
+In run 6 all tails were loaded half a minute after a third of the machines were lost, and yet reads failed for as long as the load lasted.
+Two nodes had not warmed their caches of metrics. Each spent 3 cores on scans that read blocks in place of the cache, at 3 ms for each row group of 8,192
+series, and **a twentieth to a tenth of a core on the warming** that would have ended that. Everywhere else, panels across all services scanned their other
+shards again with every retry, since those two shards were loaded and so counted as ready to be asked.
+
+Now only 16 such scans run at once on a node, and two if it is short of CPU. The last six minutes are warmed first, which is all that rules need. And a query
+scans its unserved shards before the others. At scale 0.1 on 14 cores, with 400 s of data, one run each:
+
+| | First right answer | From every node | Operations given up | Memory at most |
+|---|---|---|---|---|
+| Before | 59 s | 89 s | 6,522 | 24 GB |
+| After, 1cbfa37 | 27 s | 64 s | 2,963 | 18 GB |
+
+That is still slow: those cores are nearly full with no fault. Warming decodes every sample of the last 70 minutes and encodes it again, once
+for each owner. Copying the twin's cache, or making the blocks' encoding the cache's own, would avoid that. Neither is built.
 
 ## The small side of a partition
 
