@@ -1,11 +1,12 @@
-# The whole fleet, four times
+# The whole fleet, seven times
 
 ## The setup
 
 200 ingesters and 60 query nodes in three zones, on `stalls`, on virtual machines with AMD EPYC cores whose
 traffic goes through tunnels. Ten or twelve machines of 8 cores held the stand-in in memory and ran the generators.
-Ingesters had 20 machines of 6 cores. [The figures for every 10 s](../docs/results/scale-1.csv) are from the generators' progress lines.
-No run reached its end, so none has a merged report or an audit. No answer that was checked on the way was wrong.
+From run 6 on it was 24 of 4 cores. Ingesters had 20 machines of 6 cores. [The figures for every 10 s](../docs/results/scale-1.csv) are medians of the generators'
+progress lines for runs 1 to 4, and from the merged reports for 5 and 6. [Run 7](../docs/results/scale-1.json) has its whole report.
+Only the last two reached their audits, which passed. No answer in any run was wrong.
 
 | Run | Commit | Query cores | Steady | A machine lost every 10 s | A third lost at once |
 |---|---|---|---|---|---|
@@ -13,9 +14,12 @@ No run reached its end, so none has a merged report or an audit. No answer that 
 | 2 | 47ac2c0 | 160 | held for 375 s | held for 120 s | reads did not come back in 60 s |
 | 3 | 8344c57 | 160 | held for 398 s | held for 120 s | reads did not come back in 85 s |
 | 4 | 75795fc | 160 | fell behind at once | | |
+| 5 | 07592f7 | 160 | held for 200 s | held for 120 s | not reached: reads did not come back from a partition |
+| 6 | 4704837 | 160 | held for 200 s | held for 120 s | reads were still given up after 120 s |
+| 7 | 1cbfa37 | 160 | held for 200 s | held for 120 s | p99 4.5 s after 100 s, and 1.7 s after 120 s |
 
-Runs 2 to 4 ended when a server of the stand-in ran out of memory. While one shard cannot flush, no segment is
-swept, and the bucket grows by 1.7 GB a second. The generators were about a third of a machine each, and kept their rate.
+Runs 2 to 5 ended when a server of the stand-in ran out of memory. While one shard cannot flush, no segment is
+swept, and the bucket grew by 1.7 GB a second, until [losing copies were swept early](sweeping.md). The generators were about a third of a machine each, and kept their rate.
 
 ## Run 1: the start is the hardest minute
 
@@ -64,6 +68,23 @@ Commit 75795fc, with 60 + 18 nodes and the same cores for each, [ran to its end]
 It came back from the loss of a third within 50 s, by itself. The version before the fix was not run at this size, so this
 does not show that the fix was needed. [performance.md](../docs/performance.md#larger-than-one-machine) has the phases.
 
+## Runs 5 to 7: the same faults, three times
+
+These had one schedule: steady, then a machine every 10 s, a pause, wrong clocks, a partition, a whole zone, and a third across all zones.
+[recovery.md](recovery.md) has what each run taught. A rehearsal at scale 0.3 passed before run 5, and another before run 6. Neither showed what the
+next run did: the first had too few lanes, and the second too little data in its caches. We should have sized them by those two, and not by load alone.
+
+In run 5 the stand-in was part of the trouble. One server's tunnel took a whole core and queued 110 MB, and reads of its folders hung for 30 s. With 24 smaller
+servers, the machines that we looked at were a third to two thirds idle even during recovery.
+
+**Why the acknowledgement's p99 is 360 ms here, and 200 at scale 0.3 on the same machines.** More servers did not change it. Each ingest machine sends
+170 MB a second, in bursts of four copies of 2 MB. Its connections to the store showed rates of 80 to 900 Mbit/s and over a hundred retransmissions a second. So we
+blame the tunnels, and did not prove it. On such a network, fewer copies of large segments might be quicker.
+
+**What is left is capacity.** After eight minutes the query nodes need about 65 of their 160 cores, and the tunnels more. The two thirds that survive must
+also take over the shards, and hand them back when the others return. The four machines that we looked at were 92 to 98% busy. Of the query nodes' time, 35% went to queries, 15% to flushes, and 17% to
+copying tails and warming caches. That is why losing a zone, which loses no shard, still cost a minute of slow reads.
+
 ## A thousand nodes
 
 760 ingesters and 240 query nodes, each limited to one thread of Go, shared 272 cores, at 75795fc. All were ready 6.9 s
@@ -76,7 +97,6 @@ commit is two messages to each of 240 nodes that have half a core.
 
 ## What to try next
 
-- Refuse a query across all services before it starts, if one of its shards is known to be loading.
-- Pass commits on in batches, one message for each pool.
-
-Three quarters of the bucket's growth were losing copies of segments. They [no longer wait for compaction](sweeping.md#losing-copies).
+- While the CPU is short, do not give a second owner to a shard that still has one. If the lost nodes come back, that work is done twice.
+- Copy a twin's cache of metrics, instead of decoding it from blocks.
+- Send fewer copies of a segment when its size, and not the store's luck, is what takes the time.

@@ -59,14 +59,9 @@ draw("hour.svg",
      dict(title="Cost", lines={"GB": hour("memory_gb"), "cores": hour("cores")}, ys=range(0, 31, 10), **minutes),
      dict(title="Objects in the bucket", lines={"": hour("objects")}, ys=range(0, 9001, 3000), **minutes))
 
-rows = [r for r in csv.DictReader((HERE / "scale-1.csv").open()) if r["run"] == "3"]
-seconds = dict(xs=range(0, 641, 80), unit="seconds", marks=[(398, 513, "a machine every 10 s"), (551, 571, "a third")])
-
-
-def fleet(key):
-    return [(int(r["second"]), float(r[key])) for r in rows]
-
-
+fleet = timeline("scale-1.json", 1)
+seconds = dict(xs=range(0, 701, 100), unit="seconds", marks=[
+    (204, 319, "a machine every 10 s"), (342, 358, "pause"), (382, 403, "clocks"), (412, 442, "cut"), (482, 502, "a zone"), (552, 572, "a third")])
 draw("scale-1.svg",
      dict(title="p99 of each 10 s, ms; given up is 30,000", ys=[10, 100, 1000, 30000], log=True, **seconds,
           lines={"write then read": fleet("write_read_p99_ms"), "rule": fleet("rule_p99_ms"), "acknowledgement": fleet("ack_p99_ms")}),
