@@ -83,7 +83,7 @@ A healthy cluster does not notice. Scale 0.03 for 60 s on four cores, three runs
 
 The searches of logs may be slower. A run has only about 140 of them.
 
-### Not solved: writes that leave reads nothing
+### Half solved: writes that leave reads nothing
 
 When indexing alone fills the query nodes, holding back reads frees nothing. Six ingesters and three query nodes shared two cores at
 scale 0.06, which offers 1,440 writes and about 118 queries a second. The generator had two other cores.
@@ -98,7 +98,9 @@ scale 0.06, which offers 1,440 writes and about 118 queries a second. The genera
 Four runs of builds in between gave from 10 to 113 queries a second, so the first two rows may not differ. In the worst, two of
 the three query nodes were loading a shard for over a minute. So they never said that they lagged, the writes were not slowed, and the
 loading got no CPU. The trials break that loop, and each is one run. Pail now has a variant of the first: loading excuses
-a node until it has been at it for 15 s on end, however old the node is.
+a node until it has been at it for 15 s on end, however old the node is. Side by side on a shared machine, three runs without it gave 105, 101 and 10 queries
+a second, and three with it (1cbfa37) 114, 106 and 43. So the collapse is milder, at best, and not gone. When all query nodes restart on an idle machine, they are
+loaded well within the 15 s.
 
 ## Wrong guesses
 

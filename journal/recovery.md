@@ -45,7 +45,7 @@ Hundreds of scans times 200 commits a second left the feed no room, so more scan
 | Option | |
 |---|---|
 | Sleep between looks, for longer as the wait goes on (84299ac) | Simple, but a scan may oversleep its commit by a quarter of its wait |
-| **Each lane has a bell, and a scan waits for the lanes that it lacks** | No delay, and no work for other lanes' commits. In a later partition `cover` took under 1% |
+| **Each lane has a bell, and a scan waits for the lanes that it lacks** | No delay, and no work for other lanes' commits. In run 7 `cover` took about 1% |
 
 The same scan also fetched all that it lacked if any one commit was not on its way. And all 54 query nodes fetched the cut-off ingesters' segments
 for themselves, which filled the network of one server of the stand-in for a minute. Now a scan fetches only what is not coming, and
@@ -66,7 +66,10 @@ scans its unserved shards before the others. At scale 0.1 on 14 cores, with 400 
 | Before | 59 s | 89 s | 6,522 | 24 GB |
 | After, 1cbfa37 | 27 s | 64 s | 2,963 | 18 GB |
 
-That is still slow: those cores are nearly full with no fault. Warming decodes every sample of the last 70 minutes and encodes it again, once
+On an idle machine of 32 cores, with 120 s of data, all of this took the time until every node answers from 17, 26 and 14 s to 7.9, 7.9 and 6.5, by turns.
+The p99s and the cores before the kill did not change.
+
+The 64 s are still slow: those cores are nearly full with no fault. Warming decodes every sample of the last 70 minutes and encodes it again, once
 for each owner. Copying the twin's cache, or making the blocks' encoding the cache's own, would avoid that. Neither is built.
 
 ## The small side of a partition
