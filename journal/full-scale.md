@@ -66,7 +66,7 @@ keeps retrying, keeps taking the writes and answers few reads.
 
 Commit 75795fc, with 60 + 18 nodes and the same cores for each, [ran to its end](../docs/results/scale-0.3.json) and passed its audit.
 It came back from the loss of a third within 50 s, by itself. The version before the fix was not run at this size, so this
-does not show that the fix was needed. [performance.md](../docs/performance.md#larger-than-one-machine) has the phases.
+does not show that the fix was needed.
 
 ## Runs 5 to 7: the same faults, three times
 
@@ -95,8 +95,18 @@ write-then-read rose from 0.7 s to 19 s in the 40 s before the kill, and reads h
 The likely cause is in [ten-times.md](../docs/ten-times.md): with this many ingesters nearly every write is a commit, and each
 commit is two messages to each of 240 nodes that have half a core.
 
+**The second try**, at 1cbfa37, had 765 + 240 nodes on 280 cores, and [fewer commits](many-nodes.md#fewer-commits-among-very-many-ingesters). It carried scale 0.1, with a p99 of 324 to 430 ms once
+the shards had settled. It did not get over the loss of 300 nodes, which took two fifths of the query nodes.
+
+For about 55 s no checkpoint was written: no node loaded a shard as its owner, and then 1,368 proposals were rejected at once. The few nodes that tried logged the
+20 s limit of a turn. The author was probably among the dead, and its successor must connect to 1,000 nodes and survey 1,500 lanes, on a share of a core. Meanwhile stand-ins served, and their
+machines were full: a quarter of their time went to fetching commits, and a seventh to finding which were missing. Then requests to the store began to fail, and from there on 30 nodes a second
+tried to write the checkpoint and timed out. That went on after the load had ended. We do not know whether the four servers of the stand-in had failed by themselves or were only swamped.
+
 ## What to try next
 
+- Let a successor write a checkpoint that only drops the dead, before it surveys, and keep a turn that is making progress past 20 s.
+- When every attempt at the checkpoint fails, make fewer of them.
 - While the CPU is short, do not give a second owner to a shard that still has one. If the lost nodes come back, that work is done twice.
 - Copy a twin's cache of metrics, instead of decoding it from blocks.
 - Send fewer copies of a segment when its size, and not the store's luck, is what takes the time.

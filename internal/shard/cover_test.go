@@ -58,6 +58,7 @@ func TestAWaitingScanSeldomLooksAgainYetEndsWithItsLastCommit(t *testing.T) {
 			require.NoError(t, w.add(commit.ID{Lane: 3, Seq: seq}, nil, new(atomic.Int64)))
 			synctest.Wait()
 			looks[w.lastUsed] = true
+			require.LessOrEqual(t, time.Since(w.lastUsed), max(feedPatience/2, time.Duration(seq)*time.Millisecond/4), "it must notice a writer that falls silent")
 		}
 		require.Less(t, len(looks), 25)
 
@@ -76,5 +77,13 @@ func TestAScanFetchesOnlyTheCommitsThatAreNotOnTheirWay(t *testing.T) {
 		require.Equal(t, commit.ID{Lane: 2}, <-w.fetched)
 		require.NoError(t, w.add(commit.ID{Lane: 1}, nil, new(atomic.Int64)))
 		require.NoError(t, <-w.covered)
+	})
+}
+
+func TestAWaitingScanIsRefusedWhenItsPatienceEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, start := newWaitingScan(t), time.Now()
+		require.ErrorContains(t, <-w.covered, "has not arrived")
+		require.Equal(t, time.Minute, time.Since(start))
 	})
 }
