@@ -100,8 +100,8 @@ the shards had settled. It did not get over the loss of 300 nodes, which took tw
 
 For about 55 s no checkpoint was written: no node loaded a shard as its owner, and then 1,368 proposals were rejected at once. The few nodes that tried logged the
 20 s limit of a turn. The author was probably among the dead, and its successor must connect to 1,000 nodes and survey 1,500 lanes, on a share of a core. Meanwhile stand-ins served, and their
-machines were full: a quarter of their time went to fetching commits, and a seventh to finding which were missing. Then requests to the store began to fail, and from there on 30 nodes a second
-tried to write the checkpoint and timed out. That went on after the load had ended. We do not know whether the four servers of the stand-in had failed by themselves or were only swamped.
+machines were full: a quarter of their time went to fetching commits, and a seventh to finding which were missing. Then the stand-in, which had only four servers, ran out of open files, and from there on 30 nodes a second
+tried to write the checkpoint and timed out. That went on after the load had ended. So the end of the run shows the stand-in's limit, and Pail's way of keeping a swamped store swamped. The first minute is Pail's alone.
 
 ## What to try next
 
