@@ -144,3 +144,25 @@ bucket for 40 s. Each took 3.5 s, which is seven waits of 500 ms. The read fell 
 lagging shard, and those counted among the eight starts that compaction may cost. So the first overtaking was the last. 3ea7d56 counts
 the two apart, with a test that failed before. Twelve minutes with the same seed then had no violations. The whole run was not repeated.
 The hour with wrong clocks, at the same commit, had two such refusals, also `any` reads of 3.5 s.
+
+## Forty nodes and 20,000 descriptors
+
+Every link passed through the checker, at two descriptors a connection, and a node may open 512 connections to the store. Forty nodes that
+restarted took all 20,000. The checker then failed to switch the store to `down`, recorded an outage all the same, and
+[blamed five sound acknowledgements](../docs/promises.md#forty-nodes). It now records an outage only if the store said that it had begun.
+A switch that fails is still an incident, and so now is a link that lacks a descriptor.
+
+We tried each remedy on 40 nodes and six cores, for 40 s of `--faults kill-all,cut-peers --seed 7`. Each row is one run.
+
+| Links to the store | Most descriptors | Result |
+|---|---|---|
+| In the checker, as before | 20,000 | No violation. It shed connections unseen, and the nodes were ready 14 s after all were killed |
+| In the checker, 5,000 connections at once, on cores shared with six busy processes | 17,700 | 46 `incident`, 6 `too-few`. Nodes were not ready after two minutes, and service did not return in the next |
+| The same on cores of its own | 17,500 | 3 `too-few` |
+| **In the store's process, ending in memory, 18,000 at once** | 7,300 in the checker, 18,100 in the store | No violation. Ready after 34 s |
+
+The tight bound was a fault of its own. Connections queued, each had to be closed after one reply, and the checker's CPU doubled.
+But the second row is also a warning about Pail: on a slow store and too few cores, forty nodes did not find their way back in three minutes.
+No run tells the checker's share in that from theirs.
+
+The wide bound is still met at times. Connections then wait their turn, and the report counts them. A reset waits for nothing.
