@@ -166,3 +166,7 @@ But the second row is also a warning about Pail: on a slow store and too few cor
 No run tells the checker's share in that from theirs.
 
 The wide bound is still met at times. Connections then wait their turn, and the report counts them. A reset waits for nothing.
+
+It was not enough. In the whole run the stand-in still reached 20,000 once, as four nodes joined: they have no links, so no bound counts
+them. The new incident caught that, and [the run failed](../docs/promises.md#forty-nodes). Its report says that no connection waited, only because
+the count was lost with that error. The run also bore the warning out: once no read was answered for 154 s.
