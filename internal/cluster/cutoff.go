@@ -17,7 +17,7 @@ var errCutOff = refusal.Unavailable.Errorf("this node is cut off from most of th
 // It could go on through the bucket alone. But every query node would have to fetch each
 // commit that it made, and it would have to load every shard that it was asked about. So
 // it sends its clients to the others. If those are in fact dead, or every link is cut,
-// the checkpoint soon lists only a few nodes, and all serve again.
+// the checkpoint soon lists only a few nodes, and these refusals end.
 func (c *Cluster) CutOff() error {
 	cp := c.Catalog.Current()
 	if len(cp.Members) <= manyMembers || c.draining.Load() {
