@@ -170,3 +170,9 @@ The wide bound is still met at times. Connections then wait their turn, and the 
 It was not enough. In the whole run the stand-in still reached 20,000 once, as four nodes joined: they have no links, so no bound counts
 them. The new incident caught that, and [the run failed](../docs/promises.md#forty-nodes). Its report says that no connection waited, only because
 the count was lost with that error. The run also bore the warning out: once no read was answered for 154 s.
+
+## Two reviews of late changes to tests
+
+The change that lets the checker run forty nodes (cfcce0a) was reviewed by someone who had not written it, and found as strict as before. The five `early-ack` of the first
+such run all lay in an outage that had never begun. The same review found that the tests of a waiting scan had lost two assertions when they were replaced in 227614c: that the
+wait ends with its patience, and that a pause is at most a quarter of the wait. Both are back, and each fails when its rule is broken.

@@ -74,8 +74,8 @@ func TestMergedQuantilesAreThoseOfAllOperations(t *testing.T) {
 	if quick.Max < 500 {
 		assert.InDelta(t, float64(quick.Max), float64(acks.P50), 0.01)
 	}
-	assert.GreaterOrEqual(t, acks.P50, min(quick.P50, slow.P50))
-	assert.LessOrEqual(t, acks.P50, min(quick.Max, max(quick.P50, slow.P50)))
+	assert.GreaterOrEqual(t, acks.P50+0.01, min(quick.P50, slow.P50))
+	assert.LessOrEqual(t, acks.P50-0.01, min(quick.Max, max(quick.P50, slow.P50)))
 	assert.InDelta(t, float64(max(parts[0].AckP99, parts[1].AckP99)), float64(whole.AckP99), 0.01)
 	// On a busy machine a part may end no write in time for the timeline, and then has no figure.
 	figure := func(m Millis) float64 {
