@@ -45,6 +45,11 @@ func TestNoShardIsScannedInVainWhileAnotherIsLoading(t *testing.T) {
 	}
 	require.Zero(t, shards.scans.Load())
 
+	for range 1000 { // a scan may be cancelled before it starts, so one try proves nothing
+		_, _ = s.Scan(signal.Restart(t.Context()), keys.All, []byte("x"))
+	}
+	require.Positive(t, shards.scans.Load(), "a read that has been overtaken starts all its scans at once")
+
 	shards.loaded = true
 	replies, err := s.Scan(t.Context(), keys.All, []byte("x"))
 	require.NoError(t, err)

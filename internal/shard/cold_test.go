@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/admit"
+	"pail/internal/catalog"
+	"pail/internal/commit"
+	"pail/internal/keys"
+	"pail/internal/signal"
 )
 
 func TestFewScansReadBlocksBesideTheWarmingWhileTheCPUIsShort(t *testing.T) {
@@ -37,5 +42,34 @@ func TestFewScansReadBlocksBesideTheWarmingWhileTheCPUIsShort(t *testing.T) {
 
 		time.Sleep(coldTurn)
 		require.Len(t, admitted(), starvedColdScans, "scans that are stuck give up their turns")
+	})
+}
+
+// uncachedTail always reads blocks, and never ends its turn.
+type uncachedTail struct{ signal.Tail }
+
+func (uncachedTail) Scan(_ context.Context, v signal.View, _ []byte) (_ []byte, err error) {
+	if v.Cold != nil {
+		_, err = v.Cold()
+	}
+	return nil, err
+}
+
+func TestScansTakeTurnsOnlyUntilTheCacheIsWarm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &holding{keys: keys.All, tail: uncachedTail{}, lanes: map[commit.LaneID]*heldLane{}}
+		h.begin(newVersion(catalog.First(1), h.kind, h.keys))
+		s := &Server{Config: Config{Gate: admit.NewGate(1<<20, 1)}, cold: newColdTurns(func() bool { return true })}
+		s.holdings.Store(&[]*holding{h})
+		scan := func() error {
+			_, err := s.Scan(t.Context(), Request{Keys: keys.All, Patience: coldTurn / 4})
+			return err
+		}
+		for range starvedColdScans {
+			require.NoError(t, scan())
+		}
+		require.ErrorIs(t, scan(), errCold)
+		h.warm.Store(true)
+		require.NoError(t, scan())
 	})
 }

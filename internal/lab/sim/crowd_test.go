@@ -198,3 +198,23 @@ func TestACrowdWithEveryLinkCutServesThroughTheBucket(t *testing.T) {
 		s.sees(c.queriers[0], 1, check.Default, s.write(c.ingesters[0], 0)...)
 	})
 }
+
+func TestAnIngesterThatHasLostItsPoolRefusesBeforeTheCheckpointTellsIt(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.crowd()
+		time.Sleep(5 * time.Second)
+		writer := c.ingesters[slices.IndexFunc(c.ingesters, func(h *Host) bool { return h != c.author() })]
+		defer s.Obstruct(Lose, requests(writer, "get", "catalog/")).Lift()
+		defer s.Obstruct(Lose, apart(writer)).Lift()
+		var writes sync.WaitGroup
+		for range 100 {
+			w := s.batch(0, s.Client.NewBook(check.Book{Signal: check.Signals[0]}).ID)
+			writes.Go(func() { s.send(writer, w) })
+			time.Sleep(7 * time.Millisecond)
+		}
+		writes.Wait()
+		assert.NoError(s.t, writer.Node().Room(), "members that are only late do not count")
+		time.Sleep(4 * time.Second)
+		assert.ErrorContains(s.t, writer.Node().Room(), "cut off")
+	})
+}
