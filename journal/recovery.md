@@ -90,3 +90,8 @@ commits had to be fetched by every query node on the other side.
 
 In the same partition at scale 0.3, on faster machines than before, the write-then-read p99 was 3.0 and 2.2 s in its two worst spans of 10 s.
 One in a hundred rules still took 6 s in one of them.
+
+## A backoff for a request that already had successors
+
+TestManyReadsThatHangNoticeTheEndOfAnOutage failed in about one run of 13. When an attempt timed out after 30 s, its call backed off and then added another, though newer
+attempts were under way. So the attempts in flight crept past their bound, and the store's return was noticed after up to 1.25 s. Such a timeout is now ignored. The test is unchanged, and passed 350 runs.
