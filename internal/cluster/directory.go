@@ -36,7 +36,7 @@ type directory struct {
 	peers   map[commit.NodeID]*contact
 	seen    *catalog.Checkpoint
 	sorted  []catalog.Member // nil when stale
-	changed round.Bell
+	changed round.Broadcast
 	pinging atomic.Int64
 }
 
@@ -81,12 +81,12 @@ func (c *Cluster) meet(m catalog.Member) {
 	c.directory.mu.Lock()
 	defer c.directory.mu.Unlock()
 	if !c.directory.add(m) {
-		c.directory.changed.Ring()
+		c.directory.changed.Notify()
 	}
 }
 
 // Met returns a channel that is closed when a new peer says hello.
-func (c *Cluster) Met() <-chan struct{} { return c.directory.changed.Rung() }
+func (c *Cluster) Met() <-chan struct{} { return c.directory.changed.Next() }
 
 // members returns the known peers and this node, in order.
 func (c *Cluster) members() []catalog.Member {

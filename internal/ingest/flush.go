@@ -28,14 +28,14 @@ const (
 type collection struct {
 	awaited  map[commit.NodeID]bool
 	left     []commit.NodeID
-	progress round.Bell
+	progress round.Broadcast
 }
 
 // heard notes that a sender's rows have come, or that none will. c may be nil.
 func (c *collection) heard(from commit.NodeID) {
 	if c != nil && c.awaited[from] {
 		delete(c.awaited, from)
-		c.progress.Ring()
+		c.progress.Notify()
 	}
 }
 
@@ -136,7 +136,7 @@ func (w *Writer) collect(c *collection, senders []commit.NodeID) {
 	})
 	for left := math.MaxInt; ctx.Err() == nil; {
 		w.mu.Lock()
-		progress := c.progress.Rung()
+		progress := c.progress.Next()
 		before := left
 		left = len(c.awaited)
 		w.mu.Unlock()

@@ -22,7 +22,7 @@ type lanePair struct {
 	mu      sync.Mutex
 	lanes   [2]*commit.Lane
 	until   time.Time // they are wanted
-	changed round.Bell
+	changed round.Broadcast
 }
 
 func (p *lanePair) get() (lanes [2]*commit.Lane, wanted bool) {
@@ -35,7 +35,7 @@ func (p *lanePair) set(i int, lane *commit.Lane) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lanes[i] = lane
-	p.changed.Ring()
+	p.changed.Notify()
 }
 
 // want has the lanes opened, or kept open.
@@ -44,7 +44,7 @@ func (p *lanePair) want() {
 	defer p.mu.Unlock()
 	now := time.Now()
 	if !now.Before(p.until) {
-		p.changed.Ring()
+		p.changed.Notify()
 	}
 	p.until = now.Add(keepLanes)
 }
@@ -57,7 +57,7 @@ func (p *lanePair) end(why string) {
 			lane.End(why)
 		}
 	}
-	p.changed.Ring()
+	p.changed.Notify()
 }
 
 // choose returns the live lane, other than those given, on which a batch will
@@ -112,7 +112,7 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 	}
 	for ctx.Err() == nil {
 		w.wantLanesIfFirst()
-		changed := w.lanes.changed.Rung()
+		changed := w.lanes.changed.Next()
 		lanes, wanted := w.lanes.get()
 		open := lanes[i] != nil && !lanes[i].Over()
 		switch {

@@ -16,7 +16,7 @@ type sender struct {
 	// cuesLeft is zero unless a scheduler has it on its list.
 	cuesLeft int
 	lastCue  time.Time
-	left     round.Bell
+	left     round.Broadcast
 }
 
 // late is how far past its time a turn must be before a sender asks again.
@@ -28,8 +28,8 @@ func (w *Writer) askWhenNotCued(ctx context.Context) {
 	var asked time.Time
 	for ctx.Err() == nil {
 		w.mu.Lock()
-		queued := w.queued.Rung()
-		left := w.sender.left.Rung()
+		queued := w.queued.Next()
+		left := w.sender.left.Next()
 		waiting := len(w.queue) > 0
 		var wait time.Duration
 		if w.sender.cuesLeft > 0 {
@@ -79,7 +79,7 @@ func (w *Writer) askForTurns(ctx context.Context) {
 // cues nobody: if all are merely slow, many nodes are doing this.
 func (w *Writer) flushAlone(ctx context.Context) {
 	for deadline := time.Now().Add(silenceOfAll); time.Now().Before(deadline); {
-		changed := w.lanes.changed.Rung()
+		changed := w.lanes.changed.Next()
 		var answer Answer
 		w.Turn(Turn{Scheduler: w.Self, Insist: true}, func(a Answer) { answer = a })
 		if answer.State != Opening || !round.Wait(ctx, changed, time.Until(deadline)) {
@@ -110,7 +110,7 @@ func (w *Writer) cued() (leaving bool) {
 		s.cuesLeft = emptyCues
 	case s.cuesLeft == 1:
 		s.cuesLeft = 0
-		s.left.Ring()
+		s.left.Notify()
 	default:
 		s.cuesLeft--
 	}

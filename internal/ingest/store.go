@@ -47,7 +47,7 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 	var due <-chan time.Time
 	var last error
 	for tries, wanted := 0, true; ; {
-		changed := w.lanes.changed.Rung()
+		changed := w.lanes.changed.Next()
 		if wanted {
 			if lane := w.lanes.choose(trying); lane != nil {
 				if tries++; tries > 1 {
@@ -75,7 +75,7 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 				if wanted = errors.Is(a.err, commit.ErrLaneOver); !wanted {
 					due = time.After(retryPause)
 				}
-				w.lanes.changed.Ring()
+				w.lanes.changed.Notify()
 			}
 		}
 	}

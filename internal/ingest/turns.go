@@ -28,7 +28,7 @@ const (
 type schedule struct {
 	// senders is who has asked for turns and not left, and when. Turns are given while there are any.
 	senders  map[commit.NodeID]time.Time
-	asked    round.Bell
+	asked    round.Broadcast
 	lastTurn time.Time
 	// openingSince is since when every offer has met an ingester without a lane, or zero. Only giveTurns touches it.
 	openingSince time.Time
@@ -42,7 +42,7 @@ func (w *Writer) Ask(from commit.NodeID) (sinceTurn time.Duration, err error) {
 		return 0, errDraining
 	}
 	w.schedule.senders[from] = time.Now()
-	w.schedule.asked.Ring()
+	w.schedule.asked.Notify()
 	return min(time.Since(w.schedule.lastTurn), time.Hour), nil
 }
 
@@ -51,7 +51,7 @@ func (w *Writer) giveTurns(ctx context.Context) {
 	var last, due time.Time
 	for round.Sleep(ctx, time.Until(due)) {
 		w.mu.Lock()
-		asked := w.schedule.asked.Rung()
+		asked := w.schedule.asked.Next()
 		turn := Turn{Scheduler: w.Self, Senders: slices.Sorted(maps.Keys(w.schedule.senders))}
 		w.mu.Unlock()
 		if len(turn.Senders) == 0 {

@@ -91,9 +91,9 @@ type Writer struct {
 	mu       sync.Mutex
 	queue    []*write // for the next turn, the oldest first
 	pending  []*write // by arrival; the first is unfinished
-	queued   round.Bell
+	queued   round.Broadcast
 	used     int64
-	freed    round.Bell
+	freed    round.Broadcast
 	draining bool
 	// usual is about how long a flusher takes to commit this node's writes.
 	usual   time.Duration
@@ -230,7 +230,7 @@ func (w *Writer) release(wr *write) {
 	if wr.holders == 0 {
 		w.used -= wr.held()
 		wr.rows = segment.Slice{}
-		w.freed.Ring()
+		w.freed.Notify()
 	}
 }
 
@@ -242,7 +242,7 @@ func (w *Writer) enqueue(wr *write) {
 	wr.queuedAt = time.Now()
 	w.queue = append(w.queue, wr)
 	if len(w.queue) == 1 {
-		w.queued.Ring()
+		w.queued.Notify()
 	}
 }
 
@@ -365,7 +365,7 @@ func (w *Writer) Drain(ctx context.Context) error {
 	for {
 		w.mu.Lock()
 		w.draining = true
-		freed := w.freed.Rung()
+		freed := w.freed.Next()
 		drained := len(w.pending) == 0
 		w.mu.Unlock()
 		if drained {

@@ -41,7 +41,7 @@ type outbox struct {
 	alerts    []Alert                // firing or resolved
 	receipts  []map[episode]*receipt // for each Alertmanager
 	sureUntil time.Time
-	posted    round.Bell
+	posted    round.Broadcast
 }
 
 // receipt says when an Alertmanager accepted an episode.
@@ -69,7 +69,7 @@ func (o *outbox) post(alerts []Alert, sureUntil time.Time) {
 	for _, receipts := range o.receipts {
 		maps.DeleteFunc(receipts, func(e episode, _ *receipt) bool { return !current[e] })
 	}
-	o.posted.Ring()
+	o.posted.Notify()
 }
 
 // note puts in s, which is not committed yet, what has been accepted, and drops the ends that need no more sending.
@@ -168,7 +168,7 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 // deliver keeps one Alertmanager up to date until ctx ends. It never holds up an evaluation, or another Alertmanager.
 func (r *runner) deliver(ctx context.Context, to int) {
 	for retry := firstRetry; ctx.Err() == nil; {
-		posted := r.outbox.posted.Rung()
+		posted := r.outbox.posted.Next()
 		alerts, wait := r.outbox.due(to, time.Now())
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, wait)

@@ -103,10 +103,10 @@ func TestAnAlertInACommitThatSeemedToFailIsSent(t *testing.T) {
 // movable is the view of a node that may lose its groups.
 type movable struct {
 	evaluator atomic.Uint64
-	changed   round.Bell
+	changed   round.Broadcast
 }
 
-func (m *movable) Changed() <-chan struct{} { return m.changed.Rung() }
+func (m *movable) Changed() <-chan struct{} { return m.changed.Next() }
 func (m *movable) Current() *catalog.Checkpoint {
 	return alone(commit.NodeID(m.evaluator.Load())).Current()
 }
@@ -136,7 +136,7 @@ func TestANodeThatWasCutOffDoesNotLeaveAnAlertFiring(t *testing.T) {
 					}
 					if moved {
 						view.evaluator.Add(1)
-						view.changed.Ring()
+						view.changed.Notify()
 					}
 					until(t0, back+100)
 					assert.Contains(r.t, r.endsFrom(node, t0), back, "it must not leave the end to its successor")

@@ -53,7 +53,7 @@ type Ruler struct {
 
 	mu      sync.Mutex
 	shelves map[string]*Shelf // by tenant; never changed, only replaced
-	polled  round.Bell
+	polled  round.Broadcast
 }
 
 // NewRuler returns a Ruler.
@@ -81,7 +81,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	runners, turns := map[groupID]*runner{}, map[string]turn{}
 	underWay := map[string]chan struct{}{}
 	for ctx.Err() == nil {
-		changed, polled := r.Members.Changed(), r.polled.Rung()
+		changed, polled := r.Members.Changed(), r.polled.Next()
 		for _, g := range r.assign(runners) {
 			if turns[g.Tenant] == nil {
 				turns[g.Tenant] = make(turn, 1)
@@ -126,7 +126,7 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.shelves = shelves
-	r.polled.Ring()
+	r.polled.Notify()
 	return err
 }
 
@@ -145,7 +145,7 @@ func (r *Ruler) assign(runners map[groupID]*runner) (unstarted []*Group) {
 		switch g, old := present[id], n.group.Load(); {
 		case n.finished.Load(), g != nil && evaluator(members, id) != r.Node:
 			n.moved.Store(true)
-			n.edited.Ring()
+			n.edited.Notify()
 			delete(runners, id)
 		case g != nil:
 			n.edit(g)

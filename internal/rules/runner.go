@@ -37,7 +37,7 @@ type runner struct {
 	*Ruler
 	store    store // the Ruler's, in the class of rules
 	group    atomic.Pointer[Group]
-	edited   round.Bell
+	edited   round.Broadcast
 	moved    atomic.Bool // the group is another node's
 	turn     turn
 	underWay chan struct{} // has an element for each pass of the tenant
@@ -54,7 +54,7 @@ type runner struct {
 
 func (r *runner) edit(g *Group) {
 	if r.group.Swap(g) != g {
-		r.edited.Ring()
+		r.edited.Notify()
 	}
 }
 
@@ -70,7 +70,7 @@ func (r *runner) run(ctx context.Context) {
 		couriers.Go(func() { r.deliver(ctx, i) })
 	}
 	for retry := firstRetry; ctx.Err() == nil; {
-		edited, g := r.edited.Rung(), r.group.Load()
+		edited, g := r.edited.Next(), r.group.Load()
 		if r.moved.Load() {
 			r.leave(ctx, g)
 			return

@@ -15,7 +15,7 @@ func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *r
 	start := time.Now()
 	for {
 		h := s.hold(req.Kind, req.Keys)
-		changed := h.changed.Rung()
+		changed := h.changed.Next()
 		v, visible, missing, err := h.pin(req.Snapshot)
 		if v != nil || err != nil {
 			return h, v, visible, err
@@ -80,7 +80,7 @@ func (h *holding) awaited(id commit.ID) <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if l := h.lane(id.Lane); !l.has(id.Seq) {
-		return l.grown.Rung()
+		return l.grown.Next()
 	}
 	return nil
 }

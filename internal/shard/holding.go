@@ -27,7 +27,7 @@ type holding struct {
 	kind    signal.Kind
 	keys    keys.Range
 	tail    signal.Tail
-	changed round.Bell // when it gets a new version, or is dropped
+	changed round.Broadcast // when it gets a new version, or is dropped
 
 	chunkBytes atomic.Int64
 	bytes      atomic.Int64 // of the chunks and the tail, as last counted
@@ -64,7 +64,7 @@ type heldLane struct {
 	base, next uint64
 	chunks     map[uint64][]signal.Chunk // of each commit in the tail, by seq
 	refs       int
-	grown      round.Bell
+	grown      round.Broadcast
 }
 
 // lane returns the state of a lane, or nil if it has none and is retired.
@@ -127,7 +127,7 @@ func (h *holding) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) e
 	for l.chunks[id.Seq] = own; l.has(l.next); l.next++ {
 	}
 	h.mu.Unlock()
-	l.grown.Ring()
+	l.grown.Notify()
 	return nil
 }
 

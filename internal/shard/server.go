@@ -301,7 +301,7 @@ func (s *Server) replace(old, made *holding) {
 	if old != nil {
 		old.stop()
 		old.dropped.Store(true)
-		old.changed.Ring()
+		old.changed.Notify()
 	}
 }
 

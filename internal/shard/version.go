@@ -48,7 +48,7 @@ func (h *holding) adopt(cp *catalog.Checkpoint, patience time.Duration) bool {
 	}
 	h.overtaken = time.Time{}
 	h.begin(next)
-	h.changed.Ring()
+	h.changed.Notify()
 	return true
 }
 

@@ -76,16 +76,16 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// Bell wakes every goroutine that is waiting for something to change.
+// Broadcast wakes every goroutine that is waiting for something to change.
 // The zero value is ready.
-type Bell struct {
+type Broadcast struct {
 	mu sync.Mutex
 	ch chan struct{}
 }
 
-// Rung returns a channel that the next Ring closes. Take it before looking at
+// Next returns a channel that the next Notify closes. Take it before looking at
 // the state that it guards.
-func (b *Bell) Rung() <-chan struct{} {
+func (b *Broadcast) Next() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ch == nil {
@@ -94,8 +94,8 @@ func (b *Bell) Rung() <-chan struct{} {
 	return b.ch
 }
 
-// Ring wakes the waiters.
-func (b *Bell) Ring() {
+// Notify wakes the waiters.
+func (b *Broadcast) Notify() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ch != nil {
@@ -104,12 +104,12 @@ func (b *Bell) Ring() {
 	}
 }
 
-// Wait returns when rung is closed or d has passed, and reports whether ctx is still live.
-func Wait(ctx context.Context, rung <-chan struct{}, d time.Duration) bool {
+// Wait returns when notified is closed or d has passed, and reports whether ctx is still live.
+func Wait(ctx context.Context, notified <-chan struct{}, d time.Duration) bool {
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
-	case <-rung:
+	case <-notified:
 	case <-timer.C:
 	case <-ctx.Done():
 	}

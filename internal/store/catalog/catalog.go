@@ -27,7 +27,7 @@ type Catalog struct {
 	client  *bucket.Client
 	refresh *round.Shared[*Checkpoint]
 	current atomic.Pointer[Checkpoint]
-	changed round.Bell
+	changed round.Broadcast
 	adopt   sync.Mutex
 
 	witness atomic.Pointer[witness]
@@ -67,7 +67,7 @@ func OpenAs(life context.Context, client *bucket.Client, store Store) (*Catalog,
 func (c *Catalog) Current() *Checkpoint { return c.current.Load() }
 
 // Changed returns a channel that is closed when Current next changes.
-func (c *Catalog) Changed() <-chan struct{} { return c.changed.Rung() }
+func (c *Catalog) Changed() <-chan struct{} { return c.changed.Next() }
 
 // Refresh returns a checkpoint at least as new as the one stored when it was called.
 func (c *Catalog) Refresh(ctx context.Context) (*Checkpoint, error) { return c.refresh.Join(ctx) }
@@ -158,7 +158,7 @@ func (c *Catalog) keepNewer(next *Checkpoint) *Checkpoint {
 	defer c.adopt.Unlock()
 	if next.Generation > c.Current().Generation {
 		c.current.Store(next)
-		c.changed.Ring()
+		c.changed.Notify()
 	}
 	return c.Current()
 }
