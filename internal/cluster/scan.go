@@ -290,7 +290,7 @@ func encodeScan(req shard.Request, w *wire.Writer) {
 	w.Byte(byte(req.Kind))
 	req.Keys.Encode(w)
 	req.Snapshot.Encode(w)
-	w.Int(int64(req.Patience))
+	w.Int(int64(req.Timeout))
 	w.Bytes(req.Body)
 	w.Byte(byte(req.Class))
 }
@@ -299,7 +299,7 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	var running atomic.Bool
 	req := shard.Request{
 		Tenant: r.Text(), Kind: signal.ReadKind(r), Keys: keys.DecodeRange(r), Snapshot: catalog.DecodeSnapshot(r),
-		Patience: time.Duration(r.Int()), Body: r.Bytes(), Class: sched.Class(r.Byte()), Started: func() { running.Store(true) },
+		Timeout: time.Duration(r.Int()), Body: r.Bytes(), Class: sched.Class(r.Byte()), Started: func() { running.Store(true) },
 	}
 	if err := r.Done(); err != nil {
 		return err

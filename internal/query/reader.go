@@ -62,7 +62,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if err != nil {
 		return nil, err
 	}
-	request := shard.Request{Tenant: q.Tenant, Class: q.Class, Kind: q.Kind, Keys: q.Keys, Patience: patience}
+	request := shard.Request{Tenant: q.Tenant, Class: q.Class, Kind: q.Kind, Keys: q.Keys, Timeout: patience}
 	if q.Class == sched.Client {
 		ticket, err := r.Turnstile.Enter(ctx, q.Tenant)
 		if err != nil {
@@ -84,7 +84,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if q.Consistency == signal.Any {
 		warnings = []string{fmt.Sprintf("consistency is any: the answer may lack writes acknowledged in the last %s", proof.Age().Round(time.Millisecond))}
 		if len(owed) == 0 {
-			request.Patience = anyPatience
+			request.Timeout = anyPatience
 		}
 	}
 	snapshot := proof.Join(recent)
@@ -112,7 +112,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			starts++
 			ctx, snapshot = signal.Restart(ctx), snapshot.Join(r.Recent(ctx)).Join(cp.Snapshot())
 			if lagging { // one shard's blocks are past all that another has, so that one must be waited for
-				mayLag, request.Patience = false, patience
+				mayLag, request.Timeout = false, patience
 			}
 		case err != nil && fallbacks < maxStarts-1 && behind != nil && mayLag && behind.Has.Covers(owed) && r.recentEnough(behind.Has, snapshot.Floor):
 			fallbacks++

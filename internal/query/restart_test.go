@@ -25,7 +25,7 @@ var oneCommit = catalog.Snapshot{Frontier: commit.Frontier{{Lane: 1, Next: 1}}}
 type shardsFunc func(holdsCommit bool, patience time.Duration) error
 
 func (f shardsFunc) Scan(_ context.Context, req shard.Request) ([]byte, error) {
-	return nil, f(req.Snapshot.Frontier.Covers(oneCommit.Frontier), req.Patience)
+	return nil, f(req.Snapshot.Frontier.Covers(oneCommit.Frontier), req.Timeout)
 }
 
 // newReader returns the Reader of a node that started with one snapshot, and has since heard of the commit.

@@ -52,8 +52,8 @@ func (s *Server) Announced(id commit.ID, from Source) <-chan struct{} {
 	}).done
 }
 
-// hurry takes the shortcut, once, for a holding whose scan waits for an announced commit.
-func (s *Server) hurry(f *fetch, id commit.ID, h *holding) {
+// hurry takes the shortcut, once, for a replica whose scan waits for an announced commit.
+func (s *Server) hurry(f *fetch, id commit.ID, h *replica) {
 	s.fetcher.mu.Lock()
 	defer s.fetcher.mu.Unlock()
 	if f.source == nil || slices.Contains(f.hurried, h) {
@@ -65,7 +65,7 @@ func (s *Server) hurry(f *fetch, id commit.ID, h *holding) {
 	round.Go(func() error { return s.take(id, want, f.source.Shortcut) }, func(error) {})
 }
 
-// take gives the holdings of some keys what one way of fetching brings.
+// take gives the replicas of some keys what one way of fetching brings.
 func (s *Server) take(id commit.ID, want segment.Ranges, fetch func(context.Context, segment.Ranges) (segment.Slice, error)) error {
 	if want.Empty() {
 		return nil

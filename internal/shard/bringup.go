@@ -11,9 +11,9 @@ import (
 	"pail/internal/store/commit"
 )
 
-// bringUp fills a new holding, from another if there is one, and keeps it
+// bringUp fills a new replica, from another if there is one, and keeps it
 // free of gaps until ctx ends.
-func (s *Server) bringUp(ctx context.Context, h, from *holding) {
+func (s *Server) bringUp(ctx context.Context, h, from *replica) {
 	began := time.Now()
 	if from != nil {
 		for _, held := range from.intact(h.keys) {
@@ -49,7 +49,7 @@ func (s *Server) bringUp(ctx context.Context, h, from *holding) {
 }
 
 // fill fetches what h lacks of target, oldest epoch first.
-func (s *Server) fill(ctx context.Context, h *holding, target commit.Frontier) error {
+func (s *Server) fill(ctx context.Context, h *replica, target commit.Frontier) error {
 	var running []*fetch
 	started := map[commit.ID]bool{}
 	for {
@@ -85,7 +85,7 @@ func (s *Server) fill(ctx context.Context, h *holding, target commit.Frontier) e
 	}
 }
 
-func (s *Server) oldestMissing(h *holding, target commit.Frontier, limit int) []commit.ID {
+func (s *Server) oldestMissing(h *replica, target commit.Frontier, limit int) []commit.ID {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	cp, horizon := h.current().cp, s.horizon(h)
@@ -98,7 +98,7 @@ func (s *Server) oldestMissing(h *holding, target commit.Frontier, limit int) []
 }
 
 // warm loads the recent blocks of a tail that caches them.
-func (s *Server) warm(ctx context.Context, h *holding) {
+func (s *Server) warm(ctx context.Context, h *replica) {
 	w, ok := h.tail.(signal.Warmer)
 	for ok && !h.owned.Load() && round.Sleep(ctx, tick) { // a stand-in may be needed only for a moment
 	}

@@ -10,9 +10,9 @@ import (
 // changeTail runs something that changes the tail.
 //
 // A change that panics may leave the tail in any state, so the tail is then broken:
-// it is changed no more, and every scan of it fails. The holding goes on collecting
+// it is changed no more, and every scan of it fails. The replica goes on collecting
 // chunks, so that they can still be flushed, and after a flush it starts again with a new tail.
-func (h *holding) changeTail(change func() error) error {
+func (h *replica) changeTail(change func() error) error {
 	if h.broken() != nil {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (h *holding) changeTail(change func() error) error {
 }
 
 // broken returns why the tail cannot be trusted, or nil.
-func (h *holding) broken() error {
+func (h *replica) broken() error {
 	if err := h.bug.Load(); err != nil {
 		return *err
 	}
@@ -34,6 +34,6 @@ func (h *holding) broken() error {
 }
 
 // outgrowsBug reports whether the tail is broken, and next has flushed some of what may have broken it. h.mu must be held.
-func (h *holding) outgrowsBug(next *version) bool {
+func (h *replica) outgrowsBug(next *version) bool {
 	return h.broken() != nil && next.low > h.current().low
 }

@@ -37,26 +37,26 @@ func (b buggyTail) Scan(context.Context, signal.View, []byte) ([]byte, error) {
 	return []byte("rows"), nil
 }
 
-// holdingOfOneCommit returns a server whose only holding has given tail one commit.
-func holdingOfOneCommit(t *testing.T, tail signal.Tail) (*Server, *holding) {
+// replicaOfOneCommit returns a server whose only replica has given tail one commit.
+func replicaOfOneCommit(t *testing.T, tail signal.Tail) (*Server, *replica) {
 	written, _ := writtenAndFlushed(t)
-	h := &holding{keys: keys.All, tail: tail, lanes: map[commit.LaneID]*heldLane{}}
+	h := &replica{keys: keys.All, tail: tail, lanes: map[commit.LaneID]*heldLane{}}
 	h.begin(newVersion(written, h.kind, h.keys))
 	h.owned.Store(true)
 	s := &Server{Config: Config{Gate: sched.NewGate(1<<20, 1), Log: slog.New(slog.DiscardHandler)}}
-	s.holdings.Store(&[]*holding{h})
+	s.replicas.Store(&[]*replica{h})
 	require.NoError(t, h.add(commit.ID{Lane: 1}, []signal.Chunk{{Keys: keys.One(1), Data: []byte("rows")}}, new(atomic.Int64)))
 	return s, h
 }
 
-func scanAll(t *testing.T, s *Server, h *holding) error {
+func scanAll(t *testing.T, s *Server, h *replica) error {
 	_, err := s.Scan(t.Context(), Request{Keys: keys.All, Snapshot: h.current().cp.Snapshot()})
 	return err
 }
 
 func TestATailThatPanicsInAddIsNotReadButIsFlushedAndThenReplaced(t *testing.T) {
 	_, flushed := writtenAndFlushed(t)
-	s, h := holdingOfOneCommit(t, buggyTail("Add"))
+	s, h := replicaOfOneCommit(t, buggyTail("Add"))
 	assert.Equal(t, refusal.Bug, refusal.Of(scanAll(t, s, h)))
 
 	var chunks []signal.Chunk
@@ -72,7 +72,7 @@ func TestATailThatPanicsInAddIsNotReadButIsFlushedAndThenReplaced(t *testing.T) 
 
 func TestATailThatPanicsInTrimIsNotRead(t *testing.T) {
 	_, flushed := writtenAndFlushed(t)
-	s, h := holdingOfOneCommit(t, buggyTail("Trim"))
+	s, h := replicaOfOneCommit(t, buggyTail("Trim"))
 	require.NoError(t, scanAll(t, s, h))
 	require.True(t, h.adopt(flushed, 0))
 	h.trim()
@@ -81,7 +81,7 @@ func TestATailThatPanicsInTrimIsNotRead(t *testing.T) {
 
 func TestATailThatPanicsInWarmDoesWithoutItsCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, h := holdingOfOneCommit(t, buggyTail("Warm"))
+		s, h := replicaOfOneCommit(t, buggyTail("Warm"))
 		s.warm(t.Context(), h)
 		assert.True(t, h.warm.Load())
 		assert.NoError(t, scanAll(t, s, h))

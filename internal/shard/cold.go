@@ -32,7 +32,7 @@ func newColdTurns(short func() bool) coldTurns {
 
 // enter waits until a scan may read blocks. A rule's is late rather than refused.
 func (c coldTurns) enter(ctx context.Context, req Request) (done func(), err error) {
-	waiting, cancel := context.WithTimeout(ctx, req.Patience/2)
+	waiting, cancel := context.WithTimeout(ctx, req.Timeout/2)
 	defer cancel()
 	var held []chan struct{}
 	take := func(turns chan struct{}) bool {

@@ -17,7 +17,7 @@ import (
 
 func TestFewScansReadBlocksBesideTheWarmingWhileTheCPUIsShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		short, hasty := false, Request{Patience: coldTurn / 4}
+		short, hasty := false, Request{Timeout: coldTurn / 4}
 		c := newColdTurns(func() bool { return short })
 		admitted := func() (dones []func()) {
 			for {
@@ -57,12 +57,12 @@ func (uncachedTail) Scan(_ context.Context, v signal.View, _ []byte) (_ []byte, 
 
 func TestScansTakeTurnsOnlyUntilTheCacheIsWarm(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &holding{keys: keys.All, tail: uncachedTail{}, lanes: map[commit.LaneID]*heldLane{}}
+		h := &replica{keys: keys.All, tail: uncachedTail{}, lanes: map[commit.LaneID]*heldLane{}}
 		h.begin(newVersion(catalog.First(1), h.kind, h.keys))
 		s := &Server{Config: Config{Gate: sched.NewGate(1<<20, 1)}, cold: newColdTurns(func() bool { return true })}
-		s.holdings.Store(&[]*holding{h})
+		s.replicas.Store(&[]*replica{h})
 		scan := func() error {
-			_, err := s.Scan(t.Context(), Request{Keys: keys.All, Patience: coldTurn / 4})
+			_, err := s.Scan(t.Context(), Request{Keys: keys.All, Timeout: coldTurn / 4})
 			return err
 		}
 		for range starvedColdScans {

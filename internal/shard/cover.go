@@ -10,8 +10,8 @@ import (
 	"pail/internal/store/commit"
 )
 
-// cover waits until a holding has all of the snapshot, and pins its version.
-func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *refSet, error) {
+// cover waits until a replica has all of the snapshot, and pins its version.
+func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *refSet, error) {
 	start := time.Now()
 	for {
 		h := s.hold(req.Kind, req.Keys)
@@ -25,7 +25,7 @@ func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *r
 		} else if h.dropped.Load() {
 			continue
 		}
-		waiting, cancel := context.WithDeadline(ctx, start.Add(req.Patience))
+		waiting, cancel := context.WithDeadline(ctx, start.Add(req.Timeout))
 		if len(missing) > 0 {
 			err = s.await(waiting, h, missing, changed)
 		} else { // it is the checkpoint that is missing
@@ -51,7 +51,7 @@ func (s *Server) cover(ctx context.Context, req Request) (*holding, *version, *r
 // await returns when some commits have all arrived, or it is time to look again. It is
 // woken only by their lanes. If hundreds of scans went through all lanes after every
 // commit, they would keep the locks and the CPU from the commits that they wait for.
-func (s *Server) await(ctx context.Context, h *holding, missing []commit.ID, changed <-chan struct{}) error {
+func (s *Server) await(ctx context.Context, h *replica, missing []commit.ID, changed <-chan struct{}) error {
 	fetches := make([]*fetch, len(missing))
 	for i, id := range missing {
 		fetches[i] = s.fetch(id)
@@ -76,7 +76,7 @@ func (s *Server) await(ctx context.Context, h *holding, missing []commit.ID, cha
 }
 
 // awaited returns a channel that is closed when a commit's lane has grown, or nil if the commit is here.
-func (h *holding) awaited(id commit.ID) <-chan struct{} {
+func (h *replica) awaited(id commit.ID) <-chan struct{} {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if l := h.lane(id.Lane); !l.has(id.Seq) {
@@ -85,9 +85,9 @@ func (h *holding) awaited(id commit.ID) <-chan struct{} {
 	return nil
 }
 
-// pin pins the current version if the holding covers the snapshot. Otherwise it
+// pin pins the current version if the replica covers the snapshot. Otherwise it
 // returns some of the commits that are missing.
-func (h *holding) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
+func (h *replica) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.lastUsed, v = time.Now(), h.current()
@@ -104,7 +104,7 @@ func (h *holding) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, m
 	return v, h.among(func(l *heldLane) uint64 { return max(l.base, snapshot.Frontier.At(l.id).Next) }), nil, nil
 }
 
-func (h *holding) unpin(v *version) {
+func (h *replica) unpin(v *version) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	v.pins--

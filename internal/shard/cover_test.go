@@ -18,7 +18,7 @@ import (
 
 // waitingScan is a scan that lacks the first commit of lanes 1 and 2, of which 1 has been announced.
 type waitingScan struct {
-	*holding
+	*replica
 	fetched chan commit.ID
 	covered chan error
 }
@@ -38,7 +38,7 @@ func (s silentSource) Shortcut(ctx context.Context, want segment.Ranges) (segmen
 func newWaitingScan(t *testing.T) waitingScan { return newWaitingScanOf(t, silentSource{t.Context()}) }
 
 func newWaitingScanOf(t *testing.T, source Source) waitingScan {
-	h := &holding{keys: keys.All, tail: new(watchedTail), lanes: map[commit.LaneID]*heldLane{}}
+	h := &replica{keys: keys.All, tail: new(watchedTail), lanes: map[commit.LaneID]*heldLane{}}
 	h.begin(newVersion(catalog.First(1), h.kind, h.keys))
 	h.caughtUp.Store(true)
 	w := waitingScan{h, make(chan commit.ID, 10), make(chan error, 1)}
@@ -48,12 +48,12 @@ func newWaitingScanOf(t *testing.T, source Source) waitingScan {
 		return segment.Slice{}, nil
 	}
 	s.initFetcher(promauto.With(nil))
-	s.holdings.Store(&[]*holding{h})
+	s.replicas.Store(&[]*replica{h})
 	s.Announced(commit.ID{Lane: 1}, source)
 	synctest.Wait()
 	go func() {
 		snapshot := catalog.Snapshot{Frontier: commit.Frontier{{Lane: 1, Next: 1}, {Lane: 2, Next: 1}}}
-		_, _, _, err := s.cover(t.Context(), Request{Keys: keys.All, Snapshot: snapshot, Patience: time.Minute})
+		_, _, _, err := s.cover(t.Context(), Request{Keys: keys.All, Snapshot: snapshot, Timeout: time.Minute})
 		w.covered <- err
 	}()
 	return w
@@ -88,7 +88,7 @@ func TestAScanFetchesOnlyTheCommitsThatAreNotOnTheirWay(t *testing.T) {
 	})
 }
 
-func TestAWaitingScanIsRefusedWhenItsPatienceEnds(t *testing.T) {
+func TestAWaitingScanIsRefusedWhenItsTimeoutEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w, start := newWaitingScan(t), time.Now()
 		require.ErrorContains(t, <-w.covered, "has not arrived")

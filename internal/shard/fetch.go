@@ -22,7 +22,7 @@ import (
 const (
 	fetchesAtOnce = 128
 	// readerTimeout is how long the zone's reader may take to bring a commit. For
-	// bulkFor after a holding was far behind it has that long instead, since all are busy then.
+	// bulkFor after a replica was far behind it has that long instead, since all are busy then.
 	readerTimeout = 600 * time.Millisecond
 	bulkFor       = 5 * time.Second
 )
@@ -53,7 +53,7 @@ func (s *Server) initFetcher(metrics promauto.Factory) {
 // fetch is the reading of one commit.
 type fetch struct {
 	source  Source // nil unless the commit was announced
-	hurried []*holding
+	hurried []*replica
 	done    chan struct{}
 	err     error
 }
@@ -72,7 +72,7 @@ func (s *Server) start(id commit.ID, source Source, run func() error) *fetch {
 	return f
 }
 
-// fetch starts to read a commit that has happened for the holdings that lack it, unless that has begun.
+// fetch starts to read a commit that has happened for the replicas that lack it, unless that has begun.
 func (s *Server) fetch(id commit.ID) *fetch {
 	s.fetcher.mu.Lock()
 	defer s.fetcher.mu.Unlock()
@@ -91,7 +91,7 @@ func (s *Server) fetch(id commit.ID) *fetch {
 func (s *Server) readKnown(ctx context.Context, id commit.ID) error {
 	want := s.wanting(id)
 	if want.Empty() {
-		if s.ranges(func(h *holding) bool { return h.lacks(id) }).Empty() {
+		if s.ranges(func(h *replica) bool { return h.lacks(id) }).Empty() {
 			return nil
 		}
 		return errNoRoom
@@ -118,7 +118,7 @@ func (s *Server) readKnown(ctx context.Context, id commit.ID) error {
 }
 
 func (s *Server) wanting(id commit.ID) segment.Ranges {
-	return s.ranges(func(h *holding) bool { return h.lacks(id) && s.hasRoom(h, id) })
+	return s.ranges(func(h *replica) bool { return h.lacks(id) && s.hasRoom(h, id) })
 }
 
 // fromReader reports whether the zone's reader has brought a commit.
@@ -136,7 +136,7 @@ func (s *Server) fromReader(ctx context.Context, id commit.ID, want segment.Rang
 	if err != nil {
 		return false
 	}
-	return s.addFetched(id, want, func(h *holding) error { return h.add(id, slice[h.kind], &s.used) }) == nil
+	return s.addFetched(id, want, func(h *replica) error { return h.add(id, slice[h.kind], &s.used) }) == nil
 }
 
 // readRecord reads a slot. A fence is like an empty slot, since only
@@ -152,7 +152,7 @@ func (s *Server) readRecord(ctx context.Context, id commit.ID) (commit.Record, e
 // readingBytes bounds the segments that are on their way into the tails.
 func (s *Server) readingBytes() int64 { return max(s.TailBytes/8, 16<<20) }
 
-// readSegments gives the holdings what a record names, with holes for what is damaged.
+// readSegments gives the replicas what a record names, with holes for what is damaged.
 func (s *Server) readSegments(ctx context.Context, rec commit.Record) error {
 	want := s.wanting(rec.ID)
 	bytes := min(segment.Size(rec, want), s.readingBytes())
@@ -173,12 +173,12 @@ func (s *Server) readSegments(ctx context.Context, rec commit.Record) error {
 			return fmt.Errorf("the segment of %s is swept: %w", rec.ID, bucket.ErrNotFound)
 		}
 	}
-	return s.addFetched(rec.ID, want, func(h *holding) error { return s.salvage(h, rec, slice[h.kind], holes) })
+	return s.addFetched(rec.ID, want, func(h *replica) error { return s.salvage(h, rec, slice[h.kind], holes) })
 }
 
-// addFetched calls add for the holdings that a commit was fetched for. Such commits come by
+// addFetched calls add for the replicas that a commit was fetched for. Such commits come by
 // the hundred, and queue apart so that an announced commit waits for only one.
-func (s *Server) addFetched(id commit.ID, want segment.Ranges, add func(*holding) error) (err error) {
+func (s *Server) addFetched(id commit.ID, want segment.Ranges, add func(*replica) error) (err error) {
 	s.fetcher.fetched.Inc()
 	for _, h := range s.all() {
 		if !want.Covers(h.kind, h.keys) {

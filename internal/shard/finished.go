@@ -84,7 +84,7 @@ func (p *parts) end() error {
 	return p.write(chunks)
 }
 
-func (p *parts) fromTail(h *holding, from uint64) (to uint64, err error) {
+func (p *parts) fromTail(h *replica, from uint64) (to uint64, err error) {
 	to, commits := h.finished(p.keys, from, p.maxBytes)
 	for _, held := range commits {
 		if err := p.add(held); err != nil {
@@ -95,7 +95,7 @@ func (p *parts) fromTail(h *holding, from uint64) (to uint64, err error) {
 }
 
 // finished returns the commits of as many whole epochs after from as fit in maxBytes, and at least of one.
-func (h *holding) finished(r keys.Range, from uint64, maxBytes int64) (to uint64, commits []Held) {
+func (h *replica) finished(r keys.Range, from uint64, maxBytes int64) (to uint64, commits []Held) {
 	h.mu.Lock()
 	v := h.current()
 	through := h.heldThrough()

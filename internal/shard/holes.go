@@ -9,9 +9,9 @@ import (
 	"pail/internal/store/segment"
 )
 
-// salvage gives a holding what could be read of a commit, and notes a hole for the rest.
+// salvage gives a replica what could be read of a commit, and notes a hole for the rest.
 // Chunks that the tail does not take become a hole too, so that they stop no other rows.
-func (s *Server) salvage(h *holding, rec commit.Record, chunks []signal.Chunk, holes segment.Holes) error {
+func (s *Server) salvage(h *replica, rec commit.Record, chunks []signal.Chunk, holes segment.Holes) error {
 	s.noteHoles(h, holes)
 	err := h.add(rec.ID, chunks, &s.used)
 	if err == nil {
@@ -22,7 +22,7 @@ func (s *Server) salvage(h *holding, rec commit.Record, chunks []signal.Chunk, h
 }
 
 // noteHoles must come before the commit is added, or a scan could take it for whole.
-func (s *Server) noteHoles(h *holding, holes segment.Holes) {
+func (s *Server) noteHoles(h *replica, holes segment.Holes) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, hole := range holes.Within(h.kind, h.keys) {
@@ -35,7 +35,7 @@ func (s *Server) noteHoles(h *holding, holes segment.Holes) {
 }
 
 // forgetHole is for a commit that has left the tail. h.mu must be held.
-func (h *holding) forgetHole(id commit.ID) {
+func (h *replica) forgetHole(id commit.ID) {
 	if i := h.holes.Find(id, h.kind); i >= 0 {
 		h.holes = slices.Delete(slices.Clone(h.holes), i, i+1)
 	}
@@ -44,8 +44,8 @@ func (h *holding) forgetHole(id commit.ID) {
 // holeError is why a scan cannot be answered by this node's checkpoint, which may not be the newest.
 type holeError struct{ error }
 
-// mended reports whether the newest checkpoint has made a holding with a hole start again.
-func (s *Server) mended(ctx context.Context, h *holding) bool {
+// mended reports whether the newest checkpoint has made a replica with a hole start again.
+func (s *Server) mended(ctx context.Context, h *replica) bool {
 	if _, err := s.Catalog.Refresh(ctx); err == nil {
 		s.arrange()
 	}
@@ -53,7 +53,7 @@ func (s *Server) mended(ctx context.Context, h *holding) bool {
 }
 
 // damage returns an error if a scan of a pinned version could need the rows of a hole.
-func (h *holding) damage(v *version, req Request) error {
+func (h *replica) damage(v *version, req Request) error {
 	h.mu.Lock()
 	inTail := h.holes
 	h.mu.Unlock()
@@ -72,9 +72,9 @@ func (h *holding) damage(v *version, req Request) error {
 	return nil
 }
 
-// mendedBy reports whether the blocks of a newer version have rows for which the holding has a hole.
+// mendedBy reports whether the blocks of a newer version have rows for which the replica has a hole.
 // The tail cannot go on then, since it may claim to cache all recent rows. h.mu must be held.
-func (h *holding) mendedBy(next *version) bool {
+func (h *replica) mendedBy(next *version) bool {
 	for _, hole := range slices.Concat(h.current().holes, h.holes) {
 		wasCompacted := h.current().holes.Find(hole.Commit, h.kind) >= 0
 		if (wasCompacted || next.compacted(hole.Commit)) && !next.holes.Cover(hole) {

@@ -30,7 +30,7 @@ func (s *refSet) has(ref signal.Ref) bool {
 }
 
 // among returns the tail's commits below a position in each lane. h.mu must be held.
-func (h *holding) among(next func(*heldLane) uint64) *refSet {
+func (h *replica) among(next func(*heldLane) uint64) *refSet {
 	s := &refSet{h.firstRef, h.refs, make([]uint64, len(h.slots))}
 	for slot, l := range h.slots {
 		if l != nil {
@@ -49,7 +49,7 @@ type Held struct {
 
 // between returns the tail's commits that are in to but not in from, or all
 // of them if both are nil, with their chunks that overlap r.
-func (h *holding) between(from, to commit.Frontier, r keys.Range) (held []Held) {
+func (h *replica) between(from, to commit.Frontier, r keys.Range) (held []Held) {
 	h.mu.Lock()
 	for _, ref := range h.refs {
 		l := h.slots[ref.slot]
@@ -72,6 +72,6 @@ func (h *holding) between(from, to commit.Frontier, r keys.Range) (held []Held) 
 }
 
 // intact returns the tail's commits that have no hole, with their chunks that overlap r.
-func (h *holding) intact(r keys.Range) []Held {
+func (h *replica) intact(r keys.Range) []Held {
 	return slices.DeleteFunc(h.between(nil, nil, r), func(held Held) bool { return len(held.Holes) > 0 })
 }

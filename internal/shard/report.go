@@ -17,10 +17,30 @@ const (
 	sampledChunks = 1024
 )
 
-// Report describes one range that a node holds.
+// State is where a replica is in its life. It only ever moves forward.
+type State uint8
+
+// The states.
+const (
+	// Loading replicas have yet to catch up with the store. They answer a scan once they have its snapshot.
+	Loading State = iota
+	// Serving replicas have caught up, and follow the commits.
+	Serving
+	// Draining replicas are of keys that this node does not own. They follow the commits for as long as scans come.
+	Draining
+)
+
+func (s State) String() string { return [...]string{"loading", "serving", "draining"}[s] }
+
+// Report describes one replica.
 type Report struct {
-	Kind signal.Kind
-	Keys keys.Range
+	Kind  signal.Kind
+	Keys  keys.Range
+	State State
+	// CPU is the cores that the replica's scans, commits, flushes and merges have used, on average over about a minute.
+	CPU float64
+	// Memory is the bytes of its tail and its cached rows.
+	Memory int64
 	// Ready means that scans need not wait for the range to load.
 	Ready bool
 	// Load is the bytes written to the range in the newest few epochs. The
@@ -33,7 +53,10 @@ type Report struct {
 func (r Report) Part(part keys.Range) Report {
 	all := len(r.Quantiles)
 	r.Keys, r.Quantiles = part, slices.DeleteFunc(slices.Clone(r.Quantiles), func(key uint64) bool { return !part.Contains(key) })
+	share := float64(len(r.Quantiles)) / float64(max(all, 1))
 	r.Load = r.Load * int64(len(r.Quantiles)) / int64(max(all, 1))
+	r.CPU *= share
+	r.Memory = int64(float64(r.Memory) * share)
 	return r
 }
 
@@ -41,6 +64,10 @@ func (r Report) Part(part keys.Range) Report {
 func (s *Server) Reports() (reports []Report) {
 	for _, h := range s.all() {
 		r := Report{Kind: h.kind, Keys: h.keys, Ready: h.caughtUp.Load() && h.warm.Load()}
+		r.Memory = h.bytes.Load()
+		if r.Ready {
+			r.State = Serving
+		}
 		if h.caughtUp.Load() {
 			r.Load, r.Quantiles = h.load()
 		}
@@ -51,7 +78,7 @@ func (s *Server) Reports() (reports []Report) {
 
 // load measures the newest epochs, or repeats the last measure if compaction
 // has just taken some of them.
-func (h *holding) load() (bytes int64, keys []uint64) {
+func (h *replica) load() (bytes int64, keys []uint64) {
 	h.mu.Lock()
 	v, was := h.current(), h.lastLoad
 	h.mu.Unlock()
@@ -68,7 +95,7 @@ func (h *holding) load() (bytes int64, keys []uint64) {
 
 // chunksSince returns the chunks that the tail has of the commits in to but not
 // in from. Its cost follows those commits, and not the length of the tail.
-func (h *holding) chunksSince(from, to commit.Frontier) (chunks []signal.Chunk) {
+func (h *replica) chunksSince(from, to commit.Frontier) (chunks []signal.Chunk) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, p := range to {

@@ -38,9 +38,9 @@ type Request struct {
 	Snapshot catalog.Snapshot
 	// Newest, unless it is zero, is the lane of a token whose commit may not have reached all zones yet.
 	Newest commit.LaneID
-	// Patience is how long covering the snapshot may take.
-	Patience time.Duration
-	Body     []byte
+	// Timeout is how long covering the snapshot may take.
+	Timeout time.Duration
+	Body    []byte
 	// Started, which may be nil, is called once the snapshot is covered.
 	Started func()
 	// Starved, which may be nil, is called if a node that is asked is short of CPU.
@@ -92,7 +92,7 @@ func (v *version) lostBlocksBy(cp *catalog.Checkpoint) bool {
 	return false
 }
 
-func (s *Server) scanPinned(ctx context.Context, req Request, h *holding, v *version, visible *refSet, pass *sched.Pass) (reply []byte, err error) {
+func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *version, visible *refSet, pass *sched.Pass) (reply []byte, err error) {
 	defer h.unpin(v)
 	if err := h.broken(); err != nil {
 		return nil, err

@@ -35,7 +35,7 @@ const (
 	tidyEvery   = 2 * tick
 	shedEvery   = 5 * time.Second
 	longLoad    = 15 * time.Second
-	// overtakenFor is how long a holding may lack commits that are compacted. It is less than the sweeper's grace.
+	// overtakenFor is how long a replica may lack commits that are compacted. It is less than the sweeper's grace.
 	overtakenFor = 15 * time.Second
 )
 
@@ -65,8 +65,8 @@ type Server struct {
 	cold    coldTurns
 	work    sync.WaitGroup
 
-	arranging sync.Mutex // held while holdings are made, replaced or dropped
-	holdings  atomic.Pointer[[]*holding]
+	arranging sync.Mutex // held while replicas are made, replaced or dropped
+	replicas  atomic.Pointer[[]*replica]
 	used      atomic.Int64 // by the tails
 	lastFull  atomic.Int64 // when they last had no room, in Unix nanoseconds
 	proven    atomic.Bool
@@ -86,7 +86,7 @@ type Server struct {
 func NewServer(life context.Context, cfg Config) *Server {
 	s := &Server{Config: cfg, life: life, cold: newColdTurns(new(sched.CPU).Short)}
 	s.strain.turns = make(chan struct{}, strainedScans)
-	s.holdings.Store(new([]*holding))
+	s.replicas.Store(new([]*replica))
 	metrics := promauto.With(cfg.Registerer)
 	s.initFetcher(metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_bytes", Help: "Memory held by tails and hot metrics."},
@@ -99,7 +99,7 @@ func NewServer(life context.Context, cfg Config) *Server {
 	return s
 }
 
-// behind returns the most known commits, up to limit, that any holding lacks.
+// behind returns the most known commits, up to limit, that any replica lacks.
 func (s *Server) behind(limit int) (most int) {
 	known := s.Known().Frontier
 	for _, h := range s.all() {
@@ -110,7 +110,7 @@ func (s *Server) behind(limit int) (most int) {
 	return most
 }
 
-func (s *Server) all() []*holding { return *s.holdings.Load() }
+func (s *Server) all() []*replica { return *s.replicas.Load() }
 
 // Known returns the commits that this node has heard of, and that their owners should have by now.
 func (s *Server) Known() catalog.Snapshot {
@@ -125,7 +125,7 @@ func (s *Server) joined() catalog.Snapshot {
 	return s.known
 }
 
-// Learn adds to Known. Those that a holding lacks will be fetched.
+// Learn adds to Known. Those that a replica lacks will be fetched.
 func (s *Server) Learn(more catalog.Snapshot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -164,7 +164,7 @@ func (s *Server) Loading() bool {
 }
 
 func (s *Server) loading() bool {
-	return slices.ContainsFunc(s.all(), func(h *holding) bool { return !h.loaded.Load() })
+	return slices.ContainsFunc(s.all(), func(h *replica) bool { return !h.loaded.Load() })
 }
 
 // Run follows the catalog until ctx ends.
@@ -221,9 +221,9 @@ func (s *Server) tidy(ctx context.Context) {
 	}
 }
 
-// arrange brings the holdings into line with the current checkpoint.
+// arrange brings the replicas into line with the current checkpoint.
 //
-// A holding that compaction has just passed stays on its own checkpoint for a
+// A replica that compaction has just passed stays on its own checkpoint for a
 // while, since the commits that it lacks are on their way, or not swept yet. To
 // start again it would have to load all its series and cached rows anew, just
 // when it is short of time.
@@ -232,9 +232,9 @@ func (s *Server) arrange() { s.arrangeWithin(overtakenFor) }
 // rearrange is arrange for when an old checkpoint has proved useless.
 func (s *Server) rearrange() { s.arrangeWithin(0) }
 
-func (s *Server) arrangeWithin(patience time.Duration) {
+func (s *Server) arrangeWithin(timeout time.Duration) {
 	if s.Short() {
-		patience = 0
+		timeout = 0
 	}
 	s.arranging.Lock()
 	defer s.arranging.Unlock()
@@ -249,16 +249,16 @@ func (s *Server) arrangeWithin(patience time.Duration) {
 	for _, h := range s.all() {
 		if !s.needs(cp, h) {
 			s.replace(h, nil)
-		} else if !h.adopt(cp, patience) {
+		} else if !h.adopt(cp, timeout) {
 			s.Log.Info("the blocks have rows that this node never held, so it starts again from them", "signal", h.kind, "keys", h.keys)
-			s.replace(h, s.newHolding(cp, h.kind, h.keys))
+			s.replace(h, s.newReplica(cp, h.kind, h.keys))
 		}
 	}
 	for kind := range signal.Kinds {
 		for _, shard := range cp.Shards[kind] {
-			exact := func(h *holding) bool { return h.kind == kind && h.keys == shard.Keys }
+			exact := func(h *replica) bool { return h.kind == kind && h.keys == shard.Keys }
 			if s.Owns(shard) && !slices.ContainsFunc(s.all(), exact) {
-				h := s.newHolding(cp, kind, shard.Keys)
+				h := s.newReplica(cp, kind, shard.Keys)
 				h.owned.Store(true)
 				s.replace(nil, h)
 			}
@@ -267,7 +267,7 @@ func (s *Server) arrangeWithin(patience time.Duration) {
 }
 
 // needs reports whether h is owned, or has no successor yet, or is in use.
-func (s *Server) needs(cp *catalog.Checkpoint, h *holding) bool {
+func (s *Server) needs(cp *catalog.Checkpoint, h *replica) bool {
 	for _, shard := range cp.ShardsIn(h.kind, h.keys) {
 		if s.Owns(shard) && (shard.Keys == h.keys || s.find(h.kind, shard.Keys) == h) {
 			h.owned.Store(true)
@@ -282,9 +282,9 @@ func (s *Server) needs(cp *catalog.Checkpoint, h *holding) bool {
 	return time.Since(h.lastUsed) < keepUnowned
 }
 
-// replace swaps one holding for another. Either may be nil. s.arranging must be held.
-func (s *Server) replace(old, made *holding) {
-	all := slices.DeleteFunc(slices.Clone(s.all()), func(h *holding) bool { return h == old })
+// replace swaps one replica for another. Either may be nil. s.arranging must be held.
+func (s *Server) replace(old, made *replica) {
+	all := slices.DeleteFunc(slices.Clone(s.all()), func(h *replica) bool { return h == old })
 	if made != nil {
 		all = append(all, made)
 	}
@@ -292,7 +292,7 @@ func (s *Server) replace(old, made *holding) {
 	if made != nil && old == nil {
 		from = s.find(made.kind, made.keys)
 	}
-	s.holdings.Store(&all)
+	s.replicas.Store(&all)
 	if made != nil {
 		ctx, stop := context.WithCancel(s.life)
 		made.stop = stop
@@ -305,9 +305,9 @@ func (s *Server) replace(old, made *holding) {
 	}
 }
 
-func (s *Server) newHolding(cp *catalog.Checkpoint, kind signal.Kind, r keys.Range) *holding {
+func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, r keys.Range) *replica {
 	v := newVersion(cp, kind, r)
-	h := &holding{kind: kind, keys: r, lanes: map[commit.LaneID]*heldLane{}, lastUsed: time.Now()}
+	h := &replica{kind: kind, keys: r, lanes: map[commit.LaneID]*heldLane{}, lastUsed: time.Now()}
 	h.tail = s.Signals[kind].NewTail(r, s.open(v.blocks))
 	h.begin(v)
 	return h
@@ -321,9 +321,9 @@ func (s *Server) open(blocks []*catalog.Block) []signal.Block {
 	return opened
 }
 
-// find returns the best holding that covers r, or nil.
-func (s *Server) find(kind signal.Kind, r keys.Range) (best *holding) {
-	fitness := func(h *holding) (n int) {
+// find returns the best replica that covers r, or nil.
+func (s *Server) find(kind signal.Kind, r keys.Range) (best *replica) {
+	fitness := func(h *replica) (n int) {
 		if h.caughtUp.Load() {
 			if n++; h.warm.Load() {
 				n++
@@ -342,8 +342,8 @@ func (s *Server) find(kind signal.Kind, r keys.Range) (best *holding) {
 	return best
 }
 
-// hold returns a holding that covers r, making one if need be.
-func (s *Server) hold(kind signal.Kind, r keys.Range) *holding {
+// hold returns a replica that covers r, making one if need be.
+func (s *Server) hold(kind signal.Kind, r keys.Range) *replica {
 	if h := s.find(kind, r); h != nil {
 		return h
 	}
@@ -355,14 +355,14 @@ func (s *Server) hold(kind signal.Kind, r keys.Range) *holding {
 		for _, shard := range cp.ShardsIn(kind, r) {
 			r = r.Hull(shard.Keys)
 		}
-		h = s.newHolding(cp, kind, r)
+		h = s.newReplica(cp, kind, r)
 		s.replace(nil, h)
 	}
 	return h
 }
 
-// ranges returns the keys of the holdings that pass a test.
-func (s *Server) ranges(test func(*holding) bool) (rs segment.Ranges) {
+// ranges returns the keys of the replicas that pass a test.
+func (s *Server) ranges(test func(*replica) bool) (rs segment.Ranges) {
 	for _, h := range s.all() {
 		if test(h) {
 			rs[h.kind] = append(rs[h.kind], h.keys)

@@ -35,7 +35,7 @@ func (s *strain) within(d time.Duration) bool {
 // enter waits until a scan may run. Meanwhile it has not started, so it goes to the twin too.
 func (s *strain) enter(ctx context.Context, req Request) (leave func(), err error) {
 	for start := time.Now(); req.Class != sched.Rule && s.within(strainFor); {
-		if time.Since(start) > req.Patience {
+		if time.Since(start) > req.Timeout {
 			return nil, errStrained
 		}
 		select {

@@ -17,7 +17,7 @@ func TestFewClientsScanWhileTheTailsAreFarBehind(t *testing.T) {
 			_, err := s.strain.enter(t.Context(), req)
 			return err
 		}
-		hasty := Request{Patience: strainFor / 4}
+		hasty := Request{Timeout: strainFor / 4}
 		for range 2 * strainedScans {
 			require.NoError(t, enter(hasty))
 		}
@@ -27,6 +27,6 @@ func TestFewClientsScanWhileTheTailsAreFarBehind(t *testing.T) {
 		}
 		require.NoError(t, enter(Request{Class: sched.Rule}))
 		require.ErrorIs(t, enter(hasty), errStrained)
-		require.NoError(t, enter(Request{Patience: time.Minute}), "it runs once the strain is over")
+		require.NoError(t, enter(Request{Timeout: time.Minute}), "it runs once the strain is over")
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"pail/internal/store/segment"
 )
 
-// version is what one checkpoint says of the holding's keys.
+// version is what one checkpoint says of the replica's keys.
 type version struct {
 	cp        *catalog.Checkpoint
 	low, high uint64 // watermarks
@@ -28,11 +28,11 @@ func newVersion(cp *catalog.Checkpoint, kind signal.Kind, r keys.Range) *version
 	return v
 }
 
-func (h *holding) current() *version { return h.versions[len(h.versions)-1] }
+func (h *replica) current() *version { return h.versions[len(h.versions)-1] }
 
 // adopt moves on to a newer checkpoint, unless its blocks have rows that the
-// tail never saw. It returns false once it has been kept from that for longer than patience.
-func (h *holding) adopt(cp *catalog.Checkpoint, patience time.Duration) bool {
+// tail never saw. It returns false once it has been kept from that for longer than timeout.
+func (h *replica) adopt(cp *catalog.Checkpoint, timeout time.Duration) bool {
 	next := newVersion(cp, h.kind, h.keys)
 	h.adding.Lock()
 	defer h.adding.Unlock()
@@ -44,7 +44,7 @@ func (h *holding) adopt(cp *catalog.Checkpoint, patience time.Duration) bool {
 		return false
 	} else if len(h.missing(cp.Frontier(next.low), 1)) > 0 {
 		h.overtaken = cmp.Or(h.overtaken, time.Now())
-		return time.Since(h.overtaken) < patience
+		return time.Since(h.overtaken) < timeout
 	}
 	h.overtaken = time.Time{}
 	h.begin(next)
@@ -53,7 +53,7 @@ func (h *holding) adopt(cp *catalog.Checkpoint, patience time.Duration) bool {
 }
 
 // begin makes v the current version. h.mu must be held.
-func (h *holding) begin(v *version) {
+func (h *replica) begin(v *version) {
 	// Only the oldest version, the pinned ones and the current one matter.
 	if n := len(h.versions); n > 1 && h.versions[n-1].pins == 0 {
 		h.versions = h.versions[:n-1]
@@ -67,7 +67,7 @@ func (h *holding) begin(v *version) {
 }
 
 // trim lets go of the commits that every running scan can find in blocks.
-func (h *holding) trim() {
+func (h *replica) trim() {
 	h.mu.Lock()
 	was := h.versions[0]
 	for len(h.versions) > 1 && h.versions[0].pins == 0 {
@@ -124,7 +124,7 @@ func (h *holding) trim() {
 	}
 }
 
-func (h *holding) forgetRetired(cp *catalog.Checkpoint) {
+func (h *replica) forgetRetired(cp *catalog.Checkpoint) {
 	if h.forgot == cp.Generation {
 		return
 	}

@@ -37,10 +37,10 @@ func writtenAndFlushed(t *testing.T) (written, flushed *catalog.Checkpoint) {
 	return written, flushed
 }
 
-func TestAHoldingThatIsJustBehindCompactionIsKept(t *testing.T) {
+func TestAReplicaThatIsJustBehindCompactionIsKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		written, flushed := writtenAndFlushed(t)
-		h := &holding{keys: keys.All, tail: new(watchedTail), lanes: map[commit.LaneID]*heldLane{}}
+		h := &replica{keys: keys.All, tail: new(watchedTail), lanes: map[commit.LaneID]*heldLane{}}
 		h.begin(newVersion(written, h.kind, h.keys))
 		require.True(t, h.adopt(flushed, time.Minute))
 		_, _, missing, err := h.pin(flushed.Snapshot())
@@ -58,7 +58,7 @@ func TestAHoldingThatIsJustBehindCompactionIsKept(t *testing.T) {
 func TestHazard16APinnedTailIsNotTrimmed(t *testing.T) {
 	written, flushed := writtenAndFlushed(t)
 	tail := new(watchedTail)
-	h := &holding{keys: keys.All, tail: tail, lanes: map[commit.LaneID]*heldLane{}}
+	h := &replica{keys: keys.All, tail: tail, lanes: map[commit.LaneID]*heldLane{}}
 	h.begin(newVersion(written, h.kind, h.keys))
 	require.NoError(t, h.add(commit.ID{Lane: 1}, nil, new(atomic.Int64)))
 
@@ -75,10 +75,10 @@ func TestHazard16APinnedTailIsNotTrimmed(t *testing.T) {
 }
 
 func TestASnapshotsRetiredLanesMustBeInBlocks(t *testing.T) {
-	h := &holding{keys: keys.All, lanes: map[commit.LaneID]*heldLane{}}
+	h := &replica{keys: keys.All, lanes: map[commit.LaneID]*heldLane{}}
 	h.begin(newVersion(catalog.First(1), h.kind, h.keys))
 
-	// The frontier leaves out a lane that has retired, of which this holding has never heard.
+	// The frontier leaves out a lane that has retired, of which this replica has never heard.
 	v, _, missing, err := h.pin(catalog.Snapshot{Epoch: 1, Floor: 1})
 	require.NoError(t, err)
 	require.Empty(t, missing)

@@ -17,13 +17,13 @@ import (
 // commitOverhead stands for what is kept about a commit beside its chunks.
 const commitOverhead = 100
 
-// holding is this node's copy of one range of one signal: a checkpoint's blocks,
+// replica is this node's copy of one range of one signal: a checkpoint's blocks,
 // and a tail with the commits after that checkpoint's watermark.
 //
 // The tail has been given every commit between the watermark at which the
-// holding was made and the present one. A holding that compaction has passed
+// replica was made and the present one. A replica that compaction has passed
 // cannot keep that promise, and is replaced instead.
-type holding struct {
+type replica struct {
 	kind    signal.Kind
 	keys    keys.Range
 	tail    signal.Tail
@@ -68,7 +68,7 @@ type heldLane struct {
 }
 
 // lane returns the state of a lane, or nil if it has none and is retired.
-func (h *holding) lane(id commit.LaneID) *heldLane {
+func (h *replica) lane(id commit.LaneID) *heldLane {
 	l := h.lanes[id]
 	if l != nil || h.current().cp.Retired(id) {
 		return l
@@ -89,7 +89,7 @@ func (l *heldLane) has(seq uint64) bool {
 	return ok
 }
 
-func (h *holding) lacks(id commit.ID) bool {
+func (h *replica) lacks(id commit.ID) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return !h.lane(id.Lane).has(id.Seq)
@@ -97,7 +97,7 @@ func (h *holding) lacks(id commit.ID) bool {
 
 // add gives the tail one commit, of which chunks must include all in its range.
 // It adds the memory that this takes to used.
-func (h *holding) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) error {
+func (h *replica) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) error {
 	own := h.own(chunks)
 	h.adding.Lock()
 	defer h.adding.Unlock()
@@ -131,8 +131,8 @@ func (h *holding) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) e
 	return nil
 }
 
-// own returns the chunks that have rows in the holding's range.
-func (h *holding) own(chunks []signal.Chunk) (own []signal.Chunk) {
+// own returns the chunks that have rows in the replica's range.
+func (h *replica) own(chunks []signal.Chunk) (own []signal.Chunk) {
 	for _, c := range chunks {
 		if c.Keys.Overlaps(h.keys) {
 			own = append(own, c)
@@ -149,8 +149,8 @@ func sizeOf(chunks []signal.Chunk) int64 {
 	return size
 }
 
-// missing returns up to limit commits of f that the holding lacks. h.mu must be held.
-func (h *holding) missing(f commit.Frontier, limit int) (ids []commit.ID) {
+// missing returns up to limit commits of f that the replica lacks. h.mu must be held.
+func (h *replica) missing(f commit.Frontier, limit int) (ids []commit.ID) {
 	for _, p := range f {
 		l := h.lane(p.Lane)
 		if l == nil {
@@ -167,8 +167,8 @@ func (h *holding) missing(f commit.Frontier, limit int) (ids []commit.ID) {
 	return ids
 }
 
-// frontier returns the commits that the holding has without a gap. h.mu must be held.
-func (h *holding) frontier() commit.Frontier {
+// frontier returns the commits that the replica has without a gap. h.mu must be held.
+func (h *replica) frontier() commit.Frontier {
 	positions := make([]commit.Position, 0, len(h.lanes))
 	for _, l := range h.lanes {
 		positions = append(positions, commit.Position{Lane: l.id, Next: l.next})
