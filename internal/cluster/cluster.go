@@ -8,7 +8,6 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -16,11 +15,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pail/internal/access/quota"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/cluster/peer"
+	"pail/internal/health"
 	"pail/internal/ingest"
 	"pail/internal/query"
 	"pail/internal/sched"
@@ -32,14 +34,15 @@ import (
 
 // Config is what a Cluster needs.
 type Config struct {
-	Self    catalog.Member
-	Network peer.Network
-	Client  *bucket.Client
-	Catalog *catalog.Catalog
-	Lanes   *commit.Lanes
-	Ledger  *quota.Ledger
-	Random  func() uint64
-	Log     *slog.Logger
+	Self       catalog.Member
+	Network    peer.Network
+	Client     *bucket.Client
+	Catalog    *catalog.Catalog
+	Lanes      *commit.Lanes
+	Ledger     *quota.Ledger
+	Random     func() uint64
+	Log        *slog.Logger
+	Registerer prometheus.Registerer // may be nil
 	// SegmentBytes bounds the commits that this node keeps for others.
 	SegmentBytes int64
 	// FlushAlone makes an ingester take no part in its zone's turns.
@@ -59,6 +62,9 @@ type Roles struct {
 type Cluster struct {
 	Config
 	Roles
+	// Health says which peers are alive.
+	Health *health.Detector
+
 	life      context.Context
 	transport peer.Transport
 	serving   chan struct{} // closed once Roles is set
@@ -104,11 +110,13 @@ type handler func(c *Cluster, ctx context.Context, r *wire.Reader, reply func([]
 // New joins the network. Calls to this node wait until Serve.
 func New(life context.Context, cfg Config) (c *Cluster, err error) {
 	c = &Cluster{Config: cfg, life: life, serving: make(chan struct{}), started: time.Now(), found: cfg.Catalog.Current().Generation}
+	c.Health = health.NewDetector(cfg.Self.Node, c.ping, cfg.Registerer)
 	c.directory.peers = map[commit.NodeID]*contact{}
 	c.announced.last = map[commit.LaneID]chan struct{}{}
 	c.segments = newSegments(life, cfg.Client, cfg.SegmentBytes)
 	c.census.reports = map[commit.NodeID]*attendance{}
 	c.transport, err = cfg.Network.Join(life, cfg.Self.Node, cfg.Catalog.Secret, c.handle)
+	go c.Health.Run(life) // calls are made before Run and after it
 	return c, err
 }
 
@@ -192,14 +200,8 @@ func (c *Cluster) call(ctx context.Context, to commit.Writer, request []byte, re
 	}
 	if to.Node == c.Self.Node {
 		return c.handle(ctx, request, each)
-	} else if c.contact(to.Node).gone {
-		return fmt.Errorf("%w: %s does not answer pings", peer.ErrUnreachable, to.Addr)
 	}
-	err = c.transport.Call(ctx, to, request, each)
-	if errors.Is(err, peer.ErrUnreachable) {
-		c.markDown(to.Node)
-	}
-	return err
+	return c.Health.Call(ctx, to, func(ctx context.Context) error { return c.transport.Call(ctx, to, request, each) })
 }
 
 // callOnce is call for exactly one reply.

@@ -28,8 +28,6 @@ func (c *Cluster) CutOff() error {
 	switch {
 	case !listed && c.wasListed.Load():
 		return errCutOff
-	case c.directory.pinging.Load() <= manyMembers/8: // a peer that is lost is being pinged
-		return nil
 	case c.Writer != nil && c.leadingLost(cp):
 		return errCutOff
 	case c.Shards != nil && c.mostLost(slices.DeleteFunc(slices.Clone(cp.Members), func(m catalog.Member) bool { return !m.Query })):
@@ -50,7 +48,7 @@ func (c *Cluster) mostLost(members []catalog.Member) bool {
 	defer c.directory.mu.Unlock()
 	lost := 0
 	for _, m := range members {
-		if p := c.directory.peers[m.Node]; p != nil && p.lost {
+		if p := c.directory.peers[m.Node]; p != nil && c.judged(p).lost {
 			lost++
 		}
 	}

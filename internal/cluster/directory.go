@@ -3,15 +3,12 @@ package cluster
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
-	"pail/internal/base/wire"
-	"pail/internal/cluster/peer"
+	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
@@ -19,12 +16,7 @@ import (
 const (
 	// silence is how long a peer may say nothing before it is taken to be down.
 	silence   = time.Second
-	pingEvery = 250 * time.Millisecond
-	// lostAfter is how long a ping may take before its peer is not merely slow.
-	lostAfter = 3 * time.Second
-	// A node that is pinging many peers does so less often, down to once per slowestPing.
-	pingsAtFullRate = 16
-	slowestPing     = 4 * time.Second
+	lostAfter = health.DeadAfter
 	// rememberFor is how long a peer that the checkpoint does not list stays in the directory.
 	rememberFor = 10 * time.Second
 )
@@ -37,12 +29,12 @@ type directory struct {
 	seen    *catalog.Checkpoint
 	sorted  []catalog.Member // nil when stale
 	changed round.Broadcast
-	pinging atomic.Int64
 }
 
 type contact struct {
 	catalog.Member
 	met           time.Time
+	state         health.State
 	down, pinging bool
 	lost          bool // its last ping had no answer, not even a late one
 	gone          bool // its last ping failed outright, so only pings are sent to it
@@ -65,6 +57,7 @@ func (c *Cluster) sync() {
 			delete(d.peers, id)
 		}
 	}
+	c.Health.Retain(func(id commit.NodeID) bool { return d.peers[id] != nil })
 }
 
 func (d *directory) add(m catalog.Member) (known bool) {
@@ -107,9 +100,9 @@ func (c *Cluster) contact(id commit.NodeID) contact {
 	c.directory.mu.Lock()
 	defer c.directory.mu.Unlock()
 	if c.sync(); c.directory.peers[id] == nil {
-		return contact{down: true, lost: true}
+		return contact{state: health.Dead, down: true, lost: true}
 	}
-	return *c.directory.peers[id]
+	return c.judged(c.directory.peers[id])
 }
 
 // isDown reports whether a peer is known, and known not to answer.
@@ -137,8 +130,10 @@ func (c *Cluster) contacts(test func(*contact) bool) (found []contact) {
 	c.directory.mu.Lock()
 	defer c.directory.mu.Unlock()
 	for _, m := range members {
-		if p := c.directory.peers[m.Node]; p != nil && test(p) {
-			found = append(found, *p)
+		if p := c.directory.peers[m.Node]; p != nil {
+			if q := c.judged(p); test(&q) {
+				found = append(found, q)
+			}
 		}
 	}
 	return found
@@ -152,41 +147,24 @@ func (c *Cluster) update(id commit.NodeID, change func(*contact)) {
 	}
 }
 
-// markDown keeps calls away from a peer until it answers a ping.
-func (c *Cluster) markDown(id commit.NodeID) {
-	c.update(id, func(p *contact) { p.down = id != c.Self.Node })
-	c.doubt(id)
-}
-
-// doubt pings a peer until it answers or is forgotten. It is down while pings fail.
+// doubt has a known peer pinged.
 func (c *Cluster) doubt(id commit.NodeID) {
-	c.update(id, func(p *contact) {
-		if !p.pinging && id != c.Self.Node {
-			p.pinging = true
-			go c.ping(p.Writer)
-		}
-	})
+	if p := c.contact(id); p.Node == id {
+		c.Health.Check(p.Writer)
+	}
 }
 
-func (c *Cluster) ping(to commit.Writer) {
-	c.directory.pinging.Add(1)
-	defer c.directory.pinging.Add(-1)
-	for {
-		// A late answer leaves the peer down, but shows that it is there.
-		ctx, cancel := context.WithTimeout(c.life, lostAfter)
-		began := time.Now()
-		late := time.AfterFunc(silence/2, func() { c.update(to.Node, func(p *contact) { p.down = p.down || p.pinging }) })
-		err := c.transport.Call(ctx, to, request(methodPing, func(*wire.Writer) {}), nil)
-		late.Stop()
-		cancel()
-		again := false
-		c.update(to.Node, func(p *contact) {
-			again = err != nil || time.Since(began) >= silence/2
-			p.down, p.pinging, p.lost, p.gone = again, again, err != nil, errors.Is(err, peer.ErrUnreachable)
-		})
-		pause := pingEvery * time.Duration(1+c.directory.pinging.Load()/pingsAtFullRate)
-		if !again || !round.Sleep(c.life, min(pause, slowestPing)) {
-			return
-		}
-	}
+func (c *Cluster) ping(ctx context.Context, to commit.Writer) error {
+	return c.transport.Call(ctx, to, []byte{byte(methodPing)}, nil)
+}
+
+// judged returns a copy of a contact, with the detector's verdict.
+func (c *Cluster) judged(p *contact) contact {
+	q := *p
+	q.state = c.Health.State(p.Node)
+	q.down = q.state != health.Alive
+	q.pinging = q.down
+	q.lost = q.state == health.Dead
+	q.gone = q.lost
+	return q
 }

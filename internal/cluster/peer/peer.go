@@ -4,14 +4,14 @@ package peer
 
 import (
 	"context"
-	"errors"
 
+	"pail/internal/health"
 	"pail/internal/store/commit"
 )
 
 // ErrUnreachable means that a call failed on the way, or that another process
 // now has the address. The peer may or may not have acted on it.
-var ErrUnreachable = errors.New("peer is unreachable")
+var ErrUnreachable = health.ErrUnreachable
 
 // Handler answers one request with any number of replies. Nothing may change
 // the bytes of a request or a reply, and either side may keep them.

@@ -1,0 +1,251 @@
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pail/internal/base/hedge"
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/store/commit"
+)
+
+var errNobody = fmt.Errorf("%w: none of the nodes that could answer is alive", ErrUnreachable)
+
+// reason is why a call goes on to another destination.
+type reason uint8
+
+const (
+	failed reason = iota
+	suspected
+	late
+	denied // it would have, but for the budget
+	reasons
+)
+
+// Kind is one kind of call, and what is usual for it.
+type Kind struct {
+	detector *Detector
+	soonest  time.Duration
+	latency  *hedge.Latency
+	extra    [reasons]prometheus.Counter
+}
+
+// Kind returns a new kind of call. One is late when it is slower than most recent ones, but never before soonest.
+func (d *Detector) Kind(name string, soonest time.Duration) *Kind {
+	k := &Kind{detector: d, soonest: soonest, latency: hedge.NewLatency(soonest)}
+	for why, text := range [reasons]string{"failed", "suspect", "late", "denied"} {
+		k.extra[why] = d.meter.extra.WithLabelValues(name, text)
+	}
+	return k
+}
+
+// Late returns the time after which a call of this kind is late.
+func (k *Kind) Late() time.Duration { return max(k.soonest, k.latency.Late()) }
+
+// Ask returns the first answer that any of some destinations gives. try must
+// make its calls through Detector.Call, and may still be running when Ask returns.
+//
+// It asks them in order, but the alive before the suspect, and the dead not at all. It goes on to the next when the last
+// has failed, has become suspect, or is late. Earlier attempts run on. An error that is not retryable is an answer.
+// If all fail, the error is ErrUnreachable only if none of them could be reached.
+//
+// An extra attempt is paid from its destination's budget, and refunded if it is the one that answers. So one bad peer
+// is bypassed as often as need be, but when all are slow or failing, they get about a fifth more calls at most.
+func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, try func(context.Context, commit.Writer) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a := asking[T]{Kind: kind, try: try, left: slices.Clone(destinations), began: time.Now(), err: errNobody}
+	a.ended = make(chan *attempt[T], len(destinations))
+	a.timer = time.NewTimer(kind.Late())
+	defer a.timer.Stop()
+	a.first(ctx)
+
+	var none T
+	for a.running > 0 {
+		var changed <-chan struct{}
+		if len(a.left) > 0 {
+			changed = a.newest.peer.changed.Next()
+			if a.newest.becameSuspect(kind.detector) {
+				a.hedge(ctx, suspected)
+				continue
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return none, context.Cause(ctx)
+		case <-changed:
+		case <-a.timer.C:
+			a.overdue(ctx)
+		case at := <-a.ended:
+			a.running--
+			if at.err == nil || !refusal.Of(at.err).Retryable() {
+				a.answered(at)
+				return at.value, at.err
+			}
+			a.failed(ctx, at)
+		}
+	}
+	return none, a.err
+}
+
+// Working tells Ask that the destination of an attempt has begun what may be long work. From then on
+// the attempt is not late, however long it takes. ctx is the one that was given to try.
+func Working(ctx context.Context) {
+	if since, ok := ctx.Value(workingKey{}).(*atomic.Pointer[time.Time]); ok {
+		since.CompareAndSwap(nil, new(time.Now()))
+	}
+}
+
+type workingKey struct{}
+
+// asking is the state of one Ask.
+type asking[T any] struct {
+	*Kind
+	try   func(context.Context, commit.Writer) (T, error)
+	began time.Time
+	timer *time.Timer
+	ended chan *attempt[T]
+
+	left    []commit.Writer
+	newest  *attempt[T]
+	running int
+	err     error
+}
+
+type attempt[T any] struct {
+	peer *peer
+	// state is the worst that its peer has been seen in.
+	state   State
+	cost    cost
+	working atomic.Pointer[time.Time]
+
+	value T
+	err   error
+}
+
+// cost is what an attempt does to its destination's budget.
+type cost uint8
+
+const (
+	free          cost = iota
+	paid               // beforehand, since it doubles the work
+	paidIfItFails      // too, as the one before it did
+)
+
+func (at *attempt[T]) becameSuspect(d *Detector) bool {
+	was := at.state
+	at.state = max(was, d.State(at.peer.Node))
+	return was == Alive && at.state != Alive
+}
+
+func (a *asking[T]) first(ctx context.Context) {
+	p := a.best()
+	if p == nil {
+		return
+	}
+	p.budget.Earn()
+	a.start(ctx, p, free)
+	if second := a.best(); second != nil {
+		second.budget.Earn()
+	}
+}
+
+// best returns the destination to ask next, or nil.
+func (a *asking[T]) best() (best *peer) {
+	d := a.detector
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, to := range a.left {
+		p := d.peer(to)
+		if p.state == Alive {
+			return p
+		}
+		if p.state == Suspect && best == nil {
+			best = p
+		}
+	}
+	return best
+}
+
+func (a *asking[T]) start(ctx context.Context, p *peer, cost cost) {
+	at := &attempt[T]{peer: p, state: a.detector.State(p.Node), cost: cost}
+	a.left = slices.DeleteFunc(a.left, func(to commit.Writer) bool { return to.Node == p.Node })
+	a.newest = at
+	a.running++
+	a.timer.Reset(a.Late())
+	ctx = context.WithValue(ctx, workingKey{}, &at.working)
+	round.Go(func() (err error) {
+		at.value, err = a.try(ctx, p.Writer)
+		return err
+	}, func(err error) {
+		at.err = err
+		a.ended <- at
+	})
+}
+
+// overdue is called when the newest attempt has had its time, and again whenever the call's age has doubled.
+func (a *asking[T]) overdue(ctx context.Context) {
+	a.timer.Reset(max(time.Since(a.began), hedge.Soonest))
+	switch {
+	case a.detector.State(a.newest.peer.Node) != Alive:
+		a.hedge(ctx, suspected)
+	case a.newest.working.Load() == nil:
+		a.detector.Check(a.newest.peer.Writer)
+		a.hedge(ctx, late)
+	}
+}
+
+// hedge starts another attempt beside those that are running, if the budget allows.
+func (a *asking[T]) hedge(ctx context.Context, why reason) {
+	p := a.best()
+	switch {
+	case p == nil:
+	case p.budget.Spend():
+		a.extra[why].Inc()
+		a.start(ctx, p, paid)
+	default:
+		a.extra[denied].Inc()
+	}
+}
+
+// failed notes a failure, and starts another attempt in its place.
+func (a *asking[T]) failed(ctx context.Context, at *attempt[T]) {
+	unreachable := errors.Is(at.err, ErrUnreachable)
+	if !unreachable || errors.Is(a.err, ErrUnreachable) {
+		a.err = at.err
+	}
+	if at.cost == paidIfItFails {
+		at.peer.budget.Add(-1)
+	}
+	p := a.best()
+	switch {
+	case p == nil || ctx.Err() != nil || at != a.newest && a.running > 0:
+	case unreachable: // no work was done, so none is added
+		a.extra[failed].Inc()
+		a.start(ctx, p, free)
+	case p.budget.Spend():
+		p.budget.Add(1)
+		a.extra[failed].Inc()
+		a.start(ctx, p, paidIfItFails)
+	default:
+		a.extra[denied].Inc()
+	}
+}
+
+func (a *asking[T]) answered(at *attempt[T]) {
+	if at.cost == paid {
+		at.peer.budget.Add(1)
+	}
+	took := time.Since(a.began)
+	if since := at.working.Load(); since != nil {
+		took = since.Sub(a.began)
+	}
+	a.latency.Observe(took)
+}

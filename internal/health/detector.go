@@ -1,0 +1,339 @@
+// Package health says which peers are alive, and asks several of them in turn for one answer.
+// It owns the only failure detector and the only way to hedge and retry a call between nodes.
+//
+// Both are hints. A wrong one costs time or requests, and never a right answer.
+package health
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"pail/internal/base/hedge"
+	"pail/internal/base/round"
+	"pail/internal/store/commit"
+)
+
+const (
+	// SuspectAfter is the least time that a peer has to answer a ping before it is suspect.
+	// It is also how long a call waits in silence before its peer is pinged.
+	SuspectAfter = 150 * time.Millisecond
+	// DeadAfter is how long a peer that is being pinged may be silent before it is dead.
+	DeadAfter = 3 * time.Second
+	// tick is the step of the detector's clock.
+	tick = SuspectAfter / 3
+	// pingsPerTick bounds the pings of peers that are already suspect or dead, however many those are.
+	pingsPerTick = 4
+)
+
+// ErrUnreachable means that a call failed on the way, that another process now has
+// the address, or that the peer is dead. The peer may or may not have acted on it.
+var ErrUnreachable = errors.New("peer is unreachable")
+
+// State is what a node believes of a peer. A higher one is worse.
+type State uint8
+
+// The states.
+const (
+	// Alive is a peer against which nothing is known.
+	Alive State = iota
+	// Suspect is a peer that is slow to answer pings. It is still called, but others are preferred, and nothing should wait for it.
+	Suspect
+	// Dead is a peer that refused a ping, or was silent for DeadAfter. Calls to it fail at once, until it answers a ping.
+	Dead
+)
+
+func (s State) String() string { return [...]string{"alive", "suspect", "dead"}[s] }
+
+// Detector is one node's failure detector.
+//
+// There are no heartbeats. The calls that a node makes anyway show that their peers are alive, and
+// a peer is pinged only when one has failed or waits in silence. So a node knows nothing of
+// the peers that it does not call, and pays nothing for them.
+//
+// Silence is counted in ticks of the detector's own loop, and not by the clock. While this node
+// is paused or starved, its ticks are late too, and so it does not blame the others.
+type Detector struct {
+	self    commit.NodeID
+	ping    func(context.Context, commit.Writer) error
+	pings   *hedge.Latency
+	meter   meter
+	changed round.Broadcast
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	peers   map[commit.NodeID]*peer
+	watched []*peer       // those that have calls or pings under way, or are not alive
+	now     time.Duration // in whole ticks
+}
+
+// peer is what is known of one node. Its times are by the detector's clock.
+type peer struct {
+	commit.Writer
+	budget  hedge.Budget
+	changed round.Broadcast
+
+	state   State
+	calls   []*call
+	answers uint64        // how many it has given
+	heard   time.Duration // when it last answered, or began to be watched
+	probe   probe
+	pinged  time.Duration // when its last ping began
+	watched bool
+}
+
+// probe is the state of a peer's ping.
+type probe uint8
+
+const (
+	probeIdle probe = iota
+	probeWanted
+	probeSent
+)
+
+type call struct{ cancel context.CancelCauseFunc }
+
+// NewDetector returns a Detector that works while Run runs. The Registerer may be nil.
+func NewDetector(self commit.NodeID, ping func(context.Context, commit.Writer) error, r prometheus.Registerer) *Detector {
+	d := &Detector{self: self, ping: ping, pings: hedge.NewLatency(0), wake: make(chan struct{}, 1), peers: map[commit.NodeID]*peer{}}
+	d.meter = newMeter(d, r)
+	return d
+}
+
+// State returns the state of a peer. This node is alive, and so is one that it has never called.
+func (d *Detector) State(id commit.NodeID) State {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p := d.peers[id]; p != nil {
+		return p.state
+	}
+	return Alive
+}
+
+// Changed returns a channel that is closed when the state of any peer next changes.
+func (d *Detector) Changed() <-chan struct{} { return d.changed.Next() }
+
+// Check has a peer pinged now, unless that is being done anyway. It does not wait.
+func (d *Detector) Check(to commit.Writer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.check(d.peer(to))
+}
+
+// Call runs a call to a peer and learns from it. It ends the call if the peer dies, and makes none to one that is dead.
+func (d *Detector) Call(ctx context.Context, to commit.Writer, run func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	c := &call{cancel}
+
+	d.mu.Lock()
+	p := d.peer(to)
+	if p.state == Dead {
+		d.mu.Unlock()
+		return p.errDead()
+	}
+	d.watch(p)
+	p.calls = append(p.calls, c)
+	answers := p.answers
+	d.mu.Unlock()
+
+	err := run(ctx)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	i := slices.Index(p.calls, c)
+	p.calls = slices.Delete(p.calls, i, i+1)
+	switch {
+	case errors.Is(err, ErrUnreachable):
+		d.check(p)
+		d.set(p, max(p.state, Suspect))
+	case err == nil || ctx.Err() == nil:
+		d.hear(p)
+	case p.answers == answers: // the caller gave up, and nothing has come since it began
+		d.check(p)
+	}
+	return err
+}
+
+// Retain forgets the peers that fail a test, unless they are being called.
+func (d *Detector) Retain(keep func(commit.NodeID) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for id, p := range d.peers {
+		if len(p.calls) == 0 && !keep(id) {
+			delete(d.peers, id)
+		}
+	}
+}
+
+// Run pings and judges the peers until ctx ends.
+func (d *Detector) Run(ctx context.Context) {
+	var pings sync.WaitGroup
+	defer pings.Wait()
+	clock := time.NewTimer(tick)
+	defer clock.Stop()
+	ticking := true
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-clock.C:
+			ticking = false
+			d.advance()
+		case <-d.wake:
+		}
+		due, idle := d.takeWanted()
+		for _, p := range due {
+			pings.Go(func() { d.probe(ctx, p) })
+		}
+		if !ticking && !idle {
+			ticking = true
+			clock.Reset(tick)
+		}
+	}
+}
+
+// advance moves the clock by one tick, judges the peers, and decides which to ping.
+func (d *Detector) advance() {
+	suspectAfter := d.suspectAfter()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.now += tick
+	var again []*peer
+	for _, p := range d.watched {
+		silence := d.now - p.heard
+		switch {
+		case p.probe == probeSent && silence > DeadAfter:
+			d.set(p, Dead)
+		case p.probe == probeSent && d.now-p.pinged > suspectAfter:
+			d.set(p, max(p.state, Suspect))
+		case p.probe != probeIdle:
+		case p.state != Alive && d.now-p.pinged > SuspectAfter:
+			again = append(again, p)
+		case p.state == Alive && len(p.calls) > 0 && silence > suspectAfter:
+			p.probe = probeWanted
+		}
+	}
+	slices.SortStableFunc(again, func(a, b *peer) int { return int(a.pinged - b.pinged) })
+	for _, p := range again[:min(len(again), pingsPerTick)] {
+		p.probe = probeWanted
+	}
+	d.watched = slices.DeleteFunc(d.watched, func(p *peer) bool {
+		forgotten := d.peers[p.Node] != p
+		p.watched = !forgotten && (p.state != Alive || p.probe != probeIdle || len(p.calls) > 0)
+		return !p.watched
+	})
+}
+
+// suspectAfter is longer while all pings are slow, since a suspect is only one that is worse than the others.
+func (d *Detector) suspectAfter() time.Duration { return max(SuspectAfter, d.pings.Late()) }
+
+// takeWanted returns the peers to ping now, and whether the clock may stop.
+func (d *Detector) takeWanted() (due []*peer, idle bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, p := range d.watched {
+		if p.probe == probeWanted {
+			p.probe = probeSent
+			p.pinged = d.now
+			due = append(due, p)
+		}
+	}
+	return due, len(d.watched) == 0
+}
+
+// probe pings a peer once.
+func (d *Detector) probe(ctx context.Context, p *peer) {
+	ctx, cancel := context.WithTimeout(ctx, DeadAfter)
+	defer cancel()
+	d.meter.pings.Inc()
+	err := d.ping(ctx, p.Writer)
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.probe = probeIdle
+	took := d.now - p.pinged
+	switch {
+	case errors.Is(err, ErrUnreachable):
+		d.set(p, Dead)
+	case err != nil && d.now-p.heard > DeadAfter:
+		d.set(p, Dead)
+	case err != nil:
+		d.check(p)
+	case took > d.suspectAfter():
+		d.pings.Observe(took)
+		d.hear(p)
+		d.set(p, Suspect)
+	default:
+		d.pings.Observe(took)
+		d.hear(p)
+		d.set(p, Alive)
+	}
+}
+
+// The methods below need d.mu to be held.
+
+func (d *Detector) peer(to commit.Writer) *peer {
+	p := d.peers[to.Node]
+	if p == nil {
+		p = &peer{Writer: to}
+		d.peers[to.Node] = p
+	}
+	return p
+}
+
+func (d *Detector) watch(p *peer) {
+	if p.watched || p.Node == d.self {
+		return
+	}
+	p.watched = true
+	p.heard = d.now
+	d.watched = append(d.watched, p)
+	if len(d.watched) == 1 {
+		d.wakeUp()
+	}
+}
+
+func (d *Detector) check(p *peer) {
+	if p.probe == probeIdle && p.state == Alive && p.Node != d.self {
+		d.watch(p)
+		p.probe = probeWanted
+		d.wakeUp()
+	}
+}
+
+func (d *Detector) wakeUp() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (d *Detector) hear(p *peer) {
+	p.answers++
+	p.heard = d.now
+}
+
+func (d *Detector) set(p *peer, state State) {
+	if p.state == state || p.Node == d.self {
+		return
+	}
+	p.state = state
+	d.meter.changes[state].Inc()
+	p.changed.Notify()
+	d.changed.Notify()
+	if state == Dead {
+		for _, c := range p.calls {
+			c.cancel(p.errDead())
+		}
+	}
+}
+
+func (p *peer) errDead() error {
+	return fmt.Errorf("%w: %s does not answer pings", ErrUnreachable, p.Addr)
+}
