@@ -227,7 +227,7 @@ func flushWithin(t *testing.T, w signal.Write, tenant string, sent digest) []sig
 	require.InDelta(t, indexed, tail.Bytes(), float64(indexed/4+64<<10), "the tail's size")
 	found, _ := readAll(t, tail, nil, tenant)
 	require.Equal(t, sent, found)
-	tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted })
+	tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Compacted })
 	require.Zero(t, tail.Bytes())
 
 	g := &gauge{before: liveHeap()}
@@ -332,7 +332,7 @@ func TestATailThatShrinksStillKnowsItsSize(t *testing.T) {
 		before, tail := liveHeap(), newTail()
 		require.NoError(t, tail.Add(0, many.Chunks))
 		require.NoError(t, tail.Add(1, one.Chunks))
-		tail.Trim(signaltest.CompactedBelow(1))
+		tail.Trim(t.Context(), signaltest.CompactedBelow(1))
 		require.InDelta(t, liveHeap()-before, tail.Bytes(), 256<<10, e.name)
 		runtime.KeepAlive(many)
 		runtime.KeepAlive(tail)

@@ -231,7 +231,7 @@ func TestAddTrimAndScanRunTogether(t *testing.T) {
 	wg.Go(func() {
 		for trimmed.Load() < commits/2 {
 			upTo := added.Load() / 2
-			tail.Trim(signaltest.CompactedBelow(signal.Ref(upTo)))
+			tail.Trim(t.Context(), signaltest.CompactedBelow(signal.Ref(upTo)))
 			trimmed.Store(upTo)
 		}
 	})
@@ -251,7 +251,7 @@ func TestAddTrimAndScanRunTogether(t *testing.T) {
 		require.Equal(t, max(upTo-commits/2, 0), rows.Load())
 	}
 	wg.Wait()
-	tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted })
+	tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Compacted })
 	require.Zero(t, tail.Bytes())
 	require.Empty(t, tail.tenants.items)
 }

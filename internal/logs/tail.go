@@ -153,7 +153,7 @@ func (t *tail) entries(service *serviceGroups) []entry {
 	return service.entries
 }
 
-func (t *tail) Trim(fate func(signal.Ref) signal.Fate) {
+func (t *tail) Trim(_ context.Context, fate func(signal.Ref) signal.Fate) {
 	t.trimming.Lock()
 	defer t.trimming.Unlock()
 	gone := func(e entry) bool { return fate(e.commit) != signal.Live }

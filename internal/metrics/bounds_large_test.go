@@ -197,7 +197,7 @@ func storeAndRead(t *testing.T, cases map[string]extreme) {
 			require.NoError(t, tail.Add(0, chunks))
 			assert.Less(t, heap()-before, tail.Bytes()*3/2+1<<20, "the tail counts what it holds")
 			ask(tail, nil)
-			step("trim", func() { tail.Trim(signaltest.CompactedBelow(1)) })
+			step("trim", func() { tail.Trim(t.Context(), signaltest.CompactedBelow(1)) })
 			ask(tail, flushed.Blocks)
 			runtime.KeepAlive(chunks)
 

@@ -180,7 +180,7 @@ func TestWhatTimeWouldNotEvictIsLeftToTheBlocks(t *testing.T) {
 
 			trimmed := sig.NewTail(keys.All, nil)
 			require.NoError(t, trimmed.Add(0, chunks))
-			trimmed.Trim(signaltest.CompactedBelow(1))
+			trimmed.Trim(t.Context(), signaltest.CompactedBelow(1))
 			warmed := sig.NewTail(keys.All, sink.Blocks)
 			require.NoError(t, warmed.(signal.Warmer).Warm(t.Context(), sink.Blocks))
 			assert.Less(t, trimmed.Bytes(), int64(4<<10))
@@ -207,12 +207,12 @@ func TestSheddingGivesUpTheNearFutureAndLosesNothing(t *testing.T) {
 	require.NoError(t, sig.Flush(t.Context(), keys.All, chunks, &sink))
 	tail := sig.NewTail(keys.All, nil)
 	require.NoError(t, tail.Add(0, chunks))
-	tail.Trim(signaltest.CompactedBelow(1))
+	tail.Trim(t.Context(), signaltest.CompactedBelow(1))
 	require.Positive(t, tail.Bytes())
 	tail.(signal.Warmer).Shed()
 	assert.Zero(t, tail.Bytes())
 	now += hour
-	tail.Trim(signaltest.CompactedBelow(1))
+	tail.Trim(t.Context(), signaltest.CompactedBelow(1))
 	count, err := evaluate(t.Context(), onePiece{tail: tail, blocks: sink.Blocks}, "count(m)", now)
 	require.NoError(t, err)
 	assert.EqualValues(t, 5000, count)
@@ -237,7 +237,7 @@ func TestALongLogLosesNothingThatIsAddedWhileItIsTrimmed(t *testing.T) {
 	add(each)
 	add(10)
 	var once sync.Once
-	tail.Trim(func(commit signal.Ref) signal.Fate {
+	tail.Trim(t.Context(), func(commit signal.Ref) signal.Fate {
 		once.Do(func() {
 			add(each)
 			add(each)
@@ -250,7 +250,7 @@ func TestALongLogLosesNothingThatIsAddedWhileItIsTrimmed(t *testing.T) {
 	sum, err := evaluate(t.Context(), onePiece{tail: tail}, "sum(sum_over_time(m[1h]))", epoch)
 	require.NoError(t, err)
 	assert.EqualValues(t, (1+3+4)*each, sum)
-	tail.Trim(func(signal.Ref) signal.Fate { return signal.Void })
+	tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Void })
 	assert.Zero(t, tail.Bytes())
 }
 
@@ -265,7 +265,7 @@ func TestATailCountsLongTextsAsSoonAsItHoldsThem(t *testing.T) {
 		tail := within(defaultMemory).NewTail(keys.All, nil)
 		require.NoError(t, tail.Add(0, w.Chunks))
 		assert.InDelta(t, 12e6, tail.Bytes(), 2e6, label)
-		tail.Trim(signaltest.CompactedBelow(1))
+		tail.Trim(t.Context(), signaltest.CompactedBelow(1))
 		assert.InDelta(t, 12e6, tail.Bytes(), 2e6, label)
 	}
 }

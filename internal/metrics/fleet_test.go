@@ -96,7 +96,7 @@ func (l *life) write(b *testing.B, commit signal.Ref, body []byte) []signal.Chun
 func (l *life) compact(b *testing.B, chunks []signal.Chunk) {
 	sink := new(signaltest.Sink)
 	l.timed("flush", func() { require.NoError(b, l.sig.Flush(b.Context(), keys.All, chunks, sink)) })
-	l.timed("trim", func() { l.tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted }) })
+	l.timed("trim", func() { l.tail.Trim(b.Context(), func(signal.Ref) signal.Fate { return signal.Compacted }) })
 	l.flushedBytes += sizeOf(sink.Blocks)
 	for tier := range l.tiers {
 		if l.tiers[tier] = append(l.tiers[tier], sink.Blocks...); len(l.tiers[tier]) < mergeInputs {

@@ -199,7 +199,7 @@ func TestIdleSeriesLeaveMemoryAndSheddingLosesNothing(t *testing.T) {
 		chunks := writeOf(t, tenant, nil, rows...).Chunks
 		require.NoError(t, tail.Add(0, chunks))
 		require.NoError(t, sig.Flush(t.Context(), keys.All, chunks, sink))
-		tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted })
+		tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Compacted })
 		now += 10 * minute
 	}
 	var sizes []int64
@@ -321,7 +321,7 @@ func TestScansRaceWithAddAndTrim(t *testing.T) {
 		for done := int64(0); done < commits; runtime.Gosched() {
 			done = scanned.Load() // what is trimmed must be inside every running snapshot
 			clock.Store(epoch + done*minute)
-			s.tail.Trim(signaltest.CompactedBelow(signal.Ref(done)))
+			s.tail.Trim(t.Context(), signaltest.CompactedBelow(signal.Ref(done)))
 			s.trimmed.Store(done)
 		}
 	})

@@ -232,7 +232,7 @@ func (p *writePath) epoch(b *testing.B, send sender, firstRound int) {
 		p.timed("flush", func() {
 			require.NoError(b, p.sig.Flush(b.Context(), p.cuts.Range(shard), byShard[shard], new(signaltest.Sink)))
 		})
-		p.timed("trim", func() { tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted }) })
+		p.timed("trim", func() { tail.Trim(b.Context(), func(signal.Ref) signal.Fate { return signal.Compacted }) })
 	}
 }
 

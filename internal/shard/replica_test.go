@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -21,8 +22,8 @@ type watchedTail struct {
 	fate signal.Fate
 }
 
-func (t *watchedTail) Bytes() int64                           { return 0 }
-func (t *watchedTail) Trim(fate func(signal.Ref) signal.Fate) { t.fate = fate(0) }
+func (t *watchedTail) Bytes() int64                                              { return 0 }
+func (t *watchedTail) Trim(_ context.Context, fate func(signal.Ref) signal.Fate) { t.fate = fate(0) }
 
 // writtenAndFlushed returns a checkpoint with one commit, and one in which that is compacted.
 func writtenAndFlushed(t *testing.T) (written, flushed *catalog.Checkpoint) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -104,7 +105,7 @@ func (h *replica) trim() {
 		return signal.Live
 	}
 	_ = h.changeTail(func() error { // a panic is not returned
-		h.tail.Trim(fate)
+		h.tail.Trim(context.TODO(), fate)
 		return nil
 	})
 

@@ -160,8 +160,9 @@ type Tail interface {
 	// have happened. The tail may keep the chunks' bytes.
 	Add(commit Ref, chunks []Chunk) error
 	// Trim says what has become of the commits. Once it returns, the tail must
-	// not ask View.Visible about those that are no longer Live.
-	Trim(fate func(Ref) Fate)
+	// not ask View.Visible about those that are no longer Live. The context is for
+	// the scheduler: Trim does all its work even if the context has ended.
+	Trim(ctx context.Context, fate func(Ref) Fate)
 	// Scan answers a request in the signal's own encoding with exactly the rows
 	// of the view, each counted once.
 	Scan(ctx context.Context, v View, request []byte) ([]byte, error)

@@ -95,7 +95,7 @@ func TestAddTrimAndScanTogether(t *testing.T) {
 	others.Go(func() {
 		for trimmedBelow.Load() < commits {
 			below := added.Load()
-			tail.Trim(odd(below))
+			tail.Trim(t.Context(), odd(below))
 			trimmedBelow.Store(below)
 		}
 	})
@@ -111,6 +111,6 @@ func TestAddTrimAndScanTogether(t *testing.T) {
 	others.Wait()
 	require.Len(t, tail.visible(view), commits/2)
 	require.Zero(t, askedOfTrimmed.Load())
-	tail.Trim(func(signal.Ref) signal.Fate { return signal.Compacted })
+	tail.Trim(t.Context(), func(signal.Ref) signal.Fate { return signal.Compacted })
 	require.Zero(t, tail.Bytes())
 }

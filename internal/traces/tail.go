@@ -1,6 +1,7 @@
 package traces
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,7 +105,7 @@ func (t *tail) all() []*commit {
 }
 
 // Trim implements signal.Tail.
-func (t *tail) Trim(fate func(signal.Ref) signal.Fate) {
+func (t *tail) Trim(_ context.Context, fate func(signal.Ref) signal.Fate) {
 	t.trimming.Lock()
 	defer t.trimming.Unlock()
 	var kept []*commit

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -22,7 +23,7 @@ const (
 )
 
 // Trim implements signal.Tail.
-func (t *Tail) Trim(fate func(signal.Ref) signal.Fate) {
+func (t *Tail) Trim(_ context.Context, fate func(signal.Ref) signal.Fate) {
 	t.upkeep.Lock()
 	defer t.upkeep.Unlock()
 	t.sweep(fate, t.Horizon(), sealAfter, aheadSpan)

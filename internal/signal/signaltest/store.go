@@ -99,7 +99,7 @@ func (s *Store) Trim() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, tail := range s.tails {
-		tail.Trim(s.fate)
+		tail.Trim(context.Background(), s.fate)
 	}
 }
 
