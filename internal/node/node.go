@@ -69,6 +69,7 @@ type Node struct {
 	guard    *access.Guard
 	ledger   *quota.Ledger
 	refusals refusalMeter
+	sched    *sched.Scheduler
 	shares   *sched.Shares
 	hasher   *keys.Hasher
 	mint     commit.Mint
@@ -97,9 +98,10 @@ func Signals(h *keys.Hasher) signal.Set {
 // ctx bounds only the start: the node runs until Drain or Kill.
 func Start(ctx context.Context, cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, id: commit.NodeID(cfg.Random())}
+	n.sched = sched.New(sched.Config{Cores: cfg.Cores, Memory: cfg.Memory, Registerer: cfg.Registerer})
 	n.shares = sched.NewShares(cfg.bufferBytes() / 16)
 	n.client = bucket.NewClient(cfg.Bucket, bucket.ClientOptions{Registerer: cfg.Registerer, Seed: cfg.Random(), NoHedging: cfg.NoHedging, Watch: cfg.Watch})
-	n.life, n.kill = context.WithCancel(context.WithoutCancel(ctx))
+	n.life, n.kill = context.WithCancel(n.sched.Context(context.WithoutCancel(ctx)))
 	n.chores, n.stopChores = context.WithCancel(n.life)
 	defer context.AfterFunc(ctx, n.kill)()
 	err := n.awaitStore()

@@ -58,6 +58,7 @@ func (n *Node) wire() (err error) {
 	promauto.With(cfg.Registerer).NewCounterFunc(prometheus.CounterOpts{
 		Name: "pail_panics_total", Help: "Panics that failed one request or job. Each is a bug, and its stack is in the log.",
 	}, func() float64 { return float64(round.Panics()) })
+	n.run(n.life, n.sched.Run)
 	n.run(n.life, n.cluster.Run)
 	n.run(n.life, n.guard.Run)
 	n.run(n.life, func(context.Context) { n.ledger.Wait() })

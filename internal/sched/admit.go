@@ -1,16 +1,3 @@
-// Package sched decides which queries run, so that overload is met with a
-// refusal and not with an out-of-memory kill.
-//
-// Nobody knows what a query will cost before it runs. So every query starts
-// as a light one. When it has taken much time or memory it becomes heavy:
-// it then waits for one of a few turns, which tenants get in rotation, and may
-// not use the memory that is kept for light queries.
-//
-// The queries that evaluate rules are a class apart, so that no client can keep
-// an alert from firing. They are not shed for want of CPU, wait only for each
-// other's turns, and have some memory that others may not use.
-//
-// While the CPU is short, a Turnstile holds back clients' reads, and a Throttle their writes.
 package sched
 
 import (

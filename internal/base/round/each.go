@@ -21,6 +21,9 @@ func each(ctx context.Context, n, atOnce int, do func(context.Context, int) erro
 	if n == 1 {
 		return Try(func() error { return do(ctx, 0) })
 	}
+	if n > 1 {
+		Pause(ctx)
+	}
 	group, ctx := NewGroup(ctx)
 	group.SetLimit(atOnce)
 	for i := range n {
@@ -28,7 +31,7 @@ func each(ctx context.Context, n, atOnce int, do func(context.Context, int) erro
 			if ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
-			return do(ctx, i)
+			return Forked(ctx, func(ctx context.Context) error { return do(ctx, i) })
 		})
 	}
 	return group.Wait()

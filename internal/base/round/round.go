@@ -43,6 +43,7 @@ func (s *Shared[T]) Join(ctx context.Context) (value T, err error) {
 	}
 	o := s.next
 	s.mu.Unlock()
+	Pause(ctx)
 	select {
 	case <-o.done:
 		return o.value, o.err
@@ -66,6 +67,7 @@ func (s *Shared[T]) begin(o *outcome[T], wait time.Duration) {
 // Sleep waits for d or for ctx to end, and reports whether ctx is still live.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	if d > 0 {
+		Pause(ctx)
 		timer := time.NewTimer(d)
 		defer timer.Stop()
 		select {
@@ -106,6 +108,7 @@ func (b *Broadcast) Notify() {
 
 // Wait returns when notified is closed or d has passed, and reports whether ctx is still live.
 func Wait(ctx context.Context, notified <-chan struct{}, d time.Duration) bool {
+	Pause(ctx)
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {

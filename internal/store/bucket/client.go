@@ -9,6 +9,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"pail/internal/base/round"
 )
 
 // ClientOptions configures a Client. The zero value works.
@@ -91,6 +93,7 @@ func (c *Client) do(ctx context.Context, what call, try func(context.Context) er
 // Get reads an object, or a part of it.
 func (c *Client) Get(ctx context.Context, key string, opt GetOptions) (Object, error) {
 	what := call{op: opGet, key: key, size: opt.Length, among: c.readers[opt.Load]}
+	round.Pause(ctx)
 	if err := what.among.enter(ctx); err != nil {
 		return Object{}, what.gaveUp(err, nil)
 	}

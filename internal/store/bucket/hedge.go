@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"pail/internal/base/round"
 )
 
 const (
@@ -54,6 +56,7 @@ type flight struct{ cancel context.CancelFunc }
 //     comes back is noticed. This may replace an older attempt. Reads, of which
 //     there may be thousands, take turns at it while none is answered promptly.
 func race[T any](ctx context.Context, c *Client, what call, next func() attempt[T]) (T, error) {
+	round.Pause(ctx)
 	var none T
 	if err := errors.Join(ctx.Err(), c.open.Err()); err != nil {
 		return none, what.gaveUp(err, nil)

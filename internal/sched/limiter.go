@@ -1,0 +1,120 @@
+package sched
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+)
+
+const (
+	// targetDelay is how long short work may usually wait for a core before its tenant is held back.
+	targetDelay = lease
+	// admitTimeout is how long a request waits to be admitted. A client that is still waiting for
+	// its refusal sends nothing, so this also bounds how fast it can try again.
+	admitTimeout = time.Second
+	// gain is the part of the way by which one request moves its tenant's limit and mean delay.
+	gain = 8
+)
+
+var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes have CPU for: try again, or add nodes")
+
+// limiter finds how many short reads, or writes, one tenant can have under way through this node.
+//
+// Tenants take turns at the cores, so only one that asks for more than its share has to wait for
+// them. There is no limit until its requests do, here or at the shards. Then each request that
+// waited longer than targetDelay lowers the limit, and each other raises it. Requests that are
+// slow for another reason, such as the bucket, change nothing.
+type limiter struct {
+	underWay int
+	delay    time.Duration // the mean of the last few requests'
+	limit    float64
+	until    time.Duration // when the limit lapses
+	waiting  []chan struct{}
+}
+
+func (l *limiter) full(now time.Duration) bool {
+	return now < l.until && float64(l.underWay) >= l.limit
+}
+
+// Admit is Start for a client's write (Fresh) or read (ShortRead). While its tenant is causing an
+// overload, the request waits and may be refused. The newest goes first, so that some are quick.
+func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string) (context.Context, *Task, error) {
+	if s == nil {
+		return ctx, nil, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := groupKey{priority: p, tenant: tenant, called: true}
+	g := s.join(key)
+	if !s.enter(ctx, &g.limiter) {
+		s.leave(g)
+		s.Refused("overload")
+		return ctx, nil, errOverloaded
+	}
+	ctx, t := s.begin(ctx, key)
+	t.window = g
+	return ctx, t, nil
+}
+
+// Exempt is Admit for a read that is never refused, such as a rule's.
+func (s *Scheduler) Exempt(ctx context.Context, tenant string) (context.Context, *Task) {
+	if s == nil {
+		return ctx, nil
+	}
+	round.Pause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.begin(ctx, groupKey{priority: ShortRead, tenant: tenant, called: true})
+}
+
+// enter counts a request as under way, if it can soon. It lets go of the lock meanwhile.
+func (s *Scheduler) enter(ctx context.Context, l *limiter) bool {
+	began := s.now()
+	if !l.full(began) {
+		l.underWay++
+		return true
+	}
+	admitted := make(chan struct{})
+	l.waiting = append(l.waiting, admitted)
+	s.mu.Unlock()
+	round.Wait(ctx, admitted, admitTimeout)
+	s.Waited("admission", s.now()-began)
+	s.mu.Lock()
+	if !slices.Contains(l.waiting, admitted) {
+		return true
+	}
+	l.waiting = remove(l.waiting, admitted)
+	return false
+}
+
+// leaveWindow tells the tenant's limiter how the task fared, once it has ended or become long.
+func (t *Task) leaveWindow() {
+	g := t.window
+	if g == nil {
+		return
+	}
+	t.window = nil
+	g.limiter.leave(t.usage.Delay, t.s.now())
+	t.s.leave(g)
+}
+
+func (l *limiter) leave(delay, now time.Duration) {
+	delay = min(delay, 2*targetDelay) // one long wait is a pause, and says little
+	l.delay += (delay - l.delay) / gain
+	if now >= l.until {
+		l.limit = float64(l.underWay)
+	}
+	if l.delay > targetDelay || now < l.until && delay > targetDelay {
+		l.until = now + admitTimeout
+	}
+	l.limit = max(l.limit+float64(targetDelay-delay)/float64(gain*targetDelay), 1)
+	l.underWay--
+	for last := len(l.waiting) - 1; last >= 0 && !l.full(now); last-- {
+		close(l.waiting[last])
+		l.waiting = l.waiting[:last]
+		l.underWay++
+	}
+}

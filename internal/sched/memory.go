@@ -1,0 +1,303 @@
+package sched
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+)
+
+const (
+	// The budget is all but one part in collectorPart of the memory. That is for the garbage collector.
+	collectorPart = 4
+	// One part in keepUpPart of the budget is for KeepUp alone.
+	keepUpPart = 8
+	// One task may hold one part in taskPart of the budget.
+	taskPart = 6
+	// A read that holds one part in largePart of that is a long one.
+	largePart = 32
+	// An account may hold greed times what is left free. So one takes two thirds of the
+	// budget at most, two take two fifths each, and there is always room for one that needs little.
+	greed = 2
+)
+
+// ErrNoMemory is Charge's error. Retry turns it into a wait.
+var ErrNoMemory = refusal.Busy.Errorf("other work is using this node's memory: try again")
+
+// budget is the memory that everything shares. Caches are not counted in it: they are sized to what it leaves free.
+type budget struct {
+	limit     int64
+	used      int64
+	keepingUp int64             // the part of used that KeepUp holds
+	uses      map[string]*int64 // used, by what it is for
+	waiting   []*claim          // oldest first
+
+	caches    []func(maxBytes int64)
+	sizedFor  int64 // used, when the caches were last sized
+	cacheSize int64
+	resize    chan struct{}
+}
+
+// claim is a wait for memory.
+type claim struct {
+	account *Account
+	bytes   int64
+	granted chan struct{}
+}
+
+func newBudget(process int64) budget {
+	return budget{limit: process - process/collectorPart, uses: map[string]*int64{}, resize: make(chan struct{}, 1)}
+}
+
+func (m *budget) use(name string) *int64 {
+	if m.uses[name] == nil {
+		m.uses[name] = new(int64)
+	}
+	return m.uses[name]
+}
+
+// Account is one holder's part of the node's memory: a signal's tails, the buffer of writes, or
+// one tenant's tasks of one class. No account can take all that the others would need.
+type Account struct {
+	s       *Scheduler
+	use     *int64
+	keepsUp bool
+	held    int64
+}
+
+// Account returns a new account. use names it in the metrics, and several may have the same.
+func (s *Scheduler) Account(use string) *Account {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Account{s: s, use: s.memory.use(use)}
+}
+
+// Room returns how many bytes more the account may take now. It is negative if it holds too much.
+func (a *Account) Room() int64 {
+	if a == nil {
+		return math.MaxInt64 / 4
+	}
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	return a.room()
+}
+
+// Held returns how many bytes the account holds.
+func (a *Account) Held() int64 {
+	if a == nil {
+		return 0
+	}
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	return a.held
+}
+
+// Add records memory that is in use whether or not there is room, or with a negative number gives some back.
+func (a *Account) Add(bytes int64) {
+	if a == nil {
+		return
+	}
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	a.add(bytes)
+}
+
+// Take is Add if there is room, and reports whether there was.
+func (a *Account) Take(bytes int64) bool {
+	if a == nil {
+		return true
+	}
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	if bytes > a.room() {
+		return false
+	}
+	a.add(bytes)
+	return true
+}
+
+func (a *Account) room() int64 {
+	m := &a.s.memory
+	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
+	room := (greed*(m.limit-m.used-reserve) - a.held) / (greed + 1)
+	if !a.keepsUp {
+		return room
+	}
+	if m.keepingUp == 0 { // nothing else frees the tails, so one job always runs
+		return m.limit
+	}
+	return max(room, 0) + reserve
+}
+
+func (a *Account) add(bytes int64) {
+	a.record(bytes)
+	if bytes < 0 {
+		a.s.memory.grant()
+	}
+}
+
+func (a *Account) record(bytes int64) {
+	m := &a.s.memory
+	a.held += bytes
+	*a.use += bytes
+	m.used += bytes
+	if a.keepsUp {
+		m.keepingUp += bytes
+	}
+	// Caches shrink at once and grow late, so that a short query does not resize them twice.
+	step := m.limit / cacheSteps
+	if m.used > m.sizedFor+step || m.used < m.sizedFor-2*step {
+		m.resizeCaches()
+	}
+}
+
+// grant ends the waits that there is room for. Those of one account end in order.
+func (m *budget) grant() {
+	var blocked []*Account
+	m.waiting = slices.DeleteFunc(m.waiting, func(c *claim) bool {
+		if slices.Contains(blocked, c.account) {
+			return false
+		}
+		if c.bytes > c.account.room() {
+			blocked = append(blocked, c.account)
+			return false
+		}
+		c.account.record(c.bytes)
+		close(c.granted)
+		return true
+	})
+}
+
+// await takes bytes once there is room. It lets go of the scheduler's lock meanwhile.
+func (a *Account) await(ctx context.Context, bytes int64) error {
+	s := a.s
+	m := &s.memory
+	c := &claim{account: a, bytes: bytes, granted: make(chan struct{})}
+	m.waiting = append(m.waiting, c)
+	m.grant()
+	if !slices.Contains(m.waiting, c) {
+		return nil
+	}
+	began := s.now()
+	s.mu.Unlock()
+	round.Pause(ctx)
+	select {
+	case <-c.granted:
+	case <-ctx.Done():
+	}
+	s.Waited("memory", s.now()-began)
+	s.mu.Lock()
+	if !slices.Contains(m.waiting, c) {
+		return nil
+	}
+	m.waiting = remove(m.waiting, c)
+	m.grant()
+	return context.Cause(ctx)
+}
+
+// TaskBytes returns the most memory that one task can count on getting.
+func (s *Scheduler) TaskBytes() int64 {
+	if s == nil {
+		return math.MaxInt64 / 4
+	}
+	return s.memory.limit / taskPart
+}
+
+func (t *Task) held() int64 { return max(t.charged, t.reserved) }
+
+func (t *Task) hold(charged, reserved int64) {
+	before := t.held()
+	t.charged = charged
+	t.reserved = reserved
+	t.group.account.add(t.held() - before)
+}
+
+// Reserve gives back all the memory that the task holds, and then waits until it can hold
+// so many bytes, or TaskBytes if that is less. Charge draws on them first.
+func (t *Task) Reserve(ctx context.Context, bytes int64) error {
+	if t == nil {
+		return nil
+	}
+	s := t.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.group == nil {
+		return nil
+	}
+	t.hold(0, 0)
+	t.lacked = 0
+	bytes = min(bytes, s.TaskBytes())
+	if bytes <= 0 {
+		return nil
+	}
+	account := &t.group.account
+	if err := account.await(ctx, bytes); err != nil {
+		return err
+	}
+	if t.group != nil { // it may have ended, or become long
+		t.group.account.record(max(t.charged, bytes) - t.held())
+		t.reserved = bytes
+	}
+	account.add(-bytes)
+	return nil
+}
+
+// Charge accounts for memory that the task is about to hold, or with a negative number gives
+// some back. It never waits. The task must stop at an error, which is ErrNoMemory.
+func (t *Task) Charge(bytes int64) error {
+	_, err := t.charge(bytes, math.MaxInt64)
+	return err
+}
+
+// charge refuses, without an error, to let the task pass limit.
+func (t *Task) charge(bytes, limit int64) (within bool, err error) {
+	if t == nil {
+		return true, nil
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	if t.group == nil {
+		return true, nil
+	}
+	charged := t.charged + bytes
+	if bytes > 0 && charged > limit {
+		return false, nil
+	}
+	// A read that holds much must not take the room of its tenant's short reads.
+	if charged > t.s.TaskBytes()/largePart && t.group.priority == ShortRead {
+		t.lengthen()
+		t.s.dispatch()
+	}
+	if charged > t.held() && charged-t.held() > t.group.account.room() {
+		t.lacked = max(t.lacked, charged)
+		return true, ErrNoMemory
+	}
+	t.hold(charged, t.reserved)
+	return true, nil
+}
+
+// Retry calls work, which must be able to start again. If that fails after a Charge was refused,
+// the task gives back its memory, waits for twice what it wanted, and calls work again.
+func (t *Task) Retry(ctx context.Context, work func() error) error {
+	for {
+		err := work()
+		if err == nil || t == nil {
+			return err
+		}
+		t.s.mu.Lock()
+		lacked := t.lacked
+		reserved := t.reserved
+		t.s.mu.Unlock()
+		if lacked == 0 || reserved >= t.s.TaskBytes() {
+			return err
+		}
+		if err := t.Reserve(ctx, 2*lacked); err != nil {
+			return err
+		}
+	}
+}

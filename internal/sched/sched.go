@@ -1,0 +1,113 @@
+// Package sched shares one node's cores and memory among all its work.
+//
+// A piece of work is a Task, which travels in a context:
+//
+//	ctx, task := sched.Start(ctx, sched.KeepUp, "")
+//	defer task.End()
+//	if err := task.Reserve(ctx, bytes); err != nil { // waits for memory
+//		return err
+//	}
+//	for _, group := range groups {
+//		if err := sched.Yield(ctx); err != nil { // waits for a core
+//			return err
+//		}
+//		encode(group)
+//	}
+//
+// A goroutine has its core from one Yield until the next, or until it waits for the bucket or in
+// package round. A core that is neither used nor given back is taken away, so no use of Yield can
+// deadlock. A task never waits for memory while it holds some. With a context that has no task, or
+// a nil Scheduler, Task or Account, everything proceeds at once.
+//
+// The scheduler refuses work in one place only: Admit, on the node that a client has called.
+package sched
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Priority is a class of work. The earlier ones go first, but each has a least share of the cores.
+type Priority uint8
+
+// The classes.
+const (
+	Control   Priority = iota // pings, checkpoints and proofs, which never wait
+	Fresh                     // writes, commits and their delivery to the tails
+	ShortRead                 // every read, until it has used longAfter of CPU
+	KeepUp                    // flushes, and loading shards
+	LongRead
+	Merge
+	priorities
+)
+
+func (p Priority) String() string {
+	return [priorities]string{"control", "fresh", "short_read", "keep_up", "long_read", "merge"}[p]
+}
+
+// short reports whether somebody is waiting for each piece of this work.
+func (p Priority) short() bool { return p <= ShortRead }
+
+// Config describes a node.
+type Config struct {
+	Cores      int
+	Memory     int64                 // that the process may use
+	Registerer prometheus.Registerer // may be nil
+}
+
+// Scheduler shares the cores and the memory of one node.
+type Scheduler struct {
+	cores   int
+	born    time.Time
+	metrics metrics
+
+	mu      sync.Mutex
+	groups  map[groupKey]*group
+	classes [priorities]class
+	running []*worker // in the order in which they got their cores
+	alarmed bool
+	memory  budget
+}
+
+// New returns a Scheduler. Caches are resized only while Run runs.
+func New(cfg Config) *Scheduler {
+	s := &Scheduler{cores: max(cfg.Cores, 1), born: time.Now(), groups: map[groupKey]*group{}}
+	s.memory = newBudget(cfg.Memory)
+	for p := range priorities {
+		s.classes[p].share = leastShares[p]
+	}
+	s.metrics = newMetrics(s, cfg.Registerer)
+	return s
+}
+
+// now is never zero.
+func (s *Scheduler) now() time.Duration { return time.Since(s.born) + 1 }
+
+type schedulerKey struct{}
+
+// Context returns a context in which Start and From find s.
+func (s *Scheduler) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, schedulerKey{}, s)
+}
+
+// From returns the context's Scheduler, or nil. A node's own contexts all have one.
+func From(ctx context.Context) *Scheduler {
+	s, _ := ctx.Value(schedulerKey{}).(*Scheduler)
+	return s
+}
+
+// Start begins a task on the context's Scheduler.
+func Start(ctx context.Context, p Priority, tenant string) (context.Context, *Task) {
+	return From(ctx).Start(ctx, p, tenant)
+}
+
+// Cores returns how many goroutines are worth starting for work that only computes.
+func Cores(ctx context.Context) int {
+	if w := workerOf(ctx); w != nil {
+		return w.task.s.cores
+	}
+	return processCores
+}

@@ -1,0 +1,219 @@
+package sched
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/base/round"
+)
+
+const (
+	// longAfter is how much CPU makes a read a long one.
+	longAfter = 10 * quantum
+	// halfLife is how fast it is forgotten that a tenant or a task has used the CPU.
+	halfLife = 100 * longAfter
+)
+
+var processCores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+
+// Task is one query, write, flush or merge. It is safe for concurrent use.
+type Task struct {
+	s     *Scheduler
+	began time.Duration
+
+	// The rest is guarded by s.mu.
+	group    *group // nil once the task has ended
+	window   *group // whose limit it counts towards, or nil
+	usage    Usage
+	own      time.Duration // the part of usage.CPU that was not included from other tasks
+	recent   recentUse
+	meter    *atomic.Int64 // or nil
+	charged  int64
+	reserved int64 // it holds this much memory even while less is charged
+	lacked   int64 // what it would have held, had the last refused Charge succeeded
+}
+
+// Usage is what a task has cost, and what it has suffered.
+type Usage struct {
+	// CPU is how long its goroutines have had cores, in all.
+	CPU time.Duration
+	// Delay is its longest wait for a core, while it was short work.
+	Delay time.Duration
+}
+
+// group is the tasks of one tenant in one class. It exists while there are any.
+type group struct {
+	groupKey
+	tasks   int
+	recent  recentUse
+	waiting []*worker
+	account Account
+	limiter limiter
+}
+
+type groupKey struct {
+	priority Priority
+	tenant   string
+	// called sets the requests of clients apart from the scans that they wait for. If the two
+	// drew on one account, the requests could take the memory that their own scans need.
+	called bool
+}
+
+// recentUse is the logarithm of an amount of CPU that halves every halfLife, scaled to the
+// scheduler's birth. So two of them compare without regard to when each last changed.
+type recentUse float64
+
+var noUse = recentUse(math.Inf(-1))
+
+func (r recentUse) plus(cpu, now time.Duration) recentUse {
+	age := float64(now) / float64(halfLife)
+	return recentUse(math.Log2(math.Exp2(float64(r)-age)+float64(cpu)) + age)
+}
+
+// Start begins a task, which must End. Work that is no tenant's has the tenant "".
+func (s *Scheduler) Start(ctx context.Context, p Priority, tenant string) (context.Context, *Task) {
+	if s == nil {
+		return ctx, nil
+	}
+	round.Pause(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.begin(ctx, groupKey{priority: p, tenant: tenant})
+}
+
+func (s *Scheduler) begin(ctx context.Context, key groupKey) (context.Context, *Task) {
+	t := &Task{s: s, began: s.now(), group: s.join(key), recent: noUse}
+	return round.WithWorker(ctx, &worker{task: t}), t
+}
+
+func (s *Scheduler) join(key groupKey) *group {
+	g := s.groups[key]
+	if g == nil {
+		g = &group{groupKey: key, recent: noUse}
+		g.account = Account{s: s, use: s.memory.use(key.priority.String()), keepsUp: key.priority == KeepUp}
+		s.groups[key] = g
+	}
+	g.tasks++
+	return g
+}
+
+func (s *Scheduler) leave(g *group) {
+	g.tasks--
+	if g.tasks == 0 {
+		delete(s.groups, g.groupKey)
+	}
+}
+
+// TaskOf returns the context's Task, or nil.
+func TaskOf(ctx context.Context) *Task {
+	if w := workerOf(ctx); w != nil {
+		return w.task
+	}
+	return nil
+}
+
+// End gives back the task's cores and memory. Whatever still runs in its context is no longer scheduled.
+func (t *Task) End() {
+	if t == nil {
+		return
+	}
+	s := t.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.group == nil {
+		return
+	}
+	s.stopAll(t)
+	t.leaveWindow()
+	t.hold(0, 0)
+	s.leave(t.group)
+	t.group = nil
+	s.dispatch()
+}
+
+// Priority returns the task's class. That of a read changes as it becomes long.
+func (t *Task) Priority() Priority {
+	if t == nil {
+		return ShortRead
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	if t.group == nil {
+		return ShortRead
+	}
+	return t.group.priority
+}
+
+// Usage returns the task's usage up to its last Yield, or all of it once it has ended.
+func (t *Task) Usage() Usage {
+	if t == nil {
+		return Usage{}
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	return t.usage
+}
+
+// Meter has the task add to nanoseconds the CPU that it uses from now on.
+func (t *Task) Meter(nanoseconds *atomic.Int64) {
+	if t == nil {
+		return
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.meter = nanoseconds
+}
+
+// Include adds the usage of a task that ran on t's behalf, on this node or another.
+func (t *Task) Include(u Usage) {
+	if t == nil {
+		return
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	t.usage.Delay = max(t.usage.Delay, u.Delay)
+	t.usage.CPU += u.CPU
+	// A read of many shards is not long for their number, or its answer would wait behind searches.
+	if u.CPU > longAfter {
+		t.lengthen()
+		t.s.dispatch()
+	}
+}
+
+// spend accounts for a piece of the task's own work.
+func (t *Task) spend(cpu, now time.Duration) {
+	t.usage.CPU += cpu
+	t.own += cpu
+	if t.meter != nil {
+		t.meter.Add(int64(cpu))
+	}
+	t.recent = t.recent.plus(cpu, now)
+	t.group.recent = t.group.recent.plus(cpu, now)
+	if t.own > longAfter {
+		t.lengthen()
+	}
+}
+
+// lengthen makes a short read a long one, and takes its memory and its waiting goroutines along.
+func (t *Task) lengthen() {
+	s := t.s
+	old := t.group
+	if old == nil || old.priority != ShortRead {
+		return
+	}
+	t.leaveWindow()
+	waiting := s.dequeueAll(t)
+	key := old.groupKey
+	key.priority = LongRead
+	t.group = s.join(key)
+	t.group.account.add(t.held())
+	old.account.add(-t.held())
+	for _, w := range waiting {
+		s.enqueue(w)
+	}
+	s.leave(old)
+	s.metrics.lengthened.Inc()
+}
