@@ -54,6 +54,8 @@ type Server struct {
 	Guard *access.Guard
 	// Local says that, without credentials, the server is only for those on its own machine.
 	Local bool
+	// WrapDecoder, unless it is nil, is put around the decoder of each route that is added.
+	WrapDecoder func(Decoder) Decoder
 
 	mux            http.ServeMux
 	routes         []Route

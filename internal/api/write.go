@@ -10,6 +10,10 @@ import (
 	"pail/internal/signal"
 )
 
+// Decoder turns an uncompressed body, which it must not keep, into a write.
+// An error that wraps errors.ErrUnsupported means a wrong content type.
+type Decoder = func(src signal.Source, h http.Header, body []byte) (signal.Write, error)
+
 // WriteRoute is one way of sending rows.
 type WriteRoute struct {
 	Kind signal.Kind
@@ -19,9 +23,7 @@ type WriteRoute struct {
 	// Unframe is for a protocol that wraps its body. It returns a request whose
 	// Body and Content-Encoding are those of what is inside. It may be nil.
 	Unframe func(*http.Request) (*http.Request, error)
-	// Decode turns an uncompressed body, which it must not keep, into a write.
-	// An error that wraps errors.ErrUnsupported means a wrong content type.
-	Decode func(src signal.Source, h http.Header, body []byte) (signal.Write, error)
+	Decode  Decoder
 	// Reply answers in the protocol's own way. If err is nil, the write's valid
 	// rows are stored and its token is already in the headers.
 	Reply func(w http.ResponseWriter, r *http.Request, stored signal.Write, err error)
@@ -29,6 +31,9 @@ type WriteRoute struct {
 
 // HandleWrite registers a route that takes rows, and so needs Write.
 func (s *Server) HandleWrite(pattern string, route WriteRoute) {
+	if s.WrapDecoder != nil {
+		route.Decode = s.WrapDecoder(route.Decode)
+	}
 	s.register(Route{pattern, Write}, func(w *recorder, r *http.Request, err error) {
 		var write signal.Write
 		var token string

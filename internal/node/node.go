@@ -14,6 +14,7 @@ import (
 
 	"pail/internal/access"
 	"pail/internal/access/quota"
+	"pail/internal/api"
 	"pail/internal/base/keys"
 	"pail/internal/cluster"
 	"pail/internal/cluster/peer"
@@ -58,6 +59,10 @@ type Config struct {
 	Log        *slog.Logger
 	Registerer prometheus.Registerer // may be nil
 	Watch      *bucket.Watch         // may be nil
+	// WrapSignals and WrapDecoder, unless they are nil, are put around the work on rows.
+	// The simulation uses them to make that work take time.
+	WrapSignals func(signal.Set) signal.Set
+	WrapDecoder func(api.Decoder) api.Decoder
 }
 
 // Node is one running member of a store.

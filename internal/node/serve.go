@@ -108,6 +108,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 // API returns the node's protocols.
 func (n *Node) API() *api.Server {
 	s := api.NewServer(n, n.cfg.bodyBytes())
+	s.WrapDecoder = n.cfg.WrapDecoder
 	s.Guard, s.Local = n.guard, n.cfg.Local
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){
 		signal.Metrics: metrics.DecodeOTLP, signal.Logs: logs.DecodeOTLP, signal.Traces: traces.DecodeOTLP,

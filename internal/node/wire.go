@@ -104,6 +104,9 @@ func (n *Node) wireShards() {
 	cfg, signals := n.cfg, Signals(n.hasher)
 	signals[signal.Metrics] = metrics.NewWithin(n.hasher, cfg.Memory/16)
 	signals[signal.Traces] = traces.NewWithin(n.hasher, cfg.Memory/16)
+	if cfg.WrapSignals != nil {
+		signals = cfg.WrapSignals(signals)
+	}
 	cache := block.NewCache(n.client, cfg.cacheBytes())
 	n.roles.Shards = shard.NewServer(n.life, shard.Config{
 		Client: n.client, Catalog: n.catalog, Signals: signals, Blocks: cache,

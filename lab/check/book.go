@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -47,6 +48,8 @@ type Book struct {
 	Base   time.Time
 	// Untimed makes one slot of a book of logs go without timestamps.
 	Untimed bool `json:",omitempty"`
+	// Shelves is how many groups of services the books take turns at, if not 16.
+	Shelves int `json:",omitempty"`
 	// Shape and Bytes, if set, make it a book of one extreme write: see Client.NewExtremeWrite.
 	Shape string `json:",omitempty"`
 	Bytes int    `json:",omitempty"`
@@ -89,7 +92,7 @@ func (b Book) hash(purpose string, x, y int) []byte {
 }
 
 // shelf starts the names of a book's services, which it shares with some other books.
-func (b Book) shelf() string { return fmt.Sprintf("check-%d-", b.ID%16) }
+func (b Book) shelf() string { return fmt.Sprintf("check-%d-", b.ID%cmp.Or(b.Shelves, 16)) }
 
 func (b Book) partService(part int) string { return fmt.Sprint(b.shelf(), part) }
 

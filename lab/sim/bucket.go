@@ -3,9 +3,11 @@ package sim
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 
 	"pail/internal/store/bucket"
+	"pail/internal/store/segment"
 	"pail/lab/faults"
 )
 
@@ -49,6 +51,7 @@ func send[T any](ctx context.Context, l link, op, key string, do func(context.Co
 	if l.life.Err() != nil {
 		return none, errCut
 	}
+	l.cpu.spend(l.Costs.BucketRequest)
 	late := func() {
 		if w.pass(w.life, hop) == nil {
 			_, _ = do(w.life, l.bucket)
@@ -71,16 +74,29 @@ func send[T any](ctx context.Context, l link, op, key string, do func(context.Co
 	return value, err
 }
 
+func (l link) payForBytes(key string, data []byte) {
+	cost := l.Costs.KiB
+	if strings.HasPrefix(key, "catalog/") {
+		cost += l.Costs.CheckpointKiB
+	}
+	l.cpu.spend(perKiB(cost, data))
+}
+
 // maxEcho is how late the second copy of a request may come.
 const maxEcho = 30 * time.Second
 
 func (l link) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
 	object, err := send(ctx, l, "get", key, func(ctx context.Context, b bucket.Bucket) (bucket.Object, error) { return b.Get(ctx, key, opt) })
+	l.payForBytes(key, object.Data)
 	object.Modified = l.world.stamp(object.Modified).Add(l.Skew)
 	return object, err
 }
 
 func (l link) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if strings.HasPrefix(key, segment.Folder) {
+		l.segments.Add(1)
+	}
+	l.payForBytes(key, data)
 	return send(ctx, l, "put", key, func(ctx context.Context, b bucket.Bucket) (string, error) { return b.Put(ctx, key, data, cond) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -28,15 +29,19 @@ type Spec struct {
 	Jitter time.Duration
 	// Echoes is the percentage of its puts and deletes that reach the bucket a second time, later.
 	Echoes int
+	// Costs is what its work takes of its Cores.
+	Costs Costs
 }
 
 // Host is one run of one process.
 type Host struct {
 	Spec
-	Name  string
-	world *World
-	life  context.Context
-	die   context.CancelFunc
+	Name     string
+	world    *World
+	life     context.Context
+	die      context.CancelFunc
+	cpu      *cpu
+	segments atomic.Int64 // how many it has put
 
 	// These are set by Join, under the world's lock.
 	id      commit.NodeID
@@ -46,21 +51,29 @@ type Host struct {
 	random *rand.Rand
 	node   *node.Node // nil until it has started
 	api    http.Handler
+	called map[*Host]bool
 }
 
 // Start starts a host, and does not wait for it.
 func (w *World) Start(spec Spec) *Host {
 	w.mu.Lock()
-	h := &Host{Spec: spec, Name: fmt.Sprint("n", len(w.hosts)), world: w}
+	h := &Host{Spec: spec, Name: fmt.Sprint("n", len(w.hosts)), world: w, cpu: newCPU(spec.Cores), called: map[*Host]bool{}}
 	h.random = w.chance(h.Name)
 	h.life, h.die = context.WithCancel(w.life)
 	w.hosts = append(w.hosts, h)
+	w.named[h.Name] = h
 	w.mu.Unlock()
 	if h.Addr == "" {
 		h.Addr = h.Name
 	}
 	h.Bucket, h.Network, h.Log = newLink(h), network{h}, slog.New(logbook{h})
 	h.Random = func() uint64 { return h.draw(0) }
+	h.WrapSignals = nil
+	h.WrapDecoder = nil
+	if h.Costs != (Costs{}) {
+		h.WrapSignals = h.costlySignals
+		h.WrapDecoder = h.costlyDecoder
+	}
 	h.event(check.Started, fmt.Sprintf("at %s, ingest %t, query %t, memory %d", h.Addr, h.Ingest, h.Query, h.Memory))
 	go h.run()
 	return h
@@ -115,7 +128,7 @@ func (w *World) Hosts() []*Host {
 func (w *World) host(name string) *Host {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.hosts[slices.IndexFunc(w.hosts, func(h *Host) bool { return h.Name == name })]
+	return w.named[name]
 }
 
 // ID returns the id of the host's node, or zero if that has not opened the store.

@@ -39,6 +39,17 @@ func (h *Host) delay() time.Duration {
 	return d
 }
 
+// connect returns what each end pays for a connection, which is nothing after the first call.
+func (h *Host) connect(callee *Host) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.called[callee] {
+		return 0
+	}
+	h.called[callee] = true
+	return h.Costs.Connection
+}
+
 // packet is a reply on its way, or the end of a call.
 type packet struct {
 	data []byte
@@ -59,9 +70,17 @@ func (n network) Call(ctx context.Context, to commit.Writer, request []byte, eac
 	if n.life.Err() != nil {
 		return peer.ErrUnreachable
 	}
-	time.AfterFunc(n.delay(), func() { callee.serve(call, hop, request, packets) })
+	connecting := n.connect(callee)
+	sent := n.cpu.enqueue(connecting + n.Costs.message(request))
+	time.AfterFunc(sent+n.delay(), func() {
+		if callee.life.Err() == nil {
+			callee.cpu.spend(connecting + callee.Costs.message(request))
+		}
+		callee.serve(call, hop, request, packets)
+	})
 	back := hop
 	back.Reply = true
+	replied := false
 	for {
 		var p packet
 		select {
@@ -74,6 +93,10 @@ func (n network) Call(ctx context.Context, to commit.Writer, request []byte, eac
 				p = packet{last: true, err: fmt.Errorf("%w: %s: %v", peer.ErrUnreachable, to.Addr, err)}
 			}
 		}
+		if !p.last || !replied {
+			n.cpu.spend(n.Costs.message(p.data)) // the end of a call comes with its last reply
+		}
+		replied = true
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
@@ -91,7 +114,11 @@ func (n network) Call(ctx context.Context, to commit.Writer, request []byte, eac
 func (h *Host) serve(call context.Context, hop Hop, request []byte, packets chan<- packet) {
 	var due time.Time
 	send := func(p packet) error {
-		if p.due = time.Now().Add(h.delay()); p.due.Before(due) {
+		p.due = time.Now().Add(h.delay())
+		if !p.last || due.IsZero() {
+			p.due = p.due.Add(h.cpu.enqueue(h.Costs.message(p.data)))
+		}
+		if p.due.Before(due) {
 			p.due = due
 		}
 		select {
@@ -102,7 +129,11 @@ func (h *Host) serve(call context.Context, hop Hop, request []byte, packets chan
 			return call.Err()
 		}
 	}
-	err := h.world.pass(h.world.life, hop)
+	held := h.world.life
+	if h.life.Err() != nil {
+		held = call // the dead handle nothing, however late it comes
+	}
+	err := h.world.pass(held, hop)
 	if err != nil || h.life.Err() != nil {
 		_ = send(packet{last: true, err: fmt.Errorf("%w: %s", peer.ErrUnreachable, h.Name)})
 		return
@@ -145,6 +176,7 @@ func (f front) RoundTrip(r *http.Request) (*http.Response, error) {
 	if served.Body == nil {
 		served.Body = io.NopCloser(strings.NewReader(""))
 	}
+	h.cpu.spend(h.Costs.Request)
 	recorder := httptest.NewRecorder()
 	api.ServeHTTP(recorder, served)
 	hop.Reply, hop.Key = true, hop.Key+" "+strconv.Itoa(recorder.Code)

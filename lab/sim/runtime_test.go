@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,8 +29,8 @@ var edits = []struct{ file, old, new string }{
 	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]uint64)"},
 	{"context/context.go", "p.children[child] = struct{}{}", "p.children[child] = births.Add(1)"},
 	{"context/context.go", "for child := range c.children {", "for _, child := range c.eldestFirst() {"},
-	// Time must pass while a goroutine waits for a mutex whose holder waits for the bucket.
-	{"runtime/runtime2.go", "isIdleInSynctest = [len(waitReasonStrings)]bool{", "isIdleInSynctest = [len(waitReasonStrings)]bool{waitReasonSyncMutexLock: true,"},
+	// Time must pass while a goroutine waits for a mutex whose holder waits for the bucket, or for a core.
+	{"runtime/runtime2.go", "isIdleInSynctest = [len(waitReasonStrings)]bool{", "isIdleInSynctest = [len(waitReasonStrings)]bool{waitReasonSyncMutexLock: true, waitReasonSyncRWMutexLock: true, waitReasonSyncRWMutexRLock: true,"},
 	// Growing the stacks of short goroutines would take a seventh of the time.
 	{"runtime/stack.go", "var startingStackSize uint32 = fixedStack", "var startingStackSize uint32 = 16 << 10"},
 }
@@ -71,6 +72,34 @@ func bubbleMix(x uint64) uint64 {
 	return hi ^ lo
 }
 `
+
+var (
+	workerDir string
+	building  sync.Mutex
+)
+
+func TestMain(m *testing.M) {
+	m.Run()
+	if workerDir != "" {
+		_ = os.RemoveAll(workerDir)
+	}
+}
+
+// workerBinary returns the path of the tests' second build, which is made only once.
+func workerBinary(t *testing.T) string {
+	building.Lock()
+	defer building.Unlock()
+	if *binary == "" {
+		var err error
+		workerDir, err = os.MkdirTemp("", "sim")
+		require.NoError(t, err)
+		*binary = filepath.Join(workerDir, "worker")
+	}
+	if _, err := os.Stat(*binary); err != nil {
+		buildWorker(t, *binary)
+	}
+	return *binary
+}
 
 // buildWorker builds these tests again, with the edits. The installed Go is not changed.
 func buildWorker(t *testing.T, path string) {

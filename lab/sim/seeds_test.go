@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -83,13 +82,7 @@ type campaign struct {
 }
 
 func TestSeeds(t *testing.T) {
-	path := *binary
-	if path == "" {
-		path = filepath.Join(t.TempDir(), "worker")
-	}
-	if _, err := os.Stat(path); err != nil {
-		buildWorker(t, path)
-	}
+	path := workerBinary(t)
 	perProcess := uint64(seedsPerProcess)
 	if *firstSeed >= FirstZonedSeed {
 		perProcess = zonedSeedsPerProcess

@@ -5,7 +5,9 @@
 // The nodes are the real ones. All that is done to them is done at their two
 // seams, where every request and every reply is a Hop that an Obstacle can
 // hold, lose or refuse. Run draws such faults from a seed; the tests of the
-// hazards place them by hand. Package check is the model of what was written.
+// hazards place them by hand. A host's work may also cost time on a limited number
+// of cores, and a Scenario puts such hosts under load.
+// Package check is the model of what was written.
 package sim
 
 import (
@@ -47,6 +49,7 @@ type World struct {
 
 	mu        sync.Mutex
 	hosts     []*Host
+	named     map[string]*Host
 	joined    map[commit.NodeID]*Host
 	obstacles []*Obstacle
 	jumps     []jump
@@ -55,7 +58,7 @@ type World struct {
 
 // NewWorld returns an empty world. It writes every hop and log line to trace, unless that is nil.
 func NewWorld(seed uint64, profile faults.Profile, trace io.Writer) *World {
-	w := &World{Store: bucket.NewMemory(), Model: faults.NewModel(profile, seed), seed: seed, trace: trace, joined: map[commit.NodeID]*Host{}}
+	w := &World{Store: bucket.NewMemory(), Model: faults.NewModel(profile, seed), seed: seed, trace: trace, named: map[string]*Host{}, joined: map[commit.NodeID]*Host{}}
 	w.life, w.end = context.WithCancel(context.Background())
 	w.Client = check.NewClientOver(front{w})
 	return w

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"testing/cryptotest"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	scenarioName = flag.String("scenario", "", "play only this scenario: third, zone, queriers or overload")
+	nodeCount    = flag.Int("nodes", 48, "how many nodes -scenario has")
+	silentDeath  = flag.Bool("silent", false, "in -scenario, the dead answer nothing")
+	playUnmet    = flag.Bool("unmet", false, "also play the scenarios whose targets are not yet met")
+	cpuProfile   = flag.String("scenarioprofile", "", "write a profile of -scenario's process to this file")
+)
+
+// met lists the scenarios whose targets Pail meets. The others run only with -unmet.
+var met = []string{}
+
+func TestScenarios(t *testing.T) {
+	if *scenarioName != "" {
+		playScenario(t, Scenario{Name: *scenarioName, Nodes: *nodeCount, Silent: *silentDeath, Seed: *firstSeed})
+		return
+	}
+	playScenarios(t, 12, "third", "zone", "queriers", "overload")
+	playScenarios(t, 48, "third")
+}
+
+// playScenarios plays some scenarios at one size, each with both kinds of death.
+func playScenarios(t *testing.T, nodes int, names ...string) {
+	for _, name := range names {
+		for _, silent := range []bool{false, true} {
+			if silent && (name == "overload" || name == "queriers") {
+				continue // no address stays without a node
+			}
+			s := Scenario{Name: name, Nodes: nodes, Silent: silent, Seed: *firstSeed}
+			t.Run(s.String(), func(t *testing.T) {
+				if !*playUnmet && !slices.Contains(met, s.String()) {
+					t.Skip("the target is not yet met: see -unmet")
+				}
+				if nodes < 100 {
+					t.Parallel()
+				}
+				playScenario(t, s)
+			})
+		}
+	}
+}
+
+// playScenario runs a scenario in a process of its own, with the runtime of the seeds.
+func playScenario(t *testing.T, s Scenario) {
+	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=25m", "-worker", "-scenario="+s.Name,
+		fmt.Sprint("-nodes=", s.Nodes), fmt.Sprint("-silent=", s.Silent), fmt.Sprint("-seed=", s.Seed),
+		"-tracefile="+*traceFile, "-test.cpuprofile="+*cpuProfile)
+	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=6GiB")
+	out, err := worker.CombinedOutput()
+	t.Logf("%s took %s of CPU:\n%.20000s", s, worker.ProcessState.UserTime()+worker.ProcessState.SystemTime(), strings.TrimSuffix(string(out), "PASS\n"))
+	require.NoError(t, err)
+}
+
+func TestScenarioWorker(t *testing.T) {
+	if !*isWorker {
+		t.Skip("TestScenarios runs this in other processes")
+	}
+	var trace io.Writer
+	if *traceFile != "" {
+		file, err := os.Create(*traceFile)
+		require.NoError(t, err)
+		buffered := bufio.NewWriter(file)
+		defer func() { require.NoError(t, buffered.Flush()) }()
+		trace = buffered
+	}
+	cryptotest.SetGlobalRandom(t, *firstSeed)
+	synctest.Test(t, func(t *testing.T) {
+		s := Scenario{Name: *scenarioName, Nodes: *nodeCount, Silent: *silentDeath, Seed: *firstSeed}
+		if err := s.Play(os.Stdout, trace); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/api"
+	"pail/internal/base/keys"
+	"pail/internal/sched"
+	"pail/internal/signal"
+)
+
+const (
+	// piece is how long the signals work between two chances to give way.
+	piece = 5 * time.Millisecond
+	// coldPenalty multiplies the cost of a scan that reads blocks in place of the cache.
+	coldPenalty = 10
+	// recentShare is the part of the cache that rules need, which is warmed first.
+	recentShare = 0.1
+)
+
+// work spends CPU time in pieces, as a long scan, flush or merge does.
+func (h *Host) work(ctx context.Context, total time.Duration) error {
+	for ; total > 0; total -= piece {
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+		h.cpu.spend(min(total, piece))
+	}
+	return nil
+}
+
+// costlyDecoder is a node.Config.WrapDecoder.
+func (h *Host) costlyDecoder(decode api.Decoder) api.Decoder {
+	return func(src signal.Source, header http.Header, body []byte) (signal.Write, error) {
+		h.cpu.spend(h.Costs.Decode)
+		return decode(src, header, body)
+	}
+}
+
+// costlySignals is a node.Config.WrapSignals.
+func (h *Host) costlySignals(set signal.Set) signal.Set {
+	for kind, inner := range set {
+		costly := costlySignal{Signal: inner, host: h, scan: h.Costs.ShortScan}
+		if signal.Kind(kind) == signal.Logs {
+			costly.scan = h.Costs.LongScan
+		}
+		set[kind] = costly
+		if digester, ok := inner.(signal.Digester); ok {
+			set[kind] = costlyDigester{costly, digester}
+		}
+	}
+	return set
+}
+
+// costlySignal does the real work, and takes the time that the rows stand for.
+type costlySignal struct {
+	signal.Signal
+	host *Host
+	scan time.Duration
+}
+
+func (s costlySignal) rows(chunks []signal.Chunk) (total time.Duration) {
+	for _, c := range chunks {
+		n, _ := s.Count(c) // the real work reports a chunk that cannot be read
+		total += time.Duration(n)
+	}
+	return total
+}
+
+func (s costlySignal) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
+	if err := s.host.work(ctx, s.rows(chunks)*s.host.Costs.Flush); err != nil {
+		return err
+	}
+	return s.Signal.Flush(ctx, r, chunks, out)
+}
+
+func (s costlySignal) payForMerge(ctx context.Context, inputs []signal.Block) error {
+	var rows int64
+	for _, b := range inputs {
+		rows += b.Contents().Rows
+	}
+	return s.host.work(ctx, time.Duration(rows)*s.host.Costs.Merge)
+}
+
+func (s costlySignal) Merge(ctx context.Context, inputs []signal.Block, horizon func(string) int64, out signal.BlockSink) error {
+	if err := s.payForMerge(ctx, inputs); err != nil {
+		return err
+	}
+	return s.Signal.Merge(ctx, inputs, horizon, out)
+}
+
+func (s costlySignal) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
+	tail := &costlyTail{Tail: s.Signal.NewTail(r, compacted), signal: s}
+	warmer, ok := tail.Tail.(signal.Warmer)
+	if !ok {
+		return tail
+	}
+	costly := costlyWarmer{costlyTail: tail, Warmer: warmer}
+	if len(compacted) > 0 {
+		tail.cold.Store(true)
+		costly.cost = times(s.host.Costs.Warm, float64(r.Hi-r.Lo)/math.MaxUint64)
+	}
+	return costly
+}
+
+type costlyDigester struct {
+	costlySignal
+	inner signal.Digester
+}
+
+func (d costlyDigester) MergeBeside(ctx context.Context, settled, inputs []signal.Block, horizon func(string) int64, out signal.BlockSink) error {
+	if err := d.payForMerge(ctx, inputs); err != nil {
+		return err
+	}
+	return d.inner.MergeBeside(ctx, settled, inputs, horizon, out)
+}
+
+type costlyTail struct {
+	signal.Tail
+	signal costlySignal
+	cold   atomic.Bool
+}
+
+func (t *costlyTail) Add(commit signal.Ref, chunks []signal.Chunk) error {
+	host := t.signal.host
+	host.cpu.spend(t.signal.rows(chunks) * host.Costs.Add)
+	return t.Tail.Add(commit, chunks)
+}
+
+func (t *costlyTail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
+	cost := t.signal.scan
+	if t.cold.Load() {
+		cost *= coldPenalty
+	}
+	if err := t.signal.host.work(ctx, cost); err != nil {
+		return nil, err
+	}
+	return t.Tail.Scan(ctx, v, request)
+}
+
+// costlyWarmer pays as if the store held the whole span of the cache, however young it is.
+type costlyWarmer struct {
+	*costlyTail
+	signal.Warmer
+	cost time.Duration
+}
+
+func (w costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
+	host := w.signal.host
+	if err := host.work(ctx, times(w.cost, recentShare)); err != nil {
+		return err
+	}
+	if err := w.Warmer.Warm(ctx, blocks); err != nil {
+		return err
+	}
+	w.cold.Store(false)
+	return host.work(ctx, times(w.cost, 1-recentShare))
+}
