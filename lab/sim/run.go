@@ -56,6 +56,11 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	c := r.chance("settings")
 	r.settle(c)
 	zoned := seed >= FirstZonedSeed
+	if seed >= FirstScarceSeed {
+		zoned = seed%4 == 0
+		r.shared.Cores = oneOf(c, 1, 1, 2)
+		r.shared.Costs = scarceCosts(c)
+	}
 	if zoned {
 		r.startZones(c)
 	} else {
@@ -97,6 +102,18 @@ func (r *run) settle(c *rand.Rand) {
 		Jitter: oneOf(c, 0, 30*time.Millisecond, 300*time.Millisecond),
 		Echoes: oneOf(c, 0, 0, 20),
 	}
+}
+
+// FirstScarceSeed is the first of the seeds in which work takes time, on one or two cores.
+// One in four of them has zones.
+const FirstScarceSeed = 2_000_000
+
+// scarceCosts draws costs under which a seed's few requests queue for seconds.
+func scarceCosts(c *rand.Rand) Costs {
+	costs := CostsFor(oneOf(c, 0, 0.001, 0.005), oneOf(c, 30.0, 300, 1000), oneOf(c, 1.0, 4))
+	costs.Message *= oneOf[time.Duration](c, 1, 20, 80)
+	costs.Connection *= oneOf[time.Duration](c, 1, 30)
+	return costs
 }
 
 // startFew starts the hosts of a small cluster.

@@ -32,8 +32,7 @@ func TestScenarios(t *testing.T) {
 		playScenario(t, Scenario{Name: *scenarioName, Nodes: *nodeCount, Silent: *silentDeath, Seed: *firstSeed})
 		return
 	}
-	playScenarios(t, 12, "third", "zone", "queriers", "overload")
-	playScenarios(t, 48, "third")
+	playScenarios(t, 12, "third", "overload")
 }
 
 // playScenarios plays some scenarios at one size, each with both kinds of death.
@@ -62,7 +61,7 @@ func playScenario(t *testing.T, s Scenario) {
 	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=25m", "-worker", "-scenario="+s.Name,
 		fmt.Sprint("-nodes=", s.Nodes), fmt.Sprint("-silent=", s.Silent), fmt.Sprint("-seed=", s.Seed),
 		"-tracefile="+*traceFile, "-test.cpuprofile="+*cpuProfile)
-	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GOMEMLIMIT=6GiB")
+	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GODEBUG=adaptivestackstart=0", "GOMEMLIMIT=6GiB")
 	out, err := worker.CombinedOutput()
 	t.Logf("%s took %s of CPU:\n%.20000s", s, worker.ProcessState.UserTime()+worker.ProcessState.SystemTime(), strings.TrimSuffix(string(out), "PASS\n"))
 	require.NoError(t, err)

@@ -37,7 +37,7 @@ var (
 
 const (
 	seedsPerProcess = 10
-	// A zoned seed costs as much as several others. One is added for every so many of those.
+	// A zoned seed costs as much as several others. One is added for every so many of those, and so is one with scarce cores.
 	seedsPerZonedSeed    = 10
 	zonedSeedsPerProcess = 2
 	// cpuPerProcess is ten times the usual. Unlike the timeout, it does not depend on how busy the machine is.
@@ -89,6 +89,9 @@ func TestSeeds(t *testing.T) {
 	} else if zoned := *seedCount / seedsPerZonedSeed; zoned > 0 {
 		t.Run("zoned", func(t *testing.T) {
 			runCampaign(t, path, FirstZonedSeed+*firstSeed, zoned, zonedSeedsPerProcess).report()
+		})
+		t.Run("scarce", func(t *testing.T) {
+			runCampaign(t, path, FirstScarceSeed+*firstSeed, zoned, zonedSeedsPerProcess).report()
 		})
 	}
 	c := runCampaign(t, path, *firstSeed, *seedCount, min(perProcess, *seedCount/uint64(*workers)+1))
