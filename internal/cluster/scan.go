@@ -163,11 +163,9 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) (reply []byte, er
 // In a crowd all scans are overdue, so only one may that has long waited, and is not running.
 func (c *Cluster) mayHedge(req shard.Request, start time.Time, attempts []*scanAttempt) bool {
 	if time.Since(start) <= hedgeAnyway {
-		return !req.Crowded && c.hedges.spend()
+		return c.hedges.spend()
 	}
-	return !req.Crowded || !slices.ContainsFunc(attempts, func(a *scanAttempt) bool {
-		return a.running && !a.ended && time.Since(a.heard) < silence
-	})
+	return true
 }
 
 // mayAnswer reports whether an attempt is worth waiting for. A node that is silent
@@ -274,9 +272,6 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, req shard.Reques
 		case scanBehind:
 			end.err = &shard.BehindError{Has: commit.DecodeFrontier(r), Reason: r.Text()}
 		default:
-			if sign&scanStarved != 0 && req.Starved != nil {
-				req.Starved()
-			}
 			tell(scanEvent{from: a, sign: sign})
 		}
 		return nil
@@ -292,14 +287,16 @@ func encodeScan(req shard.Request, w *wire.Writer) {
 	req.Snapshot.Encode(w)
 	w.Int(int64(req.Timeout))
 	w.Bytes(req.Body)
-	w.Byte(byte(req.Class))
+	w.Text(req.Sched.Payer)
+	w.Bool(req.Sched.Long)
+	w.Int(req.Sched.MaxBytes)
 }
 
 func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
 	var running atomic.Bool
 	req := shard.Request{
 		Tenant: r.Text(), Kind: signal.ReadKind(r), Keys: keys.DecodeRange(r), Snapshot: catalog.DecodeSnapshot(r),
-		Timeout: time.Duration(r.Int()), Body: r.Bytes(), Class: sched.Class(r.Byte()), Started: func() { running.Store(true) },
+		Timeout: time.Duration(r.Int()), Body: r.Bytes(), Sched: sched.Read{Payer: r.Text(), Long: r.Bool(), MaxBytes: r.Int()}, Started: func() { running.Store(true) },
 	}
 	if err := r.Done(); err != nil {
 		return err

@@ -69,20 +69,7 @@ func (o twins) scan(t *testing.T, req shard.Request) (hedgedAfter time.Duration)
 	return hedgedAfter
 }
 
-func TestAnOwnerThatIsShortOfCPUSaysSoSparinglyAndAnswers(t *testing.T) {
-	for short, want := range map[bool]int{false: 0, true: int(scanTakes / starvedSignEvery)} {
-		said := 0
-		require.Zero(t, twins{running: true, short: short}.scan(t, shard.Request{Starved: func() { said++ }}))
-		require.Equal(t, want, said)
-	}
-}
-
-func TestInACrowdOnlyAScanThatIsNotRunningIsHedged(t *testing.T) {
-	const soon = firstSign + hedgeSlack
-	crowded := shard.Request{Crowded: true}
+func TestAScanThatIsSlowToStartIsHedged(t *testing.T) {
 	slow := twins{running: true, delay: 200 * time.Millisecond}
-	require.Equal(t, soon, slow.scan(t, shard.Request{}))
-	require.Zero(t, slow.scan(t, crowded))
-	require.Equal(t, soon+hedgeAnyway, twins{}.scan(t, crowded), "one that waits for its snapshot")
-	require.Equal(t, soon+hedgeAnyway, twins{running: true, delay: scanTakes}.scan(t, crowded), "one whose nodes are silent")
+	require.Equal(t, firstSign+hedgeSlack, slow.scan(t, shard.Request{}))
 }

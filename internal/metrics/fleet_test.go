@@ -235,7 +235,6 @@ func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]b
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  func(_, _ int64) []signal.Block { return p.blocks },
 		Charge:  func(int64) error { return p.refuse },
-		Cold:    p.cold,
 	}, request)
 	return [][]byte{reply}, err
 }

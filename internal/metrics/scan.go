@@ -46,13 +46,6 @@ func (s shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit 
 
 // scanBlocks reads blocks in parallel, and calls take with one row at a time.
 func (s shard) scanBlocks(ctx context.Context, v signal.View, f *series.Filter, take func(*block.Row) error) error {
-	if v.Cold != nil {
-		done, err := v.Cold()
-		if err != nil {
-			return err
-		}
-		defer done()
-	}
 	var mu sync.Mutex
 	budget := block.NewBudget(s.memory / 2)
 	return round.Each(ctx, v.Blocks(f.MinTime, f.MaxTime), parallelBlocks, func(ctx context.Context, b signal.Block) error {

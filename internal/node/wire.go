@@ -15,7 +15,6 @@ import (
 	"pail/internal/metrics"
 	"pail/internal/query"
 	"pail/internal/rules"
-	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -27,7 +26,6 @@ import (
 
 // How a node's memory is shared out. The rest is for the garbage collector.
 func (c Config) tailBytes() int64   { return c.Memory / 2 }
-func (c Config) queryBytes() int64  { return c.Memory / 8 } // for scans, and again for their replies
 func (c Config) cacheBytes() int64  { return min(c.Memory/8, 512<<20) }
 func (c Config) bufferBytes() int64 { return min(c.Memory/8, 256<<20) }
 func (c Config) bodyBytes() int64   { return min(c.Memory/8, 512<<20) }
@@ -80,12 +78,6 @@ func (n *Node) showLimit(name, help string, bytes int64) {
 	promauto.With(n.cfg.Registerer).NewGauge(prometheus.GaugeOpts{Name: name, Help: help}).Set(float64(bytes))
 }
 
-func (n *Node) newGate(turns int) *sched.Gate {
-	gate := sched.NewGate(n.cfg.queryBytes(), turns)
-	gate.Limit = func(tenant string) int64 { return n.guard.Limits(tenant).QueryBytes }
-	return gate
-}
-
 func (n *Node) wireIngest() {
 	signals := Signals(n.hasher)
 	pack := func(kind signal.Kind, chunks []signal.Chunk) []signal.Chunk {
@@ -111,8 +103,8 @@ func (n *Node) wireShards() {
 	n.roles.Shards = shard.NewServer(n.life, shard.Config{
 		Client: n.client, Catalog: n.catalog, Signals: signals, Blocks: cache,
 		Owns: n.cluster.Owns, Fetch: n.cluster.Fetch,
-		TailBytes: cfg.tailBytes(), Gate: n.newGate(max(cfg.Cores/2, 2)),
-		Log: cfg.Log, Registerer: cfg.Registerer,
+		TailBytes: cfg.tailBytes(),
+		Log:       cfg.Log, Registerer: cfg.Registerer,
 	})
 	n.showLimit("pail_tail_limit_bytes", "Memory for tails and hot metrics.", cfg.tailBytes())
 	n.run(n.life, n.roles.Shards.Run)
@@ -145,7 +137,7 @@ func (n *Node) wireReads() {
 	n.roles.Proofs = query.NewProofs(n.life, survey, n.cluster, learn, n.cfg.Log)
 	n.reader = &query.Reader{
 		Catalog: n.catalog, Mint: n.mint, Proofs: n.roles.Proofs, Shards: n.cluster, Recent: n.cluster.Recent,
-		Turnstile: sched.NewTurnstile(n.cfg.Cores, n.cfg.bodyBytes()), Gate: n.newGate(max(4*n.cfg.Cores, 16)),
+		Sched: n.sched, MaxBytes: func(tenant string) int64 { return n.guard.Limits(tenant).QueryBytes },
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
-	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -34,10 +33,9 @@ func TestNoShardIsScannedInVainWhileAnotherIsLoading(t *testing.T) {
 	cp := catalog.First(1)
 	cp.Split(signal.Metrics, 1<<63)
 	cp.Shards[signal.Metrics][1].Serving = []commit.NodeID{1}
-	pass, err := sched.NewGate(1<<20, 1).Enter(t.Context(), "", sched.Client)
-	require.NoError(t, err)
+	var err error
 	shards := new(halfLoaded)
-	s := &session{shards: shards, pass: pass, cp: cp, request: shard.Request{Kind: signal.Metrics, Keys: keys.All}}
+	s := newSession(shards, cp, shard.Request{Kind: signal.Metrics, Keys: keys.All}, nil)
 
 	for range 100 {
 		_, err = s.Scan(t.Context(), keys.All, []byte("x"))

@@ -20,30 +20,32 @@ import (
 	"pail/internal/store/catalog"
 )
 
-// starvedShards take a second for each scan, and say that they are short of CPU.
-type starvedShards struct{ scans, crowded atomic.Int64 }
+// scarceShards can answer 50 scans a second, one after another, and say how long each had to wait.
+type scarceShards struct {
+	scans atomic.Int64
+	core  chan struct{}
+}
 
-func (s *starvedShards) Scan(_ context.Context, req shard.Request) ([]byte, error) {
-	if s.scans.Add(1); req.Crowded {
-		s.crowded.Add(1)
-	}
-	if req.Starved != nil {
-		req.Starved()
-	}
-	time.Sleep(time.Second)
+func (s *scarceShards) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	s.scans.Add(1)
+	began := time.Now()
+	s.core <- struct{}{}
+	req.Spent(sched.Usage{Delay: time.Since(began)})
+	time.Sleep(20 * time.Millisecond)
+	<-s.core
 	return nil, nil
 }
 
 // flood makes 100 reads a second, for 20 s. The shards see only those that are answered.
-func flood(t *testing.T, class sched.Class) (refused, crowded int64) {
+func flood(t *testing.T, rulesOf string) (refused int64) {
 	synctest.Test(t, func(t *testing.T) {
-		var shards starvedShards
+		shards := &scarceShards{core: make(chan struct{}, 1)}
 		var refusals atomic.Int64
 		var reads sync.WaitGroup
-		r := newReader(t, catalog.Snapshot{}, &shards)
+		r := newReader(t, catalog.Snapshot{}, shards)
 		for range 2000 {
 			reads.Go(func() {
-				if err := scanAll(t.Context(), r, signal.Query{Class: class, Consistency: signal.Any}); err != nil {
+				if err := scanAll(t.Context(), r, signal.Query{RulesOf: rulesOf, Consistency: signal.Any}); err != nil {
 					assert.Equal(t, refusal.Busy, refusal.Of(err))
 					refusals.Add(1)
 				}
@@ -51,21 +53,18 @@ func flood(t *testing.T, class sched.Class) (refused, crowded int64) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		reads.Wait()
-		refused, crowded = refusals.Load(), shards.crowded.Load()
+		refused = refusals.Load()
 		require.Equal(t, 2000-refused, shards.scans.Load())
 	})
-	return refused, crowded
+	return refused
 }
 
-func TestStarvedShardsSlowTheReadsAtTheDoor(t *testing.T) {
-	refused, crowded := flood(t, sched.Client)
-	require.Greater(t, refused, int64(1000))
-	require.NotZero(t, crowded)
+func TestReadsThatTheShardsHaveNoCPUForAreRefusedAtTheDoor(t *testing.T) {
+	require.InDelta(t, 950, flood(t, ""), 100)
 }
 
 func TestRulesAreNotShed(t *testing.T) {
-	refused, crowded := flood(t, sched.Rule)
-	require.Zero(t, refused+crowded)
+	require.Zero(t, flood(t, "default"))
 }
 
 // lateShards takes as many seconds as the first byte of a scan says.
@@ -79,7 +78,6 @@ func (lateShards) Scan(_ context.Context, req shard.Request) ([]byte, error) {
 func TestReadsThatWaitForAShardHoldUpNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newReader(t, catalog.Snapshot{}, lateShards{})
-		r.Gate = sched.NewGate(1<<20, 1)
 		read := func(scans ...byte) {
 			_, err := r.Read(t.Context(), signal.Query{Keys: keys.All}, func(ctx context.Context, s signal.Scanner) (err error) {
 				for _, seconds := range scans {

@@ -3,6 +3,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,9 +48,9 @@ type Reader struct {
 	Shards  Shards
 	// Recent returns the newest commits that this node has heard of.
 	Recent func(context.Context) catalog.Snapshot
-	// Turnstile admits the reads of clients, and Gate then shares memory among all reads.
-	Turnstile *sched.Turnstile
-	Gate      *sched.Gate
+	Sched  *sched.Scheduler
+	// MaxBytes, which may be nil, returns a tenant's limit on the memory of one query, or 0 for none.
+	MaxBytes func(tenant string) int64
 }
 
 // Read calls run with a snapshot that satisfies q, and again, from the start,
@@ -62,20 +63,16 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if err != nil {
 		return nil, err
 	}
-	request := shard.Request{Tenant: q.Tenant, Class: q.Class, Kind: q.Kind, Keys: q.Keys, Timeout: patience}
-	if q.Class == sched.Client {
-		ticket, err := r.Turnstile.Enter(ctx, q.Tenant)
-		if err != nil {
-			return nil, err
-		}
-		defer ticket.Leave()
-		request.Starved, request.Crowded = ticket.Starved, r.Turnstile.Limited()
+	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: patience}
+	request.Sched.Payer = cmp.Or(q.RulesOf, q.Tenant)
+	if r.MaxBytes != nil {
+		request.Sched.MaxBytes = r.MaxBytes(q.Tenant)
 	}
-	pass, err := r.Gate.Enter(ctx, q.Tenant, q.Class)
+	ctx, task, err := r.admit(ctx, q)
 	if err != nil {
 		return nil, err
 	}
-	defer pass.Finish()
+	defer task.Finish(ctx)
 	recent := r.Recent(ctx)
 	proof, err := r.prove(ctx, q)
 	if err != nil {
@@ -97,9 +94,12 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	for starts, fallbacks := 1, 0; ; {
 		snapshot.Frontier = snapshot.Frontier.Join(owed)
 		request.Snapshot = snapshot
-		pass.Restart()
-		s := &session{shards: r.Shards, pass: pass, cp: r.Catalog.Current(), request: request}
-		err = run(ctx, s)
+		var s *session
+		err = task.Retry(ctx, func() error {
+			s = newSession(r.Shards, r.Catalog.Current(), request, task)
+			return run(ctx, s)
+		})
+		sched.Pause(ctx)
 		overtaken, behind := s.setbacks()
 		switch {
 		case starts == maxStarts && overtaken:
@@ -125,6 +125,14 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			return warnings, err
 		}
 	}
+}
+
+func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *sched.Task, error) {
+	if q.RulesOf == "" {
+		return r.Sched.Admit(ctx, sched.ShortRead, q.Tenant)
+	}
+	ctx, task := r.Sched.Exempt(ctx, q.RulesOf)
+	return ctx, task, nil
 }
 
 // recentEnough reports whether f, on top of a floor, holds all that was acknowledged before this node started.
@@ -174,7 +182,8 @@ func (r *Reader) prove(ctx context.Context, q signal.Query) (Proof, error) {
 // session is the signal.Scanner of one read.
 type session struct {
 	shards  Shards
-	pass    *sched.Pass
+	task    *sched.Task
+	charge  func(bytes int64) error
 	cp      *catalog.Checkpoint
 	request shard.Request
 
@@ -182,6 +191,11 @@ type session struct {
 	mu        sync.Mutex
 	overtaken bool
 	behind    *shard.BehindError
+}
+
+func newSession(shards Shards, cp *catalog.Checkpoint, request shard.Request, task *sched.Task) *session {
+	request.Spent = task.Include
+	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, request: request}
 }
 
 func (s *session) setbacks() (overtaken bool, behind *shard.BehindError) {
@@ -201,7 +215,7 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 	if !s.request.Keys.Covers(r) {
 		return nil, fmt.Errorf("a scan of %s strays outside its query's keys %s", r, s.request.Keys)
 	}
-	defer s.pass.Away()()
+	sched.Pause(ctx)
 	// Shards that are still loading go first. Otherwise a read across all services
 	// would scan all the rest only to be refused, and again with each retry. A read
 	// that compaction has overtaken starts all at once, so that it is not overtaken again.
@@ -223,21 +237,23 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 			return nil, err
 		}
 	}
-	return replies, nil
+	return replies, sched.Yield(ctx)
 }
 
 func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]byte, error) {
 	req := s.request
-	req.Keys, req.Body = piece, body
+	req.Keys = piece
+	req.Body = body
+	req.Sched.Long = s.task.Priority() == sched.LongRead
 	reply, err := s.shards.Scan(ctx, req)
 	if err != nil {
 		s.note(err)
 		return nil, err
 	}
-	return reply, s.pass.Charge(replyCost * int64(len(reply)))
+	return reply, s.charge(replyCost * int64(len(reply)))
 }
 
-func (s *session) Charge(bytes int64) error { return s.pass.Charge(bytes) }
+func (s *session) Charge(bytes int64) error { return s.charge(bytes) }
 
 func (s *session) note(err error) {
 	s.mu.Lock()

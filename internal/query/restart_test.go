@@ -35,7 +35,7 @@ func newReader(t *testing.T, started catalog.Snapshot, shards Shards) *Reader {
 	cat, err := catalog.Open(ctx, client)
 	require.NoError(t, err)
 	r := &Reader{
-		Catalog: cat, Shards: shards, Turnstile: sched.NewTurnstile(1, 1<<30), Gate: sched.NewGate(1<<20, 1000),
+		Catalog: cat, Shards: shards, Sched: sched.New(sched.Config{Cores: 1, Memory: 1 << 30}),
 		Proofs: NewProofs(ctx, nil, nil, func(catalog.Snapshot) {}, slog.New(slog.DiscardHandler)),
 		Recent: func(context.Context) catalog.Snapshot { return oneCommit },
 	}

@@ -1,10 +1,8 @@
 package rules
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
-	"pail/internal/signal"
 )
 
 // numbered repeats a text, with its number in place of each #.
@@ -165,38 +162,5 @@ func TestAPassThatCatchesUpIsFullByItsBytesToo(t *testing.T) {
 			require.NoError(r.t, p.write(promql.Vector{{Metric: series}}, nil, 0))
 		}
 		assert.True(r.t, p.full())
-	})
-}
-
-// gated is a node whose reads of states take a while, and are refused past some number at once.
-type gated struct {
-	*rig
-	reading, refused atomic.Int64
-}
-
-func (g *gated) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
-	if q.Tenant == stateTenant {
-		defer g.reading.Add(-1)
-		if g.reading.Add(1) > 2*maxUnderWay {
-			g.refused.Add(1)
-			return nil, refusal.Busy.Errorf("too many queries at once")
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-	return g.rig.Read(ctx, q, run)
-}
-
-func TestATenantWithManyGroupsLeavesRoomToReadOtherTenantsStates(t *testing.T) {
-	withRig(t, func(r *rig) {
-		many := "groups: [" + numbered(4*maxUnderWay, "{name: g#, interval: 2s, rules: [{record: r#, expr: m}]},") + "]"
-		require.NoError(r.t, r.library.Change(r.t.Context(), "blue", map[string][]byte{"f": []byte(many)}))
-		first := r.load("record: one, expr: vector(1)")
-		node := &gated{rig: r}
-		cfg := r.newRuler().Config
-		cfg.Backend = node
-		r.run(NewRuler(cfg))
-		until(first, 2)
-		assert.Zero(r.t, node.refused.Load())
-		assert.Equal(r.t, []float64{1}, r.values("one"))
 	})
 }

@@ -79,16 +79,13 @@ func (r *Ruler) Run(ctx context.Context) {
 		}
 	})
 	runners, turns := map[groupID]*runner{}, map[string]turn{}
-	underWay := map[string]chan struct{}{}
 	for ctx.Err() == nil {
 		changed, polled := r.Members.Changed(), r.polled.Next()
 		for _, g := range r.assign(runners) {
 			if turns[g.Tenant] == nil {
 				turns[g.Tenant] = make(turn, 1)
-				underWay[g.Tenant] = make(chan struct{}, maxUnderWay)
 			}
-			n := &runner{Ruler: r, store: store{evaluating{r.store.Backend}}, outbox: newOutbox(len(r.Alertmanagers)), turn: turns[g.Tenant]}
-			n.underWay = underWay[g.Tenant]
+			n := &runner{Ruler: r, store: store{evaluating{r.store.Backend, g.Tenant}}, outbox: newOutbox(len(r.Alertmanagers)), turn: turns[g.Tenant]}
 			n.seriesRoom = r.series.account(g.Tenant)
 			n.alertRoom = r.alerts.account(g.Tenant)
 			n.edit(g)

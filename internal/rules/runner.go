@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/round"
+	"pail/internal/sched"
 )
 
 const (
@@ -22,9 +23,8 @@ const (
 	passTime  = 2 * time.Second
 	passRows  = 100_000
 	passBytes = 8 << 20
-	// maxUnderWay bounds one tenant's passes on a node. All tenants' states are read as one
-	// tenant's, so without it one could take all the queries that a tenant may have at once.
-	maxUnderWay = 128
+	// passMemory is what a pass reserves, and so bounds how many a tenant has under way. Few come near passBytes.
+	passMemory = passBytes / 4
 	// queryPatience is how long a query that is refused, while the store works,
 	// holds up its group. After that its rule fails and the others go on.
 	queryPatience = 30 * time.Second
@@ -40,7 +40,6 @@ type runner struct {
 	edited   round.Broadcast
 	moved    atomic.Bool // the group is another node's
 	turn     turn
-	underWay chan struct{} // has an element for each pass of the tenant
 	finished atomic.Bool
 	outbox   outbox
 
@@ -106,11 +105,11 @@ func (r *runner) untilDue(g *Group) time.Duration {
 // step makes the evaluations that are due, or as many as fit in a pass.
 func (r *runner) step(ctx context.Context, g *Group) (err error) {
 	defer round.Catch(&err)
-	select {
-	case r.underWay <- struct{}{}:
-		defer func() { <-r.underWay }()
-	case <-ctx.Done():
-		return ctx.Err()
+	// The pass has an account apart from those of its queries, which it would otherwise wait for while it holds their memory.
+	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
+	defer task.End()
+	if err := task.Reserve(ctx, passMemory); err != nil {
+		return err
 	}
 	if r.moved.Load() || r.group.Load() != g { // while it waited
 		return nil

@@ -11,7 +11,6 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
-	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -36,11 +35,14 @@ func (s store) Read(ctx context.Context, q signal.Query, run func(context.Contex
 	return s.Backend.Read(ctx, q, run)
 }
 
-// evaluating is a Backend whose reads are in the class of rules. Those that only show their state are not.
-type evaluating struct{ Backend }
+// evaluating is a Backend whose reads evaluate one tenant's rules. Those that only show their state do not.
+type evaluating struct {
+	Backend
+	tenant string
+}
 
 func (e evaluating) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
-	q.Class = sched.Rule
+	q.RulesOf = e.tenant
 	return e.Backend.Read(ctx, q, run)
 }
 

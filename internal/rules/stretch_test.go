@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -77,15 +76,15 @@ func TestOnlyTheReadsThatEvaluateAreInTheClassOfRules(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := r.load(`alert: Hot, expr: heat, annotations: {top: '{{ query "max(heat)" }}'}`, `record: n, expr: 'rate({service_name="shop"}[1m])'`)
 		r.write(t0, 9, "heat")
-		as := func(class sched.Class) *Ruler {
+		as := func(rulesOf string) *Ruler {
 			node := r.newRuler()
-			node.store = store{reading{r, func(q signal.Query) { assert.Equal(r.t, class, q.Class, q) }}}
+			node.store = store{reading{r, func(q signal.Query) { assert.Equal(r.t, rulesOf, q.RulesOf, q) }}}
 			return node
 		}
-		r.run(as(sched.Rule))
+		r.run(as(tenant))
 		until(t0, 25)
 		require.Equal(r.t, []string{"Hot true"}, r.story())
-		_, err := as(sched.Client).Status(r.t.Context(), tenant, func(*Group) bool { return true })
+		_, err := as("").Status(r.t.Context(), tenant, func(*Group) bool { return true })
 		require.NoError(r.t, err)
 	})
 }

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"slices"
@@ -30,9 +31,10 @@ var ErrNoMemory = refusal.Busy.Errorf("other work is using this node's memory: t
 type budget struct {
 	limit     int64
 	used      int64
-	keepingUp int64             // the part of used that KeepUp holds
+	working   int64             // the part of used that tasks hold
+	keepingUp int64             // the part of working that KeepUp holds
 	uses      map[string]*int64 // used, by what it is for
-	waiting   []*claim          // oldest first
+	waiting   []*Account        // that have claims
 
 	caches    []func(maxBytes int64)
 	sizedFor  int64 // used, when the caches were last sized
@@ -42,7 +44,6 @@ type budget struct {
 
 // claim is a wait for memory.
 type claim struct {
-	account *Account
 	bytes   int64
 	granted chan struct{}
 }
@@ -61,10 +62,11 @@ func (m *budget) use(name string) *int64 {
 // Account is one holder's part of the node's memory: a signal's tails, the buffer of writes, or
 // one tenant's tasks of one class. No account can take all that the others would need.
 type Account struct {
-	s       *Scheduler
-	use     *int64
-	keepsUp bool
-	held    int64
+	s      *Scheduler
+	use    *int64
+	tasks  *group // that hold it, or nil
+	held   int64
+	claims list.List // of *claim, the oldest first
 }
 
 // Account returns a new account. use names it in the metrics, and several may have the same.
@@ -121,17 +123,25 @@ func (a *Account) Take(bytes int64) bool {
 	return true
 }
 
+func (a *Account) keepsUp() bool { return a.tasks != nil && a.tasks.priority == KeepUp }
+
 func (a *Account) room() int64 {
 	m := &a.s.memory
 	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
-	room := (greed*(m.limit-m.used-reserve) - a.held) / (greed + 1)
-	if !a.keepsUp {
+	free := m.limit - m.used - reserve
+	if a.tasks == nil {
+		// Tasks end soon, and others can wait. So however many tenants have some, they leave the tails their room.
+		free += max(m.working-m.keepingUp-a.s.TaskBytes(), 0)
+	}
+	room := (greed*free - a.held) / (greed + 1)
+	switch {
+	case !a.keepsUp():
 		return room
-	}
-	if m.keepingUp == 0 { // nothing else frees the tails, so one job always runs
+	case m.keepingUp == 0: // nothing else frees the tails, so one job always runs
 		return m.limit
+	default:
+		return max(room, 0) + reserve
 	}
-	return max(room, 0) + reserve
 }
 
 func (a *Account) add(bytes int64) {
@@ -146,7 +156,10 @@ func (a *Account) record(bytes int64) {
 	a.held += bytes
 	*a.use += bytes
 	m.used += bytes
-	if a.keepsUp {
+	if a.tasks != nil {
+		m.working += bytes
+	}
+	if a.keepsUp() {
 		m.keepingUp += bytes
 	}
 	// Caches shrink at once and grow late, so that a short query does not resize them twice.
@@ -158,17 +171,16 @@ func (a *Account) record(bytes int64) {
 
 // grant ends the waits that there is room for. Those of one account end in order.
 func (m *budget) grant() {
-	var blocked []*Account
-	m.waiting = slices.DeleteFunc(m.waiting, func(c *claim) bool {
-		if slices.Contains(blocked, c.account) {
-			return false
+	m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool {
+		for a.claims.Len() > 0 {
+			c := a.claims.Front().Value.(*claim)
+			if c.bytes > a.room() {
+				return false
+			}
+			a.claims.Remove(a.claims.Front())
+			a.record(c.bytes)
+			close(c.granted)
 		}
-		if c.bytes > c.account.room() {
-			blocked = append(blocked, c.account)
-			return false
-		}
-		c.account.record(c.bytes)
-		close(c.granted)
 		return true
 	})
 }
@@ -176,13 +188,15 @@ func (m *budget) grant() {
 // await takes bytes once there is room. It lets go of the scheduler's lock meanwhile.
 func (a *Account) await(ctx context.Context, bytes int64) error {
 	s := a.s
-	m := &s.memory
-	c := &claim{account: a, bytes: bytes, granted: make(chan struct{})}
-	m.waiting = append(m.waiting, c)
-	m.grant()
-	if !slices.Contains(m.waiting, c) {
-		return nil
+	if a.claims.Len() == 0 {
+		if bytes <= a.room() {
+			a.record(bytes)
+			return nil
+		}
+		s.memory.waiting = append(s.memory.waiting, a)
 	}
+	c := &claim{bytes: bytes, granted: make(chan struct{})}
+	place := a.claims.PushBack(c)
 	began := s.now()
 	s.mu.Unlock()
 	round.Pause(ctx)
@@ -192,12 +206,14 @@ func (a *Account) await(ctx context.Context, bytes int64) error {
 	}
 	s.Waited("memory", s.now()-began)
 	s.mu.Lock()
-	if !slices.Contains(m.waiting, c) {
+	select {
+	case <-c.granted:
 		return nil
+	default:
+		a.claims.Remove(place)
+		s.memory.grant()
+		return context.Cause(ctx)
 	}
-	m.waiting = remove(m.waiting, c)
-	m.grant()
-	return context.Cause(ctx)
 }
 
 // TaskBytes returns the most memory that one task can count on getting.
@@ -281,9 +297,12 @@ func (t *Task) charge(bytes, limit int64) (within bool, err error) {
 	return true, nil
 }
 
-// Retry calls work, which must be able to start again. If that fails after a Charge was refused,
-// the task gives back its memory, waits for twice what it wanted, and calls work again.
+// Retry gives back the task's memory and calls work, which must be able to start again. If that fails
+// after a Charge was refused, the task gives all back, waits for twice what it wanted, and calls work again.
 func (t *Task) Retry(ctx context.Context, work func() error) error {
+	if err := t.Reserve(ctx, 0); err != nil {
+		return err
+	}
 	for {
 		err := work()
 		if err == nil || t == nil {

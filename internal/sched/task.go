@@ -93,7 +93,7 @@ func (s *Scheduler) join(key groupKey) *group {
 	g := s.groups[key]
 	if g == nil {
 		g = &group{groupKey: key, recent: noUse}
-		g.account = Account{s: s, use: s.memory.use(key.priority.String()), keepsUp: key.priority == KeepUp}
+		g.account = Account{s: s, use: s.memory.use(key.priority.String()), tasks: g}
 		s.groups[key] = g
 	}
 	g.tasks++

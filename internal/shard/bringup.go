@@ -54,9 +54,6 @@ func (s *Server) fill(ctx context.Context, h *replica, target commit.Frontier) e
 	started := map[commit.ID]bool{}
 	for {
 		missing := s.oldestMissing(h, target, 2*fetchesAtOnce)
-		if len(missing) == 2*fetchesAtOnce {
-			s.strain.note()
-		}
 		for _, id := range missing {
 			if len(running) < fetchesAtOnce && !started[id] {
 				running, started[id] = append(running, s.fetch(id)), true
@@ -75,8 +72,6 @@ func (s *Server) fill(ctx context.Context, h *replica, target commit.Frontier) e
 			case <-running[0].done:
 				if running[0].err != nil {
 					return running[0].err
-				} else if len(missing) == 2*fetchesAtOnce {
-					s.strain.note()
 				}
 			case <-ctx.Done():
 				return ctx.Err()

@@ -12,7 +12,6 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
-	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
 )
@@ -43,7 +42,7 @@ func replicaOfOneCommit(t *testing.T, tail signal.Tail) (*Server, *replica) {
 	h := &replica{keys: keys.All, tail: tail, lanes: map[commit.LaneID]*heldLane{}}
 	h.begin(newVersion(written, h.kind, h.keys))
 	h.owned.Store(true)
-	s := &Server{Config: Config{Gate: sched.NewGate(1<<20, 1), Log: slog.New(slog.DiscardHandler)}}
+	s := &Server{life: t.Context(), Config: Config{Log: slog.New(slog.DiscardHandler)}}
 	s.replicas.Store(&[]*replica{h})
 	require.NoError(t, h.add(commit.ID{Lane: 1}, []signal.Chunk{{Keys: keys.One(1), Data: []byte("rows")}}, new(atomic.Int64)))
 	return s, h

@@ -127,7 +127,7 @@ func (s *Server) fromReader(ctx context.Context, id commit.ID, want segment.Rang
 		return false
 	}
 	timeout := readerTimeout
-	if s.strain.within(bulkFor) {
+	if s.Loading() {
 		timeout = bulkFor
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

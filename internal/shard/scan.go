@@ -32,7 +32,7 @@ func (e *BehindError) Error() string {
 // Request is one scan of one range.
 type Request struct {
 	Tenant   string
-	Class    sched.Class
+	Sched    sched.Read
 	Kind     signal.Kind
 	Keys     keys.Range
 	Snapshot catalog.Snapshot
@@ -43,25 +43,33 @@ type Request struct {
 	Body    []byte
 	// Started, which may be nil, is called once the snapshot is covered.
 	Started func()
-	// Starved, which may be nil, is called if a node that is asked is short of CPU.
-	Starved func()
-	// Crowded says that other reads are waiting for the CPU, so that a hedge would take their place.
-	Crowded bool
+	// Spent, which may be nil, is told what the scan has cost before Scan returns.
+	Spent func(sched.Usage)
 }
 
 // Scan answers with exactly the rows inside the request's snapshot.
-func (s *Server) Scan(ctx context.Context, req Request) ([]byte, error) {
-	pass, err := s.Gate.Enter(ctx, req.Tenant, req.Class)
-	if err != nil {
-		return nil, err
-	}
-	defer pass.Leave()
+func (s *Server) Scan(ctx context.Context, req Request) (reply []byte, err error) {
+	ctx, task := sched.From(s.life).Start(ctx, req.Sched.Priority(), req.Sched.Payer)
+	defer func() {
+		task.End()
+		if req.Spent != nil {
+			req.Spent(task.Usage())
+		}
+	}()
+	err = task.Retry(ctx, func() (err error) {
+		reply, err = s.scan(ctx, req)
+		return err
+	})
+	return reply, err
+}
+
+func (s *Server) scan(ctx context.Context, req Request) ([]byte, error) {
 	for {
 		h, v, visible, err := s.cover(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		reply, gone := s.scanPinned(ctx, req, h, v, visible, pass)
+		reply, gone := s.scanPinned(ctx, req, h, v, visible)
 		if hole, ok := errors.AsType[holeError](gone); ok {
 			if s.mended(ctx, h) {
 				continue
@@ -92,7 +100,7 @@ func (v *version) lostBlocksBy(cp *catalog.Checkpoint) bool {
 	return false
 }
 
-func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *version, visible *refSet, pass *sched.Pass) (reply []byte, err error) {
+func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *version, visible *refSet) (reply []byte, err error) {
 	defer h.unpin(v)
 	if err := h.broken(); err != nil {
 		return nil, err
@@ -100,29 +108,20 @@ func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *ver
 	if err := h.damage(v, req); err != nil {
 		return nil, holeError{err}
 	}
-	leave, err := s.strain.enter(ctx, req)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	if pass.Restart(); req.Started != nil {
+	if req.Started != nil {
 		req.Started()
 	}
-	var cold func() (func(), error)
-	if !h.warm.Load() {
-		cold = func() (func(), error) {
-			defer pass.Away()()
-			return s.cold.enter(ctx, req)
-		}
+	if err := sched.Yield(ctx); err != nil {
+		return nil, err
 	}
+	defer sched.Pause(ctx)
 	tenant := signal.TenantOf(req.Tenant)
 	reply, err = h.tail.Scan(ctx, signal.View{
 		Tenant:  req.Tenant,
 		Keys:    req.Keys,
 		Visible: visible.has,
 		Expired: v.cp.Stored.Add(-v.cp.Retention.Of(req.Tenant)).UnixMilli(),
-		Charge:  pass.Charge,
-		Cold:    cold,
+		Charge:  req.Sched.Charger(sched.TaskOf(ctx)),
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {
 			for _, b := range v.blocks {
 				if b.MaxTime < minTime {

@@ -19,7 +19,6 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
-	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -51,7 +50,6 @@ type Config struct {
 	Fetch func(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error)
 	// TailBytes bounds the memory of all tails.
 	TailBytes  int64
-	Gate       *sched.Gate
 	Log        *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -61,8 +59,6 @@ type Server struct {
 	Config
 	life    context.Context
 	fetcher fetcher
-	strain  strain
-	cold    coldTurns
 	work    sync.WaitGroup
 
 	arranging sync.Mutex // held while replicas are made, replaced or dropped
@@ -84,8 +80,7 @@ type Server struct {
 
 // NewServer returns a Server that works while Run runs, which must be given life.
 func NewServer(life context.Context, cfg Config) *Server {
-	s := &Server{Config: cfg, life: life, cold: newColdTurns(new(sched.CPU).Short)}
-	s.strain.turns = make(chan struct{}, strainedScans)
+	s := &Server{Config: cfg, life: life}
 	s.replicas.Store(new([]*replica))
 	metrics := promauto.With(cfg.Registerer)
 	s.initFetcher(metrics)

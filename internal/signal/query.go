@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"pail/internal/base/keys"
-	"pail/internal/sched"
 )
 
 // Consistency says how fresh a snapshot must be, tokens aside.
@@ -26,7 +25,8 @@ type Query struct {
 	Keys        keys.Range
 	Tokens      []string
 	Consistency Consistency
-	Class       sched.Class
+	// RulesOf is the tenant whose rules make the read, if any do. Such a read is never refused for overload.
+	RulesOf string
 }
 
 type restarted struct{}

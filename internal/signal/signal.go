@@ -198,9 +198,6 @@ type View struct {
 	// with a negative number gives some back. The scan must stop at an error.
 	// It is safe for concurrent use.
 	Charge func(bytes int64) error
-	// Cold is nil unless a Warmer has yet to warm its cache. Its scans then call
-	// Cold before they read blocks, and done after, so that the warming gets its share.
-	Cold func() (done func(), err error)
 }
 
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.

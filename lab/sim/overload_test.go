@@ -13,7 +13,6 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/metrics/query"
-	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -84,27 +83,26 @@ func TestATenantThatFillsAShardDoesNotShutOutItsRules(t *testing.T) {
 		stuck := s.Obstruct(Hold, func(hop Hop) bool { return hop.Caller == owner.Name }) // so that its scans wait for the write
 		tokens := s.send(a, s.batch(0, s.books[1]))
 		var flood sync.WaitGroup
-		for i := range 1100 { // too many for the owner, though not for either node that takes them
+		for i := range 1100 {
 			flood.Go(func() { s.ask([]*Host{a, b}[i%2], s.books[1], check.Whole, check.Default, tokens...) })
 		}
 		time.Sleep(200 * time.Millisecond)
 
 		statement, err := query.Parse(query.Instant("up", time.Now()))
 		require.NoError(s.t, err)
-		read := func(class sched.Class) error {
-			q := signal.Query{Tenant: "default", Kind: signal.Metrics, Keys: keys.All, Class: class}
+		read := func(rulesOf string) error {
+			q := signal.Query{Tenant: "default", Kind: signal.Metrics, Keys: keys.All, RulesOf: rulesOf}
 			_, err := a.Node().Read(s.life, q, func(ctx context.Context, scanner signal.Scanner) error {
 				_, err := query.Client{Scanner: scanner, Hasher: a.Node().Hasher(), Tenant: q.Tenant}.Evaluate(ctx, statement)
 				return err
 			})
 			return err
 		}
-		asClient, asRule := read(sched.Client), meanwhile(func() error { return read(sched.Rule) })
-		time.Sleep(time.Second)
+		began := time.Now()
+		require.NoError(s.t, read("default"))
+		require.Less(s.t, time.Since(began), time.Second, "the rule must not wait for the tenant's other reads")
 		stuck.Lift()
 		flood.Wait()
-		require.ErrorContains(s.t, asClient, "queries at once")
-		require.NoError(s.t, asRule())
 	})
 }
 

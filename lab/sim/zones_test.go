@@ -13,7 +13,6 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/metrics/query"
-	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -318,7 +317,7 @@ func TestARuleSeesAllThatItsStrongReadDidThoughItHasNotSettled(t *testing.T) {
 		s.write(zones[0].ingesters[0], 0)
 		statement, err := query.Parse(query.Instant("count(last_over_time(check_rows[3h]))", time.Now()))
 		require.NoError(s.t, err)
-		q := signal.Query{Tenant: "default", Kind: signal.Metrics, Keys: keys.All, Class: sched.Rule, Consistency: signal.Strong}
+		q := signal.Query{Tenant: "default", Kind: signal.Metrics, Keys: keys.All, RulesOf: "default", Consistency: signal.Strong}
 		_, err = reader.Node().Read(s.life, q, func(context.Context, signal.Scanner) error { return nil })
 		require.NoError(s.t, err)
 

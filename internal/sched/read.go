@@ -1,0 +1,85 @@
+package sched
+
+import (
+	"context"
+
+	"github.com/dustin/go-humanize"
+
+	"pail/internal/base/refusal"
+)
+
+// Read says how the scans of a query are scheduled on the nodes that they go to.
+type Read struct {
+	// Payer is the tenant whose share of the cores and memory they use.
+	Payer string
+	// Long means that the query is already a long one.
+	Long bool
+	// MaxBytes, unless it is zero, is the tenant's limit on a query's memory.
+	MaxBytes int64
+}
+
+// Priority returns the class in which a scan starts.
+func (r Read) Priority() Priority {
+	if r.Long {
+		return LongRead
+	}
+	return ShortRead
+}
+
+// Charger returns t.Charge, within the limits on one query's memory.
+func (r Read) Charger(t *Task) func(bytes int64) error {
+	if t == nil {
+		return t.Charge
+	}
+	limit := t.s.TaskBytes()
+	if r.MaxBytes > 0 {
+		limit = min(limit, r.MaxBytes)
+	}
+	return func(bytes int64) error {
+		within, err := t.charge(bytes, limit)
+		switch {
+		case within:
+			return err
+		case limit == r.MaxBytes:
+			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", r.Payer, humanize.IBytes(uint64(limit)))
+		default:
+			return refusal.OverLimit.Errorf("the query passes the memory limit of %s on one node: narrow it, or raise --memory", humanize.IBytes(uint64(limit)))
+		}
+	}
+}
+
+// Unsent holds the memory of queries that have ended, for as long as a client
+// takes to read their answers. The zero value is ready. It is for one goroutine.
+type Unsent struct{ tasks []*Task }
+
+type unsentKey struct{}
+
+// Context returns a context whose queries leave their memory to u.
+func (u *Unsent) Context(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unsentKey{}, u)
+}
+
+// Free gives the memory back.
+func (u *Unsent) Free() {
+	for _, t := range u.tasks {
+		t.End()
+	}
+	u.tasks = nil
+}
+
+// Finish is End, except that the memory goes to the context's Unsent, if it has one.
+func (t *Task) Finish(ctx context.Context) {
+	u, ok := ctx.Value(unsentKey{}).(*Unsent)
+	if t == nil || !ok {
+		t.End()
+		return
+	}
+	u.tasks = append(u.tasks, t)
+	s := t.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopAll(t)
+	t.leaveWindow()
+	t.hold(t.charged, 0)
+	s.dispatch()
+}
