@@ -29,6 +29,8 @@ type benchCommand struct {
 	Settle         time.Duration `help:"After the load, wait this long and count the objects left."`
 	JSON           bool          `help:"Print JSON instead of a table."`
 
+	Scenarios scenarioFlags `group:"Scenarios" embed:""`
+
 	Age ageFlags `group:"An aged store" embed:""`
 
 	KillEvery      time.Duration `group:"Faults" help:"SIGKILL and replace a node this often."`
@@ -57,8 +59,14 @@ type benchCommand struct {
 }
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {
+	if c.Scenarios.any() {
+		c.Nodes.Zones = cmp.Or(c.Nodes.Zones, 3)
+	}
 	config, err := c.config()
 	if err != nil {
+		return err
+	}
+	if err := c.Age.load(&config); err != nil {
 		return err
 	}
 	peers, endPeers, err := c.Peers.start(ctx)
@@ -73,7 +81,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, config.Cluster.Close()) }()
 	} else if c.S3URL != "" {
 		c.Profile = cmp.Or(c.Profile, "stalls")
-		if err := (launch.Store{URL: c.S3URL}).SetProfile(ctx, c.Age.firstProfile(c.Profile)); err != nil {
+		if err := (launch.Store{URL: c.S3URL}).SetProfile(ctx, c.firstProfile()); err != nil {
 			return err
 		}
 	}
@@ -82,17 +90,35 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	}
 	// Building the fleet takes a moment, so the load starts a little later.
 	config.Fleet.Start = time.Unix(cmp.Or(c.Start, time.Now().Unix()+2+int64(2*c.Scale)), 0)
-	c.Age.apply(&config, c.Start != 0, c.Profile)
-	if config.Cluster == nil {
+	c.Age.apply(&config, c.age(), c.Start != 0, c.Profile)
+	if config.History.Begun() {
+		fmt.Fprintln(os.Stderr, "carrying on as tenant", config.History.Tenant)
+	} else if config.Cluster == nil {
 		config.Tenant = fmt.Sprintf("bench-%d-%d", config.Fleet.Start.Unix(), config.Fleet.Seed)
 		fmt.Fprintln(os.Stderr, "writing as tenant", config.Tenant)
+	}
+	if c.Age.RushOnly {
+		return errors.Join(bench.Rush(ctx, config), c.Age.save(config))
+	}
+	if c.Scenarios.any() {
+		return c.runScenarios(ctx, config)
 	}
 	report, err := bench.Run(ctx, config)
 	if err != nil {
 		return err
 	}
 	report.Profile = c.Profile
-	return printReport(report, c.JSON)
+	return errors.Join(c.Age.save(config), printReport(report, c.JSON))
+}
+
+func (c *benchCommand) age() time.Duration { return c.Age.fresh(c.Scenarios.any()) }
+
+// firstProfile returns the stand-in's profile for the first writes.
+func (c *benchCommand) firstProfile() string {
+	if c.age() > 0 {
+		return "none"
+	}
+	return c.Profile
 }
 
 func (c *benchCommand) config() (bench.Config, error) {
@@ -110,8 +136,10 @@ func (c *benchCommand) config() (bench.Config, error) {
 		}
 	}
 	switch {
-	case !(c.Scale > 0) || c.Seconds <= 0 || c.Warmup < 0 || c.Age.Age < 0 || c.Ingesters < 0 || c.Queriers < 0:
+	case !(c.Scale > 0) || c.Seconds <= 0 || c.Warmup < 0 || c.age() < 0 || c.Ingesters < 0 || c.Queriers < 0:
 		return config, errors.New("--scale and --seconds must be positive, and no count or time negative")
+	case c.Scenarios.Minute < 1 || c.Scenarios.Wait < 0 || c.Scenarios.Capacity != 0 && c.Scenarios.Capacity < 1:
+		return config, errors.New("--minute and --capacity must be at least 1, and --wait not negative")
 	case c.KillQueriersAt >= config.Duration:
 		return config, errors.New("--kill-queriers-at must be less than --seconds")
 	case c.OneNode && (c.Ingesters > 0 || c.Queriers > 0 || c.KillEvery > 0 || c.KillQueriersAt > 0):
@@ -120,7 +148,7 @@ func (c *benchCommand) config() (bench.Config, error) {
 		return config, errors.New("--start must be in the future")
 	case c.Part == "":
 		return config, nil
-	case c.Seed == 0 || c.Start == 0 || len(c.IngestURLs) == 0:
+	case c.Seed == 0 && c.Age.History == "" || c.Start == 0 || len(c.IngestURLs) == 0:
 		return config, errors.New("--part needs --seed, --start and existing nodes, the same for every generator")
 	}
 	if _, err := fmt.Sscanf(c.Part, "%d/%d", &config.Part, &config.Parts); err != nil || config.Part < 0 || config.Part >= config.Parts {
@@ -130,18 +158,22 @@ func (c *benchCommand) config() (bench.Config, error) {
 }
 
 func (c *benchCommand) launch(ctx context.Context, config *bench.Config) error {
-	ingesters := cmp.Or(c.Ingesters, max(1, int(math.Round(200*c.Scale))))
-	queriers := cmp.Or(c.Queriers, max(2, int(math.Round(60*c.Scale))))
+	least := 1
+	if c.Scenarios.any() {
+		least = c.Nodes.Zones
+	}
+	ingesters := cmp.Or(c.Ingesters, max(least, int(math.Round(200*c.Scale))))
+	queriers := cmp.Or(c.Queriers, max(least, 2, int(math.Round(60*c.Scale))))
 	c.Profile = cmp.Or(c.Profile, "stalls")
 	combined, nodes := 0, fmt.Sprintf("%d ingesters and %d query nodes", ingesters, queriers)
 	if c.OneNode {
 		ingesters, queriers, combined, nodes = 0, 0, 1, "one node"
 	}
 	fmt.Fprintf(os.Stderr, "starting %s on profile %s\n", nodes, c.Profile)
-	if c.Age.Age > 0 {
+	if c.age() > 0 {
 		c.Nodes.firstEnv = bench.RushEnv
 	}
-	cluster, err := c.Nodes.start(ctx, ingesters, queriers, combined, c.Age.firstProfile(c.Profile), "--seed", fmt.Sprint(config.Fleet.Seed))
+	cluster, err := c.Nodes.start(ctx, ingesters, queriers, combined, c.firstProfile(), "--seed", fmt.Sprint(config.Fleet.Seed))
 	if err != nil {
 		return err
 	}

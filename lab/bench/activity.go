@@ -104,6 +104,7 @@ func (r *run) watchActivity(ctx context.Context) {
 	urls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Ingesters, r.Queriers))))
 	sleepUntil(ctx, r.opens)
 	last := readNodes(ctx, urls)
+	r.nodeTotals = newNodeTotals()
 	for elapsed := time.Duration(0); elapsed < r.Duration; {
 		elapsed = min(elapsed+timelineSeconds*time.Second, r.Duration)
 		if !sleepUntil(ctx, r.opens.Add(elapsed)) {
@@ -111,6 +112,8 @@ func (r *run) watchActivity(ctx context.Context) {
 		}
 		now := readNodes(ctx, urls)
 		r.activity = append(r.activity, activityBetween(last, now))
+		r.nodeTotals.add(last, now)
+		r.nodeTotals.span = elapsed
 		for url, metrics := range now {
 			last[url] = metrics
 		}

@@ -25,6 +25,8 @@ import (
 //  2. Renew. Launched nodes are restarted with their ordinary settings, which drops the memory of the rush.
 //  3. Settle. The writes go on in real time, so that no shard looks idle and merges early.
 //     Merges finish, the metrics cache loads, and rehearsed queries fill the block cache.
+//
+// A run that carries on a History fills the gap since then in the same way, but restarts no node.
 type Ageing struct {
 	// Least is how much past the store must hold when the load begins. Zero means no ageing.
 	Least time.Duration
@@ -67,7 +69,8 @@ type Aged struct {
 type past struct {
 	Aged
 	seconds int
-	signals []fleet.Signal
+	// first is the first second of each signal.
+	first [len(fleet.Signals)]int
 	// acked holds, for each second, a time by which all of its writes had been acknowledged.
 	acked []time.Time
 }
@@ -76,7 +79,10 @@ type past struct {
 type ager struct {
 	Config
 	past
-	fleet     *fleet.Fleet
+	fleet   *fleet.Fleet
+	signals []fleet.Signal
+	// rushOnly leaves the other stages to a later run.
+	rushOnly  bool
 	start     time.Time
 	meters    meters
 	client    *client
@@ -90,21 +96,45 @@ type ager struct {
 
 // age loads the past, and returns shortly before the first second that it has left to the run.
 func age(ctx context.Context, f *fleet.Fleet, c Config) (past, error) {
-	if c.Age.Least == 0 {
+	if c.Age.Least == 0 && !c.History.Begun() {
 		return past{}, nil
 	}
+	return newAger(f, c).load(ctx)
+}
+
+// Rush does only the first stage of ageing, and notes that in the History. It is for nodes that
+// something else restarts. They should have RushEnv until then.
+func Rush(ctx context.Context, c Config) error {
+	c.resume()
+	a := newAger(fleet.New(c.Fleet), c)
+	a.rushOnly = true
+	loaded, err := a.load(ctx)
+	if err == nil {
+		*c.History = loaded.history(c)
+	}
+	return err
+}
+
+func newAger(f *fleet.Fleet, c Config) *ager {
 	c.Parts = max(1, c.Parts)
 	a := &ager{Config: c, fleet: f, start: c.Fleet.Start.Truncate(time.Second), ingesters: newPool(c.Ingesters), readers: newPool(c.Queriers)}
 	a.client = newClient(c.Tenant, &a.meters)
 	a.bodies.New = func() any { return new([]byte) }
-	defer a.client.http.CloseIdleConnections()
 	for _, signal := range fleet.Signals {
 		if c.takes(signal) && (len(c.Age.Signals) == 0 || slices.Contains(c.Age.Signals, signal)) {
 			a.signals = append(a.signals, signal)
 			a.Aged.Signals = append(a.Aged.Signals, signal.String())
 		}
 	}
+	if c.History.Begun() {
+		a.next = c.History.Seconds
+		a.first = c.History.First
+	}
+	return a
+}
 
+func (a *ager) load(ctx context.Context) (past, error) {
+	defer a.client.http.CloseIdleConnections()
 	ctx, cancel := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	defer watchers.Wait()
@@ -114,16 +144,29 @@ func age(ctx context.Context, f *fleet.Fleet, c Config) (past, error) {
 	if err := a.run(ctx); err != nil {
 		return past{}, fmt.Errorf("age the store, at second %d: %w", a.next, err)
 	}
+	a.seconds = a.next
+	for _, signal := range fleet.Signals {
+		if !slices.Contains(a.signals, signal) {
+			a.first[signal] = a.seconds
+		}
+	}
 	return a.past, nil
 }
 
 func (a *ager) run(ctx context.Context) error {
 	began := time.Now()
-	a.say("ageing: loading %s of %v", a.Age.Least, a.signals)
+	a.say("ageing: loading %s of %v", time.Since(a.timeOf(a.next)).Round(time.Second), a.signals)
+	if err := a.setProfile(ctx, "none"); err != nil {
+		return err
+	}
 	if err := a.rush(ctx); err != nil {
 		return err
 	}
 	a.RushSeconds = rounded(time.Since(began).Seconds())
+	if a.rushOnly {
+		a.say("ageing: %d s are loaded, after %.0f s", a.next, a.RushSeconds)
+		return nil
+	}
 	if err := a.renew(ctx); err != nil {
 		return err
 	}
@@ -133,7 +176,6 @@ func (a *ager) run(ctx context.Context) error {
 	if err := a.handOver(ctx); err != nil {
 		return err
 	}
-	a.seconds = a.next
 	a.Rows = a.rows.Load()
 	a.SettleSeconds = rounded(time.Since(began).Seconds() - a.RushSeconds)
 	a.say("ageing: the store is %s old, after %.0f s of loading and %.0f s of settling", time.Duration(a.next)*time.Second, a.RushSeconds, a.SettleSeconds)
@@ -149,6 +191,7 @@ func (a *ager) timeOf(second int) time.Time { return a.start.Add(time.Duration(s
 func (a *ager) rush(ctx context.Context) error {
 	began := time.Now()
 	return a.sending(ctx, func(ctx context.Context, group *errgroup.Group) {
+		a.offerMissing(ctx, group)
 		flushes := flushWatch{backlog: a.backlog}
 		var said time.Time
 		for a.next+stretchSeconds <= a.secondAt(time.Now()) && sleepUntil(ctx, a.scheduled(began)) {
@@ -164,7 +207,7 @@ func (a *ager) rush(ctx context.Context) error {
 
 // scheduled returns the earliest time for the next stretch of a rush.
 func (a *ager) scheduled(began time.Time) time.Time {
-	if !a.Age.Exact {
+	if !a.Age.Exact || a.History.Begun() {
 		return began
 	}
 	ends := a.start.Add(a.Age.Least - a.Age.Settle)
@@ -177,7 +220,7 @@ func (a *ager) maxUnflushed() int {
 	// The newest blocks will still be unmerged when the run begins, so their width matters most.
 	const unmergedSeconds = 16 * 60
 	switch {
-	case a.Cluster == nil:
+	case a.History.Begun(), a.Cluster == nil && !a.rushOnly:
 		return 420 // such nodes may flush only every 30 s, and a block over 8 minutes wide is of the next tier
 	case a.secondAt(time.Now())-a.next < unmergedSeconds:
 		return 90
@@ -186,16 +229,21 @@ func (a *ager) maxUnflushed() int {
 }
 
 func (a *ager) renew(ctx context.Context) error {
-	if a.Cluster != nil {
+	if a.Cluster != nil && !a.History.Begun() {
 		a.say("ageing: restarting the nodes")
 		if err := a.Cluster.Renew(ctx); err != nil {
 			return err
 		}
 	}
+	return a.setProfile(ctx, a.Age.Profile)
+}
+
+// setProfile does nothing unless the Ageing has a profile to end with.
+func (a *ager) setProfile(ctx context.Context, profile string) error {
 	if a.Age.Profile == "" || a.Store == "" {
 		return nil
 	}
-	return launch.Store{URL: a.Store}.SetProfile(ctx, a.Age.Profile)
+	return launch.Store{URL: a.Store}.SetProfile(ctx, profile)
 }
 
 // settle sends in real time until the store has come to rest and is old enough.
@@ -269,11 +317,30 @@ func (a *ager) sending(ctx context.Context, offers func(context.Context, *errgro
 func (a *ager) offer(ctx context.Context, group *errgroup.Group, end int) {
 	for host := a.Part; host < a.fleet.Hosts() && ctx.Err() == nil; host += a.Parts {
 		for _, signal := range a.signals {
-			stretch := fleet.Stretch{Signal: signal, Host: host, First: a.next, End: end}
-			group.Go(func() error { return a.send(ctx, stretch) })
+			width := end - a.next
+			if signal == fleet.Logs && a.History.Begun() {
+				width = 1 // an earlier run may have sent these lines, and they count once only in an equal write
+			}
+			for first := a.next; first < end; first += width {
+				stretch := fleet.Stretch{Signal: signal, Host: host, First: first, End: first + width}
+				group.Go(func() error { return a.send(ctx, stretch) })
+			}
 		}
 	}
 	a.next = end
+}
+
+// offerMissing starts the writes of this part's hosts that an earlier run gave up.
+func (a *ager) offerMissing(ctx context.Context, group *errgroup.Group) {
+	if !a.History.Begun() {
+		return
+	}
+	for _, w := range a.History.Missing {
+		if w.Host%a.Parts == a.Part && ctx.Err() == nil {
+			stretch := fleet.Stretch{Signal: w.Signal, Host: w.Host, First: w.Second, End: w.Second + 1}
+			group.Go(func() error { return a.send(ctx, stretch) })
+		}
+	}
 }
 
 func (a *ager) send(ctx context.Context, s fleet.Stretch) error {
@@ -307,12 +374,10 @@ func (a *ager) gauge(ctx context.Context, node, name string) float64 {
 // enter records the past as written. What was acknowledged long ago counts as prompt, as it would have been.
 func (l *ledger) enter(p past) {
 	begins := l.start.Add(time.Duration(p.seconds) * time.Second)
+	l.first = p.first
 	for _, signal := range fleet.Signals {
-		if !slices.Contains(p.signals, signal) {
-			l.first[signal] = p.seconds
-			continue
-		}
-		for second, at := range p.acked {
+		for second := p.first[signal]; second < len(p.acked); second++ {
+			at := p.acked[second]
 			acked := l.stamp(at)
 			if at.Before(begins.Add(-visibleWithin)) {
 				acked = min(acked, int32(second+1)*1000)

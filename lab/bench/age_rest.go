@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -16,6 +17,9 @@ const (
 	epochLasts = 2 * time.Second
 	// restTimeout bounds the wait for merges.
 	restTimeout = 20 * time.Minute
+	// A store that has settled before needs only resettleFor after a gap in its load, and gets at most resettleTimeout.
+	resettleFor     = 20 * time.Second
+	resettleTimeout = 3 * time.Minute
 )
 
 // flushWatch keeps the rush close to the flushes.
@@ -41,7 +45,7 @@ func (w *flushWatch) await(ctx context.Context, next, limit int) {
 // flushed returns about the first second that is not yet in blocks.
 func (w *flushWatch) flushed(ctx context.Context) int {
 	if len(w.offers) == 0 {
-		return 0
+		return math.MaxInt
 	}
 	since := time.Now().Add(-w.backlog(ctx) - epochLasts)
 	first := sort.Search(len(w.offers)-1, func(i int) bool { return w.offers[i].at.After(since) })
@@ -56,7 +60,11 @@ func (a *ager) backlog(ctx context.Context) time.Duration {
 
 // rest returns once Settle has passed and each query node has been without merges to do. Meanwhile it rehearses.
 func (a *ager) rest(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, restTimeout)
+	timeout := restTimeout
+	if a.History.Begun() && a.History.Settled {
+		timeout = resettleTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	var rehearsing sync.WaitGroup
 	defer rehearsing.Wait()
 	defer cancel()

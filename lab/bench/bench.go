@@ -22,6 +22,8 @@ type Config struct {
 	// Fleet.Start is when the load begins, or the past if there is one.
 	Fleet fleet.Config
 	Age   Ageing
+	// History, if not nil, is brought up to date by the run. If it has begun, its fleet, tenant and signals are the run's.
+	History *History
 	// The load lasts Warmup and then Duration. Only the latter is in the figures.
 	Warmup, Duration time.Duration
 	// This run sends the hosts whose number is Part modulo Parts, and that share of the queries.
@@ -61,6 +63,8 @@ type Config struct {
 	Settle time.Duration
 
 	Progress io.Writer
+
+	scenario *Scenario
 }
 
 // run is the state of one benchmark. Each peer has a run of its own, which Pail's drives.
@@ -86,13 +90,18 @@ type run struct {
 	loss                      *Loss
 	rules                     *Rules
 	audited                   bool
+	nodeTotals                nodeTotals
+	recorder                  *recorder // nil without a scenario
 
 	peers []*run     // of Pail's run
 	peer  *Peer      // nil in Pail's run
 	cost  PeerReport // what monitorPeer saw
 
 	background sync.WaitGroup // every goroutine that the load starts
-	slots      chan struct{}  // bounds the operations in flight
+	// inFlight ends when the operations that were started are given up.
+	inFlight context.Context
+	// Writes that pile up must not make the generator drop reads, so each have their own slots.
+	writeSlots, readSlots slots
 }
 
 // lastAnswers is how long the operations in flight may still take when a run is cut short. Then they are given up.
@@ -101,6 +110,7 @@ const lastAnswers = 3 * time.Second
 // Run runs the benchmark. Wrong answers are in the report; an error means that there are no figures.
 // If ctx ends first, the load stops, and the report says what was left out.
 func Run(ctx context.Context, c Config) (*Report, error) {
+	c.resume()
 	if err := c.validate(); err != nil {
 		return nil, err
 	}
@@ -131,12 +141,16 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	defer watchers.Wait()
 	defer cancel()
 
+	load, halt := context.WithCancel(ctx)
+	defer halt()
 	inFlight, giveUp := context.WithCancel(context.WithoutCancel(ctx))
 	defer giveUp()
-	context.AfterFunc(ctx, func() { time.AfterFunc(lastAnswers, giveUp) })
-	r.background.Go(func() { r.sendWrites(ctx, inFlight) })
-	r.background.Go(func() { r.sendQueries(ctx, inFlight) })
+	context.AfterFunc(load, func() { time.AfterFunc(lastAnswers, giveUp) })
+	r.inFlight = inFlight
+	r.background.Go(func() { r.sendWrites(load, inFlight) })
+	r.background.Go(func() { r.sendQueries(load, inFlight) })
 	for _, p := range r.peers {
+		p.inFlight = inFlight
 		defer p.client.http.CloseIdleConnections()
 		r.background.Go(func() { p.monitorPeer(ctx) })
 	}
@@ -144,13 +158,19 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 		r.background.Go(func() { r.followRules(ctx) })
 	}
 	if r.Part == 0 {
-		r.background.Go(func() { r.watchActivity(ctx) })
+		r.background.Go(func() { r.watchActivity(load) })
 	}
 	r.startFaults(ctx)
-	samples := r.monitor(ctx)
+	if r.scenario != nil {
+		r.startScenario(load, inFlight, halt)
+	}
+	samples := r.monitor(load)
 	r.background.Wait()
 	for _, p := range r.peers {
 		p.background.Wait()
+	}
+	if r.History != nil {
+		*r.History = r.history()
 	}
 	settled := r.settle(ctx)
 	for _, system := range append(r.peers, r) {
@@ -162,14 +182,18 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	return r.report(ctx, samples, settled), nil
 }
 
+func (c Config) hasFaults() bool {
+	return c.KillEvery > 0 || c.PauseEvery > 0 || c.KillQueriersAt > 0 || c.RollingRestart || c.KillAll
+}
+
 func (c Config) validate() error {
 	if len(c.Ingesters) == 0 || len(c.Queriers) == 0 {
 		return errors.New("the benchmark needs an ingester and a query node")
-	} else if c.Cluster == nil && (c.KillEvery > 0 || c.PauseEvery > 0 || c.KillQueriersAt > 0 || c.RollingRestart || c.KillAll) {
+	} else if c.Cluster == nil && c.hasFaults() {
 		return errors.New("only nodes that the benchmark started itself can be killed, paused or restarted")
 	}
 	for _, p := range c.Peers {
-		if c.Age.Least > 0 {
+		if c.Age.Least > 0 || c.History.Begun() {
 			return errors.New("peers cannot be aged")
 		} else if c.Parts > 1 {
 			return errors.New("peers need the whole load from one generator")
@@ -201,7 +225,10 @@ func newRunOn(f *fleet.Fleet, c Config, aged past) *run {
 	r.closes = r.opens.Add(c.Duration)
 	r.ledger = newLedger(r)
 	r.client = newClient(c.Tenant, &r.meters)
-	r.slots = make(chan struct{}, max(4096, backlogSeconds*len(fleet.Signals)*r.fleet.Hosts()/c.Parts))
+	r.recorder = newRecorder(c.scenario, r.opens)
+	backlog := max(4096, backlogSeconds*len(fleet.Signals)*r.fleet.Hosts()/c.Parts)
+	r.writeSlots = make(slots, backlog)
+	r.readSlots = make(slots, backlog)
 	return r
 }
 

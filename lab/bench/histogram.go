@@ -17,9 +17,11 @@ const (
 // histogram counts latencies. Quantiles read from it are at most 0.5% too high, and never too low.
 type histogram [buckets]atomic.Int64
 
-func (h *histogram) add(d time.Duration) {
+func (h *histogram) add(d time.Duration) { h[bucketOf(d)].Add(1) }
+
+func bucketOf(d time.Duration) int {
 	micros := max(1, float64(d)/float64(time.Microsecond))
-	h[min(int(math.Ceil(math.Log(micros)/math.Log(bucketGrowth))), buckets-1)].Add(1)
+	return min(int(math.Ceil(math.Log(micros)/math.Log(bucketGrowth))), buckets-1)
 }
 
 func (h *histogram) addGivenUp() { h[buckets-1].Add(1) }

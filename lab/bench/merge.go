@@ -35,6 +35,8 @@ type tally struct {
 	Fleet   fleet.Config
 	Acks    *acks
 	Answers []keptAnswer
+	// Record is nil without a scenario.
+	Record *record
 }
 
 // Generator says whether one part kept up. If not, the run measured it and not the nodes.
@@ -51,6 +53,9 @@ func (r *run) part(timeline []spell) *Part {
 	t := &tally{Timeline: timeline, Delays: r.ledger.delays(), Doubts: r.doubts.kept}
 	if r.AnswerBytes > 0 {
 		t.Fleet, t.Acks, t.Answers = r.Fleet, r.ledger.acks(), r.doubts.answers.kept
+	}
+	if r.recorder != nil {
+		t.Record = &r.recorder.record
 	}
 	for c := range classCount {
 		t.Classes[c] = *r.meters.classes[c].latency.read()
@@ -100,6 +105,12 @@ func Merge(parts []*Report) (*Report, error) {
 	if err := out.judge(parts, tallies); err != nil {
 		return nil, err
 	}
+	if whole := tallies[0].Record; whole != nil {
+		for _, t := range tallies[1:] {
+			whole.add(t.Record)
+		}
+		out.Scenario = whole.assess(&out)
+	}
 	return &out, nil
 }
 
@@ -110,7 +121,11 @@ func inOrder(parts []*Report) ([]*Report, error) {
 	}
 	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Report) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
 	run := func(r *Report) string {
-		return fmt.Sprintf("seed %d from %d at scale %g in %d zones for %g+%g s", r.Seed, r.Part.Start, r.Scale, max(1, r.Zones), r.WarmupSeconds, r.Seconds)
+		name := fmt.Sprintf("seed %d from %d+%g at scale %g in %d zones for %g+%g s", r.Seed, r.Part.Start, r.AgeSeconds, r.Scale, max(1, r.Zones), r.WarmupSeconds, r.Seconds)
+		if r.Scenario != nil {
+			name += " of " + string(r.Scenario.Name)
+		}
+		return name
 	}
 	for i, p := range parts {
 		if run(p) != run(parts[0]) {

@@ -50,6 +50,9 @@ func (c class) String() string {
 // inMix reports whether the class is part of the fleet's queries, and not added to measure or check.
 func (c class) inMix() bool { return rule <= c && c <= ruleToken }
 
+// isRequest is false for the classes that time another class's requests again.
+func (c class) isRequest() bool { return c == ack || c >= rule }
+
 // meters is everything that the load counts.
 type meters struct {
 	classes [classCount]struct {
@@ -63,6 +66,7 @@ type meters struct {
 
 // observe times an operation, unless it was due during the warm-up.
 func (r *run) observe(c class, due, done time.Time, ok bool) {
+	r.recorder.observe(c, due, done, ok)
 	if due.Before(r.opens) {
 		return
 	} else if ok {

@@ -98,7 +98,7 @@ func (r *run) monitor(ctx context.Context) *samples {
 	for second := 1; s.measured < r.Duration; second++ {
 		elapsed := min(time.Duration(second)*time.Second, r.Duration)
 		if !sleepUntil(ctx, r.opens.Add(elapsed)) {
-			r.say("cut short after %s", s.measured)
+			r.say("the load stops after %s", s.measured)
 			break
 		}
 		isPoint := second%timelineSeconds == 0 || elapsed == r.Duration
@@ -109,7 +109,7 @@ func (r *run) monitor(ctx context.Context) *samples {
 			p.addLatencies(&latencies)
 			_, p.Violations = r.meters.violations.read()
 			r.say("%4.0f s  p99 ms: ack %s, write-read %s, visible %s, rule %s  |  %.0f writes/s, %d in flight, %.1f cores, %.2f GB, %d objects of %s, %s MB/s between zones, $%s a month, %d violations",
-				p.Second, p.AckP99, p.WriteReadP99, p.VisibleP99, p.RuleP99, p.Writes, len(r.slots), p.Cores, p.MemoryGB, p.Objects, size(p.StoredBytes),
+				p.Second, p.AckP99, p.WriteReadP99, p.VisibleP99, p.RuleP99, p.Writes, len(r.writeSlots)+len(r.readSlots), p.Cores, p.MemoryGB, p.Objects, size(p.StoredBytes),
 				figure("%.1f", p.CrossZone), figure("%.0f", p.Dollars), p.Violations)
 			s.timeline, s.spells, previous = append(s.timeline, p), append(s.spells, latencies), s.last
 		}

@@ -29,6 +29,8 @@ const (
 	auditedWrites   = 300
 	// auditTimeout bounds the whole audit.
 	auditTimeout = 5 * time.Minute
+	// scenarioAuditSeconds of the past are counted in a scenario's audit, since many scenarios share one long past.
+	scenarioAuditSeconds = 600
 )
 
 // mix is the queries that arrive on their own, with their shares of queriesPerSecond.
@@ -52,13 +54,13 @@ func (r *run) sendQueries(ctx, inFlight context.Context) {
 		gap := float64(time.Second) * float64(r.Parts) / (queriesPerSecond * r.Fleet.Scale * kind.share)
 		r.background.Go(func() {
 			for next := r.begins; ; {
-				due := next.Add(time.Duration(rand.ExpFloat64() * gap))
+				due := next.Add(time.Duration(rand.ExpFloat64() * gap / r.loadAt(next)))
 				if next = due; !due.Before(r.closes) || !sleepUntil(ctx, due) {
 					return
 				}
-				r.background.Go(func() {
+				r.startAt(inFlight, due, func(ctx context.Context) {
 					r.observe(lag, due, time.Now(), true)
-					r.ask(inFlight, r.draw(question{Class: kind.class, Draw: rand.Uint64(), At: due}), request{class: kind.class, due: due})
+					r.ask(ctx, r.draw(question{Class: kind.class, Draw: rand.Uint64(), At: due}), request{class: kind.class, due: due})
 				})
 			}
 		})
@@ -78,9 +80,9 @@ func (r *run) read(ctx context.Context, q asked, d demand, req request) (answer 
 	if req.class.inMix() {
 		r.meters.queriesOffered.Add(1)
 	}
-	if r.admit() {
+	if r.admit(r.readSlots) {
 		answer, ok = r.client.do(ctx, r.readers, d.request(q, req))
-		r.release()
+		r.readSlots.release()
 	}
 	r.observe(req.class, req.due, answer.answered, ok)
 	if ok && req.class.inMix() {
@@ -143,14 +145,18 @@ func (r *run) audit(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	now := time.Now()
+	since := 0
+	if r.scenario != nil {
+		since = max(0, r.past.seconds-scenarioAuditSeconds)
+	}
 	var queries []asked
 	for service := range min(auditedServices, r.fleet.Services()) {
 		if service >= auditedServices/2 {
 			service = rand.IntN(r.fleet.Services())
 		}
 		draw := rand.Uint64()
-		for i, q := range r.fleet.Audit(draw, service, now) {
-			queries = append(queries, asked{q, question{Class: audit, Draw: draw, At: now, Service: service, Nth: i}})
+		for i, q := range r.fleet.AuditSince(draw, service, since, now) {
+			queries = append(queries, asked{q, question{Class: audit, Draw: draw, At: now, Service: service, Nth: i, Since: since}})
 		}
 	}
 	ownHosts := (r.fleet.Hosts() - r.Part + r.Parts - 1) / r.Parts

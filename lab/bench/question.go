@@ -13,8 +13,8 @@ type question struct {
 	At    time.Time
 	// About, if not nil, is the write that is read back or probed.
 	About *fleet.Write
-	// Service and Nth choose among the counts of an audit.
-	Service, Nth int
+	// Service and Nth choose among the counts of an audit, which begin at second Since.
+	Service, Nth, Since int
 }
 
 // query returns nil if the write that it is about has no suitable rows.
@@ -26,7 +26,7 @@ func (q question) query(f *fleet.Fleet) fleet.Query {
 	}
 	switch {
 	case q.About == nil:
-		return f.Audit(q.Draw, q.Service, q.At)[q.Nth]
+		return f.AuditSince(q.Draw, q.Service, q.Since, q.At)[q.Nth]
 	case q.Class == probePoll || q.Class == audit:
 		return f.Probe(q.Draw, *q.About)
 	}

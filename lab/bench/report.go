@@ -19,6 +19,8 @@ type Report struct {
 	// Unaudited means that the closing audit was not made, or not to its end.
 	Unaudited bool `json:"unaudited,omitempty"`
 
+	Scenario *ScenarioReport `json:"scenario,omitempty"`
+
 	Violations        int64   `json:"violations"`
 	AckP99            Millis  `json:"ack_p99_ms"`
 	WriteReadP99      Millis  `json:"write_read_p99_ms"`
@@ -71,6 +73,10 @@ type Report struct {
 	Peers      map[string]PeerReport    `json:"peers,omitempty"`
 	Timeline   []Point                  `json:"timeline"`
 	Phases     []Phase                  `json:"phases,omitempty"`
+
+	QueryNodes []NodeCost `json:"query_nodes,omitempty"`
+	// Strain is by how much the nodes' counters of waits, refusals, hedges and retries rose.
+	Strain map[string]float64 `json:"strain,omitempty"`
 
 	ViolationNotes map[string]Notes `json:"violation_notes,omitempty"`
 	ErrorNotes     map[string]Notes `json:"error_notes,omitempty"`
@@ -156,7 +162,8 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 		Objects: to.store.Objects, StoredBytes: to.store.Bytes, Checked: r.meters.checked.Load(),
 		Folders: to.store.Folders, Faults: r.faults, Rules: r.rules, Settled: settled, Timeline: s.timeline, Sent: map[string]Sent{},
 	}
-	if out.Unaudited = !r.audited; s.measured < r.Duration {
+	out.Unaudited = !r.audited
+	if s.measured < r.Duration && ctx.Err() != nil {
 		out.CutShort = new(s.measured.Seconds())
 	}
 	if r.past.seconds > 0 {
@@ -166,6 +173,7 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 	out.addLatencies(r.meters.latency)
 	out.addCosts(r, s)
 	out.addActivity(r.activity)
+	out.addNodes(r.nodeTotals, r.Queriers)
 	out.addWorstWindow()
 	out.Zones = r.Zones
 	out.Bill = billBetween(from, to)
@@ -186,6 +194,10 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 	out.ViolationNotes, out.Violations = r.meters.violations.read()
 	out.ErrorNotes, out.Errors = r.meters.errors.read()
 	out.RetryNotes, _ = r.meters.refusals.read()
+	if r.recorder != nil {
+		r.recorder.Ran = int(s.measured / time.Second)
+		out.Scenario = r.recorder.assess(out)
+	}
 	if r.Parts > 1 {
 		out.Part = r.part(s.spells)
 	}
@@ -212,7 +224,7 @@ func (out *Report) addLatencies(latency func(class) Latency) {
 	for c := range classCount {
 		l := latency(c)
 		out.Classes[c.String()] = l
-		if c == ack || c >= rule { // the classes between time the same requests again
+		if c.isRequest() {
 			out.GivenUp, out.Retries = out.GivenUp+l.GivenUp, out.Retries+l.Retries
 		}
 	}

@@ -43,6 +43,7 @@ func (out *Report) Table() string {
 		t.line("%-18s %9d %9.2f %9.2f", name, c.Count, c.Cores, c.MemoryGB)
 	}
 	t.line("%.0f rows a core-second", out.RowsPerCoreSecond)
+	t.nodes(out)
 	for i, g := range out.Generators {
 		t.line("generator %d: %.0f writes/s on %.2f of %d cores, lag p99 %s ms and at most %s", i, g.Writes, g.Cores, g.CPUs, g.LagP99, g.LagMax)
 	}
@@ -67,6 +68,7 @@ func (out *Report) Table() string {
 	if out.Undecided > 0 {
 		t.line("%d answers lack rows of other generators whose writes may have been late", out.Undecided)
 	}
+	t.scenario(out.Scenario)
 	return string(t.text)
 }
 

@@ -38,7 +38,7 @@ func (r *run) sendWrites(ctx, inFlight context.Context) {
 			}
 			for _, signal := range fleet.Signals {
 				if r.takes(signal) {
-					r.background.Go(func() { r.offer(inFlight, fleet.Write{Signal: signal, Host: host, Second: second}, due) })
+					r.startAt(inFlight, due, func(ctx context.Context) { r.offer(ctx, fleet.Write{Signal: signal, Host: host, Second: second}, due) })
 				}
 			}
 		}
@@ -54,7 +54,7 @@ type followUp struct {
 func (r *run) drawFollowUp(w fleet.Write) (f followUp) {
 	hosts, share := float64(r.fleet.Hosts()), otherTokenReadShare
 	if w.Signal == fleet.Metrics {
-		share = r.Fleet.Scale * queriesPerSecond * tokenRuleShare / hosts
+		share = r.loadAt(r.due(w)) * r.Fleet.Scale * queriesPerSecond * tokenRuleShare / hosts
 	}
 	probes := max(minProbesPerSecond, r.Fleet.Scale*probesPerSecond)
 	if len(r.peers) > 0 {
@@ -84,9 +84,12 @@ func (r *run) offer(ctx context.Context, w fleet.Write, due time.Time) {
 func (r *run) write(ctx context.Context, w fleet.Write, body fleet.Request, follow followUp, due time.Time) {
 	traffic := &r.meters.signals[w.Signal]
 	traffic.offer(body)
+	if w.Signal == fleet.Metrics && follow.readBack.Query != nil {
+		r.recorder.beginJob(due)
+	}
 	first := r.ingestersOf(w.Host).pick("")
 	if !follow.resendAt.IsZero() {
-		r.background.Go(func() { r.resend(ctx, w, body.Body, follow.resendAt, r.Ingesters[first]) })
+		r.startAt(r.inFlight, follow.resendAt, func(ctx context.Context) { r.resend(ctx, w, body.Body, follow.resendAt, r.Ingesters[first]) })
 	}
 	reply, ok := r.send(ctx, w, request{class: ack, body: body.Body, due: due, first: &first})
 	r.observe(ack, due, reply.answered, ok)
@@ -103,10 +106,10 @@ func (r *run) write(ctx context.Context, w fleet.Write, body fleet.Request, foll
 }
 
 func (r *run) send(ctx context.Context, w fleet.Write, q request) (reply, bool) {
-	if !r.admit() {
+	if !r.admit(r.writeSlots) {
 		return reply{}, false
 	}
-	defer r.release()
+	defer r.writeSlots.release()
 	q.path, q.header = r.writePath(w.Signal), w.Signal.Header()
 	r.ledger.noteSent(w)
 	reply, ok := r.client.do(ctx, r.ingestersOf(w.Host), q)
@@ -156,15 +159,18 @@ func (r *run) probe(ctx context.Context, q asked, w fleet.Write, written reply) 
 	}
 }
 
+// slots bounds some operations in flight.
+type slots chan struct{}
+
 // admit takes a slot for an operation, if one is free.
-func (r *run) admit() bool {
+func (r *run) admit(s slots) bool {
 	select {
-	case r.slots <- struct{}{}:
+	case s <- struct{}{}:
 		return true
 	default:
-		r.meters.errors.note("backlog", fmt.Sprintf("%d operations were already in flight", cap(r.slots)))
+		r.meters.errors.note("backlog", fmt.Sprintf("%d operations were already in flight", cap(s)))
 		return false
 	}
 }
 
-func (r *run) release() { <-r.slots }
+func (s slots) release() { <-s }

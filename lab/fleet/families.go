@@ -59,19 +59,19 @@ const (
 	commonFamilies
 )
 
-// newCatalogs returns several lists of the same families with different label values.
-func newCatalogs(r rng) [][]*family {
+// newCatalogs returns several lists of the same families with different label values. Each name begins with prefix.
+func newCatalogs(r rng, prefix string) [][]*family {
 	catalogs := make([][]*family, 12)
 	for i := range catalogs {
-		catalogs[i] = newCatalog(&r, nouns[i])
+		catalogs[i] = newCatalog(&r, prefix, nouns[i])
 	}
 	return catalogs
 }
 
-func newCatalog(r *rng, noun string) []*family {
+func newCatalog(r *rng, prefix, noun string) []*family {
 	var catalog []*family
 	add := func(name string, s shape, dims ...dimension) {
-		catalog = append(catalog, newFamily(len(catalog), name, s, dims))
+		catalog = append(catalog, newFamily(len(catalog), prefix+name, s, dims))
 	}
 	route := dimension{"route", routesOf(r, noun, 4)}
 	add("up", constantGauge)

@@ -39,6 +39,8 @@ type Config struct {
 	Start time.Time
 	// HotService makes service 0 send half of all log lines.
 	HotService bool
+	// Copy, if not zero, makes another fleet of the same size, whose rows no query of the original selects.
+	Copy int `json:",omitempty"`
 }
 
 // Fleet is a set of services placed on hosts. Services are numbered from the busiest.
@@ -90,15 +92,20 @@ type host struct {
 
 // New builds a fleet.
 func New(c Config) *Fleet {
-	f := &Fleet{seed: rng(c.Seed).with(0), startMs: c.Start.Unix() * secondMillis}
+	f := &Fleet{seed: rng(c.Seed).with(c.Copy), startMs: c.Start.Unix() * secondMillis}
+	prefix := ""
+	if c.Copy > 0 {
+		prefix = fmt.Sprintf("copy%d_", c.Copy)
+	}
 	for i := range max(2, int(math.Round(fullHosts*c.Scale))) {
 		f.hosts = append(f.hosts, newHost(f.seed.with(1).with(i), i))
 	}
 	shares := zipfShares(max(4, int(math.Round(fullServices*c.Scale))))
-	catalogs, templates := newCatalogs(f.seed.with(2)), newTemplates()
+	catalogs, templates := newCatalogs(f.seed.with(2), prefix), newTemplates()
 	interest := 0.0
 	for i, share := range shares {
 		s := newService(f.seed.with(3).with(i), i)
+		s.name = prefix + s.name
 		r := s.key.with(0)
 		series := share * float64(len(f.hosts)*samplesPerHost*scrapeSeconds)
 		replicas := math.Ceil(series / float64(800+r.intn(700)))

@@ -171,9 +171,14 @@ func (f *Fleet) metricProbes(in *instance, second int) (probes []Query) {
 // Audit returns queries that count, over all time up to at, a service's log
 // lines and its samples of one family.
 func (f *Fleet) Audit(draw uint64, service int, at time.Time) []Query {
+	return f.AuditSince(draw, service, 0, at)
+}
+
+// AuditSince is Audit over the writes from some second on.
+func (f *Fleet) AuditSince(draw uint64, service, second int, at time.Time) []Query {
 	r := rng(draw)
 	q := f.aggregate(&r, service)
 	q.function, q.by, q.firstMs, q.steps = "count_over_time", "instance", at.UnixMilli(), 1
-	q.windowMs = int64(f.secondAt(q.firstMs)+lateSeconds+3) * secondMillis
+	q.windowMs = int64(f.secondAt(q.firstMs)-second+lateSeconds+3) * secondMillis
 	return []Query{q, &logCount{f, f.services[service], q.firstMs, q.windowMs}}
 }

@@ -175,14 +175,19 @@ func (c *Cluster) Define(role Role, args ...string) (*Process, error) {
 
 // Renew ends all nodes, and then starts them again without FirstEnv.
 func (c *Cluster) Renew(ctx context.Context) error {
-	const leaveTimeout = 10 * time.Second
 	c.mu.Lock()
 	c.config.FirstEnv = nil
 	c.mu.Unlock()
+	return Renew(ctx, c.Nodes())
+}
+
+// Renew does that to some nodes.
+func Renew(ctx context.Context, nodes []*Process) error {
+	const leaveTimeout = 10 * time.Second
 	leaving, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
 	var ending sync.WaitGroup
-	for _, p := range c.Nodes() {
+	for _, p := range nodes {
 		ending.Go(func() {
 			_ = p.Terminate(leaving) // a node that takes longer is killed
 			p.Kill()
@@ -193,7 +198,7 @@ func (c *Cluster) Renew(ctx context.Context) error {
 	}
 	ending.Wait()
 	group, starting := errgroup.WithContext(ctx)
-	for _, p := range c.Nodes() {
+	for _, p := range nodes {
 		group.Go(func() error { return p.Restart(starting) })
 	}
 	return group.Wait()

@@ -40,6 +40,8 @@ type Process struct {
 	crashes []error
 	// firstEnv is added to env until the cluster is renewed.
 	firstEnv []string
+	// cores, if not empty, are those of each life that starts from now on.
+	cores []int
 }
 
 // life is one run of a Process.
@@ -99,7 +101,7 @@ func (p *Process) Start() error {
 	cmd := exec.Command(p.command[0], p.command[1:]...)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = p.dir, slices.Concat(p.env, p.firstEnv), log, log, childAttributes()
 	l, started := &life{ended: make(chan struct{})}, make(chan error)
-	go p.live(cmd, l, started)
+	go p.live(cmd, p.cores, l, started)
 	if err := <-started; err != nil {
 		return errors.Join(fmt.Errorf("start %s (`make build` builds the binaries): %w", p.Name, err), log.Close())
 	}
@@ -107,11 +109,36 @@ func (p *Process) Start() error {
 	return log.Close()
 }
 
-func (p *Process) live(cmd *exec.Cmd, l *life, started chan<- error) {
+// Confine gives the process's later lives some cores, and reports whether those are other than it had.
+func (p *Process) Confine(cores []int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	changed := !slices.Equal(p.cores, cores)
+	p.cores = cores
+	return changed
+}
+
+// startOn starts a command from the calling thread, which must be locked. The child inherits that thread's cores.
+func startOn(cmd *exec.Cmd, cores []int) error {
+	if len(cores) == 0 {
+		return cmd.Start()
+	}
+	own, err := OwnCores()
+	if err != nil {
+		return err
+	}
+	if err := pinThread(0, cores); err != nil {
+		return err
+	}
+	defer func() { _ = pinThread(0, own) }() // it had them a moment ago
+	return cmd.Start()
+}
+
+func (p *Process) live(cmd *exec.Cmd, cores []int, l *life, started chan<- error) {
 	// The kernel kills the child when the thread that started it ends, so this one must last.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	err := cmd.Start()
+	err := startOn(cmd, cores)
 	if started <- err; err != nil {
 		return
 	}

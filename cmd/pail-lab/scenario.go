@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"pail/lab/bench"
+	"pail/lab/launch"
+)
+
+// scenarioFlags choose what happens after a steady minute.
+type scenarioFlags struct {
+	Scenario []bench.Event `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,capacity,all" placeholder:"NAME"`
+	Capacity float64       `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`
+	Wait     time.Duration `help:"Measure this much longer, so that nodes can be killed from outside up to so much later."`
+	Minute   int           `help:"How many seconds each of a scenario's minutes has. Fewer are for a quick try." default:"60"`
+}
+
+func (f scenarioFlags) any() bool { return len(f.Scenario) > 0 }
+
+// runScenarios prints a report for each scenario. One that is not met is no error, but one without a score ends the list.
+func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) error {
+	f := c.Scenarios
+	events := f.Scenario
+	if slices.Contains(events, "all") {
+		events = bench.Events
+	}
+	var cores []int
+	if config.Cluster != nil {
+		var err error
+		cores, err = launch.OwnCores()
+		if err != nil {
+			return err
+		}
+	}
+	var unfinished error
+	for _, event := range events {
+		report, err := bench.RunScenario(ctx, config, bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores})
+		err = errors.Join(err, c.Age.save(config))
+		if report != nil {
+			report.Profile = c.Profile
+			unfinished = errors.Join(unfinished, printReport(report, c.JSON))
+		}
+		if err != nil || report.Violations > 0 || report.Crashes > 0 || ctx.Err() != nil {
+			return errors.Join(unfinished, err)
+		}
+		config.Age.Exact = false // --start is that of the first
+	}
+	return unfinished
+}
+
+type victimsCommand struct {
+	Scenario   bench.Event `arg:"" enum:"zone,third,queriers" help:"One of ${enum}."`
+	IngestURLs []string    `name:"ingest-urls" required:"" help:"The ingesters, as the benchmark is given them."`
+	QueryURLs  []string    `name:"query-urls" required:"" help:"The query nodes, likewise."`
+	Zones      int         `default:"3" help:"Node i of each role is in zone i modulo this."`
+}
+
+func (c *victimsCommand) Run(ctx context.Context) error {
+	for _, node := range bench.Victims(ctx, c.Scenario, bench.Nodes(c.IngestURLs, c.QueryURLs, c.Zones)) {
+		fmt.Println(node.URL)
+	}
+	return ctx.Err()
+}
