@@ -68,7 +68,8 @@ type Frontier []Position
 
 // NewFrontier joins positions that come in any order.
 func NewFrontier(positions ...Position) (f Frontier) {
-	for _, p := range slices.SortedFunc(slices.Values(positions), func(a, b Position) int { return cmp.Compare(a.Lane, b.Lane) }) {
+	byLane := func(a, b Position) int { return cmp.Compare(a.Lane, b.Lane) }
+	for _, p := range slices.SortedFunc(slices.Values(positions), byLane) {
 		if last := len(f) - 1; last >= 0 && f[last].Lane == p.Lane {
 			f[last] = f[last].Join(p)
 		} else {
@@ -136,11 +137,15 @@ func (f Frontier) Join(o Frontier) Frontier {
 	for len(f) > 0 && len(o) > 0 {
 		switch {
 		case f[0].Lane < o[0].Lane:
-			out, f = append(out, f[0]), f[1:]
+			out = append(out, f[0])
+			f = f[1:]
 		case f[0].Lane > o[0].Lane:
-			out, o = append(out, o[0]), o[1:]
+			out = append(out, o[0])
+			o = o[1:]
 		default:
-			out, f, o = append(out, f[0].Join(o[0])), f[1:], o[1:]
+			out = append(out, f[0].Join(o[0]))
+			f = f[1:]
+			o = o[1:]
 		}
 	}
 	return append(append(out, f...), o...)

@@ -109,7 +109,8 @@ func (c *Claim) Abandon() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	same := func(o *Claim) bool { return o == c }
-	l.claims, l.queue = slices.DeleteFunc(l.claims, same), slices.DeleteFunc(l.queue, same)
+	l.claims = slices.DeleteFunc(l.claims, same)
+	l.queue = slices.DeleteFunc(l.queue, same)
 }
 
 // Commit returns once a record that holds entry has won its slot. After an
@@ -122,7 +123,8 @@ func (c *Claim) Commit(ctx context.Context, entry []byte, note any) (ID, error) 
 		defer l.mu.Unlock()
 		return ID{}, l.err
 	}
-	c.entry, c.note = entry, note
+	c.entry = entry
+	c.note = note
 	l.queue = append(l.queue, c)
 	if l.since.IsZero() {
 		l.since = time.Now()
@@ -148,7 +150,8 @@ func (l *Lane) drain() {
 			err = l.put(rec, claims)
 		}
 		for _, c := range claims {
-			c.id, c.err = rec.ID, err
+			c.id = rec.ID
+			c.err = err
 			close(c.done)
 		}
 	}
@@ -157,7 +160,8 @@ func (l *Lane) drain() {
 func (l *Lane) nextRecord() (rec Record, claims []*Claim, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	claims, l.queue = l.queue, nil
+	claims = l.queue
+	l.queue = nil
 	if len(claims) == 0 {
 		l.since = time.Time{}
 		return rec, nil, nil
@@ -177,17 +181,21 @@ func (l *Lane) nextRecord() (rec Record, claims []*Claim, err error) {
 // put wins the record's slot or ends the lane. It never leaves a slot in doubt
 // and goes on, because a later record there could not be told from this one.
 func (l *Lane) put(rec Record, claims []*Claim) error {
-	copies, notes := 1, make([]any, len(claims))
+	copies := 1
+	notes := make([]any, len(claims))
 	for i, c := range claims {
-		copies, notes[i] = max(copies, c.Copies), c.note
+		copies = max(copies, c.Copies)
+		notes[i] = c.note
 	}
 	if l.observer != nil {
 		l.observer.Putting(rec.ID, notes)
 	}
 	held, err := win(l.life, l.client, copies, rec)
-	if err == nil && held.Fence {
+	switch {
+	case err != nil:
+	case held.Fence:
 		err = errors.New("it was fenced")
-	} else if err == nil && len(held.Entries) == 0 {
+	case len(held.Entries) == 0:
 		err = errors.New("a repair gave up the slot")
 	}
 	if err != nil {

@@ -41,7 +41,8 @@ func (ls *Lanes) Open(ctx context.Context, kind Kind, observer Observer) (*Lane,
 
 // Register stores a lane's registration.
 func Register(ctx context.Context, client *bucket.Client, reg Registration) error {
-	if _, err := client.Put(ctx, reg.Lane.Key(), registrationFormat.Seal(reg.Encode), bucket.Condition{}); err != nil {
+	object := registrationFormat.Seal(reg.Encode)
+	if _, err := client.Put(ctx, reg.Lane.Key(), object, bucket.Condition{}); err != nil {
 		return fmt.Errorf("register lane %s: %w", reg.Lane, err)
 	}
 	return nil

@@ -26,7 +26,10 @@ type KeySet uint64
 
 // KeySetOf returns the smallest set that covers r.
 func KeySetOf(r keys.Range) KeySet {
-	return KeySet(math.MaxUint64) << (r.Lo >> 58) & (math.MaxUint64 >> (63 - r.Hi>>58))
+	const all = KeySet(math.MaxUint64)
+	first := r.Lo >> 58
+	last := r.Hi >> 58
+	return (all << first) & (all >> (63 - last))
 }
 
 const (
