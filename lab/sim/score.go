@@ -102,6 +102,9 @@ func (s *score) begin(load float64) *Window {
 	defer s.mu.Unlock()
 	s.current = &Window{Start: s.world.Client.Now(), Event: s.event, Load: load, reasons: map[string]int{}}
 	s.event = ""
+	for h := range s.used {
+		s.used[h] = h.Used()
+	}
 	s.windows = append(s.windows, s.current)
 	return s.current
 }
