@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -19,7 +20,7 @@ import (
 //  1. While its record is being put, the flusher announces it to each of them.
 //  2. Each fetches its own keys: from the flusher if they share a zone, and else from
 //     that commit's reader in its own zone, which reads the segment from the bucket once for all.
-//  3. When the record has won its slot and all have the rows, the flusher settles it.
+//  3. When the record has won its slot and all that are alive have the rows, the flusher settles it.
 //     Only then does it join the snapshots of reads that carry no token for it, so they never wait.
 //
 // A node that misses a step learns of the commit from a proof, and fetches it from the reader all the same.
@@ -56,38 +57,39 @@ func (c *Cluster) Offer(outline commit.Record, rows segment.Slice) {
 	}()
 }
 
-// announce returns when every query node has a commit's rows, or has had its time.
+// announce returns when every query node that is alive has a commit's rows, or has had its time.
 func (c *Cluster) announce(outline commit.Record) {
 	in := &calls.Announce{Commit: commitMessage(outline.ID), Outline: outline.Entries, Flusher: nodeMessage(c.Self.Writer), Zone: c.Self.Zone}
 	var lagging atomic.Int64
-	asked := c.tellQueryNodes(maxLag+silence/4, func(ctx context.Context, to commit.Writer) error {
+	asked := c.tellQueryNodes(func(ctx context.Context, to commit.Writer) {
 		var out calls.Announced
-		_, err := c.invoke(ctx, to, methodAnnounce, in, nil, &out)
+		_, _ = c.invoke(ctx, to, methodAnnounce, in, nil, &out) // a node that misses it fetches the commit later
 		if out.Lagging {
 			lagging.Add(1)
 		}
-		return err
 	})
 	if 2*int(lagging.Load()) > asked {
 		c.lag.seen.renew()
 	}
 }
 
-// tellQueryNodes calls all that are not down at once, and returns how many those were.
-func (c *Cluster) tellQueryNodes(timeout time.Duration, tell func(context.Context, commit.Writer) error) int {
-	ctx, cancel := context.WithTimeout(c.life, timeout)
-	defer cancel()
-	members := c.reachable(func(m catalog.Member) bool { return m.Query })
-	var telling sync.WaitGroup
-	for _, m := range members {
-		telling.Go(func() {
-			if tell(ctx, m.Writer) != nil {
-				c.doubt(m.Node)
-			}
-		})
+// tellQueryNodes calls all that are not dead at once, and returns how many those were. It does not wait for suspects.
+func (c *Cluster) tellQueryNodes(tell func(context.Context, commit.Writer)) int {
+	nodes := c.peers(health.Suspect, func(m catalog.Member) bool { return m.Query })
+	told := make([]chan struct{}, len(nodes))
+	for i, to := range nodes {
+		told[i] = make(chan struct{})
+		go func() {
+			defer close(told[i])
+			ctx, cancel := context.WithTimeout(c.life, maxLag+health.SuspectAfter)
+			defer cancel()
+			tell(ctx, to)
+		}()
 	}
-	telling.Wait()
-	return len(members)
+	for i, to := range nodes {
+		c.Health.Wait(to, told[i])
+	}
+	return len(nodes)
 }
 
 // Committed implements ingest.Feed.
@@ -100,9 +102,8 @@ func (c *Cluster) Committed(after commit.Position) {
 		if delivered != nil {
 			<-delivered
 		}
-		c.tellQueryNodes(silence, func(ctx context.Context, to commit.Writer) error {
-			_, err := c.invoke(ctx, to, methodSettle, in, nil, new(calls.Empty))
-			return err
+		c.tellQueryNodes(func(ctx context.Context, to commit.Writer) {
+			_, _ = c.invoke(ctx, to, methodSettle, in, nil, new(calls.Empty)) // the next one, or a proof, says as much
 		})
 	}()
 }

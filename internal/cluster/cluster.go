@@ -25,7 +25,6 @@ import (
 	"pail/internal/health"
 	"pail/internal/ingest"
 	"pail/internal/query"
-	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -79,8 +78,9 @@ type Cluster struct {
 	lag       lag
 	segments  *segments
 	shortcuts allowance
-	hedges    hedgeBudget
-	cpu       sched.CPU
+	kinds     kinds
+	balancer  balancer
+	cutOff    atomic.Bool
 }
 
 // method is the first byte of a request.
@@ -111,6 +111,7 @@ type handler func(c *Cluster, ctx context.Context, r *wire.Reader, reply func([]
 func New(life context.Context, cfg Config) (c *Cluster, err error) {
 	c = &Cluster{Config: cfg, life: life, serving: make(chan struct{}), started: time.Now(), found: cfg.Catalog.Current().Generation}
 	c.Health = health.NewDetector(cfg.Self.Node, c.ping, cfg.Registerer)
+	c.kinds = newKinds(c.Health)
 	c.directory.peers = map[commit.NodeID]*contact{}
 	c.announced.last = map[commit.LaneID]chan struct{}{}
 	c.segments = newSegments(life, cfg.Client, cfg.SegmentBytes)
@@ -131,6 +132,7 @@ func (c *Cluster) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { c.introduce(ctx) })
 	wg.Go(func() { c.segments.run(ctx) })
+	wg.Go(func() { c.watchReach(ctx) })
 	wg.Wait()
 }
 

@@ -1,56 +1,67 @@
 package cluster
 
 import (
-	"slices"
+	"context"
 
 	"pail/internal/base/refusal"
-	"pail/internal/ingest"
-	"pail/internal/store/catalog"
+	"pail/internal/base/round"
+	"pail/internal/health"
 )
 
-// manyMembers is the size past which a few nodes cannot do the work of the rest.
-const manyMembers = 32
+// maxSides is how many sides of a partition may go on through the bucket at once. Each makes commits
+// of its own and loads every shard that it is asked about, so this bounds the requests, at any size.
+const maxSides = 32
 
-var errCutOff = refusal.Unavailable.Errorf("this node is cut off from most of the others: try another")
+var errCutOff = refusal.Unavailable.Errorf("this node is cut off from nearly all the others: try another")
 
-// CutOff returns an error if this node is on the small side of a partition of a large cluster.
+// CutOff returns an error if this node reaches less than one in maxSides of the members, itself included.
 //
-// It could go on through the bucket alone. But every query node would have to fetch each
-// commit that it made, and it would have to load every shard that it was asked about. So
-// it sends its clients to the others. If those are in fact dead, or every link is cut,
-// the checkpoint soon lists only a few nodes, and these refusals end.
+// It then sends its clients to the others. If those are in fact dead, or every link
+// is cut, they soon cease to be members, and these refusals end.
 func (c *Cluster) CutOff() error {
-	cp := c.Catalog.Current()
-	if len(cp.Members) <= manyMembers || c.draining.Load() {
-		return nil
-	}
-	_, listed := cp.Member(c.Self.Node)
-	switch {
-	case !listed && c.wasListed.Load():
-		return errCutOff
-	case c.Writer != nil && c.leadingLost(cp):
-		return errCutOff
-	case c.Shards != nil && c.mostLost(slices.DeleteFunc(slices.Clone(cp.Members), func(m catalog.Member) bool { return !m.Query })):
+	if c.cutOff.Load() && !c.draining.Load() {
 		return errCutOff
 	}
 	return nil
 }
 
-// leadingLost reports whether this node has lost all of the first ingesters of its zone.
-func (c *Cluster) leadingLost(cp *catalog.Checkpoint) bool {
-	leading := slices.DeleteFunc(slices.Clone(cp.Members), func(m catalog.Member) bool { return !c.neighbour(m) })
-	leading = leading[:min(len(leading), ingest.Leading)]
-	return c.mostLost(leading) && !slices.ContainsFunc(leading, func(m catalog.Member) bool { return m != c.Self && !c.contact(m.Node).lost })
-}
-
-func (c *Cluster) mostLost(members []catalog.Member) bool {
-	c.directory.mu.Lock()
-	defer c.directory.mu.Unlock()
-	lost := 0
-	for _, m := range members {
-		if p := c.directory.peers[m.Node]; p != nil && c.judged(p).lost {
-			lost++
+// watchReach keeps CutOff true to what the detector knows.
+func (c *Cluster) watchReach(ctx context.Context) {
+	for {
+		judged := c.Health.Changed()
+		listed := c.Catalog.Changed()
+		c.cutOff.Store(c.measureReach())
+		select {
+		case <-judged:
+		case <-listed:
+		case <-ctx.Done():
+		}
+		if !round.Sleep(ctx, health.SuspectAfter/3) { // nodes die by the hundred
+			return
 		}
 	}
-	return lost > manyMembers/8 && 2*lost > len(members)
+}
+
+// measureReach reports whether this node is cut off. The detector knows only of the peers that have been
+// called. So while nobody answers this node, or the others have dropped it, it has ever more of them pinged.
+func (c *Cluster) measureReach() (cutOff bool) {
+	cp := c.Catalog.Current()
+	members := 1
+	var states [health.Dead + 1]int
+	for _, m := range cp.Members {
+		if m.Node != c.Self.Node {
+			members++
+			states[c.Health.State(m.Node)]++
+		}
+	}
+	if c.Health.Isolated() || !c.Listed(cp) {
+		pings := 3 * (states[health.Suspect] + states[health.Dead])
+		for _, m := range cp.Members {
+			if pings > 0 && m.Node != c.Self.Node && c.Health.State(m.Node) == health.Alive {
+				c.Health.Check(m.Writer)
+				pings--
+			}
+		}
+	}
+	return (members-states[health.Dead])*maxSides < members
 }

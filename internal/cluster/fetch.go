@@ -5,11 +5,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -18,45 +18,44 @@ import (
 const (
 	// readersPerZone share the reading of segments. Each query node of the zone is connected to all of them.
 	readersPerZone = 8
-	// nextSourceAfter is how long one node has to bring a new commit before another is asked too.
-	nextSourceAfter = 300 * time.Millisecond
+	// sourcesPerFetch is how many nodes are asked for a commit before the caller turns to the bucket.
+	sourcesPerFetch = 2
 	// A node may fetch one byte from other zones for each shortcutShare that come through the bucket, and save up shortcutBurst.
 	shortcutShare = 50
 	shortcutBurst = 8 << 20
 )
 
 var (
-	errNoShards    = errors.New("this node does not have the query role")
-	errSourcesDown = errors.New("the nodes that have the commit do not answer pings")
-	errNoShortcut  = errors.New("the flusher is not worth asking")
+	errNoShards   = errors.New("this node does not have the query role")
+	errNoShortcut = errors.New("the flusher is not worth asking")
 )
 
-// readers returns the nodes that read a commit for this node's zone, the best first. They are the
+// readers returns the live nodes that read a commit for this node's zone, the best first. They are the
 // ingesters that rank last, which seldom flush, or the query nodes if the zone has no ingester.
-func (c *Cluster) readers(id commit.ID) (readers []commit.Writer) {
-	near := c.contacts(func(p *contact) bool { return p.Zone == c.Self.Zone && !p.down })
-	if slices.ContainsFunc(near, func(p contact) bool { return p.Ingest }) {
-		near = slices.DeleteFunc(near, func(p contact) bool { return !p.Ingest })
+func (c *Cluster) readers(id commit.ID) []commit.Writer {
+	near := c.peers(health.Alive, c.neighbour)
+	if len(near) == 0 {
+		near = c.peers(health.Alive, func(m catalog.Member) bool { return m.Zone == c.Self.Zone })
 	}
 	near = near[max(len(near)-readersPerZone, 0):]
 	affinity := byAffinity(keys.Range{Lo: uint64(id.Lane) + id.Seq})
-	slices.SortFunc(near, func(a, b contact) int { return affinity(a.Node, b.Node) })
-	for _, p := range near {
-		if !p.pinging {
-			readers = append(readers, p.Writer)
-		}
-	}
-	return append(readers, c.Self.Writer)
+	slices.SortFunc(near, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })
+	return near
 }
 
-// Fetch asks this zone's reader for the rows that a commit has of some keys.
+// Fetch asks this zone's readers for the rows that a commit has of some keys.
 func (c *Cluster) Fetch(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error) {
-	reader := c.readers(id)[0]
-	rows, err := c.fetchFrom(ctx, reader, &calls.Fetch{Commit: commitMessage(id), Want: rangeMessages(want)})
-	if err != nil && ctx.Err() != nil {
-		c.doubt(reader.Node)
-	}
-	return rows, err
+	return c.fetch(ctx, c.kinds.fetchOld, c.readers(id), &calls.Fetch{Commit: commitMessage(id), Want: rangeMessages(want)})
+}
+
+// fetch gives up as soon as no source is alive, since the scans that wait for the commit can get it in no other way meanwhile.
+func (c *Cluster) fetch(ctx context.Context, kind *health.Kind, sources []commit.Writer, in *calls.Fetch) (segment.Slice, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(health.DeadAfter, 2*kind.Late()))
+	defer cancel()
+	sources = sources[:min(len(sources), sourcesPerFetch)]
+	return health.Ask(ctx, kind, sources, func(ctx context.Context, from commit.Writer) (segment.Slice, error) {
+		return c.fetchFrom(ctx, from, in)
+	})
 }
 
 func (c *Cluster) fetchFrom(ctx context.Context, from commit.Writer, in *calls.Fetch) (segment.Slice, error) {
@@ -96,55 +95,11 @@ func (a announced) Fetch(ctx context.Context, want segment.Ranges) (segment.Slic
 		sources = slices.DeleteFunc(sources, func(w commit.Writer) bool { return w == flusher })
 		sources = slices.Insert(sources, 0, flusher)
 	}
-	// The last is this node itself, which is of use only when the others have failed.
-	rows, err := a.c.fetchFromAny(ctx, sources[:min(max(len(sources)-1, 1), 2)], a.request(want))
+	rows, err := a.c.fetch(ctx, a.c.kinds.fetchNew, sources, a.request(want))
 	if a.Zone != a.c.Self.Zone {
 		a.c.shortcuts.add(int64(rows.EncodedSize()) / shortcutShare)
 	}
 	return rows, err
-}
-
-// fetchFromAny asks the next source whenever the last has failed or is slow, and returns the first answer.
-// It gives up once all are down, since the scans that wait for the commit can get it in no other way meanwhile.
-func (c *Cluster) fetchFromAny(ctx context.Context, sources []commit.Writer, in *calls.Fetch) (segment.Slice, error) {
-	type outcome struct {
-		rows segment.Slice
-		err  error
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	outcomes := make(chan outcome, len(sources))
-	asked := 0
-	askNext := func() {
-		if asked < len(sources) {
-			go func(from commit.Writer) {
-				rows, err := c.fetchFrom(ctx, from, in)
-				outcomes <- outcome{rows, err}
-			}(sources[asked])
-			asked++
-		}
-	}
-	slow := time.NewTicker(nextSourceAfter)
-	defer slow.Stop()
-	askNext()
-	for failed := 0; ; {
-		select {
-		case <-slow.C:
-			if !slices.ContainsFunc(sources, func(w commit.Writer) bool { return !c.isDown(w.Node) }) {
-				return segment.Slice{}, errSourcesDown
-			}
-			c.doubt(sources[asked-1].Node)
-			if !c.cpu.Short() { // or else it is this node that is slow
-				askNext()
-			}
-		case o := <-outcomes:
-			failed++
-			if o.err == nil || failed == len(sources) {
-				return o.rows, o.err
-			}
-			askNext()
-		}
-	}
 }
 
 func (a announced) Shortcut(ctx context.Context, want segment.Ranges) (segment.Slice, error) {

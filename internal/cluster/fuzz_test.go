@@ -28,7 +28,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(message(segment.Slice{{{Tenant: "a", Keys: keys.All, Data: []byte("x")}}}.Encode))
 	f.Add(appendFrame(nil, &calls.Fetch{Want: rangeMessages(segment.Everything)}, &segment.Slice{}))
 	f.Add(message(catalog.Member{Ingest: true}.Encode))
-	f.Add(message(func(w *wire.Writer) { encodeScan(shard.Request{Tenant: "a", Keys: keys.All, Body: []byte("x")}, w) }))
+	f.Add(appendFrame(nil, scanMessage(shard.Request{Tenant: "a", Keys: keys.All, Body: []byte("x")}), nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		survives(t, data, segment.DecodeSlice)
 		survives(t, data, catalog.DecodeSnapshot)

@@ -1,47 +1,47 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/access/quota"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
+	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
-// keeperPatience is the most that a limit adds to a write's time.
-const keeperPatience = 250 * time.Millisecond
-
 // Claim asks a tenant's keeper whether a write is within the tenant's limits, and which of its series are not.
-// If the keeper does not answer, this node judges by its own ledger.
+// If the keeper is late or fails, this node judges by its own ledger.
 func (c *Cluster) Claim(ctx context.Context, claim quota.Claim) (refused []uint64, err error) {
 	keeper := c.keeper(claim.Tenant)
 	if keeper.Node == c.Self.Node {
 		return c.Ledger.Grant(ctx, claim)
 	}
-	asking, cancel := context.WithTimeout(ctx, keeperPatience)
-	defer cancel()
-	refused, err = callOnce(asking, c, keeper, request(methodClaim, claim.Encode), quota.ReadSeries)
-	if err == nil || refusal.Of(err) != refusal.Unavailable || ctx.Err() != nil {
-		return refused, err
+	type verdict struct {
+		refused []uint64
+		err     error
 	}
-	c.doubt(keeper.Node)
-	return c.Ledger.Grant(ctx, claim)
+	judges := []commit.Writer{keeper, c.Self.Writer}
+	v, err := health.Ask(ctx, c.kinds.claim, judges, func(ctx context.Context, to commit.Writer) (verdict, error) {
+		refused, err := callOnce(ctx, c, to, request(methodClaim, claim.Encode), quota.ReadSeries)
+		if refusal.Of(err) == refusal.Unavailable {
+			return verdict{refused: refused}, err
+		}
+		return verdict{err: err}, nil // a limit that is passed is an answer, though the client may try again
+	})
+	return v.refused, cmp.Or(err, v.err)
 }
 
 // keeper picks by rendezvous hashing, so that a node that comes or goes moves few tenants.
 func (c *Cluster) keeper(tenant string) commit.Writer {
-	keeper, best := c.Self.Writer, uint64(0)
-	for _, m := range c.reachable(func(catalog.Member) bool { return true }) {
-		if score := xxh3.HashStringSeed(tenant, uint64(m.Node)); score >= best {
-			keeper, best = m.Writer, score
-		}
-	}
-	return keeper
+	nodes := c.peers(health.Alive, func(catalog.Member) bool { return true }) // this node is among them
+	score := func(w commit.Writer) uint64 { return xxh3.HashStringSeed(tenant, uint64(w.Node)) }
+	return slices.MaxFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(score(a), score(b)) })
 }
 
 func (c *Cluster) serveClaim(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {

@@ -17,7 +17,7 @@ import (
 // keepSegments is how long a node keeps the rows that it has flushed or read for others.
 const keepSegments = 4 * time.Second
 
-var errStuck = errors.New("the bucket does not answer this node's reads")
+var errReadsHang = errors.New("the bucket does not answer this node's reads")
 
 // segments is the commits that this node has for its zone.
 //
@@ -35,9 +35,6 @@ type segments struct {
 	reads map[commit.ID]*read
 	kept  []*read // the oldest first
 	bytes int64
-	// running counts the reads of the bucket, and progress is when one last ended or the first began.
-	running  int
-	progress time.Time
 }
 
 // read is some rows of one commit. Until it has begun, its keys may grow.
@@ -70,7 +67,7 @@ func (s *segments) keep(record commit.Record, rows segment.Slice) {
 func (s *segments) get(ctx context.Context, record commit.Record, want segment.Ranges) (rows segment.Slice, err error) {
 	r := s.join(record, want)
 	if r == nil {
-		return rows, errStuck
+		return rows, errReadsHang
 	}
 	select {
 	case <-r.done:
@@ -92,7 +89,7 @@ func (s *segments) join(record commit.Record, want segment.Ranges) *read {
 	case r != nil && !r.begun:
 		r.want = r.want.Union(want)
 		return r
-	case s.running > 0 && time.Since(s.progress) > silence:
+	case s.client.ReadsHang():
 		return nil
 	case r != nil:
 		record = r.record
@@ -102,16 +99,10 @@ func (s *segments) join(record commit.Record, want segment.Ranges) *read {
 	}
 	r = &read{record: record, want: want, done: make(chan struct{})}
 	s.reads[record.ID] = r
-	if s.running == 0 {
-		s.progress = time.Now()
-	}
-	s.running++
 	go func() {
 		rows, err := s.fill(r, record)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.running--
-		s.progress = time.Now()
 		s.end(r, rows, err)
 	}()
 	return r
@@ -121,7 +112,8 @@ func (s *segments) fill(r *read, record commit.Record) (rows segment.Slice, err 
 	defer round.Catch(&err)
 	ctx := bucket.WithLimit(s.life, bucket.JobLimit)
 	if len(record.Entries) == 0 {
-		if record, err = commit.ReadSlot(ctx, s.client, record.ID); err != nil {
+		record, err = commit.ReadSlot(ctx, s.client, record.ID)
+		if err != nil {
 			return rows, err
 		}
 		if record.Fence {

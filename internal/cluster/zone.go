@@ -1,26 +1,24 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
-	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
-	"pail/internal/cluster/peer"
+	"pail/internal/health"
 	"pail/internal/ingest"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-const (
-	// forwardTimeout is a little longer than an ingester waits for the bucket.
-	forwardTimeout = 16 * time.Second
-	maxForwards    = 3
-)
+// forwardsPerZone is how many ingesters a write is offered to, in this node's zone and again in the others.
+const forwardsPerZone = 3
 
 var errNoWriter = errors.New("this node does not have the ingest role")
 
@@ -33,19 +31,14 @@ func (c *Cluster) Ingesters() ingest.Zone { return zone{c} }
 // neighbour reports whether a member is an ingester of this node's zone.
 func (c *Cluster) neighbour(m catalog.Member) bool { return m.Ingest && m.Zone == c.Self.Zone }
 
-func (z zone) Ranking() (ranking []ingest.Peer) {
+func (z zone) Ranking() []commit.Writer {
 	if z.FlushAlone {
-		return []ingest.Peer{{Writer: z.Self.Writer}}
+		return []commit.Writer{z.Self.Writer}
 	}
-	for _, p := range z.contacts(func(p *contact) bool { return !p.down && z.neighbour(p.Member) }) {
-		ranking = append(ranking, ingest.Peer{Writer: p.Writer, Suspect: p.pinging})
-	}
-	return ranking
+	return z.peers(health.Suspect, z.neighbour)
 }
 
 func (z zone) Listed() bool { return z.Cluster.Listed(z.Catalog.Current()) }
-
-func (z zone) Doubt(node commit.NodeID) { z.doubt(node) }
 
 func (z zone) Ask(ctx context.Context, to commit.Writer) (time.Duration, error) {
 	var out calls.Asked
@@ -123,59 +116,81 @@ func (c *Cluster) serveCue(_ context.Context, r *wire.Reader, reply func([]byte)
 	if in.Lagging {
 		c.lag.heard.renew()
 	}
-	flusher := nodeOf(in.Flusher)
-	// Cues from one that this node cannot call would keep it from ever asking for a turn of its own.
-	if c.isDown(flusher.Node) {
-		return reply(appendFrame(nil, new(calls.Cued), nil))
-	}
-	cued := c.Writer.Cue(ingest.Cue{Flusher: flusher, MaxBytes: in.MaxBytes})
+	cued := c.Writer.Cue(ingest.Cue{Flusher: nodeOf(in.Flusher), MaxBytes: in.MaxBytes})
 	return reply(appendFrame(nil, &calls.Cued{Sending: cued.Sending, Leaving: cued.Leaving}, nil))
 }
 
-func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice) (commit.ID, error) {
-	return z.writeAt(ctx, to, &calls.Write{From: uint64(z.Self.Node)}, rows)
+func (z zone) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (commit.ID, error) {
+	return z.writeAt(ctx, to, &calls.Write{From: uint64(z.Self.Node)}, rows, received)
 }
 
-func (c *Cluster) writeAt(ctx context.Context, to commit.Writer, in *calls.Write, rows segment.Slice) (commit.ID, error) {
+func (c *Cluster) writeAt(ctx context.Context, to commit.Writer, in *calls.Write, rows segment.Slice, received func()) (commit.ID, error) {
 	var out calls.Commit
-	_, err := c.invoke(ctx, to, methodWrite, in, &rows, &out)
+	err := c.invokeSigned(ctx, to, appendFrame([]byte{byte(methodWrite)}, in, &rows), received, func(r *wire.Reader) error {
+		_, err := readFrame(r, &out)
+		return err
+	})
 	return commitOf(&out), err
 }
 
 func (c *Cluster) serveWrite(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
 	var in calls.Write
 	rows, err := readFrame(r, &in)
+	if err != nil {
+		return err
+	}
+	if c.Writer == nil {
+		return errNoWriter
+	}
+	sign := newSign(reply)
+	defer sign.cancel()
+	sign.sendAfter(ingest.ReceiptAfter)
 	var id commit.ID
-	switch {
-	case err != nil:
-	case c.Writer == nil:
-		err = errNoWriter
-	case in.From == 0:
+	if in.From == 0 {
 		id, err = c.Writer.Write(ctx, rows, in.Buffered)
-	default:
+	} else {
 		id, err = c.Writer.Take(ctx, commit.NodeID(in.From), rows)
 	}
 	if err != nil {
 		return err
 	}
+	sign.cancel()
 	return reply(appendFrame(nil, commitMessage(id), nil))
 }
 
 // Write commits rows. A node without the ingest role passes them to one that has it, in its own zone if it can.
-func (c *Cluster) Write(ctx context.Context, rows segment.Slice, buffered bool) (id commit.ID, err error) {
+func (c *Cluster) Write(ctx context.Context, rows segment.Slice, buffered bool) (commit.ID, error) {
 	if c.Writer != nil {
 		return c.Writer.Write(ctx, rows, buffered)
 	}
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ingest.Timeout+ingest.ReceiptAfter) // so that the ingester's answer comes first
 	defer cancel()
-	near := c.someOf(maxForwards, c.neighbour)
-	far := c.someOf(maxForwards, func(m catalog.Member) bool { return m.Ingest && !c.neighbour(m) })
-	err = refusal.Unavailable.Errorf("no node with the ingest role can be reached: try again, or start one")
-	for _, m := range slices.Concat(near, far) {
-		id, err = c.writeAt(ctx, m.Writer, &calls.Write{Buffered: buffered}, rows)
-		if !errors.Is(err, peer.ErrUnreachable) {
-			break
-		}
+	near := c.some(forwardsPerZone, c.neighbour)
+	far := c.some(forwardsPerZone, func(m catalog.Member) bool { return m.Ingest && !c.neighbour(m) })
+	type outcome struct {
+		id  commit.ID
+		err error
 	}
-	return id, err
+	o, err := health.Ask(ctx, c.kinds.forward, slices.Concat(near, far), func(ctx context.Context, to commit.Writer) (outcome, error) {
+		// An ingester that has the rows sends them again by itself if need be.
+		id, err := c.writeAt(ctx, to, &calls.Write{Buffered: buffered}, rows, func() { health.Working(ctx) })
+		if errors.Is(err, health.ErrUnreachable) {
+			return outcome{}, err
+		}
+		return outcome{id, err}, nil
+	})
+	if errors.Is(err, health.ErrUnreachable) {
+		err = fmt.Errorf("no node with the ingest role can be reached: try again, or start one: %w", err)
+	}
+	return o.id, cmp.Or(err, o.err)
+}
+
+// some returns up to n members that pass a test and are not dead, from a random place on.
+func (c *Cluster) some(n int, test func(catalog.Member) bool) []commit.Writer {
+	all := c.peers(health.Suspect, test)
+	if len(all) == 0 {
+		return nil
+	}
+	start := int(c.Random() % uint64(len(all)))
+	return slices.Concat(all[start:], all[:start])[:min(n, len(all))]
 }

@@ -8,9 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
-	"pail/internal/base/hedge"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/store/commit"
@@ -18,47 +15,18 @@ import (
 
 var errNobody = fmt.Errorf("%w: none of the nodes that could answer is alive", ErrUnreachable)
 
-// reason is why a call goes on to another destination.
-type reason uint8
-
-const (
-	failed reason = iota
-	suspected
-	late
-	denied // it would have, but for the budget
-	reasons
-)
-
-// Kind is one kind of call, and what is usual for it.
-type Kind struct {
-	detector *Detector
-	soonest  time.Duration
-	latency  *hedge.Latency
-	extra    [reasons]prometheus.Counter
-}
-
-// Kind returns a new kind of call. One is late when it is slower than most recent ones, but never before soonest.
-func (d *Detector) Kind(name string, soonest time.Duration) *Kind {
-	k := &Kind{detector: d, soonest: soonest, latency: hedge.NewLatency(soonest)}
-	for why, text := range [reasons]string{"failed", "suspect", "late", "denied"} {
-		k.extra[why] = d.meter.extra.WithLabelValues(name, text)
-	}
-	return k
-}
-
-// Late returns the time after which a call of this kind is late.
-func (k *Kind) Late() time.Duration { return max(k.soonest, k.latency.Late()) }
-
 // Ask returns the first answer that any of some destinations gives. try must
 // make its calls through Detector.Call, and may still be running when Ask returns.
 //
 // It asks them in order, but the alive before the suspect, and the dead not at all. It goes on to the next when the last
-// has failed, has become suspect, or is late. Earlier attempts run on. An error that is not retryable is an answer.
+// has failed, has become suspect, or is late. Earlier attempts run on, and each has twice as long as the last.
+// An error that is not retryable is an answer.
 // If all fail, the error is ErrUnreachable only if none of them could be reached.
 //
 // An extra attempt is paid from its destination's budget, and refunded if it is the one that answers. So one bad peer
 // is bypassed as often as need be, but when all are slow or failing, they get about a fifth more calls at most.
 func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, try func(context.Context, commit.Writer) (T, error)) (T, error) {
+	round.Pause(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := asking[T]{Kind: kind, try: try, left: slices.Clone(destinations), began: time.Now(), err: errNobody}
@@ -68,14 +36,14 @@ func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, t
 	a.first(ctx)
 
 	var none T
-	for a.running > 0 {
-		var changed <-chan struct{}
-		if len(a.left) > 0 {
-			changed = a.newest.peer.changed.Next()
-			if a.newest.becameSuspect(kind.detector) {
-				a.hedge(ctx, suspected)
-				continue
-			}
+	for len(a.running) > 0 {
+		changed := a.newest.peer.changed.Next()
+		if a.newest.becameSuspect(kind.detector) {
+			a.hedge(ctx, Suspected)
+			continue
+		}
+		if a.hopeless() {
+			break
 		}
 		select {
 		case <-ctx.Done():
@@ -84,7 +52,7 @@ func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, t
 		case <-a.timer.C:
 			a.overdue(ctx)
 		case at := <-a.ended:
-			a.running--
+			a.running = slices.DeleteFunc(a.running, func(other *attempt[T]) bool { return other == at })
 			if at.err == nil || !refusal.Of(at.err).Retryable() {
 				a.answered(at)
 				return at.value, at.err
@@ -115,7 +83,7 @@ type asking[T any] struct {
 
 	left    []commit.Writer
 	newest  *attempt[T]
-	running int
+	running []*attempt[T]
 	err     error
 }
 
@@ -167,19 +135,29 @@ func (a *asking[T]) best() (best *peer) {
 		if p.state == Alive {
 			return p
 		}
-		if p.state == Suspect && best == nil {
+		if p.state <= a.worst && best == nil {
 			best = p
 		}
 	}
 	return best
 }
 
+// hopeless reports whether all the peers that are left, or are being waited for, are worse than this kind of call accepts.
+func (a *asking[T]) hopeless() bool {
+	if a.worst != Alive { // calls to the dead end by themselves
+		return false
+	}
+	return a.best() == nil && !slices.ContainsFunc(a.running, func(at *attempt[T]) bool {
+		return a.detector.State(at.peer.Node) == Alive
+	})
+}
+
 func (a *asking[T]) start(ctx context.Context, p *peer, cost cost) {
 	at := &attempt[T]{peer: p, state: a.detector.State(p.Node), cost: cost}
 	a.left = slices.DeleteFunc(a.left, func(to commit.Writer) bool { return to.Node == p.Node })
 	a.newest = at
-	a.running++
-	a.timer.Reset(a.Late())
+	a.running = append(a.running, at)
+	a.timer.Reset(max(a.Late(), time.Since(a.began)))
 	ctx = context.WithValue(ctx, workingKey{}, &at.working)
 	round.Go(func() (err error) {
 		at.value, err = a.try(ctx, p.Writer)
@@ -192,26 +170,26 @@ func (a *asking[T]) start(ctx context.Context, p *peer, cost cost) {
 
 // overdue is called when the newest attempt has had its time, and again whenever the call's age has doubled.
 func (a *asking[T]) overdue(ctx context.Context) {
-	a.timer.Reset(max(time.Since(a.began), hedge.Soonest))
+	a.timer.Reset(time.Since(a.began))
 	switch {
 	case a.detector.State(a.newest.peer.Node) != Alive:
-		a.hedge(ctx, suspected)
+		a.hedge(ctx, Suspected)
 	case a.newest.working.Load() == nil:
 		a.detector.Check(a.newest.peer.Writer)
-		a.hedge(ctx, late)
+		a.hedge(ctx, Late)
 	}
 }
 
 // hedge starts another attempt beside those that are running, if the budget allows.
-func (a *asking[T]) hedge(ctx context.Context, why reason) {
+func (a *asking[T]) hedge(ctx context.Context, why Reason) {
 	p := a.best()
 	switch {
 	case p == nil:
 	case p.budget.Spend():
-		a.extra[why].Inc()
+		a.Count(why)
 		a.start(ctx, p, paid)
 	default:
-		a.extra[denied].Inc()
+		a.Count(Denied)
 	}
 }
 
@@ -226,16 +204,16 @@ func (a *asking[T]) failed(ctx context.Context, at *attempt[T]) {
 	}
 	p := a.best()
 	switch {
-	case p == nil || ctx.Err() != nil || at != a.newest && a.running > 0:
+	case p == nil || ctx.Err() != nil || at != a.newest && len(a.running) > 0:
 	case unreachable: // no work was done, so none is added
-		a.extra[failed].Inc()
+		a.Count(Failed)
 		a.start(ctx, p, free)
 	case p.budget.Spend():
 		p.budget.Add(1)
-		a.extra[failed].Inc()
+		a.Count(Failed)
 		a.start(ctx, p, paidIfItFails)
 	default:
-		a.extra[denied].Inc()
+		a.Count(Denied)
 	}
 }
 
@@ -247,5 +225,5 @@ func (a *asking[T]) answered(at *attempt[T]) {
 	if since := at.working.Load(); since != nil {
 		took = since.Sub(a.began)
 	}
-	a.latency.Observe(took)
+	a.Latency.Observe(took)
 }

@@ -66,10 +66,11 @@ type Detector struct {
 	changed round.Broadcast
 	wake    chan struct{}
 
-	mu      sync.Mutex
-	peers   map[commit.NodeID]*peer
-	watched []*peer       // those that have calls or pings under way, or are not alive
-	now     time.Duration // in whole ticks
+	mu       sync.Mutex
+	peers    map[commit.NodeID]*peer
+	watched  []*peer       // those that have calls or pings under way, or are not alive
+	now      time.Duration // in whole ticks
+	isolated bool
 }
 
 // peer is what is known of one node. Its times are by the detector's clock.
@@ -117,6 +118,28 @@ func (d *Detector) State(id commit.NodeID) State {
 
 // Changed returns a channel that is closed when the state of any peer next changes.
 func (d *Detector) Changed() <-chan struct{} { return d.changed.Next() }
+
+// Isolated reports whether no peer has answered anything since one was last found suspect or dead.
+func (d *Detector) Isolated() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.isolated
+}
+
+// Wait returns when done is closed, or as soon as a peer is not alive.
+func (d *Detector) Wait(to commit.Writer, done <-chan struct{}) {
+	d.mu.Lock()
+	p := d.peer(to)
+	d.mu.Unlock()
+	changed := p.changed.Next()
+	if d.State(to.Node) != Alive {
+		return
+	}
+	select {
+	case <-done:
+	case <-changed:
+	}
+}
 
 // Check has a peer pinged now, unless that is being done anyway. It does not wait.
 func (d *Detector) Check(to commit.Writer) {
@@ -267,12 +290,12 @@ func (d *Detector) probe(ctx context.Context, p *peer) {
 		d.check(p)
 	case took > d.suspectAfter():
 		d.pings.Observe(took)
-		d.hear(p)
 		d.set(p, Suspect)
+		d.hear(p)
 	default:
 		d.pings.Observe(took)
-		d.hear(p)
 		d.set(p, Alive)
+		d.hear(p)
 	}
 }
 
@@ -315,6 +338,7 @@ func (d *Detector) wakeUp() {
 }
 
 func (d *Detector) hear(p *peer) {
+	d.isolated = false
 	p.answers++
 	p.heard = d.now
 }
@@ -324,6 +348,7 @@ func (d *Detector) set(p *peer, state State) {
 		return
 	}
 	p.state = state
+	d.isolated = state != Alive
 	d.meter.changes[state].Inc()
 	p.changed.Notify()
 	d.changed.Notify()

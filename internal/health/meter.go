@@ -8,7 +8,9 @@ import (
 type meter struct {
 	pings   prometheus.Counter
 	changes [Dead + 1]prometheus.Counter
-	extra   *prometheus.CounterVec
+	hedges  *prometheus.CounterVec
+	retries *prometheus.CounterVec
+	denied  *prometheus.CounterVec
 }
 
 func newMeter(d *Detector, r prometheus.Registerer) meter {
@@ -17,10 +19,15 @@ func newMeter(d *Detector, r prometheus.Registerer) meter {
 	m.pings = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "pail_peer_pings_total", Help: "Pings that this node sent because a call had failed or was waiting in silence.",
 	})
-	m.extra = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "pail_peer_extra_attempts_total",
-		Help: "Calls that went on to another peer because the last had failed, was suspect or was late, and those that the budget denied.",
+	m.hedges = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "pail_hedges_total", Help: "Calls that went to another peer too, because the last was late or suspect.",
 	}, []string{"call", "reason"})
+	m.retries = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "pail_retries_total", Help: "Calls that went to another peer because the last had failed.",
+	}, []string{"call"})
+	m.denied = metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "pail_hedges_denied_total", Help: "Hedges and retries that were not made because their destination's budget was spent.",
+	}, []string{"call"})
 	for state := range Dead + 1 {
 		labels := prometheus.Labels{"state": state.String()}
 		m.changes[state] = metrics.NewCounter(prometheus.CounterOpts{

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/store/commit"
 )
 
@@ -93,7 +94,7 @@ func (w *Writer) state(turn Turn) State {
 
 // whomToCue returns the senders that this node can call, and its standbys. It notes the
 // other senders as having left. w.mu must be held.
-func (w *Writer) whomToCue(c *collection, ranking []Peer, senders []commit.NodeID) (peers []Peer) {
+func (w *Writer) whomToCue(c *collection, ranking []commit.Writer, senders []commit.NodeID) (peers []commit.Writer) {
 	if len(senders) == 0 {
 		return nil
 	}
@@ -107,7 +108,7 @@ func (w *Writer) whomToCue(c *collection, ranking []Peer, senders []commit.NodeI
 		}
 		peers = append(peers, p)
 		stays[p.Node] = true
-		if sends && !p.Suspect {
+		if sends && w.Health.State(p.Node) == health.Alive {
 			c.awaited[p.Node] = true
 		}
 	}
@@ -119,7 +120,7 @@ func (w *Writer) whomToCue(c *collection, ranking []Peer, senders []commit.NodeI
 // that come later stay in this node's queue, and go with the next turn.
 func (w *Writer) collect(c *collection, senders []commit.NodeID) {
 	ranking := w.Zone.Ranking()
-	cue := Cue{Flusher: ranking[rankOf(ranking, w.Self)].Writer, MaxBytes: w.fullBatch() / int64(max(len(senders), 1))}
+	cue := Cue{Flusher: ranking[rankOf(ranking, w.Self)], MaxBytes: w.fullBatch() / int64(max(len(senders), 1))}
 	w.mu.Lock()
 	peers := w.whomToCue(c, ranking, senders)
 	w.mu.Unlock()
@@ -127,7 +128,7 @@ func (w *Writer) collect(c *collection, senders []commit.NodeID) {
 	ctx, cancel := context.WithTimeout(w.life, longestCollection)
 	var cues sync.WaitGroup
 	for _, p := range peers {
-		cues.Go(func() { w.cue(ctx, p.Writer, cue, c) })
+		cues.Go(func() { w.cue(ctx, p, cue, c) })
 	}
 	w.tasks.Go(func() {
 		cues.Wait()
@@ -148,10 +149,7 @@ func (w *Writer) collect(c *collection, senders []commit.NodeID) {
 }
 
 func (w *Writer) cue(ctx context.Context, to commit.Writer, cue Cue, c *collection) {
-	cued, err := w.Zone.Cue(ctx, to, cue)
-	if err != nil {
-		w.Zone.Doubt(to.Node)
-	}
+	cued, _ := w.Zone.Cue(ctx, to, cue) // a sender that misses its cue asks again
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if cued.Leaving {
@@ -172,7 +170,8 @@ func (w *Writer) fly(b batch) {
 		defer w.mu.Unlock()
 		w.uploads--
 	})
-	w.carry(b, w.Self, func(ctx context.Context) (commit.ID, error) {
+	w.carry(b, commit.Writer{Node: w.Self}, func(ctx context.Context, received func()) (commit.ID, error) {
+		received()
 		id, err := w.store(ctx, b.rows, uploaded)
 		if err != nil && w.life.Err() == nil {
 			w.Log.Warn("cannot commit a segment", "err", err)

@@ -71,7 +71,8 @@ func (p *lanePair) choose(except []*commit.Lane) (best *commit.Lane) {
 		}
 		// A record that is already slow, or a batch that has yet to put its own, may be in the way.
 		claims, putting := lane.Backlog()
-		if wait := putting + time.Duration(claims)*stuckAfter/4; best == nil || wait < least {
+		wait := putting + time.Duration(claims)*stuckAfter/4
+		if best == nil || wait < least {
 			best = lane
 			least = wait
 		}
@@ -79,8 +80,8 @@ func (p *lanePair) choose(except []*commit.Lane) (best *commit.Lane) {
 	return best
 }
 
-func rankOf(ranking []Peer, node commit.NodeID) int {
-	return slices.IndexFunc(ranking, func(p Peer) bool { return p.Node == node })
+func rankOf(ranking []commit.Writer, node commit.NodeID) int {
+	return slices.IndexFunc(ranking, func(p commit.Writer) bool { return p.Node == node })
 }
 
 // standsBy reports whether this node is among the first few after a flusher in the ranking, or before it.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/health"
+	"pail/internal/store/commit"
 )
 
 // emptyCues is how many cues in a row a sender may have nothing for before it wants no
@@ -17,7 +19,13 @@ type sender struct {
 	cuesLeft int
 	lastCue  time.Time
 	left     round.Broadcast
+	// lost is how many hand-overs in a row have not arrived. Until aloneUntil, there are no more.
+	lost       int
+	lastLost   time.Time
+	aloneUntil time.Time
 }
+
+func (s *sender) alone() bool { return time.Now().Before(s.aloneUntil) }
 
 // late is how far past its time a turn must be before a sender asks again.
 func (w *Writer) late() time.Duration { return w.FlushInterval / 4 }
@@ -31,6 +39,7 @@ func (w *Writer) askWhenNotCued(ctx context.Context) {
 		queued := w.queued.Next()
 		left := w.sender.left.Next()
 		waiting := len(w.queue) > 0
+		alone := w.sender.alone()
 		var wait time.Duration
 		if w.sender.cuesLeft > 0 {
 			wait = w.FlushInterval + w.late() - min(time.Since(w.sender.lastCue), time.Since(asked))
@@ -41,6 +50,8 @@ func (w *Writer) askWhenNotCued(ctx context.Context) {
 			round.Wait(ctx, left, wait)
 		case !waiting:
 			round.Wait(ctx, queued, time.Hour)
+		case alone:
+			w.flushAlone(ctx)
 		default:
 			asked = time.Now()
 			w.askForTurns(ctx)
@@ -52,40 +63,37 @@ func (w *Writer) askForTurns(ctx context.Context) {
 	w.mu.Lock()
 	w.sender.cuesLeft = emptyCues
 	w.mu.Unlock()
-	for c := w.candidates(); c.next(); {
-		if c.silent == maxSilent {
-			w.flushAlone(ctx)
-			return
-		}
-		asking, cancel := context.WithTimeout(ctx, c.timeout())
-		sinceTurn, err := w.Zone.Ask(asking, c.peer)
-		cancel()
-		if err != nil {
-			c.failed(err)
-			continue
-		}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		// A turn has passed this node by though it had asked, so the flushers do not know it or cannot call it.
-		missed := len(w.queue) > 0 && min(time.Since(w.queue[0].queuedAt), time.Since(w.sender.lastCue)) > sinceTurn+w.late()
-		if missed && c.peer.Node != w.Self {
-			w.handTo(c.peer, w.fullBatch()/2)
-		}
+	type scheduler struct {
+		commit.Writer
+		sinceTurn time.Duration
+	}
+	ranking := w.Zone.Ranking()
+	ranking = ranking[:rankOf(ranking, w.Self)+1] // this node always answers
+	s, err := health.Ask(ctx, w.asks, ranking, func(ctx context.Context, to commit.Writer) (scheduler, error) {
+		sinceTurn, err := w.Zone.Ask(ctx, to)
+		return scheduler{to, sinceTurn}, err
+	})
+	if err != nil {
 		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// A turn has passed this node by though it had asked, so the flushers do not know it or cannot call it.
+	missed := len(w.queue) > 0 && min(time.Since(w.queue[0].queuedAt), time.Since(w.sender.lastCue)) > s.sinceTurn+w.late()
+	if missed && s.Node != w.Self {
+		w.handTo(s.Writer, w.fullBatch()/2)
 	}
 }
 
-// flushAlone commits this node's queue, since the others are silent. It
-// cues nobody: if all are merely slow, many nodes are doing this.
+// flushAlone gives this node a turn in which nobody is cued, and waits until the next is due.
 func (w *Writer) flushAlone(ctx context.Context) {
-	for deadline := time.Now().Add(silenceOfAll); time.Now().Before(deadline); {
-		changed := w.lanes.changed.Next()
-		var answer Answer
-		w.Turn(Turn{Scheduler: w.Self, Insist: true}, func(a Answer) { answer = a })
-		if answer.State != Opening || !round.Wait(ctx, changed, time.Until(deadline)) {
-			return
-		}
+	changed := w.lanes.changed.Next()
+	var answer Answer
+	w.Turn(Turn{Scheduler: w.Self, Insist: true}, func(a Answer) { answer = a })
+	if answer.State != Opening {
+		changed = nil
 	}
+	round.Wait(ctx, changed, w.FlushInterval)
 }
 
 // Cue hands this node's queue to a flusher.
@@ -96,8 +104,10 @@ func (w *Writer) Cue(cue Cue) Cued {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	leaving := w.cued()
-	// Two that collect at once must not swap their rows.
-	return Cued{Sending: w.collecting == nil && w.handTo(cue.Flusher, cue.MaxBytes), Leaving: leaving}
+	if w.collecting != nil || w.sender.alone() { // two that collect at once must not swap their rows
+		return Cued{Leaving: leaving}
+	}
+	return Cued{Sending: w.handTo(cue.Flusher, cue.MaxBytes), Leaving: leaving}
 }
 
 // cued notes that a turn has come, and reports whether this node wants no more. w.mu must be held.

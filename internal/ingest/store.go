@@ -7,17 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-const (
-	// stuckAfter is how long a record may take, hedges included, before its key
-	// is taken to be stuck and its batches go again on the spare lane.
-	stuckAfter = 300 * time.Millisecond
-	retryPause = 250 * time.Millisecond
-)
+// stuckAfter is how long a record may take, hedges included, before its key is taken to be stuck and its batches
+// go again on the spare lane. It is also the least time that a flusher has before a write goes to another too.
+const stuckAfter = 300 * time.Millisecond
 
 // built is a batch as a segment.
 type built struct {
@@ -40,22 +38,23 @@ type attempt struct {
 func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func()) (commit.ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	seg := built{rows: w.pack(rows)}
-	seg.object, seg.sections = segment.Build(seg.rows)
+	seg := w.build(ctx, rows)
 	progress := make(chan attempt, 2*len(w.lanes.lanes))
 	var trying []*commit.Lane
 	var due <-chan time.Time
 	var last error
-	for tries, wanted := 0, true; ; {
+	tries := 0
+	wanted := true
+	for {
 		changed := w.lanes.changed.Next()
-		if wanted {
-			if lane := w.lanes.choose(trying); lane != nil {
-				if tries++; tries > 1 {
-					w.meter.resentBatches.Inc()
-				}
-				trying, wanted = append(trying, lane), false
-				go w.try(ctx, lane, seg, progress)
+		if lane := w.lanes.choose(trying); wanted && lane != nil {
+			tries++
+			if tries > 1 {
+				w.meter.resentBatches.Inc()
 			}
+			trying = append(trying, lane)
+			wanted = false
+			go w.try(ctx, lane, seg, progress)
 		}
 		select {
 		case <-ctx.Done():
@@ -71,9 +70,11 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 			case a.err == nil:
 				return a.id, nil
 			default:
-				last, trying = a.err, slices.DeleteFunc(trying, func(l *commit.Lane) bool { return l == a.lane })
-				if wanted = errors.Is(a.err, commit.ErrLaneOver); !wanted {
-					due = time.After(retryPause)
+				last = a.err
+				trying = slices.DeleteFunc(trying, func(l *commit.Lane) bool { return l == a.lane })
+				wanted = errors.Is(a.err, commit.ErrLaneOver)
+				if !wanted {
+					due = time.After(stuckAfter)
 				}
 				w.lanes.changed.Notify()
 			}
@@ -81,15 +82,18 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 	}
 }
 
-// pack returns the same rows in fewer bytes.
-func (w *Writer) pack(rows segment.Slice) segment.Slice {
-	if w.Pack == nil {
-		return rows
+// build packs rows into fewer bytes, and makes them a segment.
+func (w *Writer) build(ctx context.Context, rows segment.Slice) built {
+	ctx, task := sched.Start(ctx, sched.Fresh, "")
+	defer task.End()
+	_ = sched.Yield(ctx) // if ctx has ended, the upload says so
+	if w.Pack != nil {
+		for kind := range signal.Kinds {
+			rows[kind] = w.Pack(kind, rows[kind])
+		}
 	}
-	for kind := range signal.Kinds {
-		rows[kind] = w.Pack(kind, rows[kind])
-	}
-	return rows
+	object, sections := segment.Build(rows)
+	return built{rows, object, sections}
 }
 
 // try takes the two steps of a commit on one lane.

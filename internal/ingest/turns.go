@@ -3,25 +3,20 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/store/commit"
 )
 
 const (
-	// answerTimeout is how long a peer has to answer. It is four times as long after each that does
-	// not, since it may be this node that is slow. After maxSilent of them it goes on by itself.
-	answerTimeout = 50 * time.Millisecond
-	maxSilent     = 3
-	silenceOfAll  = (1 + 4 + 16) * answerTimeout
+	// answerWithin is the least time that an ingester has to answer, before the next in the ranking is called too.
+	answerWithin = health.SuspectAfter / 3
 	// maxSpeedUp bounds how many turns an interval has. Uploads are slow for want of CPU too, and turns take that.
 	maxSpeedUp = 5
-	// Leading is how many of the first in the ranking a node has doubted by the time that it goes on by itself.
-	Leading = 8
 )
 
 // schedule is the state of an ingester as its zone's scheduler.
@@ -61,17 +56,23 @@ func (w *Writer) giveTurns(ctx context.Context) {
 		began := time.Now()
 		collected, taken := w.offerTurn(ctx, turn)
 		if !taken {
-			due = time.Now().Add(min(w.late(), answerTimeout))
+			due = time.Now().Add(min(w.late(), answerWithin))
 			continue
 		}
 		due = began.Add(w.gap(collected.Upload, began.Sub(last)))
 		last = began
 		// Two schedulers would make twice the commits. So any but the first gives a turn for each time that it is asked.
-		if first := w.candidates(); first.next() && first.peer.Node != w.Self {
+		if !w.first() {
 			collected.Left = turn.Senders
 		}
 		w.endTurn(began, collected.Left)
 	}
+}
+
+// first reports whether no ingester before this one in the ranking is alive.
+func (w *Writer) first() bool {
+	ranking := w.Zone.Ranking()
+	return !slices.ContainsFunc(ranking[:rankOf(ranking, w.Self)], func(p commit.Writer) bool { return w.Health.State(p.Node) == health.Alive })
 }
 
 // endTurn forgets the senders that have left, unless they have asked again.
@@ -99,79 +100,50 @@ func (w *Writer) gap(upload, in time.Duration) time.Duration {
 func (w *Writer) offerTurn(ctx context.Context, turn Turn) (_ Collected, taken bool) {
 	since := cmp.Or(w.schedule.openingSince, time.Now())
 	w.schedule.openingSince = time.Time{}
-	maxOpening := standbys + int(min(time.Since(since), strictTimeout)/time.Second)
-	var leastBusy *commit.Writer
-	leastFlights := maxFlights
-	for c := w.candidates(); maxOpening >= 0 && c.next(); {
-		answer, collected, err := w.callTurn(ctx, c.peer, turn, c.timeout())
+	maxOpening := standbys + int(min(time.Since(since), Timeout)/time.Second)
+	leastBusy := offered{Answer: Answer{Flights: maxFlights}}
+	left := w.Zone.Ranking()
+	for maxOpening >= 0 {
+		o, err := w.offer(ctx, left, turn)
+		if err != nil {
+			break
+		}
 		switch {
-		case err != nil:
-			c.failed(err)
-		case answer.State == Taken:
-			return collected, true
-		case answer.State == Opening:
+		case o.State == Taken:
+			return o.Collected, true
+		case o.State == Opening:
 			w.schedule.openingSince = since
 			maxOpening--
-		case answer.State == Busy && answer.Flights < leastFlights:
-			leastBusy = new(c.peer)
-			leastFlights = answer.Flights
+		case o.State == Busy && o.Flights < leastBusy.Flights:
+			leastBusy = o
 		}
+		left = left[rankOf(left, o.by.Node)+1:] // those before it have had their chance
 	}
-	if leastBusy == nil {
+	if leastBusy.State != Busy {
 		return Collected{}, false
 	}
 	turn.Insist = true
-	answer, collected, err := w.callTurn(ctx, *leastBusy, turn, answerTimeout)
-	return collected, err == nil && answer.State == Taken
+	o, err := w.offer(ctx, []commit.Writer{leastBusy.by}, turn)
+	return o.Collected, err == nil && o.State == Taken
 }
 
-// callTurn waits a short time for the answer, and then for as long as collecting may take.
-func (w *Writer) callTurn(ctx context.Context, to commit.Writer, turn Turn, timeout time.Duration) (answer Answer, collected Collected, err error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	defer silence.Stop()
-	collected, err = w.Zone.Turn(ctx, to, turn, func(a Answer) {
-		answer = a
-		silence.Reset(longestCollection + timeout)
+// offered is what came of offering a turn to one ingester.
+type offered struct {
+	by commit.Writer
+	Answer
+	Collected
+}
+
+// offer returns what the first of some ingesters to answer made of a turn.
+func (w *Writer) offer(ctx context.Context, ingesters []commit.Writer, turn Turn) (offered, error) {
+	ctx, cancel := context.WithTimeout(ctx, health.DeadAfter)
+	defer cancel()
+	return health.Ask(ctx, w.turns, ingesters, func(ctx context.Context, to commit.Writer) (o offered, err error) {
+		o.by = to
+		o.Collected, err = w.Zone.Turn(ctx, to, turn, func(a Answer) {
+			o.Answer = a
+			health.Working(ctx)
+		})
+		return o, err
 	})
-	return answer, collected, err
-}
-
-// candidates walks down the ranking. It leaves out the suspects, and skips to this node once too many have been silent.
-type candidates struct {
-	w      *Writer
-	tried  []commit.NodeID
-	peer   commit.Writer
-	silent int
-}
-
-func (w *Writer) candidates() *candidates { return &candidates{w: w} }
-
-func (c *candidates) next() bool {
-	ranking := c.w.Zone.Ranking()
-	i := slices.IndexFunc(ranking, func(p Peer) bool {
-		return (p.Node == c.w.Self || !p.Suspect && c.silent < maxSilent) && !slices.Contains(c.tried, p.Node)
-	})
-	if i < 0 {
-		return false
-	}
-	c.peer = ranking[i].Writer
-	c.tried = append(c.tried, c.peer.Node)
-	if c.silent > 0 {
-		// Nodes fall silent together. While this one is tried, pings find out about the next few at once.
-		for next := i + 1; next < min(len(ranking), Leading); next++ {
-			c.w.Zone.Doubt(ranking[next].Node)
-		}
-	}
-	return true
-}
-
-func (c *candidates) timeout() time.Duration { return answerTimeout << (2 * c.silent) }
-
-func (c *candidates) failed(err error) {
-	if errors.Is(err, context.DeadlineExceeded) {
-		c.silent++
-		c.w.Zone.Doubt(c.peer.Node)
-	}
 }

@@ -15,10 +15,11 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
+	"pail/internal/base/hedge"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -28,13 +29,8 @@ import (
 const (
 	// refuseAfter is how long a write may have waited before new ones are refused.
 	refuseAfter = 6 * time.Second
-	// strictTimeout is how long the store may take before a strict write is refused.
-	strictTimeout = 15 * time.Second
-	// resendAfter is the least time that a flusher has to commit a write before it goes to another too.
-	resendAfter = 300 * time.Millisecond
-	// While their flushers answer, a node may send one batch again in resendShare intervals, and resendBurst at once.
-	resendShare = 20
-	resendBurst = 4
+	// Timeout is how long the store may take before a strict write is refused.
+	Timeout = 15 * time.Second
 	// writeOverhead stands for the memory of a waiting request.
 	writeOverhead = 16 << 10
 )
@@ -59,6 +55,7 @@ type Config struct {
 	Client *bucket.Client
 	Lanes  *commit.Lanes
 	Zone   Zone
+	Health *health.Detector
 	// FlushInterval is the longest time between a zone's turns. See Writer.
 	FlushInterval time.Duration
 	// BufferBytes bounds the memory of the writes that are not yet committed.
@@ -73,7 +70,7 @@ type Config struct {
 // Writer is one node's way into the store. It plays three parts, and every ingester can play each:
 //
 //   - As a sender (sender.go) it queues writes and asks for turns. When a flusher cues it, it hands
-//     them over. Whatever fails or is slow goes back in the queue.
+//     them over. Whatever fails or is slow goes back in the queue (carry.go).
 //   - As the scheduler (turns.go), which is whichever ingester was asked, it gives
 //     each turn to the first in the zone's ranking that is not still uploading.
 //   - As a flusher (flush.go) it cues the senders, and commits what it is handed.
@@ -87,6 +84,10 @@ type Writer struct {
 	losers losers
 	meter  meter
 	tasks  sync.WaitGroup
+	// The kinds of call that go to another ingester if need be.
+	asks, turns, commits *health.Kind
+	// resends is the budget of the zone, since a write that is sent again goes to whichever flusher has the next turn.
+	resends hedge.Budget
 
 	mu       sync.Mutex
 	queue    []*write // for the next turn, the oldest first
@@ -95,9 +96,6 @@ type Writer struct {
 	used     int64
 	freed    round.Broadcast
 	draining bool
-	// usual is about how long a flusher takes to commit this node's writes.
-	usual   time.Duration
-	resends *rate.Limiter
 
 	sender     sender
 	schedule   schedule
@@ -122,14 +120,7 @@ type write struct {
 	err  error
 }
 
-func (wr *write) finished() bool {
-	select {
-	case <-wr.done:
-		return true
-	default:
-		return false
-	}
-}
+func (wr *write) finished() bool { return closed(wr.done) }
 
 // held is the memory of a write: once as chunks, and once as a segment or a message.
 func (wr *write) held() int64 { return 2*wr.size + writeOverhead }
@@ -138,7 +129,9 @@ func (wr *write) held() int64 { return 2*wr.size + writeOverhead }
 func NewWriter(life context.Context, cfg Config) *Writer {
 	w := &Writer{Config: cfg, life: life}
 	w.meter = newMeter(w)
-	w.resends = rate.NewLimiter(rate.Every(resendShare*cfg.FlushInterval), resendBurst)
+	w.asks = cfg.Health.Kind("ask", answerWithin)
+	w.turns = cfg.Health.Kind("turn", answerWithin).OnlyAlive()
+	w.commits = cfg.Health.Kind("commit", stuckAfter)
 	w.schedule.senders = map[commit.NodeID]time.Time{}
 	return w
 }
@@ -197,7 +190,7 @@ func (w *Writer) add(rows segment.Slice) (*write, error) {
 // await gives a write up when its caller does. It is then not sent again.
 func (w *Writer) await(ctx context.Context, wr *write) (commit.ID, error) {
 	err := errSlow
-	if !round.Wait(ctx, wr.done, strictTimeout) {
+	if !round.Wait(ctx, wr.done, Timeout) {
 		err = context.Cause(ctx)
 	}
 	w.mu.Lock()
@@ -265,80 +258,6 @@ type batch struct {
 	writes []*write
 	rows   segment.Slice
 	size   int64
-}
-
-// carry has a flusher commit a batch, by calling store. If that fails, the writes are queued
-// again. So are this node's own if it is slow, and then the first commit counts. w.mu must be held.
-func (w *Writer) carry(b batch, flusher commit.NodeID, store func(context.Context) (commit.ID, error)) {
-	began := time.Now()
-	ended := make(chan struct{})
-	timeout := max(resendAfter, w.usual*5/2)
-	w.tasks.Go(func() {
-		for !closedWithin(ended, timeout) && !w.resend(b, flusher) {
-			timeout = resendAfter
-		}
-	})
-	w.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(w.life, strictTimeout+w.FlushInterval) // so that its writes time out first
-		defer cancel()
-		id, err := store(ctx)
-		close(ended)
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		if err == nil {
-			w.usual += (min(time.Since(began), 4*max(w.usual, resendAfter)) - w.usual) / 8
-		}
-		for _, wr := range b.writes {
-			if err == nil {
-				w.finish(wr, id, nil)
-			}
-			w.enqueue(wr)
-			w.release(wr)
-		}
-	})
-}
-
-func closedWithin(done <-chan struct{}, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-done:
-		return true
-	case <-timer.C:
-		return false
-	}
-}
-
-// resend queues the writes of a slow batch again, and reports whether it did. While its flusher
-// answers there is a budget, because when all are slow, resends would take what first attempts need.
-func (w *Writer) resend(b batch, flusher commit.NodeID) bool {
-	w.Zone.Doubt(flusher)
-	ranking := w.Zone.Ranking()
-	answers := slices.ContainsFunc(ranking, func(p Peer) bool { return p.Node == flusher })
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	own := slices.DeleteFunc(slices.Clone(b.writes), func(wr *write) bool { return wr.handed || wr.finished() })
-	switch {
-	case len(own) == 0:
-		return true
-	case !answers:
-	case len(ranking) == 1 || !w.resends.Allow():
-		return false
-	}
-	for _, wr := range own {
-		w.enqueue(wr)
-		w.meter.resentWrites.Inc()
-	}
-	return true
-}
-
-// handTo sends the queue to another ingester, and reports whether there was anything in it. w.mu must be held.
-func (w *Writer) handTo(to commit.Writer, maxBytes int64) bool {
-	b := w.dequeue(maxBytes)
-	if len(b.writes) > 0 {
-		w.carry(b, to.Node, func(ctx context.Context) (commit.ID, error) { return w.Zone.Hand(ctx, to, b.rows) })
-	}
-	return len(b.writes) > 0
 }
 
 // Room returns the error that a write would get now, so that it need not be decoded first.

@@ -11,26 +11,17 @@ import (
 // Zone is the ingesters that share their flushes. Each call runs the Writer's method of
 // that name on another node, or on this one. No call is needed for a write to be safe.
 type Zone interface {
-	// Ranking returns those that are not known to be down, in an order on which all
+	// Ranking returns those that are not dead, in an order on which all
 	// that know the same members agree. It always holds this node, and must not be changed.
-	Ranking() []Peer
+	Ranking() []commit.Writer
 	// Listed reports whether the others know of this node, and so it of them.
 	Listed() bool
-	// Doubt says that a peer was slow to answer.
-	Doubt(commit.NodeID)
 
 	Ask(ctx context.Context, to commit.Writer) (sinceTurn time.Duration, err error)
 	Turn(ctx context.Context, to commit.Writer, turn Turn, answered func(Answer)) (Collected, error)
 	Cue(ctx context.Context, to commit.Writer, cue Cue) (Cued, error)
-	// Hand calls Writer.Take.
-	Hand(ctx context.Context, to commit.Writer, rows segment.Slice) (commit.ID, error)
-}
-
-// Peer is one ingester of a zone.
-type Peer struct {
-	commit.Writer
-	// Suspect means that it was slow to answer, and has not answered promptly since.
-	Suspect bool
+	// Hand calls Writer.Take, and received if that takes longer than ReceiptAfter.
+	Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (commit.ID, error)
 }
 
 // Turn is the scheduler's offer of the next flush.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/health"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -33,16 +34,19 @@ type testZone struct {
 // member is one of them. It is the Zone of its Writer.
 type member struct {
 	*Writer
-	zone    *testZone
-	paused  atomic.Bool
-	doubted sync.Map // by commit.NodeID
+	zone   *testZone
+	paused atomic.Bool
 }
 
 func (z *testZone) add(life context.Context, client *bucket.Client, interval time.Duration, buffer int64) *member {
 	m := &member{zone: z}
 	self := commit.Writer{Node: commit.NodeID(len(z.members) + 1)}
+	detector := health.NewDetector(self.Node, func(ctx context.Context, to commit.Writer) error {
+		return link{m}.send(ctx, to, func(*Writer) error { return nil })
+	}, nil)
+	go detector.Run(life)
 	m.Writer = NewWriter(life, Config{
-		Self: self.Node, Zone: link{m}, Client: client, Lanes: commit.NewLanes(life, client, self, rand.Uint64),
+		Self: self.Node, Health: detector, Zone: link{m}, Client: client, Lanes: commit.NewLanes(life, client, self, rand.Uint64),
 		FlushInterval: interval, BufferBytes: buffer, Log: slog.New(slog.DiscardHandler),
 	})
 	z.members = append(z.members, m)
@@ -51,20 +55,23 @@ func (z *testZone) add(life context.Context, client *bucket.Client, interval tim
 
 type link struct{ from *member }
 
-func (l link) Ranking() (ranking []Peer) {
+func (l link) Ranking() (ranking []commit.Writer) {
 	for _, m := range l.from.zone.members {
-		_, doubted := l.from.doubted.Load(m.Self)
-		ranking = append(ranking, Peer{commit.Writer{Node: m.Self}, doubted && m.paused.Load()})
+		if l.from.Health.State(m.Self) != health.Dead {
+			ranking = append(ranking, commit.Writer{Node: m.Self})
+		}
 	}
 	return ranking
 }
 
 func (l link) Listed() bool { return true }
 
-func (l link) Doubt(node commit.NodeID) { l.from.doubted.Store(node, true) }
-
-// call runs work on a member, unless either end is paused before or after.
 func (l link) call(ctx context.Context, to commit.Writer, work func(*Writer) error) error {
+	return l.from.Health.Call(ctx, to, func(ctx context.Context) error { return l.send(ctx, to, work) })
+}
+
+// send runs work on a member, unless either end is paused before or after.
+func (l link) send(ctx context.Context, to commit.Writer, work func(*Writer) error) error {
 	m := l.from.zone.members[to.Node-1]
 	if m == l.from {
 		return work(m.Writer)
@@ -110,8 +117,9 @@ func (l link) Cue(ctx context.Context, to commit.Writer, cue Cue) (cued Cued, er
 	return cued, nil
 }
 
-func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice) (id commit.ID, err error) {
+func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (id commit.ID, err error) {
 	err = l.call(ctx, to, func(w *Writer) error {
+		defer time.AfterFunc(ReceiptAfter, received).Stop()
 		id, err = w.Take(ctx, l.from.Self, rows)
 		return err
 	})

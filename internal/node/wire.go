@@ -84,7 +84,7 @@ func (n *Node) wireIngest() {
 		return signal.Pack(signals[kind], chunks, n.Cuts(kind))
 	}
 	n.roles.Writer = ingest.NewWriter(n.life, ingest.Config{
-		Self: n.id, Zone: n.cluster.Ingesters(),
+		Self: n.id, Zone: n.cluster.Ingesters(), Health: n.cluster.Health,
 		Client: n.client, Lanes: n.lanes, FlushInterval: n.cfg.FlushInterval, BufferBytes: n.cfg.bufferBytes(),
 		Pack: pack, Feed: n.cluster, Log: n.cfg.Log, Registerer: n.cfg.Registerer,
 	})

@@ -130,6 +130,55 @@ func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15, 0}
 }
 
+type Scanned_Outcome int32
+
+const (
+	Scanned_ANSWERED  Scanned_Outcome = 0
+	Scanned_OVERTAKEN Scanned_Outcome = 1
+	Scanned_BEHIND    Scanned_Outcome = 2
+)
+
+// Enum value maps for Scanned_Outcome.
+var (
+	Scanned_Outcome_name = map[int32]string{
+		0: "ANSWERED",
+		1: "OVERTAKEN",
+		2: "BEHIND",
+	}
+	Scanned_Outcome_value = map[string]int32{
+		"ANSWERED":  0,
+		"OVERTAKEN": 1,
+		"BEHIND":    2,
+	}
+)
+
+func (x Scanned_Outcome) Enum() *Scanned_Outcome {
+	p := new(Scanned_Outcome)
+	*p = x
+	return p
+}
+
+func (x Scanned_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Scanned_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_calls_calls_proto_enumTypes[2].Descriptor()
+}
+
+func (Scanned_Outcome) Type() protoreflect.EnumType {
+	return &file_internal_cluster_calls_calls_proto_enumTypes[2]
+}
+
+func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Scanned_Outcome.Descriptor instead.
+func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1175,6 +1224,197 @@ func (x *Vitals) GetCpuSeconds() float64 {
 	return 0
 }
 
+// Scan is shard.Request. It is answered with Scanned, and before that with an empty reply if it has been running for a while.
+type Scan struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Keys   *Range                 `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
+	// In the encoding of catalog.Snapshot.
+	Snapshot           []byte `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	TimeoutNanoseconds int64  `protobuf:"varint,4,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
+	Body               []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	// These are sched.Read.
+	Payer         []byte `protobuf:"bytes,6,opt,name=payer,proto3" json:"payer,omitempty"`
+	Long          bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
+	MaxBytes      int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scan) Reset() {
+	*x = Scan{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scan) ProtoMessage() {}
+
+func (x *Scan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scan.ProtoReflect.Descriptor instead.
+func (*Scan) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Scan) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *Scan) GetKeys() *Range {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Scan) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Scan) GetTimeoutNanoseconds() int64 {
+	if x != nil {
+		return x.TimeoutNanoseconds
+	}
+	return 0
+}
+
+func (x *Scan) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *Scan) GetPayer() []byte {
+	if x != nil {
+		return x.Payer
+	}
+	return nil
+}
+
+func (x *Scan) GetLong() bool {
+	if x != nil {
+		return x.Long
+	}
+	return false
+}
+
+func (x *Scan) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// Scanned is followed by the signal's own reply, if the outcome is ANSWERED.
+type Scanned struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Outcome Scanned_Outcome        `protobuf:"varint,1,opt,name=outcome,proto3,enum=pail.calls.Scanned_Outcome" json:"outcome,omitempty"`
+	// If it is BEHIND: what the replica has, in the encoding of commit.Frontier, and why no more.
+	Has    []byte `protobuf:"bytes,2,opt,name=has,proto3" json:"has,omitempty"`
+	Reason []byte `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// How many other scans the node had under way.
+	Scans int64 `protobuf:"varint,4,opt,name=scans,proto3" json:"scans,omitempty"`
+	// These are sched.Usage.
+	CpuNanoseconds   int64 `protobuf:"varint,5,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
+	DelayNanoseconds int64 `protobuf:"varint,6,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Scanned) Reset() {
+	*x = Scanned{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scanned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scanned) ProtoMessage() {}
+
+func (x *Scanned) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
+func (*Scanned) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Scanned) GetOutcome() Scanned_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return Scanned_ANSWERED
+}
+
+func (x *Scanned) GetHas() []byte {
+	if x != nil {
+		return x.Has
+	}
+	return nil
+}
+
+func (x *Scanned) GetReason() []byte {
+	if x != nil {
+		return x.Reason
+	}
+	return nil
+}
+
+func (x *Scanned) GetScans() int64 {
+	if x != nil {
+		return x.Scans
+	}
+	return 0
+}
+
+func (x *Scanned) GetCpuNanoseconds() int64 {
+	if x != nil {
+		return x.CpuNanoseconds
+	}
+	return 0
+}
+
+func (x *Scanned) GetDelayNanoseconds() int64 {
+	if x != nil {
+		return x.DelayNanoseconds
+	}
+	return 0
+}
+
 var File_internal_cluster_calls_calls_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_calls_calls_proto_rawDesc = "" +
@@ -1266,7 +1506,28 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fBucketPutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x14\n" +
-	"\x12_proof_age_secondsB\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
+	"\x12_proof_age_seconds\"\xed\x01\n" +
+	"\x04Scan\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
+	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
+	"\bsnapshot\x18\x03 \x01(\fR\bsnapshot\x12/\n" +
+	"\x13timeout_nanoseconds\x18\x04 \x01(\x03R\x12timeoutNanoseconds\x12\x12\n" +
+	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
+	"\x05payer\x18\x06 \x01(\fR\x05payer\x12\x12\n" +
+	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
+	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\"\x8a\x02\n" +
+	"\aScanned\x125\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
+	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\fR\x06reason\x12\x14\n" +
+	"\x05scans\x18\x04 \x01(\x03R\x05scans\x12'\n" +
+	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12+\n" +
+	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\"2\n" +
+	"\aOutcome\x12\f\n" +
+	"\bANSWERED\x10\x00\x12\r\n" +
+	"\tOVERTAKEN\x10\x01\x12\n" +
+	"\n" +
+	"\x06BEHIND\x10\x02B\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
 
 var (
 	file_internal_cluster_calls_calls_proto_rawDescOnce sync.Once
@@ -1280,48 +1541,53 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_calls_calls_proto_rawDescData
 }
 
-var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
-	(Answer_State)(0), // 0: pail.calls.Answer.State
-	(Borrow_Which)(0), // 1: pail.calls.Borrow.Which
-	(*Empty)(nil),     // 2: pail.calls.Empty
-	(*Node)(nil),      // 3: pail.calls.Node
-	(*Commit)(nil),    // 4: pail.calls.Commit
-	(*Range)(nil),     // 5: pail.calls.Range
-	(*Write)(nil),     // 6: pail.calls.Write
-	(*Ask)(nil),       // 7: pail.calls.Ask
-	(*Asked)(nil),     // 8: pail.calls.Asked
-	(*Turn)(nil),      // 9: pail.calls.Turn
-	(*Answer)(nil),    // 10: pail.calls.Answer
-	(*Cue)(nil),       // 11: pail.calls.Cue
-	(*Cued)(nil),      // 12: pail.calls.Cued
-	(*Announce)(nil),  // 13: pail.calls.Announce
-	(*Announced)(nil), // 14: pail.calls.Announced
-	(*Settle)(nil),    // 15: pail.calls.Settle
-	(*Fetch)(nil),     // 16: pail.calls.Fetch
-	(*Borrow)(nil),    // 17: pail.calls.Borrow
-	(*Proof)(nil),     // 18: pail.calls.Proof
-	(*Vitals)(nil),    // 19: pail.calls.Vitals
-	nil,               // 20: pail.calls.Vitals.AcknowledgementsEntry
-	nil,               // 21: pail.calls.Vitals.BucketPutsEntry
+	(Answer_State)(0),    // 0: pail.calls.Answer.State
+	(Borrow_Which)(0),    // 1: pail.calls.Borrow.Which
+	(Scanned_Outcome)(0), // 2: pail.calls.Scanned.Outcome
+	(*Empty)(nil),        // 3: pail.calls.Empty
+	(*Node)(nil),         // 4: pail.calls.Node
+	(*Commit)(nil),       // 5: pail.calls.Commit
+	(*Range)(nil),        // 6: pail.calls.Range
+	(*Write)(nil),        // 7: pail.calls.Write
+	(*Ask)(nil),          // 8: pail.calls.Ask
+	(*Asked)(nil),        // 9: pail.calls.Asked
+	(*Turn)(nil),         // 10: pail.calls.Turn
+	(*Answer)(nil),       // 11: pail.calls.Answer
+	(*Cue)(nil),          // 12: pail.calls.Cue
+	(*Cued)(nil),         // 13: pail.calls.Cued
+	(*Announce)(nil),     // 14: pail.calls.Announce
+	(*Announced)(nil),    // 15: pail.calls.Announced
+	(*Settle)(nil),       // 16: pail.calls.Settle
+	(*Fetch)(nil),        // 17: pail.calls.Fetch
+	(*Borrow)(nil),       // 18: pail.calls.Borrow
+	(*Proof)(nil),        // 19: pail.calls.Proof
+	(*Vitals)(nil),       // 20: pail.calls.Vitals
+	(*Scan)(nil),         // 21: pail.calls.Scan
+	(*Scanned)(nil),      // 22: pail.calls.Scanned
+	nil,                  // 23: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                  // 24: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	0,  // 0: pail.calls.Answer.state:type_name -> pail.calls.Answer.State
-	3,  // 1: pail.calls.Cue.flusher:type_name -> pail.calls.Node
-	4,  // 2: pail.calls.Announce.commit:type_name -> pail.calls.Commit
-	3,  // 3: pail.calls.Announce.flusher:type_name -> pail.calls.Node
-	4,  // 4: pail.calls.Settle.commit:type_name -> pail.calls.Commit
-	4,  // 5: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
-	5,  // 6: pail.calls.Fetch.want:type_name -> pail.calls.Range
+	4,  // 1: pail.calls.Cue.flusher:type_name -> pail.calls.Node
+	5,  // 2: pail.calls.Announce.commit:type_name -> pail.calls.Commit
+	4,  // 3: pail.calls.Announce.flusher:type_name -> pail.calls.Node
+	5,  // 4: pail.calls.Settle.commit:type_name -> pail.calls.Commit
+	5,  // 5: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
+	6,  // 6: pail.calls.Fetch.want:type_name -> pail.calls.Range
 	1,  // 7: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	20, // 8: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	21, // 9: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	23, // 8: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	24, // 9: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	6,  // 10: pail.calls.Scan.keys:type_name -> pail.calls.Range
+	2,  // 11: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_calls_calls_proto_init() }
@@ -1335,8 +1601,8 @@ func file_internal_cluster_calls_calls_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   20,
+			NumEnums:      3,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

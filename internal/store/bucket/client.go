@@ -37,6 +37,8 @@ type Client struct {
 	undeleted prometheus.Counter
 	open      context.Context // the parent of every attempt
 	close     context.CancelFunc
+	// readHung is when a read last seemed to hang, and readAnswered when one was last answered.
+	readHung, readAnswered atomic.Pointer[time.Time]
 }
 
 // NewClient returns a Client of b.
@@ -106,10 +108,17 @@ func (c *Client) get(key string, opt GetOptions) attempt[Object] {
 		start := time.Now()
 		object, err := c.bucket.Get(ctx, key, opt)
 		if definite(err) {
+			c.readAnswered.Store(new(time.Now()))
 			c.readers[opt.Load].answered(time.Since(start), int64(len(object.Data)))
 		}
 		return object, int64(len(object.Data)), err
 	}
+}
+
+// ReadsHang reports whether some reads are overdue, and none has been answered for as long.
+func (c *Client) ReadsHang() bool {
+	within := func(t *time.Time, d time.Duration) bool { return t != nil && time.Since(*t) < d }
+	return within(c.readHung.Load(), 2*patience(0)) && !within(c.readAnswered.Load(), patience(0))
 }
 
 // List returns the first page of the keys that start with prefix and sort after `after`.

@@ -33,7 +33,7 @@ func (p *pace) plan(wanted int, size int64) (copies int, apart time.Duration) {
 	}
 	p.luck.calls++
 	if p.luck.shared > 0.5 && p.luck.calls%probeEvery != 0 {
-		apart = p.smallPut / 2
+		apart = p.smallPut() / 2
 	}
 	return min(wanted, maxInFlight), apart
 }

@@ -66,7 +66,7 @@ func race[T any](ctx context.Context, c *Client, what call, next func() attempt[
 	r := racer[T]{client: c, call: what, next: next, outcomes: make(chan outcome[T]), over: make(chan struct{})}
 	r.single = r.single || c.noHedging
 	defer close(r.over)
-	c.pace.earn()
+	c.pace.budget.Earn()
 	r.begin()
 	timer := time.NewTimer(r.wait())
 	defer timer.Stop()
@@ -81,6 +81,9 @@ func race[T any](ctx context.Context, c *Client, what call, next func() attempt[
 			return none, what.gaveUp(c.open.Err(), r.failure)
 		case <-timer.C:
 			c.watch.waiting(state, what, r.failure)
+			if what.op == opGet && time.Since(state.began) >= patience(what.size) {
+				c.readHung.Store(new(time.Now()))
+			}
 			r.tick()
 			timer.Reset(r.wait())
 		case o := <-r.outcomes:
@@ -175,7 +178,7 @@ func (r *racer[T]) tick() {
 		r.copiesLeft--
 		r.launch()
 	case time.Since(r.launched) >= r.client.pace.hangsAfter(r.op, r.size) && r.among.mayProbe(),
-		len(r.flights) < r.mostInFlight() && !errors.Is(r.failure, ErrSlowDown) && r.client.pace.spend():
+		len(r.flights) < r.mostInFlight() && !errors.Is(r.failure, ErrSlowDown) && r.client.pace.budget.Spend():
 		r.client.meters[r.op].hedges.Inc()
 		r.launch()
 	}
@@ -183,7 +186,8 @@ func (r *racer[T]) tick() {
 
 // failed notes a failure and returns the backoff.
 func (r *racer[T]) failed(err error) time.Duration {
-	r.failure, r.retry = err, true
+	r.failure = err
+	r.retry = true
 	r.failures++
 	return r.client.pace.backoff(r.failures, errors.Is(err, ErrSlowDown))
 }
@@ -196,8 +200,10 @@ func (r *racer[T]) launch() {
 		r.flights = slices.Delete(r.flights, 1, 2)
 	}
 	ctx, cancel := context.WithTimeout(r.client.open, attemptTimeout(r.size))
-	f, try := &flight{cancel}, r.next()
-	r.flights, r.launched = append(r.flights, f), time.Now()
+	f := &flight{cancel}
+	try := r.next()
+	r.flights = append(r.flights, f)
+	r.launched = time.Now()
 	pair := r.pair
 	uploaded := func(bool) {}
 	if r.op == opPut && r.size >= largePut {

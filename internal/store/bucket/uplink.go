@@ -51,7 +51,7 @@ func (p *pace) uploading(size int64) (ended func(answered bool)) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if answered {
-			excess := time.Since(began) - p.smallPut - transferTime(size, usualSpeed)
+			excess := time.Since(began) - p.smallPut() - transferTime(size, usualSpeed)
 			p.uplink.observe(size, excess, float64(sharersThen+p.uplink.sharers)/2)
 		}
 		p.uplink.sharers--
@@ -60,7 +60,7 @@ func (p *pace) uploading(size int64) (ended func(answered bool)) {
 
 // isNarrow reports whether the link may add more to a put than the store's luck could save. p.mu must be held.
 func (p *pace) isNarrow(size int64) bool {
-	return size >= largePut && (p.uplink.seen == 0 || p.uplink.delay(size) > p.delays[opPut]/4)
+	return size >= largePut && (p.uplink.seen == 0 || p.uplink.delay(size) > p.latencies[opPut].Late()/4)
 }
 
 // narrow is isNarrow for any call.

@@ -1,0 +1,35 @@
+package cluster
+
+import (
+	"pail/internal/health"
+	"pail/internal/ingest"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// kinds are the calls that may go to more than one node.
+type kinds struct {
+	scan, fetchNew, fetchOld, forward, claim *health.Kind
+}
+
+// newKinds hedges a scan as soon as it is late. A second attempt at the others costs a
+// request to the bucket or an inexact limit, so they have at least as long as a ping.
+func newKinds(d *health.Detector) kinds {
+	return kinds{
+		scan:     d.Kind("scan", 2*signAfter),
+		fetchNew: d.Kind("fetch_new", health.SuspectAfter).OnlyAlive(),
+		fetchOld: d.Kind("fetch_old", health.SuspectAfter).OnlyAlive(),
+		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
+		claim:    d.Kind("claim", health.SuspectAfter),
+	}
+}
+
+// peers returns the members, in order, that pass a test and are in no worse a state than worst.
+func (c *Cluster) peers(worst health.State, test func(catalog.Member) bool) (found []commit.Writer) {
+	for _, m := range c.members() {
+		if test(m) && c.Health.State(m.Node) <= worst {
+			found = append(found, m.Writer)
+		}
+	}
+	return found
+}

@@ -1,0 +1,142 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/base/round"
+	"pail/internal/health"
+	"pail/internal/store/commit"
+)
+
+const (
+	// ReceiptAfter is how long a flusher holds a hand-over before it says that it has it. Most are committed by then.
+	ReceiptAfter = stuckAfter * 2 / 3
+	// maxLost is how many hand-overs in a row may fail to arrive before a sender flushes by itself.
+	maxLost = 3
+)
+
+// carrier commits a batch. If that takes long, it calls received once the flusher has the rows.
+type carrier func(ctx context.Context, received func()) (commit.ID, error)
+
+// handTo sends the queue to another ingester, and reports whether there was anything in it. w.mu must be held.
+func (w *Writer) handTo(to commit.Writer, maxBytes int64) bool {
+	b := w.dequeue(maxBytes)
+	if len(b.writes) == 0 {
+		return false
+	}
+	w.carry(b, to, func(ctx context.Context, received func()) (commit.ID, error) {
+		return w.Zone.Hand(ctx, to, b.rows, received)
+	})
+	return true
+}
+
+// trip is one batch on its way to being committed by one flusher.
+type trip struct {
+	batch
+	flusher  commit.Writer
+	began    time.Time
+	received atomic.Bool
+	ended    chan struct{}
+}
+
+// carry has a flusher commit a batch. If that fails, the writes are queued again. So are
+// this node's own if it is late, and then the first commit counts. w.mu must be held.
+func (w *Writer) carry(b batch, flusher commit.Writer, store carrier) {
+	t := &trip{batch: b, flusher: flusher, began: time.Now(), ended: make(chan struct{})}
+	w.tasks.Go(func() { w.resendIfLate(t) })
+	w.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(w.life, Timeout+w.FlushInterval) // so that its writes time out first
+		defer cancel()
+		id, err := store(ctx, func() { t.received.Store(true) })
+		close(t.ended)
+		if err == nil {
+			w.commits.Latency.Observe(time.Since(t.began))
+		} else {
+			w.commits.Count(health.Failed)
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if ctx.Err() == nil {
+			w.noteHandOver(t, !errors.Is(err, health.ErrUnreachable))
+		}
+		for _, wr := range b.writes {
+			if err == nil {
+				w.finish(wr, id, nil)
+			}
+			w.enqueue(wr)
+			w.release(wr)
+		}
+	})
+}
+
+// resendIfLate waits until a batch has ended or is queued again. One is late only at well over the
+// median, since it is many puts' bytes, and each of those has been hedged already.
+func (w *Writer) resendIfLate(t *trip) {
+	wait := max(stuckAfter, w.commits.Latency.Median()*5/2)
+	for round.Wait(w.life, t.ended, wait) && !closed(t.ended) {
+		if w.resend(t) {
+			return
+		}
+		wait = stuckAfter
+	}
+}
+
+// resend queues the writes of a late batch again, and reports whether that is done with. While its
+// flusher is alive there is a budget, because when all are slow, resends would take what first attempts need.
+func (w *Writer) resend(t *trip) bool {
+	alone := len(w.Zone.Ranking()) == 1
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	own := slices.DeleteFunc(slices.Clone(t.writes), func(wr *write) bool { return wr.handed || wr.finished() })
+	switch {
+	case len(own) == 0:
+		return true
+	case w.Health.State(t.flusher.Node) != health.Alive:
+		w.commits.Count(health.Suspected)
+	case alone:
+		return false
+	case w.resends.Spend():
+		w.commits.Count(health.Late)
+	default:
+		w.commits.Count(health.Denied)
+		return false
+	}
+	w.noteHandOver(t, false)
+	for _, wr := range own {
+		w.enqueue(wr)
+		w.meter.resentWrites.Inc()
+	}
+	return true
+}
+
+// noteHandOver learns whether this node's rows reach the flushers, which cues and pings do not show. If they do
+// not, it flushes by itself for a while, and then tries one hand-over again. w.mu must be held.
+func (w *Writer) noteHandOver(t *trip, answered bool) {
+	s := &w.sender
+	switch {
+	case t.flusher.Node == w.Self:
+	case answered || t.received.Load():
+		s.lost = 0
+	case t.began.After(s.lastLost): // those that were lost together, as when flushers die, count once
+		s.lost++
+		s.lastLost = time.Now()
+		if s.lost >= maxLost {
+			s.aloneUntil = time.Now().Add(health.DeadAfter)
+			s.cuesLeft = 0
+			s.left.Notify()
+		}
+	}
+}
+
+func closed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
