@@ -185,7 +185,7 @@ func (a *asking[T]) hedge(ctx context.Context, why Reason) {
 	p := a.best()
 	switch {
 	case p == nil:
-	case p.budget.Spend():
+	case p.budget.Spend(1):
 		a.Count(why)
 		a.start(ctx, p, paid)
 	default:
@@ -208,7 +208,7 @@ func (a *asking[T]) failed(ctx context.Context, at *attempt[T]) {
 	case unreachable: // no work was done, so none is added
 		a.Count(Failed)
 		a.start(ctx, p, free)
-	case p.budget.Spend():
+	case p.budget.Spend(1):
 		p.budget.Add(1)
 		a.Count(Failed)
 		a.start(ctx, p, paidIfItFails)

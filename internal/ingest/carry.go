@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"pail/internal/base/hedge"
 	"pail/internal/base/round"
 	"pail/internal/health"
 	"pail/internal/store/commit"
@@ -87,6 +88,7 @@ func (w *Writer) resendIfLate(t *trip) {
 
 // resend queues the writes of a late batch again, and reports whether that is done with. While its
 // flusher is alive there is a budget, because when all are slow, resends would take what first attempts need.
+// The longer a batch takes to go up, the more it costs.
 func (w *Writer) resend(t *trip) bool {
 	alone := len(w.Zone.Ranking()) == 1
 	w.mu.Lock()
@@ -99,7 +101,7 @@ func (w *Writer) resend(t *trip) bool {
 		w.commits.Count(health.Suspected)
 	case alone:
 		return false
-	case w.resends.Spend():
+	case w.resends.Spend(1 + float64(w.uploadTime(t.size))/float64(hedge.Soonest)):
 		w.commits.Count(health.Late)
 	default:
 		w.commits.Count(health.Denied)

@@ -64,8 +64,13 @@ func (w *Writer) Turn(turn Turn, answered func(Answer)) Collected {
 	if len(b.writes) > 0 {
 		w.fly(b)
 	}
+	return Collected{w.uploadTime(b.size), slices.Clone(c.left)}
+}
+
+// uploadTime returns how long some bytes take on this node's link.
+func (w *Writer) uploadTime(bytes int64) time.Duration {
 	speed, _ := w.Client.UploadSpeed()
-	return Collected{time.Duration(float64(b.size) / speed * float64(time.Second)), slices.Clone(c.left)}
+	return time.Duration(float64(bytes) / speed * float64(time.Second))
 }
 
 // fullBatch returns the size at which a segment is full.

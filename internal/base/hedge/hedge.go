@@ -88,16 +88,17 @@ func (b *Budget) Add(attempts float64) {
 	b.spent = min(max(b.spent-attempts, 0), Burst)
 }
 
-// Spend takes one attempt, and reports whether there was one.
-func (b *Budget) Spend() bool {
+// Spend takes some attempts, or at most Burst, and reports whether there were as many.
+func (b *Budget) Spend(attempts float64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := time.Now()
 	b.spent = max(b.spent-now.Sub(b.updated).Seconds(), 0)
 	b.updated = now
-	if b.spent > Burst-1 {
+	attempts = min(attempts, Burst)
+	if b.spent+attempts > Burst {
 		return false
 	}
-	b.spent++
+	b.spent += attempts
 	return true
 }

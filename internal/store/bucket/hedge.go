@@ -178,7 +178,7 @@ func (r *racer[T]) tick() {
 		r.copiesLeft--
 		r.launch()
 	case time.Since(r.launched) >= r.client.pace.hangsAfter(r.op, r.size) && r.among.mayProbe(),
-		len(r.flights) < r.mostInFlight() && !errors.Is(r.failure, ErrSlowDown) && r.client.pace.budget.Spend():
+		len(r.flights) < r.mostInFlight() && !errors.Is(r.failure, ErrSlowDown) && r.client.pace.budget.Spend(1):
 		r.client.meters[r.op].hedges.Inc()
 		r.launch()
 	}
