@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"pail/internal/base/hedge"
 	"pail/internal/base/round"
 	"pail/internal/health"
 	"pail/internal/store/commit"
@@ -77,6 +76,8 @@ func (w *Writer) carry(b batch, flusher commit.Writer, store carrier) {
 // resendIfLate waits until a batch has ended or is queued again. One is late only at well over the
 // median, since it is many puts' bytes, and each of those has been hedged already.
 func (w *Writer) resendIfLate(t *trip) {
+	w.trips.Add(1)
+	defer w.trips.Add(-1)
 	wait := max(stuckAfter, w.commits.Latency.Median()*5/2)
 	for round.Wait(w.life, t.ended, wait) && !closed(t.ended) {
 		if w.resend(t) {
@@ -88,7 +89,7 @@ func (w *Writer) resendIfLate(t *trip) {
 
 // resend queues the writes of a late batch again, and reports whether that is done with. While its
 // flusher is alive there is a budget, because when all are slow, resends would take what first attempts need.
-// The longer a batch takes to go up, the more it costs.
+// So a resend costs as many attempts as there are batches under way.
 func (w *Writer) resend(t *trip) bool {
 	alone := len(w.Zone.Ranking()) == 1
 	w.mu.Lock()
@@ -101,7 +102,7 @@ func (w *Writer) resend(t *trip) bool {
 		w.commits.Count(health.Suspected)
 	case alone:
 		return false
-	case w.resends.Spend(1 + float64(w.uploadTime(t.size))/float64(hedge.Soonest)):
+	case w.resends.Spend(float64(w.trips.Load())):
 		w.commits.Count(health.Late)
 	default:
 		w.commits.Count(health.Denied)

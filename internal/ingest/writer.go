@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +89,7 @@ type Writer struct {
 	asks, turns, commits *health.Kind
 	// resends is the budget of the zone, since a write that is sent again goes to whichever flusher has the next turn.
 	resends hedge.Budget
+	trips   atomic.Int64 // under way, and not sent again
 
 	mu       sync.Mutex
 	queue    []*write // for the next turn, the oldest first

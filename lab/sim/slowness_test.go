@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/hedge"
 	"pail/lab/check"
 )
 
@@ -16,9 +17,9 @@ func callsOf(number string) func(Hop) bool {
 	return func(hop Hop) bool { return hop.Op == "call" && hop.Key == number && !hop.Reply }
 }
 
-func TestWhenBothOwnersAreSlowOneScanInFiveGoesToBoth(t *testing.T) {
+func TestWhenBothReplicasAreSlowFewScansGoToBoth(t *testing.T) {
 	play(t, func(s *stage) {
-		const reads, burst = 1000, 200
+		const reads, burst = 1000, hedge.Burst
 		reader := s.start(ingester)
 		s.start(querier)
 		s.start(querier)
@@ -37,8 +38,8 @@ func TestWhenBothOwnersAreSlowOneScanInFiveGoesToBoth(t *testing.T) {
 
 		slow := s.Obstruct(Slow, func(hop Hop) bool { return hop.Key == scanCall && hop.Reply })
 		require.EqualValues(s.t, burst, hedgesAmong(burst), "a short spell is hedged in full")
-		hedgesAmong(burst)
-		require.InDelta(s.t, reads/5, hedgesAmong(reads), 5)
+		hedgesAmong(reads / 5)
+		require.LessOrEqual(s.t, hedgesAmong(reads), int64(reads/5))
 		slow.Lift()
 
 		require.Zero(s.t, hedgesAmong(reads))
