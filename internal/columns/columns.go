@@ -6,7 +6,7 @@
 // the unit of reading, and a signal sizes its groups to suit. Any Parquet reader
 // can read these files, but this package reads only its own.
 //
-// Nothing here starts a goroutine or panics on bad input. A file that cannot be
+// Only a Pipeline starts goroutines. Nothing panics on bad input: a file that cannot be
 // decoded gives a refusal.Damaged error.
 package columns
 

@@ -13,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"pail/internal/base/refusal"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -257,5 +258,5 @@ func (c *Cursor) Next(ctx context.Context) (p Pages, ok bool, err error) {
 		}
 	}
 	p, c.ready = c.ready[0], c.ready[1:]
-	return p, true, ctx.Err()
+	return p, true, sched.Yield(ctx)
 }

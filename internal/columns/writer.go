@@ -2,6 +2,8 @@ package columns
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -93,17 +95,16 @@ func (w *Writer) FooterBytes() int64 {
 // AddColumn adds a last column, which must not be Required. It has no values in
 // the groups written so far.
 func (w *Writer) AddColumn(c Column) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	e.level, w.columns = w.level, append(w.columns, c)
+	w.columns = append(w.columns, c)
 	c.Apart = false
-	var empty Vector
 	for i := range w.groups {
 		g := &w.groups[i]
-		empty.Ends = sized(empty.Ends, g.rows)
-		g.chunks = append(g.chunks, w.writeChunk(e, &c, &empty))
+		g.chunks = append(g.chunks, w.writeChunk(&c, g.rows, Chunk{}))
 	}
 }
+
+// Columns returns the columns so far. They must not be changed.
+func (w *Writer) Columns() []Column { return slices.Clip(w.columns) }
 
 func (w *Writer) writeHeld() {
 	start := w.write(w.held).Offset
@@ -117,27 +118,30 @@ func (w *Writer) writeHeld() {
 // Parquet readers pass over. The signal must note where they went.
 func (w *Writer) WriteRaw(b []byte) (signal.Span, error) { return w.write(b), w.err }
 
-// WriteGroup writes a row group, from one vector for each column, and resets the
-// vectors. A group without rows is left out.
+// WriteGroup is Encode and Append, for a caller that need not give way meanwhile.
 func (w *Writer) WriteGroup(vectors []Vector) error {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	e.level = w.level
-	group := groupInfo{rowsOf(&w.columns[0], &vectors[0]), make([]chunkInfo, len(w.columns))}
-	for i := 0; i < len(w.columns) && w.err == nil; i++ {
-		c, v := &w.columns[i], &vectors[i]
-		if rowsOf(c, v) != group.rows {
-			w.err = fmt.Errorf("column %s has %d rows of %d", c.Name, rowsOf(c, v), group.rows)
-		} else if group.rows > 0 {
-			if group.chunks[i] = w.writeChunk(e, c, v); c.Apart {
-				w.heldChunks = append(w.heldChunks, chunkPlace{len(w.groups), i})
-			}
+	g, err := Encode(context.Background(), w.columns, w.level, vectors)
+	w.err = cmp.Or(w.err, err)
+	return w.Append(g)
+}
+
+// Append writes a row group. One without rows is left out.
+func (w *Writer) Append(g Encoded) error {
+	if g.Rows == 0 || w.err != nil {
+		return w.err
+	}
+	group := groupInfo{g.Rows, make([]chunkInfo, len(w.columns))}
+	for i := range w.columns {
+		var chunk Chunk
+		if i < len(g.Chunks) {
+			chunk = g.Chunks[i]
 		}
-		v.Reset()
+		group.chunks[i] = w.writeChunk(&w.columns[i], g.Rows, chunk)
+		if w.columns[i].Apart {
+			w.heldChunks = append(w.heldChunks, chunkPlace{len(w.groups), i})
+		}
 	}
-	if group.rows > 0 {
-		w.groups = append(w.groups, group)
-	}
+	w.groups = append(w.groups, group)
 	if len(w.held) >= maxHeld {
 		w.writeHeld()
 	}
@@ -151,22 +155,29 @@ func rowsOf(c *Column, v *Vector) int {
 	return len(v.Ends)
 }
 
-func (w *Writer) writeChunk(e *encoder, c *Column, v *Vector) chunkInfo {
-	info, err := e.encode(c, v)
-	if err != nil {
-		w.err = fmt.Errorf("encode column %s: %w", c.Name, err)
+func (w *Writer) writeChunk(c *Column, rows int, chunk Chunk) chunkInfo {
+	if chunk.data == nil {
+		chunk = w.emptyChunk(c, rows)
 	}
+	info := chunk.info
 	if c.Apart {
-		info.offset, w.held = int64(len(w.held)), append(w.held, e.chunk...)
+		info.offset = int64(len(w.held))
+		w.held = append(w.held, chunk.data...)
 	} else {
-		info.offset = w.write(e.chunk).Offset
-	}
-	if c.Bounds && v.Len() > 0 {
-		info.least, info.greatest = boundsOf(c.Type, v)
+		info.offset = w.write(chunk.data).Offset
 	}
 	w.footer += footerPerChunk + int64(len(c.Name)+len(info.least)+len(info.greatest))
-	w.unpacked += unpackedBytes(v)
+	w.unpacked += chunk.values
 	return info
+}
+
+func (w *Writer) emptyChunk(c *Column, rows int) Chunk {
+	chunk, err := EncodeChunk(c, pack.Fast, &Vector{Ends: make([]int32, rows)})
+	if c.Shape == Required {
+		err = fmt.Errorf("column %s has no values for %d rows", c.Name, rows)
+	}
+	w.err = cmp.Or(w.err, err)
+	return chunk
 }
 
 func unpackedBytes(v *Vector) int64 {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -30,6 +32,8 @@ const (
 	restAfterFailure = time.Minute
 	restAfterDamage  = time.Hour
 	digestCacheBytes = 1 << 20
+	// fullBacklog is how many merges of the target size are due when merges have their greatest share of the cores.
+	fullBacklog = 4
 )
 
 // MergerOptions configures a Merger. The zero value merges every shard.
@@ -37,17 +41,18 @@ type MergerOptions struct {
 	// Mine says whether this node should merge a shard's blocks. Any number may.
 	Mine       func(signal.Kind, catalog.Shard) bool
 	Tiers      Tiers // DefaultTiers if zero
-	Memory     int64 // for the inputs of a merge; no limit if zero
 	Log        *slog.Logger
 	Registerer prometheus.Registerer
 }
 
-// Merger carries out plans, one merge at a time.
+// Merger carries out plans. Its merges take the cores and the memory that other work leaves,
+// and a least share of the cores that grows with their backlog.
 type Merger struct {
 	proposer *Proposer
 	signals  signal.Set
 	opt      MergerOptions
 
+	mu      sync.Mutex // guards resting while merges run
 	resting map[block.ID]rest
 
 	merges, bytes *prometheus.CounterVec
@@ -98,35 +103,71 @@ func (m *Merger) Run(ctx context.Context) {
 // how many proposals it made. It must not run twice at once.
 func (m *Merger) Pass(ctx context.Context) (proposed int, failures error) {
 	ctx = bucket.WithLimit(ctx, bucket.Limit{Timeout: longWait})
-	cp, began := m.proposer.catalog.Current(), time.Now()
-	plan := m.plan(cp)
+	cp := m.proposer.catalog.Current()
+	began := time.Now()
+	plan := m.plan(ctx, cp)
+	var jobs []job
 	var offered [signal.Kinds][]keys.Range
-	for i, merge := range plan {
-		if ctx.Err() != nil || time.Since(began) > planLife {
-			break
-		}
-		m.due.Set(float64(len(plan) - i))
-		if m.overtaken(merge) {
-			continue
-		}
-		outcome := "proposed"
-		err := m.merge(ctx, cp, merge, m.settled(cp, merge, &offered[merge.Kind]))
-		switch {
-		case err == nil:
-			proposed++
-			m.bytes.WithLabelValues(merge.Kind.String(), string(merge.Reason)).Add(float64(size(merge.Inputs)))
-		case m.blameless(ctx, merge, err):
-			outcome = "overtaken"
-		default:
-			outcome = "failed"
-			failures = errors.Join(failures, err)
-		}
-		m.merges.WithLabelValues(merge.Kind.String(), string(merge.Reason), outcome).Inc()
+	var backlog int64
+	for _, merge := range plan {
+		jobs = append(jobs, job{merge, m.settled(cp, merge, &offered[merge.Kind])})
+		backlog += merge.cost()
 	}
-	return proposed, failures
+	m.due.Set(float64(len(plan)))
+	m.showBacklog(ctx, backlog)
+
+	var mu sync.Mutex
+	// Its error can only be that of ctx, or a panic.
+	err := round.Each(ctx, jobs, sched.Cores(ctx), func(ctx context.Context, j job) error {
+		if time.Since(began) > planLife {
+			return nil
+		}
+		done, err := m.try(ctx, cp, j)
+		mu.Lock()
+		defer mu.Unlock()
+		if done {
+			proposed++
+		}
+		failures = errors.Join(failures, err)
+		backlog -= j.cost()
+		m.due.Dec()
+		m.showBacklog(ctx, backlog)
+		return nil
+	})
+	return proposed, errors.Join(failures, err)
 }
 
-func (m *Merger) plan(cp *catalog.Checkpoint) []Merge {
+// job is a merge, with the blocks that it may digest.
+type job struct {
+	Merge
+	settled []signal.Block
+}
+
+func (m *Merger) showBacklog(ctx context.Context, cost int64) {
+	sched.From(ctx).SetMergeBacklog(float64(cost) / float64(fullBacklog*m.opt.Tiers.Target))
+}
+
+// try reports whether it proposed the merge. It is no error that a rival was quicker.
+func (m *Merger) try(ctx context.Context, cp *catalog.Checkpoint, j job) (proposed bool, err error) {
+	if m.overtaken(j.Merge) {
+		return false, nil
+	}
+	outcome := "failed"
+	err = m.merge(ctx, cp, j.Merge, j.settled)
+	switch {
+	case err == nil:
+		outcome = "proposed"
+		proposed = true
+		m.bytes.WithLabelValues(j.Kind.String(), string(j.Reason)).Add(float64(size(j.Inputs)))
+	case m.blameless(ctx, j.Merge, err):
+		outcome = "overtaken"
+		err = nil
+	}
+	m.merges.WithLabelValues(j.Kind.String(), string(j.Reason), outcome).Inc()
+	return proposed, err
+}
+
+func (m *Merger) plan(ctx context.Context, cp *catalog.Checkpoint) []Merge {
 	maps.DeleteFunc(m.resting, func(id block.ID, r rest) bool { return time.Until(r.until) <= 0 || cp.Block(id) == nil })
 	damaged := 0
 	for _, r := range m.resting {
@@ -136,9 +177,7 @@ func (m *Merger) plan(cp *catalog.Checkpoint) []Merge {
 	}
 	m.damaged.Set(float64(damaged))
 	resting := func(b *catalog.Block) bool { _, ok := m.resting[b.ID]; return ok }
-	plan := Planner{Tiers: m.opt.Tiers, Memory: m.opt.Memory, Mine: m.opt.Mine, Unreadable: resting}.Plan(cp)
-	m.due.Set(float64(len(plan)))
-	return plan
+	return Planner{Tiers: m.opt.Tiers, Memory: sched.From(ctx).TaskBytes(), Mine: m.opt.Mine, Unreadable: resting}.Plan(cp)
 }
 
 // overtaken reports whether a rival has replaced any of the inputs.
@@ -167,6 +206,11 @@ func (m *Merger) settled(cp *catalog.Checkpoint, merge Merge, offered *[]keys.Ra
 
 // merge has no timeout, or one that took too long would start over for ever. Each of its requests has one.
 func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge, settled []signal.Block) error {
+	ctx, task := sched.Start(ctx, sched.Merge, "")
+	defer task.End()
+	if err := task.Reserve(ctx, merge.memory()); err != nil {
+		return err
+	}
 	return m.proposer.Propose(ctx, merge.Kind, func(out signal.BlockSink) (catalog.Proposal, error) {
 		proposal := merge.Proposal(cp)
 		if merge.Reason == Expire {
@@ -217,6 +261,8 @@ func (m *Merger) blameless(ctx context.Context, merge Merge, failure error) bool
 	if _, err := m.proposer.catalog.Refresh(ctx); err != nil || m.overtaken(merge) {
 		return err == nil
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, b := range merge.Inputs {
 		if err := damage[b.ID]; err != nil {
 			m.resting[b.ID] = rest{time.Now().Add(restAfterDamage), true}

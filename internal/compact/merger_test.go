@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -261,10 +262,11 @@ func TestAMergeThatDoesNotFitInMemoryGoesInSteps(t *testing.T) {
 			}
 			signals, most := compacttest.Signals, 0
 			signals[signal.Logs] = heavy{signals[signal.Logs], &most}
-			merger := compact.NewMerger(a.Proposer, signals, compact.MergerOptions{Memory: memory})
+			merger := compact.NewMerger(a.Proposer, signals, compact.MergerOptions{})
+			ctx := sched.New(sched.Config{Cores: 1, Memory: 8 * memory}).Context(t.Context())
 			for range 3 {
 				after(a, 2*time.Minute)
-				_, err := merger.Pass(t.Context())
+				_, err := merger.Pass(ctx)
 				require.NoError(t, err)
 				require.Empty(t, a.Checkpoint())
 			}

@@ -6,6 +6,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 )
 
@@ -36,6 +37,26 @@ func (m Merge) Proposal(cp *catalog.Checkpoint) catalog.Proposal {
 		p.Expired, p.Retention = cp.Stored.Unix(), cp.Retention.Version
 	}
 	return p
+}
+
+// cost is the work of a merge, as Tiers counts it.
+func (m Merge) cost() int64 {
+	if m.Reason == Expire {
+		return 0
+	}
+	return totalCost(m.Inputs)
+}
+
+// memory is about what a merge holds: its inputs' weights, and what it has written but not yet uploaded.
+func (m Merge) memory() int64 {
+	if m.Reason == Expire {
+		return 0
+	}
+	bytes := min(2*size(m.Inputs), block.WriterBytes)
+	for _, b := range m.Inputs {
+		bytes += b.Weight.Memory
+	}
+	return bytes
 }
 
 // Planner decides which blocks to merge and to expire.

@@ -6,31 +6,36 @@ import (
 	"slices"
 
 	"pail/internal/base/keys"
+	"pail/internal/columns"
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
-// Flush holds each stream's labels once, a few bytes for each group, and one row
-// group for each class of lateness. That is less than a tail takes for the same chunks.
+// Flush holds each stream's labels once, a few bytes for each group, and a few row
+// groups for each class of lateness. That is less than a tail takes for the same chunks.
 func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
 	f := flush{chunks: chunks}
-	median, err := f.gather(r)
+	median, err := f.gather(ctx, r)
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(f.groups, f.compare)
+	if err := columns.Sort(ctx, f.groups, f.compare); err != nil {
+		return err
+	}
 	f.groups = slices.CompactFunc(f.groups, func(a, b groupRef) bool { return f.compare(a, b) == 0 })
 
 	var outputs [signal.Latenesses]block.Output
 	for i := range outputs {
 		outputs[i].Sink = out
+		defer outputs[i].Stop(ctx)
 	}
 	var decoder group.Decoder
 	for _, ref := range f.groups {
 		labels, g := f.at(ref)
 		rows, err := decoder.Decode(&g, group.Whole)
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err != nil {
 			return err
 		}
 		_, instance := f.folder.Fold(labels)
@@ -41,7 +46,7 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 		}
 	}
 	for i := range outputs {
-		if err := outputs[i].Finish(); err != nil {
+		if err := outputs[i].Finish(ctx); err != nil {
 			return err
 		}
 	}
@@ -68,10 +73,13 @@ func (f *flush) at(ref groupRef) (labels group.Stream, g group.Group) {
 
 // gather lists the groups in r, copies included, and returns the median of their
 // first times in Unix milliseconds.
-func (f *flush) gather(r keys.Range) (median int64, err error) {
+func (f *flush) gather(ctx context.Context, r keys.Range) (median int64, err error) {
 	var times []int64
 	known := map[block.Stream]*block.Stream{}
 	for i, c := range f.chunks {
+		if err := sched.Yield(ctx); err != nil {
+			return 0, err
+		}
 		err := group.EachAt(c.Data, func(offset int, labels group.Stream, g group.Group) error {
 			if !r.Contains(g.Key) {
 				return nil

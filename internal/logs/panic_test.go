@@ -13,15 +13,15 @@ import (
 
 func TestAPanicInOneTaskOfAScanHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sc := &scan{cores: make(chan struct{}, 1), newConsumer: func() logql.Consumer { panic("a bug in a pipeline") }}
+		sc := &scan{busy: make(chan struct{}, 1), newConsumer: func() logql.Consumer { panic("a bug in a pipeline") }}
 		tasks := make([]task, 2*maxTasks)
 		for i := range tasks {
-			tasks[i].run = func(context.Context) ([]task, error) {
-				return nil, sc.work(func(*worker) error { return nil })
+			tasks[i].run = func(ctx context.Context) ([]task, error) {
+				return nil, sc.work(ctx, func(*worker) error { return nil })
 			}
 		}
 		assert.Equal(t, refusal.Bug, refusal.Of(runTasks(t.Context(), new(logql.Selection), tasks)))
 		assert.True(t, sc.mu.TryLock())
-		assert.Empty(t, sc.cores)
+		assert.Empty(t, sc.busy)
 	})
 }

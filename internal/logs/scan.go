@@ -2,20 +2,21 @@ package logs
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 )
 
 const (
-	// maxWorkers bounds the cores that one scan uses.
-	maxWorkers = 4
 	// taskRows is about how many rows of a tail one task decodes.
 	taskRows = 8192
+	// A worker gives way to other work once it has handed over pieceBytes. A row counts as its line and rowBytes.
+	pieceBytes = 64 << 10
+	rowBytes   = 128
 )
 
 // scan is one call of source.Scan.
@@ -26,17 +27,33 @@ type scan struct {
 	counted     *counted
 	needles     needles
 
-	cores chan struct{} // holds a token for each worker in use
-	mu    sync.Mutex
-	idle  []*worker
+	// busy has a token for each worker in use. Each has memory of its own, so there are no more than can run at once.
+	busy chan struct{}
+	mu   sync.Mutex
+	idle []*worker
 }
 
 // worker is what a task needs to decode rows and hand them over.
 type worker struct {
-	consume logql.Consumer
+	consumer logql.Consumer
+	piece    int // bytes handed over since it last gave way
 	*decoders
 	// charged is the most memory that a group of the tail has taken.
 	charged int64
+}
+
+func (w *worker) consume(ctx context.Context, b *logql.Batch) error {
+	w.piece += rowBytes * len(b.Times)
+	for _, line := range b.Lines {
+		w.piece += len(line)
+	}
+	if w.piece >= pieceBytes {
+		w.piece = 0
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+	}
+	return w.consumer(b)
 }
 
 type decoders struct {
@@ -47,7 +64,7 @@ type decoders struct {
 var decoderPool = sync.Pool{New: func() any { return new(decoders) }}
 
 func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, cores: make(chan struct{}, min(maxWorkers, runtime.GOMAXPROCS(0), runtime.NumCPU()))}
+	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, busy: make(chan struct{}, sched.Cores(ctx))}
 	sc.needles = needlesOf(sel)
 	sc.counted = &counted{charge: s.Charge}
 	tasks := s.blockTasks(&block.Query{Selection: sel}, s.planBlock(sc.scanStretch))
@@ -63,9 +80,17 @@ func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer fun
 }
 
 // work calls f with a worker, once one is free.
-func (sc *scan) work(f func(*worker) error) error {
-	sc.cores <- struct{}{}
-	defer func() { <-sc.cores }()
+func (sc *scan) work(ctx context.Context, f func(*worker) error) error {
+	select {
+	case sc.busy <- struct{}{}:
+	default:
+		sched.Pause(ctx)
+		sc.busy <- struct{}{}
+	}
+	defer func() { <-sc.busy }()
+	if err := sched.Yield(ctx); err != nil {
+		return err
+	}
 	w := sc.takeWorker()
 	err := f(w) // a worker that panics is not used again
 	sc.mu.Lock()
@@ -78,7 +103,7 @@ func (sc *scan) takeWorker() *worker {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	if len(sc.idle) == 0 {
-		return &worker{consume: sc.newConsumer(), decoders: decoderPool.Get().(*decoders)}
+		return &worker{consumer: sc.newConsumer(), decoders: decoderPool.Get().(*decoders)}
 	}
 	w := sc.idle[len(sc.idle)-1]
 	sc.idle = sc.idle[:len(sc.idle)-1]
@@ -97,8 +122,8 @@ func (sc *scan) appendTailTasks(tasks []task, groups []*entry) []task {
 			rows, t.minTime, t.maxTime = rows+rest[n].Rows, min(t.minTime, rest[n].MinTime), max(t.maxTime, rest[n].MaxTime)
 		}
 		part := rest[:n]
-		t.run = func(context.Context) ([]task, error) {
-			return nil, sc.work(func(w *worker) error { return sc.scanGroups(w, part) })
+		t.run = func(ctx context.Context) ([]task, error) {
+			return nil, sc.work(ctx, func(w *worker) error { return sc.scanGroups(ctx, w, part) })
 		}
 		tasks, rest = append(tasks, t), rest[n:]
 	}
@@ -121,7 +146,7 @@ func needlesOf(sel *logql.Selection) (n needles) {
 	return n
 }
 
-func (sc *scan) scanGroups(w *worker, groups []*entry) error {
+func (sc *scan) scanGroups(ctx context.Context, w *worker, groups []*entry) error {
 	want := &group.Wanted{Lines: sc.sel.Lines, AllMetadata: sc.sel.AllMetadata, Metadata: sc.sel.Metadata, InLines: sc.needles.inLines}
 	for _, g := range groups {
 		if !sc.sel.Window.Overlaps(g.MinTime, g.MaxTime) {
@@ -133,14 +158,14 @@ func (sc *scan) scanGroups(w *worker, groups []*entry) error {
 				want.InMetadata = append(want.InMetadata, sc.needles.equals[i])
 			}
 		}
-		if err := sc.scanGroup(w, g, want); err != nil {
+		if err := sc.scanGroup(ctx, w, g, want); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (sc *scan) scanGroup(w *worker, g *entry, want *group.Wanted) error {
+func (sc *scan) scanGroup(ctx context.Context, w *worker, g *entry, want *group.Wanted) error {
 	batch, err := w.groups.Decode(&g.Group, want)
 	if err != nil {
 		return err
@@ -159,13 +184,14 @@ func (sc *scan) scanGroup(w *worker, g *entry, want *group.Wanted) error {
 		return err
 	}
 	batch.Stream = g.stream.labels
-	return w.consume(batch)
+	return w.consume(ctx, batch)
 }
 
 func (sc *scan) scanStretch(ctx context.Context, f block.Fetched) error {
-	return sc.work(func(w *worker) error {
+	return sc.work(ctx, func(w *worker) error {
+		consume := func(b *logql.Batch) error { return w.consume(ctx, b) }
 		return sc.holding(f.DecodedBytes, func() error {
-			return f.Scan(ctx, &w.blocks, block.Receiver{Claim: sc.counted.claim, Consume: w.consume})
+			return f.Scan(ctx, &w.blocks, block.Receiver{Claim: sc.counted.claim, Consume: consume})
 		})
 	})
 }

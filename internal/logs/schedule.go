@@ -7,13 +7,16 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 )
 
 const (
 	// maxTasks bounds the tasks of one scan that run at once. Most of them are
 	// waiting for the bucket.
 	maxTasks = 16
-	ramp     = 2
+	// taskBytes is twice what a task holds for ordinary rows. On a small node fewer run, and the scan takes longer.
+	taskBytes = 16 << 20
+	ramp      = 2
 )
 
 // task is a part of a scan that concerns one span of time. It may find more.
@@ -34,7 +37,8 @@ func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err erro
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running, ended := 0, 0
-	hasRoom := func() bool { return running < maxTasks && (!sel.Limited || running <= ended/ramp) }
+	width := int(min(max(sched.From(ctx).TaskBytes()/taskBytes, 1), maxTasks))
+	hasRoom := func() bool { return running < width && (!sel.Limited || running <= ended/ramp) }
 	outcomes := make(chan outcome, maxTasks)
 	for queue = prioritise(queue, sel); ; {
 		for len(queue) > 0 && hasRoom() && err == nil {
@@ -52,6 +56,9 @@ func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err erro
 		if running == 0 {
 			return err
 		}
+		if len(outcomes) == 0 {
+			sched.Pause(ctx)
+		}
 		o := <-outcomes
 		running, ended = running-1, ended+1
 		if o.err != nil && err == nil {
@@ -68,13 +75,15 @@ func runTasks(ctx context.Context, sel *logql.Selection, queue []task) (err erro
 func (t task) start(ctx context.Context, outcomes chan<- outcome) {
 	var o outcome
 	round.Go(func() error {
-		o = t.outcome(ctx)
-		return o.err
+		return round.Forked(ctx, func(ctx context.Context) error {
+			o = t.outcome(ctx)
+			return o.err
+		})
 	}, func(err error) { outcomes <- outcome{o.more, err} })
 }
 
 func (t task) outcome(ctx context.Context) outcome {
-	if err := ctx.Err(); err != nil {
+	if err := sched.Yield(ctx); err != nil {
 		return outcome{err: err}
 	}
 	more, err := t.run(ctx)

@@ -11,6 +11,7 @@ import (
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -105,6 +106,9 @@ func (s *source) sectionTasks(f *block.File, q *block.Query, visit indexVisitor)
 		tasks = append(tasks, task{section.MinTime, section.MaxTime, func(ctx context.Context) (more []task, err error) {
 			err = s.holding(section.Bytes(), func() error {
 				index, err := f.Load(ctx, section)
+				if err == nil {
+					err = sched.Yield(ctx)
+				}
 				if err == nil {
 					more, err = visit(ctx, index, q)
 				}

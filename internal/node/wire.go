@@ -21,7 +21,6 @@ import (
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/stamp"
-	"pail/internal/traces"
 )
 
 // How a node's memory is shared out. The rest is for the garbage collector.
@@ -32,7 +31,6 @@ func (c Config) bodyBytes() int64   { return min(c.Memory/8, 512<<20) }
 func (c Config) headerBytes() int64 { return c.Memory / 32 }
 func (c Config) flushBytes() int64  { return min(c.Memory/64, 256<<20) }
 func (c Config) ruleBytes() int64   { return c.Memory / 8 }
-func (c Config) mergeBytes() int64  { return c.Memory / 8 }
 
 // connectionBytes has room for all the requests that an overloaded node keeps waiting.
 func (c Config) connectionBytes() int64 { return c.Memory / 3 }
@@ -95,7 +93,6 @@ func (n *Node) wireIngest() {
 func (n *Node) wireShards() {
 	cfg, signals := n.cfg, Signals(n.hasher)
 	signals[signal.Metrics] = metrics.NewWithin(n.hasher, cfg.Memory/16)
-	signals[signal.Traces] = traces.NewWithin(n.hasher, cfg.Memory/16)
 	if cfg.WrapSignals != nil {
 		signals = cfg.WrapSignals(signals)
 	}
@@ -119,7 +116,7 @@ func (n *Node) wireShards() {
 	n.run(n.chores, mender.Run)
 	n.run(n.chores, compact.NewMerger(proposer, signals, compact.MergerOptions{
 		Mine:  func(_ signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(s) == 0 },
-		Tiers: cfg.Tiers, Memory: cfg.mergeBytes(), Log: cfg.Log, Registerer: cfg.Registerer,
+		Tiers: cfg.Tiers, Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
 	n.run(n.life, func(ctx context.Context) { n.catalog.Follow(ctx, n.id, compact.CheckpointInterval) })
 }

@@ -159,13 +159,13 @@ func termOf(seed uint64, service, operation []byte) uint64 {
 }
 
 // filters returns the term index: a filter for each row group.
-func (b *block) filters(ctx context.Context, limit *limiter) ([]groupFilter, error) {
+func (b *block) filters(ctx context.Context, inFlight inFlight) ([]groupFilter, error) {
 	memo, err := b.Block.Memo(ctx, "terms", func(ctx context.Context) (any, int64, error) {
-		release, err := limit.acquire(ctx, 2*b.Terms.Length)
+		leave, err := inFlight.enter(ctx, 2*b.Terms.Length, blocksAtOnce)
 		if err != nil {
 			return nil, 0, err
 		}
-		defer release()
+		defer leave()
 		parts, err := b.Block.Read(ctx, b.Terms)
 		if err != nil {
 			return nil, 0, fmt.Errorf("read a block's index of terms: %w", err)

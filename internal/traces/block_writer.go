@@ -3,6 +3,7 @@ package traces
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -73,6 +74,8 @@ func compareRows(a, b *row) int {
 type blockWriter struct {
 	out        signal.BlockWriter
 	file       *columns.Writer
+	pipeline   columns.Pipeline
+	spare      [][]columns.Vector // of row groups that have been written
 	level      pack.Level
 	shredder   *shredder
 	manifest   manifest
@@ -208,7 +211,7 @@ func (w *blockWriter) addParent(parent uint64) {
 	w.vectors[parentBackColumn].AppendInt(int64(back))
 }
 
-func (w *blockWriter) endGroup() error {
+func (w *blockWriter) endGroup(ctx context.Context) error {
 	if w.group.Rows == 0 {
 		return nil
 	}
@@ -220,11 +223,33 @@ func (w *blockWriter) endGroup() error {
 	w.contents.Include(w.group)
 	w.group, w.size, w.groups = signal.Contents{}, 0, w.groups+1
 	clear(w.terms)
-	if err := w.file.WriteGroup(w.vectors); err != nil {
+	if err := w.encodeGroup(ctx); err != nil {
 		return fmt.Errorf("write a block of spans: %w", err)
 	}
-	shrink(w.vectors, int64(w.groupBytes))
 	return nil
+}
+
+// encodeGroup hands the vectors to the pipeline, and takes empty ones.
+func (w *blockWriter) encodeGroup(ctx context.Context) error {
+	full := w.vectors
+	all := w.file.Columns()
+	var g columns.Encoded
+	encode := func(ctx context.Context) (err error) {
+		g, err = columns.Encode(ctx, all, w.level, full)
+		return err
+	}
+	write := func() error {
+		shrink(full, int64(w.groupBytes))
+		w.spare = append(w.spare, full)
+		return w.file.Append(g)
+	}
+	err := w.pipeline.Add(ctx, encode, write)
+	if len(w.spare) == 0 {
+		w.spare = append(w.spare, make([]columns.Vector, len(all)))
+	}
+	w.vectors = w.spare[len(w.spare)-1]
+	w.spare = w.spare[:len(w.spare)-1]
+	return err
 }
 
 func (w *blockWriter) addTerms() {
@@ -254,9 +279,13 @@ func (w *blockWriter) writeDirectories(least int) {
 // A row group takes over a kilobyte of the footer, so a block never has more of them than cards have places.
 const _ = uint(cards.MaxPlaces - signal.MaxFooterBytes/64)
 
-func (w *blockWriter) finish() error {
-	if err := w.endGroup(); err != nil {
+func (w *blockWriter) finish(ctx context.Context) error {
+	defer w.pipeline.Stop(ctx)
+	if err := w.endGroup(ctx); err != nil {
 		return err
+	}
+	if err := w.pipeline.Drain(ctx); err != nil {
+		return fmt.Errorf("write a block of spans: %w", err)
 	}
 	var n note
 	if d := w.digest; d != nil {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -163,7 +162,7 @@ func TestAProbeFetchesNearbyCardsTogether(t *testing.T) {
 		entries[i] = cards.Entry(hashOf(uint64(i)), i%places)
 	}
 	built, data := cards.Build(entries, places, traceRarity)
-	l := locating{scan: new(scan), fetching: semaphore.NewWeighted(fetchingBytes)}
+	l := locating{scan: &scan{inFlight: newInFlight(maxScanBytes)}}
 	for _, c := range []struct{ hashes, reads, bytes int }{{1, 1, 8 << 10}, {3, 3, 24 << 10}, {MaxTraces, 2, len(data)}} {
 		b := &signaltest.Block{Data: append([]byte("before"), data...)}
 		var hashes []uint64

@@ -203,7 +203,7 @@ type smallNode struct {
 }
 
 func newSmallNode(t *testing.T, memory int64) *smallNode {
-	return &smallNode{T: t, Signal: NewWithin(signaltest.Hasher, memory/16), memory: memory}
+	return &smallNode{T: t, Signal: traces{signaltest.Hasher, defaultRecentBytes, memory / 16}, memory: memory}
 }
 
 func (n *smallNode) write(tenant string, body []byte) {

@@ -8,6 +8,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/columns"
+	"pail/internal/sched"
 )
 
 const (
@@ -50,6 +51,9 @@ func (s *scan) find(ctx context.Context, hits []hit, w Window) (whole []found, e
 	}
 	var e chunkEncoder
 	for i, spans := range g.spans {
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
+		}
 		for _, span := range distinct(spans) {
 			e.add(span, g.numberOf(&span.Origin))
 		}
@@ -79,7 +83,7 @@ func (g *gathering) fromTail(ctx context.Context) error {
 				failure = g.keep(s)
 			}
 		})
-		if err := cmp.Or(err, failure, ctx.Err()); err != nil {
+		if err := cmp.Or(err, failure, sched.Yield(ctx)); err != nil {
 			return err
 		}
 	}
@@ -91,7 +95,7 @@ func (g *gathering) wants(n *run) bool {
 	return wanted
 }
 
-func (g *gathering) fromGroup(r *groupReader) error {
+func (g *gathering) fromGroup(_ context.Context, r *groupReader) error {
 	var s Span
 	for row := range r.Rows {
 		r.readHead(row, &s)

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"pail/internal/base/keys"
+	"pail/internal/columns"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
@@ -82,11 +84,12 @@ func prefetch(runs []flushRun) {
 // Flush implements signal.Signal. Chunks that do not fit in memory together, once
 // decompressed, go into blocks of their own, as if they had come in different flushes.
 func (t traces) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
+	t = t.within(ctx)
 	var c chunk
 	var first, runs int
 	var held int64
 	for i, from := range chunks {
-		if err := c.readHead(from.Data); err != nil {
+		if err := cmp.Or(sched.Yield(ctx), c.readHead(from.Data)); err != nil {
 			return err
 		}
 		size := int64(c.bodySize() + len(c.runs)*runOverhead)
@@ -106,7 +109,7 @@ func (t traces) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, 
 
 // flush holds all the chunks, decompressed. They have so many runs.
 func (t traces) flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, count int, out signal.BlockSink) error {
-	runs, err := t.runsOf(r, chunks, count)
+	runs, err := t.runsOf(ctx, r, chunks, count)
 	if err != nil || len(runs) == 0 {
 		return err
 	}
@@ -118,7 +121,9 @@ func (t traces) flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, 
 	for i := range runs {
 		runs[i].class = signal.LatenessOf(runs[i].newest, times[len(times)/2])
 	}
-	slices.SortFunc(runs, compareRuns)
+	if err := columns.Sort(ctx, runs, compareRuns); err != nil {
+		return err
+	}
 	for len(runs) > 0 {
 		end := sort.Search(len(runs), func(i int) bool { return runs[i].class != runs[0].class })
 		if err := t.writeRuns(ctx, runs[:end], out); err != nil {
@@ -129,7 +134,7 @@ func (t traces) flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, 
 	return nil
 }
 
-func (t traces) runsOf(r keys.Range, chunks []signal.Chunk, count int) ([]flushRun, error) {
+func (t traces) runsOf(ctx context.Context, r keys.Range, chunks []signal.Chunk, count int) ([]flushRun, error) {
 	runs := make([]flushRun, 0, count)
 	held := make([]heldRun, 0, count)
 	var clusters clusterer
@@ -141,7 +146,7 @@ func (t traces) runsOf(r keys.Range, chunks []signal.Chunk, count int) ([]flushR
 			owner = t.newTenant(from.Tenant)
 			tenants[from.Tenant] = owner
 		}
-		if err := c.readHead(from.Data); err != nil {
+		if err := cmp.Or(sched.Yield(ctx), c.readHead(from.Data)); err != nil {
 			return nil, err
 		}
 		c.buffer = nil // the runs keep it
@@ -172,6 +177,7 @@ func (t traces) writeRuns(ctx context.Context, runs []flushRun, out signal.Block
 		}
 	}
 	w := writer{traces: t, out: out, attributes: sample.commonest(), level: pack.Fast, groupRows: flushedGroupRows}
+	defer w.stop(ctx)
 	var spans []Span
 	var order []*Span
 	for len(runs) > 0 {
@@ -195,13 +201,10 @@ func (t traces) writeRuns(ctx context.Context, runs []flushRun, out signal.Block
 			}
 		}
 		if same() {
-			if err := w.endBlock(); err != nil {
+			if err := w.endBlock(ctx); err != nil {
 				return err
 			}
 		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
 	}
-	return w.endBlock()
+	return w.endBlock(ctx)
 }

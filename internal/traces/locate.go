@@ -1,15 +1,15 @@
 package traces
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -23,22 +23,24 @@ const (
 	// One request takes cards that are at most cardGap apart, up to cardRun bytes.
 	cardGap = 256 << 10
 	cardRun = 2 << 20
-	// A lookup has so many bytes on their way. A request counts as leastFetch at least.
-	fetchingBytes = 32 << 20
-	leastFetch    = fetchingBytes / 256
+	// A lookup has so many requests for cards on their way.
+	fetchesAtOnce = 256
 )
 
 // locating finds the row groups that may hold some traces, and has them read.
 // Its tasks start further tasks, so that no block waits for a slower one.
 type locating struct {
 	*scan
-	tasks             *round.Group
-	fetching, reading *semaphore.Weighted
-	visit             func(*groupReader) error
+	tasks *round.Group
+	visit groupVisitor
+}
+
+func (l *locating) start(ctx context.Context, task func(context.Context) error) {
+	l.tasks.Go(func() error { return round.Forked(ctx, task) })
 }
 
 // locate lends visit, once each, the row groups of blocks that may hold any of some keys.
-func (s *scan) locate(ctx context.Context, blocks []signal.Block, keys []uint64, visit func(*groupReader) error) error {
+func (s *scan) locate(ctx context.Context, blocks []signal.Block, keys []uint64, visit groupVisitor) error {
 	hashes := make([]uint64, len(keys))
 	for i, key := range keys {
 		hashes[i] = hashOf(key)
@@ -57,22 +59,22 @@ func (s *scan) locate(ctx context.Context, blocks []signal.Block, keys []uint64,
 		}
 	}
 	tasks, ctx := round.NewGroup(ctx)
-	l := locating{s, tasks, semaphore.NewWeighted(fetchingBytes), semaphore.NewWeighted(groupsAtOnce), visit}
+	l := locating{s, tasks, visit}
 	if len(old) > 0 {
-		tasks.Go(func() error { return l.inOld(ctx, old, carriers(slices.Concat(recent, old)), hashes) })
+		l.start(ctx, func(ctx context.Context) error {
+			return l.inOld(ctx, old, carriers(slices.Concat(recent, old)), hashes)
+		})
 	}
 	for _, n := range recent {
-		tasks.Go(func() error { return l.inRecent(ctx, n, hashes) })
+		l.start(ctx, func(ctx context.Context) error { return l.inRecent(ctx, n, hashes) })
 	}
+	sched.Pause(ctx)
 	return tasks.Wait()
 }
 
 func (l *locating) inRecent(ctx context.Context, n *noted, hashes []uint64) error {
-	if err := l.fetching.Acquire(ctx, leastFetch); err != nil {
-		return err
-	}
 	data, err := n.ownCards(ctx)
-	if l.fetching.Release(leastFetch); err != nil {
+	if err := cmp.Or(err, sched.Yield(ctx)); err != nil {
 		return err
 	}
 	var groups []int
@@ -112,7 +114,7 @@ func (l *locating) inOld(ctx context.Context, blocks, digests []*noted, hashes [
 			}
 		}
 		if len(members) > 0 {
-			l.tasks.Go(func() error { return l.inDigest(ctx, n, members, hashes) })
+			l.start(ctx, func(ctx context.Context) error { return l.inDigest(ctx, n, members, hashes) })
 		}
 	}
 	for _, n := range blocks {
@@ -134,7 +136,7 @@ func (l *locating) inDigest(ctx context.Context, n *noted, members map[int][]*no
 }
 
 func (l *locating) inBlock(ctx context.Context, n *noted, hashes []uint64) {
-	l.tasks.Go(func() error {
+	l.start(ctx, func(ctx context.Context) error {
 		found, err := l.probe(ctx, n, &n.own, hashes)
 		if len(found) == 0 {
 			return err
@@ -158,13 +160,13 @@ func (l *locating) probe(ctx context.Context, b signal.Block, d *deck, hashes []
 	err := round.Each(ctx, runs, groupsAtOnce, func(ctx context.Context, run []uint64) error {
 		first := d.CardOf(run[0])
 		count := d.CardOf(run[len(run)-1]) - first + 1
-		weight := min(max(d.span(first, count).Length, leastFetch), fetchingBytes)
-		if err := l.fetching.Acquire(ctx, weight); err != nil {
+		leave, err := l.inFlight.enter(ctx, d.span(first, count).Length, fetchesAtOnce)
+		if err != nil {
 			return err
 		}
-		defer l.fetching.Release(weight)
+		defer leave()
 		data, err := d.fetch(ctx, b, first, count)
-		if err != nil {
+		if err := cmp.Or(err, sched.Yield(ctx)); err != nil {
 			return fmt.Errorf("read an index of traces: %w", err)
 		}
 		for _, hash := range run {
@@ -187,10 +189,6 @@ func (l *locating) probe(ctx context.Context, b signal.Block, d *deck, hashes []
 
 func (l *locating) inGroups(ctx context.Context, n *noted, groups []int) error {
 	return round.Each(ctx, groups, groupsAtOnce, func(ctx context.Context, group int) error {
-		if err := l.reading.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer l.reading.Release(1)
 		b, err := openBlock(ctx, n.Block)
 		if err != nil {
 			return err

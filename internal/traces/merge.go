@@ -134,7 +134,8 @@ func (t traces) merge(ctx context.Context, inputs []signal.Block, horizon func(t
 			return err
 		}
 	}
-	w := writer{traces: t, out: out, attributes: all.commonest(), level: pack.Tight, groupRows: mergedGroupRows, digest: d}
+	w := writer{traces: t.within(ctx), out: out, attributes: all.commonest(), level: pack.Tight, groupRows: mergedGroupRows, digest: d}
+	defer w.stop(ctx)
 	for len(m) > 0 {
 		c := m[0]
 		if err := w.add(ctx, &c.row); err != nil {
@@ -145,5 +146,5 @@ func (t traces) merge(ctx context.Context, inputs []signal.Block, horizon func(t
 			return err
 		}
 	}
-	return w.endBlock()
+	return w.endBlock(ctx)
 }

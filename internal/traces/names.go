@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/columns"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -77,7 +78,7 @@ func (l *listing) fromTail(ctx context.Context, w Window) (err error) {
 		} else {
 			err = c.eachSpanOf(from.data, ofService, addOperation)
 		}
-		if err := cmp.Or(err, l.err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, l.err, sched.Yield(ctx)); err != nil {
 			return err
 		}
 	}
@@ -102,13 +103,13 @@ func (l *listing) fromBlock(ctx context.Context, from signal.Block) error {
 }
 
 func (l *listing) fromPart(ctx context.Context, b *block, p part) error {
-	release, err := l.decoding.acquire(ctx, 2*p.Memory)
+	leave, err := l.inFlight.enter(ctx, 2*p.Memory, blocksAtOnce)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer leave()
 	d, err := b.directory(ctx, p, l.view.Charge)
-	if err != nil {
+	if err := cmp.Or(err, sched.Yield(ctx)); err != nil {
 		return err
 	}
 	l.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -97,9 +98,12 @@ func readFound(r *wire.Reader) (f found) {
 }
 
 // decodeFound also charges for the reply that will be made of the traces.
-func decodeFound(sc signal.Scanner, all []found) ([]Trace, error) {
+func decodeFound(ctx context.Context, sc signal.Scanner, all []found) ([]Trace, error) {
 	decoded, size := make([]Trace, len(all)), 0
 	for i, f := range all {
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
+		}
 		t, c := &decoded[i], new(chunk)
 		t.ID = f.id
 		if err := c.eachSpan(f.chunk, func(s *Span) { t.Spans = append(t.Spans, *s) }); err != nil {
@@ -146,7 +150,7 @@ func Find(ctx context.Context, sc signal.Scanner, r keys.Range, ids []ID, w Wind
 		return nil, err
 	}
 	slices.SortFunc(all, func(a, b found) int { return bytes.Compare(a.id[:], b.id[:]) })
-	return decodeFound(sc, all)
+	return decodeFound(ctx, sc, all)
 }
 
 // Search returns up to limit whole traces that have a span matching f: those
@@ -175,7 +179,7 @@ func Search(ctx context.Context, sc signal.Scanner, f Filter, limit int) ([]Trac
 		}
 	}
 	slices.SortFunc(best, func(a, b found) int { return compareHits(a.hit, b.hit) })
-	return decodeFound(sc, best[:min(len(best), limit)])
+	return decodeFound(ctx, sc, best[:min(len(best), limit)])
 }
 
 // estimateFloors returns ever earlier starts for a search's window. The first

@@ -11,13 +11,15 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
-// How many blocks, and how many row groups, one scan reads at once.
+// How many blocks and row groups one scan reads at once, and how many bytes those may take.
 const (
 	blocksAtOnce = 64
 	groupsAtOnce = 16
+	maxScanBytes = 256 << 20
 )
 
 // scan answers one request for one piece.
@@ -26,27 +28,31 @@ type scan struct {
 	seed        uint64
 	recentBytes int64
 	commits     []*commit
-	decoding    *limiter
+	inFlight    inFlight
 	// mu guards the results of the step that is running.
 	mu sync.Mutex
 }
 
-// limiter bounds the bytes that a scan decodes at once, so that it takes
-// longer over heavy blocks, and does not pass a query's limit on memory.
-type limiter struct {
+// inFlight is the width of a scan's fan-out, in bytes. The scan takes longer over
+// heavy blocks, and does not pass a query's limit on memory.
+type inFlight struct {
 	bytes int64
 	free  *semaphore.Weighted
 }
 
-func newLimiter(bytes int64) *limiter { return &limiter{bytes, semaphore.NewWeighted(bytes)} }
+func newInFlight(bytes int64) inFlight { return inFlight{bytes, semaphore.NewWeighted(bytes)} }
 
-// acquire waits for room. What is larger than all the room goes alone.
-func (l *limiter) acquire(ctx context.Context, bytes int64) (release func(), err error) {
-	bytes = min(max(bytes, 0), l.bytes)
-	if err := l.free.Acquire(ctx, bytes); err != nil {
-		return nil, err
+// enter waits until there is room for a read, of which at most atOnce may run however small
+// they are. One that is larger than all the room goes alone.
+func (f inFlight) enter(ctx context.Context, bytes, atOnce int64) (leave func(), err error) {
+	bytes = min(max(bytes, f.bytes/atOnce), f.bytes)
+	if !f.free.TryAcquire(bytes) {
+		sched.Pause(ctx)
+		if err := f.free.Acquire(ctx, bytes); err != nil {
+			return nil, err
+		}
 	}
-	return func() { l.free.Release(bytes) }, nil
+	return func() { f.free.Release(bytes) }, nil
 }
 
 // Scan implements signal.Tail.
@@ -55,7 +61,7 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	if err := json.Unmarshal(request, &q); err != nil {
 		return nil, refusal.Invalid.Errorf("decode a scan of traces: %w", err)
 	}
-	s := &scan{view: v, seed: t.hasher.Seed(v.Tenant), recentBytes: t.recentBytes, commits: t.visible(v), decoding: newLimiter(t.scanBytes())}
+	s := &scan{view: v, seed: t.hasher.Seed(v.Tenant), recentBytes: t.recentBytes, commits: t.visible(v), inFlight: newInFlight(t.within(ctx).scanBytes())}
 	limit := min(max(q.Limit, 1), MaxTraces)
 	var hits []hit
 	var err error
@@ -128,7 +134,7 @@ func (s *scan) chooseGroups(ctx context.Context, blocks []signal.Block, w Window
 		if err != nil || !b.mayHold(s.view.Tenant, 0, len(b.Groups)) {
 			return err
 		}
-		filters, err := b.filters(ctx, s.decoding)
+		filters, err := b.filters(ctx, s.inFlight)
 		for i := range filters {
 			g := &filters[i]
 			overlaps := g.oldest <= last && first <= g.newest && g.keys.Overlaps(s.view.Keys)
@@ -143,15 +149,18 @@ func (s *scan) chooseGroups(ctx context.Context, blocks []signal.Block, w Window
 	return chosen, err
 }
 
+// groupVisitor is lent a reader that stands on a row group.
+type groupVisitor func(context.Context, *groupReader) error
+
 // readGroup fetches some columns of a row group, or all for nil, and lends visit a reader of them.
-func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit func(*groupReader) error) error {
+func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit groupVisitor) error {
 	memory := 2 * g.block.Groups[g.group].Size
 	origins := partFor(g.block.Origins, g.group)
-	release, err := s.decoding.acquire(ctx, memory+2*origins.Memory)
+	leave, err := s.inFlight.enter(ctx, memory+2*origins.Memory, groupsAtOnce)
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer leave()
 	if err := s.view.Charge(memory); err != nil {
 		return err
 	}
@@ -167,11 +176,12 @@ func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit f
 		})
 	}
 	pages, err := g.block.Revisit(ctx, []int{g.group}, columns)
-	if err := cmp.Or(err, fetching.Wait()); err != nil {
+	sched.Pause(ctx)
+	if err := cmp.Or(err, fetching.Wait(), sched.Yield(ctx)); err != nil {
 		return err
 	}
 	if err := r.start(g.block, pages[0]); err != nil {
 		return err
 	}
-	return visit(r)
+	return visit(ctx, r)
 }

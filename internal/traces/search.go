@@ -10,6 +10,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -195,7 +196,7 @@ func (q *searching) inTail(ctx context.Context, confirm bool) error {
 		if q.best.closedTo(from.newest) {
 			break
 		}
-		if err := cmp.Or(c.eachSpanOf(from.data, wanted, offer), ctx.Err()); err != nil {
+		if err := cmp.Or(c.eachSpanOf(from.data, wanted, offer), sched.Yield(ctx)); err != nil {
 			return err
 		}
 	}
@@ -241,13 +242,18 @@ func (q *searching) inGroups(ctx context.Context, groups []groupRef) error {
 	}
 }
 
-func (q *searching) inGroup(r *groupReader) error {
+func (q *searching) inGroup(ctx context.Context, r *groupReader) error {
 	q.mu.Lock()
 	best := ranking{q.best.limit, slices.Clone(q.best.hits)}
 	q.mu.Unlock()
 	var s Span
 	tags := tagMatcher{want: q.filter.Tags}
 	for row := r.Rows - 1; row >= 0; row-- {
+		if row%pieceRows == 0 {
+			if err := sched.Yield(ctx); err != nil {
+				return err
+			}
+		}
 		r.readHead(row, &s)
 		h := hit{s.Trace, s.Start}
 		if !q.filter.matchesHead(&s) || !best.admits(h) || string(r.tenant(row)) != q.view.Tenant || !q.inView(&s.Trace) {

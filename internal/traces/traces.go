@@ -8,11 +8,13 @@
 package traces
 
 import (
+	"context"
 	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/keys"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -24,11 +26,12 @@ type traces struct {
 }
 
 // New returns the traces signal of the store that has this hasher.
-func New(hasher *keys.Hasher) signal.Signal { return NewWithin(hasher, math.MaxInt64) }
+func New(hasher *keys.Hasher) signal.Signal { return traces{hasher, defaultRecentBytes, math.MaxInt64} }
 
-// NewWithin is New for a node whose flushes may each hold flushBytes of spans.
-func NewWithin(hasher *keys.Hasher, flushBytes int64) signal.Signal {
-	return traces{hasher, defaultRecentBytes, flushBytes}
+// within returns t with the bounds that suit the memory which one task may hold on this node.
+func (t traces) within(ctx context.Context) traces {
+	t.flushBytes = min(t.flushBytes, sched.From(ctx).TaskBytes()/2)
+	return t
 }
 
 // groupBytes is smaller on a small node, since encoding a row group takes several copies of it.
@@ -40,8 +43,8 @@ func (t traces) indexBytes() int { return int(min(t.flushBytes/2, signal.MaxInde
 // sortedSpans is how many spans of one trace a flush sorts at once.
 func (t traces) sortedSpans() int64 { return t.flushBytes / 4 / spanOverhead }
 
-// scanBytes is how much of its blocks a scan decodes at once.
-func (t traces) scanBytes() int64 { return t.flushBytes / 4 * 3 }
+// scanBytes is how much of its blocks a scan fetches and decodes at once.
+func (t traces) scanBytes() int64 { return min(t.flushBytes/4*3, maxScanBytes) }
 
 // Key returns the key of all the spans of a tenant's trace.
 func Key(hasher *keys.Hasher, tenant string, id ID) uint64 { return id.key(hasher.Seed(tenant)) }

@@ -76,10 +76,10 @@ func TestHazard18WriteSpansTwoKeysAndOneIsInABlock(t *testing.T) {
 	require.NoError(t, tail.Add(0, w.Chunks))
 	view := signal.View{Tenant: "a", Keys: keys.All, Visible: func(signal.Ref) bool { return true },
 		Blocks: func(_, _ int64) []signal.Block { return sink.Blocks }, Charge: func(int64) error { return nil }}
-	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), commits: tail.visible(view), decoding: newLimiter(1)}
+	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), commits: tail.visible(view), inFlight: newInFlight(1)}
 	whole, err := s.find(t.Context(), []hit{{id: idOf(1)}, {id: idOf(2)}}, AllTime)
 	require.NoError(t, err)
-	found, err := decodeFound(signaltest.New(sig, nil).Scanner("a"), whole)
+	found, err := decodeFound(t.Context(), signaltest.New(sig, nil).Scanner("a"), whole)
 	require.NoError(t, err)
 	require.Len(t, found, 2)
 	require.Equal(t, []int{1, 1}, []int{len(found[0].Spans), len(found[1].Spans)})
@@ -233,7 +233,7 @@ func TestAChunkIsNeverTinyBesideWhatAFlushHoldsOfIt(t *testing.T) {
 
 func TestAFlushHoldsOnlyItsShareOfSpans(t *testing.T) {
 	for memory, blocks := range map[int64]int{1 << 30: 1, 2 << 20: 4} {
-		s := signaltest.New(NewWithin(signaltest.Hasher, memory), nil)
+		s := signaltest.New(traces{signaltest.Hasher, defaultRecentBytes, memory}, nil)
 		for i := range byte(8) {
 			commitSpans(t, s, spanOf(1, 1+i%7, nest(spanName, make([]byte, 1_000_000))))
 		}

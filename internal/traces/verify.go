@@ -18,7 +18,7 @@ func (t traces) Verify(ctx context.Context, b signal.Block) (found signal.Conten
 	if err := v.loadTraces(ctx, b); err != nil {
 		return found, err
 	}
-	if v.byTerm, err = v.block.filters(ctx, newLimiter(t.scanBytes())); err != nil {
+	if v.byTerm, err = v.block.filters(ctx, newInFlight(t.scanBytes())); err != nil {
 		return found, err
 	}
 	for {

@@ -3,12 +3,16 @@ package traces
 import (
 	"context"
 
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
 
+// pieceRows is how many rows are read or written before other work is given its turn.
+const pieceRows = 256
+
 // writer takes distinct rows in order, and writes them as one block after another.
-// A block ends when its footer or its indexes have reached their bound.
+// A block ends when its footer or its indexes have reached their bound. Its user must stop it in the end.
 type writer struct {
 	traces
 	out        signal.BlockSink
@@ -21,7 +25,7 @@ type writer struct {
 
 func (w *writer) add(ctx context.Context, r *row) error {
 	if w.block != nil && w.block.endsBefore(r) {
-		if err := w.endGroup(); err != nil {
+		if err := w.endGroup(ctx); err != nil {
 			return err
 		}
 	}
@@ -31,25 +35,36 @@ func (w *writer) add(ctx context.Context, r *row) error {
 		w.digest = nil
 	}
 	w.block.add(r)
+	if w.block.group.Rows%pieceRows == 0 {
+		return sched.Yield(ctx)
+	}
 	return nil
 }
 
-func (w *writer) endGroup() error {
-	if err := w.block.endGroup(); err != nil {
+func (w *writer) endGroup(ctx context.Context) error {
+	if err := w.block.endGroup(ctx); err != nil {
 		return err
 	}
 	if w.block.full(w.indexBytes()) {
-		return w.endBlock()
+		return w.endBlock(ctx)
 	}
 	return nil
 }
 
 // endBlock finishes the open block, if there is one. The next row may be any.
-func (w *writer) endBlock() error {
+func (w *writer) endBlock(ctx context.Context) error {
 	if w.block == nil {
 		return nil
 	}
 	block := w.block
 	w.block = nil
-	return block.finish()
+	return block.finish(ctx)
+}
+
+// stop gives up the open block, if there is one.
+func (w *writer) stop(ctx context.Context) {
+	if w.block != nil {
+		w.block.pipeline.Stop(ctx)
+		w.block = nil
+	}
 }

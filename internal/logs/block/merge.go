@@ -143,6 +143,7 @@ func Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
 // Merge is signal.Signal.Merge.
 func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant string) int64, sink signal.BlockSink) error {
 	out := Output{Sink: sink}
+	defer out.Stop(ctx)
 	var last group.ID
 	horizons := map[string]int64{}
 	cursors, err := openCursors(ctx, inputs)
@@ -164,20 +165,15 @@ func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant str
 	if err != nil {
 		return err
 	}
-	return out.Finish()
+	return out.Finish(ctx)
 }
 
 // openCursors returns cursors in order of their first groups.
 func openCursors(ctx context.Context, inputs []signal.Block) ([]*cursor, error) {
-	cursors := make([]*cursor, len(inputs))
-	var opening round.Group
-	for i, b := range inputs {
-		opening.Go(func() (err error) {
-			cursors[i], err = openCursor(ctx, b, len(inputs))
-			return err
-		})
-	}
-	if err := opening.Wait(); err != nil {
+	cursors, err := round.Map(ctx, inputs, func(ctx context.Context, b signal.Block) (*cursor, error) {
+		return openCursor(ctx, b, len(inputs))
+	})
+	if err != nil {
 		return nil, err
 	}
 	cursors = slices.DeleteFunc(cursors, (*cursor).done)

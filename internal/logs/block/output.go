@@ -5,11 +5,13 @@ import (
 
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 // Output writes groups as blocks, and begins another whenever one is full. Only a
 // block's footer is held whole, by its writer or a reader, so only that can fill up.
+// It encodes on several cores, and its user must call Stop in the end.
 type Output struct {
 	Sink    signal.BlockSink
 	current *writer
@@ -18,23 +20,34 @@ type Output struct {
 // Add appends a group. Groups must come in order of stream, and then of header.
 // The rows' shared metadata must begin with their instance labels.
 func (o *Output) Add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
+	if err := sched.Yield(ctx); err != nil {
+		return err
+	}
 	if o.current != nil && o.current.footerBytes >= signal.MaxFooterBytes {
-		if err := o.Finish(); err != nil {
+		if err := o.Finish(ctx); err != nil {
 			return err
 		}
 	}
 	if o.current == nil {
 		o.current = newWriter(o.Sink.NewBlock(ctx))
 	}
-	return o.current.add(stream, h, rows)
+	return o.current.add(ctx, stream, h, rows)
 }
 
 // Finish completes the last block, if there is one.
-func (o *Output) Finish() error {
+func (o *Output) Finish(ctx context.Context) error {
 	w := o.current
 	if w == nil {
 		return nil
 	}
 	o.current = nil
-	return w.finish()
+	return w.finish(ctx)
+}
+
+// Stop gives up the block that is not finished, if there is one.
+func (o *Output) Stop(ctx context.Context) {
+	if o.current != nil {
+		o.current.pipeline.Stop(ctx)
+		o.current = nil
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs/grams"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -235,6 +236,9 @@ func (f *File) filterBy(ctx context.Context, runs []selected, filters []signal.S
 		data, err := f.file.Block.Read(ctx, span)
 		if err = errors.Join(err, charge(-span.Length)); err != nil {
 			return nil, fmt.Errorf("read the filters of a log block: %w", err)
+		}
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
 		}
 		for _, r := range runs[:n] {
 			if s := filters[r.rowGroup]; passes(data[0][s.Offset-span.Offset:][:s.Length]) {

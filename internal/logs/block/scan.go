@@ -11,6 +11,7 @@ import (
 	"pail/internal/columns"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 )
 
 // Fetched is a stretch in memory, still compressed.
@@ -66,7 +67,7 @@ func (f Fetched) Scan(ctx context.Context, d *Decoder, to Receiver) error {
 		if err != nil {
 			return err
 		}
-		if err := ctx.Err(); err != nil {
+		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"pail/internal/logs/grams"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
@@ -21,6 +23,7 @@ const maxFilterBytes = 4 << 20
 type writer struct {
 	out      signal.BlockWriter
 	file     *columns.Writer
+	pipeline columns.Pipeline
 	contents signal.Contents
 	index    directory
 	section  sectionWriter
@@ -33,23 +36,30 @@ type writer struct {
 		bytes []byte
 		count int
 	}
-	rowGroups int
+	rowGroups int // that have ended, though some may be in the pipeline
 	// footerBytes is about what the footer would take if the block ended now, and
 	// sectionsBytes is the part that describes the sections.
 	footerBytes, sectionsBytes int64
+	recentNames                [256]namedColumn
 	*buffers
 }
 
-// buffers holds the row group that is being filled.
+// buffers holds a row group while it is filled and encoded.
 type buffers struct {
-	vectors     []columns.Vector
-	rows, size  int
-	pairs       pairCounts
-	shared      columns.Interner
-	grams       grams.Builder
-	clusterer   clusterer
-	text        []byte
-	recentNames [256]namedColumn
+	vectors    []columns.Vector
+	rows, size int
+	pairs      pairCounts
+	shared     columns.Interner
+	grams      grams.Builder
+	clusterer  clusterer
+	text       []byte
+}
+
+// rowGroup is one that is ready to be written.
+type rowGroup struct {
+	columns.Encoded
+	filters   [filterKinds][]byte
+	pairBytes int64
 }
 
 // namedColumn remembers a lookup: rows mostly have the same few names.
@@ -61,26 +71,28 @@ type namedColumn struct {
 var bufferPool = sync.Pool{New: func() any { return &buffers{vectors: make([]columns.Vector, 0, maxColumns)} }}
 
 func newWriter(out signal.BlockWriter) *writer {
-	w := &writer{out: out, file: columns.NewWriter(out, schema, pack.Fast), columns: map[string]int{}, buffers: bufferPool.Get().(*buffers)}
-	w.vectors = w.vectors[:len(schema)]
+	w := &writer{out: out, file: columns.NewWriter(out, schema, pack.Fast), columns: map[string]int{}}
+	w.takeBuffers()
 	for i := firstMetadata; i < len(schema); i++ {
 		w.columns[schema[i].Name[len(metadataPrefix):]] = i
-	}
-	for i := range w.recentNames {
-		w.recentNames[i].name = w.recentNames[i].name[:0]
 	}
 	return w
 }
 
-func (w *writer) add(stream *Stream, h *group.Header, rows *logql.Batch) error {
+func (w *writer) takeBuffers() {
+	w.buffers = bufferPool.Get().(*buffers)
+	w.vectors = w.vectors[:len(w.file.Columns())]
+}
+
+func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
 	if w.sectionIsFull(stream, rows) {
-		if err := w.endSection(); err != nil {
+		if err := w.endSection(ctx); err != nil {
 			return err
 		}
 	}
 	isNew := len(w.section.streams) == 0 || w.lastStream().Stream != *stream
 	if w.rowGroupIsFull(stream, isNew, rows) {
-		if err := w.endRowGroup(); err != nil {
+		if err := w.endRowGroup(ctx); err != nil {
 			return err
 		}
 	}
@@ -101,9 +113,9 @@ func (w *writer) add(stream *Stream, h *group.Header, rows *logql.Batch) error {
 
 func (w *writer) lastStream() *indexedStream { return &w.section.streams[len(w.section.streams)-1] }
 
-// endSection writes the section, which is not the last, after its row groups.
-func (w *writer) endSection() error {
-	if err := w.endRowGroup(); err != nil {
+// endSection writes the section, which is not the last.
+func (w *writer) endSection(ctx context.Context) error {
+	if err := w.endRowGroup(ctx); err != nil {
 		return err
 	}
 	s, stored, err := w.section.finish()
@@ -148,47 +160,76 @@ func (w *writer) currentRun(isNew bool, minTime int64) *run {
 	return &s.runs[len(s.runs)-1]
 }
 
-func (w *writer) endRowGroup() error {
-	for i := range w.vectors {
-		if i >= len(schema) || schema[i].Shape != columns.Required {
-			endRows(&w.vectors[i], w.rows)
+// endRowGroup hands the open row group to the pipeline.
+func (w *writer) endRowGroup(ctx context.Context) error {
+	full := w.buffers
+	all := w.file.Columns()
+	var g rowGroup
+	encode := func(ctx context.Context) (err error) {
+		g, err = full.encode(ctx, all)
+		if err == nil {
+			bufferPool.Put(full)
 		}
-	}
-	shared := &w.vectors[sharedColumn].Strings
-	shared.Data, shared.Offsets = append(shared.Data, w.shared.Data...), append(shared.Offsets, w.shared.Offsets...)
-	w.shared.Reset()
-	w.clusterer.cluster(w.vectors)
-	w.addFilters()
-	w.index.pairBytes = append(w.index.pairBytes, w.pairs.bytes())
-	w.rowGroups++
-	w.rows = 0
-	w.size = 0
-	w.pairs = pairCounts{}
-	if err := w.file.WriteGroup(w.vectors); err != nil {
 		return err
 	}
-	shrink(w.vectors)
-	w.measureFooter()
-	return w.writeFilters(maxFilterBytes)
+	if err := w.pipeline.Add(ctx, encode, func() error { return w.writeRowGroup(g) }); err != nil {
+		return err
+	}
+	w.rowGroups++
+	w.takeBuffers()
+	return nil
 }
 
-func (w *writer) addFilters() {
-	lines, traces := &w.vectors[lineColumn].Strings, &w.vectors[traceColumn].Strings
-	for i := range traces.Len() {
-		w.grams.AddValue(traces.At(i))
-	}
-	for kind := range w.unwritten {
-		u := &w.unwritten[kind]
-		start := len(u.bytes)
-		if kind == wordFilter {
-			salt := binary.BigEndian.Uint32(w.vectors[groupColumn].Strings.Data[4:])
-			u.bytes = w.grams.AppendWords(u.bytes, lines.Data, salt)
-		} else {
-			u.bytes = w.grams.AppendIDs(u.bytes, lines)
+// encode empties b.
+func (b *buffers) encode(ctx context.Context, all []columns.Column) (g rowGroup, err error) {
+	for i := range all {
+		if all[i].Shape != columns.Required {
+			endRows(&b.vectors[i], b.rows)
 		}
-		u.count++
-		w.index.filters[kind] = append(w.index.filters[kind], signal.Span{Offset: int64(start), Length: int64(len(u.bytes) - start)})
 	}
+	shared := &b.vectors[sharedColumn].Strings
+	shared.Data = append(shared.Data, b.shared.Data...)
+	shared.Offsets = append(shared.Offsets, b.shared.Offsets...)
+	b.shared.Reset()
+	b.clusterer.cluster(b.vectors)
+	if err := sched.Yield(ctx); err != nil {
+		return g, err
+	}
+	g.filters = b.makeFilters()
+	g.pairBytes = b.pairs.bytes()
+	b.rows = 0
+	b.size = 0
+	b.pairs = pairCounts{}
+	g.Encoded, err = columns.Encode(ctx, all, pack.Fast, b.vectors)
+	shrink(b.vectors)
+	return g, err
+}
+
+func (b *buffers) makeFilters() (filters [filterKinds][]byte) {
+	lines := &b.vectors[lineColumn].Strings
+	traces := &b.vectors[traceColumn].Strings
+	for i := range traces.Len() {
+		b.grams.AddValue(traces.At(i))
+	}
+	salt := binary.BigEndian.Uint32(b.vectors[groupColumn].Strings.Data[4:])
+	filters[wordFilter] = b.grams.AppendWords(nil, lines.Data, salt)
+	filters[idFilter] = b.grams.AppendIDs(nil, lines)
+	return filters
+}
+
+func (w *writer) writeRowGroup(g rowGroup) error {
+	for kind, filter := range g.filters {
+		u := &w.unwritten[kind]
+		w.index.filters[kind] = append(w.index.filters[kind], signal.Span{Offset: int64(len(u.bytes)), Length: int64(len(filter))})
+		u.bytes = append(u.bytes, filter...)
+		u.count++
+	}
+	w.index.pairBytes = append(w.index.pairBytes, g.pairBytes)
+	if err := w.file.Append(g.Encoded); err != nil {
+		return err
+	}
+	w.measureFooter()
+	return w.writeFilters(maxFilterBytes)
 }
 
 // writeFilters writes each kind of filter of which there are enough bytes.
@@ -209,12 +250,16 @@ func (w *writer) writeFilters(enough int) error {
 }
 
 // finish completes the block, which must have a group.
-func (w *writer) finish() error {
-	if err := w.endRowGroup(); err != nil {
+func (w *writer) finish(ctx context.Context) error {
+	defer w.pipeline.Stop(ctx)
+	if err := w.endRowGroup(ctx); err != nil {
 		return err
 	}
 	bufferPool.Put(w.buffers)
 	w.buffers = nil
+	if err := w.pipeline.Drain(ctx); err != nil {
+		return err
+	}
 	if err := w.writeFilters(0); err != nil {
 		return err
 	}

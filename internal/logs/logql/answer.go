@@ -7,7 +7,6 @@ package logql
 import (
 	"context"
 	"sync"
-	"time"
 
 	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
@@ -51,8 +50,6 @@ type worker struct {
 	pipeline  *pipeline.Pipeline
 	row       pipeline.Row
 	unchecked int // bytes of rows
-	takeTurn  func(int64) error
-	charged   time.Time
 }
 
 // run passes one row of the batch through the pipeline.
@@ -62,24 +59,16 @@ func (w *worker) run(b *Batch, i int) (kept bool, err error) {
 	if len(b.Lines) > 0 {
 		line = b.Lines[i]
 	}
-	if w.unchecked += rowBytes + len(line); w.unchecked > bytesBetweenChecks {
-		if err := w.check(); err != nil {
+	w.unchecked += rowBytes + len(line)
+	if w.unchecked > bytesBetweenChecks {
+		w.unchecked = 0
+		if err := w.ctx.Err(); err != nil {
 			return false, err
 		}
 	}
 	w.row.Reset(b.Times[i], line, b.Metadata(i))
 	kept = w.pipeline.Run(&w.row)
 	return kept, w.row.Err()
-}
-
-// check stops a cancelled scan. A slow one charges, even if for nothing, since that is where it waits for its turn.
-func (w *worker) check() error {
-	const chargeEvery = 100 * time.Millisecond
-	if w.unchecked = 0; w.ctx.Err() != nil || time.Since(w.charged) < chargeEvery {
-		return w.ctx.Err()
-	}
-	w.charged = time.Now()
-	return w.takeTurn(0)
 }
 
 // collect scans the source, adding to the selection what the pipeline and the
@@ -112,7 +101,7 @@ func collect[C interface{ consume(*Batch) error }](ctx context.Context, s *scan,
 				return func(*Batch) error { return err }
 			}
 		}
-		c := newCollector(worker{ctx: ctx, pipeline: p, takeTurn: s.source.Charge})
+		c := newCollector(worker{ctx: ctx, pipeline: p})
 		collectors = append(collectors, c)
 		return c.consume
 	})

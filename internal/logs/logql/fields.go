@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -37,7 +38,7 @@ func (r Reader) Fields(ctx context.Context, query *syntax.LogQuery, s Search) ([
 	}
 	found := fieldSet{byName: map[string]*fieldSeen{}, memory: signal.Tab{Charge: r.Scanner.Charge}}
 	for _, e := range entries {
-		if err := cmp.Or(ctx.Err(), found.addEntry(e, parsers)); err != nil {
+		if err := cmp.Or(sched.Yield(ctx), found.addEntry(e, parsers)); err != nil {
 			return nil, err
 		}
 	}

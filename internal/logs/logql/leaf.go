@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched"
 )
 
 // leaf is a part of an expression that one scan answers.
@@ -129,7 +130,7 @@ func (l leaf) scan(ctx context.Context, r Reader, steps Steps, memory *budget) (
 		} else if visits > maxVisits {
 			return overLimit(maxVisits, "samples over all windows")
 		}
-		return cmp.Or(t.memory.Add(pointBytes*len(series.Floats)), ctx.Err())
+		return cmp.Or(t.memory.Add(pointBytes*len(series.Floats)), sched.Yield(ctx))
 	})
 	if a.Op == "absent_over_time" {
 		matrix = absent(l.query, matrix, w.count)

@@ -158,7 +158,10 @@ func (r Reader) table(ctx context.Context, query *syntax.LogQuery, q request, me
 	replies, err := r.ask(ctx, query, q)
 	t := newTable(q.fold, memory.charge)
 	for i := 0; i < len(replies) && err == nil; i++ {
-		err = t.absorb(replies[i], q.windows)
+		err = sched.Yield(ctx)
+		if err == nil {
+			err = t.absorb(replies[i], q.windows)
+		}
 	}
 	return t, err
 }

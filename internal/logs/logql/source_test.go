@@ -232,13 +232,6 @@ func TestCostlyQueriesAreStopped(t *testing.T) {
 	}
 }
 
-func TestAScanOfAFewLongLinesThatKeepsNoneStillAsksForItsTurn(t *testing.T) {
-	s := requests(2, strings.Repeat("x", 10_000)+logfmtLine)
-	s.charge = refusal.Busy.Errorf("not now")
-	_, err := ask(t.Context(), &shard{source: s}, mustParse(t, `count_over_time({} |~ "[yz]{3}" [1h])`))
-	assert.ErrorIs(t, err, s.charge)
-}
-
 func TestCostlyTextIsRefused(t *testing.T) {
 	for want, query := range map[string]string{
 		"bytes of LogQL":       "{}" + strings.Repeat(" ", 128<<10),

@@ -9,6 +9,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -144,6 +145,7 @@ func (c *Cache) end(n name, l *load) {
 }
 
 func (l *load) wait(ctx context.Context) (any, error) {
+	round.Pause(ctx)
 	select {
 	case <-l.done:
 		return l.value, l.err

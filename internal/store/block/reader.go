@@ -206,6 +206,7 @@ func (g *gathering) fetchPages(ctx context.Context, pages []*wanted) error {
 	if len(pages) == 0 {
 		return nil
 	}
+	round.Pause(ctx)
 	var group round.Group
 	group.SetLimit(1 + maxParallel)
 	checksums := &load{done: make(chan struct{})}

@@ -21,6 +21,9 @@ const (
 	heldParts     = 2
 	partsInFlight = 3
 	abortTimeout  = 10 * time.Second
+
+	// WriterBytes is about the most memory that the writer of one block holds.
+	WriterBytes = (heldParts + 1 + partsInFlight) * partSize
 )
 
 // Sink writes the blocks of one flush or merge. It implements signal.BlockSink.
@@ -158,8 +161,9 @@ func (w *writer) send(part []byte) {
 	}
 	w.sent++
 	upload, n := w.upload, w.sent
+	round.Pause(w.ctx) // Go waits while enough parts are in flight
 	w.parts.Go(func() error {
-		err := upload.PutPart(w.ctx, n, part)
+		err := round.Forked(w.ctx, func(ctx context.Context) error { return upload.PutPart(ctx, n, part) })
 		if err != nil {
 			w.cancel(err)
 		}

@@ -1,0 +1,61 @@
+package columns
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"pail/internal/sched"
+	"pail/internal/signal/pack"
+)
+
+// Encoded is a row group that is ready to be appended to a file.
+type Encoded struct {
+	Rows int
+	// Chunks is by column of that file. A column that is left out, or whose Chunk is zero, has no values.
+	Chunks []Chunk
+}
+
+// Chunk is one column of a row group, as it is stored.
+type Chunk struct {
+	data   []byte
+	info   chunkInfo // with no offset
+	values int64     // their bytes, with no repeat left out
+}
+
+// Encode encodes a row group from one vector for each column, and resets the vectors.
+// It gives way to other work between columns.
+func Encode(ctx context.Context, columns []Column, level pack.Level, vectors []Vector) (Encoded, error) {
+	g := Encoded{Rows: rowsOf(&columns[0], &vectors[0]), Chunks: make([]Chunk, len(columns))}
+	for i := range columns {
+		c := &columns[i]
+		v := &vectors[i]
+		if rowsOf(c, v) != g.Rows {
+			return g, fmt.Errorf("column %s has %d rows of %d", c.Name, rowsOf(c, v), g.Rows)
+		}
+		err := sched.Yield(ctx)
+		if err == nil && g.Rows > 0 {
+			g.Chunks[i], err = EncodeChunk(c, level, v)
+		}
+		if err != nil {
+			return g, err
+		}
+		v.Reset()
+	}
+	return g, nil
+}
+
+// EncodeChunk encodes one column of a row group.
+func EncodeChunk(c *Column, level pack.Level, v *Vector) (Chunk, error) {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.level = level
+	info, err := e.encode(c, v)
+	if err != nil {
+		return Chunk{}, fmt.Errorf("encode column %s: %w", c.Name, err)
+	}
+	if c.Bounds && v.Len() > 0 {
+		info.least, info.greatest = boundsOf(c.Type, v)
+	}
+	return Chunk{bytes.Clone(e.chunk), info, unpackedBytes(v)}, nil
+}
