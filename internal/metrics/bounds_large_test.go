@@ -168,7 +168,8 @@ func storeAndRead(t *testing.T, cases map[string]extreme) {
 	defer debug.SetGCPercent(debug.SetGCPercent(50))
 	for name, c := range cases {
 		t.Run(name, func(t *testing.T) {
-			sig := within(memory)
+			sig := atEpoch()
+			ctx := within(t.Context(), memory)
 			step := func(what string, do func()) {
 				began := time.Now()
 				peak := peakOf(do)
@@ -176,7 +177,7 @@ func storeAndRead(t *testing.T, cases map[string]extreme) {
 				assert.Less(t, peak, most, what)
 			}
 			ask := func(tail signal.Tail, blocks []signal.Block) {
-				got, err := evaluate(t.Context(), onePiece{tail: tail, blocks: blocks}, c.query, epoch)
+				got, err := evaluate(ctx, onePiece{tail: tail, blocks: blocks}, c.query, epoch)
 				require.NoError(t, err)
 				assert.EqualValues(t, c.want, got)
 			}
@@ -190,19 +191,19 @@ func storeAndRead(t *testing.T, cases map[string]extreme) {
 			}
 
 			var flushed signaltest.Sink
-			step("flush", func() { require.NoError(t, sig.Flush(t.Context(), keys.All, chunks, &flushed)) })
+			step("flush", func() { require.NoError(t, sig.Flush(ctx, keys.All, chunks, &flushed)) })
 			t.Logf("%d blocks of %d bytes", len(flushed.Blocks), sizeOf(flushed.Blocks))
 			before := heap()
 			tail := sig.NewTail(keys.All, nil)
 			require.NoError(t, tail.Add(0, chunks))
 			assert.Less(t, heap()-before, tail.Bytes()*3/2+1<<20, "the tail counts what it holds")
 			ask(tail, nil)
-			step("trim", func() { tail.Trim(t.Context(), signaltest.CompactedBelow(1)) })
+			step("trim", func() { tail.Trim(ctx, signaltest.CompactedBelow(1)) })
 			ask(tail, flushed.Blocks)
 			runtime.KeepAlive(chunks)
 
 			tail = sig.NewTail(keys.All, flushed.Blocks)
-			step("warm", func() { require.NoError(t, tail.(signal.Warmer).Warm(t.Context(), flushed.Blocks)) })
+			step("warm", func() { require.NoError(t, tail.(signal.Warmer).Warm(ctx, flushed.Blocks)) })
 			ask(tail, flushed.Blocks)
 
 			var merged []signal.Block
@@ -221,9 +222,9 @@ func TestLargeFootersEndTheirBlocks(t *testing.T) {
 	for request := range requests {
 		chunks = append(chunks, build(t, func(b *chunk.Builder) { fill(b, request) }).Chunks...)
 	}
-	sig := within(256 << 20)
+	sig := atEpoch()
 	var flushed, merged signaltest.Sink
-	require.NoError(t, sig.Flush(t.Context(), keys.All, chunks, &flushed))
+	require.NoError(t, sig.Flush(within(t.Context(), 256<<20), keys.All, chunks, &flushed))
 	require.NoError(t, sig.Merge(t.Context(), flushed.Blocks, forever, &merged))
 	require.Greater(t, len(merged.Blocks), 1)
 	for _, b := range merged.Blocks {

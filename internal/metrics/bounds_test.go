@@ -18,15 +18,21 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/metrics/chunk"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
 
 const hour = 3600_000
 
-// within returns the signal at the epoch, with any amount of memory.
-func within(memory int64) signal.Signal {
-	return &metrics{hasher, memory, func() int64 { return epoch }}
+func atEpoch() signal.Signal { return &metrics{hasher, func() int64 { return epoch }} }
+
+// within returns the context of a node on which a flush, a scan or warming may hold so much memory, or any if that is zero.
+func within(ctx context.Context, memory int64) context.Context {
+	if memory == 0 {
+		return ctx
+	}
+	return sched.New(sched.Config{Cores: 4, Memory: 16 * memory}).Context(ctx)
 }
 
 func build(t *testing.T, fill func(*chunk.Builder)) signal.Write {
@@ -61,15 +67,15 @@ func TestAFlushThatIsShortOfMemoryWritesMoreBlocksAndTheSameRows(t *testing.T) {
 		"many families": named,
 	} {
 		t.Run(name, func(t *testing.T) {
-			sig := within(64 << 10)
-			b := &bench{T: t, Store: signaltest.New(sig, nil), now: epoch}
+			sig := atEpoch()
+			b := &bench{T: t, Store: signaltest.New(sig, nil), now: epoch, memory: 64 << 10}
 			b.write(rows)
 			b.write(rows[:len(rows)/2])
 			b.compact()
 			require.Greater(t, len(b.Blocks()), 4)
 			verifiedRows(t, sig, b.Blocks())
 			for _, warm := range []bool{false, true} {
-				require.NoError(t, b.Restart(t.Context(), nil, warm))
+				require.NoError(t, b.Restart(b.Context(), nil, warm))
 				b.check(`{i!=""}[65m]`)
 			}
 			require.NoError(t, b.Merge(t.Context(), forever))
@@ -88,7 +94,7 @@ func TestAFlushCountsTheChunksThatItHasDecompressed(t *testing.T) {
 	})
 	require.Less(t, len(w.Chunks[0].Data), 20*100, "the labels are compressed")
 	var flushed signaltest.Sink
-	require.NoError(t, within(64<<10).Flush(t.Context(), keys.All, slices.Repeat(w.Chunks, 100), &flushed))
+	require.NoError(t, atEpoch().Flush(within(t.Context(), 64<<10), keys.All, slices.Repeat(w.Chunks, 100), &flushed))
 	require.Greater(t, len(flushed.Blocks), 4, "200 KB of labels do not fit in half of 64 KB")
 }
 
@@ -172,7 +178,7 @@ func TestWhatTimeWouldNotEvictIsLeftToTheBlocks(t *testing.T) {
 		"a very dense series": {everyMillisecond(700_000), epoch},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sig := within(defaultMemory)
+			sig := atEpoch()
 			usual := row{labels: labels.FromStrings("__name__", "m", "job", "web"), t: epoch, f: 7}
 			chunks := writeOf(t, tenant, nil, append(c.rows, usual)...).Chunks
 			var sink signaltest.Sink
@@ -209,7 +215,7 @@ func TestSheddingGivesUpTheNearFutureAndLosesNothing(t *testing.T) {
 	require.NoError(t, tail.Add(0, chunks))
 	tail.Trim(t.Context(), signaltest.CompactedBelow(1))
 	require.Positive(t, tail.Bytes())
-	tail.(signal.Warmer).Shed()
+	tail.(signal.Warmer).Shed(t.Context())
 	assert.Zero(t, tail.Bytes())
 	now += hour
 	tail.Trim(t.Context(), signaltest.CompactedBelow(1))
@@ -220,7 +226,7 @@ func TestSheddingGivesUpTheNearFutureAndLosesNothing(t *testing.T) {
 
 func TestALongLogLosesNothingThatIsAddedWhileItIsTrimmed(t *testing.T) {
 	const each = 70_000 // over a megabyte of log
-	sig := within(defaultMemory)
+	sig := atEpoch()
 	tail := sig.NewTail(keys.All, nil)
 	var chunks [][]signal.Chunk
 	add := func(samples int) {
@@ -262,7 +268,7 @@ func TestATailCountsLongTextsAsSoonAsItHoldsThem(t *testing.T) {
 				b.Float(epoch, 1)
 			}
 		})
-		tail := within(defaultMemory).NewTail(keys.All, nil)
+		tail := atEpoch().NewTail(keys.All, nil)
 		require.NoError(t, tail.Add(0, w.Chunks))
 		assert.InDelta(t, 12e6, tail.Bytes(), 2e6, label)
 		tail.Trim(t.Context(), signaltest.CompactedBelow(1))

@@ -27,8 +27,8 @@ var (
 )
 
 const (
-	flushSeconds = 45
-	mergeInputs  = 8
+	flushSeconds = 30
+	mergeInputs  = 32
 
 	latelyMinutes  = 16
 	rulesPerSecond = 10
@@ -115,6 +115,13 @@ func sizeOf(blocks []signal.Block) (size int64) {
 	return size
 }
 
+func roomOf(blocks []signal.Block) (bytes int64) {
+	for _, b := range blocks {
+		bytes += int64(cap(b.(*signaltest.Block).Data))
+	}
+	return bytes
+}
+
 func heap() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
@@ -131,8 +138,7 @@ func BenchmarkFleet(b *testing.B) {
 	var merged signaltest.Sink
 	blocks := slices.Concat(l.tiers[:]...)
 	require.NoError(b, l.sig.Merge(b.Context(), blocks, forever, &merged))
-	l.tiers, blocks = [4][]signal.Block{}, merged.Blocks
-	used := heap() - before - int64(cap(blocks[0].(*signaltest.Block).Data))
+	used := heap() - before - roomOf(blocks) - roomOf(merged.Blocks)
 	b.Run("write", func(b *testing.B) {
 		samples := float64(l.samples)
 		active := samples / float64(*fleetMinutes*4)
@@ -141,7 +147,7 @@ func BenchmarkFleet(b *testing.B) {
 		}
 		b.ReportMetric(float64(l.chunkBytes)/samples, "chunk-B/sample")
 		b.ReportMetric(float64(l.flushedBytes)/samples, "flushed-B/sample")
-		b.ReportMetric(float64(sizeOf(blocks))/float64(blocks[0].Contents().Rows), "merged-B/sample")
+		b.ReportMetric(float64(sizeOf(merged.Blocks))/float64(merged.Blocks[0].Contents().Rows), "merged-B/sample")
 		b.ReportMetric(float64(used)/active, "heap-B/series")
 		b.ReportMetric(float64(l.tail.Bytes())/active, "counted-B/series")
 		b.ReportMetric(0, "ns/op")
@@ -154,13 +160,31 @@ func BenchmarkFleet(b *testing.B) {
 		b.ReportMetric(float64(total)/float64(len(l.lately)), "ns/op")
 		reportP99(b, l.lately)
 	})
-	b.Run("warm", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, l.sig.NewTail(keys.All, blocks).(signal.Warmer).Warm(b.Context(), blocks))
-		}
-	})
+	b.Run("warm", func(b *testing.B) { l.warm(b, blocks) })
 	b.Run("cache", func(b *testing.B) { l.ask(b, onePiece{tail: l.tail, blocks: blocks}) })
 	b.Run("block", func(b *testing.B) { l.ask(b, onePiece{tail: l.sig.NewTail(keys.All, blocks), blocks: blocks}) })
+}
+
+// warm loads the blocks of the last minutes into a new tail, and then all of them into another.
+func (l *life) warm(b *testing.B, blocks []signal.Block) {
+	var tail signal.Tail
+	load := func(blocks []signal.Block) func(*testing.B) {
+		return func(b *testing.B) {
+			start := cpuTime()
+			for b.Loop() {
+				tail = l.sig.NewTail(keys.All, blocks)
+				require.NoError(b, tail.(signal.Warmer).Warm(b.Context(), blocks))
+			}
+			active := float64(l.samples) / float64(*fleetMinutes*4)
+			b.ReportMetric(float64(cpuTime()-start)/float64(b.N)/active, "cpu-ns/series")
+			b.ReportMetric(float64(tail.Bytes())/active, "B/series")
+		}
+	}
+	b.Run("recent", load(onePiece{blocks: blocks}.blocksIn(l.now-6*minute, l.now)))
+	b.Run("all", load(blocks))
+	if tail != nil {
+		l.ask(b, onePiece{tail: tail, blocks: blocks})
+	}
 }
 
 func (l *life) ask(b *testing.B, scanner signal.Scanner) {
@@ -222,7 +246,12 @@ type onePiece struct {
 	tail   signal.Tail
 	blocks []signal.Block
 	refuse error // of any charge
-	cold   func() (func(), error)
+}
+
+func (p onePiece) blocksIn(minTime, maxTime int64) []signal.Block {
+	return slices.DeleteFunc(slices.Clone(p.blocks), func(b signal.Block) bool {
+		return b.Contents().MaxTime < minTime || maxTime < b.Contents().MinTime
+	})
 }
 
 func (onePiece) Charge(int64) error { return nil }
@@ -233,7 +262,7 @@ func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]b
 	reply, err := p.tail.Scan(ctx, signal.View{
 		Tenant: tenant, Keys: r,
 		Visible: func(signal.Ref) bool { return true },
-		Blocks:  func(_, _ int64) []signal.Block { return p.blocks },
+		Blocks:  p.blocksIn,
 		Charge:  func(int64) error { return p.refuse },
 	}, request)
 	return [][]byte{reply}, err

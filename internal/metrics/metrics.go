@@ -17,23 +17,17 @@ import (
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
 	"pail/internal/metrics/tail"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 // New returns the signal for the store that h belongs to.
-func New(h *keys.Hasher) signal.Signal { return NewWithin(h, defaultMemory) }
-
-const (
-	defaultMemory = 512 << 20
-	// leastMemory is a few row groups' worth. With less, blocks would only be more.
-	leastMemory = 16 << 20
-)
-
-// NewWithin is New for a node on which each flush, scan of blocks and warming of a cache
-// may hold about so much memory, besides the chunks it is given and what it makes.
-func NewWithin(h *keys.Hasher, memory int64) signal.Signal {
-	return &metrics{h, max(memory, leastMemory), func() int64 { return time.Now().UnixMilli() }}
+func New(h *keys.Hasher) signal.Signal {
+	return &metrics{h, func() int64 { return time.Now().UnixMilli() }}
 }
+
+// memoryOf returns about what a scan of blocks or the warming of a cache may hold, besides what it makes.
+func memoryOf(ctx context.Context) int64 { return sched.From(ctx).TaskBytes() / 2 }
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.
 func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
@@ -42,7 +36,6 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 
 type metrics struct {
 	hasher *keys.Hasher
-	memory int64
 	now    func() int64
 }
 
@@ -50,14 +43,14 @@ func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 	cold := int64(math.MinInt64)
 	for _, b := range compacted {
 		if c := b.Contents(); c.Keys.Overlaps(r) {
-			cold = max(cold, min(c.MaxTime, math.MaxInt64-1)+1)
+			cold = max(cold, after(c.MaxTime))
 		}
 	}
-	return shard{tail.New(r, cold, m.now), m.hasher, m.memory}
+	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold}}
 }
 
 func (m *metrics) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
-	return block.Flush(ctx, m.memory/2, r, chunks, out)
+	return block.Flush(ctx, memoryOf(ctx)/2, r, chunks, out)
 }
 
 func (m *metrics) Merge(ctx context.Context, inputs []signal.Block, horizon func(string) int64, out signal.BlockSink) error {
@@ -81,27 +74,13 @@ func (*metrics) Count(c signal.Chunk) (int, error) {
 type shard struct {
 	*tail.Tail
 	hasher *keys.Hasher
-	memory int64
+	now    func() int64
+	warmth warmth
 }
 
-var _ signal.Warmer = shard{}
+var _ signal.Warmer = (*shard)(nil)
 
-func (s shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
+func (s *shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
 	scan := func(ctx context.Context, f *series.Filter, visit series.Visit) error { return s.scan(ctx, v, f, visit) }
 	return query.Piece{Scan: scan, Charge: v.Charge}.Answer(ctx, request)
-}
-
-// Warm loads the last few minutes first, since they are all that most queries need.
-func (s shard) Warm(ctx context.Context, blocks []signal.Block) error {
-	for _, from := range []func() int64{s.Recent, s.Horizon} {
-		loader := s.NewLoader(from())
-		if loader.From >= loader.Until {
-			continue
-		}
-		if err := block.Replay(ctx, s.hasher, s.memory, blocks, loader.From, loader.Until, loader.Add); err != nil {
-			return err
-		}
-		loader.Finish()
-	}
-	return nil
 }

@@ -3,7 +3,6 @@ package metrics
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -39,7 +38,11 @@ type bench struct {
 	*signaltest.Store
 	now  int64
 	rows naive
+	// memory, unless it is zero, is what a flush, a scan or warming may hold.
+	memory int64
 }
+
+func (b *bench) Context() context.Context { return within(b.T.Context(), b.memory) }
 
 func newBench(t *testing.T, cuts keys.Cuts) *bench {
 	b := &bench{T: t, now: epoch}
@@ -151,32 +154,6 @@ func TestTheLastHourNeedsNoBlocks(t *testing.T) {
 	}
 }
 
-func TestTheLastMinutesAreWarmedFirst(t *testing.T) {
-	t.Parallel()
-	b := newBench(t, nil)
-	for range 20 {
-		b.now += minute
-		b.write(scrape(b.now, 0, 10))
-		b.compact()
-	}
-	blocks := b.Blocks()
-	oldest := slices.MinFunc(blocks, func(a, b signal.Block) int { return cmp.Compare(a.Contents().MaxTime, b.Contents().MaxTime) })
-	clear(oldest.(*signaltest.Block).Data)
-	tail := newAt(&b.now).NewTail(keys.All, blocks)
-	require.Error(t, tail.(signal.Warmer).Warm(t.Context(), blocks))
-
-	errCold := errors.New("cold")
-	ask := func(text string) error {
-		statement, err := query.Parse(query.Query{Text: text, Start: b.now, End: b.now})
-		require.NoError(t, err)
-		scanner := onePiece{tail: tail, blocks: blocks, cold: func() (func(), error) { return nil, errCold }}
-		_, err = query.Client{Scanner: scanner, Hasher: hasher, Tenant: tenant}.Evaluate(t.Context(), statement)
-		return err
-	}
-	require.NoError(t, ask("sum_over_time(m[5m])"))
-	require.ErrorIs(t, ask("sum_over_time(m[10m])"), errCold)
-}
-
 func TestASmallBlockIsDecodedOnce(t *testing.T) {
 	t.Parallel()
 	b := newBench(t, nil)
@@ -210,7 +187,7 @@ func TestIdleSeriesLeaveMemoryAndSheddingLosesNothing(t *testing.T) {
 	require.Less(t, slices.Max(sizes[40:]), slices.Max(sizes[:20])*5/4)
 	for range 3 {
 		before := tail.Bytes()
-		tail.(signal.Warmer).Shed()
+		tail.(signal.Warmer).Shed(t.Context())
 		require.Less(t, tail.Bytes(), before)
 		count, err := evaluate(t.Context(), onePiece{tail: tail, blocks: sink.Blocks}, "sum(count_over_time(m[61m]))", now)
 		require.NoError(t, err)
@@ -309,7 +286,7 @@ func TestScansRaceWithAddAndTrim(t *testing.T) {
 	const commits, width = 150, 700
 	var clock, scanned atomic.Int64
 	clock.Store(epoch)
-	s := &racing{T: t, tail: (&metrics{hasher, defaultMemory, clock.Load}).NewTail(keys.All, nil)}
+	s := &racing{T: t, tail: (&metrics{hasher, clock.Load}).NewTail(keys.All, nil)}
 	var work sync.WaitGroup
 	work.Go(func() {
 		for i := range commits {

@@ -95,6 +95,7 @@ func drawQuery(t *rapid.T, around int64) query.Query {
 
 // machine drives a store and the naive model alike.
 type machine struct {
+	ctx        context.Context
 	now        int64
 	histograms bool
 	sig        signal.Signal
@@ -127,7 +128,7 @@ func (m *machine) retry(t *rapid.T) {
 }
 
 func (m *machine) flush(t *rapid.T) {
-	require.NoError(t, m.store.Flush(context.Background()))
+	require.NoError(t, m.store.Flush(m.ctx))
 	for _, tenant := range tenants {
 		m.visible[tenant], m.hidden[tenant] = append(m.visible[tenant], m.hidden[tenant]...), nil
 	}
@@ -147,7 +148,7 @@ func (m *machine) merge(t *rapid.T) {
 }
 
 func (m *machine) restart(t *rapid.T) {
-	require.NoError(t, m.store.Restart(context.Background(), drawCuts(t), rapid.Bool().Draw(t, "warm")))
+	require.NoError(t, m.store.Restart(m.ctx, drawCuts(t), rapid.Bool().Draw(t, "warm")))
 }
 
 func (m *machine) check(t *rapid.T) {
@@ -196,7 +197,8 @@ func TestSameAnswersAsOneNaiveNode(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{now: epoch, histograms: rapid.Bool().Draw(t, "histograms"), visible: map[string]naive{}, hidden: map[string]naive{}}
-		m.sig = &metrics{hasher, pick[int64](t, "memory", defaultMemory, defaultMemory, 1000), func() int64 { return m.now }}
+		m.ctx = within(t.Context(), pick[int64](t, "memory", 0, 0, 1000))
+		m.sig = &metrics{hasher, func() int64 { return m.now }}
 		m.store = signaltest.New(m.sig, drawCuts(t))
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "retry": m.retry, "flush": m.flush, "merge": m.merge, "restart": m.restart, "check": m.check,

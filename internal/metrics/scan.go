@@ -3,31 +3,30 @@ package metrics
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"sync"
 
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/block"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
-// parallelBlocks is how many blocks one scan reads at a time.
-const parallelBlocks = 16
-
 // scan visits the series of the tail and the blocks as one. It reads blocks only
 // for the time before the tail's cache is complete.
-func (s shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit series.Visit) error {
-	pinned := s.Pin(v, f)
+func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit series.Visit) error {
+	loaded := s.warmth.from(v.Tenant, f) // first, since it falls after the points are in the tail
+	pinned, err := s.Pin(ctx, v, f)
+	if err != nil {
+		return err
+	}
 	older := *f
-	if pinned.From != math.MaxInt64 { // which stands for never
-		if f.MinTime >= pinned.From {
+	if from := max(loaded, pinned.From); from != never {
+		if f.MinTime >= from {
 			return pinned.Each(ctx, visit)
 		}
-		older.MaxTime = min(f.MaxTime, pinned.From-1)
+		older.MaxTime = min(f.MaxTime, from-1)
 	}
 	j := joined{filter: f, visit: visit, charge: v.Charge, families: map[familyName]*storedFamily{}}
 	defer func() { _ = v.Charge(-j.charged) }() // giving back cannot fail
@@ -35,26 +34,13 @@ func (s shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit 
 	if f.LabelsOnly {
 		take = j.visitLabels
 	}
-	if err := s.scanBlocks(ctx, v, &older, take); err != nil {
+	if err := block.Scan(ctx, s.hasher, memoryOf(ctx), v, &older, take); err != nil {
 		return err
 	}
 	if err := pinned.Each(ctx, j.visitRecent); err != nil {
 		return err
 	}
 	return j.visitRest(ctx)
-}
-
-// scanBlocks reads blocks in parallel, and calls take with one row at a time.
-func (s shard) scanBlocks(ctx context.Context, v signal.View, f *series.Filter, take func(*block.Row) error) error {
-	var mu sync.Mutex
-	budget := block.NewBudget(s.memory / 2)
-	return round.Each(ctx, v.Blocks(f.MinTime, f.MaxTime), parallelBlocks, func(ctx context.Context, b signal.Block) error {
-		return block.Scan(ctx, s.hasher, budget, b, v, f, func(r *block.Row) error {
-			mu.Lock()
-			defer mu.Unlock()
-			return take(r)
-		})
-	})
 }
 
 // joined holds the rows that blocks have for a scan, still encoded, and joins
@@ -163,7 +149,7 @@ func (j *joined) visitRest(ctx context.Context) error {
 		if err := j.visitStored(s, series.Points{}); err != nil {
 			return err
 		}
-		if err := ctx.Err(); err != nil {
+		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"pail/internal/cluster"
 	"pail/internal/compact"
 	"pail/internal/ingest"
-	"pail/internal/metrics"
 	"pail/internal/query"
 	"pail/internal/rules"
 	"pail/internal/shard"
@@ -92,7 +91,6 @@ func (n *Node) wireIngest() {
 
 func (n *Node) wireShards() {
 	cfg, signals := n.cfg, Signals(n.hasher)
-	signals[signal.Metrics] = metrics.NewWithin(n.hasher, cfg.Memory/16)
 	if cfg.WrapSignals != nil {
 		signals = cfg.WrapSignals(signals)
 	}

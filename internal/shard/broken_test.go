@@ -28,7 +28,7 @@ func (b buggyTail) meet(method string) {
 func (b buggyTail) Add(signal.Ref, []signal.Chunk) error               { b.meet("Add"); return nil }
 func (b buggyTail) Trim(context.Context, func(signal.Ref) signal.Fate) { b.meet("Trim") }
 func (b buggyTail) Bytes() int64                                       { return 0 }
-func (b buggyTail) Shed()                                              {}
+func (b buggyTail) Shed(context.Context)                               {}
 
 func (b buggyTail) Warm(context.Context, []signal.Block) error { b.meet("Warm"); return nil }
 

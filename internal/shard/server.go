@@ -207,7 +207,7 @@ func (s *Server) tidy(ctx context.Context) {
 			for _, h := range s.all() {
 				if w, ok := h.tail.(signal.Warmer); ok {
 					_ = h.changeTail(func() error { // a panic is not returned
-						w.Shed()
+						w.Shed(ctx)
 						return nil
 					})
 				}

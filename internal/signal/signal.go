@@ -174,10 +174,12 @@ type Tail interface {
 type Warmer interface {
 	// Warm loads the recent rows of blocks, which hold at least all that the
 	// blocks given to NewTail held, and nothing outside any scan's snapshot. It
-	// runs beside Add, Trim and Scan, and is called again if it fails.
+	// runs beside Add, Trim and Scan, and is called again if it fails, perhaps with
+	// newer blocks, but never twice at once. It reserves its memory on the context's task.
 	Warm(ctx context.Context, blocks []Block) error
 	// Shed gives up about half of the cached rows, because memory is short.
-	Shed()
+	// The context is for the scheduler, as Trim's is.
+	Shed(ctx context.Context)
 }
 
 // View is one snapshot of some keys, pinned for the length of a scan.

@@ -39,10 +39,10 @@ const (
 )
 
 var schema = []columns.Column{
-	tenantColumn:  {Name: "tenant", Type: columns.Text, Encoding: columns.Delta},
+	tenantColumn:  {Name: "tenant", Type: columns.Text, Encoding: columns.Dictionary},
 	streamColumn:  {Name: "stream", Type: columns.Int, Encoding: columns.Delta},
-	nameColumn:    {Name: "name", Type: columns.Text, Encoding: columns.Delta, Bounds: true},
-	jobColumn:     {Name: "job", Type: columns.Text, Encoding: columns.Delta},
+	nameColumn:    {Name: "name", Type: columns.Text, Encoding: columns.Dictionary, Bounds: true},
+	jobColumn:     {Name: "job", Type: columns.Text, Encoding: columns.Dictionary},
 	labelsColumn:  {Name: "labels", Type: columns.Text, Encoding: columns.Delta},
 	minTimeColumn: {Name: "min_time", Type: columns.Int, Encoding: columns.Dictionary, Bounds: true},
 	maxTimeColumn: {Name: "max_time", Type: columns.Int, Encoding: columns.Dictionary, Bounds: true},

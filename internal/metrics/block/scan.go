@@ -3,55 +3,44 @@ package block
 import (
 	"context"
 	"slices"
-
-	"golang.org/x/sync/semaphore"
+	"sync"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
 
-const scanReadAhead = 8 << 20
+// scanBytes is about the most that scanning one block holds.
+const scanBytes = readAhead + 2*groupBytes
 
-// Budget bounds the memory that the blocks of one scan are read in. A block waits
-// for its share, where charging for all of them at once would have the scan refused.
-type Budget struct {
-	bytes int64
-	free  *semaphore.Weighted
+// Scan calls found with the rows of a view's blocks that match a filter and overlap its span of time,
+// one row at a time. If only labels are asked for, rows come without values, and each has a point inside
+// the span. It reads as many blocks at once as fit in memory.
+func Scan(ctx context.Context, h *keys.Hasher, memory int64, v signal.View, f *series.Filter, found func(*Row) error) error {
+	var mu sync.Mutex
+	foundAlone := func(r *Row) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return found(r)
+	}
+	atOnce := int(max(1, min(memory/scanBytes, parallelReads)))
+	return round.Each(ctx, v.Blocks(f.MinTime, f.MaxTime), atOnce, func(ctx context.Context, b signal.Block) error {
+		return scanBlock(ctx, h, b, v, f, foundAlone)
+	})
 }
 
-// NewBudget returns a Budget of so many bytes. A block that needs more is read alone.
-func NewBudget(bytes int64) Budget { return Budget{bytes, semaphore.NewWeighted(bytes)} }
-
-// Scan calls found with the rows of b that match a filter, overlap its span of
-// time, and belong to a view's tenant and keys. If only labels are asked for, rows
-// come without values, and each has a point inside the span.
-func Scan(ctx context.Context, h *keys.Hasher, budget Budget, b signal.Block, v signal.View, f *series.Filter, found func(*Row) error) error {
+func scanBlock(ctx context.Context, h *keys.Hasher, b signal.Block, v signal.View, f *series.Filter, found func(*Row) error) error {
 	file, err := open(ctx, b)
 	if err != nil {
 		return err
 	}
-	columns := columnCount
-	if f.LabelsOnly {
-		columns = valuesColumn
-	}
-	groups := file.groupsFor(v.Tenant, f)
-	if len(groups) == 0 {
-		return nil
-	}
-	memory := file.memoryFor(groups)
-	share := min(memory, budget.bytes)
-	if err := budget.free.Acquire(ctx, share); err != nil {
-		return err
-	}
-	defer budget.free.Release(share)
-	if err := v.Charge(memory); err != nil {
-		return err
-	}
-	defer func() { _ = v.Charge(-memory) }() // giving back cannot fail
-	r := newReader(file, groups, columns, scanReadAhead)
-	r.forQuery = true
+	r := newReader(file, file.groupsFor(v.Tenant, f))
 	defer r.close()
+	r.charge = v.Charge
+	if f.LabelsOnly {
+		r.columns = valuesColumn
+	}
 	m := matcher{keyer: keyer{hasher: h}, filter: f, within: v.Keys, clip: !v.Keys.Covers(b.Contents().Keys)}
 	for familyMatches := false; r.advance(ctx); {
 		if r.newFamily {
@@ -74,11 +63,10 @@ func Scan(ctx context.Context, h *keys.Hasher, budget Budget, b signal.Block, v 
 // matcher tests the rows of matching families.
 type matcher struct {
 	keyer
-	filter   *series.Filter
-	within   keys.Range
-	clip     bool
-	pairs    []series.Pair
-	timeline series.Timeline
+	filter *series.Filter
+	within keys.Range
+	clip   bool
+	pairs  []series.Pair
 }
 
 func (m *matcher) matches(r *Row) (bool, error) {
@@ -87,14 +75,15 @@ func (m *matcher) matches(r *Row) (bool, error) {
 		return false, nil
 	}
 	if f.JudgesPairs() {
-		if m.pairs = series.SplitSet(m.pairs[:0], r.Set); !f.MatchesPairs(m.pairs) {
+		m.pairs = series.SplitSet(m.pairs[:0], r.Set)
+		if !f.MatchesPairs(m.pairs) {
 			return false, nil
 		}
 	}
 	if !f.LabelsOnly || f.MinTime <= r.MinTime || r.MaxTime <= f.MaxTime {
 		return true, nil
 	}
-	times, err := m.timeline.Decode(r.Times)
+	times, err := r.Timeline.Decode(r.Times)
 	first, _ := slices.BinarySearch(times, f.MinTime)
 	return first < len(times) && times[first] <= f.MaxTime, damaged("timestamps", err)
 }
@@ -107,15 +96,6 @@ func (f *file) groupsFor(tenant string, filter *series.Filter) (groups []int) {
 		}
 	}
 	return groups
-}
-
-// memoryFor estimates the most that a reader of some row groups holds at once.
-func (f *file) memoryFor(groups []int) int64 {
-	var fetched, decoded int64
-	for _, g := range groups {
-		fetched, decoded = fetched+f.Groups[g].Span(0, columnCount).Length, max(decoded, 2*f.Groups[g].Size)
-	}
-	return min(fetched, scanReadAhead) + decoded
 }
 
 // lastText sorts after any UTF-8.

@@ -8,6 +8,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/columns"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
@@ -22,6 +23,8 @@ type vectors [columnCount]columns.Vector
 
 var vectorPool = sync.Pool{New: func() any { return new(vectors) }}
 
+func newVectors() *vectors { return vectorPool.Get().(*vectors) }
+
 func (v *vectors) release() {
 	for i := range v {
 		v[i].Reset()
@@ -29,81 +32,135 @@ func (v *vectors) release() {
 	vectorPool.Put(v)
 }
 
-// writer writes rows, in their order, as blocks: none if there are no rows, and
-// another after each finish and whenever a footer is full.
-type writer struct {
-	sink  signal.BlockSink
-	level pack.Level
-	out   signal.BlockWriter
-	file  *columns.Writer
-
+// rowGroup is a row group in memory.
+type rowGroup struct {
 	rows   *vectors
-	bytes  int
-	extent extent      // of the open row group
-	index  wire.Writer // the extents of those before it
-	groups int
-	codec  series.Codec
+	bytes  int // with every row's family counted in full
+	extent extent
 	tally  tally
+
+	tenant, name, job dictionary
 }
 
-func newWriter(sink signal.BlockSink, level pack.Level) *writer {
-	return &writer{sink: sink, level: level}
+// dictionary fills a column whose text seldom changes from one row to the next.
+type dictionary struct {
+	distinct columns.Interner
+	entry    int32
 }
 
-// add writes normal points, if any, of a series.
-func (w *writer) add(ctx context.Context, f *series.Family, key uint64, set []byte, points series.Points) error {
-	for points.Len() > 0 {
-		if w.file == nil {
-			w.out, w.rows = w.sink.NewBlock(ctx), vectorPool.Get().(*vectors)
-			w.file = columns.NewWriter(w.out, schema, w.level)
-		}
-		w.addRow(f, key, set, points.Cut())
-		if w.rows[streamColumn].Len() >= groupRows || w.bytes >= groupBytes {
-			if err := w.endGroup(ctx); err != nil {
-				return err
-			}
-			if w.footerBytes() >= signal.MaxFooterBytes {
-				if err := w.finish(ctx); err != nil {
-					return err
-				}
-			}
-		}
+func (d *dictionary) change(v *columns.Vector, text string) {
+	d.entry = d.distinct.Add([]byte(text))
+	if int(d.entry) == v.Strings.Len() {
+		v.AppendText(text)
 	}
-	return nil
 }
 
-func (w *writer) addRow(f *series.Family, key uint64, set []byte, points series.Points) {
-	rows, encoded := w.rows, w.codec.Encode(points)
+func (d *dictionary) repeat(v *columns.Vector) { v.Index = append(v.Index, d.entry) }
+
+func (g *rowGroup) add(f *series.Family, key uint64, set []byte, points series.Points, codec *series.Codec) {
+	rows := g.rows
+	if g.bytes == 0 {
+		g.extent.first = *f
+	}
+	if g.bytes == 0 || *f != g.extent.last {
+		g.extent.last = *f
+		g.tenant.change(&rows[tenantColumn], f.Tenant)
+		g.name.change(&rows[nameColumn], f.Name)
+		g.job.change(&rows[jobColumn], f.Job)
+	}
+	encoded := codec.Encode(points)
 	minTime, maxTime := points.Span()
-	if w.bytes == 0 {
-		w.extent.first = *f
-	}
-	w.extent.last = *f
-	rows[tenantColumn].AppendText(f.Tenant)
+	g.tenant.repeat(&rows[tenantColumn])
 	rows[streamColumn].AppendInt(int64(f.Stream))
-	rows[nameColumn].AppendText(f.Name)
-	rows[jobColumn].AppendText(f.Job)
+	g.name.repeat(&rows[nameColumn])
+	g.job.repeat(&rows[jobColumn])
 	rows[labelsColumn].AppendBytes(set)
 	rows[minTimeColumn].AppendInt(minTime)
 	rows[maxTimeColumn].AppendInt(maxTime)
 	rows[pointsColumn].AppendInt(int64(points.Len()))
 	rows[timesColumn].AppendBytes(encoded.Times)
 	rows[valuesColumn].AppendBytes(encoded.Values)
-	w.bytes += len(f.Tenant) + len(f.Name) + len(f.Job) + len(set) + len(encoded.Times) + len(encoded.Values)
-	w.tally.add(f.Tenant, key, minTime, maxTime, points.Len())
+	g.bytes += len(f.Tenant) + len(f.Name) + len(f.Job) + len(set) + len(encoded.Times) + len(encoded.Values)
+	g.tally.add(f.Tenant, key, minTime, maxTime, points.Len())
 }
 
-func (w *writer) endGroup(ctx context.Context) error {
-	if w.bytes == 0 {
+func (g *rowGroup) full() bool {
+	return len(g.rows[streamColumn].Ints) >= groupRows || g.bytes >= groupBytes
+}
+
+// grouper makes row groups of series, which come in the order of rows.
+type grouper struct {
+	emit  func(context.Context, *rowGroup) error
+	open  *rowGroup
+	codec series.Codec
+}
+
+// add takes normal points, if any, of a series.
+func (g *grouper) add(ctx context.Context, f *series.Family, key uint64, set []byte, points series.Points) error {
+	for points.Len() > 0 {
+		if g.open == nil {
+			g.open = &rowGroup{rows: newVectors()}
+		}
+		g.open.add(f, key, set, points.Cut(), &g.codec)
+		if !g.open.full() {
+			continue
+		}
+		if err := g.endGroup(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endGroup emits the open row group, if there is one.
+func (g *grouper) endGroup(ctx context.Context) error {
+	group := g.open
+	if group == nil {
 		return nil
 	}
-	w.bytes = 0
-	w.extent.shortened().write(&w.index)
-	w.groups++
-	if err := w.file.WriteGroup(w.rows[:]); err != nil {
+	g.open = nil
+	return g.emit(ctx, group)
+}
+
+// writer writes row groups, in their order, as blocks: none if there are no groups, and
+// another after each finish and whenever a footer is full.
+type writer struct {
+	sink  signal.BlockSink
+	level pack.Level
+	// life is the context of the blocks, which outlast the goroutines that write to them.
+	life context.Context
+
+	out      signal.BlockWriter
+	file     *columns.Writer
+	index    wire.Writer // the extents of the groups
+	groups   int
+	contents signal.Contents
+}
+
+func newWriter(ctx context.Context, sink signal.BlockSink, level pack.Level) *writer {
+	return &writer{sink: sink, level: level, life: ctx}
+}
+
+// write writes a row group and releases it.
+func (w *writer) write(ctx context.Context, g *rowGroup) error {
+	defer g.rows.release()
+	if err := sched.Yield(ctx); err != nil {
 		return err
 	}
-	return ctx.Err()
+	if w.file == nil {
+		w.out = w.sink.NewBlock(w.life)
+		w.file = columns.NewWriter(w.out, schema, w.level)
+	}
+	g.extent.shortened().write(&w.index)
+	w.groups++
+	w.contents.Include(g.tally.contents)
+	if err := w.file.WriteGroup(g.rows[:]); err != nil {
+		return err
+	}
+	if w.footerBytes() >= signal.MaxFooterBytes {
+		return w.finish()
+	}
+	return nil
 }
 
 func (w *writer) footerBytes() int64 {
@@ -111,14 +168,10 @@ func (w *writer) footerBytes() int64 {
 }
 
 // finish ends the open block, if there is one.
-func (w *writer) finish(ctx context.Context) error {
+func (w *writer) finish() error {
 	if w.file == nil {
 		return nil
 	}
-	if err := w.endGroup(ctx); err != nil {
-		return err
-	}
-	w.rows.release()
 	index := indexFormat.Seal(func(out *wire.Writer) {
 		out.Count(w.groups)
 		out.B = append(out.B, w.index.B...)
@@ -126,7 +179,7 @@ func (w *writer) finish(ctx context.Context) error {
 	if err := w.file.Close(map[string]string{indexKey: base64.StdEncoding.EncodeToString(index)}); err != nil {
 		return err
 	}
-	err := w.out.Finish(w.tally.contents)
-	*w = *newWriter(w.sink, w.level)
+	err := w.out.Finish(w.contents)
+	*w = *newWriter(w.life, w.sink, w.level)
 	return err
 }

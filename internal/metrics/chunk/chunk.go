@@ -177,3 +177,6 @@ type Body struct {
 	chunk *Reader
 	data  []byte
 }
+
+// Len returns the size of b in bytes.
+func (b Body) Len() int { return len(b.data) }

@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -51,6 +52,7 @@ func (c Client) selectSeries(ctx context.Context, s series.Selector) (found []*s
 	replies, err := c.Scanner.Scan(ctx, s.Filter().Keys(c.Hasher, c.Tenant), w.B)
 	for i := 0; i < len(replies) && err == nil; i++ {
 		found, err = readSeries(found, replies[i])
+		err = cmp.Or(err, sched.Yield(ctx))
 	}
 	return found, err
 }
@@ -65,7 +67,8 @@ func (c Client) aggregate(ctx context.Context, a *aggregation) (*partial, error)
 	whole := newPartial(a)
 	for i := 0; i < len(replies) && err == nil; i++ {
 		r := wire.NewReader(replies[i])
-		if err = readOutcome(r); err == nil {
+		err = cmp.Or(sched.Yield(ctx), readOutcome(r))
+		if err == nil {
 			err = whole.join(r)
 		}
 	}

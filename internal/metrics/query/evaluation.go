@@ -18,6 +18,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 )
 
 // store is where an evaluation gets its series: one piece, or all of them.
@@ -136,9 +137,9 @@ func (e *evaluation) Close() error { return nil }
 
 // Select returns at once. The engine calls it for every selector before it reads any.
 func (e *evaluation) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	set := &seriesSet{of: e, matchers: matchers}
+	set := &seriesSet{ctx: ctx, of: e, matchers: matchers}
 	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: matchers}
-	fetch := func() (f fetched) {
+	fetch := func(ctx context.Context) (f fetched) {
 		defer round.Catch(&f.err)
 		if len(matchers) == 1 && e.delegated[matchers[0]] != nil {
 			f = e.fetchAggregate(ctx, e.delegated[matchers[0]])
@@ -148,13 +149,20 @@ func (e *evaluation) Select(ctx context.Context, _ bool, hints *storage.SelectHi
 		slices.SortStableFunc(f.series, func(a, b *selected) int { return labels.Compare(a.labels, b.labels) })
 		return f
 	}
-	if set.fetch = fetch; e.from.remote() {
-		done := make(chan fetched, 1)
-		e.fetches.Go(func() error {
-			done <- fetch()
+	if !e.from.remote() {
+		set.fetch = func() fetched { return fetch(ctx) }
+		return set
+	}
+	done := make(chan fetched, 1)
+	e.fetches.Go(func() error {
+		return round.Forked(ctx, func(ctx context.Context) error {
+			done <- fetch(ctx)
 			return nil
 		})
-		set.fetch = func() fetched { return <-done }
+	})
+	set.fetch = func() fetched {
+		sched.Pause(ctx)
+		return <-done
 	}
 	return set
 }
@@ -176,7 +184,8 @@ type fetched struct {
 
 // seriesSet is a storage.SeriesSet that waits for its series when first read.
 type seriesSet struct {
-	fetch    func() fetched // called at most once
+	ctx      context.Context // of the engine's goroutine
+	fetch    func() fetched  // called at most once
 	of       *evaluation
 	matchers []*labels.Matcher
 	fetched
@@ -184,16 +193,23 @@ type seriesSet struct {
 }
 
 func (s *seriesSet) Next() bool {
-	if s.at++; s.at == 1 {
+	s.at++
+	if s.at == 1 {
 		s.fetched = s.fetch()
-		if s.of.notes.add(s.notes); s.err == nil {
+		s.of.notes.add(s.notes)
+		if s.err == nil {
 			s.err = s.of.forecast.selected(s.matchers, s.series)
 		}
 	}
+	_ = sched.Yield(s.ctx) // the engine watches the context itself
 	return s.err == nil && s.at <= len(s.series)
 }
 
-func (s *seriesSet) At() storage.Series { return s.series[s.at-1] }
+func (s *seriesSet) At() storage.Series {
+	one := s.series[s.at-1]
+	one.ctx = s.ctx
+	return one
+}
 
 func (s *seriesSet) Warnings() annotations.Annotations { return nil }
 

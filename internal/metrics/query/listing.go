@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -194,7 +196,7 @@ func (c Client) list(ctx context.Context, m Match, stream series.Stream, what by
 		for _, item := range r.Texts() {
 			items[item] = struct{}{}
 		}
-		err = malformed(r.Done())
+		err = cmp.Or(malformed(r.Done()), sched.Yield(ctx))
 	}
 	first := firstOf(items, m.Limit)
 	if err == nil && len(first) > maxListed {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 )
 
 // selected is a storage.Series whose points stay encoded until they are read.
@@ -19,7 +21,9 @@ type selected struct {
 	points []byte // as writePoints wrote them
 	// computed says that the points are a query's results, not stored samples.
 	computed bool
-	term     *term // the selector that found it, if the engine is to read it
+	// If the engine is to read it, these are the selector that found it and the engine's context.
+	term *term
+	ctx  context.Context
 }
 
 func writePoints(w *wire.Writer, c *series.Codec, p series.Points) {
@@ -82,8 +86,13 @@ func (s *selected) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if !ok {
 		it = new(iterator)
 	}
-	it.rest, it.left, it.kind, it.computed = wire.Reader{B: s.points}, series.Points{}, chunkenc.ValNone, s.computed
-	it.term, it.refused = s.term, nil
+	it.rest = wire.Reader{B: s.points}
+	it.left = series.Points{}
+	it.kind = chunkenc.ValNone
+	it.computed = s.computed
+	it.term = s.term
+	it.ctx = s.ctx
+	it.refused = nil
 	return it
 }
 
@@ -94,6 +103,7 @@ type iterator struct {
 	buffer, left series.Points
 	computed     bool
 	term         *term
+	ctx          context.Context
 	refused      error // memory
 
 	kind      chunkenc.ValueType
@@ -104,6 +114,7 @@ type iterator struct {
 func (it *iterator) Next() chunkenc.ValueType {
 	left := &it.left
 	if left.Len() == 0 && len(it.rest.B) > 0 {
+		_ = sched.Yield(it.ctx) // the engine watches the context itself
 		it.buffer.Reset()
 		readPoints(&it.rest, &it.codec, &it.buffer)
 		*left = it.buffer

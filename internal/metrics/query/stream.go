@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -164,8 +165,10 @@ func (s *stream) addLatest(cells []cell, floats []series.Float) {
 func (s *stream) addWindows(ctx context.Context, cells []cell, floats []series.Float) error {
 	const longSeries = 1000 // samples
 	for rest := s.windows.in(floats); len(rest) > 0; {
-		if len(floats) > longSeries && ctx.Err() != nil {
-			return context.Cause(ctx)
+		if len(floats) > longSeries {
+			if err := sched.Yield(ctx); err != nil {
+				return err
+			}
 		}
 		some := rest[:min(len(rest), len(s.results))]
 		rest = rest[len(some):]

@@ -20,7 +20,7 @@ func (e Encoded) Len() int {
 
 // FirstBlob returns the data of the first point, or nil if that is a float.
 func (e Encoded) FirstBlob() []byte {
-	if len(e.Values) == 0 || e.Values[0] != mixedForm {
+	if !e.HasBlobs() {
 		return nil
 	}
 	value := e.Values[1:][:ValueLen(e.Values[1:])]

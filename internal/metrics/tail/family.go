@@ -70,10 +70,7 @@ func (s *service) create(f *family, id uint64, pairs []series.Pair) place {
 }
 
 func (g *group) append(id uint64, pairs []series.Pair) {
-	numbers := make([]byte, 0, 64)
-	for _, p := range pairs {
-		numbers = binary.AppendUvarint(numbers, uint64(g.symbols.intern(p)))
-	}
+	numbers := g.symbols.appendNumbers(make([]byte, 0, 64), pairs)
 	g.ids = append(g.ids, id)
 	g.labels = append(binary.AppendUvarint(g.labels, uint64(len(numbers))), numbers...)
 }

@@ -2,167 +2,240 @@ package tail
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
 )
 
-// maxLoadBytes bounds the labels and points that a Loader holds uncompressed.
-const maxLoadBytes = 8 << 20
+const (
+	// LoaderBytes is about the most that a Loader holds.
+	LoaderBytes = 2 * maxBatchBytes
+	// maxBatchBytes bounds the labels and points that are installed in one go.
+	maxBatchBytes = 4 << 20
+	loadedBytes   = 64
+	// Parts with fewer points than this, as a flush leaves them, are joined. Copied one by one
+	// they would take several times the memory, and as many times longer to scan.
+	longPart = 32
+)
 
-// loadedRuns is into how many runs a Loader divides the time that is cached.
-const loadedRuns = cacheSpan/sealAfter + 1
-
-// Loader puts compacted points back into a tail's runs.
+// Loader copies compacted points from blocks into a tail's runs. Several may work at once.
 type Loader struct {
-	tail *Tail
-	// Points are wanted from From on, and before Until, from which on the runs are complete.
-	From, Until int64
+	// From is the time before which points are not wanted.
+	From int64
 
+	tail   *Tail
+	last   int64 // the time of the last point that is wanted
+	latest int64 // and of the last that is not too far ahead
+
+	// The batch is series of one family. Their sets and their encoded parts are in data.
 	family  series.Family
 	jobKeys keys.Range
 	batch   []loaded
-	sets    []byte
-	points  series.Points
+	data    wire.Writer
+
+	current loaded
+	count   int           // of the current series' points so far
+	short   series.Points // of its parts that are yet to be joined
+	cut     series.Points
+	codec   series.Codec
 	pairs   []series.Pair
 	writer  runWriter
-	held    int // the memory of sets and points
-
-	// A long series comes in parts. These are the last one's id, and its points so far.
-	lastID     uint64
-	lastPoints int
-	ahead      int64 // the time of the last point that is not too far ahead
 }
 
-// loaded is a series of the batch. The ranges are of Loader.sets and Loader.points.
+// loaded is a series whose set is Loader.data from start up to parts, and whose parts follow up to end.
 type loaded struct {
-	id                 uint64
-	at                 place
-	set, floats, blobs [2]int
+	id                uint64
+	at                place
+	start, parts, end int
+	span              gap
 }
 
-// NewLoader returns a Loader, which ends with Finish.
-func (t *Tail) NewLoader(from int64) *Loader {
-	return &Loader{tail: t, From: from, Until: t.cold.Load(), ahead: t.now() + aheadSpan}
+// NewLoader returns a Loader of the points up to a time. It ends with Finish.
+func (t *Tail) NewLoader(last int64) *Loader {
+	return &Loader{From: t.DropOld(), tail: t, last: last, latest: t.now() + aheadSpan}
 }
 
-// Add takes normal points of a series. It is quickest if families come whole.
-func (l *Loader) Add(f *series.Family, jobKeys keys.Range, id uint64, set []byte, points series.Points) {
-	points = points.Between(l.From, l.last())
-	if points.Len() == 0 || !l.tail.keys.Contains(series.Key(jobKeys, id)) {
-		return
+// Begin begins a series, and reports whether the tail wants it. It is quickest if families come whole.
+func (l *Loader) Begin(f *series.Family, jobKeys keys.Range, id uint64, set []byte) bool {
+	if !l.tail.keys.Contains(series.Key(jobKeys, id)) {
+		return false
 	}
-	if *f != l.family || id != l.lastID {
-		l.lastID = id
-		l.lastPoints = 0
-	}
-	if *f != l.family || l.held >= maxLoadBytes || len(l.batch) >= 8*groupSize {
-		l.flush()
+	l.endSeries()
+	if *f != l.family || l.full() {
+		l.installBatch()
 		l.family = *f
-		l.jobKeys = jobKeys
 	}
-	l.tail.gaps.add(f.Tenant, f.Job, gapOf(points.Between(l.ahead+1, math.MaxInt64)))
-	points = points.Between(l.From, l.ahead)
-	l.lastPoints += points.Len()
-	if points.Len() == 0 || l.lastPoints > int(loadedRuns)*maxRunPoints {
-		l.tail.gaps.add(f.Tenant, f.Job, gapOf(points))
-		return
-	}
-	l.held += len(set) + points.Bytes()
-	s := loaded{id: id}
-	s.set[0], s.floats[0], s.blobs[0] = len(l.sets), len(l.points.Floats), len(l.points.Blobs)
-	l.sets = append(l.sets, set...)
-	l.points.Append(points)
-	s.set[1], s.floats[1], s.blobs[1] = len(l.sets), len(l.points.Floats), len(l.points.Blobs)
-	l.batch = append(l.batch, s)
+	l.jobKeys = jobKeys
+	l.count = 0
+	l.beginSeries(id, set)
+	return true
 }
 
-// last returns the time of the last point wanted.
-func (l *Loader) last() int64 {
-	if l.Until == math.MaxInt64 { // which stands for never
-		return l.Until
-	}
-	return l.Until - 1
+func (l *Loader) full() bool { return len(l.data.B)+loadedBytes*len(l.batch) >= maxBatchBytes }
+
+func (l *Loader) beginSeries(id uint64, set []byte) {
+	start := len(l.data.B)
+	l.data.B = append(l.data.B, set...)
+	l.current = loaded{id: id, start: start, parts: len(l.data.B), span: noGap}
 }
 
-// Finish says that every compacted point that was wanted has been added.
+// Add takes some points of the series.
+func (l *Loader) Add(p *series.Part) error {
+	if l.full() {
+		l.makeRoom()
+	}
+	if p.MinTime < l.From-sealAfter || p.MaxTime > min(l.last, l.latest) {
+		return l.addCut(p)
+	}
+	span := gap{p.MinTime, p.MaxTime}
+	if !l.admits(p.Len(), span) {
+		return nil
+	}
+	if p.Len() < longPart && !p.HasBlobs() {
+		return p.Decode(&l.codec, &l.short)
+	}
+	l.joinShort()
+	l.addEncoded(p.Encoded, span)
+	return nil
+}
+
+// makeRoom installs the batch in the middle of a series.
+func (l *Loader) makeRoom() {
+	current := l.current
+	set := slices.Clone(l.data.B[current.start:current.parts])
+	l.endSeries()
+	l.installBatch()
+	l.beginSeries(current.id, set)
+}
+
+// admits counts some points, and leaves them to the blocks if the series has too many.
+func (l *Loader) admits(points int, span gap) bool {
+	l.count += points
+	if l.count > maxRunPoints {
+		l.tail.gaps.add(l.family.Tenant, l.family.Job, span)
+	}
+	return l.count <= maxRunPoints
+}
+
+// addCut adds what is wanted of a part that reaches outside the wanted time.
+func (l *Loader) addCut(p *series.Part) error {
+	l.cut.Reset()
+	if err := p.Decode(&l.codec, &l.cut); err != nil {
+		return err
+	}
+	l.tail.gaps.add(l.family.Tenant, l.family.Job, gapOf(l.cut.Between(l.latest+1, l.last)))
+	wanted := l.cut.Between(l.From, min(l.last, l.latest))
+	if l.admits(wanted.Len(), gapOf(wanted)) {
+		l.joinShort()
+		l.addPoints(wanted)
+	}
+	return nil
+}
+
+func (l *Loader) joinShort() {
+	l.short.Normalize()
+	l.addPoints(l.short)
+	l.short.Reset()
+}
+
+func (l *Loader) addPoints(points series.Points) {
+	for points.Len() > 0 {
+		part := points.Cut()
+		l.addEncoded(l.codec.Encode(part), gapOf(part))
+	}
+}
+
+func (l *Loader) addEncoded(e series.Encoded, span gap) {
+	l.data.Bytes(e.Times)
+	l.data.Bytes(e.Values)
+	l.current.span = l.current.span.join(span)
+}
+
+func (l *Loader) endSeries() {
+	l.joinShort()
+	l.current.end = len(l.data.B)
+	if l.current.end > l.current.parts {
+		l.batch = append(l.batch, l.current)
+	} else {
+		l.data.B = l.data.B[:l.current.start]
+	}
+}
+
+// Finish makes all that was added visible to scans.
 func (l *Loader) Finish() {
-	l.flush()
-	l.tail.cold.Store(min(l.tail.cold.Load(), l.From))
+	l.endSeries()
+	l.installBatch()
 }
 
-func (l *Loader) flush() {
+// installBatch gives one sealed run to each group that has series of the batch.
+func (l *Loader) installBatch() {
 	if len(l.batch) == 0 {
 		return
 	}
-	t := l.tail
-	t.upkeep.Lock()
-	defer t.upkeep.Unlock()
-	var s *service
+	s := l.tail.keepService(l.family.Tenant, l.family.Job, l.jobKeys)
+	defer s.upkeep.Unlock()
 	var f *family
-	for part := range slices.Chunk(l.batch, groupSize) {
-		s = t.lockService(l.family.Tenant, []byte(l.family.Job), l.jobKeys)
-		before := s.bytes
-		f = s.family(l.family.Stream, []byte(l.family.Name))
-		l.findPlaces(s, f, part)
-		t.bytes.Add(s.bytes - before)
-		s.mu.Unlock()
+	for some := range slices.Chunk(l.batch, groupSize) {
+		f = l.findPlaces(s, some)
 	}
-	slices.SortStableFunc(l.batch, func(a, b loaded) int { return cmp.Compare(a.at, b.at) })
+	slices.SortFunc(l.batch, func(a, b loaded) int { return cmp.Compare(a.at, b.at) })
 	for rest := l.batch; len(rest) > 0; {
+		group := rest[0].at.group()
 		n := 1
-		for n < len(rest) && rest[n].at.group() == rest[0].at.group() {
+		for n < len(rest) && rest[n].at.group() == group {
 			n++
 		}
-		l.install(s, f, rest[0].at.group(), l.encode(rest[:n]))
+		l.install(s, f, group, l.runOf(rest[:n]))
 		rest = rest[n:]
 	}
-	l.batch, l.sets = l.batch[:0], l.sets[:0]
-	clear(l.points.Blobs)
-	l.points.Reset()
-	l.held = 0
+	l.batch = l.batch[:0]
+	l.data.B = l.data.B[:0]
 }
 
-func (l *Loader) findPlaces(s *service, f *family, batch []loaded) {
+func (l *Loader) findPlaces(s *service, batch []loaded) *family {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := s.bytes
+	f := s.family(l.family.Stream, []byte(l.family.Name))
+	at := nowhere
 	for i := range batch {
 		one := &batch[i]
-		if one.at = f.find(one.id, nowhere); one.at == nowhere {
-			l.pairs = series.SplitSet(l.pairs[:0], l.sets[one.set[0]:one.set[1]])
-			one.at = s.create(f, one.id, l.pairs)
+		at = f.find(one.id, at)
+		if at == nowhere {
+			l.pairs = series.SplitSet(l.pairs[:0], l.data.B[one.start:one.parts])
+			at = s.create(f, one.id, l.pairs)
 		}
+		one.at = at
 	}
+	l.tail.bytes.Add(s.bytes - before)
+	return f
 }
 
-// encode returns sealed runs of the series of one group, each of a span that can expire by itself.
-func (l *Loader) encode(batch []loaded) (runs []run) {
-	for i := range loadedRuns {
-		from, to := l.From+i*sealAfter, l.From+(i+1)*sealAfter-1
-		if i == loadedRuns-1 {
-			to = math.MaxInt64
+// runOf returns a list of one run, with the parts of some series of one group.
+func (l *Loader) runOf(batch []loaded) []run {
+	l.writer.reset()
+	for i := range batch {
+		one := &batch[i]
+		l.writer.cover(one.span)
+		for parts := l.data.B[one.parts:one.end]; len(parts) > 0; {
+			var e series.Encoded
+			e.Times, parts = nextBytes(parts)
+			e.Values, parts = nextBytes(parts)
+			l.writer.addEncoded(one.at.slot(), e)
 		}
-		if from >= l.Until {
-			break
-		}
-		l.writer.reset()
-		for _, s := range batch {
-			points := series.Points{Floats: l.points.Floats[s.floats[0]:s.floats[1]], Blobs: l.points.Blobs[s.blobs[0]:s.blobs[1]]}
-			l.writer.add(s.at.slot(), points.Between(from, to))
-		}
-		runs = l.writer.finish(runs, 0, sealed)
 	}
-	return runs
+	return l.writer.finish(nil, 0, sealed)
 }
 
+// install puts a run before the others, since the newest blocks are loaded first.
 func (l *Loader) install(s *service, f *family, index int, runs []run) {
-	var bytes int64
-	for i := range runs {
-		bytes += int64(cap(runs[i].data))
-	}
+	bytes := int64(cap(runs[0].data)) + runBytes
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	g := f.groups[index]
-	g.runs, s.bytes = append(runs, g.runs...), s.bytes+bytes
+	g.runs = slices.Concat(runs, g.runs)
+	s.bytes += bytes
 	l.tail.bytes.Add(bytes)
 }

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"unsafe"
 
+	"pail/internal/base/refusal"
 	"pail/internal/metrics/series"
 )
 
@@ -24,7 +26,10 @@ type run struct {
 	level int
 }
 
-const sealed = math.MaxInt
+const (
+	sealed   = math.MaxInt
+	runBytes = int64(unsafe.Sizeof(run{}))
+)
 
 // The flags of an entry.
 const (
@@ -43,13 +48,19 @@ type runWriter struct {
 
 func (w *runWriter) reset() {
 	w.run = run{data: w.data[:0], minTime: math.MaxInt64, maxTime: math.MinInt64}
-	w.slot, w.last = 0, series.Encoded{}
+	w.slot = 0
+	w.last = series.Encoded{}
+}
+
+// cover widens the run's span of time.
+func (w *runWriter) cover(span gap) {
+	w.minTime = min(w.minTime, span.first)
+	w.maxTime = max(w.maxTime, span.last)
 }
 
 // add adds normal points, if any, of a slot not below the last.
 func (w *runWriter) add(slot int, points series.Points) {
-	first, last := points.Span()
-	w.minTime, w.maxTime = min(w.minTime, first), max(w.maxTime, last)
+	w.cover(gapOf(points))
 	for points.Len() > 0 {
 		w.addEncoded(slot, w.codec.Encode(points.Cut()))
 	}
@@ -63,7 +74,8 @@ func (w *runWriter) addEncoded(slot int, e series.Encoded) {
 	if !bytes.Equal(e.Values, w.last.Values) {
 		head |= hasValues
 	}
-	w.slot, w.data = slot, binary.AppendUvarint(w.data, uint64(head))
+	w.slot = slot
+	w.data = binary.AppendUvarint(w.data, uint64(head))
 	if head&hasTimes != 0 {
 		w.last.Times = w.appendBytes(e.Times)
 	}
@@ -95,13 +107,16 @@ type runCursor struct {
 }
 
 func (c *runCursor) reset(r *run) {
-	c.slot, c.rest = 0, r.data
+	c.slot = 0
+	c.rest = r.data
 	c.next()
 }
 
 func (c *runCursor) next() {
 	if len(c.rest) == 0 {
-		c.slot, c.Encoded, c.rest = groupSize, series.Encoded{}, nil
+		c.slot = groupSize
+		c.Encoded = series.Encoded{}
+		c.rest = nil
 		return
 	}
 	head, rest := nextNumber(c.rest)
@@ -111,7 +126,8 @@ func (c *runCursor) next() {
 	if head&hasValues != 0 {
 		c.Values, rest = nextBytes(rest)
 	}
-	c.slot, c.rest = c.slot+head>>flagBits, rest
+	c.slot += head >> flagBits
+	c.rest = rest
 }
 
 // pointReader joins runs and records into the points of each slot.
@@ -143,32 +159,35 @@ func (r *pointReader) reset(runs []run, records []record, minTime, maxTime int64
 	}
 }
 
-// read returns the normal points of a slot above the last one read.
-func (r *pointReader) read(slot int) *series.Points {
+// read returns the normal points of a slot above the last one read. It fails only if a block
+// had points that cannot be decoded, and they were copied.
+func (r *pointReader) read(slot int) (*series.Points, error) {
 	r.points.Reset()
 	for i := range r.cursors {
 		for c := &r.cursors[i]; c.slot <= slot; c.next() {
-			if c.slot == slot {
-				r.decode(c)
+			if c.slot < slot {
+				continue
+			}
+			if err := r.decode(c); err != nil {
+				return nil, refusal.Damaged.Errorf("the points of a metrics block: %w", err)
 			}
 		}
 	}
 	if r.expired != 0 {
 		r.points.Normalize()
 		kept := r.points.Between(r.expired, math.MaxInt64)
-		r.points.Floats, r.points.Blobs = append(r.points.Floats[:0], kept.Floats...), append(r.points.Blobs[:0], kept.Blobs...)
+		r.points.Reset()
+		r.points.Append(kept)
 	}
 	r.pile.AppendTo(&r.points, slot)
 	r.points.Normalize()
-	return &r.points
+	return &r.points, nil
 }
 
-func (r *pointReader) decode(c *runCursor) {
+func (r *pointReader) decode(c *runCursor) error {
 	times, err := c.timeline.Decode(c.Times)
-	if err == nil {
-		err = r.codec.DecodeValues(&r.points, times, c.Values)
-	}
 	if err != nil {
-		panic("metrics: a run that this process encoded cannot be decoded: " + err.Error())
+		return err
 	}
+	return r.codec.DecodeValues(&r.points, times, c.Values)
 }

@@ -8,13 +8,14 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 // Pinned is the part of a tail that one filter may match, as it was at one moment.
 type Pinned struct {
-	// From is the time from which it holds every point of the view. Earlier
-	// points must also be looked for in the blocks.
+	// From is the time from which it holds every point of the view that was added or loaded.
+	// Earlier points must also be looked for in the blocks.
 	From int64
 
 	expired int64 // the view's, if the filter reaches before it
@@ -35,8 +36,8 @@ type pinnedGroup struct {
 }
 
 // Pin finds what a filter may match in a view.
-func (t *Tail) Pin(v signal.View, f *series.Filter) *Pinned {
-	p := &Pinned{From: t.cold.Load(), filter: f, keys: v.Keys, charge: v.Charge}
+func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinned, error) {
+	p := &Pinned{filter: f, keys: v.Keys, charge: v.Charge}
 	t.mu.RLock()
 	services := candidates(nil, t.tenants[v.Tenant], &f.Job)
 	t.mu.RUnlock()
@@ -44,6 +45,9 @@ func (t *Tail) Pin(v signal.View, f *series.Filter) *Pinned {
 	for _, s := range services {
 		if !s.keys.Overlaps(v.Keys) || !f.Job.Matches(s.job) {
 			continue
+		}
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
 		}
 		s.mu.Lock()
 		families = candidates(families[:0], s.families[f.Stream], &f.Name)
@@ -54,12 +58,13 @@ func (t *Tail) Pin(v signal.View, f *series.Filter) *Pinned {
 			}
 		}
 	}
-	p.From = max(p.From, t.gaps.after(v.Tenant, f))
+	p.From = t.gaps.after(v.Tenant, f)
 	p.From = max(p.From, t.dropped.Load()) // last, since gaps before it are forgotten
 	if v.Expired != 0 && f.MinTime < v.Expired {
-		p.From, p.expired = max(p.From, v.Expired), v.Expired
+		p.From = max(p.From, v.Expired)
+		p.expired = v.Expired
 	}
-	return p
+	return p, nil
 }
 
 // candidates appends the values of m whose keys may meet a condition.
@@ -136,7 +141,7 @@ func (p *Pinned) Each(ctx context.Context, visit series.Visit) error {
 		} else if err != nil {
 			return err
 		}
-		if err := ctx.Err(); err != nil {
+		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
 	}
@@ -164,11 +169,17 @@ func (sc *scanner) scan(p *Pinned, g *pinnedGroup, visit series.Visit) error {
 			sc.reset(g.runs, records, f.MinTime, f.MaxTime)
 			ready = true
 		}
-		if s.Points = sc.read(slot).Between(f.MinTime, f.MaxTime); s.Len() > 0 {
-			s.Pairs = g.pairs.appendPairs(s.Pairs[:0], numbers)
-			if err := visit(s); err != nil {
-				return err
-			}
+		points, err := sc.read(slot)
+		if err != nil {
+			return err
+		}
+		s.Points = points.Between(f.MinTime, f.MaxTime)
+		if s.Len() == 0 {
+			continue
+		}
+		s.Pairs = g.pairs.appendPairs(s.Pairs[:0], numbers)
+		if err := visit(s); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package tail
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 
 	"pail/internal/metrics/series"
@@ -14,6 +15,8 @@ var symbolSeed = maphash.MakeSeed()
 type symbols struct {
 	pairList
 	byHash map[uint64]uint32
+	// last is the pairs of the series that was interned last. The next one has most of them too.
+	last []uint32
 }
 
 // pairList is the part of symbols that a scan needs. A copy stays valid.
@@ -35,6 +38,19 @@ func (l *pairList) appendPairs(dst []series.Pair, numbers []byte) []series.Pair 
 	for n := 0; len(numbers) > 0; {
 		n, numbers = nextNumber(numbers)
 		dst = append(dst, l.pair(n))
+	}
+	return dst
+}
+
+// appendNumbers interns the pairs of a series, and appends their numbers as varints.
+func (s *symbols) appendNumbers(dst []byte, pairs []series.Pair) []byte {
+	for i, p := range pairs {
+		if i == len(s.last) {
+			s.last = append(s.last, s.intern(p))
+		} else if !bytes.Equal(s.pair(int(s.last[i])), p) {
+			s.last[i] = s.intern(p)
+		}
+		dst = binary.AppendUvarint(dst, uint64(s.last[i]))
 	}
 	return dst
 }

@@ -7,8 +7,9 @@
 // scan copies the slice headers and then reads without a lock. No lock is held
 // for more than one chunk's or one group's work.
 //
-// The runs are a cache of the blocks, complete from a known time onwards, but
-// for gaps where points were too far ahead or too many to be worth keeping.
+// The runs are a cache of the blocks, in the same encoding. They hold every point that was
+// added or loaded from a known time onwards, but for gaps where points were too far ahead or
+// too many to be worth keeping.
 package tail
 
 import (
@@ -30,18 +31,15 @@ type Tail struct {
 	now   func() int64
 	bytes atomic.Int64
 
-	// The runs hold every compacted point from the later of these two times.
-	// cold only falls, after points are loaded; dropped only rises, before any are dropped.
-	cold, dropped atomic.Int64
-	gaps          gaps
+	// dropped is the time before which the runs may lack points. It only rises, before any are dropped.
+	dropped atomic.Int64
+	gaps    gaps
 
 	mu      sync.RWMutex
 	tenants map[string]map[string]*service
 
 	reader chunk.Reader // Add's
 	cursor chunk.Cursor
-	// upkeep is held to change runs, or to remove or renumber series.
-	upkeep sync.Mutex
 }
 
 // service holds the families of one tenant and job.
@@ -49,6 +47,8 @@ type service struct {
 	tenant, job string
 	keys        keys.Range
 
+	// upkeep is held to change runs, or to remove or renumber series. It is taken before mu.
+	upkeep sync.Mutex
 	// asking is read-locked while a scan asks which commits of a log it sees.
 	asking sync.RWMutex
 
@@ -57,15 +57,12 @@ type service struct {
 	symbols  *symbols
 	evicted  int // series, since symbols was begun
 	bytes    int64
-	removed  bool
+	removed  bool // set under upkeep too
 }
 
-// New returns an empty tail for the keys in r. No row compacted before it was
-// made is at or after the time cold. now is in Unix milliseconds, and decides
-// only what is cached.
-func New(r keys.Range, cold int64, now func() int64) *Tail {
+// New returns an empty tail for the keys in r. now is in Unix milliseconds, and decides only what is cached.
+func New(r keys.Range, now func() int64) *Tail {
 	t := &Tail{keys: r, now: now, tenants: map[string]map[string]*service{}}
-	t.cold.Store(cold)
 	t.dropped.Store(math.MinInt64)
 	return t
 }
@@ -119,6 +116,19 @@ func (t *Tail) lockService(tenant string, job []byte, jobKeys keys.Range) *servi
 	}
 }
 
+// keepService finds or makes a service, and locks its upkeep.
+func (t *Tail) keepService(tenant, job string, jobKeys keys.Range) *service {
+	for {
+		s := t.lockService(tenant, []byte(job), jobKeys)
+		s.mu.Unlock()
+		s.upkeep.Lock()
+		if !s.removed {
+			return s
+		}
+		s.upkeep.Unlock()
+	}
+}
+
 func (t *Tail) newService(tenant, job string, jobKeys keys.Range) *service {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -162,7 +172,8 @@ func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Rang
 		if !r.Contains(series.Key(s.keys, c.ID)) {
 			continue
 		}
-		if at = f.find(c.ID, at); at == nowhere {
+		at = f.find(c.ID, at)
+		if at == nowhere {
 			at = s.create(f, c.ID, c.Pairs())
 		}
 		for t, value := c.Point(); value != nil; t, value = c.Point() {

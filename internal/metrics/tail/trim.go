@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -14,8 +15,8 @@ const (
 	minute = int64(time.Minute / time.Millisecond)
 	// cacheSpan covers a panel of an hour, the window of its first step, and some slack.
 	cacheSpan = 70 * minute
-	// recentSpan covers the window of most rules.
-	recentSpan = 6 * minute
+	// RecentSpan covers the window of most rules.
+	RecentSpan = 6 * minute
 	// Each Trim makes a run. Every fanIn runs of one level are merged, and all
 	// open runs are merged and sealed once the oldest is sealAfter old.
 	fanIn     = 4
@@ -23,23 +24,31 @@ const (
 )
 
 // Trim implements signal.Tail.
-func (t *Tail) Trim(_ context.Context, fate func(signal.Ref) signal.Fate) {
-	t.upkeep.Lock()
-	defer t.upkeep.Unlock()
-	t.sweep(fate, t.Horizon(), sealAfter, aheadSpan)
+func (t *Tail) Trim(ctx context.Context, fate func(signal.Ref) signal.Fate) {
+	t.sweep(ctx, fate, t.Horizon(), sealAfter, aheadSpan)
 }
 
 // Horizon returns the time before which points are not worth caching.
 func (t *Tail) Horizon() int64 { return max(t.now()-cacheSpan, t.dropped.Load()) }
 
-// Recent returns the time from which points are most worth caching.
-func (t *Tail) Recent() int64 { return max(t.now()-recentSpan, t.Horizon()) }
+// DropOld stops the tail from answering for the time before its horizon, whatever the clock does next.
+func (t *Tail) DropOld() int64 { return t.dropBefore(t.Horizon()) }
+
+// dropBefore raises dropped to at least horizon, and returns it.
+func (t *Tail) dropBefore(horizon int64) int64 {
+	for {
+		dropped := t.dropped.Load()
+		if dropped >= horizon {
+			return dropped
+		}
+		t.dropped.CompareAndSwap(dropped, horizon)
+	}
+}
 
 // Shed gives up the older half of the cached points, and those over a minute in the future.
-func (t *Tail) Shed() {
-	t.upkeep.Lock()
-	defer t.upkeep.Unlock()
-	oldest, newest := int64(math.MaxInt64), t.now()
+func (t *Tail) Shed(ctx context.Context) {
+	oldest := int64(math.MaxInt64)
+	newest := t.now()
 	for _, s := range t.allServices() {
 		s.mu.Lock()
 		s.eachFamily(func(f *family) {
@@ -51,7 +60,7 @@ func (t *Tail) Shed() {
 	}
 	horizon := t.Horizon()
 	oldest = min(max(oldest, horizon), newest)
-	t.sweep(func(signal.Ref) signal.Fate { return signal.Live }, max(horizon, oldest+(newest-oldest)/2), 0, minute)
+	t.sweep(ctx, func(signal.Ref) signal.Fate { return signal.Live }, max(horizon, oldest+(newest-oldest)/2), 0, minute)
 }
 
 // sweeper is the settings and scratch memory of one pass over a tail.
@@ -70,13 +79,15 @@ type sweeper struct {
 	left   gap // what has been left out of the runs of the current group
 }
 
-func (t *Tail) sweep(fate func(signal.Ref) signal.Fate, horizon, slack, ahead int64) {
-	t.dropped.Store(horizon)
+// sweep passes over every group. It gives way between them, and holds no lock meanwhile.
+func (t *Tail) sweep(ctx context.Context, fate func(signal.Ref) signal.Fate, horizon, slack, ahead int64) {
+	ctx = context.WithoutCancel(ctx)
+	horizon = t.dropBefore(horizon)
 	t.gaps.expire(horizon)
 	w := sweeper{fate: fate, now: t.now(), horizon: horizon, slack: slack, gaps: &t.gaps}
 	w.latest = w.now + ahead
 	for _, s := range t.allServices() {
-		w.sweepService(s)
+		w.sweepService(ctx, s)
 		t.settle(s)
 		s.awaitAsking()
 	}
@@ -96,7 +107,7 @@ func (s *service) eachFamily(do func(*family)) {
 	}
 }
 
-func (w *sweeper) sweepService(s *service) {
+func (w *sweeper) sweepService(ctx context.Context, s *service) {
 	var families []*family
 	s.mu.Lock()
 	for _, byName := range s.families {
@@ -108,6 +119,7 @@ func (w *sweeper) sweepService(s *service) {
 		groups := f.groups
 		s.mu.Unlock()
 		for i := range groups {
+			_ = sched.Yield(ctx) // a sweep's context does not end
 			w.sweepGroup(s, f, i)
 		}
 	}
@@ -116,24 +128,33 @@ func (w *sweeper) sweepService(s *service) {
 // settle removes what is empty, counts the memory of the rest, and begins new
 // symbols once half as many series have gone as are left.
 func (t *Tail) settle(s *service) {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.removed {
+		return
+	}
 	live := 0
 	bytes := serviceBytes + len(s.job) + s.symbols.size()
 	s.eachFamily(func(f *family) {
 		if f.places.count == 0 {
 			delete(s.families[f.stream], f.name)
 		} else {
-			live, bytes = live+f.places.count, bytes+f.size()
+			live += f.places.count
+			bytes += f.size()
 		}
 	})
 	if s.evicted > live/2 {
-		s.symbols, s.evicted = new(symbols), 0
+		s.symbols = new(symbols)
+		s.evicted = 0
 	}
 	if live == 0 {
-		s.removed, bytes = true, 0
+		s.removed = true
+		bytes = 0
 		t.mu.Lock()
-		if delete(t.tenants[s.tenant], s.job); len(t.tenants[s.tenant]) == 0 {
+		delete(t.tenants[s.tenant], s.job)
+		if len(t.tenants[s.tenant]) == 0 {
 			delete(t.tenants, s.tenant)
 		}
 		t.mu.Unlock()
@@ -143,6 +164,8 @@ func (t *Tail) settle(s *service) {
 }
 
 func (w *sweeper) sweepGroup(s *service, f *family, index int) {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
 	s.mu.Lock()
 	g := f.groups[index]
 	before := *g
@@ -198,10 +221,12 @@ func (w *sweeper) grow(runs []run, slots int) []run {
 	for open > 0 && runs[open-1].level != sealed {
 		open--
 	}
-	from, level := len(runs), 0
+	from := len(runs)
+	level := 0
 	switch {
 	case open < len(runs) && w.now-runs[open].born >= sealAfter:
-		from, level = open, sealed
+		from = open
+		level = sealed
 	case len(w.taken.records) == 0:
 		return runs
 	default:
@@ -222,7 +247,11 @@ func (w *sweeper) merge(dst, runs []run, records []record, slots int, born int64
 	w.reader.reset(runs, records, math.MinInt64, math.MaxInt64)
 	w.writer.reset()
 	for slot := range slots {
-		all := w.reader.read(slot)
+		all, err := w.reader.read(slot)
+		if err != nil { // a scan of the blocks will say which is damaged
+			w.left = w.left.join(gap{w.horizon, w.latest})
+			continue
+		}
 		w.left = w.left.join(gapOf(all.Between(w.latest+1, math.MaxInt64)))
 		points := all.Between(w.horizon, w.latest)
 		if points.Len() > maxRunPoints || len(w.writer.data) > maxRunBytes {

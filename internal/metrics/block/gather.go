@@ -1,0 +1,226 @@
+package block
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/series"
+	"pail/internal/sched"
+	"pail/internal/signal"
+)
+
+// gatherer is one core of a flush. It makes rows of one family at a time.
+type gatherer struct {
+	*flusher
+	groupers [signal.Latenesses]grouper
+	pacer    pacer
+
+	turn       <-chan struct{} // nil once it has come
+	ready      []readyGroup    // that wait for the turn
+	readyBytes int64
+
+	cursor  chunk.Cursor
+	numbers map[uint64]int // of the family's series, by id
+	found   []gathered
+	sets    []byte
+	pile    series.Pile
+	held    int64 // the memory of those four
+	points  series.Points
+}
+
+type readyGroup struct {
+	*rowGroup
+	to *writer
+}
+
+// gathered is a series: its id, its number in the pile and where its set is.
+type gathered struct {
+	id                 uint64
+	number, start, end int
+}
+
+func newGatherer(f *flusher) *gatherer {
+	g := &gatherer{flusher: f}
+	for class, w := range f.writers {
+		g.groupers[class].emit = func(ctx context.Context, group *rowGroup) error { return g.emit(ctx, readyGroup{group, w}) }
+	}
+	return g
+}
+
+func (g *gatherer) writeStretch(ctx context.Context, s stretch) error {
+	g.turn = s.turn
+	for _, family := range s.families {
+		for _, body := range family.list {
+			if err := g.gather(ctx, family, body); err != nil {
+				return err
+			}
+		}
+		if err := g.makeRows(ctx, family); err != nil {
+			return err
+		}
+	}
+	if err := g.endGroups(ctx); err != nil {
+		return err
+	}
+	close(s.written)
+	return nil
+}
+
+// emit writes a row group, or keeps it for the stretch's turn.
+func (g *gatherer) emit(ctx context.Context, group readyGroup) error {
+	g.ready = append(g.ready, group)
+	g.readyBytes += int64(group.bytes)
+	if g.turn != nil && g.held+g.readyBytes < aheadBytes {
+		return nil
+	}
+	return g.writeReady(ctx)
+}
+
+// writeReady waits for the stretch's turn, and writes the row groups that are ready.
+func (g *gatherer) writeReady(ctx context.Context) error {
+	if g.turn != nil {
+		sched.Pause(ctx)
+		select {
+		case <-g.turn:
+			g.turn = nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for _, group := range g.ready {
+		if err := group.to.write(ctx, group.rowGroup); err != nil {
+			return err
+		}
+	}
+	clear(g.ready)
+	g.ready = g.ready[:0]
+	g.readyBytes = 0
+	return nil
+}
+
+// endGroups writes all the rows that have been made.
+func (g *gatherer) endGroups(ctx context.Context) error {
+	for class := range g.groupers {
+		if err := g.groupers[class].endGroup(ctx); err != nil {
+			return err
+		}
+	}
+	return g.writeReady(ctx)
+}
+
+// gather piles up the points of one of a family's sections.
+func (g *gatherer) gather(ctx context.Context, family *sections, body chunk.Body) (err error) {
+	c := &g.cursor
+	number := -1
+	for c.Reset(body); c.Next(); {
+		if !g.within.Contains(series.Key(family.jobKeys, c.ID)) {
+			continue
+		}
+		number = g.numberOf(c, number+1)
+		for t, value := c.Point(); value != nil; t, value = c.Point() {
+			if g.turn != nil && g.held+g.readyBytes >= aheadBytes {
+				err = g.writeReady(ctx)
+			}
+			if err == nil && g.held >= g.memory {
+				number, err = g.spill(ctx, family)
+			}
+			if err != nil {
+				return err
+			}
+			g.pile.Add(number, t, value)
+			g.held += pointBytes
+		}
+	}
+	if err := c.Err(); err != nil {
+		return err
+	}
+	return g.pacer.did(ctx, rowBytes*body.Len())
+}
+
+// spill writes the part of a family that is gathered, and ends the blocks, since the
+// rest of it may sort anywhere. It returns the new number of the cursor's series.
+func (g *gatherer) spill(ctx context.Context, family *sections) (int, error) {
+	if err := g.makeRows(ctx, family); err != nil {
+		return 0, err
+	}
+	if err := g.endGroups(ctx); err != nil {
+		return 0, err
+	}
+	if err := g.endBlocks(); err != nil {
+		return 0, err
+	}
+	return g.numberOf(&g.cursor, 0), nil
+}
+
+// numberOf numbers the cursor's series, trying a guess first.
+func (g *gatherer) numberOf(c *chunk.Cursor, guess int) int {
+	if guess < len(g.found) && g.found[guess].id == c.ID {
+		return guess
+	}
+	if number, known := g.numbers[c.ID]; known {
+		return number
+	}
+	if g.numbers == nil {
+		g.numbers = map[uint64]int{}
+	}
+	number := len(g.found)
+	start := len(g.sets)
+	g.numbers[c.ID] = number
+	g.sets = series.AppendSet(g.sets, c.Pairs())
+	g.held += int64(seriesBytes + len(g.sets) - start)
+	g.found = append(g.found, gathered{c.ID, number, start, len(g.sets)})
+	return number
+}
+
+// makeRows makes rows of the series that are gathered, and forgets them.
+func (g *gatherer) makeRows(ctx context.Context, family *sections) error {
+	slices.SortFunc(g.found, func(a, b gathered) int { return bytes.Compare(g.sets[a.start:a.end], g.sets[b.start:b.end]) })
+	for _, s := range g.found {
+		key := series.Key(family.jobKeys, s.id)
+		set := g.sets[s.start:s.end]
+		g.points.Reset()
+		g.pile.AppendTo(&g.points, s.number)
+		g.points.Normalize()
+		for rest := g.points; rest.Len() > 0; {
+			class, part := g.firstClass(rest)
+			if err := g.groupers[class].add(ctx, &family.Family, key, set, part); err != nil {
+				return err
+			}
+			rest.Floats = rest.Floats[len(part.Floats):]
+			rest.Blobs = rest.Blobs[len(part.Blobs):]
+		}
+		if err := g.pacer.did(ctx, len(set)+g.points.Len()); err != nil {
+			return err
+		}
+	}
+	// Clearing a map takes as long as it has ever been large.
+	if len(g.numbers) > 256 {
+		g.numbers = nil
+	}
+	clear(g.numbers)
+	g.found = g.found[:0]
+	g.sets = g.sets[:0]
+	g.pile.Reset()
+	g.held = 0
+	return nil
+}
+
+// firstClass returns the Lateness of the first point, and all points that share it.
+func (g *gatherer) firstClass(p series.Points) (signal.Lateness, series.Points) {
+	inside, outside := p.Span()
+	class := signal.LatenessOf(inside, g.median)
+	if signal.LatenessOf(outside, g.median) == class {
+		return class, p
+	}
+	for uint64(outside-inside) > 1 {
+		if middle := inside + int64(uint64(outside-inside)/2); signal.LatenessOf(middle, g.median) == class {
+			inside = middle
+		} else {
+			outside = middle
+		}
+	}
+	return class, p.Between(math.MinInt64, inside)
+}

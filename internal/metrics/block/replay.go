@@ -1,0 +1,123 @@
+package block
+
+import (
+	"context"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/metrics/series"
+	"pail/internal/signal"
+)
+
+// rangeGroups is how many row groups Divide puts in a Range: about one request's worth. The groups
+// at the ends of a range are decoded twice in other blocks.
+const rangeGroups = 16
+
+// Range is the families from first up to end, in the order of rows.
+type Range struct{ first, end series.Family }
+
+// Divide returns ranges that cover all families, each with a like part of b.
+func Divide(ctx context.Context, b signal.Block) ([]Range, error) {
+	f, err := open(ctx, b)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []Range
+	var first series.Family
+	for group := rangeGroups; group < len(f.extents); group += rangeGroups {
+		end := f.extents[group].first
+		if first.Compare(&end) < 0 {
+			ranges = append(ranges, Range{first, end})
+			first = end
+		}
+	}
+	return append(ranges, Range{first, series.Family{Tenant: lastText}}), nil
+}
+
+// MayHold reports whether a filter could match any family of r.
+func (r *Range) MayHold(tenant string, f *series.Filter) bool {
+	e := extent{r.first, r.end}
+	return e.mayHold(tenant, f)
+}
+
+// endsBy reports whether f and all that follows it are past r.
+func (r *Range) endsBy(f *series.Family) bool { return f.Compare(&r.end) >= 0 }
+
+// Receiver takes what Replay reads. Nothing that it is given stays valid after the call.
+type Receiver interface {
+	// Begin begins a series, and reports whether its points are wanted.
+	Begin(f *series.Family, jobKeys keys.Range, id uint64, set []byte) bool
+	// Add takes some points of the series. They come in the order of their first timestamps, and may repeat.
+	Add(p *series.Part) error
+}
+
+// Replay is blocks that are ready to be read together, one Range at a time.
+type Replay struct {
+	// Memory is about the most that reading one Range holds.
+	Memory int64
+
+	hasher *keys.Hasher
+	joins  [][]signal.Block // each is as many as fit in memory
+}
+
+// NewReplay opens blocks, to read as many of them at a time as fit in memory.
+func NewReplay(ctx context.Context, h *keys.Hasher, blocks []signal.Block, memory int64) (*Replay, error) {
+	weights := make([]signal.Weight, len(blocks))
+	err := round.Each(ctx, indexes(len(blocks)), parallelReads, func(ctx context.Context, i int) (err error) {
+		weights[i], err = Weigh(ctx, blocks[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	r := &Replay{hasher: h}
+	for len(blocks) > 0 {
+		n := 1
+		held := weights[0].Memory
+		for n < len(blocks) && held+weights[n].Memory <= memory {
+			held += weights[n].Memory
+			n++
+		}
+		r.Memory = max(r.Memory, held)
+		r.joins = append(r.joins, blocks[:n])
+		blocks = blocks[n:]
+		weights = weights[n:]
+	}
+	return r, nil
+}
+
+// Read gives to a Receiver, still encoded, the rows of a range that overlap a span of time, both ends included.
+func (p *Replay) Read(ctx context.Context, within Range, minTime, maxTime int64, to Receiver) error {
+	choose := func(f *file) (groups []int) {
+		for group := range f.extents {
+			e := &f.extents[group]
+			if e.last.Compare(&within.first) >= 0 && !within.endsBy(&e.first) && f.overlaps(group, minTime, maxTime) {
+				groups = append(groups, group)
+			}
+		}
+		return groups
+	}
+	k := keyer{hasher: p.hasher}
+	var begun, wanted bool
+	visit := func(r *Row, newSeries bool) error {
+		begun = begun && !newSeries
+		if r.MaxTime < minTime || maxTime < r.MinTime {
+			return nil
+		}
+		if !begun {
+			jobKeys, id := k.identify(&r.Family, r.Set)
+			wanted = to.Begin(&r.Family, jobKeys, id, r.Set)
+			begun = true
+		}
+		if !wanted {
+			return nil
+		}
+		return damaged("points", to.Add(&r.Part))
+	}
+	for _, blocks := range p.joins {
+		if err := join(ctx, blocks, &within, choose, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package block
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+
+	"pail/internal/base/keys"
+	"pail/internal/metrics/series"
+	"pail/internal/signal"
+)
+
+// Verify implements signal.Signal.
+func Verify(ctx context.Context, h *keys.Hasher, b signal.Block) (signal.Contents, error) {
+	f, err := open(ctx, b)
+	if err != nil {
+		return signal.Contents{}, err
+	}
+	r := newReader(f, f.allGroups())
+	defer r.close()
+	v := verifier{keyer: keyer{hasher: h}}
+	for group := -1; r.advance(ctx); {
+		if r.next == 1 {
+			group++
+		}
+		if err := v.check(&r.Row, &f.extents[group]); err != nil {
+			return signal.Contents{}, damaged("rows", err)
+		}
+	}
+	return v.contents, r.err
+}
+
+type verifier struct {
+	tally
+	keyer
+	previous Row
+	points   series.Points
+	codec    series.Codec
+}
+
+func (v *verifier) check(r *Row, e *extent) error {
+	v.points.Reset()
+	if err := r.Decode(&v.codec, &v.points); err != nil {
+		return err
+	}
+	count := v.points.Len()
+	v.points.Normalize()
+	minTime, maxTime := v.points.Span()
+	p := &v.previous
+	switch {
+	case count != v.points.Len() || minTime != r.MinTime || maxTime != r.MaxTime:
+		return errors.New("one repeats a point, or misstates its times")
+	case r.Compare(&e.first) < 0 || r.Compare(&e.last) > 0:
+		return errors.New("one is not where the index says")
+	case v.contents.Rows > 0 && cmp.Or(p.Compare(&r.Family), bytes.Compare(p.Set, r.Set), cmp.Compare(p.MaxTime, r.MinTime)) > 0:
+		return errors.New("they are out of order")
+	}
+	p.Family = r.Family
+	p.Set = append(p.Set[:0], r.Set...)
+	p.MaxTime = maxTime
+	v.add(r.Tenant, series.Key(v.identify(&r.Family, r.Set)), minTime, maxTime, count)
+	return v.points.Check(r.Stream)
+}

@@ -1,0 +1,198 @@
+package metrics
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+)
+
+var errUnreadable = errors.New("the block cannot be read")
+
+// unreadable is a block that is gone.
+type unreadable struct{ signal.Block }
+
+func (unreadable) Read(context.Context, ...signal.Span) ([][]byte, error) { return nil, errUnreadable }
+
+// Memo keeps nothing, so that a scan shows itself by reading.
+func (unreadable) Memo(ctx context.Context, _ string, load func(context.Context) (any, int64, error)) (any, error) {
+	value, _, err := load(ctx)
+	return value, err
+}
+
+func allUnreadable(blocks []signal.Block) (broken []signal.Block) {
+	for _, b := range blocks {
+		broken = append(broken, unreadable{b})
+	}
+	return broken
+}
+
+func warm(ctx context.Context, tail signal.Tail, blocks []signal.Block) error {
+	return tail.(signal.Warmer).Warm(ctx, blocks)
+}
+
+// flushEachMinute returns a block for each minute up to the epoch, the oldest first.
+func flushEachMinute(t *testing.T, minutes int, rows func(at int64) []row) []signal.Block {
+	var sink signaltest.Sink
+	for ago := int64(minutes - 1); ago >= 0; ago-- {
+		require.NoError(t, atEpoch().Flush(t.Context(), keys.All, writeOf(t, tenant, nil, rows(epoch-ago*minute)...).Chunks, &sink))
+	}
+	return sink.Blocks
+}
+
+func mergeOf(t *testing.T, blocks ...signal.Block) signal.Block {
+	var sink signaltest.Sink
+	require.NoError(t, atEpoch().Merge(t.Context(), blocks, forever, &sink))
+	return sink.Blocks[0]
+}
+
+func TestWarmingTakesTheLastMinutesFirstAndGoesOnAfterAMerge(t *testing.T) {
+	blocks := flushEachMinute(t, 40, func(at int64) []row { return scrape(at, 0, 300) })
+	tail := atEpoch().NewTail(keys.All, blocks)
+	cached := func(span string) (float64, error) {
+		return evaluate(t.Context(), onePiece{tail: tail, blocks: allUnreadable(blocks)}, "sum(count_over_time(m["+span+"]))", epoch)
+	}
+	require.ErrorIs(t, warm(t.Context(), tail, append(allUnreadable(blocks[:30]), blocks[30:]...)), errUnreadable)
+	count, err := cached("5m")
+	require.NoError(t, err)
+	assert.EqualValues(t, 5*300, count)
+	_, err = cached("10m")
+	require.ErrorIs(t, err, errUnreadable)
+
+	// The newest block now also has the oldest rows, and the next one is loaded already.
+	merged := []signal.Block{mergeOf(t, append(slices.Clone(blocks[:33]), blocks[39])...), mergeOf(t, blocks[33:39]...)}
+	require.NoError(t, warm(t.Context(), tail, merged))
+	count, err = cached("1h")
+	require.NoError(t, err)
+	assert.EqualValues(t, 40*300, count)
+}
+
+func TestWarmingThatFailsAgainAndAgainLoadsNothingTwice(t *testing.T) {
+	blocks := flushEachMinute(t, 60, func(at int64) []row { return scrape(at, 0, 300) })
+	newer := mergeOf(t, blocks[20:]...)
+	older := mergeOf(t, blocks[:20]...)
+	tail := atEpoch().NewTail(keys.All, blocks)
+	var sizes []int64
+	for range 3 {
+		require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, unreadable{older}}), errUnreadable)
+		sizes = append(sizes, tail.Bytes())
+	}
+	assert.Len(t, slices.Compact(sizes), 1)
+}
+
+// manyGroups returns rows of 45 names, which fill about as many row groups.
+func manyGroups(at int64) (rows []row) {
+	job := strings.Repeat("j", 30_000)
+	for i := range 45 * 100 {
+		rows = append(rows, row{labels: labels.FromStrings("__name__", fmt.Sprintf("m%02d", i/100), "i", strconv.Itoa(i), "job", job), t: at, f: 1})
+	}
+	return rows
+}
+
+func TestEachRangeOfNamesIsServedFromMemoryOnceItIsLoaded(t *testing.T) {
+	t.Parallel()
+	// The two blocks' row groups end at different series.
+	blocks := flushEachMinute(t, 2, func(at int64) []row { return manyGroups(at)[(epoch-at)/minute*37:] })
+	tail := atEpoch().NewTail(keys.All, blocks)
+	cached := func(selector string) (float64, error) {
+		return evaluate(t.Context(), onePiece{tail: tail, blocks: allUnreadable(blocks)}, "sum(count_over_time("+selector+"[5m]))", epoch)
+	}
+	// With little memory the ranges are loaded one after the other, and the last one fails.
+	require.ErrorIs(t, warm(within(t.Context(), 1<<20), tail, []signal.Block{blocks[0], &failsLater{Block: blocks[1], reads: 2}}), errUnreadable)
+	count, err := cached("m01")
+	require.NoError(t, err)
+	assert.EqualValues(t, 200, count)
+	_, err = cached("m44")
+	require.ErrorIs(t, err, errUnreadable)
+
+	require.NoError(t, warm(t.Context(), tail, blocks))
+	count, err = cached(`{__name__=~"m.+"}`)
+	require.NoError(t, err)
+	assert.EqualValues(t, 2*4500-37, count)
+}
+
+// failsLater is a block whose rows can be read only a few times.
+type failsLater struct {
+	signal.Block
+	reads int
+}
+
+func (f *failsLater) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	if spans[0].Offset+spans[0].Length < f.Size()-8 { // and so not the footer
+		f.reads--
+	}
+	if f.reads < 0 {
+		return nil, errUnreadable
+	}
+	return f.Block.Read(ctx, spans...)
+}
+
+// watched is a context that counts how often the scheduler has looked for its task.
+type watched struct {
+	context.Context
+	looks atomic.Int64
+}
+
+func (w *watched) Value(key any) any {
+	w.looks.Add(1)
+	return w.Context.Value(key)
+}
+
+func TestLongJobsOfferTheirCoreEveryThousandSeries(t *testing.T) {
+	t.Parallel()
+	const count = 100_000
+	sig := atEpoch()
+	chunks := writeOf(t, tenant, nil, scrape(epoch, 0, count)...).Chunks
+	givesWay := func(job string, do func(context.Context) error) {
+		ctx := &watched{Context: t.Context()}
+		require.NoError(t, do(ctx))
+		assert.Greater(t, ctx.looks.Load(), int64(count/1000), job)
+	}
+	ask := func(text string, piece onePiece) func(context.Context) error {
+		return func(ctx context.Context) error {
+			_, err := evaluate(ctx, piece, text, epoch)
+			return err
+		}
+	}
+	var flushed signaltest.Sink
+	givesWay("flush", func(ctx context.Context) error { return sig.Flush(ctx, keys.All, chunks, &flushed) })
+	givesWay("merge", func(ctx context.Context) error { return sig.Merge(ctx, flushed.Blocks, forever, new(signaltest.Sink)) })
+	tail := sig.NewTail(keys.All, flushed.Blocks)
+	givesWay("scan of blocks", ask("sum(m)", onePiece{tail: tail, blocks: flushed.Blocks}))
+	givesWay("warm", func(ctx context.Context) error { return warm(ctx, tail, flushed.Blocks) })
+	givesWay("scan of the tail", ask("sum(m)", onePiece{tail: tail}))
+	givesWay("trim", func(ctx context.Context) error {
+		tail.Trim(ctx, signaltest.CompactedBelow(1))
+		return nil
+	})
+}
+
+func TestAFlushWritesTheSameBlocksOnAnyNumberOfCores(t *testing.T) {
+	t.Parallel()
+	var rows []row
+	for i := range 150_000 {
+		set := labels.FromStrings("__name__", fmt.Sprint("m", i%50), "i", strconv.Itoa(i))
+		rows = append(rows, row{labels: set, t: epoch - int64(i%100/99)*hour, f: 1 / float64(i+3)})
+	}
+	chunks := writeOf(t, tenant, nil, rows...).Chunks
+	var alone, together signaltest.Sink
+	require.NoError(t, atEpoch().Flush(within(t.Context(), 16<<20), keys.All, chunks, &alone))
+	require.NoError(t, atEpoch().Flush(t.Context(), keys.All, chunks, &together))
+	require.Len(t, together.Blocks, 2, "one for the late rows")
+	assert.Equal(t, len(rows), verifiedRows(t, atEpoch(), together.Blocks))
+	for i, b := range together.Blocks {
+		assert.True(t, slices.Equal(alone.Blocks[i].(*signaltest.Block).Data, b.(*signaltest.Block).Data))
+	}
+}
