@@ -76,7 +76,7 @@ func TestANewReplicaGetsReadsGraduallyAndKeepsThem(t *testing.T) {
 			for tenth := range 11 {
 				chosen := firstChoices(b, 2, replicasOn(1, 2), near)
 				require.Subset(t, chosen, before)
-				require.LessOrEqual(t, len(chosen), services*tenth/8+2)
+				require.LessOrEqual(t, len(chosen), 2*services*tenth/10+2, "its own keys, and as many token reads")
 				before = chosen
 				time.Sleep(rampUp / 10)
 			}

@@ -88,7 +88,7 @@ func (w *Writer) resendIfLate(t *trip) {
 }
 
 // resend queues the writes of a late batch again, and reports whether that is done with. While its
-// flusher is alive there is a budget, because when all are slow, resends would take what first attempts need.
+// flusher is alive and has it there is a budget, because when all are slow, resends would take what first attempts need.
 // So a resend costs as many attempts as there are batches under way.
 func (w *Writer) resend(t *trip) bool {
 	alone := len(w.Zone.Ranking()) == 1
@@ -100,6 +100,8 @@ func (w *Writer) resend(t *trip) bool {
 		return true
 	case w.Health.State(t.flusher.Node) != health.Alive:
 		w.commits.Count(health.Suspected)
+	case !t.received.Load(): // it is probably in no upload, so it adds to none
+		w.commits.Count(health.Late)
 	case alone:
 		return false
 	case w.resends.Spend(float64(w.trips.Load())):

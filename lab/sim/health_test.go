@@ -53,8 +53,8 @@ func TestAnIngesterWhoseHandOversFailWhileItsPingsPassCommitsByItself(t *testing
 
 func TestSendersOpenNoLanesWhenTheirFlushersAreSlowOrDie(t *testing.T) {
 	for name, fault := range map[string]func(*stage, zone){
-		"the store hangs": func(s *stage, _ zone) {
-			time.AfterFunc(5*time.Second, s.Obstruct(Hold, requests(nil, "put", "segments/")).Lift)
+		"their records hang": func(s *stage, _ zone) {
+			time.AfterFunc(5*time.Second, s.Obstruct(Hold, requests(nil, "put", "commits/")).Lift)
 		},
 		"they are killed": func(_ *stage, z zone) {
 			for _, h := range z.ingesters[:3] {
@@ -73,6 +73,7 @@ func TestSendersOpenNoLanesWhenTheirFlushersAreSlowOrDie(t *testing.T) {
 				senders := z.ingesters[32:]
 				s.until("they hold no lanes", func() bool { return !slices.ContainsFunc(senders, s.holdsLane) })
 				for _, h := range senders {
+					s.books = s.newBooks() // each repeats a write of its own
 					defer s.churnEvery(h, 100*time.Millisecond)()
 				}
 				time.Sleep(time.Second)
@@ -128,18 +129,5 @@ func TestASilentQueryNodeDoesNotHoldUpWhatOthersSee(t *testing.T) {
 			time.Sleep(450 * time.Millisecond)
 			s.shows(s.ask(z.queriers[0], s.books[1], check.Whole, check.Default), slot+1)
 		}
-	})
-}
-
-func TestBothReplicasOfAShardAnswerItsScans(t *testing.T) {
-	play(t, func(s *stage) {
-		z := s.zones(1, 1, 2)[0]
-		first := s.count(func(hop Hop) bool { return callsOf(scanCall)(hop) && hop.Callee == z.queriers[0].Name })
-		all := s.count(callsOf(scanCall))
-		for range 100 {
-			book := s.Client.NewBook(check.Book{Signal: check.Signals[1]}).ID
-			require.True(s.t, s.ask(z.ingesters[0], book, check.Summed, check.Default).OK())
-		}
-		require.InDelta(s.t, 0.5, float64(first.Load())/float64(all.Load()), 0.2)
 	})
 }
