@@ -3,10 +3,10 @@ package sim
 import (
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,7 +38,6 @@ type fleet struct {
 	// The standard load, a second. A third of the writes are read back, beside these reads.
 	writeRate, readRate float64
 
-	clients  sync.WaitGroup
 	inFlight atomic.Int64
 
 	// These belong to the goroutine that calls offer.
@@ -49,14 +48,14 @@ type fleet struct {
 }
 
 // startFleet starts a cluster in which 3 of 13 nodes are query nodes, and waits until all are ready.
-func startFleet(w *World, nodes, ingesterCores int) (*fleet, error) {
+func startFleet(w *World, nodes, ingesterCores int, table io.Writer) (*fleet, error) {
 	queriers := max(1, int(math.Round(float64(nodes)/13))) * len(zoneNames)
 	scale := float64(queriers) / fullQueriers
 	size := math.Sqrt(float64(nodes))
 	f := &fleet{World: w, random: w.chance("fleet"), shelves: 20*queriers + 1, writeRate: 12 * size, readRate: 12 * size}
 	f.writers.random = w.chance("writers")
 	f.readers.random = w.chance("readers")
-	f.score.watch(w)
+	f.score.watch(w, table)
 	costs := CostsFor(scale, scale*fullWrites/f.writeRate, scale*fullReads/(f.readRate+f.writeRate/3))
 	for i := range nodes {
 		spec := Spec{Costs: costs, Config: node.Config{
@@ -142,7 +141,7 @@ func (f *fleet) arrive(ctx context.Context, win *Window, room bool) {
 		operation = f.drawRead(ctx, win)
 	}
 	f.inFlight.Add(1)
-	f.clients.Go(func() {
+	win.operations.Go(func() {
 		defer f.inFlight.Add(-1)
 		operation()
 	})

@@ -58,17 +58,14 @@ func (s Scenario) Play(out, trace io.Writer) error {
 	if s.Name == "overload" {
 		ingesterCores = 1
 	}
-	f, err := startFleet(w, s.Nodes, ingesterCores)
+	f, err := startFleet(w, s.Nodes, ingesterCores, out)
 	if err != nil {
 		return err
 	}
 	f.offer(w.life, 1, warmupWindows)
 	steady := f.phase(w.life, "steady", 1, steadyWindows)
 	missed := script(f, s)
-	writeTable(out, f.score.windows)
-	if f.score.verdict != "" {
-		_, _ = fmt.Fprintln(out, f.score.verdict)
-	}
+	f.score.printReasons()
 	if recovery(steady) > 0 {
 		missed = errors.Join(missed, errors.New("the steady load had a p99 over 1 s"))
 	}
@@ -112,7 +109,7 @@ func (f *fleet) lose(victims []*Host, silent bool) []*Window {
 	f.kill(victims, silent, outage)
 	during := f.phase(f.life, fmt.Sprint(len(victims), " nodes die"), 1, outageWindows)
 	after := f.phase(f.life, "they come back", 1, afterWindows)
-	f.clients.Wait()
+	f.score.await()
 	return slices.Concat(during, after)
 }
 
@@ -153,7 +150,7 @@ func loseQueriers(f *fleet, s Scenario) error {
 	victims := slices.DeleteFunc(f.Hosts(), func(h *Host) bool { return !h.Query })
 	time.AfterFunc(scoreWindow/2, func() { f.kill(victims, s.Silent, time.Second/10) })
 	windows := f.phase(f.life, "5 s on, every query node is replaced", 1, 2+afterWindows)
-	f.clients.Wait()
+	f.score.await()
 	return recoveredWithin(2*scoreWindow, windows)
 }
 
@@ -171,26 +168,26 @@ func overload(f *fleet, _ Scenario) error {
 	during := f.phase(surplus, fmt.Sprintf("twice the capacity of %.2f", capacity), 2*capacity, outageWindows)
 	abandon()
 	after := f.phase(f.life, "the surplus is abandoned", 1, afterWindows)
-	f.clients.Wait()
+	f.score.await()
 	var writes, reads float64
 	for _, w := range during {
 		writes += float64(w.Writes) / outage.Seconds() / (capacity * f.writeRate)
 		reads += float64(w.Reads) / outage.Seconds() / (capacity * (f.readRate + f.writeRate/3))
 	}
-	f.score.verdict = fmt.Sprintf("writes went on at %.0f%% of capacity, and reads at %.0f%%", 100*writes, 100*reads)
+	_, _ = fmt.Fprintf(f.score.out, "writes went on at %.0f%% of capacity, and reads at %.0f%%\n", 100*writes, 100*reads)
 	missed := recoveredWithin(10*time.Second, after)
 	if min(writes, reads) < least {
-		missed = errors.Join(missed, fmt.Errorf("%s: each should be at 80%%", f.score.verdict))
+		missed = errors.Join(missed, errors.New("writes and reads should each go on at 80% of capacity"))
 	}
 	return missed
 }
 
-// findCapacity raises the load until it is no longer quick. Each step lasts from one flush to the next.
+// findCapacity raises the load until it is no longer quick. Its steps are the benchmark's, but it skips the first two.
 func (f *fleet) findCapacity() float64 {
-	const step = 1.25
+	const step = 1.15
 	capacity := 1.0
-	for f.isQuick("a step up", capacity*step, steadyWindows) {
-		capacity *= step
+	for load := step * step * step; f.isQuick("a step up", load, 2); load *= step {
+		capacity = load
 	}
 	return capacity
 }
@@ -202,7 +199,7 @@ func (f *fleet) isQuick(event string, load float64, windows int) bool {
 	var givenUp int
 	offered := f.phase(f.life, event, load, windows)
 	ended := time.Now()
-	f.clients.Wait()
+	f.score.await()
 	for _, w := range offered {
 		mainJob = append(mainJob, w.mainJob...)
 		givenUp += w.GivenUp

@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"text/tabwriter"
 	"time"
 
 	"pail/internal/signal"
@@ -31,6 +30,7 @@ type Window struct {
 	Load  float64
 
 	// These are about the operations that were due in it, whenever they ended.
+	operations     sync.WaitGroup
 	mainJob, rules []time.Duration
 	GivenUp        int
 
@@ -44,7 +44,6 @@ type Window struct {
 	Moves, Unserved int
 	// QueryCPU and IngestCPU are the shares of the live cores that were busy, and Busiest that of one host.
 	QueryCPU, IngestCPU, Busiest float64
-	reasons                      map[string]int
 }
 
 // P99 is that of the main job.
@@ -64,15 +63,22 @@ type score struct {
 	windows []*Window
 	current *Window // outside the load, one that is not kept
 	event   string  // for the next window
-	verdict string
+	out     io.Writer
+	printed chan struct{} // closed once the last window is in the table
+	reasons map[string]int
 	used    map[*Host]time.Duration
 	last    *catalog.Checkpoint
 }
 
-// watch counts the world's requests, and follows its checkpoints.
-func (s *score) watch(w *World) {
+// watch counts the world's requests, and begins the table.
+func (s *score) watch(w *World, out io.Writer) {
+	s.out = out
+	s.reasons = map[string]int{}
+	s.printed = make(chan struct{})
+	close(s.printed)
+	_, _ = fmt.Fprintln(out, tableHead)
 	s.world = w
-	s.current = &Window{reasons: map[string]int{}}
+	s.current = new(Window)
 	s.used = map[*Host]time.Duration{}
 	w.Obstruct(Hold, func(hop Hop) bool {
 		if !hop.Reply {
@@ -100,7 +106,7 @@ func (s *score) count(op string) {
 func (s *score) begin(load float64) *Window {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.current = &Window{Start: s.world.Client.Now(), Event: s.event, Load: load, reasons: map[string]int{}}
+	s.current = &Window{Start: s.world.Client.Now(), Event: s.event, Load: load}
 	s.event = ""
 	for h := range s.used {
 		s.used[h] = h.Used()
@@ -124,7 +130,8 @@ func (s *score) end(w *World) {
 	if err == nil {
 		s.compare(cp, live)
 	}
-	s.current = &Window{reasons: map[string]int{}}
+	s.printRow(s.current)
+	s.current = new(Window)
 }
 
 func (s *score) measureCPU(hosts []*Host) {
@@ -180,7 +187,7 @@ func (s *score) attempted(e check.Exchange, write bool) {
 	switch {
 	case !e.OK():
 		s.current.Refused++
-		s.current.reasons[fmt.Sprintf("%d %.200q", e.Status, particulars.ReplaceAllString(e.Text, "#"))]++
+		s.reasons[fmt.Sprintf("%d %.200q", e.Status, particulars.ReplaceAllString(e.Text, "#"))]++
 	case write:
 		s.current.Writes++
 	default:
@@ -202,26 +209,36 @@ func (s *score) observe(win *Window, waits *[]time.Duration, due time.Time, ok b
 	}
 }
 
-// writeTable prints the windows, and the commonest reasons for which requests failed.
-func writeTable(out io.Writer, windows []*Window) {
-	const shownReasons = 8
-	t := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = fmt.Fprintln(t, "s\tload\tp99 ms\trule p99\tgiven up\twrites/s\treads/s\tfailed/s\tGET/s\tPUT/s\tLIST/s\tcalls/s\tcheckpoints\tmoves\tunserved\tquery CPU\tingest CPU\tbusiest\t")
-	reasons := map[string]int{}
-	for _, w := range windows {
-		_, _ = fmt.Fprintf(t, "%.0f\t%.2f\t%s\t%s\t%d\t", w.Start.Seconds(), w.Load, millis(w.P99()), millis(p99(w.rules)), w.GivenUp)
-		for _, n := range []int{w.Writes, w.Reads, w.Refused, w.Gets, w.Puts, w.Lists, w.Calls} {
-			_, _ = fmt.Fprintf(t, "%.0f\t", float64(n)/scoreWindow.Seconds())
-		}
-		_, _ = fmt.Fprintf(t, "%d\t%d\t%d\t%.0f%%\t%.0f%%\t%.0f%%\t %s\n", w.Checkpoints, w.Moves, w.Unserved, 100*w.QueryCPU, 100*w.IngestCPU, 100*w.Busiest, w.Event)
-		for reason, n := range w.reasons {
-			reasons[reason] += n
-		}
-	}
-	_ = t.Flush()
-	commonest := slices.SortedFunc(maps.Keys(reasons), func(a, b string) int { return cmp.Or(reasons[b]-reasons[a], cmp.Compare(a, b)) })
-	for _, reason := range commonest[:min(len(commonest), shownReasons)] {
-		_, _ = fmt.Fprintf(out, "%8d × %s\n", reasons[reason], reason)
+const (
+	tableHead = "   s  load  p99 ms rule p99 given up writes/s reads/s failed/s  GET/s PUT/s LIST/s calls/s checkpoints moves unserved query CPU ingest CPU busiest"
+	tableRow  = "%4.0f %5.2f %7s %8s %8d %8d %7d %8d %6d %5d %6d %7d %11d %5d %8d %8.0f%% %9.0f%% %6.0f%%  %s\n"
+)
+
+// printRow prints a window once its operations have ended, after those before it.
+func (s *score) printRow(w *Window) {
+	before := s.printed
+	printed := make(chan struct{})
+	s.printed = printed
+	go func() {
+		defer close(printed)
+		<-before
+		w.operations.Wait()
+		const per = int(scoreWindow / time.Second)
+		_, _ = fmt.Fprintf(s.out, tableRow, w.Start.Seconds(), w.Load, millis(w.P99()), millis(p99(w.rules)), w.GivenUp,
+			w.Writes/per, w.Reads/per, w.Refused/per, w.Gets/per, w.Puts/per, w.Lists/per, w.Calls/per,
+			w.Checkpoints, w.Moves, w.Unserved, 100*w.QueryCPU, 100*w.IngestCPU, 100*w.Busiest, w.Event)
+	}()
+}
+
+// await returns once every operation has ended.
+func (s *score) await() { <-s.printed }
+
+// printReasons prints the commonest reasons for which requests failed.
+func (s *score) printReasons() {
+	const shown = 8
+	commonest := slices.SortedFunc(maps.Keys(s.reasons), func(a, b string) int { return cmp.Or(s.reasons[b]-s.reasons[a], cmp.Compare(a, b)) })
+	for _, reason := range commonest[:min(len(commonest), shown)] {
+		_, _ = fmt.Fprintf(s.out, "%8d × %s\n", s.reasons[reason], reason)
 	}
 }
 
