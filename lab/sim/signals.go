@@ -4,11 +4,13 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"pail/internal/api"
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -18,8 +20,8 @@ const (
 	piece = 5 * time.Millisecond
 	// coldPenalty multiplies the cost of a scan that reads blocks in place of the cache.
 	coldPenalty = 10
-	// recentShare is the part of the cache that rules need, which is warmed first.
-	recentShare = 0.1
+	// A cache is warmed in warmSteps, the newest rows first. Rules need only the first.
+	warmSteps = 10
 )
 
 // work spends CPU time in pieces, as a long scan, flush or merge does.
@@ -31,6 +33,12 @@ func (h *Host) work(ctx context.Context, total time.Duration) error {
 		h.cpu.spend(min(total, piece))
 	}
 	return nil
+}
+
+// workOnAllCores is work that fans out.
+func (h *Host) workOnAllCores(ctx context.Context, total time.Duration) error {
+	parts := slices.Repeat([]time.Duration{total / time.Duration(h.Cores)}, h.Cores)
+	return round.Each(ctx, parts, len(parts), h.work)
 }
 
 // costlyDecoder is a node.Config.WrapDecoder.
@@ -72,7 +80,7 @@ func (s costlySignal) rows(chunks []signal.Chunk) (total time.Duration) {
 }
 
 func (s costlySignal) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
-	if err := s.host.work(ctx, s.rows(chunks)*s.host.Costs.Flush); err != nil {
+	if err := s.host.workOnAllCores(ctx, s.rows(chunks)*s.host.Costs.Flush); err != nil {
 		return err
 	}
 	return s.Signal.Flush(ctx, r, chunks, out)
@@ -99,10 +107,10 @@ func (s costlySignal) NewTail(r keys.Range, compacted []signal.Block) signal.Tai
 	if !ok {
 		return tail
 	}
-	costly := costlyWarmer{costlyTail: tail, Warmer: warmer}
+	costly := &costlyWarmer{costlyTail: tail, Warmer: warmer}
 	if len(compacted) > 0 {
 		tail.cold.Store(true)
-		costly.cost = times(s.host.Costs.Warm, float64(r.Hi-r.Lo)/math.MaxUint64)
+		costly.step = times(s.host.Costs.Warm/warmSteps, float64(r.Hi-r.Lo)/math.MaxUint64)
 	}
 	return costly
 }
@@ -143,20 +151,20 @@ func (t *costlyTail) Scan(ctx context.Context, v signal.View, request []byte) ([
 }
 
 // costlyWarmer pays as if the store held the whole span of the cache, however young it is.
+// Like the real one, it goes on where it was after a failure.
 type costlyWarmer struct {
 	*costlyTail
 	signal.Warmer
-	cost time.Duration
+	step time.Duration
+	paid int // steps
 }
 
-func (w costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
-	host := w.signal.host
-	if err := host.work(ctx, times(w.cost, recentShare)); err != nil {
-		return err
+func (w *costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
+	for ; w.paid < warmSteps; w.paid++ {
+		if err := w.signal.host.workOnAllCores(ctx, w.step); err != nil {
+			return err
+		}
+		w.cold.Store(false)
 	}
-	if err := w.Warmer.Warm(ctx, blocks); err != nil {
-		return err
-	}
-	w.cold.Store(false)
-	return host.work(ctx, times(w.cost, 1-recentShare))
+	return w.Warmer.Warm(ctx, blocks)
 }
