@@ -34,10 +34,10 @@ const (
 	// lateFor is the same for one that still answers pings, however late. It is probably
 	// short of CPU, as the others would be once they had to load its shards.
 	lateFor = 30 * time.Second
-	// holdOff is how long an author that has lost touch with most members leaves
+	// holdOff is how long a leader that has lost touch with most members leaves
 	// the checkpoint to them, since it is probably the one that is cut off.
 	holdOff = 9 * time.Second
-	// newcomerFor is how long a new node is quick to replace an author that it cannot reach.
+	// newcomerFor is how long a new node is quick to replace a leader that it cannot reach.
 	newcomerFor = 10 * time.Second
 )
 
@@ -128,7 +128,7 @@ func (c *Cluster) Ask(ctx context.Context, writers []commit.Writer) commit.Front
 	return positions(c.gather(ctx, writers, false, askPatience))
 }
 
-// census is what the checkpoint's author has heard from the nodes. Only the
+// census is what the checkpoint's leader has heard from the nodes. Only the
 // checkpointer's goroutine uses it.
 type census struct {
 	reports map[commit.NodeID]*attendance
@@ -138,7 +138,7 @@ type census struct {
 	joinedBy atomic.Uint64
 }
 
-// begin starts a roll call. One from long ago, when this node was last the author, says nothing.
+// begin starts a roll call. One from long ago, when this node was last the leader, says nothing.
 func (s *census) begin() {
 	if time.Since(s.taken) > 2*holdOff {
 		clear(s.reports)
@@ -279,16 +279,16 @@ func (s Steward) Announce(before, after *catalog.Checkpoint) {
 	}
 }
 
-// Impatient reports whether this node should not wait long for the author to
-// write: it has just started, has seen no checkpoint written, and the author does not answer it.
+// Impatient reports whether this node should not wait long for the leader to
+// write: it has just started, has seen no checkpoint written, and the leader does not answer it.
 func (s Steward) Impatient(cp *catalog.Checkpoint) bool {
-	// The first author of a store may have a crowd to greet, and nothing shows that yet.
-	author := s.c.contact(cp.Author)
-	return time.Since(s.c.started) < newcomerFor && cp.Generation == s.c.found && (author.gone || author.down && len(cp.Lanes) > 0)
+	// The first leader of a store may have a crowd to greet, and nothing shows that yet.
+	leader := s.c.contact(cp.Leader)
+	return time.Since(s.c.started) < newcomerFor && cp.Generation == s.c.found && (leader.gone || leader.down && len(cp.Lanes) > 0)
 }
 
-// Alive reports whether the author of cp may be running, as far as this node knows.
-func (s Steward) Alive(cp *catalog.Checkpoint) bool { return !s.c.contact(cp.Author).gone }
+// Alive reports whether the leader of cp may be running, as far as this node knows.
+func (s Steward) Alive(cp *catalog.Checkpoint) bool { return !s.c.contact(cp.Leader).gone }
 
 // Pause waits for d, or for less if the next checkpoint has a member to add or
 // an owner to declare ready.

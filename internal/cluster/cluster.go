@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"pail/internal/ingest"
 	"pail/internal/query"
 	"pail/internal/shard"
+	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -141,12 +141,12 @@ func (c *Cluster) Leave() { c.draining.Store(true) }
 
 // Owns reports whether this node should hold a shard. One that it has handed on
 // counts until the new owners are ready.
-func (c *Cluster) Owns(s catalog.Shard) bool {
-	return slices.Contains(s.Owners, c.Self.Node) || slices.Contains(s.Serving, c.Self.Node)
-}
+func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool { return c.Rank(kind, s) >= 0 }
 
-// Rank returns this node's place among a shard's owners, or -1.
-func (c *Cluster) Rank(s catalog.Shard) int { return slices.Index(s.Owners, c.Self.Node) }
+// Rank returns this node's place among those that hold a shard, or -1. The first flushes and merges it.
+func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
+	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
+}
 
 func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte) error) (err error) {
 	defer round.Catch(&err)
@@ -229,7 +229,7 @@ func (c *Cluster) introduce(ctx context.Context) {
 			round.Wait(ctx, changed, time.Minute)
 			continue
 		}
-		if author, ok := cp.Member(cp.Author); ok {
+		if author, ok := cp.Member(cp.Leader); ok {
 			c.hello(author.Writer, false)
 		}
 		if pause = min(pause+200*time.Millisecond, 2*time.Second); round.Wait(ctx, changed, pause) && c.Catalog.Current() == cp {

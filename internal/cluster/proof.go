@@ -27,7 +27,7 @@ const (
 
 var errNoLender = errors.New("no other node has a proof to lend")
 
-// Borrow implements query.Lender. The checkpoint's author surveys the lanes
+// Borrow implements query.Lender. The checkpoint's leader surveys the lanes
 // anyway, so it is the one node that makes proofs while it can be reached.
 // After it comes a deputy: the first query node that can be.
 func (c *Cluster) Borrow(ctx context.Context, fresh bool) (proof query.Proof, err error) {
@@ -35,20 +35,20 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (proof query.Proof, er
 	if fresh {
 		which = calls.Borrow_FRESH
 	}
-	author := c.contact(c.Catalog.Current().Author)
-	if err = errNoLender; author.Node == c.Self.Node {
+	leader := c.contact(c.Catalog.Current().Leader)
+	if err = errNoLender; leader.Node == c.Self.Node {
 		return proof, err
-	} else if !author.down {
-		if proof, err = c.borrowFrom(ctx, author.Writer, which, lendPatience); err == nil {
+	} else if !leader.down {
+		if proof, err = c.borrowFrom(ctx, leader.Writer, which, lendPatience); err == nil {
 			return proof, nil
 		}
-		c.doubt(author.Node)
+		c.doubt(leader.Node)
 	}
 	if ctx.Err() != nil {
 		return proof, err
 	}
 	// A deputy that is merely slow is not passed over, or on a busy day each would take its turn.
-	deputies := c.those(func(p *contact) bool { return p.Query && !p.lost && p.Node != author.Node })
+	deputies := c.those(func(p *contact) bool { return p.Query && !p.lost && p.Node != leader.Node })
 	surveyCalls := len(deputies) * len(c.those(func(p *contact) bool { return p.Ingest }))
 	if surveyCalls <= fewCalls || deputies[0].Node == c.Self.Node {
 		return proof, err

@@ -40,9 +40,9 @@ type Steward interface {
 	Insist()
 	// Announce is told of each checkpoint that this node has stored.
 	Announce(before, after *catalog.Checkpoint)
-	// Impatient reports whether the author of cp is not worth waiting for.
+	// Impatient reports whether the leader of cp is not worth waiting for.
 	Impatient(cp *catalog.Checkpoint) bool
-	// Alive reports whether the author of cp may be merely slow.
+	// Alive reports whether the leader of cp may be merely slow.
 	Alive(cp *catalog.Checkpoint) bool
 	// Pause waits for d, or for less if the next checkpoint is urgent.
 	Pause(ctx context.Context, d time.Duration)
@@ -50,11 +50,11 @@ type Steward interface {
 
 // Checkpointer folds new records into the checkpoint and fences dead lanes.
 //
-// Every node runs one. The author of the stored checkpoint writes the next, and
+// Every node runs one. The leader of the stored checkpoint writes the next, and
 // the others step in only when it stops. That saves requests and nothing else:
 // any number of them may write at once, and If-Match picks one.
 //
-// A node steps in with a claim, a checkpoint that changes only the author. So of
+// A node steps in with a claim, a checkpoint that changes only the leader. So of
 // all that try at once, only one goes on to ask every node and read every lane.
 type Checkpointer struct {
 	Node    commit.NodeID
@@ -67,11 +67,11 @@ type Checkpointer struct {
 	Log      *slog.Logger
 
 	// still says since when each silent lane has been at its position. It outlasts this node's time
-	// as the author: dead lanes make surveys slow, and when those are slow no author lasts long.
+	// as the leader: dead lanes make surveys slow, and when those are slow no leader lasts long.
 	still map[commit.Position]time.Time
 	// overtaken means that another node wrote the checkpoint during this one's last survey.
 	overtaken bool
-	// successions counts the checkpoints seen in a row that each had another author.
+	// successions counts the checkpoints seen in a row that each had another leader.
 	successions int
 }
 
@@ -80,16 +80,16 @@ func (c *Checkpointer) Run(ctx context.Context) {
 	var generation uint64
 	var seen time.Time
 	var chance uint64
-	author := c.Catalog.Current().Author
+	leader := c.Catalog.Current().Leader
 	for ctx.Err() == nil {
 		changed, cp := c.Catalog.Changed(), c.Catalog.Current()
 		if cp.Generation != generation {
-			if c.successions++; cp.Author == author {
+			if c.successions++; cp.Leader == leader {
 				c.successions = 0
 			}
-			generation, author, seen, chance = cp.Generation, cp.Author, time.Now(), c.Random()
+			generation, leader, seen, chance = cp.Generation, cp.Leader, time.Now(), c.Random()
 		}
-		if wait := c.deference(cp, chance) - time.Since(seen); cp.Author != c.Node && wait > 0 {
+		if wait := c.deference(cp, chance) - time.Since(seen); cp.Leader != c.Node && wait > 0 {
 			c.overtaken = false
 			round.Wait(ctx, changed, min(wait, time.Second))
 			continue
@@ -100,16 +100,16 @@ func (c *Checkpointer) Run(ctx context.Context) {
 			c.Log.Warn("cannot write a checkpoint", "err", err)
 		}
 		switch now := c.Catalog.Current(); {
-		case err != nil && now == cp && cp.Author != c.Node:
+		case err != nil && now == cp && cp.Leader != c.Node:
 			round.Wait(ctx, changed, c.claimBackoff(cp))
-		case now == cp || now.Author == c.Node:
+		case now == cp || now.Leader == c.Node:
 			c.Steward.Pause(ctx, CheckpointInterval-time.Since(begun))
 		}
 	}
 }
 
 // claimBackoff is the wait after a claim has failed. What stopped this node probably stops
-// the others too, so they spread out until all together try about as often as one author would.
+// the others too, so they spread out until all together try about as often as one leader would.
 func (c *Checkpointer) claimBackoff(cp *catalog.Checkpoint) time.Duration {
 	spread := min(time.Duration(len(cp.Members))*CheckpointInterval, maxClaimBackoff)
 	return CheckpointInterval + time.Duration(c.Random()%uint64(spread+1))
@@ -120,10 +120,10 @@ func (c *Checkpointer) claimBackoff(cp *catalog.Checkpoint) time.Duration {
 func (c *Checkpointer) deference(cp *catalog.Checkpoint, chance uint64) time.Duration {
 	crowd := time.Duration(len(cp.Members)) * 10 * time.Millisecond
 	wait := time.Duration(chance % uint64(time.Second+2*crowd))
-	if cp.Author == 0 {
+	if cp.Leader == 0 {
 		return wait / 8
 	}
-	// A successor to a slow author is slower still, with every connection to make.
+	// A successor to a slow leader is slower still, with every connection to make.
 	if c.Steward.Alive(cp) {
 		wait += crowd << min(c.successions, 3)
 	}
@@ -135,7 +135,7 @@ func (c *Checkpointer) deference(cp *catalog.Checkpoint, chance uint64) time.Dur
 
 func (c *Checkpointer) turn(ctx context.Context, seen *catalog.Checkpoint) error {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
-	if seen.Author != c.Node {
+	if seen.Leader != c.Node {
 		if cp, err := c.Catalog.Refresh(ctx); err != nil || cp != seen {
 			return err
 		}
@@ -143,7 +143,7 @@ func (c *Checkpointer) turn(ctx context.Context, seen *catalog.Checkpoint) error
 		if !c.Steward.Claim(ctx, claim) {
 			return nil
 		}
-		if cp, err := c.Catalog.Replace(bucket.WithLimit(ctx, claimLimit), seen, claim); err != nil || cp.Author != c.Node {
+		if cp, err := c.Catalog.Replace(bucket.WithLimit(ctx, claimLimit), seen, claim); err != nil || cp.Leader != c.Node {
 			return err
 		}
 		if c.successions > 0 {
@@ -165,9 +165,9 @@ func (c *Checkpointer) Step(ctx context.Context) error {
 	}
 	c.noteSilent(sightings)
 	// A survey is not wasted for one rival, or slow ones would never finish. But two
-	// authors that always overwrote each other would both go on for ever.
+	// leaders that always overwrote each other would both go on for ever.
 	again := c.overtaken
-	if c.overtaken = base.Author != c.Node; c.overtaken && again {
+	if c.overtaken = base.Leader != c.Node; c.overtaken && again {
 		return nil
 	}
 	candidate, rejected := catalog.Next(base, c.Node, sightings, c.Random)
@@ -179,7 +179,7 @@ func (c *Checkpointer) Step(ctx context.Context) error {
 	}
 	defer c.fenceSilent(ctx, sightings) // whoever wins the checkpoint
 	stored, err := c.Catalog.Replace(ctx, base, candidate)
-	if err != nil || stored.Author != c.Node {
+	if err != nil || stored.Leader != c.Node {
 		return err
 	}
 	c.Steward.Announce(base, stored)

@@ -37,7 +37,7 @@ type Flusher struct {
 	Tails    Tails
 	// Rank is 0 for the shards that this node should flush, more for those that
 	// it should flush if others don't, and negative for the rest.
-	Rank     func(catalog.Shard) int
+	Rank     func(signal.Kind, catalog.Shard) int
 	Interval time.Duration
 	// MaxBytes bounds the chunks that are made into blocks at once.
 	MaxBytes int64
@@ -105,7 +105,7 @@ func (f *Flusher) due(was map[flush]*flushState) (due []flush, states map[flush]
 	states = map[flush]*flushState{}
 	for kind := range signal.Kinds {
 		for _, s := range cp.Shards[kind] {
-			rank, next := f.Rank(s), flush{kind, s.Keys}
+			rank, next := f.Rank(kind, s), flush{kind, s.Keys}
 			if rank < 0 || s.Watermark == cp.Epoch {
 				continue
 			}

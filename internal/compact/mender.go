@@ -18,7 +18,7 @@ import (
 type Mender struct {
 	Proposer *Proposer
 	// Mine says whether this node should mend the holes that begin in a shard. Any number may.
-	Mine func(catalog.Shard) bool
+	Mine func(signal.Kind, catalog.Shard) bool
 	Log  *slog.Logger
 }
 
@@ -36,7 +36,7 @@ func (m *Mender) Pass(ctx context.Context) (proposed int) {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
 	cp := m.Proposer.catalog.Current()
 	for _, h := range cp.Holes {
-		if !m.Mine(cp.ShardsIn(h.Kind, h.Keys)[0]) || !cp.Mendable(h) {
+		if !m.Mine(h.Kind, cp.ShardsIn(h.Kind, h.Keys)[0]) || !cp.Mendable(h) {
 			continue
 		}
 		if m.mend(ctx, h) == nil { // or else it is still a hole, which the queries and the gauge report

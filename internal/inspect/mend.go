@@ -129,7 +129,7 @@ func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint)) err
 		if err != nil {
 			return err
 		}
-		next := catalog.Amend(base, base.Author, m.Random)
+		next := catalog.Amend(base, base.Leader, m.Random)
 		change(next)
 		stored, err := m.catalog.Replace(ctx, base, next)
 		if err != nil || stored.Descends(next.Version()) {

@@ -150,7 +150,7 @@ func TestARebuiltCatalogKeepsTheRowsOfHoles(t *testing.T) {
 
 			assert.Empty(t, repair(t, n).Losses())
 			n.Refresh()
-			mender := compact.Mender{Proposer: n.Proposer, Mine: func(catalog.Shard) bool { return true }, Log: slog.New(slog.DiscardHandler)}
+			mender := compact.Mender{Proposer: n.Proposer, Mine: func(signal.Kind, catalog.Shard) bool { return true }, Log: slog.New(slog.DiscardHandler)}
 			require.Equal(t, 1, mender.Pass(t.Context()))
 			n.Compact()
 			assert.Len(t, n.Rows(), 22)

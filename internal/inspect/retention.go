@@ -61,7 +61,7 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 			r.Tenants[tenant] = keep
 		}
 		// It keeps its author, who goes on to write the next.
-		next := catalog.Amend(base, base.Author, random)
+		next := catalog.Amend(base, base.Leader, random)
 		next.Retention = r
 		if base, err = cat.Replace(ctx, base, next); err != nil {
 			return Rules{}, err

@@ -110,10 +110,11 @@ func (n *Node) wireShards() {
 		Interval: cfg.CompactInterval, MaxBytes: cfg.flushBytes(), Random: cfg.Random, Log: cfg.Log,
 	}
 	n.run(n.chores, flusher.Run)
-	mender := &compact.Mender{Proposer: proposer, Mine: func(s catalog.Shard) bool { return n.cluster.Rank(s) == 0 }, Log: cfg.Log}
+	mine := func(kind signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(kind, s) == 0 }
+	mender := &compact.Mender{Proposer: proposer, Mine: mine, Log: cfg.Log}
 	n.run(n.chores, mender.Run)
 	n.run(n.chores, compact.NewMerger(proposer, signals, compact.MergerOptions{
-		Mine:  func(_ signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(s) == 0 },
+		Mine:  mine,
 		Tiers: cfg.Tiers, Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
 	n.run(n.life, func(ctx context.Context) { n.catalog.Follow(ctx, n.id, compact.CheckpointInterval) })
@@ -150,7 +151,7 @@ func (n *Node) wireCatalog() {
 	cfg, steward := n.cfg, n.cluster.Steward()
 	sweeper := compact.NewSweeper(n.client, n.catalog, compact.SweeperOptions{
 		SweepTimes: cfg.Sweep,
-		Mine:       func(cp *catalog.Checkpoint) bool { return cp.Author == n.id },
+		Mine:       func(cp *catalog.Checkpoint) bool { return cp.Leader == n.id },
 		Log:        cfg.Log, Registerer: cfg.Registerer,
 	})
 	steward.Discard = sweeper.Discard
@@ -161,7 +162,7 @@ func (n *Node) wireCatalog() {
 	promauto.With(cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "pail_leader", Help: "1 while this node wrote the newest checkpoint that it knows.",
 	}, func() float64 {
-		if n.catalog.Current().Author == n.id {
+		if n.catalog.Current().Leader == n.id {
 			return 1
 		}
 		return 0

@@ -176,7 +176,7 @@ func (p *Proofs) Keep(proof Proof) {
 }
 
 // newcomerFor is how long a new node leaves its first proof to the checkpoint's
-// author, or else all that start together would each read every lane.
+// leader, or else all that start together would each read every lane.
 func (p *Proofs) newcomerFor() time.Duration {
 	return 8*time.Second + time.Duration(len(p.survey.Catalog.Current().Members))*50*time.Millisecond
 }

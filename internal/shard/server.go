@@ -45,7 +45,7 @@ type Config struct {
 	Signals signal.Set
 	Blocks  *block.Cache
 	// Owns reports whether this node should hold a shard.
-	Owns func(catalog.Shard) bool
+	Owns func(signal.Kind, catalog.Shard) bool
 	// Fetch, which may be nil, has another node read a commit, as it may be doing for others too.
 	Fetch func(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error)
 	// TailBytes bounds the memory of all tails.
@@ -144,7 +144,7 @@ func (s *Server) CaughtUp() bool {
 	cp := s.Catalog.Current()
 	for kind := range signal.Kinds {
 		for _, shard := range cp.Shards[kind] {
-			if h := s.find(kind, shard.Keys); s.Owns(shard) && (h == nil || !h.caughtUp.Load() && !s.full(h)) {
+			if h := s.find(kind, shard.Keys); s.Owns(kind, shard) && (h == nil || !h.caughtUp.Load() && !s.full(h)) {
 				return false
 			}
 		}
@@ -252,7 +252,7 @@ func (s *Server) arrangeWithin(timeout time.Duration) {
 	for kind := range signal.Kinds {
 		for _, shard := range cp.Shards[kind] {
 			exact := func(h *replica) bool { return h.kind == kind && h.keys == shard.Keys }
-			if s.Owns(shard) && !slices.ContainsFunc(s.all(), exact) {
+			if s.Owns(kind, shard) && !slices.ContainsFunc(s.all(), exact) {
 				h := s.newReplica(cp, kind, shard.Keys)
 				h.owned.Store(true)
 				s.replace(nil, h)
@@ -264,7 +264,7 @@ func (s *Server) arrangeWithin(timeout time.Duration) {
 // needs reports whether h is owned, or has no successor yet, or is in use.
 func (s *Server) needs(cp *catalog.Checkpoint, h *replica) bool {
 	for _, shard := range cp.ShardsIn(h.kind, h.keys) {
-		if s.Owns(shard) && (shard.Keys == h.keys || s.find(h.kind, shard.Keys) == h) {
+		if s.Owns(h.kind, shard) && (shard.Keys == h.keys || s.find(h.kind, shard.Keys) == h) {
 			h.owned.Store(true)
 			return true
 		}

@@ -56,8 +56,8 @@ func TestTheCheckpointGoesOnWhenJustOverHalfAreDead(t *testing.T) {
 func TestTheFirstOfAMinorityToClaimLeavesTheCheckpointToTheRest(t *testing.T) {
 	play(t, func(s *stage) {
 		six, five := s.narrowly()
-		author := s.checkpoint().Author
-		claimant := five[slices.IndexFunc(five, func(h *Host) bool { return h.ID() != author })]
+		leader := s.checkpoint().Leader
+		claimant := five[slices.IndexFunc(five, func(h *Host) bool { return h.ID() != leader })]
 		inMinority := func(name string) bool {
 			return slices.ContainsFunc(five, func(h *Host) bool { return h.Name == name })
 		}
@@ -65,7 +65,7 @@ func TestTheFirstOfAMinorityToClaimLeavesTheCheckpointToTheRest(t *testing.T) {
 		defer s.barred(slices.DeleteFunc(slices.Clone(five), func(h *Host) bool { return h == claimant })...).Lift()
 		slower := s.barred(six...)
 		defer s.Obstruct(Refuse, func(hop Hop) bool { return hop.Op == "call" && inMinority(hop.Caller) != inMinority(hop.Callee) }).Lift()
-		s.until("it has claimed", func() bool { return s.checkpoint().Author == claimant.ID() })
+		s.until("it has claimed", func() bool { return s.checkpoint().Leader == claimant.ID() })
 		slower.Lift()
 		time.Sleep(25 * time.Second)
 		for _, h := range six {

@@ -54,8 +54,8 @@ func (c *crowd) bill(what string, wait time.Duration) map[string]int {
 	return bill
 }
 
-func (c *crowd) author() *Host {
-	id, hosts := c.checkpoint().Author, c.Hosts()
+func (c *crowd) leader() *Host {
+	id, hosts := c.checkpoint().Leader, c.Hosts()
 	return hosts[slices.IndexFunc(hosts, func(h *Host) bool { return h.ID() == id })]
 }
 
@@ -66,12 +66,12 @@ func TestACrowdStartsAndLosesItsAuthorWithoutAllSurveying(t *testing.T) {
 		c.bill("settling", 10*time.Second)
 		c.bill("idle", 10*time.Second)
 
-		dead := c.author()
+		dead := c.leader()
 		dead.Kill()
 		reader := c.queriers[slices.IndexFunc(c.queriers, func(h *Host) bool { return h != dead })]
 		s.sees(reader, 0, check.Strong)
-		s.until("another is the author", func() bool { return s.checkpoint().Author != dead.ID() })
-		assert.Less(s.t, c.bill("losing the author", 2*time.Second)["survey"], 15)
+		s.until("another is the leader", func() bool { return s.checkpoint().Leader != dead.ID() })
+		assert.Less(s.t, c.bill("losing the leader", 2*time.Second)["survey"], 15)
 	})
 }
 
@@ -158,7 +158,7 @@ func TestAFewThatAreCutOffFromACrowdSendTheirClientsToIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		s.write(c.ingesters[0], 0)
 		other := func(hosts []*Host) *Host {
-			return hosts[slices.IndexFunc(hosts, func(h *Host) bool { return h != c.author() })]
+			return hosts[slices.IndexFunc(hosts, func(h *Host) bool { return h != c.leader() })]
 		}
 		writer, reader := other(c.ingesters[1:]), other(c.queriers[1:])
 		cut := s.Obstruct(Lose, apart(writer, reader))
@@ -203,7 +203,7 @@ func TestAnIngesterThatHasLostItsPoolRefusesBeforeTheCheckpointTellsIt(t *testin
 	play(t, func(s *stage) {
 		c := s.crowd()
 		time.Sleep(5 * time.Second)
-		writer := c.ingesters[slices.IndexFunc(c.ingesters, func(h *Host) bool { return h != c.author() })]
+		writer := c.ingesters[slices.IndexFunc(c.ingesters, func(h *Host) bool { return h != c.leader() })]
 		defer s.Obstruct(Lose, requests(writer, "get", "catalog/")).Lift()
 		defer s.Obstruct(Lose, apart(writer)).Lift()
 		var writes sync.WaitGroup

@@ -67,16 +67,16 @@ func (r *run) suffer(c *rand.Rand, victim *Host, o *Obstacle, fault check.Fault,
 // victim returns any host, with a liking for the one that writes the checkpoint.
 func (r *run) victim(c *rand.Rand) *Host {
 	if c.IntN(4) == 0 {
-		return r.author(c)
+		return r.leader(c)
 	}
 	return r.anyHost(c)
 }
 
-// author returns the host that wrote the checkpoint or, if that is dead, any.
-func (r *run) author(c *rand.Rand) *Host {
+// leader returns the host that wrote the checkpoint or, if that is dead, any.
+func (r *run) leader(c *rand.Rand) *Host {
 	if cp, err := r.Checkpoint(); err == nil {
 		for _, h := range r.Hosts() {
-			if h.ID() == cp.Author {
+			if h.ID() == cp.Leader {
 				return h
 			}
 		}
@@ -133,7 +133,7 @@ func (r *run) pause(c *rand.Rand) {
 // isolate leaves one or two hosts their clients and each other, and nothing else.
 func (r *run) isolate(c *rand.Rand) {
 	h := r.victim(c)
-	side := []string{h.Name, oneOf(c, h, r.author(c)).Name}
+	side := []string{h.Name, oneOf(c, h, r.leader(c)).Name}
 	r.suffer(c, h, r.Obstruct(oneOf(c, Hold, Lose, Refuse), func(hop Hop) bool {
 		return hop.Caller != Clients && slices.Contains(side, hop.Caller) != slices.Contains(side, hop.Callee)
 	}), "isolate", fmt.Sprint(side))

@@ -21,7 +21,7 @@ func TestHazard22ABorrowedProofKeepsItsAge(t *testing.T) {
 	play(t, func(s *stage) {
 		lender, borrower, writer := s.start(querier), s.start(querier), s.start(ingester)
 		time.Sleep(3 * time.Second)
-		require.Equal(s.t, lender.ID(), s.checkpoint().Author)
+		require.Equal(s.t, lender.ID(), s.checkpoint().Leader)
 		s.Obstruct(Refuse, calls(writer))
 		s.Obstruct(Refuse, requests(lender, "", ""))
 		s.Obstruct(Refuse, requests(borrower, "", ""))

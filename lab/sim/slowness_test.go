@@ -55,7 +55,7 @@ func TestANodeThatAnswersOnlyPingsKeepsItsShardsForHalfAMinute(t *testing.T) {
 		s.start(both)
 		late, silent := s.start(querier), s.start(querier)
 		time.Sleep(20 * time.Second)
-		require.Equal(s.t, author.ID(), s.checkpoint().Author)
+		require.Equal(s.t, author.ID(), s.checkpoint().Leader)
 		owns := func(h *Host) (owner bool) {
 			for _, shards := range s.checkpoint().Shards {
 				for _, shard := range shards {

@@ -27,6 +27,7 @@ type Catalog struct {
 	client  *bucket.Client
 	refresh *round.Shared[*Checkpoint]
 	current atomic.Pointer[Checkpoint]
+	roster  atomic.Pointer[derivedRoster]
 	changed round.Broadcast
 	adopt   sync.Mutex
 
@@ -66,7 +67,7 @@ func OpenAs(life context.Context, client *bucket.Client, store Store) (*Catalog,
 // Current returns the newest checkpoint that this node has read.
 func (c *Catalog) Current() *Checkpoint { return c.current.Load() }
 
-// Changed returns a channel that is closed when Current next changes.
+// Changed returns a channel that is closed when Current or Roster next changes.
 func (c *Catalog) Changed() <-chan struct{} { return c.changed.Next() }
 
 // Refresh returns a checkpoint at least as new as the one stored when it was called.
@@ -199,10 +200,10 @@ func put(ctx context.Context, client *bucket.Client, next *Checkpoint, cond buck
 	return err
 }
 
-// Follow refreshes the checkpoint at intervals until ctx ends, except while self is its author.
+// Follow refreshes the checkpoint at intervals until ctx ends, except while self is its leader.
 func (c *Catalog) Follow(ctx context.Context, self commit.NodeID, interval time.Duration) {
 	for ctx.Err() == nil {
-		if seen := c.Current(); round.Sleep(ctx, interval) && seen.Author != self {
+		if seen := c.Current(); round.Sleep(ctx, interval) && seen.Leader != self {
 			_, _ = c.Refresh(ctx) // a failure shows wherever the catalog is needed
 		}
 	}

@@ -25,7 +25,7 @@ import (
 // Checkpoint is one state of the catalog. It is never changed once stored.
 type Checkpoint struct {
 	Generation uint64
-	Author     commit.NodeID
+	Leader     commit.NodeID
 	nonce      uint64 // so that no two candidates have the same bytes
 	surveyed   int64  // see Surveyed; in Unix seconds, and 0 for this checkpoint itself
 	terms      []term // the last of them is its own
@@ -89,7 +89,7 @@ type Shard struct {
 	Owners, Serving []commit.NodeID
 }
 
-// Member is a node that answered the checkpoint's author.
+// Member is a node that answered the checkpoint's leader.
 type Member struct {
 	commit.Writer
 	Zone          string

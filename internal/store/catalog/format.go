@@ -18,7 +18,7 @@ var checkpointFormat = wire.Format{Magic: "PailCat", Version: 2}
 func (c *Checkpoint) Encode() []byte {
 	return checkpointFormat.Seal(func(w *wire.Writer) {
 		w.Uint(c.Generation)
-		w.Fixed(uint64(c.Author))
+		w.Fixed(uint64(c.Leader))
 		w.Fixed(c.nonce)
 		w.Uint(c.Epoch)
 		w.Uint(c.Floor)
@@ -44,7 +44,7 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		return c, errHalted
 	}
 	return c, checkpointFormat.Open(object, func(r *wire.Reader) {
-		c.Generation, c.Author, c.nonce, c.Epoch, c.Floor = r.Uint(), readNode(r), r.Fixed(), r.Uint(), r.Uint()
+		c.Generation, c.Leader, c.nonce, c.Epoch, c.Floor = r.Uint(), readNode(r), r.Fixed(), r.Uint(), r.Uint()
 		c.surveyed = r.Int()
 		c.terms = wire.ReadList(r, decodeTerm)
 		c.Rebuilt = r.Uint()

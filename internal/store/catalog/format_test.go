@@ -46,7 +46,7 @@ var (
 	})
 	anyCheckpoint = rapid.Custom(func(t *rapid.T) *Checkpoint {
 		c := First(rapid.Uint64().Draw(t, "nonce"))
-		c.Author, c.Floor = rapid.Make[commit.NodeID]().Draw(t, "author"), rapid.Uint64().Draw(t, "floor")
+		c.Leader, c.Floor = rapid.Make[commit.NodeID]().Draw(t, "leader"), rapid.Uint64().Draw(t, "floor")
 		c.Members = listOf(rapid.Make[Member](), 3).Draw(t, "members")
 		c.Retention = rapid.Make[Retention]().Draw(t, "retention")
 		c.Holes = anyHoles.Draw(t, "holes")

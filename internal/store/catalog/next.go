@@ -45,9 +45,9 @@ func First(nonce uint64) *Checkpoint {
 // made before base was read, or while it was the stored checkpoint.
 //
 // Until it is stored, the candidate's Shards, Members and Retention may be set.
-func Next(base *Checkpoint, author commit.NodeID, sightings []Sighting, random func() uint64) (next *Checkpoint, rejected []error) {
+func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random func() uint64) (next *Checkpoint, rejected []error) {
 	c := *base
-	c.Generation, c.Author, c.nonce, c.etag = base.Generation+1, author, random(), ""
+	c.Generation, c.Leader, c.nonce, c.etag = base.Generation+1, leader, random(), ""
 	c.surveyed = 0
 	c.Lanes = slices.Clone(base.Lanes)
 	for kind := range c.Shards {
@@ -87,9 +87,9 @@ func (c *Checkpoint) repage(random func() uint64) {
 	c.retired.repage(256, 1<<16, newName)
 }
 
-// Amend is Next without a survey, for a candidate that only changes the author or a setting.
-func Amend(base *Checkpoint, author commit.NodeID, random func() uint64) *Checkpoint {
-	next, _ := Next(base, author, nil, random)
+// Amend is Next without a survey, for a candidate that only changes the leader or a setting.
+func Amend(base *Checkpoint, leader commit.NodeID, random func() uint64) *Checkpoint {
+	next, _ := Next(base, leader, nil, random)
 	next.surveyed = base.Surveyed().Unix()
 	return next
 }
