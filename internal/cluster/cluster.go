@@ -1,6 +1,5 @@
-// Package cluster makes the nodes of a store faster together than alone. It
-// owns membership, the placement of shards, and the meaning of calls between
-// nodes.
+// Package cluster makes the nodes of a store faster together than alone. It owns
+// the leader and its standbys, the roster, and the meaning of calls between nodes.
 //
 // Nothing here is needed for a right answer. Every call is a shortcut past the
 // bucket, and when it fails, the caller takes the long way.
@@ -12,7 +11,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,10 +23,10 @@ import (
 	"pail/internal/ingest"
 	"pail/internal/query"
 	"pail/internal/shard"
-	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // Config is what a Cluster needs.
@@ -53,6 +51,8 @@ type Roles struct {
 	Writer *ingest.Writer // nil without the ingest role
 	Shards *shard.Server  // nil without the query role
 	Proofs *query.Proofs
+	// Discard, which may be nil, is given the losing copies of segments that heartbeats tell of.
+	Discard func([]segment.ID)
 	// Vitals says how this node is doing, for a person to see.
 	Vitals func() (*calls.Vitals, error)
 }
@@ -67,13 +67,14 @@ type Cluster struct {
 	life      context.Context
 	transport peer.Transport
 	serving   chan struct{} // closed once Roles is set
-	started   time.Time
-	found     uint64 // the checkpoint's generation then
 	draining  atomic.Bool
-	wasListed atomic.Bool // by some checkpoint
 
-	directory directory
-	census    census
+	followers followers
+	standing  standing
+	encoded   encodedRoster
+	stranded  stranded
+	rivalSeen atomic.Bool // another has written a checkpoint while this node leads
+
 	announced announcements
 	lag       lag
 	segments  *segments
@@ -88,8 +89,8 @@ type method byte
 
 const (
 	methodPing method = iota
-	methodHello
-	methodStatus
+	methodHeartbeat
+	methodPositions
 	methodAnnounce
 	methodSettle
 	methodScan
@@ -109,13 +110,14 @@ type handler func(c *Cluster, ctx context.Context, r *wire.Reader, reply func([]
 
 // New joins the network. Calls to this node wait until Serve.
 func New(life context.Context, cfg Config) (c *Cluster, err error) {
-	c = &Cluster{Config: cfg, life: life, serving: make(chan struct{}), started: time.Now(), found: cfg.Catalog.Current().Generation}
+	c = &Cluster{Config: cfg, life: life, serving: make(chan struct{})}
 	c.Health = health.NewDetector(cfg.Self.Node, c.ping, cfg.Registerer)
 	c.kinds = newKinds(c.Health)
-	c.directory.peers = map[commit.NodeID]*contact{}
+	c.followers.byID = map[commit.NodeID]*follower{}
+	c.standing.term = cfg.Catalog.Roster().Term
+	c.standing.generation = cfg.Catalog.Current().Generation
 	c.announced.last = map[commit.LaneID]chan struct{}{}
 	c.segments = newSegments(life, cfg.Client, cfg.SegmentBytes)
-	c.census.reports = map[commit.NodeID]*attendance{}
 	c.transport, err = cfg.Network.Join(life, cfg.Self.Node, cfg.Catalog.Secret, c.handle)
 	go c.Health.Run(life) // calls are made before Run and after it
 	return c, err
@@ -130,22 +132,13 @@ func (c *Cluster) Serve(roles Roles) {
 // Run keeps this node a member until ctx ends.
 func (c *Cluster) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { c.introduce(ctx) })
+	wg.Go(func() { c.follow(ctx) })
+	wg.Go(func() { c.arrange(ctx) })
+	wg.Go(func() { c.keepRoster(ctx) })
+	wg.Go(func() { c.readCheckpoints(ctx) })
 	wg.Go(func() { c.segments.run(ctx) })
 	wg.Go(func() { c.watchReach(ctx) })
 	wg.Wait()
-}
-
-// Leave tells the others, when they next ask, to stop counting on this node.
-func (c *Cluster) Leave() { c.draining.Store(true) }
-
-// Owns reports whether this node should hold a shard. One that it has handed on
-// counts until the new owners are ready.
-func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool { return c.Rank(kind, s) >= 0 }
-
-// Rank returns this node's place among those that hold a shard, or -1. The first flushes and merges it.
-func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
-	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
 }
 
 func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte) error) (err error) {
@@ -156,20 +149,20 @@ func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte)
 		return ctx.Err()
 	}
 	handlers := [methods]handler{
-		methodPing:     func(*Cluster, context.Context, *wire.Reader, func([]byte) error) error { return nil },
-		methodHello:    (*Cluster).serveHello,
-		methodStatus:   (*Cluster).serveStatus,
-		methodAnnounce: (*Cluster).serveAnnounce,
-		methodSettle:   (*Cluster).serveSettle,
-		methodAsk:      (*Cluster).serveAsk,
-		methodTurn:     (*Cluster).serveTurn,
-		methodCue:      (*Cluster).serveCue,
-		methodScan:     (*Cluster).serveScan,
-		methodProof:    (*Cluster).serveProof,
-		methodVitals:   (*Cluster).serveVitals,
-		methodFetch:    (*Cluster).serveFetch,
-		methodWrite:    (*Cluster).serveWrite,
-		methodClaim:    (*Cluster).serveClaim,
+		methodPing:      func(*Cluster, context.Context, *wire.Reader, func([]byte) error) error { return nil },
+		methodHeartbeat: (*Cluster).serveHeartbeat,
+		methodPositions: (*Cluster).servePositions,
+		methodAnnounce:  (*Cluster).serveAnnounce,
+		methodSettle:    (*Cluster).serveSettle,
+		methodAsk:       (*Cluster).serveAsk,
+		methodTurn:      (*Cluster).serveTurn,
+		methodCue:       (*Cluster).serveCue,
+		methodScan:      (*Cluster).serveScan,
+		methodProof:     (*Cluster).serveProof,
+		methodVitals:    (*Cluster).serveVitals,
+		methodFetch:     (*Cluster).serveFetch,
+		methodWrite:     (*Cluster).serveWrite,
+		methodClaim:     (*Cluster).serveClaim,
 	}
 	r := wire.NewReader(request)
 	m := method(r.Byte())
@@ -219,42 +212,6 @@ func callOnce[T any](ctx context.Context, c *Cluster, to commit.Writer, request 
 	return reply, err
 }
 
-// introduce makes this node known to the author, for as long as the checkpoint does not list it.
-func (c *Cluster) introduce(ctx context.Context) {
-	for pause := time.Duration(0); ctx.Err() == nil; {
-		changed, cp := c.Catalog.Changed(), c.Catalog.Current()
-		if _, listed := cp.Member(c.Self.Node); listed || c.draining.Load() {
-			pause = 0
-			c.wasListed.Store(true)
-			round.Wait(ctx, changed, time.Minute)
-			continue
-		}
-		if author, ok := cp.Member(cp.Leader); ok {
-			c.hello(author.Writer, false)
-		}
-		if pause = min(pause+200*time.Millisecond, 2*time.Second); round.Wait(ctx, changed, pause) && c.Catalog.Current() == cp {
-			_, _ = c.Catalog.Refresh(ctx) // a failure shows wherever the catalog is needed
-		}
-	}
-}
-
-// hello tells a peer of this node and, if news, that the checkpoint has changed
-// in a way that concerns it.
-func (c *Cluster) hello(to commit.Writer, news bool) {
-	ctx, cancel := context.WithTimeout(c.life, silence)
-	defer cancel()
-	_ = c.call(ctx, to, request(methodHello, func(w *wire.Writer) { c.Self.Encode(w); w.Bool(news) }), nil)
-}
-
-func (c *Cluster) serveHello(ctx context.Context, r *wire.Reader, _ func([]byte) error) error {
-	m, news := catalog.DecodeMember(r), r.Bool()
-	if err := r.Done(); err != nil {
-		return err
-	}
-	c.meet(m)
-	if news {
-		_, err := c.Catalog.Refresh(ctx)
-		return err
-	}
-	return nil
+func (c *Cluster) ping(ctx context.Context, to commit.Writer) error {
+	return c.transport.Call(ctx, to, []byte{byte(methodPing)}, nil)
 }

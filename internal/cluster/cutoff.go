@@ -45,18 +45,18 @@ func (c *Cluster) watchReach(ctx context.Context) {
 // measureReach reports whether this node is cut off. The detector knows only of the peers that have been
 // called. So while nobody answers this node, or the others have dropped it, it has ever more of them pinged.
 func (c *Cluster) measureReach() (cutOff bool) {
-	cp := c.Catalog.Current()
+	roster := c.Catalog.Roster()
 	members := 1
 	var states [health.Dead + 1]int
-	for _, m := range cp.Members {
+	for _, m := range roster.Members {
 		if m.Node != c.Self.Node {
 			members++
 			states[c.Health.State(m.Node)]++
 		}
 	}
-	if c.Health.Isolated() || !c.Listed(cp) {
+	if c.Health.Isolated() || !c.Listed() {
 		pings := 3 * (states[health.Suspect] + states[health.Dead])
-		for _, m := range cp.Members {
+		for _, m := range roster.Members {
 			if pings > 0 && m.Node != c.Self.Node && c.Health.State(m.Node) == health.Alive {
 				c.Health.Check(m.Writer)
 				pings--

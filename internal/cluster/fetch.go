@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/cluster/placement"
 	"pail/internal/health"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -38,7 +39,7 @@ func (c *Cluster) readers(id commit.ID) []commit.Writer {
 		near = c.peers(health.Alive, func(m catalog.Member) bool { return m.Zone == c.Self.Zone })
 	}
 	near = near[max(len(near)-readersPerZone, 0):]
-	affinity := byAffinity(keys.Range{Lo: uint64(id.Lane) + id.Seq})
+	affinity := placement.ByAffinity(keys.Range{Lo: uint64(id.Lane) + id.Seq})
 	slices.SortFunc(near, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })
 	return near
 }
@@ -130,8 +131,8 @@ func (a *allowance) positive() bool {
 }
 
 // zoneOf returns the zone of a lane's writer, if the checkpoint has it.
-func zoneOf(cp *catalog.Checkpoint, id commit.LaneID) (zone string, known bool) {
-	lane, _ := cp.Lane(id)
-	writer, known := cp.Member(lane.Writer)
+func (c *Cluster) zoneOf(id commit.LaneID) (zone string, known bool) {
+	lane, _ := c.Catalog.Current().Lane(id)
+	writer, known := c.Catalog.Roster().Member(lane.Writer)
 	return writer.Zone, known
 }

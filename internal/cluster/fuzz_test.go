@@ -27,13 +27,16 @@ func survives[T interface{ Encode(*wire.Writer) }](t *testing.T, data []byte, de
 func FuzzMessages(f *testing.F) {
 	f.Add(message(segment.Slice{{{Tenant: "a", Keys: keys.All, Data: []byte("x")}}}.Encode))
 	f.Add(appendFrame(nil, &calls.Fetch{Want: rangeMessages(segment.Everything)}, &segment.Slice{}))
-	f.Add(message(catalog.Member{Ingest: true}.Encode))
+	f.Add(appendFrame(nil, &calls.Heartbeat{Replicas: []*calls.Replica{replicaMessage(shard.Report{Keys: keys.All})}}, nil))
 	f.Add(appendFrame(nil, scanMessage(shard.Request{Tenant: "a", Keys: keys.All, Body: []byte("x")}), nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		survives(t, data, segment.DecodeSlice)
 		survives(t, data, catalog.DecodeSnapshot)
-		survives(t, data, catalog.DecodeMember)
-		decodeReport(wire.NewReader(data))
+		_, _ = catalog.DecodeRoster(data)
+		var heartbeat calls.Heartbeat
+		if _, err := readFrame(wire.NewReader(data), &heartbeat); err == nil {
+			_, _ = followerOf(&heartbeat)
+		}
 		// A node without roles decodes these calls, and then refuses them.
 		require.Error(t, new(Cluster).serveScan(t.Context(), wire.NewReader(data), nil))
 		for _, serve := range []handler{

@@ -9,7 +9,7 @@ import (
 
 // kinds are the calls that may go to more than one node.
 type kinds struct {
-	scan, fetchNew, fetchOld, forward, claim *health.Kind
+	scan, fetchNew, fetchOld, forward, claim, proof, recent *health.Kind
 }
 
 // newKinds hedges a scan as soon as it is late. A second attempt at the others costs a
@@ -20,13 +20,15 @@ func newKinds(d *health.Detector) kinds {
 		fetchNew: d.Kind("fetch_new", health.SuspectAfter).OnlyAlive(),
 		fetchOld: d.Kind("fetch_old", health.SuspectAfter).OnlyAlive(),
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
+		proof:    d.Kind("proof", heartbeatEvery/2),
+		recent:   d.Kind("recent", health.SuspectAfter/2),
 		claim:    d.Kind("claim", health.SuspectAfter),
 	}
 }
 
 // peers returns the members, in order, that pass a test and are in no worse a state than worst.
 func (c *Cluster) peers(worst health.State, test func(catalog.Member) bool) (found []commit.Writer) {
-	for _, m := range c.members() {
+	for _, m := range c.Catalog.Roster().With(c.Self) {
 		if test(m) && c.Health.State(m.Node) <= worst {
 			found = append(found, m.Writer)
 		}

@@ -45,9 +45,10 @@ func TestAPanicInAPeersCallFailsItAndIsNotSentToAnotherNode(t *testing.T) {
 		require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
 		cat, err := catalog.Open(ctx, client)
 		require.NoError(t, err)
-		cp := cat.Current()
-		cp.Members = []catalog.Member{{Writer: commit.Writer{Node: 1}, Query: true}, {Writer: commit.Writer{Node: 2}, Query: true}}
-		cp.Shards[0][0].Serving = []commit.NodeID{1, 2}
+		roster := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 1}}
+		roster.Members = []catalog.Member{{Writer: commit.Writer{Node: 1}, Query: true}, {Writer: commit.Writer{Node: 2}, Query: true}}
+		roster.Shards[0] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{1, 2}}}
+		cat.Adopt(roster)
 		network := new(mirror)
 		c, err := New(ctx, Config{Self: catalog.Member{Writer: commit.Writer{Node: 3}}, Network: network, Catalog: cat})
 		require.NoError(t, err)

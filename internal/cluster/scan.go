@@ -11,7 +11,6 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
@@ -25,8 +24,6 @@ import (
 const (
 	// signAfter is how long a scan runs before its node says so. From then on it is hedged only if that node becomes suspect.
 	signAfter = 8 * time.Millisecond
-	// joinPatience is how long after its start a node expects to be listed.
-	joinPatience = 4 * time.Second
 )
 
 var errNoQueryNode = refusal.Unavailable.Errorf("no query node can be reached: try again, or start one")
@@ -65,16 +62,16 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 
 // replicas returns the nodes to ask, the best first: those that serve the keys, or else those that are loading them.
 func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []commit.Writer {
-	cp := c.Catalog.Current()
-	s := cp.ShardsIn(req.Kind, req.Keys)[0]
+	roster := c.Catalog.Roster()
+	s := roster.Replicas(req.Kind, req.Keys)
 	var near func(catalog.Member) bool
-	if zone, known := zoneOf(cp, req.Newest); known {
+	if zone, known := c.zoneOf(req.Newest); known {
 		near = func(m catalog.Member) bool { return m.Zone == zone }
 	}
 	var serving []catalog.Member
 	for _, id := range s.Serving {
-		if p := c.contact(id); p.Node == id {
-			serving = append(serving, p.Member)
+		if m, member := roster.Member(id); member {
+			serving = append(serving, m)
 		}
 	}
 	useless := func(w commit.Writer) bool { return tried(w.Node) || c.Health.State(w.Node) == health.Dead }
@@ -82,36 +79,12 @@ func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []
 	if len(nodes) > 0 {
 		return nodes
 	}
-	for _, id := range s.Owners {
-		if p := c.contact(id); p.Node == id && !useless(p.Writer) {
-			nodes = append(nodes, p.Writer)
+	for _, id := range s.Loading {
+		if m, member := roster.Member(id); member && !useless(m.Writer) {
+			nodes = append(nodes, m.Writer)
 		}
 	}
 	return nodes
-}
-
-// lastResort returns a stand-in. A new node first waits for the checkpoint to name
-// some owners: if all were replaced at once, the first few would stand in for every shard.
-func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range, tried func(commit.NodeID) bool) []commit.Writer {
-	for {
-		changed := c.Catalog.Changed()
-		if nodes := c.replicas(shard.Request{Kind: kind, Keys: r}, tried); len(nodes) > 0 {
-			return nodes
-		}
-		if left := joinPatience - time.Since(c.started); left <= 0 || !round.Wait(ctx, changed, left) {
-			return c.standIn(kind, r, tried)
-		}
-	}
-}
-
-// standIn returns the query node, if any is left, that all nodes would pick next for r.
-func (c *Cluster) standIn(kind signal.Kind, r keys.Range, tried func(commit.NodeID) bool) []commit.Writer {
-	left := c.peers(health.Suspect, func(m catalog.Member) bool { return m.Query && !tried(m.Node) })
-	if len(left) == 0 {
-		return nil
-	}
-	affinity := byAffinity(c.Catalog.Current().ShardsIn(kind, r)[0].Keys)
-	return []commit.Writer{slices.MinFunc(left, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })}
 }
 
 // scanned is a replica's answer.

@@ -38,8 +38,6 @@ func (z zone) Ranking() []commit.Writer {
 	return z.peers(health.Suspect, z.neighbour)
 }
 
-func (z zone) Listed() bool { return z.Cluster.Listed(z.Catalog.Current()) }
-
 func (z zone) Ask(ctx context.Context, to commit.Writer) (time.Duration, error) {
 	var out calls.Asked
 	_, err := z.invoke(ctx, to, methodAsk, &calls.Ask{From: uint64(z.Self.Node)}, nil, &out)

@@ -28,11 +28,6 @@ func (s slowSlots) Put(ctx context.Context, key string, data []byte, cond bucket
 	return s.Bucket.Put(ctx, key, data, cond)
 }
 
-type willing struct{ compact.Steward }
-
-func (willing) Arrange(*catalog.Checkpoint) bool  { return true }
-func (willing) Announce(_, _ *catalog.Checkpoint) {}
-
 func TestASlowFenceLandsAndHoldsUpNoCheckpoint(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := bucket.NewMemory()
@@ -40,11 +35,12 @@ func TestASlowFenceLandsAndHoldsUpNoCheckpoint(t *testing.T) {
 		n := compacttest.Start(t, slowSlots{store}, 2)
 		c := compact.Checkpointer{
 			Node: 2, Catalog: n.Catalog, Survey: &catalog.Survey{Catalog: n.Catalog},
-			Random: n.Random, Steward: willing{}, Log: slog.New(slog.DiscardHandler),
+			Random: n.Random, Log: slog.New(slog.DiscardHandler),
 		}
 		for range 12 {
 			begun := time.Now()
-			require.NoError(t, c.Step(t.Context()))
+			_, err := c.Step(t.Context(), func(_, _ *catalog.Checkpoint) bool { return true })
+			require.NoError(t, err)
 			require.Less(t, time.Since(begun), 2*compact.CheckpointInterval)
 			time.Sleep(compact.CheckpointInterval - time.Since(begun))
 		}

@@ -35,7 +35,7 @@ type Bill struct {
 }
 
 func newBill(w window, blocks []BlockTotals) (b Bill) {
-	members := w.last().cp.Members
+	members := w.last().roster.Members
 	metered := 0
 	for _, m := range members {
 		if g := w.growthOf(m); g.over > 0 {

@@ -22,7 +22,8 @@ import (
 func TestTheBillAndTheZonesAddUpTheNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := compacttest.Start(t, bucket.NewMemory(), 1)
-		n.Checkpoint(func(next *catalog.Checkpoint) {
+		n.Checkpoint()
+		n.Enrol(func(next *catalog.Roster) {
 			next.Members = []catalog.Member{
 				{Writer: commit.Writer{Node: 1}, Zone: "b", Ingest: true, Query: true},
 				{Writer: commit.Writer{Node: 2}, Zone: "a", Ingest: true},

@@ -200,9 +200,10 @@ func TestStatus(t *testing.T) {
 		n, operator := compacttest.Start(t, store, 1), compacttest.Connect(t, store, 2)
 		n.Write(row(1), row(2))
 		n.Compact()
-		n.Checkpoint(func(next *catalog.Checkpoint) {
+		n.Checkpoint()
+		n.Enrol(func(next *catalog.Roster) {
 			next.Members = []catalog.Member{{Writer: commit.Writer{Node: 7, Addr: "seven:9400"}}}
-			next.Shards[signal.Logs][0].Owners = []commit.NodeID{7}
+			next.Shards[signal.Logs] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{7}}}
 		})
 		status := func(meter inspect.Meter) *inspect.State {
 			var load sync.WaitGroup

@@ -140,8 +140,8 @@ func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint)) err
 
 func (m *mender) mendRegistration(ctx context.Context, step Step, id commit.LaneID) error {
 	lane, known := m.cp.Lane(id)
-	writer, _ := m.cp.Member(lane.Writer)
-	reg := commit.Registration{Lane: id, Kind: lane.Kind, Writer: writer.Writer}
+	// It goes without an address. Surveys take that from the roster, or else read the lane from the bucket.
+	reg := commit.Registration{Lane: id, Kind: lane.Kind, Writer: commit.Writer{Node: lane.Writer}}
 	step.Action = "register the lane again"
 	return m.take(step, func() (err error) {
 		if !known {

@@ -104,5 +104,5 @@ func (m *Monitor) read(ctx context.Context) {
 	refreshing, cancel := context.WithTimeout(ctx, meterTimeout)
 	defer cancel()
 	_, _ = m.catalog.Refresh(refreshing)
-	m.readings = append(m.readings, takeSample(ctx, m.catalog.Current(), m.ask))
+	m.readings = append(m.readings, takeSample(ctx, m.catalog, m.ask))
 }

@@ -25,7 +25,8 @@ func TestMonitor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := bucket.NewMemory()
 		n, watcher := compacttest.Start(t, store, 1), compacttest.Connect(t, store, 2)
-		n.Checkpoint(func(next *catalog.Checkpoint) {
+		n.Checkpoint()
+		n.Enrol(func(next *catalog.Roster) {
 			next.Members = []catalog.Member{{Writer: commit.Writer{Node: 7}}, {Writer: commit.Writer{Node: 8}}}
 		})
 		cat, err := catalog.Open(t.Context(), watcher.Client)
@@ -85,7 +86,8 @@ func TestMonitor(t *testing.T) {
 func TestASilentMemberMakesNoOtherLookSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := compacttest.Start(t, bucket.NewMemory(), 1)
-		n.Checkpoint(func(next *catalog.Checkpoint) {
+		n.Checkpoint()
+		n.Enrol(func(next *catalog.Roster) {
 			next.Members = []catalog.Member{{Writer: commit.Writer{Node: 7}}, {Writer: commit.Writer{Node: 8}}}
 		})
 		monitor := inspect.NewMonitor(t.Context(), n.Catalog, func(ctx context.Context, m catalog.Member) (*calls.Vitals, error) {

@@ -34,12 +34,13 @@ func NewMeter(life context.Context, client *bucket.Client) (Meter, error) {
 // sample is what is known at one moment of the store and its nodes.
 type sample struct {
 	cp     *catalog.Checkpoint
+	roster *catalog.Roster
 	at     time.Time
 	vitals map[catalog.Member]*calls.Vitals // of the members that answered
 }
 
-func takeSample(ctx context.Context, cp *catalog.Checkpoint, meter Meter) sample {
-	s := sample{cp, time.Now(), map[catalog.Member]*calls.Vitals{}}
+func takeSample(ctx context.Context, cat *catalog.Catalog, meter Meter) sample {
+	s := sample{cat.Current(), cat.Roster(), time.Now(), map[catalog.Member]*calls.Vitals{}}
 	if meter == nil {
 		return s
 	}
@@ -47,7 +48,7 @@ func takeSample(ctx context.Context, cp *catalog.Checkpoint, meter Meter) sample
 	defer cancel()
 	var mu sync.Mutex
 	var asking round.Group
-	for _, m := range cp.Members {
+	for _, m := range s.roster.Members {
 		asking.Go(func() error {
 			vitals, err := meter(ctx, m)
 			if err != nil {

@@ -3,6 +3,7 @@ package inspect
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"pail/internal/base/round"
@@ -81,47 +82,50 @@ func Status(ctx context.Context, client *bucket.Client, watch time.Duration, met
 	if err != nil {
 		return nil, err
 	}
-	first := takeSample(ctx, cat.Current(), meter)
+	first := takeSample(ctx, cat, meter)
 	round.Sleep(ctx, watch)
-	cp, err := cat.Refresh(ctx)
-	if err != nil {
+	if _, err := cat.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	return describe(cat.ID, window{first, takeSample(ctx, cp, meter)}), nil
+	if _, err := cat.RefreshRoster(ctx); err != nil {
+		return nil, err
+	}
+	return describe(cat.ID, window{first, takeSample(ctx, cat, meter)}), nil
 }
 
 // describe gives the state at the last sample, and the rate since the first.
 func describe(store uint64, w window) *State {
 	cp := w.last().cp
+	roster := w.last().roster
 	s := &State{
 		Store: fmt.Sprintf("%016x", store), Generation: cp.Generation, Stored: cp.Stored, Epoch: cp.Epoch,
-		Retention: rulesOf(cp.Retention), Shards: shardsOf(cp), Blocks: blockTotals(cp),
+		Retention: rulesOf(cp.Retention), Shards: shardsOf(cp, roster), Blocks: blockTotals(cp),
 		Backlog: Backlog{Epochs: cp.Epoch - cp.LowWatermark(), Merges: len(compact.Planner{Tiers: compact.DefaultTiers}.Plan(cp))},
 	}
-	for _, m := range cp.Members {
+	for _, m := range roster.Members {
 		s.Members = append(s.Members, MemberState{m.Node.String(), m.Addr, m.Zone, m.Ingest, m.Query})
 	}
-	s.addLanes(cp)
+	s.addLanes(cp, roster)
 	s.Zones = zonesOf(w)
 	s.Bill = newBill(w, s.Blocks)
 	return s
 }
 
 // nameOf returns a node's address if it is a member, and else its id.
-func nameOf(cp *catalog.Checkpoint, node commit.NodeID) string {
-	if m, ok := cp.Member(node); ok && m.Addr != "" {
+func nameOf(roster *catalog.Roster, node commit.NodeID) string {
+	if m, ok := roster.Member(node); ok && m.Addr != "" {
 		return m.Addr
 	}
 	return node.String()
 }
 
-func (s *State) addLanes(cp *catalog.Checkpoint) {
+func (s *State) addLanes(cp *catalog.Checkpoint, roster *catalog.Roster) {
 	for _, lane := range cp.Lanes {
 		kind, uncompacted := "ingest", lane.Next-compact.Spent(cp, lane.Lane).Next
 		if lane.Kind == commit.Compaction {
 			kind = "compaction"
 		}
-		s.Lanes = append(s.Lanes, LaneState{lane.Lane.String(), kind, nameOf(cp, lane.Writer), lane.Closed, lane.Next, uncompacted})
+		s.Lanes = append(s.Lanes, LaneState{lane.Lane.String(), kind, nameOf(roster, lane.Writer), lane.Closed, lane.Next, uncompacted})
 		s.Backlog.Commits += uncompacted
 	}
 	for range cp.RetiredLanes() {
@@ -129,12 +133,13 @@ func (s *State) addLanes(cp *catalog.Checkpoint) {
 	}
 }
 
-func shardsOf(cp *catalog.Checkpoint) (shards []ShardState) {
+func shardsOf(cp *catalog.Checkpoint, roster *catalog.Roster) (shards []ShardState) {
 	for kind := range signal.Kinds {
 		for _, shard := range cp.Shards[kind] {
 			owners := []string{}
-			for _, node := range shard.Owners {
-				owners = append(owners, nameOf(cp, node))
+			replicas := roster.Replicas(kind, shard.Keys)
+			for _, node := range slices.Concat(replicas.Serving, replicas.Loading) {
+				owners = append(owners, nameOf(roster, node))
 			}
 			shards = append(shards, ShardState{kind.String(), shard.Keys.String(), shard.Watermark, owners})
 		}

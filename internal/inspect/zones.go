@@ -22,7 +22,7 @@ type ZoneState struct {
 
 func zonesOf(w window) []ZoneState {
 	byName := map[string]ZoneState{}
-	for _, m := range w.last().cp.Members {
+	for _, m := range w.last().roster.Members {
 		z := byName[m.Zone]
 		z.Zone = m.Zone
 		if m.Ingest {

@@ -153,7 +153,7 @@ func (n *Node) openStore() (err error) {
 // others are slow to notice it, that includes having loaded its share of the shards.
 func (n *Node) Ready() bool {
 	if !n.ready.Load() {
-		member := n.cluster.Listed(n.catalog.Current())
+		member := n.cluster.Listed()
 		ready := (member || time.Since(n.started) > 2*compact.CheckpointInterval) && (n.roles.Writer == nil || n.roles.Writer.Ready())
 		if n.roles.Shards != nil {
 			_, proven := n.roles.Proofs.Latest()
@@ -164,12 +164,14 @@ func (n *Node) Ready() bool {
 	return n.ready.Load()
 }
 
-// Drain commits the writes in flight and closes the node's lanes. Reads go on until Kill.
+// Drain commits the writes in flight, hands on what only this node has, and closes the node's lanes. Reads go on until Kill.
 func (n *Node) Drain(ctx context.Context) (err error) {
-	n.cluster.Leave()
+	var leaving sync.WaitGroup
+	leaving.Go(func() { n.cluster.Leave(ctx) })
 	if n.roles.Writer != nil {
 		err = n.roles.Writer.Drain(ctx)
 	}
+	leaving.Wait()
 	n.stopChores()
 	err = errors.Join(err, n.lanes.Close(ctx))
 	n.ledger.Save(ctx)

@@ -21,9 +21,9 @@ func (n *Node) vitals() (*calls.Vitals, error) {
 	return inspect.ReadVitals(telemetry)
 }
 
-// zoneOf returns a peer's zone, if the checkpoint lists it.
+// zoneOf returns a peer's zone, if the roster lists it.
 func (n *Node) zoneOf(id commit.NodeID) (string, bool) {
-	m, listed := n.catalog.Current().Member(id)
+	m, listed := n.catalog.Roster().Member(id)
 	return m.Zone, listed
 }
 

@@ -135,13 +135,15 @@ func (r *rig) restart(compactEvery time.Duration, tiers compact.Tiers) {
 	var err error
 	r.catalog, err = catalog.Open(r.Context(), client)
 	require.NoError(r, err)
-	r.awaitCheckpoint("the new nodes serve every shard", func(cp *catalog.Checkpoint) bool {
-		unserved := func(s catalog.Shard) bool {
-			return !slices.ContainsFunc(cp.Members, func(m catalog.Member) bool {
+	r.awaitCheckpoint("the new nodes serve every shard", func(*catalog.Checkpoint) bool {
+		roster, err := r.catalog.RefreshRoster(r.Context())
+		require.NoError(r, err)
+		unserved := func(s catalog.Replicas) bool {
+			return !slices.ContainsFunc(roster.Members, func(m catalog.Member) bool {
 				return slices.Contains(r.addrs, m.Addr) && slices.Contains(s.Serving, m.Node)
 			})
 		}
-		return len(cp.Members) == len(r.addrs) && !slices.ContainsFunc(cp.Shards[:], func(shards []catalog.Shard) bool {
+		return len(roster.Members) == len(r.addrs) && !slices.ContainsFunc(roster.Shards[:], func(shards []catalog.Replicas) bool {
 			return len(shards) < r.queries || slices.ContainsFunc(shards, unserved)
 		})
 	})

@@ -124,7 +124,7 @@ func (n *Node) API() *api.Server {
 // no longer ready once stopping ends.
 func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *api.Server {
 	s := n.API()
-	registry.MustRegister(s.Collector(), inspect.Gauges(n.catalog.Current))
+	registry.MustRegister(s.Collector(), inspect.Gauges{Checkpoint: n.catalog.Current, Roster: n.catalog.Roster})
 	s.Handle("GET /metrics", api.Admin, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)
 	s.Handle("GET /api/v1/cluster", api.Admin, n.overview())
 	web.Register(s)

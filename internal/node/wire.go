@@ -117,7 +117,6 @@ func (n *Node) wireShards() {
 		Mine:  mine,
 		Tiers: cfg.Tiers, Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
-	n.run(n.life, func(ctx context.Context) { n.catalog.Follow(ctx, n.id, compact.CheckpointInterval) })
 }
 
 func (n *Node) wireReads() {
@@ -148,21 +147,21 @@ func (n *Node) wireRules() {
 }
 
 func (n *Node) wireCatalog() {
-	cfg, steward := n.cfg, n.cluster.Steward()
+	cfg := n.cfg
 	sweeper := compact.NewSweeper(n.client, n.catalog, compact.SweeperOptions{
 		SweepTimes: cfg.Sweep,
 		Mine:       func(cp *catalog.Checkpoint) bool { return cp.Leader == n.id },
 		Log:        cfg.Log, Registerer: cfg.Registerer,
 	})
-	steward.Discard = sweeper.Discard
+	n.roles.Discard = sweeper.Discard
 	checkpointer := &compact.Checkpointer{
-		Node: n.id, Catalog: n.catalog, Survey: &catalog.Survey{Catalog: n.catalog, Writers: steward},
-		Steward: steward, Surveyed: n.roles.Proofs.Surveyed, Random: cfg.Random, Log: cfg.Log,
+		Node: n.id, Catalog: n.catalog, Survey: &catalog.Survey{Catalog: n.catalog, Writers: n.cluster, Reported: n.cluster.Reported},
+		Surveyed: n.roles.Proofs.Surveyed, Random: cfg.Random, Log: cfg.Log,
 	}
 	promauto.With(cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "pail_leader", Help: "1 while this node wrote the newest checkpoint that it knows.",
+		Name: "pail_leader", Help: "1 while this node is the leader, as far as it knows.",
 	}, func() float64 {
-		if n.catalog.Current().Leader == n.id {
+		if n.cluster.Leads() {
 			return 1
 		}
 		return 0
@@ -175,7 +174,7 @@ func (n *Node) wireCatalog() {
 		}
 		return 0
 	})
-	n.run(n.chores, checkpointer.Run)
+	n.run(n.chores, func(ctx context.Context) { n.cluster.WriteCheckpoints(ctx, checkpointer) })
 	n.run(n.chores, sweeper.Run)
 	n.run(n.life, func(ctx context.Context) { n.catalog.EndClosed(ctx, n.lanes) })
 }

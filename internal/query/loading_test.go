@@ -32,10 +32,14 @@ func (h *halfLoaded) Scan(_ context.Context, req shard.Request) ([]byte, error) 
 func TestNoShardIsScannedInVainWhileAnotherIsLoading(t *testing.T) {
 	cp := catalog.First(1)
 	cp.Split(signal.Metrics, 1<<63)
-	cp.Shards[signal.Metrics][1].Serving = []commit.NodeID{1}
+	roster := new(catalog.Roster)
+	for _, s := range cp.Shards[signal.Metrics] {
+		roster.Shards[signal.Metrics] = append(roster.Shards[signal.Metrics], catalog.Replicas{Keys: s.Keys})
+	}
+	roster.Shards[signal.Metrics][1].Serving = []commit.NodeID{1}
 	var err error
 	shards := new(halfLoaded)
-	s := newSession(shards, cp, shard.Request{Kind: signal.Metrics, Keys: keys.All}, nil)
+	s := newSession(shards, cp, roster, shard.Request{Kind: signal.Metrics, Keys: keys.All}, nil)
 
 	for range 100 {
 		_, err = s.Scan(t.Context(), keys.All, []byte("x"))

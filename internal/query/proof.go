@@ -18,7 +18,6 @@ const (
 	surveysAtOnce = 3
 	surveyTimeout = 20 * time.Second
 	borrowGap     = 10 * time.Millisecond
-	newcomerGap   = 100 * time.Millisecond
 	renewEvery    = time.Second
 	// settleAfter is about how long a commit may take to reach its owners.
 	settleAfter = 500 * time.Millisecond
@@ -175,20 +174,8 @@ func (p *Proofs) Keep(proof Proof) {
 	p.settle()
 }
 
-// newcomerFor is how long a new node leaves its first proof to the checkpoint's
-// leader, or else all that start together would each read every lane.
-func (p *Proofs) newcomerFor() time.Duration {
-	return 8*time.Second + time.Duration(len(p.survey.Catalog.Current().Members))*50*time.Millisecond
-}
-
 // Run renews the proof until ctx ends.
 func (p *Proofs) Run(ctx context.Context) {
-	for gap := newcomerGap; time.Since(p.born) < p.newcomerFor(); gap = min(gap+gap/8, renewEvery) {
-		_, _ = p.borrow(ctx, false) // what matters is whether it was begun after this node was
-		if _, ok := p.Latest(); ok || !round.Sleep(ctx, gap) {
-			break
-		}
-	}
 	for ctx.Err() == nil {
 		// A survey that outlasts its turn is left to finish while the next one starts.
 		turn, cancel := context.WithTimeout(ctx, renewEvery)

@@ -96,7 +96,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		request.Snapshot = snapshot
 		var s *session
 		err = task.Retry(ctx, func() error {
-			s = newSession(r.Shards, r.Catalog.Current(), request, task)
+			s = newSession(r.Shards, r.Catalog.Current(), r.Catalog.Roster(), request, task)
 			return run(ctx, s)
 		})
 		sched.Pause(ctx)
@@ -185,6 +185,7 @@ type session struct {
 	task    *sched.Task
 	charge  func(bytes int64) error
 	cp      *catalog.Checkpoint
+	roster  *catalog.Roster
 	request shard.Request
 
 	// A query engine may hide the errors of its scans, so they are noted here.
@@ -193,9 +194,9 @@ type session struct {
 	behind    *shard.BehindError
 }
 
-func newSession(shards Shards, cp *catalog.Checkpoint, request shard.Request, task *sched.Task) *session {
+func newSession(shards Shards, cp *catalog.Checkpoint, roster *catalog.Roster, request shard.Request, task *sched.Task) *session {
 	request.Spent = task.Include
-	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, request: request}
+	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, roster: roster, request: request}
 }
 
 func (s *session) setbacks() (overtaken bool, behind *shard.BehindError) {
@@ -222,7 +223,7 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 	shards := s.cp.ShardsIn(s.request.Kind, r)
 	var loading, served []int
 	for i, shard := range shards {
-		if len(shard.Serving) == 0 && !signal.Restarted(ctx) {
+		if len(s.roster.Replicas(s.request.Kind, shard.Keys).Serving) == 0 && !signal.Restarted(ctx) {
 			loading = append(loading, i)
 		} else {
 			served = append(served, i)

@@ -181,9 +181,10 @@ func (r *rig) take() (all []sent) {
 // alone is the view of a node that knows of no other.
 type alone commit.NodeID
 
-func (a alone) Changed() <-chan struct{} { return nil }
-func (a alone) Current() *catalog.Checkpoint {
-	return &catalog.Checkpoint{Members: []catalog.Member{{Writer: commit.Writer{Node: commit.NodeID(a)}, Query: true}}}
+func (a alone) Changed() <-chan struct{}     { return nil }
+func (a alone) Current() *catalog.Checkpoint { return new(catalog.Checkpoint) }
+func (a alone) Roster() *catalog.Roster {
+	return &catalog.Roster{Members: []catalog.Member{{Writer: commit.Writer{Node: commit.NodeID(a)}, Query: true}}}
 }
 
 func (r *rig) newRuler() *Ruler {

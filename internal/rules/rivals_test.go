@@ -106,9 +106,10 @@ type movable struct {
 	changed   round.Broadcast
 }
 
-func (m *movable) Changed() <-chan struct{} { return m.changed.Next() }
-func (m *movable) Current() *catalog.Checkpoint {
-	return alone(commit.NodeID(m.evaluator.Load())).Current()
+func (m *movable) Changed() <-chan struct{}     { return m.changed.Next() }
+func (m *movable) Current() *catalog.Checkpoint { return new(catalog.Checkpoint) }
+func (m *movable) Roster() *catalog.Roster {
+	return alone(commit.NodeID(m.evaluator.Load())).Roster()
 }
 
 // A node is cut off from the store while an alert fires, and another resolves the alert.

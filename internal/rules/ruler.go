@@ -26,6 +26,7 @@ const (
 // Members tells who the store's nodes are.
 type Members interface {
 	Current() *catalog.Checkpoint
+	Roster() *catalog.Roster
 	Changed() <-chan struct{}
 }
 
@@ -132,7 +133,7 @@ func (r *Ruler) assign(runners map[groupID]*runner) (unstarted []*Group) {
 	r.mu.Lock()
 	shelves := r.shelves
 	r.mu.Unlock()
-	members, present := r.Members.Current().Members, map[groupID]*Group{}
+	members, present := r.Members.Roster().Members, map[groupID]*Group{}
 	for _, shelf := range shelves {
 		for _, g := range shelf.Groups() {
 			present[g.id] = g

@@ -38,7 +38,7 @@ type Report struct {
 	Keys  keys.Range
 	State State
 	// CPU is the cores that the replica's scans, commits, flushes and merges have used, on average over about a minute.
-	CPU float64
+	CPU, ChoreCPU float64
 	// Memory is the bytes of its tail and its cached rows.
 	Memory int64
 	// Ready means that scans need not wait for the range to load.

@@ -19,7 +19,7 @@ func (s *stage) narrowly() (six, five []*Host) {
 	for range 11 {
 		hosts = append(hosts, s.start(both))
 	}
-	s.until("all are members", func() bool { return len(s.checkpoint().Members) == len(hosts) })
+	s.until("all are members", func() bool { return len(s.roster().Members) == len(hosts) })
 	slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(a.ID(), b.ID()) })
 	for i, h := range hosts {
 		if i < 9 && i%3 < 2 {
@@ -46,7 +46,7 @@ func TestTheCheckpointGoesOnWhenJustOverHalfAreDead(t *testing.T) {
 		}
 		defer s.barred(five[3:]...).Lift()
 		time.Sleep(25 * time.Second)
-		require.Len(s.t, s.checkpoint().Members, 5)
+		require.Len(s.t, s.roster().Members, 5)
 		tokens := s.write(five[0], 0)
 		s.rest()
 		s.sees(five[1], 1, check.Default, tokens...)
@@ -69,7 +69,7 @@ func TestTheFirstOfAMinorityToClaimLeavesTheCheckpointToTheRest(t *testing.T) {
 		slower.Lift()
 		time.Sleep(25 * time.Second)
 		for _, h := range six {
-			_, member := s.checkpoint().Member(h.ID())
+			_, member := s.roster().Member(h.ID())
 			require.True(s.t, member)
 		}
 	})

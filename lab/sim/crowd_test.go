@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"pail/internal/cluster/placement"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
@@ -87,17 +88,22 @@ func TestACrowdLoadsAShardThatLostBothOwnersOnlyOnce(t *testing.T) {
 		s.write(c.ingesters[0], 0)
 		c.bill("before", 3*time.Second)
 
-		victims := s.checkpoint().Shards[0][0].Owners
+		victims := s.roster().Shards[0][0].Owners
 		for _, h := range c.queriers {
 			if slices.Contains(victims, h.ID()) {
 				h.Kill()
 			}
 		}
-		s.until("the shard has two new owners", func() bool {
-			shard := s.checkpoint().Shards[0][0]
+		s.until("another node serves the shard", func() bool {
+			shard := s.roster().Shards[0][0]
 			if len(shard.Serving) == 0 {
-				assert.Len(s.t, shard.Owners, 1, "the second would load it from the bucket too")
+				assert.Len(s.t, shard.Loading, 1, "a second would load it from the bucket too")
 			}
+			return len(shard.Serving) == 1 && !slices.Contains(victims, shard.Serving[0])
+		})
+		time.Sleep(placement.AbsentFor)
+		s.until("the shard has two new owners", func() bool {
+			shard := s.roster().Shards[0][0]
 			return len(shard.Serving) == 2 && !slices.Contains(victims, shard.Serving[0]) && !slices.Contains(victims, shard.Serving[1])
 		})
 		c.bill("recovering", 0)

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/compact"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/lab/check"
@@ -78,7 +79,7 @@ func TestHazard25NoCheckpointForAnHour(t *testing.T) {
 	})
 }
 
-func TestClaimsAloneDoNotMakeACheckpointLookFresh(t *testing.T) {
+func TestOnlyASurveyMakesACheckpointLookFresh(t *testing.T) {
 	play(t, func(s *stage) {
 		s.start(both)
 		s.start(both).Kill()
@@ -88,6 +89,11 @@ func TestClaimsAloneDoNotMakeACheckpointLookFresh(t *testing.T) {
 			s.Start(both)
 			time.Sleep(20 * time.Second)
 		}
+		operator, err := catalog.Open(s.life, bucket.NewClient(s.Store, bucket.ClientOptions{}))
+		require.NoError(s.t, err)
+		base := operator.Current()
+		_, err = operator.Replace(s.life, base, catalog.Amend(base, base.Leader, func() uint64 { return 1 }))
+		require.NoError(s.t, err)
 		cp := s.checkpoint()
 		require.Less(s.t, time.Since(cp.Stored), 30*time.Second)
 		require.Greater(s.t, time.Since(cp.Surveyed()), 115*time.Second)
@@ -105,7 +111,7 @@ func TestACrowdBacksOffFromAStoreThatRefusesTheCheckpoint(t *testing.T) {
 		require.Less(s.t, first, 5**crowdSize, "in the first 20 s")
 		require.Less(s.t, frozen.Met()-first, 10**crowdSize, "in the next minute")
 
-		c.author().Kill()
+		c.leader().Kill()
 		frozen.Lift()
 		time.Sleep(4 * compact.CheckpointInterval)
 		require.Less(s.t, time.Since(s.checkpoint().Surveyed()), 2*compact.CheckpointInterval)

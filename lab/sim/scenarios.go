@@ -213,7 +213,7 @@ func (w *World) leader() *Host {
 	hosts := w.Hosts()
 	if cp, err := w.Checkpoint(); err == nil {
 		for _, h := range hosts {
-			if h.ID() == cp.Author {
+			if h.ID() == cp.Leader {
 				return h
 			}
 		}

@@ -67,7 +67,7 @@ type score struct {
 	printed chan struct{} // closed once the last window is in the table
 	reasons map[string]int
 	used    map[*Host]time.Duration
-	last    *catalog.Checkpoint
+	last    *catalog.Catalog
 }
 
 // watch counts the world's requests, and begins the table.
@@ -122,13 +122,13 @@ func (s *score) end(w *World) {
 	for _, h := range hosts {
 		live[h.ID()] = true
 	}
-	cp, err := w.Checkpoint()
+	stored, err := w.catalog()
 	w.Client.Incident(err)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.measureCPU(hosts)
 	if err == nil {
-		s.compare(cp, live)
+		s.compare(stored, live)
 	}
 	s.printRow(s.current)
 	s.current = new(Window)
@@ -158,19 +158,19 @@ func mean(values []float64) (m float64) {
 	return m
 }
 
-// compare counts what has changed since the last window's checkpoint.
-func (s *score) compare(cp *catalog.Checkpoint, live map[commit.NodeID]bool) {
-	last := cmp.Or(s.last, cp)
-	s.last = cp
-	s.current.Checkpoints = int(cp.Generation - last.Generation)
-	for kind, shards := range cp.Shards {
+// compare counts what has changed since the last window. A replacement that inherits a shard is no move.
+func (s *score) compare(stored *catalog.Catalog, live map[commit.NodeID]bool) {
+	last := cmp.Or(s.last, stored)
+	s.last = stored
+	s.current.Checkpoints = int(stored.Current().Generation - last.Current().Generation)
+	for kind, shards := range stored.Roster().Shards {
 		for _, shard := range shards {
 			if !slices.ContainsFunc(shard.Serving, func(id commit.NodeID) bool { return live[id] }) {
 				s.current.Unserved++
 			}
-			parent := last.Shards[kind][last.Cuts(signal.Kind(kind)).Piece(shard.Keys.Lo)]
-			for _, owner := range shard.Owners {
-				if !slices.Contains(parent.Owners, owner) {
+			parent := last.Roster().Replicas(signal.Kind(kind), shard.Keys)
+			for _, owner := range parent.Owners {
+				if live[owner] && !slices.Contains(shard.Owners, owner) {
 					s.current.Moves++
 				}
 			}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -50,23 +49,23 @@ func TestWhenBothReplicasAreSlowFewScansGoToBoth(t *testing.T) {
 
 func TestANodeThatAnswersOnlyPingsKeepsItsShardsForHalfAMinute(t *testing.T) {
 	play(t, func(s *stage) {
-		author := s.start(both)
+		leader := s.start(both)
 		s.start(both)
 		s.start(both)
 		late, silent := s.start(querier), s.start(querier)
 		time.Sleep(20 * time.Second)
-		require.Equal(s.t, author.ID(), s.checkpoint().Leader)
+		require.Equal(s.t, leader.ID(), s.checkpoint().Leader)
 		owns := func(h *Host) (owner bool) {
-			for _, shards := range s.checkpoint().Shards {
+			for _, shards := range s.roster().Shards {
 				for _, shard := range shards {
-					owner = owner || slices.Contains(shard.Owners, h.ID())
+					owner = owner || shard.Rank(h.ID()) >= 0
 				}
 			}
 			return owner
 		}
 		require.True(s.t, owns(late) && owns(silent))
 
-		defer s.Obstruct(Lose, func(hop Hop) bool { return hop.Callee == late.Name && callsOf(rollCall)(hop) }).Lift()
+		defer s.Obstruct(Lose, func(hop Hop) bool { return hop.Caller == late.Name && callsOf(heartbeatCall)(hop) }).Lift()
 		defer s.Obstruct(Lose, calls(silent)).Lift()
 		time.Sleep(10 * time.Second)
 		require.False(s.t, owns(silent))

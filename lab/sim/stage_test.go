@@ -84,6 +84,12 @@ func (s *stage) checkpoint() *catalog.Checkpoint {
 	return cp
 }
 
+func (s *stage) roster() *catalog.Roster {
+	roster, err := s.Roster()
+	require.NoError(s.t, err)
+	return roster
+}
+
 // rest waits until every commit is in blocks and swept.
 func (s *stage) rest() {
 	s.t.Helper()

@@ -79,13 +79,27 @@ func (w *World) Close() {
 
 // Checkpoint returns the stored checkpoint, with no delay.
 func (w *World) Checkpoint() (*catalog.Checkpoint, error) {
-	ctx, cancel := context.WithCancel(w.life)
-	defer cancel()
-	c, err := catalog.Open(ctx, bucket.NewClient(w.Store, bucket.ClientOptions{}))
+	c, err := w.catalog()
 	if err != nil {
 		return nil, err
 	}
 	return c.Current(), nil
+}
+
+// Roster returns the stored roster.
+func (w *World) Roster() (*catalog.Roster, error) {
+	c, err := w.catalog()
+	if err != nil {
+		return nil, err
+	}
+	return c.Roster(), nil
+}
+
+// catalog returns what the bucket holds now. It does not follow later changes.
+func (w *World) catalog() (*catalog.Catalog, error) {
+	ctx, cancel := context.WithCancel(w.life)
+	defer cancel()
+	return catalog.Open(ctx, bucket.NewClient(w.Store, bucket.ClientOptions{}))
 }
 
 // ExpectDamage says that the store is damaged on purpose, so that nodes may report it.

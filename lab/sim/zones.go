@@ -17,15 +17,15 @@ const FirstZonedSeed = 1_000_000
 
 // The numbers of some calls between nodes.
 const (
-	rollCall     = "2"
-	announceCall = "3"
-	settleCall   = "4"
-	scanCall     = "5"
-	writeCall    = "7"
-	askCall      = "10"
-	turnCall     = "11"
-	fetchCall    = "12"
-	cueCall      = "13"
+	heartbeatCall = "1"
+	announceCall  = "3"
+	settleCall    = "4"
+	scanCall      = "5"
+	writeCall     = "7"
+	askCall       = "10"
+	turnCall      = "11"
+	fetchCall     = "12"
+	cueCall       = "13"
 )
 
 // startZones starts the hosts of a zoned seed.

@@ -127,7 +127,7 @@ func (x Borrow_Which) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Borrow_Which.Descriptor instead.
 func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type Scanned_Outcome int32
@@ -176,7 +176,7 @@ func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scanned_Outcome.Descriptor instead.
 func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Empty struct {
@@ -988,6 +988,344 @@ func (x *Fetch) GetWant() []*Range {
 	return nil
 }
 
+// Heartbeat tells the leader how a node is doing. It is answered with Lead when there is a newer roster, or after its hold.
+type Heartbeat struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Node    *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Zone    string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Ingest  bool                   `protobuf:"varint,3,opt,name=ingest,proto3" json:"ingest,omitempty"`
+	Query   bool                   `protobuf:"varint,4,opt,name=query,proto3" json:"query,omitempty"`
+	Leaving bool                   `protobuf:"varint,5,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The version of the sender's roster.
+	Term            uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Leader          uint64 `protobuf:"fixed64,7,opt,name=leader,proto3" json:"leader,omitempty"`
+	Change          uint64 `protobuf:"varint,8,opt,name=change,proto3" json:"change,omitempty"`
+	HoldNanoseconds int64  `protobuf:"varint,9,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
+	// Its open lanes, in the encoding of commit.Frontier.
+	Lanes    []byte     `protobuf:"bytes,10,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	Replicas []*Replica `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The copies of segments that no record will name, as a list of segment.ID.
+	Losers []byte `protobuf:"bytes,12,opt,name=losers,proto3" json:"losers,omitempty"`
+	// A roster for the receiver, from the node that has replaced it as the leader.
+	Roster        []byte `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Heartbeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Heartbeat) ProtoMessage() {}
+
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Heartbeat) GetNode() *Node {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetIngest() bool {
+	if x != nil {
+		return x.Ingest
+	}
+	return false
+}
+
+func (x *Heartbeat) GetQuery() bool {
+	if x != nil {
+		return x.Query
+	}
+	return false
+}
+
+func (x *Heartbeat) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Heartbeat) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetChange() uint64 {
+	if x != nil {
+		return x.Change
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHoldNanoseconds() int64 {
+	if x != nil {
+		return x.HoldNanoseconds
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetLanes() []byte {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetReplicas() []*Replica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetLosers() []byte {
+	if x != nil {
+		return x.Losers
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+// Replica is a shard.Report.
+type Replica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          *Range                 `protobuf:"bytes,1,opt,name=keys,proto3" json:"keys,omitempty"`
+	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
+	Cpu           float32                `protobuf:"fixed32,3,opt,name=cpu,proto3" json:"cpu,omitempty"`
+	ChoreCpu      float32                `protobuf:"fixed32,4,opt,name=chore_cpu,json=choreCpu,proto3" json:"chore_cpu,omitempty"`
+	MemoryBytes   int64                  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	LoadBytes     int64                  `protobuf:"varint,6,opt,name=load_bytes,json=loadBytes,proto3" json:"load_bytes,omitempty"`
+	Quantiles     []uint64               `protobuf:"fixed64,7,rep,packed,name=quantiles,proto3" json:"quantiles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replica) Reset() {
+	*x = Replica{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replica) ProtoMessage() {}
+
+func (x *Replica) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Replica) GetKeys() *Range {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Replica) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *Replica) GetCpu() float32 {
+	if x != nil {
+		return x.Cpu
+	}
+	return 0
+}
+
+func (x *Replica) GetChoreCpu() float32 {
+	if x != nil {
+		return x.ChoreCpu
+	}
+	return 0
+}
+
+func (x *Replica) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *Replica) GetLoadBytes() int64 {
+	if x != nil {
+		return x.LoadBytes
+	}
+	return 0
+}
+
+func (x *Replica) GetQuantiles() []uint64 {
+	if x != nil {
+		return x.Quantiles
+	}
+	return nil
+}
+
+type Lead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the encoding of catalog.Roster, if it is newer than the sender's.
+	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Of the newest checkpoint that the leader knows.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lead) Reset() {
+	*x = Lead{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lead) ProtoMessage() {}
+
+func (x *Lead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lead.ProtoReflect.Descriptor instead.
+func (*Lead) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Lead) GetRoster() []byte {
+	if x != nil {
+		return x.Roster
+	}
+	return nil
+}
+
+func (x *Lead) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+// Positions answers an Empty, for a survey.
+type Positions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the encoding of commit.Frontier.
+	Lanes         []byte `protobuf:"bytes,1,opt,name=lanes,proto3" json:"lanes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Positions) Reset() {
+	*x = Positions{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Positions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Positions) ProtoMessage() {}
+
+func (x *Positions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Positions.ProtoReflect.Descriptor instead.
+func (*Positions) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Positions) GetLanes() []byte {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
 // Borrow asks for a Proof.
 type Borrow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1336,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1348,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1361,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Borrow) GetWhich() Borrow_Which {
@@ -1044,7 +1382,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1394,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1407,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Proof) GetSnapshot() []byte {
@@ -1112,7 +1450,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1462,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1475,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Vitals) GetPuts() int64 {
@@ -1243,7 +1581,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1593,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1606,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Scan) GetTenant() []byte {
@@ -1345,7 +1683,7 @@ type Scanned struct {
 
 func (x *Scanned) Reset() {
 	*x = Scanned{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1695,7 @@ func (x *Scanned) String() string {
 func (*Scanned) ProtoMessage() {}
 
 func (x *Scanned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1708,7 @@ func (x *Scanned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
 func (*Scanned) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Scanned) GetOutcome() Scanned_Outcome {
@@ -1472,7 +1810,38 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05Fetch\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12%\n" +
-	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"e\n" +
+	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"\xf3\x02\n" +
+	"\tHeartbeat\x12$\n" +
+	"\x04node\x18\x01 \x01(\v2\x10.pail.calls.NodeR\x04node\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
+	"\x06ingest\x18\x03 \x01(\bR\x06ingest\x12\x14\n" +
+	"\x05query\x18\x04 \x01(\bR\x05query\x12\x18\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06leader\x18\a \x01(\x06R\x06leader\x12\x16\n" +
+	"\x06change\x18\b \x01(\x04R\x06change\x12)\n" +
+	"\x10hold_nanoseconds\x18\t \x01(\x03R\x0fholdNanoseconds\x12\x14\n" +
+	"\x05lanes\x18\n" +
+	" \x01(\fR\x05lanes\x12/\n" +
+	"\breplicas\x18\v \x03(\v2\x13.pail.calls.ReplicaR\breplicas\x12\x16\n" +
+	"\x06losers\x18\f \x01(\fR\x06losers\x12\x16\n" +
+	"\x06roster\x18\r \x01(\fR\x06roster\"\xd5\x01\n" +
+	"\aReplica\x12%\n" +
+	"\x04keys\x18\x01 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\x12\x10\n" +
+	"\x03cpu\x18\x03 \x01(\x02R\x03cpu\x12\x1b\n" +
+	"\tchore_cpu\x18\x04 \x01(\x02R\bchoreCpu\x12!\n" +
+	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"load_bytes\x18\x06 \x01(\x03R\tloadBytes\x12\x1c\n" +
+	"\tquantiles\x18\a \x03(\x06R\tquantiles\">\n" +
+	"\x04Lead\x12\x16\n" +
+	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"!\n" +
+	"\tPositions\x12\x14\n" +
+	"\x05lanes\x18\x01 \x01(\fR\x05lanes\"e\n" +
 	"\x06Borrow\x12.\n" +
 	"\x05which\x18\x01 \x01(\x0e2\x18.pail.calls.Borrow.WhichR\x05which\"+\n" +
 	"\x05Which\x12\t\n" +
@@ -1542,7 +1911,7 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(Answer_State)(0),    // 0: pail.calls.Answer.State
 	(Borrow_Which)(0),    // 1: pail.calls.Borrow.Which
@@ -1562,13 +1931,17 @@ var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(*Announced)(nil),    // 15: pail.calls.Announced
 	(*Settle)(nil),       // 16: pail.calls.Settle
 	(*Fetch)(nil),        // 17: pail.calls.Fetch
-	(*Borrow)(nil),       // 18: pail.calls.Borrow
-	(*Proof)(nil),        // 19: pail.calls.Proof
-	(*Vitals)(nil),       // 20: pail.calls.Vitals
-	(*Scan)(nil),         // 21: pail.calls.Scan
-	(*Scanned)(nil),      // 22: pail.calls.Scanned
-	nil,                  // 23: pail.calls.Vitals.AcknowledgementsEntry
-	nil,                  // 24: pail.calls.Vitals.BucketPutsEntry
+	(*Heartbeat)(nil),    // 18: pail.calls.Heartbeat
+	(*Replica)(nil),      // 19: pail.calls.Replica
+	(*Lead)(nil),         // 20: pail.calls.Lead
+	(*Positions)(nil),    // 21: pail.calls.Positions
+	(*Borrow)(nil),       // 22: pail.calls.Borrow
+	(*Proof)(nil),        // 23: pail.calls.Proof
+	(*Vitals)(nil),       // 24: pail.calls.Vitals
+	(*Scan)(nil),         // 25: pail.calls.Scan
+	(*Scanned)(nil),      // 26: pail.calls.Scanned
+	nil,                  // 27: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                  // 28: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	0,  // 0: pail.calls.Answer.state:type_name -> pail.calls.Answer.State
@@ -1578,16 +1951,19 @@ var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	5,  // 4: pail.calls.Settle.commit:type_name -> pail.calls.Commit
 	5,  // 5: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
 	6,  // 6: pail.calls.Fetch.want:type_name -> pail.calls.Range
-	1,  // 7: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	23, // 8: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	24, // 9: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	6,  // 10: pail.calls.Scan.keys:type_name -> pail.calls.Range
-	2,  // 11: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 7: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
+	19, // 8: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	6,  // 9: pail.calls.Replica.keys:type_name -> pail.calls.Range
+	1,  // 10: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
+	27, // 11: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	28, // 12: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	6,  // 13: pail.calls.Scan.keys:type_name -> pail.calls.Range
+	2,  // 14: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_calls_calls_proto_init() }
@@ -1595,14 +1971,14 @@ func file_internal_cluster_calls_calls_proto_init() {
 	if File_internal_cluster_calls_calls_proto != nil {
 		return
 	}
-	file_internal_cluster_calls_calls_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_cluster_calls_calls_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -227,3 +227,15 @@ func (n *Node) Plant(key string, data []byte) {
 	_, err := n.Client.Put(n.ctx, key, data, bucket.Condition{})
 	require.NoError(n.t, err)
 }
+
+// Enrol stores the next roster, as change makes it.
+func (n *Node) Enrol(change func(*catalog.Roster)) {
+	stored, err := n.Catalog.ReadRoster(n.t.Context(), catalog.StoredRoster{})
+	require.NoError(n.t, err)
+	next := *stored.Roster
+	next.Term++
+	change(&next)
+	_, err = n.Catalog.ReplaceRoster(n.t.Context(), stored, &next)
+	require.NoError(n.t, err)
+	n.Catalog.Adopt(&next)
+}

@@ -27,7 +27,7 @@ type Catalog struct {
 	client  *bucket.Client
 	refresh *round.Shared[*Checkpoint]
 	current atomic.Pointer[Checkpoint]
-	roster  atomic.Pointer[derivedRoster]
+	roster  atomic.Pointer[Roster]
 	changed round.Broadcast
 	adopt   sync.Mutex
 
@@ -54,11 +54,15 @@ func OpenAs(life context.Context, client *bucket.Client, store Store) (*Catalog,
 	c := &Catalog{Store: store, client: client}
 	c.refresh = round.New(life, refreshGap, refreshTimeout, c.load)
 	c.current.Store(new(Checkpoint))
+	c.roster.Store(new(Roster))
 	c.witness.Store(new(witness))
 	if _, err := c.load(life); err != nil {
 		return nil, err
 	}
 	if err := c.Verify(life); err != nil {
+		return nil, err
+	}
+	if _, err := c.RefreshRoster(life); err != nil {
 		return nil, err
 	}
 	return c, nil
@@ -198,15 +202,6 @@ func put(ctx context.Context, client *bucket.Client, next *Checkpoint, cond buck
 	}
 	_, err = client.Put(ctx, CheckpointKey, next.Encode(), cond)
 	return err
-}
-
-// Follow refreshes the checkpoint at intervals until ctx ends, except while self is its leader.
-func (c *Catalog) Follow(ctx context.Context, self commit.NodeID, interval time.Duration) {
-	for ctx.Err() == nil {
-		if seen := c.Current(); round.Sleep(ctx, interval) && seen.Leader != self {
-			_, _ = c.Refresh(ctx) // a failure shows wherever the catalog is needed
-		}
-	}
 }
 
 // EndClosed ends each lane as soon as a checkpoint shows it closed, until ctx

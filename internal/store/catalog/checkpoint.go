@@ -5,6 +5,8 @@
 // Catalog does the I/O: it replaces the stored checkpoint only with If-Match,
 // so the stored checkpoints form one chain, whoever writes them. A checkpoint
 // that breaks the chain, such as an old one that was put back, is refused.
+//
+// Beside it lies the roster, which says who the nodes are and which hold each shard. That is only a hint.
 package catalog
 
 import (
@@ -42,7 +44,6 @@ type Checkpoint struct {
 	Floor uint64
 	// Shards, in order, divide each signal's keys.
 	Shards    [signal.Kinds][]Shard
-	Members   []Member
 	Retention Retention
 	// Holes are the rows below the watermarks that no block has, because their segments were damaged.
 	Holes segment.Holes
@@ -84,16 +85,6 @@ type Shard struct {
 	Keys keys.Range
 	// Watermark is the last epoch whose rows of these keys are all in blocks.
 	Watermark uint64
-	// Owners should hold the shard's tail, and the first of them flushes it.
-	// Serving said lately that they do. Both are hints: any node may serve it.
-	Owners, Serving []commit.NodeID
-}
-
-// Member is a node that answered the checkpoint's leader.
-type Member struct {
-	commit.Writer
-	Zone          string
-	Ingest, Query bool
 }
 
 // Block is a live block.
@@ -113,15 +104,6 @@ func (c *Checkpoint) Surveyed() time.Time {
 		return c.Stored
 	}
 	return time.Unix(c.surveyed, 0)
-}
-
-// Member returns the member with this id.
-func (c *Checkpoint) Member(node commit.NodeID) (Member, bool) {
-	i, ok := slices.BinarySearchFunc(c.Members, node, func(m Member, n commit.NodeID) int { return cmp.Compare(m.Node, n) })
-	if !ok {
-		return Member{}, false
-	}
-	return c.Members[i], true
 }
 
 func (c *Checkpoint) laneIndex(id commit.LaneID) (int, bool) {

@@ -12,7 +12,7 @@ import (
 	"pail/internal/store/segment"
 )
 
-var checkpointFormat = wire.Format{Magic: "PailCat", Version: 2}
+var checkpointFormat = wire.Format{Magic: "PailCat", Version: 3}
 
 // Encode returns the checkpoint as an object, without its pages.
 func (c *Checkpoint) Encode() []byte {
@@ -29,7 +29,6 @@ func (c *Checkpoint) Encode() []byte {
 		for _, shards := range c.Shards {
 			wire.WriteList(w, shards, Shard.encode)
 		}
-		wire.WriteList(w, c.Members, Member.Encode)
 		c.Retention.encode(w)
 		wire.WriteList(w, c.Holes, segment.Hole.Encode)
 		c.epochs.encode(w)
@@ -52,7 +51,6 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		for kind := range c.Shards {
 			c.Shards[kind] = wire.ReadList(r, decodeShard)
 		}
-		c.Members = wire.ReadList(r, DecodeMember)
 		c.Retention = decodeRetention(r)
 		c.Holes = wire.ReadList(r, segment.DecodeHole)
 		c.epochs = decodeList(r, decodeEpoch)
@@ -117,26 +115,10 @@ func decodeLane(r *wire.Reader) Lane {
 func (s Shard) encode(w *wire.Writer) {
 	s.Keys.Encode(w)
 	w.Uint(s.Watermark)
-	wire.WriteList(w, s.Owners, writeNode)
-	wire.WriteList(w, s.Serving, writeNode)
 }
 
 func decodeShard(r *wire.Reader) Shard {
-	return Shard{keys.DecodeRange(r), r.Uint(), wire.ReadList(r, readNode), wire.ReadList(r, readNode)}
-}
-
-// Encode appends m.
-func (m Member) Encode(w *wire.Writer) {
-	writeNode(m.Node, w)
-	w.Text(m.Addr)
-	w.Text(m.Zone)
-	w.Bool(m.Ingest)
-	w.Bool(m.Query)
-}
-
-// DecodeMember reads what Member.Encode wrote.
-func DecodeMember(r *wire.Reader) Member {
-	return Member{commit.Writer{Node: readNode(r), Addr: r.Text()}, r.Text(), r.Bool(), r.Bool()}
+	return Shard{keys.DecodeRange(r), r.Uint()}
 }
 
 func (e epoch) sortKey() sortKey { return sortKey{e.number} }

@@ -47,7 +47,6 @@ var (
 	anyCheckpoint = rapid.Custom(func(t *rapid.T) *Checkpoint {
 		c := First(rapid.Uint64().Draw(t, "nonce"))
 		c.Leader, c.Floor = rapid.Make[commit.NodeID]().Draw(t, "leader"), rapid.Uint64().Draw(t, "floor")
-		c.Members = listOf(rapid.Make[Member](), 3).Draw(t, "members")
 		c.Retention = rapid.Make[Retention]().Draw(t, "retention")
 		c.Holes = anyHoles.Draw(t, "holes")
 		c.surveyed = rapid.Int64().Draw(t, "surveyed")
@@ -61,8 +60,6 @@ var (
 		for _, key := range listOf(rapid.Uint64(), 4).Draw(t, "cuts") {
 			c.Split(signal.Logs, key)
 		}
-		c.Shards[signal.Logs][0].Owners = listOf(rapid.Make[commit.NodeID](), 2).Draw(t, "owners")
-		c.Shards[signal.Traces][0].Serving = listOf(rapid.Make[commit.NodeID](), 2).Draw(t, "serving")
 		for i, m := range listOf(anyMeta, 4).Draw(t, "blocks") {
 			m.ID.N = uint64(i)
 			c.blocks.add(Block{m, i, m.Size, m.Rows})

@@ -44,10 +44,13 @@ func First(nonce uint64) *Checkpoint {
 // in, and why each rejected proposal was rejected. The sightings must have been
 // made before base was read, or while it was the stored checkpoint.
 //
-// Until it is stored, the candidate's Shards, Members and Retention may be set.
+// Until it is stored, the candidate's Shards and Retention may be set.
 func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random func() uint64) (next *Checkpoint, rejected []error) {
 	c := *base
-	c.Generation, c.Leader, c.nonce, c.etag = base.Generation+1, leader, random(), ""
+	c.Generation = base.Generation + 1
+	c.Leader = leader
+	c.nonce = random()
+	c.etag = ""
 	c.surveyed = 0
 	c.Lanes = slices.Clone(base.Lanes)
 	for kind := range c.Shards {
@@ -87,7 +90,7 @@ func (c *Checkpoint) repage(random func() uint64) {
 	c.retired.repage(256, 1<<16, newName)
 }
 
-// Amend is Next without a survey, for a candidate that only changes the leader or a setting.
+// Amend is Next without a survey, for a candidate that only changes a setting.
 func Amend(base *Checkpoint, leader commit.NodeID, random func() uint64) *Checkpoint {
 	next, _ := Next(base, leader, nil, random)
 	next.surveyed = base.Surveyed().Unix()
@@ -153,7 +156,7 @@ func (c *Checkpoint) forgetCompacted(oldLow uint64) {
 }
 
 // Split makes key the first of a shard, in a candidate. No data moves: both
-// halves keep the watermark, the owners and the blocks of the whole.
+// halves keep the watermark and the blocks of the whole.
 func (c *Checkpoint) Split(kind signal.Kind, key uint64) {
 	i := c.Cuts(kind).Piece(key)
 	left, right := c.Shards[kind][i], c.Shards[kind][i]

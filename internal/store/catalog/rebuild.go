@@ -43,13 +43,12 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	start := uint64(max(found.Now.UnixMilli(), 1))
 	for _, old := range slices.Backward(r.All()) {
 		start = max(start, old.Generation+leap, old.Epoch+leap)
-		c.Members = old.Members
 		c.Shards = old.Shards
 	}
 	for kind, shards := range c.Shards {
 		c.Shards[kind] = nil
 		for _, s := range shards {
-			c.Shards[kind] = append(c.Shards[kind], Shard{Keys: s.Keys, Watermark: start, Owners: s.Owners})
+			c.Shards[kind] = append(c.Shards[kind], Shard{Keys: s.Keys, Watermark: start})
 		}
 	}
 	c.Generation = start

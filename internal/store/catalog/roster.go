@@ -14,11 +14,41 @@ import (
 // It is only a hint: it may be ahead of the checkpoint or behind it, and no
 // answer depends on it. It is never changed once it is published.
 type Roster struct {
-	Leader commit.NodeID
+	RosterVersion
+	// Standbys take over from the leader, in this order.
+	Standbys []commit.Writer
 	// Members, in order, are the nodes that the leader believes to be running.
 	Members []Member
+	// Absent, in order, were members until lately, and have not been replaced.
+	Absent []Absence
 	// Shards, in order, divide each signal's keys.
 	Shards [signal.Kinds][]Replicas
+}
+
+// RosterVersion orders rosters. Each new leader begins a term, and counts its changes in it.
+type RosterVersion struct {
+	Term   uint64
+	Leader commit.NodeID
+	Change uint64
+}
+
+// After reports whether v replaces o. Of two leaders that began the same term, the higher id wins.
+func (v RosterVersion) After(o RosterVersion) bool {
+	return cmp.Or(cmp.Compare(v.Term, o.Term), cmp.Compare(v.Leader, o.Leader), cmp.Compare(v.Change, o.Change)) > 0
+}
+
+// Member is a node.
+type Member struct {
+	commit.Writer
+	Zone          string
+	Ingest, Query bool
+}
+
+// Absence is a node that has died, left or been cut off.
+type Absence struct {
+	Member
+	// Since is in Unix seconds, by the clock of the leader that missed it.
+	Since int64
 }
 
 // Replicas says which nodes hold some keys.
@@ -52,6 +82,15 @@ func (r *Roster) Member(node commit.NodeID) (Member, bool) {
 	return r.Members[i], true
 }
 
+// With returns the members, in order, and among them one that may not be listed yet.
+func (r *Roster) With(m Member) []Member {
+	at, listed := slices.BinarySearchFunc(r.Members, m.Node, func(m Member, n commit.NodeID) int { return cmp.Compare(m.Node, n) })
+	if listed {
+		return r.Members
+	}
+	return slices.Insert(slices.Clone(r.Members), at, m)
+}
+
 // Replicas returns the nodes that hold the first of some keys.
 func (r *Roster) Replicas(kind signal.Kind, of keys.Range) Replicas {
 	shards := r.Shards[kind]
@@ -62,24 +101,23 @@ func (r *Roster) Replicas(kind signal.Kind, of keys.Range) Replicas {
 	return shards[i]
 }
 
-// Roster returns the newest roster that this node has heard of. Changed tells of a new one.
-func (c *Catalog) Roster() *Roster {
-	cp := c.Current()
-	if known := c.roster.Load(); known != nil && known.of == cp {
-		return &known.Roster
-	}
-	r := &derivedRoster{Roster{Leader: cp.Leader, Members: cp.Members}, cp}
-	for kind, shards := range cp.Shards {
-		for _, s := range shards {
-			loading := slices.DeleteFunc(slices.Clone(s.Owners), func(id commit.NodeID) bool { return slices.Contains(s.Serving, id) })
-			r.Shards[kind] = append(r.Shards[kind], Replicas{s.Keys, s.Owners, s.Serving, loading})
-		}
-	}
-	c.roster.Store(r)
-	return &r.Roster
+// IsAbsent reports whether a node is among the absent.
+func (r *Roster) IsAbsent(node commit.NodeID) bool {
+	_, ok := slices.BinarySearchFunc(r.Absent, node, func(a Absence, n commit.NodeID) int { return cmp.Compare(a.Node, n) })
+	return ok
 }
 
-type derivedRoster struct {
-	Roster
-	of *Checkpoint
+// Same reports whether two rosters differ in nothing but their versions.
+func (r *Roster) Same(o *Roster) bool {
+	for kind := range r.Shards {
+		if !slices.EqualFunc(r.Shards[kind], o.Shards[kind], Replicas.Equal) {
+			return false
+		}
+	}
+	return slices.Equal(r.Standbys, o.Standbys) && slices.Equal(r.Members, o.Members) && slices.Equal(r.Absent, o.Absent)
+}
+
+// Equal reports whether r and o say the same.
+func (r Replicas) Equal(o Replicas) bool {
+	return r.Keys == o.Keys && slices.Equal(r.Owners, o.Owners) && slices.Equal(r.Serving, o.Serving) && slices.Equal(r.Loading, o.Loading)
 }

@@ -26,6 +26,9 @@ type Survey struct {
 	Writers Writers // may be nil
 	// Known, which may be nil, returns commits that need not be found again.
 	Known func() commit.Frontier
+	// Reported, which may be nil, returns the lanes that their writers have lately said to be open, and how far
+	// they were. That will do for compaction lanes, on which no proof depends, so their writers are not asked.
+	Reported func() commit.Frontier
 }
 
 // Registrations lists the lanes that the current checkpoint has not closed. It
@@ -51,7 +54,7 @@ func (s *Survey) Registrations(ctx context.Context) ([]commit.Registration, erro
 		if !ok || lane.Closed {
 			continue
 		}
-		if writer, member := cp.Member(lane.Writer); listed && member {
+		if writer, member := s.Catalog.Roster().Member(lane.Writer); listed && member {
 			regs[i] = commit.Registration{Lane: id, Kind: lane.Kind, Writer: writer.Writer}
 			continue
 		}
@@ -142,15 +145,24 @@ func (s *Survey) ask(ctx context.Context, regs []commit.Registration) []Sighting
 		var writers []commit.Writer
 		seen := map[commit.NodeID]bool{0: true} // a repair registers a lane without a writer, if it knows none
 		for _, reg := range regs {
-			if !seen[reg.Node] {
-				writers, seen[reg.Node] = append(writers, reg.Writer), true
+			if reg.Kind == commit.Ingest && !seen[reg.Node] {
+				writers = append(writers, reg.Writer)
+				seen[reg.Node] = true
 			}
 		}
 		answers = s.Writers.Ask(ctx, writers)
 	}
+	var reported commit.Frontier
+	if s.Reported != nil {
+		reported = s.Reported()
+	}
 	sightings := make([]Sighting, len(regs))
 	for i, reg := range regs {
-		sightings[i] = Sighting{Registration: reg, Position: answers.At(reg.Lane), Answered: answers.Lists(reg.Lane)}
+		from := answers
+		if reg.Kind == commit.Compaction && !answers.Lists(reg.Lane) {
+			from = reported
+		}
+		sightings[i] = Sighting{Registration: reg, Position: from.At(reg.Lane), Answered: from.Lists(reg.Lane)}
 	}
 	return sightings
 }

@@ -1,0 +1,157 @@
+package cluster
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"pail/internal/base/round"
+	"pail/internal/base/wire"
+	"pail/internal/cluster/calls"
+	"pail/internal/cluster/placement"
+	"pail/internal/compact"
+	"pail/internal/health"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// WriteCheckpoints writes them while this node leads, and steps in for a leader that does not, until ctx ends.
+func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer) {
+	for ctx.Err() == nil {
+		changed := c.Catalog.Changed()
+		roster := c.Catalog.Roster()
+		begun := time.Now()
+		var err error
+		switch {
+		case roster.Leader == c.Self.Node:
+			_, err = w.Step(ctx, c.approveAsLeader)
+		case !c.leaderIsDead(roster) && c.standing.known() && c.mayStepIn(roster):
+			err = c.stepIn(ctx, w)
+		default:
+			round.Wait(ctx, changed, heartbeatEvery)
+			continue
+		}
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("cannot write a checkpoint", "err", err)
+		}
+		round.Sleep(ctx, compact.CheckpointInterval-time.Since(begun))
+	}
+}
+
+func (c *Cluster) approveAsLeader(base, candidate *catalog.Checkpoint) bool {
+	roster := c.Catalog.Roster()
+	if base.Leader != c.Self.Node {
+		c.rivalSeen.Store(true)
+	}
+	if roster.Leader != c.Self.Node {
+		return false
+	}
+	placement.Split(c.facts(roster, candidate))
+	return true
+}
+
+// stepIn tries to write the checkpoint that the leader has not. Only if that succeeds, with the leader idle all
+// along, does this node take over. So a store that is slow or broken for everybody does not pass the lead around.
+func (c *Cluster) stepIn(ctx context.Context, w *compact.Checkpointer) error {
+	defer c.standing.waitAgain()
+	stale, err := c.Catalog.Refresh(ctx)
+	was := c.Catalog.Roster()
+	if err != nil || !c.mayStepIn(was) {
+		return err
+	}
+	won, err := w.Step(ctx, func(base, _ *catalog.Checkpoint) bool { return base.Generation == stale.Generation })
+	roster := c.Catalog.Roster()
+	if !won || roster.Term != was.Term {
+		return err
+	}
+	c.lead(c.succeeding(roster, roster.Term), "it has written the checkpoint that the leader could not")
+
+	// The old leader passes the news on to all that follow it.
+	in := c.heartbeat()
+	in.Roster = c.Catalog.Roster().Encode()
+	ctx, cancel := context.WithTimeout(ctx, heartbeatEvery)
+	defer cancel()
+	old, _ := roster.Member(roster.Leader)
+	_ = c.beat(ctx, old.Writer, in) // or else they find it in the bucket
+	return nil
+}
+
+// readCheckpoints keeps this node's checkpoint recent, until ctx ends. Query nodes need each one. The others need
+// little but the shards' bounds, which the roster tells them of, so all together they read at a bounded rate.
+func (c *Cluster) readCheckpoints(ctx context.Context) {
+	var split *catalog.Roster // the last that made this node read
+	for read := time.Now(); ctx.Err() == nil; {
+		changed := c.Catalog.Changed()
+		roster := c.Catalog.Roster()
+		wait := c.checkpointGap(roster) - time.Since(read)
+		if roster != split && hasMoreShards(roster, c.Catalog.Current()) {
+			split = roster
+			wait = 0
+		}
+		if wait > 0 {
+			round.Wait(ctx, changed, wait)
+			continue
+		}
+		if roster.Leader != c.Self.Node {
+			_, _ = c.Catalog.Refresh(ctx) // a failure shows wherever the catalog is needed
+		}
+		read = time.Now()
+	}
+}
+
+func (c *Cluster) checkpointGap(roster *catalog.Roster) time.Duration {
+	if c.Self.Query {
+		return compact.CheckpointInterval
+	}
+	if _, standby := c.standbysAhead(roster); standby {
+		return 3 * compact.CheckpointInterval
+	}
+	return 3*compact.CheckpointInterval + 20*revisionGap(roster)
+}
+
+func hasMoreShards(roster *catalog.Roster, cp *catalog.Checkpoint) bool {
+	for kind, shards := range roster.Shards {
+		if len(shards) > len(cp.Shards[kind]) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reported returns the open lanes of the nodes whose heartbeats come to this one, as they were a moment ago.
+func (c *Cluster) Reported() commit.Frontier { return c.followers.lanes() }
+
+// Ask implements catalog.Writers. It does not wait for a writer that is slow, since the bucket can answer for it.
+func (c *Cluster) Ask(ctx context.Context, writers []commit.Writer) commit.Frontier {
+	ctx, cancel := context.WithTimeout(ctx, health.SuspectAfter)
+	defer cancel()
+	roster := c.Catalog.Roster()
+	answers := make([]commit.Frontier, len(writers))
+	var asking sync.WaitGroup
+	for i, to := range writers {
+		if to.Addr == "" && to.Node != c.Self.Node || roster.IsAbsent(to.Node) || c.Health.State(to.Node) != health.Alive {
+			continue
+		}
+		asking.Go(func() {
+			var out calls.Positions
+			if _, err := c.invoke(ctx, to, methodPositions, new(calls.Empty), nil, &out); err != nil {
+				return
+			}
+			r := wire.NewReader(out.Lanes)
+			if lanes := commit.DecodeFrontier(r); r.Done() == nil {
+				answers[i] = lanes
+			}
+		})
+	}
+	asking.Wait()
+	return commit.NewFrontier(slices.Concat(answers...)...)
+}
+
+func (c *Cluster) servePositions(_ context.Context, _ *wire.Reader, reply func([]byte) error) error {
+	return reply(appendFrame(nil, &calls.Positions{Lanes: c.positions()}, nil))
+}
+
+func (c *Cluster) positions() []byte {
+	return message(c.Lanes.Positions(commit.Ingest, commit.Compaction).Encode)
+}

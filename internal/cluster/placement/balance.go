@@ -1,0 +1,187 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"pail/internal/store/commit"
+)
+
+// tolerance is by how much a node's burden may differ from the mean before shards
+// move. It is twice that while the costs are not steady, and so less certain.
+const tolerance = 0.15
+
+// charge adds a shard to the burdens of its owners, or takes it off them with a sign of -1.
+func (p *decision) charge(s *placed, sign float64) {
+	for rank, id := range s.Owners {
+		n := p.byID[id]
+		if n == nil {
+			continue
+		}
+		n.burden += sign * s.weight(rank)
+		if sign > 0 {
+			n.owns = append(n.owns, s)
+		} else {
+			n.owns = slices.DeleteFunc(n.owns, func(o *placed) bool { return o == s })
+		}
+	}
+}
+
+func (p *decision) setOwners(s *placed, owners []commit.NodeID) {
+	p.charge(s, -1)
+	s.Owners = owners
+	p.charge(s, 1)
+}
+
+// staff gives each shard the owners that it lacks: it is new, or an absent one has lost its place.
+// A node that has been holding it meanwhile is the first choice.
+func (p *decision) staff() {
+	lacking := slices.DeleteFunc(slices.Clone(p.shards), func(s *placed) bool { return len(s.Owners) >= replicas })
+	for _, s := range heaviestFirst(lacking) {
+		for len(s.Owners) < replicas {
+			candidates := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State == Late || slices.Contains(s.Owners, n.id()) })
+			if len(candidates) == 0 {
+				break
+			}
+			best := slices.MinFunc(candidates, func(a, b *node) int {
+				return cmp.Or(
+					falseFirst(p.sharesZone(a, s.Owners), p.sharesZone(b, s.Owners)),
+					falseFirst(s.Rank(a.id()) < 0, s.Rank(b.id()) < 0),
+					cmp.Compare(a.burden, b.burden),
+				)
+			})
+			p.setOwners(s, append(slices.Clone(s.Owners), best.id()))
+		}
+	}
+}
+
+// sharesZone reports whether a node is in the zone of any of some owners.
+func (p *decision) sharesZone(n *node, owners []commit.NodeID) bool {
+	return slices.ContainsFunc(owners, func(id commit.NodeID) bool {
+		if i := p.absence(id); i >= 0 {
+			return p.absent[i].Zone == n.Zone
+		}
+		return p.byID[id].Zone == n.Zone
+	})
+}
+
+// settled reports whether all of a shard's owners serve it, so that one of them may be replaced.
+func (p *decision) settled(s *placed) bool {
+	return !slices.ContainsFunc(s.Owners, func(id commit.NodeID) bool { return !p.serves(id, s) })
+}
+
+// receivers returns the nodes that may be given another replica, the least burdened first.
+func (p *decision) receivers() []*node {
+	able := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State != Present || n.loading >= loadsAtOnce })
+	slices.SortStableFunc(able, func(a, b *node) int { return cmp.Compare(a.burden, b.burden) })
+	return able
+}
+
+// separateZones moves the second owner of each shard that has both in one zone, if there is another zone.
+func (p *decision) separateZones() {
+	if !slices.ContainsFunc(p.holders, func(n *node) bool { return n.Zone != p.holders[0].Zone }) {
+		return
+	}
+	for _, s := range p.shards {
+		if len(s.Owners) < replicas || !p.sharesZone(p.byID[s.Owners[1]], s.Owners[:1]) || !p.settled(s) {
+			continue
+		}
+		receivers := p.receivers()
+		if i := slices.IndexFunc(receivers, func(n *node) bool { return !p.sharesZone(n, s.Owners) }); i >= 0 {
+			p.apply(move{shard: s, rank: 1, to: receivers[i]})
+		}
+	}
+}
+
+// move gives an owner's place in a shard to another node. If that is the other owner, the two change places.
+type move struct {
+	shard *placed
+	rank  int
+	to    *node
+	// gain is by how much it lowers the sum of the squares of the burdens.
+	gain float64
+}
+
+func (p *decision) apply(m move) {
+	owners := slices.Clone(m.shard.Owners)
+	if i := slices.Index(owners, m.to.id()); i >= 0 {
+		owners[i] = owners[m.rank]
+	} else {
+		m.to.loading++
+	}
+	owners[m.rank] = m.to.id()
+	p.setOwners(m.shard, owners)
+}
+
+// rebalance lightens the most burdened node that can be lightened, again and again. It ends,
+// since each move lowers the sum of the squares of the burdens by a good part of itself.
+func (p *decision) rebalance() {
+	var total float64
+	for _, n := range p.holders {
+		total += n.burden
+	}
+	b := balance{decision: p, mean: total / float64(len(p.holders)), slack: tolerance}
+	b.trifle = total / float64(replicas*len(p.shards)) / 4
+	if !p.Steady {
+		b.slack *= 2
+	}
+	givers := slices.Clone(p.holders)
+	receivers := p.receivers()
+	for len(givers) > 0 {
+		from := slices.MaxFunc(givers, func(a, b *node) int { return cmp.Compare(a.burden, b.burden) })
+		best := b.bestMove(from, receivers)
+		if best.shard == nil {
+			givers = slices.DeleteFunc(givers, func(n *node) bool { return n == from })
+			continue
+		}
+		p.apply(best)
+		receivers = p.receivers()
+	}
+}
+
+type balance struct {
+	*decision
+	mean, slack float64
+	// trifle is a weight that is not worth moving.
+	trifle float64
+}
+
+// bestMove returns the move that best lightens a node, or the zero move.
+// Handing the chores to the other owner loads nothing, so it counts double.
+func (b balance) bestMove(from *node, receivers []*node) (best move) {
+	consider := func(m move, weight, bonus float64) {
+		m.gain = bonus * b.gain(from, m.to, weight)
+		if m.gain > best.gain {
+			best = m
+		}
+	}
+	for _, s := range from.owns {
+		if len(s.Owners) < replicas || !b.settled(s) {
+			continue
+		}
+		rank := slices.Index(s.Owners, from.id())
+		other := b.byID[s.Owners[1-rank]]
+		if rank == 0 {
+			consider(move{shard: s, to: other}, s.chores, 2)
+		}
+		i := slices.IndexFunc(receivers, func(n *node) bool {
+			return n != other && n != from && (n.Zone != other.Zone || from.Zone == other.Zone)
+		})
+		if i >= 0 {
+			consider(move{shard: s, rank: rank, to: receivers[i]}, s.weight(rank), 1)
+		}
+	}
+	return best
+}
+
+// gain returns what moving a weight is worth. That is nothing unless one of the two nodes is out of bounds, and
+// the gap between them clearly narrows: a move that only turned it round would be undone by the next noise.
+func (b balance) gain(from, to *node, weight float64) float64 {
+	gap := from.burden - to.burden
+	outOfBounds := from.burden > b.mean*(1+b.slack) || to.burden < b.mean*(1-b.slack)
+	if !outOfBounds || weight < b.trifle || gap-weight < b.mean*b.slack {
+		return 0
+	}
+	return gap*gap - math.Pow(gap-2*weight, 2)
+}

@@ -1,0 +1,97 @@
+package placement
+
+import (
+	"math"
+
+	"pail/internal/shard"
+	"pail/internal/signal"
+)
+
+// What each kind of cost counts for in a shard's weight. The bytes written tell at once of a change
+// that CPU and memory show only over a minute, and the width is all there is to go by while nothing is written.
+const (
+	cpuPart    = 1
+	memoryPart = 0.4
+	loadPart   = 0.2
+	widthPart  = 0.05
+)
+
+// Below these, for each node, a cost is too small to be worth a move or a split.
+const (
+	slightCPU    = 0.02
+	slightMemory = 32 << 20
+	slightLoad   = 256 << 10
+)
+
+// cost is what a shard takes of its nodes.
+type cost struct {
+	// measured is the most that any of its replicas reports.
+	measured shard.Report
+	// exact means that measured is of these very keys, and not a part of what was reported before a split.
+	exact bool
+	// each is the weight of one replica, and chores what flushing and merging add to the first.
+	each, chores float64
+}
+
+// weight returns the cost of a shard to the owner with this rank.
+func (c cost) weight(rank int) float64 {
+	if rank == 0 {
+		return c.each + c.chores
+	}
+	return c.each
+}
+
+// weigh sets the cost of every shard, as shares of what all shards cost.
+func (p *decision) weigh() {
+	nodes := float64(max(len(p.holders), 1))
+	cpu := slightCPU * nodes
+	memory := slightMemory * nodes
+	var load [signal.Kinds]float64
+	for _, s := range p.shards {
+		s.measure()
+		cpu += s.measured.CPU + s.measured.ChoreCPU
+		memory += float64(s.measured.Memory)
+		load[s.kind] += float64(s.measured.Load)
+	}
+	for _, s := range p.shards {
+		width := float64(s.Keys.Hi-s.Keys.Lo) / math.MaxUint64
+		written := float64(s.measured.Load) / (load[s.kind] + slightLoad)
+		guess := (loadPart*written + widthPart*width) / float64(signal.Kinds)
+		s.each = guess + cpuPart*s.measured.CPU/cpu + memoryPart*float64(s.measured.Memory)/memory
+		s.chores = guess/2 + cpuPart*s.measured.ChoreCPU/cpu
+	}
+}
+
+// measure takes the highest figures, since a replica that is new has yet to show what it costs.
+func (s *placed) measure() {
+	for _, r := range s.reports {
+		if r.State == shard.Loading {
+			continue
+		}
+		part := r.Report
+		if r.Keys != s.Keys {
+			part = partOf(r.Report, s)
+		}
+		if part.Load >= s.measured.Load {
+			s.measured.Load = part.Load
+			s.measured.Quantiles = part.Quantiles
+			s.exact = r.Keys == s.Keys
+		}
+		s.measured.CPU = max(s.measured.CPU, part.CPU)
+		s.measured.ChoreCPU = max(s.measured.ChoreCPU, part.ChoreCPU)
+		s.measured.Memory = max(s.measured.Memory, part.Memory)
+	}
+}
+
+// partOf estimates the report on a shard from one on more keys.
+func partOf(whole shard.Report, s *placed) shard.Report {
+	part := whole.Part(s.Keys)
+	share := float64(s.Keys.Hi-s.Keys.Lo) / float64(whole.Keys.Hi-whole.Keys.Lo)
+	if whole.Load > 0 {
+		share = float64(part.Load) / float64(whole.Load)
+	}
+	part.CPU = whole.CPU * share
+	part.ChoreCPU = whole.ChoreCPU * share
+	part.Memory = int64(float64(whole.Memory) * share)
+	return part
+}

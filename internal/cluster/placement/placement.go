@@ -1,0 +1,209 @@
+// Package placement decides the next roster: who the members and the standbys are, and which nodes hold each shard.
+// All of it is a pure function of the last roster, the checkpoint and what the nodes have reported.
+//
+// A failure moves nothing. An owner that is absent keeps its place for a while, and its replacement inherits that.
+// Meanwhile a shard that has a replica is left alone, and one that has none is loaded by one node.
+// Only while nothing is missing do shards split, or move to even out what they cost.
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/base/keys"
+	"pail/internal/shard"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+const (
+	// replicas is how many owners each shard has.
+	replicas = 2
+	// AbsentFor is how long a node keeps its place, for itself or for its replacement.
+	AbsentFor = 3 * time.Minute
+	// stuckAfter is how many epochs behind a shard is when it is no longer waited for.
+	stuckAfter = 150
+)
+
+// State is how a running node stands with the leader.
+type State uint8
+
+// The states.
+const (
+	// Present nodes report on time.
+	Present State = iota
+	// Joining nodes have only just come, and others may be about to. They get only what is theirs, or nobody's.
+	Joining
+	// Late nodes have missed a report, but are not known to be dead. They keep what they have, and get nothing more.
+	Late
+	// Leaving nodes are shutting down. They stay members only while they have the last replica of some shard.
+	Leaving
+)
+
+// Node is a running node, and what it last reported.
+type Node struct {
+	catalog.Member
+	State   State
+	Reports []shard.Report
+}
+
+// Facts are all that placement goes by.
+type Facts struct {
+	Roster     *catalog.Roster
+	Checkpoint *catalog.Checkpoint
+	// Nodes, in order, are all that are not known to be dead.
+	Nodes []Node
+	Now   time.Time
+	// Steady means that no replica has come or gone for as long as costs are averaged over.
+	Steady bool
+}
+
+// Next returns the roster that should follow, with the same version.
+func Next(f Facts) *catalog.Roster {
+	p := newDecision(f)
+	p.staff()
+	if !p.shortage() {
+		p.separateZones()
+		p.rebalance()
+	}
+	p.nameHolders()
+
+	next := &catalog.Roster{RosterVersion: f.Roster.RosterVersion, Absent: p.absent}
+	for _, s := range p.shards {
+		next.Shards[s.kind] = append(next.Shards[s.kind], s.Replicas)
+	}
+	for _, n := range p.nodes {
+		if n.State != Leaving || n.needed || n.id() == f.Roster.Leader {
+			next.Members = append(next.Members, n.Member)
+		}
+	}
+	next.Standbys = p.standbys()
+	return next
+}
+
+// decision is the state of one placement.
+type decision struct {
+	Facts
+	nodes   []*node
+	byID    map[commit.NodeID]*node
+	holders []*node // the query nodes that are not leaving
+	absent  []catalog.Absence
+	shards  []*placed // in the order of their signals and keys
+}
+
+type node struct {
+	Node
+	owns    []*placed
+	burden  float64
+	loading int  // replicas that it has been told to load, and does not serve yet
+	needed  bool // it is leaving, but has the last replica of some shard
+}
+
+// placed is one shard of the checkpoint.
+type placed struct {
+	catalog.Replicas
+	kind    signal.Kind
+	stuck   bool
+	reports []report
+	cost
+}
+
+// report is what a node says of a replica that covers a shard.
+type report struct {
+	shard.Report
+	from *node
+}
+
+func newDecision(f Facts) *decision {
+	p := &decision{Facts: f, byID: make(map[commit.NodeID]*node, len(f.Nodes))}
+	for _, n := range f.Nodes {
+		p.nodes = append(p.nodes, &node{Node: n})
+		p.byID[n.Member.Node] = p.nodes[len(p.nodes)-1]
+		if n.Query && n.State != Leaving {
+			p.holders = append(p.holders, p.byID[n.Member.Node])
+		}
+	}
+	for kind := range signal.Kinds {
+		p.addShards(kind)
+	}
+	p.weigh()
+	p.noteAbsences()
+	p.inherit()
+	for _, s := range p.shards {
+		s.Owners = slices.DeleteFunc(s.Owners, func(id commit.NodeID) bool { return p.byID[id] == nil && p.absence(id) < 0 })
+		p.charge(s, 1)
+		for _, id := range s.Loading {
+			if n := p.byID[id]; n != nil && !p.serves(id, s) {
+				n.loading++
+			}
+		}
+	}
+	return p
+}
+
+// addShards adds a signal's shards. The parts of one that has been split start with the replicas of the whole.
+func (p *decision) addShards(kind signal.Kind) {
+	first := len(p.shards)
+	for _, s := range p.Checkpoint.Shards[kind] {
+		was := p.Roster.Replicas(kind, s.Keys)
+		was.Keys = s.Keys
+		was.Owners = slices.Clone(was.Owners)
+		p.shards = append(p.shards, &placed{Replicas: was, kind: kind, stuck: p.Checkpoint.Epoch >= s.Watermark+stuckAfter})
+	}
+	cuts := p.Checkpoint.Cuts(kind)
+	for _, n := range p.nodes {
+		for _, r := range n.Reports {
+			if r.Kind != kind {
+				continue
+			}
+			for _, s := range p.shards[first+cuts.Piece(r.Keys.Lo) : first+cuts.Piece(r.Keys.Hi)+1] {
+				if r.Keys.Covers(s.Keys) {
+					s.reports = append(s.reports, report{r, n})
+				}
+			}
+		}
+	}
+}
+
+// serves reports whether a node can answer for a shard at once. One that is late is as it was.
+func (p *decision) serves(id commit.NodeID, s *placed) bool {
+	n := p.byID[id]
+	if n != nil && n.State == Late {
+		return slices.Contains(s.Serving, id)
+	}
+	return slices.ContainsFunc(s.reports, func(r report) bool { return r.from == n && r.State != shard.Loading })
+}
+
+func (p *decision) served(s *placed) bool {
+	return slices.ContainsFunc(slices.Concat(s.Owners, s.Serving, s.Loading), func(id commit.NodeID) bool { return p.serves(id, s) })
+}
+
+// shortage reports whether an owner is missing or a shard is not served. Then some costs are
+// unknown or inflated, and splitting or moving shards would only add to what the nodes have to load.
+func (p *decision) shortage() bool {
+	missing := func(id commit.NodeID) bool {
+		n := p.byID[id]
+		return n == nil || n.State == Late || n.State == Leaving
+	}
+	return slices.ContainsFunc(p.shards, func(s *placed) bool {
+		return slices.ContainsFunc(s.Owners, missing) || !s.stuck && !p.served(s)
+	})
+}
+
+// heaviestFirst returns the shards in the order in which they are best shared out.
+func heaviestFirst(shards []*placed) []*placed {
+	return slices.SortedStableFunc(slices.Values(shards), func(a, b *placed) int { return cmp.Compare(b.weight(0), a.weight(0)) })
+}
+
+// ByAffinity orders nodes in a way that depends on the keys, and that changes little as nodes come and go.
+func ByAffinity(r keys.Range) func(a, b commit.NodeID) int {
+	score := func(n commit.NodeID) uint64 {
+		return xxh3.HashSeed(binary.LittleEndian.AppendUint64(nil, r.Lo), uint64(n))
+	}
+	return func(a, b commit.NodeID) int { return cmp.Compare(score(a), score(b)) }
+}

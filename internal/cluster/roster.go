@@ -1,0 +1,223 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/cluster/placement"
+	"pail/internal/compact"
+	"pail/internal/health"
+	"pail/internal/signal"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// rosterLimit keeps a store that refuses the roster from being asked again and again by every node.
+var rosterLimit = bucket.Limit{Timeout: takeOverAfter, Failures: 2}
+
+// keepRoster is all that the bucket has to do with the roster. The leader stores it there, and so finds
+// its rivals. A node that has lost the leader reads it there, and may claim it. Nothing else waits for this.
+func (c *Cluster) keepRoster(ctx context.Context) {
+	ctx = bucket.WithLimit(ctx, rosterLimit)
+	k := rosterKeeper{Cluster: c, read: time.Now()}
+	for ctx.Err() == nil {
+		judged := c.Health.Changed()
+		changed := c.Catalog.Changed()
+		var err error
+		switch {
+		case c.Leads():
+			err = k.store(ctx)
+		case k.searchIsDue():
+			err = k.search(ctx)
+		}
+		if err != nil && !errors.Is(err, bucket.ErrConflict) && ctx.Err() == nil {
+			c.Log.Warn("cannot use the roster in the bucket", "err", err)
+			round.Sleep(ctx, compact.CheckpointInterval)
+		}
+		waitForEither(ctx, judged, changed, heartbeatEvery)
+	}
+}
+
+type rosterKeeper struct {
+	*Cluster
+	stored catalog.StoredRoster
+	read   time.Time
+	// failures counts the searches in a row that the bucket has failed.
+	failures int
+}
+
+func (k *rosterKeeper) reread(ctx context.Context) (err error) {
+	k.read = time.Now()
+	k.stored, err = k.Catalog.ReadRoster(ctx, k.stored)
+	return err
+}
+
+// store makes the leader's roster the stored one, or gives way to a later one. It does not
+// give way to a rival with fewer followers, which can only be one that is cut off.
+func (k *rosterKeeper) store(ctx context.Context) error {
+	current := k.stored.Roster != nil && k.stored.RosterVersion == k.Catalog.Roster().RosterVersion
+	if !k.rivalSeen.Swap(false) && current && time.Since(k.read) < 2*takeOverAfter {
+		return nil
+	}
+	if err := k.reread(ctx); err != nil {
+		return err
+	}
+	own := k.Catalog.Roster()
+	if own.Leader == k.Self.Node && k.stored.After(own.RosterVersion) {
+		if k.draining.Load() || !k.followers.outnumber(k.stored.Roster, k.Self.Node) {
+			k.Catalog.Adopt(k.stored.Roster)
+			return nil
+		}
+		own = k.succeeding(own, k.stored.Term)
+		k.lead(own, "its rival has fewer followers")
+	}
+	if !own.After(k.stored.RosterVersion) {
+		return nil
+	}
+	var err error
+	k.stored, err = k.Catalog.ReplaceRoster(ctx, k.stored, own)
+	round.Sleep(ctx, revisionGap(own))
+	return err
+}
+
+func (k *rosterKeeper) searchIsDue() bool {
+	roster := k.Catalog.Roster()
+	if k.leaderIsDead(roster) && k.mayStepIn(roster) {
+		return true
+	}
+	lost := k.leaderIsDead(roster) || !k.standing.inTouch(k.Catalog.Current().Generation)
+	return lost && time.Since(k.read) > compact.CheckpointInterval
+}
+
+// search looks in the bucket for a newer leader, and makes this node the leader if there is none and it may.
+func (k *rosterKeeper) search(ctx context.Context) error {
+	round.Sleep(ctx, k.stagger())
+	if k.Leads() || !k.searchIsDue() {
+		return nil
+	}
+	err := k.claim(ctx)
+	switch {
+	case err == nil:
+		k.failures = 0
+	case !errors.Is(err, bucket.ErrConflict):
+		k.failures++
+		k.standing.waitAgain()
+	}
+	return err
+}
+
+// stagger spreads out the nodes that have no rank, so that few claim before the winner is known. It grows while
+// the bucket fails them. Query nodes go last, since an ingester has more time to lead and is less often replaced.
+func (k *rosterKeeper) stagger() time.Duration {
+	roster := k.Catalog.Roster()
+	if _, standby := k.standbysAhead(roster); standby {
+		return 0
+	}
+	spread := revisionGap(roster) << min(k.failures, 5)
+	wait := time.Duration(k.Random() % uint64(spread))
+	if k.Self.Query {
+		wait += spread
+	}
+	return wait
+}
+
+func (k *rosterKeeper) claim(ctx context.Context) error {
+	due := func() bool {
+		roster := k.Catalog.Roster()
+		return roster.Leader != k.Self.Node && k.leaderIsDead(roster) && k.mayStepIn(roster)
+	}
+	if due() && k.standing.known() {
+		if _, err := k.Catalog.Refresh(ctx); err != nil {
+			return err
+		}
+	}
+	if err := k.reread(ctx); err != nil {
+		return err
+	}
+	k.Catalog.Adopt(k.stored.Roster)
+	if !due() {
+		return nil
+	}
+	roster := k.Catalog.Roster()
+	stored, err := k.Catalog.ReplaceRoster(ctx, k.stored, k.succeeding(roster, roster.Term))
+	if errors.Is(err, bucket.ErrConflict) { // the winner may be a copy of this very request
+		err = k.reread(ctx)
+		stored = k.stored
+	}
+	if err != nil {
+		return err
+	}
+	k.stored = stored
+	if stored.Leader == k.Self.Node {
+		k.lead(stored.Roster, "nobody else writes the checkpoint")
+	}
+	k.Catalog.Adopt(stored.Roster)
+	return nil
+}
+
+// Owns reports whether this node should hold a shard. One that it has handed on counts until the new owners serve it.
+func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool { return c.Rank(kind, s) >= 0 }
+
+// Rank returns this node's place among those that hold a shard, or -1. The first flushes and merges it.
+func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
+	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
+}
+
+// lastResort returns whom to ask for some keys when none of their replicas can be reached. The leader is
+// probably about to name one, so it waits a moment for that. If the leader does not, it sees no fault, or
+// cannot be reached either. Then the answer is the query node that all would pick, which loads the keys when it is asked.
+func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range, tried func(commit.NodeID) bool) []commit.Writer {
+	for {
+		changed := c.Catalog.Changed()
+		roster := c.Catalog.Roster()
+		replicas := roster.Replicas(kind, r)
+		var named, others []commit.Writer
+		for _, m := range roster.Members {
+			switch {
+			case !m.Query || tried(m.Node) || c.Health.State(m.Node) == health.Dead:
+			case replicas.Rank(m.Node) >= 0:
+				named = append(named, m.Writer)
+			default:
+				others = append(others, m.Writer)
+			}
+		}
+		if len(named) > 0 {
+			return named
+		}
+		left := joiningFor + heartbeatEvery/2 - c.stranded.since(roster)
+		if left > 0 && round.Wait(ctx, changed, left) {
+			continue
+		}
+		if c.Self.Query && !tried(c.Self.Node) && !c.Listed() {
+			others = append(others, c.Self.Writer)
+		}
+		if len(others) == 0 || ctx.Err() != nil {
+			return nil
+		}
+		affinity := placement.ByAffinity(replicas.Keys)
+		return []commit.Writer{slices.MinFunc(others, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })}
+	}
+}
+
+// stranded remembers when a roster first left a scan without a replica, so that only the first scans wait for the next.
+type stranded struct {
+	mu     sync.Mutex
+	roster *catalog.Roster
+	first  time.Time
+}
+
+func (s *stranded) since(roster *catalog.Roster) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roster != roster {
+		s.roster = roster
+		s.first = time.Now()
+	}
+	return time.Since(s.first)
+}
