@@ -40,7 +40,7 @@ func (n *Node) takeShare(w signal.Write) error {
 		size += int64(len(c.Data))
 	}
 	bufferShort := n.roles.Writer != nil && n.roles.Writer.NearlyFull(size)
-	tailsShort := n.roles.Shards != nil && n.roles.Shards.Filling()
+	tailsShort := n.roles.Shards != nil && len(n.roles.Shards.Outrunning()) > 0
 	if (bufferShort || tailsShort) && n.shares.Heavy(tenant, size) {
 		return refusal.Busy.Errorf("this node is short of memory for new rows, and tenant %s is among those that write the most: try again", tenant)
 	}

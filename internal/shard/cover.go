@@ -6,63 +6,82 @@ import (
 	"time"
 
 	"pail/internal/base/refusal"
+	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
+var errStopped = refusal.Unavailable.Errorf("this node is stopping: try another")
+
 // cover waits until a replica has all of the snapshot, and pins its version.
 func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *refSet, error) {
-	start := time.Now()
-	for {
-		h := s.hold(req.Kind, req.Keys)
-		changed := h.changed.Next()
-		v, visible, missing, err := h.pin(req.Snapshot)
+	deadline := time.Now().Add(req.Timeout)
+	for s.life.Err() == nil {
+		r := s.hold(req.Kind, req.Keys)
+		changed := r.changed.Next()
+		v, visible, missing, err := r.pin(req.Snapshot)
 		if v != nil || err != nil {
-			return h, v, visible, err
+			return r, v, visible, err
 		}
 		if ctx.Err() != nil {
 			return nil, nil, nil, context.Cause(ctx)
-		} else if h.dropped.Load() {
+		}
+		if r.dropped() {
 			continue
 		}
-		waiting, cancel := context.WithDeadline(ctx, start.Add(req.Timeout))
-		if len(missing) > 0 {
-			err = s.await(waiting, h, missing, changed)
-		} else { // it is the checkpoint that is missing
-			_, err = s.Catalog.Refresh(waiting)
-			s.arrange()
-		}
-		cancel()
-		switch {
-		case err == nil || !refusal.Of(err).Retryable() || ctx.Err() != nil:
-		case !h.loaded.Load():
-			err = fmt.Errorf("this node is still catching up with the bucket, so try again: %w", err)
-		default:
-			h.mu.Lock()
-			err = &BehindError{h.frontier(), err.Error()}
-			h.mu.Unlock()
-		}
-		if err != nil {
+		err = s.catchUp(ctx, deadline, r, missing, changed)
+		if err != nil && (ctx.Err() != nil || !refusal.Of(err).Retryable()) {
 			return nil, nil, nil, err
 		}
+		if err != nil {
+			return nil, nil, nil, r.behind(err)
+		}
 	}
+	return nil, nil, nil, errStopped
 }
 
-// await returns when some commits have all arrived, or it is time to look again. It is
-// woken only by their lanes. If hundreds of scans went through all lanes after every
+// behind returns the error of a scan that cannot be covered in time. A read that would rather have an
+// old answer may ask again for what the replica has, but not before that has once caught up with the store.
+func (r *replica) behind(why error) error {
+	if !r.hasLoaded() {
+		return fmt.Errorf("this node is still catching up with the bucket, so try again: %w", why)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return &BehindError{Has: r.commits.frontier(), Reason: why.Error()}
+}
+
+// catchUp returns when the missing commits have all arrived, or it is time to look again.
+// If none is missing, the checkpoint is.
+//
+// It is woken only by their lanes. If hundreds of scans went through all lanes after every
 // commit, they would keep the locks and the CPU from the commits that they wait for.
-func (s *Server) await(ctx context.Context, h *replica, missing []commit.ID, changed <-chan struct{}) error {
+func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, missing []commit.ID, changed <-chan struct{}) error {
+	sched.Pause(ctx)
+	began := time.Now()
+	defer func() { sched.From(s.life).Waited("snapshot", time.Since(began)) }()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if len(missing) == 0 {
+		_, err := s.Catalog.Refresh(ctx)
+		s.arrange()
+		return err
+	}
+	if !r.hasRoom() {
+		sched.From(s.life).Refused("tail_full")
+		return errNoRoom
+	}
 	fetches := make([]*fetch, len(missing))
 	for i, id := range missing {
 		fetches[i] = s.fetch(id)
-		s.hurry(fetches[i], id, h)
+		s.hurry(fetches[i], id, r)
 	}
 	for i, id := range missing {
-		for grown := h.awaited(id); grown != nil; grown = h.awaited(id) {
+		for grown := r.awaited(id); grown != nil; grown = r.awaited(id) {
 			select {
 			case <-grown:
 			case <-fetches[i].done:
-				if h.lacks(id) {
+				if r.lacks(id) {
 					return fetches[i].err
 				}
 			case <-changed:
@@ -76,36 +95,39 @@ func (s *Server) await(ctx context.Context, h *replica, missing []commit.ID, cha
 }
 
 // awaited returns a channel that is closed when a commit's lane has grown, or nil if the commit is here.
-func (h *replica) awaited(id commit.ID) <-chan struct{} {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if l := h.lane(id.Lane); !l.has(id.Seq) {
+func (r *replica) awaited(id commit.ID) <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l := r.commits.lane(id.Lane); !l.has(id.Seq) {
 		return l.grown.Next()
 	}
 	return nil
 }
 
-// pin pins the current version if the replica covers the snapshot. Otherwise it
-// returns some of the commits that are missing.
-func (h *replica) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.lastUsed, v = time.Now(), h.current()
+// pin pins the current version if the replica covers the snapshot, and returns the
+// tail's commits that are inside it. Otherwise it returns some of the commits that are missing.
+func (r *replica) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.scanned = time.Now()
+	v = r.current()
 	if !v.cp.Inside(v.high, snapshot) {
 		return nil, nil, nil, ErrOvertaken
 	}
 	if v.low < snapshot.Floor {
 		return nil, nil, nil, nil
 	}
-	if missing = h.missing(snapshot.Frontier, 32); len(missing) > 0 {
+	missing = r.commits.missing(snapshot.Frontier, fetchesAtOnce/4)
+	if len(missing) > 0 {
 		return nil, nil, missing, nil
 	}
 	v.pins++
-	return v, h.among(func(l *heldLane) uint64 { return max(l.base, snapshot.Frontier.At(l.id).Next) }), nil, nil
+	visible = r.commits.below(func(l *lane) uint64 { return max(l.base, snapshot.Frontier.At(l.id).Next) })
+	return v, visible, nil, nil
 }
 
-func (h *replica) unpin(v *version) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+func (r *replica) unpin(v *version) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	v.pins--
 }

@@ -6,48 +6,62 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
 const (
+	// fetchesAtOnce bounds the announced commits that are on their way into the tails, and again those that fill gaps.
 	fetchesAtOnce = 128
-	// readerTimeout is how long the zone's reader may take to bring a commit. For
-	// bulkFor after a replica was far behind it has that long instead, since all are busy then.
-	readerTimeout = 600 * time.Millisecond
-	bulkFor       = 5 * time.Second
+	// announcedTimeout is how long an announced commit may take to come. After that it is a gap.
+	announcedTimeout = 5 * reviewEvery
 )
 
-// fetcher is the commits that are on their way into the tails.
-type fetcher struct {
-	mu      sync.Mutex
-	fetches map[commit.ID]*fetch
-
-	// Each fetch has a place in one of these while it runs.
-	announced, gaps chan struct{}
-	reading         *semaphore.Weighted // the bytes of segments that this node reads itself
-	fetched         prometheus.Counter
+// Source brings the rows of one commit that has been announced.
+type Source interface {
+	Fetch(ctx context.Context, want segment.Ranges) (segment.Slice, error)
+	// Shortcut is a quicker and dearer way, for rows that a scan is waiting for. It may refuse.
+	Shortcut(ctx context.Context, want segment.Ranges) (segment.Slice, error)
 }
 
-func (s *Server) initFetcher(metrics promauto.Factory) {
-	s.fetcher = fetcher{
-		fetches:   map[commit.ID]*fetch{},
-		announced: make(chan struct{}, maxAnnounced),
-		gaps:      make(chan struct{}, fetchesAtOnce),
-		reading:   semaphore.NewWeighted(s.readingBytes()),
-		fetched: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "pail_tail_commits_fetched_total", Help: "Commits that a tail lacked, and fetched without having been told of them by their flusher.",
-		}),
-	}
+// fetcher is the commits that are on their way into the tails. Each is fetched once, for all the replicas that lack it.
+type fetcher struct {
+	mu        sync.Mutex
+	fetches   map[commit.ID]*fetch
+	announced int // how many of them
+
+	// The fetches that fill gaps share windowBytes. Each is taken to be as large as recent ones were.
+	window      *semaphore.Weighted
+	windowBytes int64
+	recentBytes atomic.Int64
+	filled      prometheus.Counter
+}
+
+func (f *fetcher) init(tailBytes int64, metrics promauto.Factory) {
+	f.fetches = map[commit.ID]*fetch{}
+	f.windowBytes = max(tailBytes/8, 16<<20)
+	f.window = semaphore.NewWeighted(f.windowBytes)
+	f.recentBytes.Store(1 << 20)
+	f.filled = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "pail_tail_commits_fetched_total", Help: "Commits that a tail lacked, and fetched without having been told of them by their flusher.",
+	})
+}
+
+// note takes the size of a commit that has come. The estimate rises at once, and falls slowly.
+func (f *fetcher) note(rows segment.Slice) {
+	f.filled.Inc()
+	f.recentBytes.Store(max(int64(rows.EncodedSize()), f.recentBytes.Load()/8*7))
 }
 
 // fetch is the reading of one commit.
@@ -58,85 +72,171 @@ type fetch struct {
 	err     error
 }
 
-// start runs a fetch. s.fetcher.mu must be held.
-func (s *Server) start(id commit.ID, source Source, run func() error) *fetch {
-	f := &fetch{source: source, done: make(chan struct{})}
-	s.fetcher.fetches[id] = f
-	round.Go(run, func(err error) {
-		f.err = err
-		s.fetcher.mu.Lock()
-		delete(s.fetcher.fetches, id)
-		s.fetcher.mu.Unlock()
-		close(f.done)
-	})
-	return f
+func (f *fetch) wait(ctx context.Context) error {
+	select {
+	case <-f.done:
+		return f.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
-// fetch starts to read a commit that has happened for the replicas that lack it, unless that has begun.
-func (s *Server) fetch(id commit.ID) *fetch {
+// start runs a fetch. f.mu must be held.
+func (f *fetcher) start(id commit.ID, source Source, run func() error) *fetch {
+	started := &fetch{source: source, done: make(chan struct{})}
+	f.fetches[id] = started
+	round.Go(run, func(err error) {
+		started.err = err
+		f.mu.Lock()
+		delete(f.fetches, id)
+		if source != nil {
+			f.announced--
+		}
+		f.mu.Unlock()
+		close(started.done)
+	})
+	return started
+}
+
+// Announced starts to fetch a commit, and returns a channel that is closed when that has
+// ended. It returns nil if the node is too far behind to begin, and the commit becomes a gap.
+//
+// The commit need not have happened yet. Its slot can only ever hold this record
+// or a fence, and no snapshot holds a slot that a fence won, so rows that are
+// fetched in vain are seen by no scan.
+func (s *Server) Announced(id commit.ID, from Source) <-chan struct{} {
 	s.fetcher.mu.Lock()
 	defer s.fetcher.mu.Unlock()
 	if f := s.fetcher.fetches[id]; f != nil {
-		return f
+		return f.done
 	}
-	return s.start(id, nil, func() error {
-		s.fetcher.gaps <- struct{}{}
-		defer func() { <-s.fetcher.gaps }()
-		return s.readKnown(bucket.WithLimit(s.life, bucket.JobLimit), id)
+	if s.fetcher.announced == fetchesAtOnce {
+		return nil
+	}
+	s.fetcher.announced++
+	return s.fetcher.start(id, from, func() error {
+		s.takeAnnounced(id, s.wanting(id), from.Fetch)
+		return nil
+	}).done
+}
+
+// hurry takes the shortcut, once, for a replica whose scan waits for an announced commit.
+func (s *Server) hurry(f *fetch, id commit.ID, r *replica) {
+	s.fetcher.mu.Lock()
+	defer s.fetcher.mu.Unlock()
+	if f.source == nil || slices.Contains(f.hurried, r) {
+		return
+	}
+	f.hurried = append(f.hurried, r)
+	var want segment.Ranges
+	want[r.kind] = []keys.Range{r.keys}
+	round.Go(func() error {
+		s.takeAnnounced(id, want, f.source.Shortcut)
+		return nil
+	}, func(error) {})
+}
+
+// takeAnnounced gives the replicas of some keys what a source brings. A failure is
+// no news: if the commit has happened, it is fetched again as a gap.
+func (s *Server) takeAnnounced(id commit.ID, want segment.Ranges, bring func(context.Context, segment.Ranges) (segment.Slice, error)) {
+	if want.Empty() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(s.life, announcedTimeout)
+	defer cancel()
+	rows, err := bring(ctx, want)
+	if err != nil {
+		return
+	}
+	for _, r := range s.all() {
+		if want.Covers(r.kind, r.keys) && r.hasRoom() {
+			_ = r.add(sched.Fresh, id, rows[r.kind])
+		}
+	}
+}
+
+// wanting returns the keys of the replicas that lack a commit, and have room for it.
+func (s *Server) wanting(id commit.ID) (want segment.Ranges) {
+	for _, r := range s.all() {
+		if r.lacks(id) && r.hasRoom() {
+			want[r.kind] = append(want[r.kind], r.keys)
+		}
+	}
+	return want
+}
+
+// fetch starts to fill a gap with a commit that has happened, unless that is on its way.
+func (s *Server) fetch(id commit.ID) *fetch {
+	f := &s.fetcher
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if running := f.fetches[id]; running != nil {
+		return running
+	}
+	return f.start(id, nil, func() error {
+		bytes := min(max(f.recentBytes.Load(), f.windowBytes/fetchesAtOnce), f.windowBytes)
+		if err := f.window.Acquire(s.life, bytes); err != nil {
+			return err
+		}
+		defer f.window.Release(bytes)
+		return s.fillGap(bucket.WithLimit(s.life, bucket.JobLimit), id)
 	})
 }
 
-// readKnown reads a commit that is known to have happened, so that if it is not
-// there, it was swept or the store is damaged.
-func (s *Server) readKnown(ctx context.Context, id commit.ID) error {
+// fillGap gets a commit through the zone's readers, or else from the bucket.
+func (s *Server) fillGap(ctx context.Context, id commit.ID) error {
 	want := s.wanting(id)
-	if want.Empty() {
-		if s.ranges(func(h *replica) bool { return h.lacks(id) }).Empty() {
-			return nil
-		}
-		return errNoRoom
-	}
-	if s.fromReader(ctx, id, want) {
+	if want.Empty() || s.fromReader(ctx, id, want) {
 		return nil
 	}
-	rec, gone := s.readRecord(ctx, id)
-	if gone == nil {
-		gone = s.readSegments(ctx, rec)
+	rec, err := s.readRecord(ctx, id)
+	if err != nil {
+		return s.explain(ctx, id, err)
 	}
-	if !errors.Is(gone, bucket.ErrNotFound) {
-		return gone
-	}
-	cp, err := s.Catalog.Refresh(ctx)
+	rows, holes, err := segment.Salvage(ctx, s.Client, rec, want)
 	if err != nil {
 		return err
 	}
-	if !cp.Compacted(id) {
-		return refusal.Damaged.Errorf("commit %s is not compacted, yet its record is missing (%v): run pail fsck, and then pail repair", id, gone)
+	if slices.ContainsFunc(holes, func(h segment.Hole) bool { return h.Flaw.Why == segment.Missing }) {
+		if swept, err := s.swept(ctx, id); swept || err != nil {
+			return err
+		}
 	}
-	s.rearrange()
-	return nil
+	s.fetcher.note(rows)
+	return s.deliver(want, func(r *replica, p sched.Priority) error { return s.salvage(r, p, rec, rows[r.kind], holes) })
 }
 
-func (s *Server) wanting(id commit.ID) segment.Ranges {
-	return s.ranges(func(h *replica) bool { return h.lacks(id) && s.hasRoom(h, id) })
-}
-
-// fromReader reports whether the zone's reader has brought a commit.
+// fromReader reports whether the zone's readers have brought a commit that the tails could take.
 func (s *Server) fromReader(ctx context.Context, id commit.ID, want segment.Ranges) bool {
-	if s.Fetch == nil || want.Empty() {
+	if s.Fetch == nil {
 		return false
 	}
-	timeout := readerTimeout
-	if s.Loading() {
-		timeout = bulkFor
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	slice, err := s.Fetch(ctx, id, want)
+	rows, err := s.Fetch(ctx, id, want)
 	if err != nil {
 		return false
 	}
-	return s.addFetched(id, want, func(h *replica) error { return h.add(id, slice[h.kind], &s.used) }) == nil
+	s.fetcher.note(rows)
+	return s.deliver(want, func(r *replica, p sched.Priority) error { return r.add(p, id, rows[r.kind]) }) == nil
+}
+
+// deliver calls add for the replicas that a gap was fetched for. Reads are waiting for the
+// gap of a replica that has loaded. One that has not must leave the cores to those that have.
+func (s *Server) deliver(want segment.Ranges, add func(*replica, sched.Priority) error) (err error) {
+	for _, r := range s.all() {
+		if !want.Covers(r.kind, r.keys) {
+			continue
+		}
+		p := sched.KeepUp
+		if r.hasLoaded() {
+			p = sched.Fresh
+		}
+		r.queue.take()
+		if r.hasRoom() {
+			err = errors.Join(err, round.Try(func() error { return add(r, p) }))
+		}
+		r.queue.release()
+	}
+	return err
 }
 
 // readRecord reads a slot. A fence is like an empty slot, since only
@@ -149,46 +249,23 @@ func (s *Server) readRecord(ctx context.Context, id commit.ID) (commit.Record, e
 	return rec, err
 }
 
-// readingBytes bounds the segments that are on their way into the tails.
-func (s *Server) readingBytes() int64 { return max(s.TailBytes/8, 16<<20) }
-
-// readSegments gives the replicas what a record names, with holes for what is damaged.
-func (s *Server) readSegments(ctx context.Context, rec commit.Record) error {
-	want := s.wanting(rec.ID)
-	bytes := min(segment.Size(rec, want), s.readingBytes())
-	if err := s.fetcher.reading.Acquire(ctx, bytes); err != nil {
+// explain takes the failure to read a record that is known to have been written. If it is not there, it was swept or is lost.
+func (s *Server) explain(ctx context.Context, id commit.ID, failure error) error {
+	if !errors.Is(failure, bucket.ErrNotFound) {
+		return failure
+	}
+	if swept, err := s.swept(ctx, id); swept || err != nil {
 		return err
 	}
-	defer s.fetcher.reading.Release(bytes)
-	slice, holes, err := segment.Salvage(ctx, s.Client, rec, want)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(holes, func(h segment.Hole) bool { return h.Flaw.Why == segment.Missing }) {
-		cp, err := s.Catalog.Refresh(ctx)
-		if err != nil {
-			return err
-		}
-		if cp.Compacted(rec.ID) {
-			return fmt.Errorf("the segment of %s is swept: %w", rec.ID, bucket.ErrNotFound)
-		}
-	}
-	return s.addFetched(rec.ID, want, func(h *replica) error { return s.salvage(h, rec, slice[h.kind], holes) })
+	return refusal.Damaged.Errorf("commit %s is not compacted, yet its record is missing (%v): run pail fsck, and then pail repair", id, failure)
 }
 
-// addFetched calls add for the replicas that a commit was fetched for. Such commits come by
-// the hundred, and queue apart so that an announced commit waits for only one.
-func (s *Server) addFetched(id commit.ID, want segment.Ranges, add func(*replica) error) (err error) {
-	s.fetcher.fetched.Inc()
-	for _, h := range s.all() {
-		if !want.Covers(h.kind, h.keys) {
-			continue
-		}
-		h.fetched.Lock()
-		if !h.dropped.Load() && s.hasRoom(h, id) {
-			err = errors.Join(err, round.Try(func() error { return add(h) }))
-		}
-		h.fetched.Unlock()
+// swept reports whether a commit whose objects are missing is in blocks. If so, no replica lacks it any more.
+func (s *Server) swept(ctx context.Context, id commit.ID) (bool, error) {
+	cp, err := s.Catalog.Refresh(ctx)
+	if err != nil || !cp.Compacted(id) {
+		return false, err
 	}
-	return err
+	s.restartBehind()
+	return true, nil
 }

@@ -5,154 +5,208 @@ import (
 	"slices"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
-	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-// Finished passes to write the chunks of some whole epochs after from, in parts of about
-// maxBytes. It returns the last of those epochs, and holes for the rows that cannot be read.
-// It takes epochs while they fit in one part. If none is ready, it returns from.
-//
-// The chunks come from the tail. If that has no room for the next epoch, they come from
-// the bucket a part at a time. So neither an epoch nor a backlog has to fit in memory.
-func (s *Server) Finished(ctx context.Context, kind signal.Kind, r keys.Range, from uint64, maxBytes int64, write func([]signal.Chunk) error) (to uint64, holes segment.Holes, err error) {
-	h := s.find(kind, r)
-	if h == nil {
-		return from, nil, nil
-	}
-	h.mu.Lock()
-	v := h.current()
-	through := h.heldThrough()
-	h.mu.Unlock()
-	_, watermark := v.cp.Watermarks(kind, r)
-	out := &parts{kind: kind, keys: r, maxBytes: maxBytes, write: write}
-	switch {
-	case from < watermark:
-		return from, nil, nil
-	case from < through:
-		to, err = out.fromTail(h, from)
-	case s.full(h):
-		to, err = s.fromBucket(ctx, v.cp, from, out)
-	default:
-		return from, nil, nil
-	}
-	if err == nil {
-		err = out.end()
-	}
-	return to, out.holes, err
+const (
+	// flushCost is about how much memory a flush needs for each byte of its chunks.
+	flushCost = 8
+	// maxPoisoned is how many chunks one flush may leave out because they make it panic. If more do, the bug is not about them.
+	maxPoisoned = 8
+)
+
+// held is one commit's chunks for some keys of one signal.
+type held struct {
+	id     commit.ID
+	chunks []signal.Chunk
+	holes  segment.Holes
 }
 
-// parts divides the chunks of a flush.
-type parts struct {
+// held returns those of some commits that are in the tail, and the ids of the rest.
+func (r *replica) held(ids []commit.ID) (found []held, rest []commit.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		chunks, ok := r.commits.chunks(id)
+		if !ok {
+			rest = append(rest, id)
+			continue
+		}
+		c := held{id: id, chunks: chunks}
+		if i := r.holes.Find(id, r.kind); i >= 0 {
+			c.holes = r.holes[i : i+1]
+		}
+		found = append(found, c)
+	}
+	return found, rest
+}
+
+// intact returns the tail's commits that have no hole, in the order in which they came.
+func (r *replica) intact() []held {
+	r.mu.Lock()
+	var ids []commit.ID
+	for _, at := range r.commits.refs {
+		ids = append(ids, commit.ID{Lane: r.commits.slots[at.slot].id, Seq: at.seq})
+	}
+	r.mu.Unlock()
+	found, _ := r.held(ids)
+	return slices.DeleteFunc(found, func(c held) bool { return len(c.holes) > 0 })
+}
+
+// Finished passes to write the chunks of some whole epochs after from, in parts of about
+// maxBytes. It returns the last of those epochs, and holes for the rows that cannot be written.
+// It takes epochs while they fit in one part. If none is ready, it returns from.
+//
+// An epoch is ready when the tail has it. But a tail that is full, or that the flush has already passed,
+// is not waited for: what it lacks is read from the bucket. So neither an epoch nor a backlog has to fit in memory.
+func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range, from uint64, maxBytes int64,
+	write func(context.Context, []signal.Chunk) error,
+) (to uint64, holes segment.Holes, err error) {
+	r := s.find(kind, span)
+	cp := s.Catalog.Current()
+	_, watermark := cp.Watermarks(kind, span)
+	if r == nil || from < watermark {
+		return from, nil, nil
+	}
+	fromBucket := !r.hasRoom() || len(r.missing(cp.Frontier(from), 1)) > 0
+	bytes := maxBytes
+	if !fromBucket {
+		bytes = min(r.bytes.Load(), maxBytes)
+	}
+	ctx, task := sched.Start(ctx, sched.KeepUp, "")
+	defer task.End()
+	task.Meter(&r.choreCPU)
+	if err := task.Reserve(ctx, flushCost*bytes); err != nil {
+		return from, nil, err
+	}
+
+	out := &flush{Server: s, kind: kind, keys: span, maxBytes: maxBytes, write: write}
+	var last int64 // the bytes of the last epoch, which the next is taken to have too
+	for to = from; to < cp.Epoch && out.total+last <= maxBytes; to++ {
+		found, lacking := r.held(slices.Collect(cp.Frontier(to + 1).Since(cp.Frontier(to))))
+		if len(lacking) > 0 && !fromBucket {
+			break
+		}
+		before := out.total
+		if err := out.add(ctx, found); err != nil {
+			return from, nil, err
+		}
+		if err := out.read(ctx, lacking); err != nil {
+			return from, nil, err
+		}
+		last = out.total - before
+	}
+	if err := out.endPart(ctx); err != nil {
+		return from, nil, err
+	}
+	return to, out.holes, nil
+}
+
+// flush divides the chunks of one proposal into parts.
+type flush struct {
+	*Server
 	kind     signal.Kind
 	keys     keys.Range
 	maxBytes int64
-	write    func([]signal.Chunk) error
+	write    func(context.Context, []signal.Chunk) error
 
 	chunks       []signal.Chunk
+	commits      []commit.ID // of each of the chunks
 	bytes, total int64
 	holes        segment.Holes
+	poisoned     int
 }
 
-func (p *parts) add(held Held) error {
-	p.holes = append(p.holes, held.Holes.Within(p.kind, p.keys)...)
-	for _, c := range held.Chunks {
-		size := int64(len(c.Data)) + commitOverhead
-		if p.bytes+size > p.maxBytes {
-			if err := p.end(); err != nil {
-				return err
+func (f *flush) add(ctx context.Context, commits []held) error {
+	for _, c := range commits {
+		f.holes = append(f.holes, c.holes.Within(f.kind, f.keys)...)
+		for _, chunk := range within(c.chunks, f.keys) {
+			size := int64(len(chunk.Data)) + overhead
+			if f.bytes+size > f.maxBytes {
+				if err := f.endPart(ctx); err != nil {
+					return err
+				}
 			}
+			f.chunks = append(f.chunks, chunk)
+			f.commits = append(f.commits, c.id)
+			f.bytes += size
+			f.total += size
 		}
-		p.chunks = append(p.chunks, c)
-		p.bytes += size
-		p.total += size
 	}
 	return nil
 }
 
-// end writes the part that has been gathered.
-func (p *parts) end() error {
-	chunks := p.chunks
-	p.chunks = nil
-	p.bytes = 0
-	if len(chunks) == 0 {
-		return nil
-	}
-	return p.write(chunks)
-}
-
-func (p *parts) fromTail(h *replica, from uint64) (to uint64, err error) {
-	to, commits := h.finished(p.keys, from, p.maxBytes)
-	for _, held := range commits {
-		if err := p.add(held); err != nil {
-			return from, err
-		}
-	}
-	return to, nil
-}
-
-// finished returns the commits of as many whole epochs after from as fit in maxBytes, and at least of one.
-func (h *replica) finished(r keys.Range, from uint64, maxBytes int64) (to uint64, commits []Held) {
-	h.mu.Lock()
-	v := h.current()
-	through := h.heldThrough()
-	v.pins++ // so that nothing is trimmed meanwhile
-	h.mu.Unlock()
-	defer h.unpin(v)
-	if from < v.low || from >= through {
-		return from, nil
-	}
-	for to = through; ; to = from + (to-from)/2 {
-		commits = h.between(v.cp.Frontier(from), v.cp.Frontier(to), r)
-		var bytes int64
-		for _, held := range commits {
-			bytes += sizeOf(held.Chunks) - commitOverhead
-		}
-		if to == from+1 || bytes <= maxBytes {
-			return to, commits
-		}
-	}
-}
-
-// fromBucket reads epochs until they fill half a part, so that the last one seldom spills into another.
-func (s *Server) fromBucket(ctx context.Context, cp *catalog.Checkpoint, from uint64, out *parts) (to uint64, err error) {
-	for to = from; to < min(cp.Epoch, from+lookAhead) && out.total <= out.maxBytes/2; to++ {
-		ids := slices.Collect(cp.Frontier(to + 1).Since(cp.Frontier(to)))
-		for some := range slices.Chunk(ids, fetchesAtOnce) {
-			if err := s.readInto(ctx, some, out); err != nil {
-				return from, err
-			}
-		}
-	}
-	return to, nil
-}
-
-// readInto reads some commits, as many at once as fit in a part. What is swept
+// read adds commits from the bucket, as many at once as fit in a part. What is swept
 // meanwhile may look like a hole, but then the flush no longer starts at the watermark.
-func (s *Server) readInto(ctx context.Context, ids []commit.ID, out *parts) error {
+func (f *flush) read(ctx context.Context, ids []commit.ID) error {
 	var want segment.Ranges
-	want[out.kind] = []keys.Range{out.keys}
-	records, err := round.Map(ctx, ids, s.readRecord)
-	for err == nil && len(records) > 0 {
-		n := 0
-		for bytes := int64(0); n < len(records) && bytes <= out.maxBytes; n++ {
-			bytes += segment.Size(records[n], want)
-		}
-		var commits []Held
-		commits, err = round.Map(ctx, records[:n], func(ctx context.Context, rec commit.Record) (Held, error) {
-			slice, holes, err := segment.Salvage(ctx, s.Client, rec, want)
-			return Held{rec.ID, slice[out.kind], holes}, err
-		})
-		for i := 0; err == nil && i < n; i++ {
-			err = out.add(commits[i])
-		}
-		records = records[n:]
+	want[f.kind] = []keys.Range{f.keys}
+	salvage := func(ctx context.Context, rec commit.Record) (held, error) {
+		rows, holes, err := segment.Salvage(ctx, f.Client, rec, want)
+		return held{rec.ID, rows[f.kind], holes}, err
 	}
+	for some := range slices.Chunk(ids, fetchesAtOnce) {
+		records, err := round.Map(ctx, some, f.readRecord)
+		if err != nil {
+			return err
+		}
+		for len(records) > 0 {
+			n := 0
+			for bytes := int64(0); n < len(records) && bytes <= f.maxBytes; n++ {
+				bytes += segment.Size(records[n], want)
+			}
+			commits, err := round.Map(ctx, records[:n], salvage)
+			if err != nil {
+				return err
+			}
+			if err := f.add(ctx, commits); err != nil {
+				return err
+			}
+			records = records[n:]
+		}
+	}
+	return nil
+}
+
+// endPart writes the chunks that have been gathered.
+func (f *flush) endPart(ctx context.Context) error {
+	err := f.writeAround(ctx, f.chunks, f.commits)
+	f.chunks = nil
+	f.commits = nil
+	f.bytes = 0
 	return err
 }
 
-// Short reports whether the tails are running out of memory, so that flushes should not wait.
-func (s *Server) Short() bool { return s.used.Load() > s.TailBytes/4*3 }
+// writeAround writes chunks. If that panics it writes each half, and so on. A chunk that panics
+// by itself becomes a hole, which holds up no other rows and is mended once the bug is.
+func (f *flush) writeAround(ctx context.Context, chunks []signal.Chunk, commits []commit.ID) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	if err := sched.Yield(ctx); err != nil {
+		return err
+	}
+	failure := f.write(ctx, slices.Clone(chunks)) // which may sort them
+	if refusal.Of(failure) != refusal.Bug || f.poisoned == maxPoisoned {
+		return failure
+	}
+	if half := len(chunks) / 2; half > 0 {
+		if err := f.writeAround(ctx, chunks[:half], commits[:half]); err != nil {
+			return err
+		}
+		return f.writeAround(ctx, chunks[half:], commits[half:])
+	}
+	rec, err := f.readRecord(ctx, commits[0])
+	if err != nil {
+		return err
+	}
+	f.poisoned++
+	f.holes = append(f.holes, segment.Holes{segment.HoleFor(rec, f.kind, chunks, failure)}.Within(f.kind, f.keys)...)
+	f.Log.Error("a chunk cannot be flushed, and the queries that need it will fail", "signal", f.kind, "commit", rec.ID, "err", failure)
+	return nil
+}

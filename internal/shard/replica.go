@@ -1,177 +1,227 @@
 package shard
 
 import (
+	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-// commitOverhead stands for what is kept about a commit beside its chunks.
-const commitOverhead = 100
+// State says what a replica is good for. In every state it answers the scans whose snapshots it can cover.
+type State uint8
+
+// The states. Server.follow alone moves a replica between them.
+const (
+	// Loading replicas are slow to answer. They lack commits, or have yet to warm their cache.
+	Loading State = iota
+	// Serving replicas follow the commits as they come.
+	Serving
+	// Draining replicas do too, but this node does not own them. They are dropped once no scans come.
+	Draining
+)
+
+func (s State) String() string { return [...]string{"loading", "serving", "draining"}[s] }
 
 // replica is this node's copy of one range of one signal: a checkpoint's blocks,
 // and a tail with the commits after that checkpoint's watermark.
 //
-// The tail has been given every commit between the watermark at which the
-// replica was made and the present one. A replica that compaction has passed
-// cannot keep that promise, and is replaced instead.
+// Three goroutines look after it until it is dropped. Server.follow fetches the
+// commits that it lacks, Server.warm loads its cache, and Server.tidy frees its memory.
 type replica struct {
-	kind    signal.Kind
-	keys    keys.Range
-	tail    signal.Tail
-	changed round.Broadcast // when it gets a new version, or is dropped
+	kind   signal.Kind
+	keys   keys.Range
+	tail   signal.Tail
+	memory *memory
 
-	chunkBytes atomic.Int64
-	bytes      atomic.Int64 // of the chunks and the tail, as last counted
-	loaded     atomic.Bool  // it has once held all that the node knew of
-	caughtUp   atomic.Bool  // and is still following
-	warm       atomic.Bool
-	dropped    atomic.Bool
-	owned      atomic.Bool // at some time, and not only made for a scan
-	stop       func()      // ends the warming
+	life context.Context // ends when it is dropped
+	stop context.CancelFunc
 
-	bug atomic.Pointer[error] // that broke the tail
+	state   atomic.Uint32
+	loaded  chan struct{} // closed once the tail has first caught up with the store
+	warmed  chan struct{} // closed once the cache is loaded, or given up
+	lagging alarm         // wakes follow
+	untidy  alarm         // wakes tidy
+	changed round.Broadcast
+	bug     atomic.Pointer[error] // that broke the tail
 
-	adding  sync.Mutex // held across Tail.Add, and while the watermark moves
-	fetched sync.Mutex // taken before adding
+	adding lock // held across Tail.Add
+	queue  lock // taken before adding by the commits that fill gaps, so that a new commit waits for one of them at most
+
+	cpu, choreCPU atomic.Int64 // in nanoseconds
+	bytes         atomic.Int64 // of the chunks and the tail, as last counted
 
 	mu        sync.Mutex
-	versions  []*version // oldest first: the oldest is trimmed to, the newest is current
-	lanes     map[commit.LaneID]*heldLane
-	slots     []*heldLane // by heldLane.slot; nil where free
-	refs      []heldRef   // by Ref, less firstRef; only ever appended to or cut at the front
-	firstRef  signal.Ref
+	versions  []*version // oldest first: the tail is trimmed to the oldest, and the newest is current
+	commits   commits
 	holes     segment.Holes // of the tail's commits; replaced, never changed
-	through   uint64        // an epoch of which nothing is missing
-	forgot    uint64        // the generation whose retired lanes were last forgotten
-	lastUsed  time.Time
-	overtaken time.Time // since when it has lacked compacted commits
-	lastLoad  Report
+	unflushed int64         // the bytes of the chunks, as last counted
+	scanned   time.Time
+	usage     usage
 }
 
-type heldLane struct {
-	id   commit.LaneID
-	slot int
-	// Commits below base are in blocks; those below next are in blocks or in the tail.
-	base, next uint64
-	chunks     map[uint64][]signal.Chunk // of each commit in the tail, by seq
-	refs       int
-	grown      round.Broadcast
-}
-
-// lane returns the state of a lane, or nil if it has none and is retired.
-func (h *replica) lane(id commit.LaneID) *heldLane {
-	l := h.lanes[id]
-	if l != nil || h.current().cp.Retired(id) {
-		return l
+func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.Range) *replica {
+	r := &replica{
+		kind: kind, keys: span, memory: &s.memory,
+		loaded: make(chan struct{}), warmed: make(chan struct{}),
+		lagging: make(alarm, 1), untidy: make(alarm, 1), adding: make(lock, 1), queue: make(lock, 1),
+		usage: usage{born: time.Now(), sampled: time.Now()},
 	}
-	l = &heldLane{id: id, slot: slices.Index(h.slots, nil), chunks: map[uint64][]signal.Chunk{}}
-	if l.slot < 0 {
-		l.slot, h.slots = len(h.slots), append(h.slots, nil)
-	}
-	h.lanes[id], h.slots[l.slot] = l, l
-	return l
+	r.life, r.stop = context.WithCancel(s.life)
+	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
+	r.tail = s.Signals[kind].NewTail(span, v.open(s.Blocks.Open))
+	r.begin(v)
+	return r
 }
 
-func (l *heldLane) has(seq uint64) bool {
-	if l == nil || seq < l.next {
-		return true
-	}
-	_, ok := l.chunks[seq]
-	return ok
+// State returns the replica's state.
+func (r *replica) State() State { return State(r.state.Load()) }
+
+func (r *replica) hasLoaded() bool { return isClosed(r.loaded) }
+
+func (r *replica) dropped() bool { return r.life.Err() != nil }
+
+func (r *replica) drop() {
+	r.stop()
+	r.changed.Notify()
+	r.recount()
 }
 
-func (h *replica) lacks(id commit.ID) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return !h.lane(id.Lane).has(id.Seq)
+func (r *replica) idleFor() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.scanned)
+}
+
+func (r *replica) lacks(id commit.ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.commits.lane(id.Lane).has(id.Seq)
+}
+
+// missing returns up to limit commits of f that the replica lacks.
+func (r *replica) missing(f commit.Frontier, limit int) []commit.ID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.commits.missing(f, limit)
 }
 
 // add gives the tail one commit, of which chunks must include all in its range.
-// It adds the memory that this takes to used.
-func (h *replica) add(id commit.ID, chunks []signal.Chunk, used *atomic.Int64) error {
-	own := h.own(chunks)
-	h.adding.Lock()
-	defer h.adding.Unlock()
-	h.mu.Lock()
-	l := h.lane(id.Lane)
+func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) error {
+	ctx, task := sched.Start(r.life, p, "")
+	defer task.End()
+	if r.hasLoaded() { // what loading costs says nothing of the shard
+		task.Meter(&r.cpu)
+	}
+	if sched.Yield(ctx) != nil {
+		return nil // it is dropped, and needs nothing more
+	}
+	r.adding.take()
+	defer r.adding.release()
+
+	r.mu.Lock()
+	l := r.commits.lane(id.Lane)
 	if l.has(id.Seq) {
-		h.mu.Unlock()
+		r.mu.Unlock()
 		return nil
 	}
-	ref := h.firstRef + signal.Ref(len(h.refs))
-	h.refs = append(h.refs, heldRef{l.slot, id.Seq})
-	l.refs++
-	h.mu.Unlock()
+	ref := r.commits.reserve(l)
+	r.mu.Unlock()
 
-	before := h.tail.Bytes()
+	own := within(chunks, r.keys)
+	var err error
 	if len(own) > 0 {
-		if err := h.changeTail(func() error { return h.tail.Add(ref, own) }); err != nil {
-			return commit.Damage(id.Key(), fmt.Errorf("it names unreadable %s: %w", h.kind, err))
-		}
+		err = r.changeTail(func() error { return r.tail.Add(ref, own) })
 	}
 
-	h.chunkBytes.Add(sizeOf(own))
-	grown := sizeOf(own) + max(h.tail.Bytes()-before, 0)
-	h.bytes.Add(grown)
-	used.Add(grown)
-	h.mu.Lock()
-	for l.chunks[id.Seq] = own; l.has(l.next); l.next++ {
+	r.mu.Lock()
+	r.commits.name(l, id.Seq) // even after an error, since the tail may have taken some rows
+	if err == nil {
+		r.commits.keep(l, id.Seq, own)
 	}
-	h.mu.Unlock()
-	l.grown.Notify()
+	r.mu.Unlock()
+	r.recount()
+	if err != nil {
+		return commit.Damage(id.Key(), fmt.Errorf("it names unreadable %s: %w", r.kind, err))
+	}
 	return nil
 }
 
-// own returns the chunks that have rows in the replica's range.
-func (h *replica) own(chunks []signal.Chunk) (own []signal.Chunk) {
+// within returns the chunks that may have rows of some keys.
+func within(chunks []signal.Chunk, span keys.Range) (found []signal.Chunk) {
 	for _, c := range chunks {
-		if c.Keys.Overlaps(h.keys) {
-			own = append(own, c)
+		if c.Keys.Overlaps(span) {
+			found = append(found, c)
 		}
 	}
-	return own
+	return found
 }
 
-func sizeOf(chunks []signal.Chunk) int64 {
-	size := int64(commitOverhead)
-	for _, c := range chunks {
-		size += int64(len(c.Data)) + commitOverhead
+// changeTail runs something that changes the tail.
+//
+// A change that panics may leave the tail in any state, so the tail is then broken:
+// it is changed no more, and every scan of it fails. The replica goes on collecting
+// chunks, so that they can still be flushed, and after a flush it starts again with a new tail.
+func (r *replica) changeTail(change func() error) error {
+	if r.broken() != nil {
+		return nil
 	}
-	return size
+	err := round.Try(change)
+	if refusal.Of(err) != refusal.Bug {
+		return err
+	}
+	err = fmt.Errorf("the tail of %s %s cannot be read until it is flushed: %w", r.kind, r.keys, err)
+	r.bug.Store(&err)
+	return nil
 }
 
-// missing returns up to limit commits of f that the replica lacks. h.mu must be held.
-func (h *replica) missing(f commit.Frontier, limit int) (ids []commit.ID) {
-	for _, p := range f {
-		l := h.lane(p.Lane)
-		if l == nil {
-			continue
-		}
-		for seq := l.next; seq < p.Next; seq++ {
-			if !l.has(seq) {
-				if ids = append(ids, commit.ID{Lane: p.Lane, Seq: seq}); len(ids) == limit {
-					return ids
-				}
-			}
-		}
+// broken returns why the tail cannot be trusted, or nil.
+func (r *replica) broken() error {
+	if err := r.bug.Load(); err != nil {
+		return *err
 	}
-	return ids
+	return nil
 }
 
-// frontier returns the commits that the replica has without a gap. h.mu must be held.
-func (h *replica) frontier() commit.Frontier {
-	positions := make([]commit.Position, 0, len(h.lanes))
-	for _, l := range h.lanes {
-		positions = append(positions, commit.Position{Lane: l.id, Next: l.next})
+// lock is a mutex for what may be held while waiting for a core.
+type lock chan struct{}
+
+func (l lock) take()    { l <- struct{}{} }
+func (l lock) release() { <-l }
+
+// alarm wakes one goroutine, now or when it next waits.
+type alarm chan struct{}
+
+func (a alarm) ring() {
+	select {
+	case a <- struct{}{}:
+	default:
 	}
-	return commit.NewFrontier(positions...)
+}
+
+// wait reports whether the alarm rang before ctx ended.
+func (a alarm) wait(ctx context.Context) bool {
+	select {
+	case <-a:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }

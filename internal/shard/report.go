@@ -2,14 +2,18 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/sched"
 	"pail/internal/signal"
-	"pail/internal/store/commit"
 )
 
 const (
+	// reportWindow is about how far back the averages of a report reach. It spans a few flushes.
+	reportWindow = time.Minute
 	// loadEpochs is how many of the newest epochs a load is measured over.
 	loadEpochs = 5
 	quantiles  = 32
@@ -17,32 +21,15 @@ const (
 	sampledChunks = 1024
 )
 
-// State is where a replica is in its life. It only ever moves forward.
-type State uint8
-
-// The states.
-const (
-	// Loading replicas have yet to catch up with the store. They answer a scan once they have its snapshot.
-	Loading State = iota
-	// Serving replicas have caught up, and follow the commits.
-	Serving
-	// Draining replicas are of keys that this node does not own. They follow the commits for as long as scans come.
-	Draining
-)
-
-func (s State) String() string { return [...]string{"loading", "serving", "draining"}[s] }
-
 // Report describes one replica.
 type Report struct {
 	Kind  signal.Kind
 	Keys  keys.Range
 	State State
-	// CPU is the cores that the replica's scans, commits, flushes and merges have used, on average over about a minute.
+	// CPU is the cores that the replica's scans and commits have lately used, and ChoreCPU those of its flushes and merges.
 	CPU, ChoreCPU float64
-	// Memory is the bytes of its tail and its cached rows.
+	// Memory is the bytes of its tail and its cached rows, averaged likewise.
 	Memory int64
-	// Ready means that scans need not wait for the range to load.
-	Ready bool
 	// Load is the bytes written to the range in the newest few epochs. The
 	// Quantiles, in order, are keys that each stand for an equal part of them.
 	Load      int64
@@ -51,59 +38,80 @@ type Report struct {
 
 // Part estimates the report on some of the keys.
 func (r Report) Part(part keys.Range) Report {
-	all := len(r.Quantiles)
-	r.Keys, r.Quantiles = part, slices.DeleteFunc(slices.Clone(r.Quantiles), func(key uint64) bool { return !part.Contains(key) })
-	share := float64(len(r.Quantiles)) / float64(max(all, 1))
-	r.Load = r.Load * int64(len(r.Quantiles)) / int64(max(all, 1))
-	r.CPU *= share
-	r.Memory = int64(float64(r.Memory) * share)
+	all := int64(max(len(r.Quantiles), 1))
+	r.Keys = part
+	r.Quantiles = slices.DeleteFunc(slices.Clone(r.Quantiles), func(key uint64) bool { return !part.Contains(key) })
+	inside := int64(len(r.Quantiles))
+	r.Load = r.Load * inside / all
+	r.Memory = r.Memory * inside / all
+	r.CPU *= float64(inside) / float64(all)
+	r.ChoreCPU *= float64(inside) / float64(all)
 	return r
 }
 
-// Reports describes the ranges that this node holds.
+// Reports describes this node's replicas.
 func (s *Server) Reports() (reports []Report) {
-	for _, h := range s.all() {
-		r := Report{Kind: h.kind, Keys: h.keys, Ready: h.caughtUp.Load() && h.warm.Load()}
-		r.Memory = h.bytes.Load()
-		if r.Ready {
-			r.State = Serving
-		}
-		if h.caughtUp.Load() {
-			r.Load, r.Quantiles = h.load()
-		}
-		reports = append(reports, r)
+	for _, r := range s.all() {
+		reports = append(reports, r.report())
 	}
 	return reports
 }
 
-// load measures the newest epochs, or repeats the last measure if compaction
-// has just taken some of them.
-func (h *replica) load() (bytes int64, keys []uint64) {
-	h.mu.Lock()
-	v, was := h.current(), h.lastLoad
-	h.mu.Unlock()
-	if v.cp.Epoch < v.low+loadEpochs && (v.low > 0 || v.cp.Epoch < 2) {
-		return was.Load, was.Quantiles
+// Meter counts the context's task, a merge, among the chores of the replica that has some keys.
+func (s *Server) Meter(ctx context.Context, kind signal.Kind, span keys.Range) {
+	if r := s.find(kind, keys.One(span.Lo)); r != nil {
+		sched.TaskOf(ctx).Meter(&r.choreCPU)
 	}
-	from := v.cp.Epoch - min(loadEpochs, v.cp.Epoch)
-	bytes, keys = distribution(h.chunksSince(v.cp.Frontier(from), v.cp.Frontier(v.cp.Epoch)), h.keys)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.lastLoad = Report{Load: bytes, Quantiles: keys}
-	return bytes, keys
 }
 
-// chunksSince returns the chunks that the tail has of the commits in to but not
-// in from. Its cost follows those commits, and not the length of the tail.
-func (h *replica) chunksSince(from, to commit.Frontier) (chunks []signal.Chunk) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, p := range to {
-		for l, seq := h.lanes[p.Lane], from.At(p.Lane).Next; l != nil && seq < p.Next; seq++ {
-			chunks = append(chunks, l.chunks[seq]...)
-		}
+// usage is what a replica's last report said.
+type usage struct {
+	born, sampled time.Time
+	cpu, choreCPU float64
+	memory        float64
+	epoch         uint64 // with which the load ends
+	load          int64
+	quantiles     []uint64
+}
+
+func (r *replica) report() Report {
+	r.measureLoad()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	u := &r.usage
+	if elapsed := time.Since(u.sampled); elapsed > 0 {
+		// A moving average, or the plain mean while the replica is younger than that reaches back.
+		window := float64(max(min(time.Since(u.born), reportWindow), elapsed))
+		u.cpu += (float64(r.cpu.Swap(0)) - u.cpu*float64(elapsed)) / window
+		u.choreCPU += (float64(r.choreCPU.Swap(0)) - u.choreCPU*float64(elapsed)) / window
+		u.memory += (float64(r.bytes.Load()) - u.memory) * float64(elapsed) / window
+		u.sampled = time.Now()
 	}
-	return chunks
+	return Report{
+		Kind: r.kind, Keys: r.keys, State: r.State(), CPU: u.cpu, ChoreCPU: u.choreCPU, Memory: int64(u.memory),
+		Load: u.load, Quantiles: u.quantiles,
+	}
+}
+
+// measureLoad measures the newest epochs, once for each. It keeps the last measure if the tail does not have them all.
+func (r *replica) measureLoad() {
+	r.mu.Lock()
+	v := r.current()
+	epoch := v.cp.Epoch
+	from := epoch - min(loadEpochs, epoch)
+	if epoch == r.usage.epoch || epoch < 2 || from < v.low || len(r.commits.missing(v.cp.Frontier(epoch-1), 1)) > 0 {
+		r.mu.Unlock()
+		return
+	}
+	chunks := r.commits.between(v.cp.Frontier(from), v.cp.Frontier(epoch))
+	r.mu.Unlock()
+
+	load, quantiles := distribution(chunks, r.keys)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.usage.epoch = epoch
+	r.usage.load = load
+	r.usage.quantiles = quantiles
 }
 
 // distribution takes each chunk's bytes to be spread evenly over its keys.
@@ -117,15 +125,18 @@ func distribution(chunks []signal.Chunk, r keys.Range) (bytes int64, cuts []uint
 	for i, c := range chunks {
 		own := c.Keys.Clip(r)
 		weight := float64(len(c.Data)) * (float64(own.Hi-own.Lo) + 1) / (float64(c.Keys.Hi-c.Keys.Lo) + 1)
-		if total += weight; i%(len(chunks)/sampledChunks+1) == 0 {
+		total += weight
+		if i%(len(chunks)/sampledChunks+1) == 0 {
 			key := own.Lo + (uint64(i)*0x9E3779B97F4A7C15)%max(own.Hi-own.Lo, 1)
-			points, sampled = append(points, point{key, weight}), sampled+weight
+			points = append(points, point{key, weight})
+			sampled += weight
 		}
 	}
 	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(a.key, b.key) })
 	var sum float64
 	for _, p := range points {
-		for sum += p.weight; len(cuts) < quantiles && sum > sampled*(float64(len(cuts))+0.5)/quantiles; {
+		sum += p.weight
+		for len(cuts) < quantiles && sum > sampled*(float64(len(cuts))+0.5)/quantiles {
 			cuts = append(cuts, p.key)
 		}
 	}

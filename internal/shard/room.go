@@ -1,75 +1,144 @@
 package shard
 
 import (
-	"time"
+	"context"
+	"maps"
+	"slices"
+	"sync/atomic"
 
 	"pail/internal/base/refusal"
-	"pail/internal/store/commit"
+	"pail/internal/sched"
+	"pail/internal/signal"
 )
 
-const (
-	// lookAhead is how many epochs a replica may load beyond its first gap.
-	lookAhead = 64
-	// waryFor is how long after its memory was full a node looks less far ahead.
-	waryFor = time.Minute
-	// roomFactor is how many times the free memory a replica may have.
-	roomFactor = 8
-)
+// greed is how many times its signal's free memory one replica may hold.
+const greed = 8
 
 var errNoRoom = refusal.Unavailable.Errorf("this node has no memory for more of the tail until compaction catches up: try again")
 
-// full reports whether a replica may grow no more. The larger it is, the sooner it
+// memory shares the tails' memory between the signals. As a signal's free part shrinks:
+//
+//  1. Its flushes stop waiting (Server.Short).
+//  2. The tenants that write most of it get 429 (Server.Outrunning).
+//  3. Its cached rows are dropped (memory.crowded).
+//  4. Its largest replicas take no more commits, and are flushed from the bucket (replica.hasRoom).
+//
+// The scheduler is told what the tails hold, and gives other work the rest. What
+// that work holds does not count here, since no commit may be refused for a query's sake.
+type memory struct {
+	limit      int64
+	accounts   [signal.Kinds]*sched.Account
+	used       [signal.Kinds]atomic.Int64
+	unflushed  [signal.Kinds]atomic.Int64 // the part of used that is chunks
+	outrunning atomic.Pointer[[]string]
+}
+
+func (m *memory) init(life context.Context, limit int64) {
+	m.limit = limit
+	m.outrunning.Store(new([]string))
+	for kind := range m.accounts {
+		m.accounts[kind] = sched.From(life).Account("tails")
+	}
+}
+
+func (m *memory) total() (bytes int64) {
+	for kind := range m.used {
+		bytes += m.used[kind].Load()
+	}
+	return bytes
+}
+
+// free returns how many bytes more a signal may take. It must leave each other signal what that
+// has, and room to double it: to a sixteenth of the memory at least, and to a third at most.
+func (m *memory) free(kind signal.Kind) int64 {
+	free := m.limit
+	for other := range signal.Kinds {
+		claim := m.used[other].Load()
+		if other != kind {
+			claim = max(claim, min(2*claim, m.limit/3), m.limit/16)
+		}
+		free -= claim
+	}
+	return free
+}
+
+// crowded reports whether a signal should drop cached rows, so as to keep room for commits.
+func (m *memory) crowded(kind signal.Kind) bool {
+	return m.used[kind].Load() > greed/2*m.free(kind)
+}
+
+// hasRoom reports whether a replica may grow. The larger it is, the sooner it
 // stops, so one that cannot be flushed always leaves some memory to the others.
-func (s *Server) full(h *replica) bool {
-	return h.bytes.Load() >= roomFactor*(s.TailBytes-s.used.Load())
+func (r *replica) hasRoom() bool { return r.bytes.Load() < greed*r.memory.free(r.kind) }
+
+// recount brings the books up to date with the replica's memory.
+func (r *replica) recount() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var unflushed, bytes int64
+	if !r.dropped() {
+		unflushed = r.commits.bytes
+		bytes = unflushed + r.tail.Bytes()
+	}
+	grown := bytes - r.bytes.Swap(bytes)
+	r.memory.used[r.kind].Add(grown)
+	r.memory.accounts[r.kind].Add(grown)
+	r.memory.unflushed[r.kind].Add(unflushed - r.unflushed)
+	r.unflushed = unflushed
 }
 
-// Filling reports whether the tails have taken half of their memory, and much of that for
-// rows that wait to be flushed. Cached rows alone do not count, since they can be dropped.
-func (s *Server) Filling() bool {
-	if s.used.Load() <= s.TailBytes/2 {
-		return false
-	}
-	var unflushed int64
-	for _, h := range s.all() {
-		unflushed += h.chunkBytes.Load()
-	}
-	return unflushed > s.TailBytes/4
+// Short reports whether a signal's unflushed rows have taken a quarter of their room, so that its flushes should not wait.
+func (s *Server) Short(kind signal.Kind) bool {
+	return 3*s.memory.unflushed[kind].Load() > s.memory.free(kind)
 }
 
-// hasRoom decides which commits are worth memory. A replica that is
-// far behind leaves its memory to the commits that compaction needs first.
-func (s *Server) hasRoom(h *replica, id commit.ID) bool {
-	if s.full(h) {
-		s.lastFull.Store(time.Now().UnixNano())
-		return false
+// Outrunning returns, in order, the tenants whose writes come faster than this node compacts them. It costs nothing.
+func (s *Server) Outrunning() []string { return *s.memory.outrunning.Load() }
+
+// findOutrunning looks for the signals whose backlog has taken half of the room
+// for unflushed rows, and blames the tenants that have at least half as much of it as any.
+//
+// Only finished epochs are a backlog. While no checkpoint is written nothing can be
+// flushed, however little is written, and the bucket is a safer place for rows than their senders.
+func (s *Server) findOutrunning() {
+	blamed := map[string]bool{}
+	for kind := range signal.Kinds {
+		unflushed := s.memory.unflushed[kind].Load()
+		half := (unflushed + s.memory.free(kind)) / 2
+		if unflushed <= half {
+			continue
+		}
+		backlog := s.backlog(kind)
+		var total, most int64
+		for _, bytes := range backlog {
+			total += bytes
+			most = max(most, bytes)
+		}
+		for tenant, bytes := range backlog {
+			if total > half && 2*bytes >= most {
+				blamed[tenant] = true
+			}
+		}
 	}
-	if h.caughtUp.Load() {
-		return true
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	v := h.current()
-	epoch := s.horizon(h)
-	return epoch >= v.cp.Epoch || v.cp.Frontier(epoch).Holds(id)
+	s.memory.outrunning.Store(new(slices.Sorted(maps.Keys(blamed))))
 }
 
-// horizon returns the last epoch that a replica which is behind should load. Only
-// the epochs before its first gap can be flushed. So if the backlog may not fit,
-// it loads hardly more beyond that gap than it has before it. h.mu must be held.
-func (s *Server) horizon(h *replica) uint64 {
-	v, through := h.current(), h.heldThrough()
-	if v.cp.Epoch-v.low > lookAhead || time.Since(time.Unix(0, s.lastFull.Load())) < waryFor {
-		return through + min(through-v.low+2, lookAhead)
+// backlog returns the bytes that each tenant has in a signal's tails, and that could be flushed now.
+func (s *Server) backlog(kind signal.Kind) map[string]int64 {
+	backlog := map[string]int64{}
+	for _, r := range s.all() {
+		if r.kind != kind {
+			continue
+		}
+		v := r.newest()
+		for epoch := v.low; epoch < v.cp.Epoch; epoch++ {
+			r.mu.Lock()
+			chunks := r.commits.between(v.cp.Frontier(epoch), v.cp.Frontier(epoch+1))
+			r.mu.Unlock()
+			for _, c := range chunks {
+				backlog[c.Tenant] += int64(len(c.Data)) + overhead
+			}
+		}
 	}
-	return through + lookAhead
-}
-
-// heldThrough returns the last epoch of which nothing is missing. h.mu must be held.
-func (h *replica) heldThrough() uint64 {
-	v := h.current()
-	for h.through = max(h.through, v.low); h.through < v.cp.Epoch && len(h.missing(v.cp.Frontier(h.through+1), 1)) == 0; {
-		h.through++
-	}
-	return h.through
+	return backlog
 }

@@ -65,13 +65,13 @@ func (s *Server) Scan(ctx context.Context, req Request) (reply []byte, err error
 
 func (s *Server) scan(ctx context.Context, req Request) ([]byte, error) {
 	for {
-		h, v, visible, err := s.cover(ctx, req)
+		r, v, visible, err := s.cover(ctx, req)
 		if err != nil {
 			return nil, err
 		}
-		reply, gone := s.scanPinned(ctx, req, h, v, visible)
+		reply, gone := s.scanPinned(ctx, req, r, v, visible)
 		if hole, ok := errors.AsType[holeError](gone); ok {
-			if s.mended(ctx, h) {
+			if s.mended(ctx, r) {
 				continue
 			}
 			return nil, hole.error
@@ -87,7 +87,7 @@ func (s *Server) scan(ctx context.Context, req Request) ([]byte, error) {
 		if !v.lostBlocksBy(cp) {
 			return nil, refusal.Damaged.Errorf("a live block is missing (%v): run pail fsck, and then pail repair", gone)
 		}
-		s.rearrange()
+		s.restartBehind()
 	}
 }
 
@@ -100,14 +100,15 @@ func (v *version) lostBlocksBy(cp *catalog.Checkpoint) bool {
 	return false
 }
 
-func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *version, visible *refSet) (reply []byte, err error) {
-	defer h.unpin(v)
-	if err := h.broken(); err != nil {
+func (s *Server) scanPinned(ctx context.Context, req Request, r *replica, v *version, visible *refSet) (reply []byte, err error) {
+	defer r.unpin(v)
+	if err := r.broken(); err != nil {
 		return nil, err
 	}
-	if err := h.damage(v, req); err != nil {
+	if err := r.damage(v, req); err != nil {
 		return nil, holeError{err}
 	}
+	sched.TaskOf(ctx).Meter(&r.cpu)
 	if req.Started != nil {
 		req.Started()
 	}
@@ -116,7 +117,7 @@ func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *ver
 	}
 	defer sched.Pause(ctx)
 	tenant := signal.TenantOf(req.Tenant)
-	reply, err = h.tail.Scan(ctx, signal.View{
+	reply, err = r.tail.Scan(ctx, signal.View{
 		Tenant:  req.Tenant,
 		Keys:    req.Keys,
 		Visible: visible.has,
@@ -134,7 +135,7 @@ func (s *Server) scanPinned(ctx context.Context, req Request, h *replica, v *ver
 			return found
 		},
 	}, req.Body)
-	if bug := h.broken(); bug != nil { // it broke under the scan
+	if bug := r.broken(); bug != nil { // it broke under the scan
 		return nil, bug
 	}
 	return reply, err

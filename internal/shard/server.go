@@ -1,5 +1,9 @@
-// Package shard serves ranges of keys at a snapshot. For each range it holds
-// the tail in memory, with every lane's commits, and reads blocks for the rest.
+// Package shard serves ranges of keys at a snapshot.
+//
+// A node has one replica of each shard that it owns, and makes one for any other
+// range that it is asked about. A replica is a checkpoint's blocks, and a tail in
+// memory with the commits that came after them. A scan gets exactly the rows of
+// its snapshot from the two, or an error.
 //
 // The bucket alone is enough for that. Rows that other nodes bring
 // only spare it the requests and the wait.
@@ -28,14 +32,10 @@ import (
 )
 
 const (
-	tick = 100 * time.Millisecond
-	// keepUnowned is how long a range that this node does not own outlives its last scan.
-	keepUnowned = 10 * time.Second
-	tidyEvery   = 2 * tick
-	shedEvery   = 5 * time.Second
-	longLoad    = 15 * time.Second
-	// overtakenFor is how long a replica may lack commits that are compacted. It is less than the sweeper's grace.
-	overtakenFor = 15 * time.Second
+	// reviewEvery is how often the replicas are looked over when no checkpoint comes, and how soon what failed is tried again.
+	reviewEvery = time.Second
+	// drainFor is how long a replica that this node does not own outlives its last scan.
+	drainFor = 10 * reviewEvery
 )
 
 // Config is what a Server needs.
@@ -44,9 +44,9 @@ type Config struct {
 	Catalog *catalog.Catalog
 	Signals signal.Set
 	Blocks  *block.Cache
-	// Owns reports whether this node should hold a shard.
+	// Owns reports whether this node should have a replica of a shard.
 	Owns func(signal.Kind, catalog.Shard) bool
-	// Fetch, which may be nil, has another node read a commit, as it may be doing for others too.
+	// Fetch, which may be nil, has another node read a commit, as it may be doing for others too. It bounds its own wait.
 	Fetch func(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error)
 	// TailBytes bounds the memory of all tails.
 	TailBytes  int64
@@ -54,26 +54,20 @@ type Config struct {
 	Registerer prometheus.Registerer
 }
 
-// Server holds this node's ranges.
+// Server holds this node's replicas.
 type Server struct {
 	Config
 	life    context.Context
-	fetcher fetcher
 	work    sync.WaitGroup
+	memory  memory
+	fetcher fetcher
 
 	arranging sync.Mutex // held while replicas are made, replaced or dropped
 	replicas  atomic.Pointer[[]*replica]
-	used      atomic.Int64 // by the tails
-	lastFull  atomic.Int64 // when they last had no room, in Unix nanoseconds
-	proven    atomic.Bool
-	// loadingFor is how many times in a row tidy has found some range loading.
-	loadingFor atomic.Int64
 
-	mu    sync.Mutex
-	known catalog.Snapshot
-	// heard is still to be joined to known. Joining copies every lane's position,
-	// which is too much to do for each message of each writer.
-	heard []commit.Position
+	mu     sync.Mutex
+	known  catalog.Snapshot
+	proven bool // known has all that was acknowledged before this node started
 	// The newest checkpoint may name commits that are still on their way to their owners, so known takes in the previous one.
 	newest, previous *catalog.Checkpoint
 }
@@ -82,10 +76,11 @@ type Server struct {
 func NewServer(life context.Context, cfg Config) *Server {
 	s := &Server{Config: cfg, life: life}
 	s.replicas.Store(new([]*replica))
+	s.memory.init(life, cfg.TailBytes)
 	metrics := promauto.With(cfg.Registerer)
-	s.initFetcher(metrics)
+	s.fetcher.init(cfg.TailBytes, metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_bytes", Help: "Memory held by tails and hot metrics."},
-		func() float64 { return float64(s.used.Load()) })
+		func() float64 { return float64(s.memory.total()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_block_cache_bytes", Help: "Memory held by the cache of blocks."},
 		func() float64 { return float64(s.Blocks.Bytes()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_commits_behind", Help: "Known commits that the tail furthest behind lacks, up to 10,000."},
@@ -94,87 +89,29 @@ func NewServer(life context.Context, cfg Config) *Server {
 	return s
 }
 
-// behind returns the most known commits, up to limit, that any replica lacks.
-func (s *Server) behind(limit int) (most int) {
-	known := s.Known().Frontier
-	for _, h := range s.all() {
-		h.mu.Lock()
-		most = max(most, len(h.missing(known, limit)))
-		h.mu.Unlock()
-	}
-	return most
-}
-
-func (s *Server) all() []*replica { return *s.replicas.Load() }
-
-// Known returns the commits that this node has heard of, and that their owners should have by now.
-func (s *Server) Known() catalog.Snapshot {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.joined()
-}
-
-// joined is Known with s.mu held.
-func (s *Server) joined() catalog.Snapshot {
-	s.known.Frontier, s.heard = s.known.Frontier.Join(commit.NewFrontier(s.heard...)), s.heard[:0]
-	return s.known
-}
-
-// Learn adds to Known. Those that a replica lacks will be fetched.
-func (s *Server) Learn(more catalog.Snapshot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if more.Epoch == 0 && more.Floor == 0 && len(more.Frontier) < len(s.known.Frontier)/2 {
-		s.heard = append(s.heard, more.Frontier...)
-	} else {
-		s.known = s.known.Join(more)
-	}
-}
-
-// Proven is Learn for a snapshot that holds all that was acknowledged before
-// this node started. Until the first, no range counts as caught up.
-func (s *Server) Proven(proof catalog.Snapshot) {
-	s.Learn(proof)
-	s.proven.Store(true)
-}
-
-// CaughtUp reports whether every range that this node owns has caught up with the
-// store, or has no room to. One shard's backlog must not keep the node from serving the others.
-func (s *Server) CaughtUp() bool {
-	cp := s.Catalog.Current()
-	for kind := range signal.Kinds {
-		for _, shard := range cp.Shards[kind] {
-			if h := s.find(kind, shard.Keys); s.Owns(kind, shard) && (h == nil || !h.caughtUp.Load() && !s.full(h)) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// Loading reports whether some range has yet to catch up for the first time, and should soon.
-// If the node has been loading for long, it is the writes that leave it no time.
-func (s *Server) Loading() bool {
-	return s.loading() && time.Duration(s.loadingFor.Load())*tidyEvery < longLoad
-}
-
-func (s *Server) loading() bool {
-	return slices.ContainsFunc(s.all(), func(h *replica) bool { return !h.loaded.Load() })
-}
-
-// Run follows the catalog until ctx ends.
+// Run keeps the replicas in line with the catalog until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	defer s.work.Wait()
-	s.work.Go(func() { s.tidy(ctx) })
-	for changed := s.Catalog.Changed(); ; changed = s.Catalog.Changed() {
-		if s.arrange(); !round.Wait(ctx, changed, time.Second) {
-			return
+	seen := s.Catalog.Current()
+	for {
+		changed := s.Catalog.Changed()
+		s.arrange()
+		s.findOutrunning()
+		seen = s.forgetGoneBlocks(seen)
+		if !round.Wait(ctx, changed, reviewEvery) {
+			break
 		}
 	}
+	// No replica starts after this, so the wait is for all.
+	s.arranging.Lock()
+	for _, r := range s.all() {
+		r.drop()
+	}
+	s.arranging.Unlock()
+	s.work.Wait()
 }
 
-// forgetGone drops from the cache the blocks that have gone since a checkpoint, and returns the current one.
-func (s *Server) forgetGone(since *catalog.Checkpoint) *catalog.Checkpoint {
+// forgetGoneBlocks drops from the cache the blocks that have gone since a checkpoint, and returns the current one.
+func (s *Server) forgetGoneBlocks(since *catalog.Checkpoint) *catalog.Checkpoint {
 	cp := s.Catalog.Current()
 	gone := map[block.ID]bool{}
 	for b := range cp.BlocksGoneSince(since) {
@@ -184,184 +121,102 @@ func (s *Server) forgetGone(since *catalog.Checkpoint) *catalog.Checkpoint {
 	return cp
 }
 
-// tidy trims the tails, and keeps their memory within bounds.
-func (s *Server) tidy(ctx context.Context) {
-	var shed time.Time
-	seen := s.Catalog.Current()
-	for round.Sleep(ctx, tidyEvery) {
-		seen = s.forgetGone(seen)
-		if s.loadingFor.Add(1); !s.loading() {
-			s.loadingFor.Store(0)
-		}
-		var used int64
-		for _, h := range s.all() {
-			h.trim()
-			bytes := h.chunkBytes.Load() + h.tail.Bytes()
-			h.bytes.Store(bytes)
-			used += bytes
-		}
-		s.used.Store(used)
-		if used > s.TailBytes/8*7 && time.Since(shed) > shedEvery {
-			shed = time.Now()
-			s.Log.Warn("memory is short, so cached rows are dropped: add query nodes or memory", "used", used, "limit", s.TailBytes)
-			for _, h := range s.all() {
-				if w, ok := h.tail.(signal.Warmer); ok {
-					_ = h.changeTail(func() error { // a panic is not returned
-						w.Shed(ctx)
-						return nil
-					})
-				}
-			}
+// Known returns the commits that this node has heard of, and that their owners should have by now.
+func (s *Server) Known() catalog.Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.known
+}
+
+// Learn adds to Known. The commits that a replica lacks will be fetched.
+func (s *Server) Learn(more catalog.Snapshot) {
+	s.mu.Lock()
+	s.known = s.known.Join(more)
+	s.mu.Unlock()
+	for _, r := range s.all() {
+		if len(r.missing(more.Frontier, 1)) > 0 {
+			r.lagging.ring()
 		}
 	}
 }
 
-// arrange brings the replicas into line with the current checkpoint.
-//
-// A replica that compaction has just passed stays on its own checkpoint for a
-// while, since the commits that it lacks are on their way, or not swept yet. To
-// start again it would have to load all its series and cached rows anew, just
-// when it is short of time.
-func (s *Server) arrange() { s.arrangeWithin(overtakenFor) }
-
-// rearrange is arrange for when an old checkpoint has proved useless.
-func (s *Server) rearrange() { s.arrangeWithin(0) }
-
-func (s *Server) arrangeWithin(timeout time.Duration) {
-	if s.Short() {
-		timeout = 0
-	}
-	s.arranging.Lock()
-	defer s.arranging.Unlock()
-	cp := s.Catalog.Current()
+// Proven is Learn for a snapshot that holds all that was acknowledged before
+// this node started. Until the first, no replica counts as loaded.
+func (s *Server) Proven(proof catalog.Snapshot) {
 	s.mu.Lock()
+	s.known = s.known.Join(proof)
+	s.proven = true
+	s.mu.Unlock()
+	for _, r := range s.all() {
+		r.lagging.ring()
+	}
+}
+
+// behind returns the most known commits, up to limit, that any replica lacks.
+func (s *Server) behind(limit int) (most int) {
+	known := s.Known().Frontier
+	for _, r := range s.all() {
+		most = max(most, len(r.missing(known, limit)))
+	}
+	return most
+}
+
+// CaughtUp reports whether every shard that this node owns has loaded its tail, or has
+// no room to. One shard's backlog must not keep the node from serving the others.
+func (s *Server) CaughtUp() bool {
+	cp := s.Catalog.Current()
+	for kind := range signal.Kinds {
+		for _, shard := range cp.Shards[kind] {
+			if !s.Owns(kind, shard) {
+				continue
+			}
+			r := s.find(kind, shard.Keys)
+			if r == nil || !r.hasLoaded() && r.hasRoom() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Loading reports whether some replica has yet to load its tail.
+func (s *Server) Loading() bool {
+	return slices.ContainsFunc(s.all(), func(r *replica) bool { return !r.hasLoaded() })
+}
+
+// advance notes that cp is the current checkpoint.
+func (s *Server) advance(cp *catalog.Checkpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if cp != s.newest {
 		s.previous = cmp.Or(s.newest, cp)
 		s.newest = cp
 	}
-	s.known = s.previous.Tidy(s.joined())
-	s.mu.Unlock()
-	for _, h := range s.all() {
-		if !s.needs(cp, h) {
-			s.replace(h, nil)
-		} else if !h.adopt(cp, timeout) {
-			s.Log.Info("the blocks have rows that this node never held, so it starts again from them", "signal", h.kind, "keys", h.keys)
-			s.replace(h, s.newReplica(cp, h.kind, h.keys))
-		}
-	}
-	for kind := range signal.Kinds {
-		for _, shard := range cp.Shards[kind] {
-			exact := func(h *replica) bool { return h.kind == kind && h.keys == shard.Keys }
-			if s.Owns(kind, shard) && !slices.ContainsFunc(s.all(), exact) {
-				h := s.newReplica(cp, kind, shard.Keys)
-				h.owned.Store(true)
-				s.replace(nil, h)
-			}
-		}
-	}
+	s.known = s.previous.Tidy(s.known)
 }
 
-// needs reports whether h is owned, or has no successor yet, or is in use.
-func (s *Server) needs(cp *catalog.Checkpoint, h *replica) bool {
-	for _, shard := range cp.ShardsIn(h.kind, h.keys) {
-		if s.Owns(h.kind, shard) && (shard.Keys == h.keys || s.find(h.kind, shard.Keys) == h) {
-			h.owned.Store(true)
-			return true
-		}
-	}
-	if h.owned.Load() && !h.loaded.Load() {
-		return false // it was handed on before it was of any use
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return time.Since(h.lastUsed) < keepUnowned
-}
+func (s *Server) all() []*replica { return *s.replicas.Load() }
 
-// replace swaps one replica for another. Either may be nil. s.arranging must be held.
-func (s *Server) replace(old, made *replica) {
-	all := slices.DeleteFunc(slices.Clone(s.all()), func(h *replica) bool { return h == old })
-	if made != nil {
-		all = append(all, made)
-	}
-	from := old
-	if made != nil && old == nil {
-		from = s.find(made.kind, made.keys)
-	}
-	s.replicas.Store(&all)
-	if made != nil {
-		ctx, stop := context.WithCancel(s.life)
-		made.stop = stop
-		go s.bringUp(ctx, made, from)
-	}
-	if old != nil {
-		old.stop()
-		old.dropped.Store(true)
-		old.changed.Notify()
-	}
-}
-
-func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, r keys.Range) *replica {
-	v := newVersion(cp, kind, r)
-	h := &replica{kind: kind, keys: r, lanes: map[commit.LaneID]*heldLane{}, lastUsed: time.Now()}
-	h.tail = s.Signals[kind].NewTail(r, s.open(v.blocks))
-	h.begin(v)
-	return h
-}
-
-func (s *Server) open(blocks []*catalog.Block) []signal.Block {
-	opened := make([]signal.Block, len(blocks))
-	for i, b := range blocks {
-		opened[i] = s.Blocks.Open(b.Meta)
-	}
-	return opened
-}
-
-// find returns the best replica that covers r, or nil.
-func (s *Server) find(kind signal.Kind, r keys.Range) (best *replica) {
-	fitness := func(h *replica) (n int) {
-		if h.caughtUp.Load() {
-			if n++; h.warm.Load() {
-				n++
-			}
-		}
-		return n
-	}
-	for _, h := range s.all() {
-		if h.kind != kind || !h.keys.Covers(r) {
+// find returns the best replica that covers some keys, or nil: one that is not loading, and then the narrowest.
+func (s *Server) find(kind signal.Kind, span keys.Range) (best *replica) {
+	for _, r := range s.all() {
+		if r.kind != kind || !r.keys.Covers(span) {
 			continue
 		}
-		if best == nil || fitness(h) > fitness(best) || fitness(h) == fitness(best) && best.keys.Covers(h.keys) {
-			best = h
+		if best == nil || r.betterThan(best) {
+			best = r
 		}
 	}
 	return best
 }
 
-// hold returns a replica that covers r, making one if need be.
-func (s *Server) hold(kind signal.Kind, r keys.Range) *replica {
-	if h := s.find(kind, r); h != nil {
-		return h
+func (r *replica) betterThan(o *replica) bool {
+	if r.hasLoaded() != o.hasLoaded() {
+		return r.hasLoaded()
 	}
-	s.arranging.Lock()
-	defer s.arranging.Unlock()
-	h := s.find(kind, r)
-	if h == nil {
-		cp := s.Catalog.Current()
-		for _, shard := range cp.ShardsIn(kind, r) {
-			r = r.Hull(shard.Keys)
-		}
-		h = s.newReplica(cp, kind, r)
-		s.replace(nil, h)
+	loading := r.State() == Loading
+	if loading != (o.State() == Loading) {
+		return !loading
 	}
-	return h
-}
-
-// ranges returns the keys of the replicas that pass a test.
-func (s *Server) ranges(test func(*replica) bool) (rs segment.Ranges) {
-	for _, h := range s.all() {
-		if test(h) {
-			rs[h.kind] = append(rs[h.kind], h.keys)
-		}
-	}
-	return rs
+	return o.keys.Covers(r.keys)
 }

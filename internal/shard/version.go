@@ -1,101 +1,171 @@
 package shard
 
 import (
-	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
-	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-// version is what one checkpoint says of the replica's keys.
+// version is what one checkpoint says of a replica's keys.
 type version struct {
 	cp        *catalog.Checkpoint
-	low, high uint64 // watermarks
-	blocks    []*catalog.Block
-	holes     segment.Holes // in the blocks
-	pins      int
+	low, high uint64           // watermarks
+	blocks    []*catalog.Block // the newest MaxTime first
+	holes     segment.Holes    // in the blocks
+	pins      int              // the scans that use it
 }
 
-func newVersion(cp *catalog.Checkpoint, kind signal.Kind, r keys.Range) *version {
-	v := &version{cp: cp, blocks: cp.BlocksIn(kind, r), holes: cp.Holes.Within(kind, r)}
-	v.low, v.high = cp.Watermarks(kind, r)
+func newVersion(cp *catalog.Checkpoint, kind signal.Kind, span keys.Range, blocks []*catalog.Block) *version {
+	v := &version{cp: cp, blocks: blocks, holes: cp.Holes.Within(kind, span)}
+	v.low, v.high = cp.Watermarks(kind, span)
 	return v
 }
 
-func (h *replica) current() *version { return h.versions[len(h.versions)-1] }
-
-// adopt moves on to a newer checkpoint, unless its blocks have rows that the
-// tail never saw. It returns false once it has been kept from that for longer than timeout.
-func (h *replica) adopt(cp *catalog.Checkpoint, timeout time.Duration) bool {
-	next := newVersion(cp, h.kind, h.keys)
-	h.adding.Lock()
-	defer h.adding.Unlock()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if old := h.current(); cp.Generation <= old.cp.Generation {
-		return true
-	} else if cp.Floor > old.low || h.mendedBy(next) || h.outgrowsBug(next) {
-		return false
-	} else if len(h.missing(cp.Frontier(next.low), 1)) > 0 {
-		h.overtaken = cmp.Or(h.overtaken, time.Now())
-		return time.Since(h.overtaken) < timeout
-	}
-	h.overtaken = time.Time{}
-	h.begin(next)
-	h.changed.Notify()
-	return true
-}
-
-// begin makes v the current version. h.mu must be held.
-func (h *replica) begin(v *version) {
-	// Only the oldest version, the pinned ones and the current one matter.
-	if n := len(h.versions); n > 1 && h.versions[n-1].pins == 0 {
-		h.versions = h.versions[:n-1]
-	}
-	h.versions = append(h.versions, v)
-	for _, p := range v.cp.Frontier(v.low) {
-		if l := h.lane(p.Lane); l != nil {
-			l.base, l.next = p.Next, max(l.next, p.Next)
+// next returns the version of a later checkpoint. Most change none of the
+// replica's blocks, which is seen without going through the whole catalog.
+func (v *version) next(cp *catalog.Checkpoint, kind signal.Kind, span keys.Range) *version {
+	for _, changes := range []iter.Seq[*catalog.Block]{cp.BlocksGoneSince(v.cp), v.cp.BlocksGoneSince(cp)} {
+		for b := range changes {
+			if b.Kind == kind && b.Keys.Overlaps(span) {
+				return newVersion(cp, kind, span, cp.BlocksIn(kind, span))
+			}
 		}
 	}
+	return newVersion(cp, kind, span, v.blocks)
+}
+
+func (v *version) open(open func(block.Meta) signal.Block) []signal.Block {
+	opened := make([]signal.Block, len(v.blocks))
+	for i, b := range v.blocks {
+		opened[i] = open(b.Meta)
+	}
+	return opened
+}
+
+// compacted reports whether a commit lies below the version's watermarks.
+func (v *version) compacted(id commit.ID) bool {
+	return v.cp.Frontier(v.low).Holds(id) || v.cp.Retired(id.Lane)
+}
+
+// current returns the newest version. r.mu must be held.
+func (r *replica) current() *version { return r.versions[len(r.versions)-1] }
+
+// newest is current for a caller without the lock.
+func (r *replica) newest() *version {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current()
+}
+
+// adoption is what comes of offering a checkpoint to a replica.
+type adoption uint8
+
+const (
+	adopted adoption = iota
+	// deferred replicas stay on their own checkpoint until they have the commits that the new one has compacted.
+	deferred
+	// obsolete replicas cannot go on, and must start again from the blocks.
+	obsolete
+)
+
+// adopt moves on to a newer checkpoint, if the tail can.
+//
+// The new blocks may have commits that the tail never saw. A plain tail skips them.
+// One that caches compacted rows would then have a gap in its cache, and to start again it would
+// have to load all of that anew. So it fetches them first, unless it has no room, or finds them swept.
+func (r *replica) adopt(cp *catalog.Checkpoint) adoption {
+	old := r.newest()
+	if cp.Generation <= old.cp.Generation {
+		return adopted
+	}
+	next := old.next(cp, r.kind, r.keys)
+	_, caches := r.tail.(signal.Warmer)
+
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case cp.Rebuilt != old.cp.Rebuilt:
+		return obsolete
+	case cp.Floor > old.low: // a lane has retired, and with it the record of which commits it had
+		return obsolete
+	case r.mendedBy(next):
+		return obsolete
+	case r.broken() != nil && next.low > old.low: // what broke it may be flushed
+		return obsolete
+	case caches && len(r.commits.missing(cp.Frontier(next.low), 1)) > 0:
+		if r.hasRoom() {
+			return deferred
+		}
+		return obsolete
+	}
+	r.begin(next)
+	return adopted
+}
+
+// begin makes v the current version. r.mu must be held.
+func (r *replica) begin(v *version) {
+	// Only the oldest version, the pinned ones and the current one matter.
+	if n := len(r.versions); n > 1 && r.versions[n-1].pins == 0 {
+		r.versions = r.versions[:n-1]
+	}
+	r.versions = append(r.versions, v)
+	r.commits.compact(v.cp, v.cp.Frontier(v.low))
+	r.changed.Notify()
 }
 
 // trim lets go of the commits that every running scan can find in blocks.
-func (h *replica) trim() {
-	h.mu.Lock()
-	was := h.versions[0]
-	for len(h.versions) > 1 && h.versions[0].pins == 0 {
-		h.versions = slices.Delete(h.versions, 0, 1)
-	}
-	v := h.versions[0]
-	if v.low == was.low {
-		h.forgetRetired(v.cp)
-		h.mu.Unlock()
+func (r *replica) trim(ctx context.Context) {
+	fate := r.release()
+	if fate == nil {
 		return
 	}
+	_ = r.changeTail(func() error { // a panic is not returned
+		r.tail.Trim(ctx, fate)
+		return nil
+	})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range r.commits.forget(fate) {
+		r.forgetHole(id)
+	}
+}
+
+// release drops the old versions that no scan has pinned. If that moves
+// the watermark, it returns what has become of each commit in the tail.
+func (r *replica) release() func(signal.Ref) signal.Fate {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	was := r.versions[0]
+	for len(r.versions) > 1 && r.versions[0].pins == 0 {
+		r.versions = slices.Delete(r.versions, 0, 1)
+	}
+	v := r.versions[0]
+	if v.low == was.low {
+		r.commits.forgetRetired(v.cp)
+		return nil
+	}
 	base := v.cp.Frontier(v.low)
-	compacted := h.among(func(l *heldLane) uint64 {
+	compacted := r.commits.below(func(l *lane) uint64 {
 		if v.cp.Retired(l.id) {
 			return l.base
 		}
 		return base.At(l.id).Next
 	})
-	possible := h.among(func(l *heldLane) uint64 {
-		if lane, _ := v.cp.Lane(l.id); lane.Closed {
-			return lane.Next
+	possible := r.commits.below(func(l *lane) uint64 {
+		if known, _ := v.cp.Lane(l.id); known.Closed {
+			return known.Next
 		}
 		return math.MaxUint64
 	})
-	h.mu.Unlock()
-
-	fate := func(ref signal.Ref) signal.Fate {
+	return func(ref signal.Ref) signal.Fate {
 		switch {
 		case compacted.has(ref):
 			return signal.Compacted
@@ -103,37 +173,5 @@ func (h *replica) trim() {
 			return signal.Void
 		}
 		return signal.Live
-	}
-	_ = h.changeTail(func() error { // a panic is not returned
-		h.tail.Trim(context.TODO(), fate)
-		return nil
-	})
-
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for i, ref := range h.refs {
-		l := h.slots[ref.slot]
-		if chunks, ok := l.chunks[ref.seq]; ok && fate(h.firstRef+signal.Ref(i)) != signal.Live {
-			h.chunkBytes.Add(-sizeOf(chunks))
-			delete(l.chunks, ref.seq)
-			h.forgetHole(commit.ID{Lane: l.id, Seq: ref.seq})
-		}
-	}
-	for len(h.refs) > 0 && fate(h.firstRef) != signal.Live {
-		h.slots[h.refs[0].slot].refs--
-		h.refs, h.firstRef = h.refs[1:], h.firstRef+1
-	}
-}
-
-func (h *replica) forgetRetired(cp *catalog.Checkpoint) {
-	if h.forgot == cp.Generation {
-		return
-	}
-	h.forgot = cp.Generation
-	for slot, l := range h.slots {
-		if l != nil && l.refs == 0 && cp.Retired(l.id) {
-			h.slots[slot] = nil
-			delete(h.lanes, l.id)
-		}
 	}
 }

@@ -99,7 +99,8 @@ type Stamp struct {
 // Its methods may be called concurrently.
 type Signal interface {
 	// NewTail returns an empty tail for the keys in r. The rows of r that were
-	// compacted earlier are in the given blocks; every later row will be added.
+	// compacted earlier are in the given blocks. A Warmer is given every later row.
+	// Another tail may be spared those that reach the blocks first.
 	NewTail(r keys.Range, compacted []Block) Tail
 	// Flush writes the rows of chunks that lie in r as blocks, at least one for
 	// each class of Lateness that has rows. Chunks come in no order and may repeat.

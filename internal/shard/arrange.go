@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+)
+
+// arrange gives every replica the current checkpoint, drops those that are no longer needed, and makes those that are.
+func (s *Server) arrange() {
+	s.arranging.Lock()
+	defer s.arranging.Unlock()
+	cp := s.Catalog.Current()
+	s.advance(cp)
+	for _, r := range s.all() {
+		if !s.owns(r) && r.idleFor() > drainFor {
+			s.remove(r)
+		} else if r.adopt(cp) == obsolete {
+			s.restart(cp, r)
+		}
+		r.lagging.ring()
+		r.untidy.ring()
+	}
+	for kind := range signal.Kinds {
+		for _, shard := range cp.Shards[kind] {
+			exact := func(r *replica) bool { return r.kind == kind && r.keys == shard.Keys }
+			if s.Owns(kind, shard) && !slices.ContainsFunc(s.all(), exact) {
+				s.start(s.newReplica(cp, kind, shard.Keys), s.find(kind, shard.Keys))
+			}
+		}
+	}
+}
+
+// restartBehind is for when something that an old checkpoint names has been swept.
+// The replicas that cannot move on from theirs start again.
+func (s *Server) restartBehind() {
+	s.arranging.Lock()
+	defer s.arranging.Unlock()
+	cp := s.Catalog.Current()
+	for _, r := range s.all() {
+		if r.adopt(cp) != adopted {
+			s.restart(cp, r)
+		}
+	}
+}
+
+// owns reports whether r is the replica of a shard that this node owns, or serves for one that is still loading after a split.
+func (s *Server) owns(r *replica) bool {
+	for _, shard := range s.Catalog.Current().ShardsIn(r.kind, r.keys) {
+		if s.Owns(r.kind, shard) && (shard.Keys == r.keys || s.find(r.kind, shard.Keys) == r) {
+			return true
+		}
+	}
+	return false
+}
+
+// hold returns a replica that covers some keys. If there is none, it makes one for their whole shards.
+func (s *Server) hold(kind signal.Kind, span keys.Range) *replica {
+	if r := s.find(kind, span); r != nil {
+		return r
+	}
+	s.arranging.Lock()
+	defer s.arranging.Unlock()
+	if r := s.find(kind, span); r != nil {
+		return r
+	}
+	cp := s.Catalog.Current()
+	for _, shard := range cp.ShardsIn(kind, span) {
+		span = span.Hull(shard.Keys)
+	}
+	r := s.newReplica(cp, kind, span)
+	r.scanned = time.Now()
+	s.start(r, nil)
+	return r
+}
+
+// restart replaces a replica by a new one, which begins from the blocks of cp. s.arranging must be held.
+func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
+	s.Log.Info("the blocks have rows that this node never held, so it starts again from them", "signal", old.kind, "keys", old.keys)
+	r := s.newReplica(cp, old.kind, old.keys)
+	r.scanned = time.Now()
+	s.start(r, old)
+	s.remove(old)
+}
+
+// start lists a new replica, and starts all its goroutines. It first takes
+// what it can from parent, which may be nil. s.arranging must be held.
+func (s *Server) start(r, parent *replica) {
+	s.replicas.Store(new(append(slices.Clone(s.all()), r)))
+	if s.life.Err() != nil {
+		return
+	}
+	var inheritance []held
+	if parent != nil {
+		inheritance = parent.intact()
+	}
+	s.work.Go(func() { s.follow(r, inheritance) })
+	s.work.Go(func() { s.warm(r) })
+	s.work.Go(func() { s.tidy(r) })
+}
+
+// remove drops a replica. The scans that have pinned it go on. s.arranging must be held.
+func (s *Server) remove(r *replica) {
+	s.replicas.Store(new(slices.DeleteFunc(slices.Clone(s.all()), func(o *replica) bool { return o == r })))
+	r.drop()
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/sched"
+	"pail/internal/signal"
+	"pail/internal/store/commit"
+)
+
+// follow keeps a replica free of gaps, and its state true, until it is dropped.
+// A new replica is one whose gap is the whole tail, so loading needs nothing else.
+func (s *Server) follow(r *replica, inheritance []held) {
+	began := time.Now()
+	for _, c := range inheritance {
+		if r.hasRoom() {
+			_ = r.add(sched.KeepUp, c.id, c.chunks) // whatever fails is fetched, and fails again there
+		}
+	}
+	for !r.dropped() {
+		s.mu.Lock()
+		target := s.known.Frontier
+		proven := s.proven
+		s.mu.Unlock()
+
+		err := s.fill(r, target)
+		caughtUp := err == nil && proven
+		if caughtUp && !r.hasLoaded() {
+			close(r.loaded)
+			s.logSlow("loaded a tail", r, began)
+		}
+		s.setState(r, caughtUp)
+		if err == nil {
+			r.lagging.wait(r.life)
+		} else if round.Sleep(r.life, reviewEvery) && !errors.Is(err, errNoRoom) {
+			s.Log.Error("cannot follow the lanes", "signal", r.kind, "keys", r.keys, "err", err)
+		}
+	}
+}
+
+func (s *Server) setState(r *replica, caughtUp bool) {
+	state := Loading
+	switch {
+	case caughtUp && !s.owns(r):
+		state = Draining
+	case caughtUp && isClosed(r.warmed):
+		state = Serving
+	}
+	r.state.Store(uint32(state))
+}
+
+// fill fetches what a replica lacks of its checkpoint and of target.
+//
+// It goes in order, and never far past a commit that has not come. So if the
+// backlog does not fit, the memory goes to the epochs that are flushed first.
+func (s *Server) fill(r *replica, target commit.Frontier) error {
+	for {
+		var running []*fetch
+		for id := range r.gaps(target) {
+			if len(running) == 2*fetchesAtOnce {
+				if err := running[0].wait(r.life); err != nil {
+					return err
+				}
+				running = running[1:]
+			}
+			if !r.hasRoom() {
+				return errNoRoom
+			}
+			running = append(running, s.fetch(id))
+		}
+		if len(running) == 0 {
+			return nil
+		}
+		// A fetch that began before the replica wanted it has brought it nothing, so another pass follows.
+		for _, f := range running {
+			if err := f.wait(r.life); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// gaps yields the commits that a replica lacks of its checkpoint, epoch by epoch, and then of target.
+func (r *replica) gaps(target commit.Frontier) iter.Seq[commit.ID] {
+	return func(yield func(commit.ID) bool) {
+		v := r.newest()
+		end := v.cp.Frontier(v.cp.Epoch)
+		if len(r.missing(end, 1)) > 0 {
+			for epoch := v.low; epoch < v.cp.Epoch; epoch++ {
+				for id := range v.cp.Frontier(epoch + 1).Since(v.cp.Frontier(epoch)) {
+					if r.lacks(id) && !yield(id) {
+						return
+					}
+				}
+			}
+		}
+		for _, id := range slices.DeleteFunc(r.missing(target, math.MaxInt), end.Holds) {
+			if !yield(id) {
+				return
+			}
+		}
+	}
+}
+
+// warm loads the recent blocks of a tail that caches them. The tail comes first, since nothing
+// is answered without it. A replica that this node does not own may be needed only for a moment.
+func (s *Server) warm(r *replica) {
+	defer r.lagging.ring()
+	defer close(r.warmed)
+	w, ok := r.tail.(signal.Warmer)
+	if !ok {
+		return
+	}
+	select {
+	case <-r.loaded:
+	case <-r.life.Done():
+		return
+	}
+	for !s.owns(r) {
+		if !round.Wait(r.life, s.Catalog.Changed(), reviewEvery) {
+			return
+		}
+	}
+	defer s.logSlow("warmed a cache", r, time.Now())
+	for {
+		r.mu.Lock()
+		v := r.versions[0] // its blocks are the newest that are inside every scan's snapshot
+		r.mu.Unlock()
+		ctx, task := sched.Start(r.life, sched.KeepUp, "")
+		err := round.Try(func() error { return w.Warm(ctx, v.open(s.Blocks.OpenUncached)) })
+		task.End()
+		if err == nil || !round.Sleep(r.life, reviewEvery) {
+			return
+		}
+		s.Log.Warn("cannot load recent blocks", "signal", r.kind, "keys", r.keys, "err", err)
+		if !refusal.Of(err).Retryable() {
+			return // the scans that need the block will report it
+		}
+	}
+}
+
+// tidy trims a replica's tail, and sheds its cache while memory is short, until it is dropped.
+func (s *Server) tidy(r *replica) {
+	for r.untidy.wait(r.life) {
+		ctx, task := sched.Start(r.life, sched.KeepUp, "")
+		task.Meter(&r.cpu)
+		r.trim(ctx)
+		r.recount()
+		if w, ok := r.tail.(signal.Warmer); ok && s.memory.crowded(r.kind) {
+			s.Log.Warn("memory is short, so cached rows are dropped: add query nodes or memory", "signal", r.kind, "keys", r.keys)
+			_ = r.changeTail(func() error { // a panic is not returned
+				w.Shed(ctx)
+				return nil
+			})
+			r.recount()
+		}
+		task.End()
+	}
+}
+
+func (s *Server) logSlow(what string, r *replica, began time.Time) {
+	if took := time.Since(began); took > reviewEvery && !r.dropped() {
+		s.Log.Info(what, "signal", r.kind, "keys", r.keys, "took", took.Round(time.Millisecond))
+	}
+}
