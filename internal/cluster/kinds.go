@@ -22,7 +22,7 @@ func newKinds(d *health.Detector) kinds {
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
 		proof:    d.Kind("proof", heartbeatEvery/2),
 		recent:   d.Kind("recent", health.SuspectAfter/2),
-		claim:    d.Kind("claim", health.SuspectAfter),
+		claim:    d.Kind("claim", 2*health.SuspectAfter),
 	}
 }
 

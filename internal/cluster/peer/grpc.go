@@ -155,7 +155,8 @@ func (c *caller) Call(ctx context.Context, to commit.Writer, request []byte, eac
 	}
 	for err == nil {
 		var reply []byte
-		if err = s.RecvMsg(&reply); err == nil {
+		err = s.RecvMsg(&reply)
+		if err == nil {
 			if err := each(reply); err != nil {
 				return err
 			}
@@ -199,7 +200,8 @@ func (c *caller) take(to commit.Writer) (*conn, error) {
 func (c *caller) put(to commit.Writer, conn *conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	conn.calls, conn.used = conn.calls-1, time.Now()
+	conn.calls--
+	conn.used = time.Now()
 	if conn.calls == 0 && conn.GetState() == connectivity.TransientFailure && c.conns[to] == conn {
 		go func() { _ = conn.Close() }()
 		delete(c.conns, to)

@@ -27,13 +27,15 @@ func split(l net.Listener) (clients, peers *branch) {
 	newBranch := func() *branch {
 		return &branch{addr: l.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	}
-	clients, peers = newBranch(), newBranch()
+	clients = newBranch()
+	peers = newBranch()
 	go func() {
 		for {
 			conn, err := l.Accept()
 			switch {
 			case errors.Is(err, net.ErrClosed):
-				_, _ = clients.Close(), peers.Close()
+				_ = clients.Close()
+				_ = peers.Close()
 				return
 			case err != nil: // out of file descriptors, say
 				time.Sleep(50 * time.Millisecond)
@@ -55,7 +57,8 @@ func sortConn(conn net.Conn, clients, peers *branch) {
 	_ = conn.SetReadDeadline(time.Time{})
 	to := peers
 	if first[0] != preface {
-		to, conn = clients, &unreadConn{conn, first}
+		to = clients
+		conn = &unreadConn{conn, first}
 	}
 	select {
 	case to.conns <- conn:

@@ -118,7 +118,7 @@ func (c *Client) get(key string, opt GetOptions) attempt[Object] {
 // ReadsHang reports whether some reads are overdue, and none has been answered for as long.
 func (c *Client) ReadsHang() bool {
 	within := func(t *time.Time, d time.Duration) bool { return t != nil && time.Since(*t) < d }
-	return within(c.readHung.Load(), 2*patience(0)) && !within(c.readAnswered.Load(), patience(0))
+	return within(c.readHung.Load(), 2*hangTime(0)) && !within(c.readAnswered.Load(), hangTime(0))
 }
 
 // List returns the first page of the keys that start with prefix and sort after `after`.
@@ -137,7 +137,8 @@ func (c *Client) ListAll(ctx context.Context, prefix, after string) ([]Entry, er
 		if err != nil {
 			return nil, err
 		}
-		if entries = append(entries, page.Entries...); !page.More {
+		entries = append(entries, page.Entries...)
+		if !page.More {
 			return entries, nil
 		}
 		after = entries[len(entries)-1].Key

@@ -81,7 +81,7 @@ func race[T any](ctx context.Context, c *Client, what call, next func() attempt[
 			return none, what.gaveUp(c.open.Err(), r.failure)
 		case <-timer.C:
 			c.watch.waiting(state, what, r.failure)
-			if what.op == opGet && time.Since(state.began) >= patience(what.size) {
+			if what.op == opGet && time.Since(state.began) >= hangTime(what.size) {
 				c.readHung.Store(new(time.Now()))
 			}
 			r.tick()
@@ -164,7 +164,7 @@ func (r *racer[T]) wait() time.Duration {
 	if left := r.client.pace.hangsAfter(r.op, r.size) - time.Since(r.launched); left > 0 {
 		return min(delay, left)
 	}
-	return min(delay, patience(0))
+	return min(delay, hangTime(0))
 }
 
 // tick starts an attempt if one is due.

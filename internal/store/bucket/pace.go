@@ -34,8 +34,8 @@ func transferTime(size int64, speed float64) time.Duration {
 	return time.Duration(float64(size) / speed * float64(time.Second))
 }
 
-// patience is how long an attempt may take before it seems to hang.
-func patience(size int64) time.Duration {
+// hangTime is how long an attempt may take before it seems to hang.
+func hangTime(size int64) time.Duration {
 	return 800*time.Millisecond + transferTime(size, hangingSpeed)
 }
 
@@ -81,19 +81,19 @@ func (p *pace) hedgeDelay(op operation, size int64) time.Duration {
 	case op != opPut || size < largePut:
 		return delay
 	case p.uplink.seen == 0:
-		return patience(size)
+		return hangTime(size)
 	}
 	return delay + p.uplink.allowance(size)
 }
 
-// hangsAfter is patience, on this node's link.
+// hangsAfter is hangTime, on this node's link.
 func (p *pace) hangsAfter(op operation, size int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if op != opPut {
-		return patience(size)
+		return hangTime(size)
 	}
-	return patience(size) + p.uplink.allowance(size)
+	return hangTime(size) + p.uplink.allowance(size)
 }
 
 // backoff returns the wait after a call's nth failure.

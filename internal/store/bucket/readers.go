@@ -67,8 +67,8 @@ func (r *readers) leave() {
 
 // answered learns from an attempt that got a definite reply.
 func (r *readers) answered(took time.Duration, size int64) {
-	if took < patience(size) {
-		r.prompt.Store(int64(time.Since(r.born) + patience(0)))
+	if took < hangTime(size) {
+		r.prompt.Store(int64(time.Since(r.born) + hangTime(0)))
 	}
 }
 

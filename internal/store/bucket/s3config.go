@@ -79,7 +79,9 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 		config.WithRegion(region),
 		config.WithDefaultRegion(defaultRegion),
 		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
-			t.MaxIdleConns, t.MaxIdleConnsPerHost, t.MaxConnsPerHost = maxConnections, maxConnections, maxConnections
+			t.MaxIdleConns = maxConnections
+			t.MaxIdleConnsPerHost = maxConnections
+			t.MaxConnsPerHost = maxConnections
 			t.IdleConnTimeout = 15 * time.Second // so that those of a burst do not stay for long
 			t.DisableCompression = true
 			// A hedge needs a connection of its own, which HTTP/2 would not give it.
@@ -94,7 +96,8 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 			return aws.Config{}, fmt.Errorf("the endpoint %q is not like http://host:port", endpoint)
 		}
 		options = append(options, config.WithBaseEndpoint(endpoint))
-		if elsewhere = !strings.HasSuffix(u.Hostname(), ".amazonaws.com"); elsewhere {
+		elsewhere = !strings.HasSuffix(u.Hostname(), ".amazonaws.com")
+		if elsewhere {
 			// Off EC2, asking for instance metadata takes seconds to fail.
 			options = append(options, config.WithEC2IMDSClientEnableState(imds.ClientDisabled))
 		}

@@ -67,7 +67,7 @@ func (t *Trouble) Unwrap() error { return t.Err }
 // waiting notes that a call has no definite reply yet.
 func (w *Watch) waiting(state *callState, what call, failure error) {
 	waited := time.Since(state.began)
-	if w == nil || waited < patience(what.size)+overdueAfter {
+	if w == nil || waited < hangTime(what.size)+overdueAfter {
 		return
 	}
 	timeout := firstReplyTimeout
