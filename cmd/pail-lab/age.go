@@ -32,7 +32,12 @@ func (f ageFlags) fresh(scenario bool) time.Duration {
 }
 
 // load gives the run a history, and takes the fleet from it if it has begun.
-func (f ageFlags) load(config *bench.Config) (err error) {
+func (f ageFlags) load(config *bench.Config, saved *bench.History) (err error) {
+	if saved != nil {
+		config.History = saved
+		config.Fleet = saved.Fleet
+		return nil
+	}
 	config.History = new(bench.History)
 	if f.RushOnly && (f.History == "" || f.Age == nil) {
 		return errors.New("--rush-only needs --age and --history")

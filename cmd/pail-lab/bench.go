@@ -31,7 +31,8 @@ type benchCommand struct {
 
 	Scenarios scenarioFlags `group:"Scenarios" embed:""`
 
-	Age ageFlags `group:"An aged store" embed:""`
+	Age   ageFlags   `group:"An aged store" embed:""`
+	Saved savedFlags `group:"An aged store" embed:""`
 
 	KillEvery      time.Duration `group:"Faults" help:"SIGKILL and replace a node this often."`
 	PauseEvery     time.Duration `group:"Faults" help:"SIGSTOP a node this often."`
@@ -44,10 +45,11 @@ type benchCommand struct {
 
 	Peers peerFlags `group:"Peers" embed:""`
 
-	Ingesters int       `group:"Launched nodes" help:"How many ingesters. By default 200 times the scale."`
-	Queriers  int       `group:"Launched nodes" help:"How many query nodes. By default 60 times the scale, and at least 2."`
-	OneNode   bool      `group:"Launched nodes" help:"Run a single node with both roles instead."`
-	Nodes     nodeFlags `group:"Launched nodes" embed:""`
+	Ingesters   int       `group:"Launched nodes" help:"How many ingesters. By default 200 times the scale."`
+	Queriers    int       `group:"Launched nodes" help:"How many query nodes. By default 60 times the scale, and at least 2."`
+	OneNode     bool      `group:"Launched nodes" help:"Run a single node with both roles instead."`
+	StoreMemory string    `group:"Launched nodes" placeholder:"SIZE" help:"The stand-in keeps older objects than fit in this in temporary files. With --age it is 80GB times the scale, and otherwise unlimited."`
+	Nodes       nodeFlags `group:"Launched nodes" embed:""`
 
 	IngestURLs  []string `group:"Existing nodes" name:"ingest-urls" and:"existing" help:"Write to these nodes instead of launching any."`
 	QueryURLs   []string `group:"Existing nodes" name:"query-urls" and:"existing" help:"Read from these nodes."`
@@ -56,19 +58,36 @@ type benchCommand struct {
 	Part        string   `group:"Existing nodes" placeholder:"I/N" help:"Be generator I (from 0) of N, which share a --seed and a --start."`
 	AnswersMB   int64    `group:"Existing nodes" name:"answers-mb" placeholder:"MB" help:"With --part, add up to this much of the doubted answers to the report, for merge to judge."`
 	Start       int64    `group:"Existing nodes" placeholder:"UNIX-SECONDS" help:"When the load begins."`
+
+	storeArgs []string // for the launched stand-in
+	quiet     bool     // print no report
 }
 
-func (c *benchCommand) Run(ctx context.Context) (err error) {
+func (c *benchCommand) Run(ctx context.Context) error {
 	if c.Scenarios.any() {
 		c.Nodes.Zones = cmp.Or(c.Nodes.Zones, 3)
 	}
+	if c.Saved.SavedStore != "" {
+		return c.runFromSavedStore(ctx)
+	}
+	_, err := c.run(ctx, nil)
+	return err
+}
+
+// run carries on a saved store's history, if it is given one, and returns what the store holds in the end.
+func (c *benchCommand) run(ctx context.Context, saved *bench.History) (*bench.History, error) {
 	config, err := c.config()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := c.Age.load(&config); err != nil {
-		return err
+	if err := c.Age.load(&config, saved); err != nil {
+		return nil, err
 	}
+	c.Scale = config.Fleet.Scale
+	return config.History, c.runWith(ctx, config)
+}
+
+func (c *benchCommand) runWith(ctx context.Context, config bench.Config) (err error) {
 	peers, endPeers, err := c.Peers.start(ctx)
 	defer func() { err = errors.Join(err, endPeers()) }()
 	if config.Peers = peers; err != nil {
@@ -91,7 +110,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	// Building the fleet takes a moment, so the load starts a little later.
 	config.Fleet.Start = time.Unix(cmp.Or(c.Start, time.Now().Unix()+2+int64(2*c.Scale)), 0)
 	c.Age.apply(&config, c.age(), c.Start != 0, c.Profile)
-	if config.History.Begun() {
+	if config.Cluster == nil && config.History.Begun() {
 		fmt.Fprintln(os.Stderr, "carrying on as tenant", config.History.Tenant)
 	} else if config.Cluster == nil {
 		config.Tenant = fmt.Sprintf("bench-%d-%d", config.Fleet.Start.Unix(), config.Fleet.Seed)
@@ -106,6 +125,9 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 	report, err := bench.Run(ctx, config)
 	if err != nil {
 		return err
+	}
+	if c.quiet {
+		return scoreless(report)
 	}
 	report.Profile = c.Profile
 	return errors.Join(c.Age.save(config), printReport(report, c.JSON))
@@ -157,23 +179,42 @@ func (c *benchCommand) config() (bench.Config, error) {
 	return config, nil
 }
 
-func (c *benchCommand) launch(ctx context.Context, config *bench.Config) error {
-	least := 1
-	if c.Scenarios.any() {
-		least = c.Nodes.Zones
+func (c *benchCommand) ingesters() int { return cmp.Or(c.Ingesters, c.scaled(200, 1)) }
+func (c *benchCommand) queriers() int  { return cmp.Or(c.Queriers, c.scaled(60, 2)) }
+
+// scaled returns how many nodes of a role to launch. A scenario needs one in each zone.
+func (c *benchCommand) scaled(atFullScale float64, least int) int {
+	if c.OneNode {
+		return 0
 	}
-	ingesters := cmp.Or(c.Ingesters, max(least, int(math.Round(200*c.Scale))))
-	queriers := cmp.Or(c.Queriers, max(least, 2, int(math.Round(60*c.Scale))))
+	if c.Scenarios.any() {
+		least = max(least, c.Nodes.Zones)
+	}
+	return max(least, int(math.Round(atFullScale*c.Scale)))
+}
+
+func (c *benchCommand) launch(ctx context.Context, config *bench.Config) error {
+	ingesters := c.ingesters()
+	queriers := c.queriers()
 	c.Profile = cmp.Or(c.Profile, "stalls")
 	combined, nodes := 0, fmt.Sprintf("%d ingesters and %d query nodes", ingesters, queriers)
 	if c.OneNode {
-		ingesters, queriers, combined, nodes = 0, 0, 1, "one node"
+		combined = 1
+		nodes = "one node"
 	}
 	fmt.Fprintf(os.Stderr, "starting %s on profile %s\n", nodes, c.Profile)
-	if c.age() > 0 {
+	if c.age() > 0 && !config.History.Begun() {
 		c.Nodes.firstEnv = bench.RushEnv
 	}
-	cluster, err := c.Nodes.start(ctx, ingesters, queriers, combined, c.firstProfile(), "--seed", fmt.Sprint(config.Fleet.Seed))
+	storeArgs := append([]string{"--seed", fmt.Sprint(config.Fleet.Seed)}, c.storeArgs...)
+	if c.age() > 0 || config.History.Begun() {
+		// That is room for a minute or two of the fleet, so in the measured load only blocks go to the disk.
+		const storeMemoryAtFullScale = 80e9
+		storeArgs = append(storeArgs, "--memory", cmp.Or(c.StoreMemory, fmt.Sprint(int64(storeMemoryAtFullScale*c.Scale))))
+	} else if c.StoreMemory != "" {
+		storeArgs = append(storeArgs, "--memory", c.StoreMemory)
+	}
+	cluster, err := c.Nodes.start(ctx, ingesters, queriers, combined, c.firstProfile(), storeArgs...)
 	if err != nil {
 		return err
 	}
@@ -196,6 +237,11 @@ func printReport(report *bench.Report, asJSON bool) error {
 	} else {
 		fmt.Print(report.Table())
 	}
+	return scoreless(report)
+}
+
+// scoreless says why a run has no score, if it has none.
+func scoreless(report *bench.Report) error {
 	if report.Violations > 0 || report.Crashes > 0 {
 		return fmt.Errorf("%d wrong answers and %d crashes: the run has no score", report.Violations, report.Crashes)
 	} else if why := report.Unfinished(); why != "" {

@@ -8,6 +8,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
+
+	"github.com/dustin/go-humanize"
 
 	"pail/lab/check"
 	"pail/lab/faults"
@@ -19,6 +22,8 @@ type s3Command struct {
 	Profile string   `default:"none" enum:"none,s3,stalls,hostile,together,narrow,down" help:"How the store behaves: ${enum}."`
 	Uplink  float64  `default:"3.45" placeholder:"MB/S" help:"How fast each client can upload under narrow. A client is a host and an access key; keys that begin with 'query' are not limited."`
 	Dir     string   `help:"Keep the objects in this directory, not in memory."`
+	From    string   `placeholder:"DIR" help:"Start with the objects of another stand-in's --dir, and leave that as it is."`
+	Memory  string   `env:"PAIL_S3_MEMORY" placeholder:"SIZE" help:"Keep about this much of the objects in memory, such as 4GB, and the older ones in temporary files."`
 	Seed    uint64   `default:"1" help:"The seed of the delays and faults."`
 	Servers []string `placeholder:"URL" help:"Hold nothing, and spread the bucket over these stand-ins instead."`
 	Links   bool     `hidden:"" help:"Open and cut links to the store when a check asks."`
@@ -28,7 +33,35 @@ func (c *s3Command) handler() (http.Handler, error) {
 	if len(c.Servers) > 0 {
 		return s3.NewSpread(c.Servers)
 	}
-	return s3.New(s3.Options{Profile: faults.Profile(c.Profile), Seed: c.Seed, Dir: c.Dir, Uplink: c.Uplink * 1e6})
+	return s3.New(s3.Options{Profile: faults.Profile(c.Profile), Seed: c.Seed, Dir: c.Dir, From: c.From, Uplink: c.Uplink * 1e6})
+}
+
+// startOverflow moves old objects out of memory, if --memory asks for that. stop removes their files.
+func (c *s3Command) startOverflow(ctx context.Context, handler http.Handler) (stop func(), err error) {
+	server, holdsObjects := handler.(*s3.Server)
+	if c.Memory == "" || !holdsObjects {
+		return func() {}, nil
+	}
+	memory, err := humanize.ParseBytes(c.Memory)
+	if err != nil {
+		return nil, fmt.Errorf("--memory: %w", err)
+	}
+	dir, err := os.MkdirTemp("", "pail-s3-")
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var moving sync.WaitGroup
+	moving.Go(func() {
+		if err := server.Overflow(ctx, dir, int64(memory)); err != nil {
+			fmt.Fprintln(os.Stderr, "all further objects stay in memory:", err)
+		}
+	})
+	return func() {
+		cancel()
+		moving.Wait()
+		_ = os.RemoveAll(dir) // it is temporary
+	}, nil
 }
 
 // Run serves until ctx ends.
@@ -47,6 +80,11 @@ func (c *s3Command) Run(ctx context.Context) error {
 	debug.SetGCPercent(15)
 	ballast := make([]byte, 1<<30)
 	defer runtime.KeepAlive(ballast)
+	stopOverflow, err := c.startOverflow(ctx, server)
+	if err != nil {
+		return err
+	}
+	defer stopOverflow()
 	fmt.Fprintf(os.Stderr, "serving s3://%s?endpoint=http://%s with the profile %s\n", s3.BucketName, listener.Addr(), c.Profile)
 	if c.Links {
 		return check.ServeStore(ctx, listener, server)

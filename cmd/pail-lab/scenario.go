@@ -36,9 +36,13 @@ func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) er
 			return err
 		}
 	}
+	var caveats []string
+	if c.Saved.SavedStore != "" {
+		caveats = []string{"it began from a saved store, so its data is not new"}
+	}
 	var unfinished error
 	for _, event := range events {
-		report, err := bench.RunScenario(ctx, config, bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores})
+		report, err := bench.RunScenario(ctx, config, bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores, Caveats: slices.Clip(caveats)})
 		err = errors.Join(err, c.Age.save(config))
 		if report != nil {
 			report.Profile = c.Profile

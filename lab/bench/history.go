@@ -30,6 +30,9 @@ type History struct {
 // Begun reports whether anything has been written.
 func (h *History) Begun() bool { return h != nil && h.Seconds > 0 }
 
+// End returns when the last second that was written ends.
+func (h *History) End() time.Time { return h.Fleet.Start.Truncate(time.Second).Add(seconds(h.Seconds)) }
+
 // partPath names the file of one of several generators, which speaks only for that one's hosts.
 func partPath(path string, part, parts int) string {
 	if parts <= 1 {

@@ -10,29 +10,26 @@ import (
 var (
 	cpuSeries    = series{name: "process_cpu_seconds_total"}
 	memorySeries = series{name: "process_resident_memory_bytes"}
-	procsSeries  = series{name: "go_sched_gomaxprocs_threads"}
 	// strainSeries matches Pail's counters of waits, refusals and hedges, whatever a version calls them.
 	strainSeries = regexp.MustCompile(`^pail_\w*(wait|refus|hedge|retr(y|ie))\w*_(total|count|sum)(\{|$)`)
 )
 
 // NodeCost is what one query node says that it used.
 type NodeCost struct {
-	URL string `json:"url"`
-	// CPUs is how many cores it had.
-	CPUs     int     `json:"cpus"`
+	URL      string  `json:"url"`
 	Cores    float64 `json:"cores"`
 	MemoryGB float64 `json:"memory_gb"`
 }
 
 // nodeTotals adds up what the nodes' counters rose by, through their restarts.
 type nodeTotals struct {
-	span               time.Duration
-	cpu, memory, procs map[string]float64 // by URL
-	strain             map[string]float64 // by series
+	span        time.Duration
+	cpu, memory map[string]float64 // by URL
+	strain      map[string]float64 // by series
 }
 
 func newNodeTotals() nodeTotals {
-	return nodeTotals{cpu: map[string]float64{}, memory: map[string]float64{}, procs: map[string]float64{}, strain: map[string]float64{}}
+	return nodeTotals{cpu: map[string]float64{}, memory: map[string]float64{}, strain: map[string]float64{}}
 }
 
 func (t *nodeTotals) add(earlier, now reading) {
@@ -47,7 +44,6 @@ func (t *nodeTotals) add(earlier, now reading) {
 		}
 		t.cpu[url] += metrics[cpuSeries.name] - before[cpuSeries.name]
 		t.memory[url] = max(t.memory[url], metrics[memorySeries.name])
-		t.procs[url] = metrics[procsSeries.name]
 		for name, value := range metrics {
 			if value > before[name] && strainSeries.MatchString(name) {
 				t.strain[name] = rounded(t.strain[name] + value - before[name])
@@ -61,16 +57,14 @@ func (out *Report) addNodes(t nodeTotals, queriers []string) {
 		return
 	}
 	for _, url := range queriers {
-		out.QueryNodes = append(out.QueryNodes, NodeCost{
-			URL: url, CPUs: int(t.procs[url]), Cores: perSecond(t.cpu[url], t.span), MemoryGB: gigabytes(int64(t.memory[url])),
-		})
+		out.QueryNodes = append(out.QueryNodes, NodeCost{URL: url, Cores: perSecond(t.cpu[url], t.span), MemoryGB: gigabytes(int64(t.memory[url]))})
 	}
 	out.Strain = t.strain
 }
 
 func (t *table) nodes(out *Report) {
 	for _, n := range out.QueryNodes {
-		t.line("query node %s: %.2f of %d cores, %.2f GB", n.URL, n.Cores, n.CPUs, n.MemoryGB)
+		t.line("query node %s: %.2f cores, %.2f GB", n.URL, n.Cores, n.MemoryGB)
 	}
 	for _, name := range slices.Sorted(maps.Keys(out.Strain)) {
 		t.line("%12g %s", out.Strain[name], name)

@@ -92,7 +92,7 @@ func (r *run) watchNode(ctx context.Context, node Node) []Death {
 		}
 		start := metrics["process_start_time_seconds"]
 		if started > 0 && start > started+startJitter {
-			replaced := sinceOpen(time.UnixMilli(int64(start * 1000)))
+			replaced := sinceOpen(r.startOf(node, start))
 			died := replaced
 			if !silentSince.IsZero() {
 				died = sinceOpen(silentSince)
@@ -108,6 +108,18 @@ func (r *run) watchNode(ctx context.Context, node Node) []Death {
 		deaths = append(deaths, Death{Node: node, Leader: leads, Died: sinceOpen(silentSince)})
 	}
 	return deaths
+}
+
+// startOf returns when a node's process started. What a node says of that can be a second early.
+func (r *run) startOf(node Node, says float64) time.Time {
+	if r.Cluster != nil {
+		for _, p := range r.Cluster.Nodes() {
+			if p.URL == node.URL {
+				return p.Started()
+			}
+		}
+	}
+	return time.UnixMilli(int64(says * 1000))
 }
 
 // answers reports whether a process listens at a URL, ready or not.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -59,7 +60,12 @@ func shifted(sec int64, nsec int32) (int64, int32) {
 
 // BuildWithClock builds a package of the module in the working directory, so that its
 // wall clock follows a Clock. Neither the program's source nor the installed Go is changed.
-func BuildWithClock(ctx context.Context, pkg, binary string) (err error) {
+func BuildWithClock(ctx context.Context, pkg, binary string) error {
+	return BuildWithClockIn(ctx, ".", pkg, binary)
+}
+
+// BuildWithClockIn is BuildWithClock for the module in a directory.
+func BuildWithClockIn(ctx context.Context, source, pkg, binary string) (err error) {
 	root, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
 	if err != nil {
 		return fmt.Errorf("a build with a clock that can be set needs Go: %w", err)
@@ -86,6 +92,7 @@ func BuildWithClock(ctx context.Context, pkg, binary string) (err error) {
 		return err
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, pkg)
+	build.Dir = source
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s, which needs its source in the working directory: %w\n%s", pkg, err, out)
@@ -98,7 +105,36 @@ type Clock struct{ shared []byte }
 
 // NewClock gives a process that has not started a Clock, which is right until it is set.
 func (p *Process) NewClock() (*Clock, error) {
-	file, err := os.Create(p.dir + ".clock")
+	path := p.dir + ".clock"
+	p.env = append(p.env, clockVariable+"="+path)
+	return openClock(path)
+}
+
+// RunWithClock runs a program that was built by BuildWithClock to its end. It and all that it starts
+// share one Clock, which is kept in a new file at path.
+func RunWithClock(cmd *exec.Cmd, path string) error {
+	if _, err := openClock(path); err != nil {
+		return err
+	}
+	// The child dies with the thread that starts it.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	cmd.Env = append(os.Environ(), clockVariable+"="+path)
+	cmd.SysProcAttr = childAttributes()
+	return cmd.Run()
+}
+
+// OwnClock returns the Clock of a program that RunWithClock runs, and otherwise nil.
+func OwnClock() (*Clock, error) {
+	path, set := os.LookupEnv(clockVariable)
+	if !set {
+		return nil, nil
+	}
+	return openClock(path)
+}
+
+func openClock(path string) (*Clock, error) {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_RDWR, 0o644)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +143,6 @@ func (p *Process) NewClock() (*Clock, error) {
 		return nil, err
 	}
 	shared, err := syscall.Mmap(int(file.Fd()), 0, 8, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	p.env = append(p.env, clockVariable+"="+file.Name())
 	return &Clock{shared}, err
 }
 

@@ -47,6 +47,7 @@ type Process struct {
 // life is one run of a Process.
 type life struct {
 	process *os.Process
+	began   time.Time
 	ended   chan struct{}
 	told    bool // to end
 	paused  bool
@@ -100,7 +101,7 @@ func (p *Process) Start() error {
 	}
 	cmd := exec.Command(p.command[0], p.command[1:]...)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = p.dir, slices.Concat(p.env, p.firstEnv), log, log, childAttributes()
-	l, started := &life{ended: make(chan struct{})}, make(chan error)
+	l, started := &life{began: time.Now(), ended: make(chan struct{})}, make(chan error)
 	go p.live(cmd, p.cores, l, started)
 	if err := <-started; err != nil {
 		return errors.Join(fmt.Errorf("start %s (`make build` builds the binaries): %w", p.Name, err), log.Close())
@@ -188,6 +189,16 @@ func (p *Process) PID() int {
 		return 0
 	}
 	return p.life.process.Pid
+}
+
+// Started returns when the process last started, or the zero time if it does not run.
+func (p *Process) Started() time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life == nil {
+		return time.Time{}
+	}
+	return p.life.began
 }
 
 // signal signals the process, if it runs, and returns that life.

@@ -32,6 +32,7 @@ type Options struct {
 	Profile faults.Profile
 	Seed    uint64
 	Dir     string  // keep the objects in this directory, and start with those it has
+	From    string  // without Dir: start with the objects that such a directory has, and leave it as it is
 	Uplink  float64 // each sender's bytes a second under narrow; 0 is faults.DefaultUplink
 }
 
@@ -51,7 +52,13 @@ func New(opt Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if opt.Dir != "" && opt.From != "" {
+		return nil, errors.New("a store that keeps its objects in a directory cannot start from another")
+	}
 	objects, err := newStore(opt.Dir)
+	if err == nil && opt.From != "" {
+		err = objects.borrow(opt.From)
+	}
 	if err != nil {
 		return nil, err
 	}

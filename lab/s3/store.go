@@ -3,6 +3,7 @@ package s3
 import (
 	"bufio"
 	"cmp"
+	"container/list"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -28,9 +29,13 @@ type object struct {
 	Modified time.Time
 	Headers  map[string]string
 
+	place *list.Element // among the resident ones
+
 	pieces [][]byte // in memory
 	file   string   // or on disk,
 	start  int64    // from this offset
+	// borrowed means that the file is of a saved store, and must outlast the object.
+	borrowed bool
 }
 
 // store is an ordered index of objects. Its lock is never held over their bytes.
@@ -38,11 +43,12 @@ type object struct {
 type store struct {
 	dir string
 
-	mu      sync.RWMutex
-	index   *btree.BTreeG[*object]
-	folders map[string]Usage
-	created int64
-	serial  int64 // orders the files, so that the newest version of a key wins
+	mu       sync.RWMutex
+	index    *btree.BTreeG[*object]
+	folders  map[string]Usage
+	created  int64
+	resident resident
+	serial   int64 // orders the files, so that the newest version of a key wins
 }
 
 const draftPattern, filePattern = "*.draft", "*.object"
@@ -61,20 +67,31 @@ func newStore(dir string) (*store, error) {
 		if draft, _ := filepath.Match(draftPattern, entry.Name()); draft {
 			err = errors.Join(err, os.Remove(name))
 		} else if stored, _ := filepath.Match(filePattern, entry.Name()); stored {
-			err = errors.Join(err, s.load(name))
+			err = errors.Join(err, s.load(name, false))
 		}
 	}
 	return s, err
 }
 
-func (s *store) load(name string) error {
+// borrow adds the objects that another store left in a directory. Their files are never changed or removed.
+func (s *store) borrow(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if stored, _ := filepath.Match(filePattern, entry.Name()); stored {
+			err = errors.Join(err, s.load(filepath.Join(dir, entry.Name()), true))
+		}
+	}
+	return err
+}
+
+func (s *store) load(name string, borrowed bool) error {
 	f, err := os.Open(name)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
 	head, err := bufio.NewReader(f).ReadBytes('\n')
-	o := &object{file: name, start: int64(len(head))}
+	o := &object{file: name, start: int64(len(head)), borrowed: borrowed}
 	_, nameErr := fmt.Sscanf(filepath.Base(name), "%x", &s.serial)
 	if err := errors.Join(err, nameErr, json.Unmarshal(head, o)); err != nil {
 		return fmt.Errorf("load %s: %w", name, err)
@@ -131,6 +148,8 @@ func (s *store) insert(o *object) (old *object) {
 	old, _ = s.index.ReplaceOrInsert(o)
 	s.count(o, +1)
 	s.count(old, -1)
+	s.resident.add(o)
+	s.resident.remove(old)
 	return old
 }
 
@@ -165,6 +184,7 @@ func (s *store) remove(key string) {
 	s.mu.Lock()
 	old, _ := s.index.Delete(&object{Key: key})
 	s.count(old, -1)
+	s.resident.remove(old)
 	s.mu.Unlock()
 	old.discard()
 }
@@ -222,7 +242,7 @@ func (o *object) spill(dir string) error {
 
 // discard removes the file of o, if there is either.
 func (o *object) discard() {
-	if o != nil && o.file != "" {
+	if o != nil && o.file != "" && !o.borrowed {
 		_ = os.Remove(o.file)
 	}
 }
