@@ -65,7 +65,7 @@ func BuildWithClock(ctx context.Context, pkg, binary string) error {
 }
 
 // BuildWithClockIn is BuildWithClock for the module in a directory.
-func BuildWithClockIn(ctx context.Context, source, pkg, binary string) (err error) {
+func BuildWithClockIn(ctx context.Context, module, pkg, binary string) (err error) {
 	root, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
 	if err != nil {
 		return fmt.Errorf("a build with a clock that can be set needs Go: %w", err)
@@ -92,7 +92,7 @@ func BuildWithClockIn(ctx context.Context, source, pkg, binary string) (err erro
 		return err
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary, pkg)
-	build.Dir = source
+	build.Dir = module
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s, which needs its source in the working directory: %w\n%s", pkg, err, out)

@@ -1,0 +1,68 @@
+//go:build large
+
+package bench
+
+import (
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/lab/launch/launchtest"
+)
+
+// scenarios runs pail-lab bench, which fails after a wrong answer. It is in a process of its own, since it confines itself.
+func scenarios(t *testing.T, flags string, more ...string) []*Report {
+	_, lab := launchtest.Binaries(t)
+	cmd := exec.CommandContext(t.Context(), lab, append(strings.Fields("bench --json --memory 1GB --warmup 1s "+flags), more...)...)
+	var progress bytes.Buffer
+	cmd.Stderr = &progress
+	out, err := cmd.Output()
+	require.NoError(t, err, "%s\n%s", &progress, out)
+	var reports []*Report
+	for decoder := json.NewDecoder(bytes.NewReader(out)); decoder.More(); {
+		report := new(Report)
+		require.NoError(t, decoder.Decode(report))
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+// requireEventDone lets a report fail for its times, which mean little at this size, and for nothing else.
+func requireEventDone(t *testing.T, report *Report) {
+	for _, failure := range report.Scenario.Failures {
+		require.Regexp(t, "p99|recover|went on at|ran late", failure, report.Table())
+	}
+}
+
+func TestLargeScenariosKillTheirNodesOneAfterAnother(t *testing.T) {
+	reports := scenarios(t, "--scale 0.004 --age 0 --minute 6 --scenario zone,third")
+	require.Len(t, reports, 2)
+	for i, report := range reports {
+		requireEventDone(t, report)
+		assert.Len(t, report.Scenario.Deaths, 2+i)
+		assert.Equal(t, 1, report.Scenario.QueryCores)
+	}
+}
+
+func TestLargeOverloadFindsACapacityAndDoublesIt(t *testing.T) {
+	report := scenarios(t, "--scale 0.012 --age 0 --minute 6 --scenario overload")[0]
+	requireEventDone(t, report)
+	overload := report.Scenario.Overload
+	assert.GreaterOrEqual(t, overload.Capacity, 1.0)
+	assert.GreaterOrEqual(t, overload.Steps[len(overload.Steps)-1].P99, Millis(recoveredUnder))
+	assert.Greater(t, report.Offered.Queries, 0.012*queriesPerSecond)
+}
+
+func TestLargeRunsStartFromOneSavedStoreAtTheSameAge(t *testing.T) {
+	const flags = "--scale 0.002 --age 10s --seconds 12 --saved-store"
+	dir := t.TempDir()
+	first := scenarios(t, flags, dir)[0]
+	second := scenarios(t, flags, dir)[0]
+	assert.Equal(t, first.Seed, second.Seed)
+	assert.InDelta(t, first.AgeSeconds, second.AgeSeconds, 10)
+}
