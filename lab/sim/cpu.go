@@ -45,7 +45,7 @@ var realCosts = Costs{
 	Merge:         500 * time.Microsecond / rowsPerWrite,
 	ShortScan:     3 * time.Millisecond,
 	LongScan:      60 * time.Millisecond,
-	Warm:          1000 * time.Second,
+	Warm:          700 * time.Second,
 }
 
 const (

@@ -20,8 +20,9 @@ const (
 	piece = 5 * time.Millisecond
 	// coldPenalty multiplies the cost of a scan that reads blocks in place of the cache.
 	coldPenalty = 10
-	// A cache is warmed in warmSteps, the newest rows first. Rules need only the first.
-	warmSteps = 10
+	// A cache is warmed in warmSteps, the newest rows first. Rules need only the recentSteps.
+	warmSteps   = 10
+	recentSteps = 4
 )
 
 // work spends CPU time in pieces, as a long scan, flush or merge does.
@@ -164,7 +165,9 @@ func (w *costlyWarmer) Warm(ctx context.Context, blocks []signal.Block) error {
 		if err := w.signal.host.workOnAllCores(ctx, w.step); err != nil {
 			return err
 		}
-		w.cold.Store(false)
+		if w.paid+1 >= recentSteps {
+			w.cold.Store(false)
+		}
 	}
 	return w.Warmer.Warm(ctx, blocks)
 }
