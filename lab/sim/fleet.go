@@ -23,7 +23,8 @@ const (
 	fullReads       = 2000
 	coresPerQuerier = 2
 	// backlog is how many seconds of arrivals may be in flight. Past that, new ones are given up at once.
-	backlog = 10
+	backlog             = 10
+	mostNodesAtFullRate = 333
 )
 
 var zoneNames = []string{"a", "b", "c"}
@@ -57,10 +58,14 @@ func startFleet(w *World, nodes, ingesterCores int, table io.Writer) (*fleet, er
 	f.readers.random = w.chance("readers")
 	f.score.watch(w, table)
 	costs := CostsFor(scale, scale*fullWrites/f.writeRate, scale*fullReads/(f.readRate+f.writeRate/3))
+	// Every commit is a few calls to every query node, which is most of what a large cluster costs
+	// to simulate. So it makes fewer commits, and each message costs that much more.
+	fewer := max(1, float64(nodes)/mostNodesAtFullRate)
+	costs.Message = times(costs.Message, fewer)
 	for i := range nodes {
 		spec := Spec{Costs: costs, Config: node.Config{
 			Zone: zoneNames[i%len(zoneNames)], Query: i < queriers, Ingest: i >= queriers, Memory: 8 << 30, Cores: coresPerQuerier,
-			FlushInterval: 100 * time.Millisecond, CompactInterval: 30 * time.Second, Sweep: compact.DefaultSweepTimes,
+			FlushInterval: times(100*time.Millisecond, fewer), CompactInterval: 30 * time.Second, Sweep: compact.DefaultSweepTimes,
 		}}
 		if spec.Ingest {
 			spec.Cores = ingesterCores

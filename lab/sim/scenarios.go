@@ -20,7 +20,7 @@ const (
 	warmupWindows = 3
 	steadyWindows = 3
 	// afterWindows follow the end of an outage.
-	afterWindows  = 5
+	afterWindows  = 4
 	outageWindows = int(outage / scoreWindow)
 )
 
@@ -62,6 +62,7 @@ func (s Scenario) Play(out, trace io.Writer) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(scoreWindow) // for the shards to be dealt out
 	f.offer(w.life, 1, warmupWindows)
 	steady := f.phase(w.life, "steady", 1, steadyWindows)
 	missed := script(f, s)
@@ -182,12 +183,17 @@ func overload(f *fleet, _ Scenario) error {
 	return missed
 }
 
-// findCapacity raises the load until it is no longer quick. Its steps are the benchmark's, but it skips the first two.
+// findCapacity raises the load until two steps in a row are slow. Its steps are the benchmark's, but it skips the first two.
 func (f *fleet) findCapacity() float64 {
 	const step = 1.15
 	capacity := 1.0
-	for load := step * step * step; f.isQuick("a step up", load, 2); load *= step {
-		capacity = load
+	slowSteps := 0
+	for load := step * step * step; slowSteps < 2; load *= step {
+		slowSteps++
+		if f.isQuick("a step up", load, 2) {
+			capacity = load
+			slowSteps = 0
+		}
 	}
 	return capacity
 }
