@@ -59,3 +59,11 @@ func EncodeChunk(c *Column, level pack.Level, v *Vector) (Chunk, error) {
 	}
 	return Chunk{bytes.Clone(e.chunk), info, unpackedBytes(v)}, nil
 }
+
+// Size returns the bytes that g takes in a file.
+func (g *Encoded) Size() (bytes int64) {
+	for i := range g.Chunks {
+		bytes += int64(len(g.Chunks[i].data))
+	}
+	return bytes
+}

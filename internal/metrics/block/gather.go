@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"context"
 	"math"
-	"slices"
 
+	"pail/internal/columns"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/signal/pack"
 )
 
 // gatherer is one core of a flush. It makes rows of one family at a time.
@@ -32,7 +33,7 @@ type gatherer struct {
 }
 
 type readyGroup struct {
-	*rowGroup
+	encodedGroup
 	to *writer
 }
 
@@ -45,7 +46,8 @@ type gathered struct {
 func newGatherer(f *flusher) *gatherer {
 	g := &gatherer{flusher: f}
 	for class, w := range f.writers {
-		g.groupers[class].emit = func(ctx context.Context, group *rowGroup) error { return g.emit(ctx, readyGroup{group, w}) }
+		emit := func(ctx context.Context, group encodedGroup) error { return g.emit(ctx, readyGroup{group, w}) }
+		g.groupers[class] = grouper{level: pack.Fast, emit: emit}
 	}
 	return g
 }
@@ -72,7 +74,7 @@ func (g *gatherer) writeStretch(ctx context.Context, s stretch) error {
 // emit writes a row group, or keeps it for the stretch's turn.
 func (g *gatherer) emit(ctx context.Context, group readyGroup) error {
 	g.ready = append(g.ready, group)
-	g.readyBytes += int64(group.bytes)
+	g.readyBytes += group.Size()
 	if g.turn != nil && g.held+g.readyBytes < aheadBytes {
 		return nil
 	}
@@ -91,7 +93,7 @@ func (g *gatherer) writeReady(ctx context.Context) error {
 		}
 	}
 	for _, group := range g.ready {
-		if err := group.to.write(ctx, group.rowGroup); err != nil {
+		if err := group.to.write(group.encodedGroup); err != nil {
 			return err
 		}
 	}
@@ -177,7 +179,10 @@ func (g *gatherer) numberOf(c *chunk.Cursor, guess int) int {
 
 // makeRows makes rows of the series that are gathered, and forgets them.
 func (g *gatherer) makeRows(ctx context.Context, family *sections) error {
-	slices.SortFunc(g.found, func(a, b gathered) int { return bytes.Compare(g.sets[a.start:a.end], g.sets[b.start:b.end]) })
+	bySet := func(a, b gathered) int { return bytes.Compare(g.sets[a.start:a.end], g.sets[b.start:b.end]) }
+	if err := columns.Sort(ctx, g.found, bySet); err != nil {
+		return err
+	}
 	for _, s := range g.found {
 		key := series.Key(family.jobKeys, s.id)
 		set := g.sets[s.start:s.end]

@@ -15,7 +15,8 @@ import (
 // Merge implements signal.Signal.
 func Merge(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizon func(tenant string) int64, out signal.BlockSink) error {
 	w := newWriter(ctx, out, pack.Balanced)
-	m := merger{out: grouper{emit: w.write}, keyer: keyer{hasher: h}, horizonOf: horizon}
+	write := func(_ context.Context, g encodedGroup) error { return w.write(g) }
+	m := merger{out: grouper{level: w.level, emit: write}, keyer: keyer{hasher: h}, horizonOf: horizon}
 	take := func(r *Row, newSeries bool) error { return m.take(ctx, r, newSeries) }
 	if err := join(ctx, inputs, nil, (*file).allGroups, take); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/columns"
 	"pail/internal/metrics/series"
-	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
 )
@@ -32,7 +31,14 @@ func (v *vectors) release() {
 	vectorPool.Put(v)
 }
 
-// rowGroup is a row group in memory.
+// encodedGroup is a row group that is ready to be written.
+type encodedGroup struct {
+	columns.Encoded
+	extent   extent
+	contents signal.Contents
+}
+
+// rowGroup is a row group that is being filled.
 type rowGroup struct {
 	rows   *vectors
 	bytes  int // with every row's family counted in full
@@ -90,7 +96,8 @@ func (g *rowGroup) full() bool {
 
 // grouper makes row groups of series, which come in the order of rows.
 type grouper struct {
-	emit  func(context.Context, *rowGroup) error
+	level pack.Level
+	emit  func(context.Context, encodedGroup) error
 	open  *rowGroup
 	codec series.Codec
 }
@@ -119,7 +126,12 @@ func (g *grouper) endGroup(ctx context.Context) error {
 		return nil
 	}
 	g.open = nil
-	return g.emit(ctx, group)
+	encoded, err := columns.Encode(ctx, schema, g.level, group.rows[:])
+	group.rows.release()
+	if err != nil {
+		return err
+	}
+	return g.emit(ctx, encodedGroup{encoded, group.extent.shortened(), group.tally.contents})
 }
 
 // writer writes row groups, in their order, as blocks: none if there are no groups, and
@@ -141,20 +153,15 @@ func newWriter(ctx context.Context, sink signal.BlockSink, level pack.Level) *wr
 	return &writer{sink: sink, level: level, life: ctx}
 }
 
-// write writes a row group and releases it.
-func (w *writer) write(ctx context.Context, g *rowGroup) error {
-	defer g.rows.release()
-	if err := sched.Yield(ctx); err != nil {
-		return err
-	}
+func (w *writer) write(g encodedGroup) error {
 	if w.file == nil {
 		w.out = w.sink.NewBlock(w.life)
 		w.file = columns.NewWriter(w.out, schema, w.level)
 	}
-	g.extent.shortened().write(&w.index)
+	g.extent.write(&w.index)
 	w.groups++
-	w.contents.Include(g.tally.contents)
-	if err := w.file.WriteGroup(g.rows[:]); err != nil {
+	w.contents.Include(g.contents)
+	if err := w.file.Append(g.Encoded); err != nil {
 		return err
 	}
 	if w.footerBytes() >= signal.MaxFooterBytes {
