@@ -92,10 +92,10 @@ func TestWarmingThatFailsAgainAndAgainLoadsNothingTwice(t *testing.T) {
 	assert.Len(t, slices.Compact(sizes), 1)
 }
 
-// manyGroups returns rows of 45 names, which fill about as many row groups.
+// manyGroups returns rows of 70 names, which fill about as many row groups.
 func manyGroups(at int64) (rows []row) {
 	job := strings.Repeat("j", 30_000)
-	for i := range 45 * 100 {
+	for i := range 70 * 100 {
 		rows = append(rows, row{labels: labels.FromStrings("__name__", fmt.Sprintf("m%02d", i/100), "i", strconv.Itoa(i), "job", job), t: at, f: 1})
 	}
 	return rows
@@ -114,13 +114,13 @@ func TestEachRangeOfNamesIsServedFromMemoryOnceItIsLoaded(t *testing.T) {
 	count, err := cached("m01")
 	require.NoError(t, err)
 	assert.EqualValues(t, 200, count)
-	_, err = cached("m44")
+	_, err = cached("m69")
 	require.ErrorIs(t, err, errUnreadable)
 
 	require.NoError(t, warm(t.Context(), tail, blocks))
 	count, err = cached(`{__name__=~"m.+"}`)
 	require.NoError(t, err)
-	assert.EqualValues(t, 2*4500-37, count)
+	assert.EqualValues(t, 2*7000-37, count)
 }
 
 // failsLater is a block whose rows can be read only a few times.

@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	// stretchBytes of sections, which make a few row groups, are one core's share of a flush at a time.
+	// stretchBytes of sections, which make a dozen or so row groups, are one core's share of a flush at a time.
 	stretchBytes = 384 << 10
 	// aheadBytes is the most that a core holds while the stretch before its own is not yet written.
 	aheadBytes = 16 << 20

@@ -47,7 +47,7 @@ func newGatherer(f *flusher) *gatherer {
 	g := &gatherer{flusher: f}
 	for class, w := range f.writers {
 		emit := func(ctx context.Context, group encodedGroup) error { return g.emit(ctx, readyGroup{group, w}) }
-		g.groupers[class] = grouper{level: pack.Fast, emit: emit}
+		g.groupers[class] = grouper{maxRows: flushedGroupRows, level: pack.Fast, emit: emit}
 	}
 	return g
 }

@@ -9,9 +9,9 @@ import (
 	"pail/internal/signal"
 )
 
-// rangeGroups is how many row groups Divide puts in a Range: about one request's worth. The groups
-// at the ends of a range are decoded twice in other blocks.
-const rangeGroups = 16
+// rangeRows is how many rows Divide puts in a Range: enough that a request, and decoding
+// the row groups at its ends twice, are a small part of the work.
+const rangeRows = 32 * flushedGroupRows
 
 // Range is the families from first up to end, in the order of rows.
 type Range struct{ first, end series.Family }
@@ -24,12 +24,15 @@ func Divide(ctx context.Context, b signal.Block) ([]Range, error) {
 	}
 	var ranges []Range
 	var first series.Family
-	for group := rangeGroups; group < len(f.extents); group += rangeGroups {
+	rows := 0
+	for group := range f.extents {
 		end := f.extents[group].first
-		if first.Compare(&end) < 0 {
+		if rows >= rangeRows && first.Compare(&end) < 0 {
 			ranges = append(ranges, Range{first, end})
 			first = end
+			rows = 0
 		}
+		rows += max(f.Groups[group].Rows, flushedGroupRows) // a group with fewer has long ones
 	}
 	return append(ranges, Range{first, series.Family{Tenant: lastText}}), nil
 }

@@ -12,10 +12,12 @@ import (
 	"pail/internal/signal/pack"
 )
 
-// A row group ends at either of these. It is the least that a scan decodes.
+// A row group is the least that a scan decodes. It ends at a number of rows, or at groupBytes.
 const (
-	groupRows  = 8192
-	groupBytes = 3 << 20
+	// A rule whose range is not cached decodes a group of each of the last dozen flushes, so those are small.
+	flushedGroupRows = 2048
+	mergedGroupRows  = 8192
+	groupBytes       = 3 << 20
 )
 
 type vectors [columnCount]columns.Vector
@@ -90,16 +92,13 @@ func (g *rowGroup) add(f *series.Family, key uint64, set []byte, points series.P
 	g.tally.add(f.Tenant, key, minTime, maxTime, points.Len())
 }
 
-func (g *rowGroup) full() bool {
-	return len(g.rows[streamColumn].Ints) >= groupRows || g.bytes >= groupBytes
-}
-
 // grouper makes row groups of series, which come in the order of rows.
 type grouper struct {
-	level pack.Level
-	emit  func(context.Context, encodedGroup) error
-	open  *rowGroup
-	codec series.Codec
+	maxRows int
+	level   pack.Level
+	emit    func(context.Context, encodedGroup) error
+	open    *rowGroup
+	codec   series.Codec
 }
 
 // add takes normal points, if any, of a series.
@@ -109,7 +108,7 @@ func (g *grouper) add(ctx context.Context, f *series.Family, key uint64, set []b
 			g.open = &rowGroup{rows: newVectors()}
 		}
 		g.open.add(f, key, set, points.Cut(), &g.codec)
-		if !g.open.full() {
+		if g.open.rows[streamColumn].Len() < g.maxRows && g.open.bytes < groupBytes {
 			continue
 		}
 		if err := g.endGroup(ctx); err != nil {
