@@ -26,6 +26,30 @@ type Chunk struct {
 // Encode encodes a row group from one vector for each column, and resets the vectors.
 // It gives way to other work between columns.
 func Encode(ctx context.Context, columns []Column, level pack.Level, vectors []Vector) (Encoded, error) {
+	return encodeGroup(ctx, columns, level, vectors, EncodeChunk)
+}
+
+// Encoder is Encode for one goroutine of a long job. It keeps its buffers, which are several times
+// the largest column. A goroutine that took them from a pool would leave a set on each thread that it visits.
+type Encoder struct{ buffers *encoder }
+
+// Encode is the function of that name.
+func (e *Encoder) Encode(ctx context.Context, columns []Column, level pack.Level, vectors []Vector) (Encoded, error) {
+	if e.buffers == nil {
+		e.buffers = encoders.Get().(*encoder)
+	}
+	return encodeGroup(ctx, columns, level, vectors, e.buffers.encodeChunk)
+}
+
+// Release leaves the buffers to other jobs.
+func (e *Encoder) Release() {
+	if e.buffers != nil {
+		encoders.Put(e.buffers)
+		e.buffers = nil
+	}
+}
+
+func encodeGroup(ctx context.Context, columns []Column, level pack.Level, vectors []Vector, encode func(*Column, pack.Level, *Vector) (Chunk, error)) (Encoded, error) {
 	g := Encoded{Rows: rowsOf(&columns[0], &vectors[0]), Chunks: make([]Chunk, len(columns))}
 	for i := range columns {
 		c := &columns[i]
@@ -35,7 +59,7 @@ func Encode(ctx context.Context, columns []Column, level pack.Level, vectors []V
 		}
 		err := sched.Yield(ctx)
 		if err == nil && g.Rows > 0 {
-			g.Chunks[i], err = EncodeChunk(c, level, v)
+			g.Chunks[i], err = encode(c, level, v)
 		}
 		if err != nil {
 			return g, err
@@ -49,6 +73,10 @@ func Encode(ctx context.Context, columns []Column, level pack.Level, vectors []V
 func EncodeChunk(c *Column, level pack.Level, v *Vector) (Chunk, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
+	return e.encodeChunk(c, level, v)
+}
+
+func (e *encoder) encodeChunk(c *Column, level pack.Level, v *Vector) (Chunk, error) {
 	e.level = level
 	info, err := e.encode(c, v)
 	if err != nil {

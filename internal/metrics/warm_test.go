@@ -92,7 +92,7 @@ func TestWarmingThatFailsAgainAndAgainLoadsNothingTwice(t *testing.T) {
 	assert.Len(t, slices.Compact(sizes), 1)
 }
 
-// manyGroups returns rows of 70 names, which fill about as many row groups.
+// manyGroups returns rows of 70 names, which fill more row groups than that.
 func manyGroups(at int64) (rows []row) {
 	job := strings.Repeat("j", 30_000)
 	for i := range 70 * 100 {

@@ -177,6 +177,10 @@ func (f *flusher) writeFamilies(ctx context.Context) error {
 		idle <- g
 		return nil
 	})
+	close(idle)
+	for g := range idle {
+		g.release()
+	}
 	if err != nil {
 		return err
 	}

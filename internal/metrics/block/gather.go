@@ -45,11 +45,18 @@ type gathered struct {
 
 func newGatherer(f *flusher) *gatherer {
 	g := &gatherer{flusher: f}
+	encoder := new(columns.Encoder)
 	for class, w := range f.writers {
 		emit := func(ctx context.Context, group encodedGroup) error { return g.emit(ctx, readyGroup{group, w}) }
-		g.groupers[class] = grouper{maxRows: flushedGroupRows, level: pack.Fast, emit: emit}
+		g.groupers[class] = grouper{maxRows: flushedGroupRows, level: pack.Fast, encoder: encoder, emit: emit}
 	}
 	return g
+}
+
+func (g *gatherer) release() {
+	for class := range g.groupers {
+		g.groupers[class].release()
+	}
 }
 
 func (g *gatherer) writeStretch(ctx context.Context, s stretch) error {

@@ -135,6 +135,7 @@ func (j *joiner) joinSeries(ctx context.Context) error {
 		}
 		if !more {
 			j.readers = without(j.readers, r)
+			r.close()
 		}
 		switch {
 		case !more || r.newFamily:

@@ -16,7 +16,9 @@ import (
 func Merge(ctx context.Context, h *keys.Hasher, inputs []signal.Block, horizon func(tenant string) int64, out signal.BlockSink) error {
 	w := newWriter(ctx, out, pack.Balanced)
 	write := func(_ context.Context, g encodedGroup) error { return w.write(g) }
-	m := merger{out: grouper{maxRows: mergedGroupRows, level: w.level, emit: write}, keyer: keyer{hasher: h}, horizonOf: horizon}
+	m := merger{keyer: keyer{hasher: h}, horizonOf: horizon}
+	m.out = grouper{maxRows: mergedGroupRows, level: w.level, encoder: new(columns.Encoder), emit: write}
+	defer m.out.release()
 	take := func(r *Row, newSeries bool) error { return m.take(ctx, r, newSeries) }
 	if err := join(ctx, inputs, nil, (*file).allGroups, take); err != nil {
 		return err

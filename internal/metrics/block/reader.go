@@ -19,8 +19,7 @@ type Row struct {
 	series.Part
 }
 
-// reader reads the rows of some row groups in order. Between two groups it holds no
-// decoded rows, and gives way to other work.
+// reader reads the rows of some row groups in order, and gives way to other work between them.
 type reader struct {
 	Row
 	// newFamily says that Row's family is not that of the row before.
@@ -128,7 +127,9 @@ func reuse(old string, text []byte) string {
 }
 
 func (r *reader) nextGroup(ctx context.Context) bool {
-	r.releaseRows()
+	if r.charge != nil { // so that the blocks of a scan which wait for a core hold no decoded rows
+		r.releaseRows()
+	}
 	if len(r.fetched) == 0 && len(r.groups) > 0 {
 		r.err = r.fetch(ctx)
 	}
@@ -151,7 +152,9 @@ func (r *reader) decode(ctx context.Context, pages *columns.Pages) error {
 	if err := r.hold(r.fetchedBytes + 2*r.file.Groups[pages.Group].Size); err != nil {
 		return err
 	}
-	r.rows = newVectors()
+	if r.rows == nil {
+		r.rows = newVectors()
+	}
 	r.next = 0
 	r.end = pages.Rows
 	return pages.DecodeAll(r.rows[:])

@@ -17,7 +17,7 @@ const (
 	// A rule whose range is not cached decodes a group of each of the last dozen flushes, so those are small.
 	flushedGroupRows = 2048
 	mergedGroupRows  = 8192
-	groupBytes       = 3 << 20
+	groupBytes       = 2 << 20
 )
 
 type vectors [columnCount]columns.Vector
@@ -92,20 +92,30 @@ func (g *rowGroup) add(f *series.Family, key uint64, set []byte, points series.P
 	g.tally.add(f.Tenant, key, minTime, maxTime, points.Len())
 }
 
-// grouper makes row groups of series, which come in the order of rows.
+// grouper makes row groups of series, which come in the order of rows. It ends with release.
 type grouper struct {
 	maxRows int
 	level   pack.Level
+	encoder *columns.Encoder
 	emit    func(context.Context, encodedGroup) error
-	open    *rowGroup
-	codec   series.Codec
+
+	open  rowGroup
+	codec series.Codec
+}
+
+func (g *grouper) release() {
+	g.encoder.Release()
+	if g.open.rows != nil {
+		g.open.rows.release()
+	}
+	g.open = rowGroup{}
 }
 
 // add takes normal points, if any, of a series.
 func (g *grouper) add(ctx context.Context, f *series.Family, key uint64, set []byte, points series.Points) error {
 	for points.Len() > 0 {
-		if g.open == nil {
-			g.open = &rowGroup{rows: newVectors()}
+		if g.open.rows == nil {
+			g.open.rows = newVectors()
 		}
 		g.open.add(f, key, set, points.Cut(), &g.codec)
 		if g.open.rows[streamColumn].Len() < g.maxRows && g.open.bytes < groupBytes {
@@ -121,12 +131,11 @@ func (g *grouper) add(ctx context.Context, f *series.Family, key uint64, set []b
 // endGroup emits the open row group, if there is one.
 func (g *grouper) endGroup(ctx context.Context) error {
 	group := g.open
-	if group == nil {
+	if group.bytes == 0 {
 		return nil
 	}
-	g.open = nil
-	encoded, err := columns.Encode(ctx, schema, g.level, group.rows[:])
-	group.rows.release()
+	g.open = rowGroup{rows: group.rows}
+	encoded, err := g.encoder.Encode(ctx, schema, g.level, group.rows[:])
 	if err != nil {
 		return err
 	}
