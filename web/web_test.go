@@ -12,7 +12,7 @@ import (
 )
 
 func get(files fstest.MapFS, path string) *httptest.ResponseRecorder {
-	s, w := api.NewServer(nil, 0), httptest.NewRecorder()
+	s, w := api.NewServer(nil, nil), httptest.NewRecorder()
 	register(s, files)
 	s.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 	return w

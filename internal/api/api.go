@@ -34,10 +34,8 @@ type Backend interface {
 	Hasher() *keys.Hasher
 	// Cuts returns the shard boundaries of a signal, as last seen.
 	Cuts(signal.Kind) keys.Cuts
-	// Room returns the error that a write would get now, if that is already known.
-	Room() error
-	// Lagging reports whether the query nodes are falling behind with the writes.
-	Lagging() bool
+	// Room returns the error that a tenant's write would get now, if that is already known.
+	Room(tenant string) error
 	// Admit charges w to its tenant's limits, and returns the part of it that may be stored.
 	Admit(ctx context.Context, src signal.Source, w signal.Write) (signal.Write, error)
 	// Write stores w. Unless buffered, it returns w's token once w is durable.
@@ -57,21 +55,15 @@ type Server struct {
 	// WrapDecoder, unless it is nil, is put around the decoder of each route that is added.
 	WrapDecoder func(Decoder) Decoder
 
-	mux            http.ServeMux
-	routes         []Route
-	durations      *prometheus.HistogramVec
-	bodies         *bodyBudget
-	decoded, forms budget // what writes take beside their bodies, and the other requests' parameters
-	writes         *sched.Throttle
-	refusals       *sched.Brake
+	mux       http.ServeMux
+	routes    []Route
+	durations *prometheus.HistogramVec
+	sched     *sched.Scheduler
 }
 
-// NewServer returns a Server without any protocol's routes. The bodies that it decodes at any
-// moment take at most bodyMemory bytes together, and what it makes of them twice that.
-func NewServer(b Backend, bodyMemory int64) *Server {
-	s := &Server{Backend: b, bodies: newBodyBudget(bodyMemory), durations: newDurations()}
-	s.decoded.limit, s.forms.limit = max(2*bodyMemory, s.bodies.limit), s.bodies.limit
-	s.writes, s.refusals = sched.NewThrottle(bodyMemory, func() bool { return s.Backend.Lagging() }), sched.NewBrake(bodyMemory)
+// NewServer returns a Server without any protocol's routes. With a nil Scheduler, nothing bounds its requests.
+func NewServer(b Backend, scheduler *sched.Scheduler) *Server {
+	s := &Server{Backend: b, sched: scheduler, durations: newDurations()}
 	s.Handle("GET /api/v1/whoami", Public, s.whoami)
 	return s
 }

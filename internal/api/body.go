@@ -2,14 +2,13 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -18,16 +17,15 @@ import (
 	"pail/internal/api/gunzip"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 )
 
 const (
 	// MaxBodyBytes limits a write, both as sent and once decompressed.
-	MaxBodyBytes  = 32 << 20
-	bodyTimeout   = 30 * time.Second
-	minBuffer     = 128 << 10
-	maxPooled     = 2 << 20
-	memoryPerTurn = 16 << 20
-	turnPatience  = time.Second
+	MaxBodyBytes = 32 << 20
+	bodyTimeout  = 30 * time.Second
+	minBuffer    = 128 << 10
+	maxPooled    = 2 << 20
 )
 
 var (
@@ -41,62 +39,25 @@ var (
 	}}
 )
 
-// bodyBudget bounds the memory of the bodies being decoded. A body is charged
-// as its bytes arrive, so a slow client holds no more than it has sent. Decoding
-// takes a core, so only a few are decoded at once.
-type bodyBudget struct {
-	budget
-	turns chan struct{}
-	// spare is a turn for a tenant that has no other, and waits for none.
-	spare    chan struct{}
-	decoding [tenantSlots]atomic.Int32
-}
-
-func newBodyBudget(memory int64) *bodyBudget {
-	turns := min(int64(cores), max(memory/memoryPerTurn, 2))
-	// One body of the largest size must fit, both as sent and decompressed.
-	return &bodyBudget{budget: budget{limit: max(memory, 2*MaxBodyBytes+minBuffer)}, turns: make(chan struct{}, turns), spare: make(chan struct{}, 1)}
-}
-
-// takeTurn waits for a turn to decode, but not for so long that a queue could build up.
-func (b *bodyBudget) takeTurn(slot int) (from chan struct{}, err error) {
-	var spare chan struct{}
-	if b.decoding[slot].Add(1) == 1 {
-		spare = b.spare
-	}
-	select {
-	case b.turns <- struct{}{}:
-		return b.turns, nil
-	default:
-	}
-	select {
-	case b.turns <- struct{}{}:
-		return b.turns, nil
-	case spare <- struct{}{}:
-		return spare, nil
-	case <-time.After(turnPatience):
-		b.decoding[slot].Add(-1)
-		return nil, errBusy
-	}
-}
-
-// buffer is a pooled byte slice whose growth is charged to a budget.
+// buffer is a pooled byte slice whose growth is charged to a request.
 type buffer struct {
-	account
-	data *[]byte
+	account *account
+	charged int64
+	data    *[]byte
 }
 
-func newBuffer(b *budget, slot int) *buffer {
+func newBuffer(a *account) *buffer {
 	data := buffers.Get().(*[]byte)
 	*data = (*data)[:0]
-	return &buffer{account{budget: b, slot: slot}, data}
+	return &buffer{account: a, data: data}
 }
 
 // reserve makes room for size bytes in all.
 func (b *buffer) reserve(size int) error {
-	if err := b.charge(int64(size) - b.charged); err != nil {
+	if err := b.account.charge(int64(size) - b.charged); err != nil {
 		return err
 	}
+	b.charged = int64(size)
 	if cap(*b.data) < size {
 		*b.data = append(make([]byte, 0, size), *b.data...)
 	}
@@ -104,7 +65,8 @@ func (b *buffer) reserve(size int) error {
 }
 
 func (b *buffer) release() {
-	if b.account.release(); cap(*b.data) <= maxPooled {
+	b.account.release(b.charged)
+	if cap(*b.data) <= maxPooled {
 		buffers.Put(b.data)
 	}
 }
@@ -130,29 +92,28 @@ func (b *buffer) readFrom(r io.Reader) error {
 	}
 }
 
-// read returns the request's body, decompressed. It is valid until release.
-func (b *bodyBudget) read(w http.ResponseWriter, r *http.Request, slot int, snappy bool) (body []byte, release func(), err error) {
+// readBody returns the request's body, decompressed, and has then been given a core. The body is valid
+// until release. It is charged as its bytes arrive, so a slow client holds no more than it has sent.
+func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, a *account, snappy bool) (body []byte, release func(), err error) {
 	if r.ContentLength > MaxBodyBytes {
 		return nil, nil, errTooLarge
 	}
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // not every transport has deadlines
-	buf := newBuffer(&b.budget, slot)
+	buf := newBuffer(a)
 	err = buf.readFrom(r.Body)
 	if err == nil {
 		_ = control.SetReadDeadline(time.Time{})
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = refusal.Invalid.Errorf("the body ended before its declared length")
 	}
-	var turn chan struct{}
 	if err == nil {
-		turn, err = b.takeTurn(slot)
+		err = sched.Yield(ctx)
 	}
 	if err != nil {
 		buf.release()
 		return nil, nil, err
 	}
-	release = func() { buf.release(); <-turn; b.decoding[slot].Add(-1) }
 	encoding := strings.ToLower(r.Header.Get("Content-Encoding"))
 	if encoding != "" && encoding != "identity" && encoding != "snappy" {
 		buf, err = buf.decompress(encoding)
@@ -161,10 +122,10 @@ func (b *bodyBudget) read(w http.ResponseWriter, r *http.Request, slot int, snap
 		buf, err = buf.decompress("snappy")
 	}
 	if err != nil {
-		release()
+		buf.release()
 		return nil, nil, err
 	}
-	return *buf.data, release, nil
+	return *buf.data, buf.release, nil
 }
 
 // discard reads a body that will not be used, so that its sender gets to read the reply.
@@ -175,9 +136,9 @@ func discard(w http.ResponseWriter, r *http.Request) {
 
 // decompress releases b and returns a new buffer, even with an error.
 func (b *buffer) decompress(encoding string) (out *buffer, err error) {
-	defer round.Catch(&err) // so that the caller gives back the buffer and its turn
+	defer round.Catch(&err) // so that the caller gives back the buffer
 	defer b.release()
-	out = newBuffer(b.budget, b.slot)
+	out = newBuffer(b.account)
 	switch encoding {
 	case "gzip":
 		err = out.gunzip(*b.data)
@@ -232,6 +193,3 @@ func (b *buffer) unsnappy(block []byte) error {
 	*b.data, err = s2.Decode((*b.data)[:size], block)
 	return err
 }
-
-// cores is how many the process may have, though it may use fewer for a while.
-var cores = runtime.GOMAXPROCS(0)

@@ -23,16 +23,16 @@ func TestAGzipBodyMayBeExactlyAsLargeAsTheLimitAndIsChargedFor(t *testing.T) {
 		r := httptest.NewRequest(http.MethodPost, "/", &sent)
 		r.Header.Set("Content-Encoding", "gzip")
 
-		b := newBodyBudget(0)
-		body, release, err := b.read(httptest.NewRecorder(), r, 0, false)
+		a := &account{limit: 2*MaxBodyBytes + minBuffer}
+		body, release, err := readBody(t.Context(), httptest.NewRecorder(), r, a, false)
 		if size > MaxBodyBytes {
 			require.Equal(t, refusal.TooLarge, refusal.Of(err))
 		} else {
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(content, body))
-			require.GreaterOrEqual(t, b.used.Load(), int64(size))
+			require.GreaterOrEqual(t, a.charged, int64(size))
 			release()
 		}
-		require.Zero(t, b.used.Load())
+		require.Zero(t, a.charged)
 	}
 }

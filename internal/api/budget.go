@@ -1,68 +1,55 @@
 package api
 
 import (
-	"hash/maphash"
+	"context"
 	"io"
 	"net/http"
-	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
 	"pail/internal/base/refusal"
+	"pail/internal/sched"
 )
 
 const (
-	// tenantSlots is how many tenants are told apart. Two that share a slot count as one.
-	tenantSlots = 1024
-	// A tenant that holds under one part in modestPart of a budget may overdraw it by two such parts.
-	modestPart = 16
+	// A write may take writeTasks times the memory of a query: for its body, and twice for what is made of that.
+	writeTasks = 3
+	// formCost is about how much memory a byte of parameters or of rules takes once parsed.
+	formCost = 16
 )
 
-var (
-	errBusy  = refusal.Busy.Errorf("this node is reading as many requests as it can: try again")
-	slotSeed = maphash.MakeSeed()
-)
-
-func slotOf(tenant string) int { return int(maphash.String(slotSeed, tenant) % tenantSlots) }
-
-// budget bounds some of the memory of requests. No one tenant can take all of it.
-type budget struct {
-	limit  int64
-	used   atomic.Int64
-	bySlot [tenantSlots]atomic.Int64
-}
-
-// account is what one request has taken from a budget.
+// account is what one request has taken of its tenant's memory. It is for one goroutine.
 type account struct {
-	budget  *budget
-	slot    int
+	sched   *sched.Scheduler
+	task    *sched.Task
+	limit   int64
 	charged int64
 }
 
-// charge accounts for memory that the request is about to take. It must stop at an error.
+// charge accounts for memory that the request is about to take, or gives some back. It must stop at an error.
 func (a *account) charge(bytes int64) error {
-	b := a.budget
-	if a.charged+bytes > b.limit {
-		return refusal.TooLarge.Errorf("the request passes this node's limit of %s of memory for decoding: send less at once, or raise --memory", humanize.IBytes(uint64(b.limit)))
+	if a.charged+bytes > a.limit {
+		return refusal.TooLarge.Errorf("the request passes this node's limit of %s of memory for decoding: send less at once, or raise --memory", humanize.IBytes(uint64(a.limit)))
 	}
-	modest := b.limit / modestPart
-	if used, own := a.add(bytes); used > b.limit && (own > modest || used > b.limit+2*modest) {
-		a.add(-bytes) // or a refused request would take the room that is kept for others
-		return errBusy
+	if err := a.task.Charge(bytes); err != nil {
+		a.sched.Refused("memory") // a request cannot be read again, so it cannot wait
+		return err
 	}
+	a.charged += bytes
 	return nil
 }
 
-// add returns how much is then taken, in all and by the tenant.
-func (a *account) add(bytes int64) (used, own int64) {
-	a.charged += bytes
-	return a.budget.used.Add(bytes), a.budget.bySlot[a.slot].Add(bytes)
+func (a *account) release(bytes int64) { _ = a.charge(-bytes) } // giving back cannot fail
+
+// yielding returns charge for a decoder, which calls it often enough to give way there.
+func (a *account) yielding(ctx context.Context) func(bytes int64) error {
+	return func(bytes int64) error {
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+		return a.charge(bytes)
+	}
 }
-
-func (a *account) release() { a.add(-a.charged) }
-
-// formCost is about how much memory a byte of parameters or of rules takes once parsed.
-const formCost = 16
 
 // form is the body of a request that is not a write, charged as it arrives.
 type form struct {

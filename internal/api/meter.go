@@ -52,9 +52,6 @@ func (s *Server) timed(route Route, h func(*recorder, *http.Request)) http.Handl
 			h(reply, r)
 		}()
 		m.observe(reply.status, time.Since(start))
-		if reply.status == http.StatusTooManyRequests {
-			s.refusals.Hold(r.Context()) // the reply is not sent until this returns
-		}
 		reply.ResponseWriter = nil
 		recorders.Put(reply)
 	}

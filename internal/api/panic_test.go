@@ -25,6 +25,7 @@ import (
 	"pail/internal/api/otlp"
 	"pail/internal/api/prom"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -45,7 +46,7 @@ func (b *buggyBackend) Read(context.Context, signal.Query, func(context.Context,
 func buggyDecoder(signal.Source, []byte) (signal.Write, error) { panic("a bug in a decoder") }
 
 func buggyServer(t *testing.T, healthyReads int) string {
-	s := api.NewServer(&buggyBackend{apitest.NewServer(nil).Backend, healthyReads}, 1<<20)
+	s := api.NewServer(&buggyBackend{apitest.NewServer(nil).Backend, healthyReads}, sched.New(sched.Config{Cores: 1, Memory: 1 << 30}))
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){buggyDecoder, buggyDecoder, buggyDecoder})
 	prom.Register(s)
 	loki.Register(s)

@@ -39,8 +39,9 @@ func (s *Server) Handle(pattern string, need Need, h http.HandlerFunc) {
 // HandleWith is Handle for a protocol that has its own way to refuse a request.
 func (s *Server) HandleWith(pattern string, need Need, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
 	s.register(Route{pattern, need}, func(w *recorder, r *http.Request, denied error) {
-		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), account{budget: &s.forms, slot: slotOf(r.Header.Get(tenantKey))}}
-		defer f.release()
+		_, task := s.sched.Exempt(r.Context(), r.Header.Get(tenantKey))
+		defer task.End()
+		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), account{sched: s.sched, task: task, limit: s.sched.TaskBytes()}}
 		if denied == nil && need != Public {
 			denied = f.charge(formCost * int64(len(r.URL.RawQuery)))
 		}

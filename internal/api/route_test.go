@@ -19,7 +19,7 @@ func guardedServer(t testing.TB) (*Server, *http.Request) {
 	t.Cleanup(client.Close)
 	_, err := access.Change(t.Context(), client, func(p *access.Policy) error { return p.Add("agent", "acme", Write, secret) })
 	require.NoError(t, err)
-	s := NewServer(nil, 1<<30)
+	s := NewServer(nil, nil)
 	s.Guard, err = access.Open(t.Context(), client, true, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	r := httptest.NewRequest(http.MethodPost, "/x", nil)

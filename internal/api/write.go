@@ -1,12 +1,14 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -59,69 +61,76 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 // write admits, decodes and stores one write as its headers ask.
 func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute) (write signal.Write, token string, err error) {
 	defer round.Catch(&err)
-	// A write that would be in vain is refused before anything is spent on it.
-	var entered time.Time
-	if err = s.Backend.Room(); err == nil {
-		entered, err = s.writes.Enter(r.Context())
+	tenant, err := s.Tenant(r.Header)
+	if err != nil {
+		return write, "", err
 	}
+	ctx, task, err := s.admitWrite(r.Context(), tenant)
 	if err != nil {
 		discard(w, r)
 		return write, "", err
 	}
-	defer s.writes.Leave(entered)
+	defer task.End()
 
 	mode := strings.ToLower(r.Header.Get(HeaderWriteMode))
 	if mode != "" && mode != "strict" && mode != "buffered" {
 		return write, "", refusal.Invalid.Errorf("%s is %q: use strict or buffered", HeaderWriteMode, mode)
 	}
-	if write, err = s.decode(w, r, route); err != nil {
+	// One body of the largest size must fit, both as sent and decompressed.
+	memory := &account{sched: s.sched, task: task, limit: max(writeTasks*s.sched.TaskBytes(), 2*MaxBodyBytes+minBuffer)}
+	src := signal.Source{
+		Tenant: tenant, IdempotencyKey: r.Header.Get(HeaderIdempotencyKey),
+		Hasher: s.Backend.Hasher(), Memory: memory.yielding(ctx),
+	}
+	write, err = s.decode(ctx, w, r, route, src, memory)
+	if err != nil {
 		return write, "", err
 	}
-	if write, err = s.admit(r, write); err != nil {
+	memory.release(memory.charged)
+	// Cutting a write down to its tenant's limits takes memory, as decoding it did.
+	src = signal.Source{Tenant: tenant, Hasher: src.Hasher, Cuts: s.Backend.Cuts(write.Kind), Memory: memory.yielding(ctx)}
+	sched.Pause(ctx)
+	write, err = s.Backend.Admit(ctx, src, write)
+	if err != nil {
 		return write, "", err
 	}
+	memory.release(memory.charged)
+	sched.Pause(ctx)
 	token, err = s.Backend.Write(r.Context(), write, mode == "buffered")
 	return write, token, err
 }
 
-// decode holds the body, and the memory for decoding it, only until it returns.
-func (s *Server) decode(w http.ResponseWriter, r *http.Request, route *WriteRoute) (signal.Write, error) {
-	tenant, err := s.Tenant(r.Header)
-	if err != nil {
-		return signal.Write{}, err
+// admitWrite refuses a write that would be in vain, before anything is spent on it.
+func (s *Server) admitWrite(ctx context.Context, tenant string) (context.Context, *sched.Task, error) {
+	err := s.Backend.Room(tenant)
+	if err != nil && refusal.Of(err) == refusal.Busy {
+		// There may soon be room. If not, the client has at least sent nothing meanwhile.
+		round.Sleep(ctx, sched.AdmitTimeout)
+		s.sched.Waited("room", sched.AdmitTimeout)
+		err = s.Backend.Room(tenant)
 	}
-	slot := slotOf(tenant)
-	body, release, err := s.bodyOf(w, r, slot, route)
+	if err != nil {
+		s.sched.Refused("room")
+		return ctx, nil, err
+	}
+	return s.sched.Admit(ctx, sched.Fresh, tenant)
+}
+
+// decode holds the body only until it returns.
+func (s *Server) decode(ctx context.Context, w http.ResponseWriter, r *http.Request, route *WriteRoute, src signal.Source, memory *account) (_ signal.Write, err error) {
+	inner := r
+	if route.Unframe != nil {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every transport has deadlines
+		inner, err = route.Unframe(r)
+		if err != nil {
+			return signal.Write{}, err
+		}
+	}
+	body, release, err := readBody(ctx, w, inner, memory, route.Snappy != nil && route.Snappy(inner.Header))
 	if err != nil {
 		return signal.Write{}, err
 	}
 	defer release()
-	decoded := &account{budget: &s.decoded, slot: slot}
-	defer decoded.release()
-	return route.Decode(signal.Source{
-		Tenant: tenant, IdempotencyKey: r.Header.Get(HeaderIdempotencyKey),
-		Hasher: s.Backend.Hasher(), Cuts: s.Backend.Cuts(route.Kind), Memory: decoded.charge,
-	}, r.Header, body)
-}
-
-// admit applies the tenant's limits. Cutting a write down takes memory, as decoding it did.
-func (s *Server) admit(r *http.Request, write signal.Write) (signal.Write, error) {
-	tenant, err := s.Tenant(r.Header)
-	if err != nil {
-		return write, err
-	}
-	memory := &account{budget: &s.decoded, slot: slotOf(tenant)}
-	defer memory.release()
-	src := signal.Source{Tenant: tenant, Hasher: s.Backend.Hasher(), Cuts: s.Backend.Cuts(write.Kind), Memory: memory.charge}
-	return s.Backend.Admit(r.Context(), src, write)
-}
-
-func (s *Server) bodyOf(w http.ResponseWriter, r *http.Request, slot int, route *WriteRoute) (body []byte, release func(), err error) {
-	if route.Unframe != nil {
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout)) // not every transport has deadlines
-		if r, err = route.Unframe(r); err != nil {
-			return nil, nil, err
-		}
-	}
-	return s.bodies.read(w, r, slot, route.Snappy != nil && route.Snappy(r.Header))
+	src.Cuts = s.Backend.Cuts(route.Kind)
+	return route.Decode(src, r.Header, body)
 }

@@ -1,9 +1,62 @@
 package ingest
 
-// NearlyFull reports whether a write of some size would take the last quarter of
-// the buffer. An almost empty buffer has room for a write of any size.
-func (w *Writer) NearlyFull(size int64) bool {
+import (
+	"time"
+
+	"pail/internal/store/segment"
+)
+
+// Room returns the error that a write of a tenant would get now, so that it need not be decoded first.
+func (w *Writer) Room(tenant string) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.used > w.BufferBytes/16 && w.used+2*size > w.BufferBytes/4*3
+	return w.roomFor(tenant, 0)
+}
+
+// roomFor lets a tenant hold as much of the buffer as it leaves free, so there is always some
+// for the others. One that holds none may add a write of any size. w.mu must be held.
+func (w *Writer) roomFor(tenant string, bytes int64) error {
+	if err := w.room(); err != nil {
+		return err
+	}
+	held := w.byTenant[tenant]
+	if held > 0 && held+bytes > w.BufferBytes-w.used-bytes {
+		return errFull
+	}
+	return nil
+}
+
+func (w *Writer) room() error {
+	switch {
+	case w.draining:
+		return errDraining
+	case w.used > w.BufferBytes:
+		return errFull
+	case len(w.pending) > 0 && time.Since(w.pending[0].arrived) > refuseAfter:
+		return errFull
+	}
+	return nil
+}
+
+// hold accounts for the memory of a write, or with a negative number gives it back. w.mu must be held.
+func (w *Writer) hold(tenant string, bytes int64) {
+	w.used += bytes
+	w.memory.Add(bytes)
+	if tenant == "" {
+		return
+	}
+	w.byTenant[tenant] += bytes
+	if w.byTenant[tenant] == 0 {
+		delete(w.byTenant, tenant)
+	}
+}
+
+// tenantOf returns the tenant of one request's rows.
+func tenantOf(rows segment.Slice) string {
+	for _, chunks := range rows {
+		if len(chunks) > 0 {
+			return chunks[0].Tenant
+		}
+	}
+	return ""
 }

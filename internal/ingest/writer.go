@@ -21,6 +21,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/health"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -96,6 +97,8 @@ type Writer struct {
 	pending  []*write // by arrival; the first is unfinished
 	queued   round.Broadcast
 	used     int64
+	byTenant map[string]int64 // the parts of used that are this node's own writes
+	memory   *sched.Account
 	freed    round.Broadcast
 	draining bool
 
@@ -109,6 +112,7 @@ type Writer struct {
 // write is the rows of one request, or of one sender's queue. They are committed together or not at all.
 type write struct {
 	rows    segment.Slice
+	tenant  string // empty if it is another ingester's queue
 	size    int64
 	arrived time.Time
 	// handed means that another ingester has it too, and sends it again if need be.
@@ -130,6 +134,8 @@ func (wr *write) held() int64 { return 2*wr.size + writeOverhead }
 // NewWriter returns a Writer that works while Run runs. Its commits go on until life ends.
 func NewWriter(life context.Context, cfg Config) *Writer {
 	w := &Writer{Config: cfg, life: life}
+	w.byTenant = map[string]int64{}
+	w.memory = sched.From(life).Account("writes")
 	w.meter = newMeter(w)
 	w.asks = cfg.Health.Kind("ask", answerWithin)
 	w.turns = cfg.Health.Kind("turn", answerWithin).OnlyAlive()
@@ -154,7 +160,7 @@ func (w *Writer) Run(ctx context.Context) {
 // be stored. If buffered, it returns at once and without a commit.
 func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (commit.ID, error) {
 	w.mu.Lock()
-	wr, err := w.add(rows)
+	wr, err := w.add(rows, tenantOf(rows))
 	w.mu.Unlock()
 	if err != nil || buffered {
 		return commit.ID{}, err
@@ -165,7 +171,7 @@ func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (
 // Take is Write for the queue of another ingester.
 func (w *Writer) Take(ctx context.Context, from commit.NodeID, rows segment.Slice) (commit.ID, error) {
 	w.mu.Lock()
-	wr, err := w.add(rows)
+	wr, err := w.add(rows, "")
 	if err == nil {
 		wr.handed = true
 	}
@@ -178,12 +184,13 @@ func (w *Writer) Take(ctx context.Context, from commit.NodeID, rows segment.Slic
 }
 
 // add queues a new write, if there is room. w.mu must be held.
-func (w *Writer) add(rows segment.Slice) (*write, error) {
-	if err := w.room(); err != nil {
+func (w *Writer) add(rows segment.Slice, tenant string) (*write, error) {
+	wr := &write{rows: rows, tenant: tenant, size: int64(rows.EncodedSize()), arrived: time.Now(), holders: 1, done: make(chan struct{})}
+	if err := w.roomFor(tenant, wr.held()); err != nil {
+		sched.From(w.life).Refused("room")
 		return nil, err
 	}
-	wr := &write{rows: rows, size: int64(rows.EncodedSize()), arrived: time.Now(), holders: 1, done: make(chan struct{})}
-	w.used += wr.held()
+	w.hold(tenant, wr.held())
 	w.pending = append(w.pending, wr)
 	w.enqueue(wr)
 	return wr, nil
@@ -223,7 +230,7 @@ func (w *Writer) finish(wr *write, id commit.ID, err error) {
 func (w *Writer) release(wr *write) {
 	wr.holders--
 	if wr.holders == 0 {
-		w.used -= wr.held()
+		w.hold(wr.tenant, -wr.held())
 		wr.rows = segment.Slice{}
 		w.freed.Notify()
 	}
@@ -260,25 +267,6 @@ type batch struct {
 	writes []*write
 	rows   segment.Slice
 	size   int64
-}
-
-// Room returns the error that a write would get now, so that it need not be decoded first.
-func (w *Writer) Room() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.room()
-}
-
-func (w *Writer) room() error {
-	switch {
-	case w.draining:
-		return errDraining
-	case w.used > w.BufferBytes:
-		return errFull
-	case len(w.pending) > 0 && time.Since(w.pending[0].arrived) > refuseAfter:
-		return errFull
-	}
-	return nil
 }
 
 // Drain refuses new writes, and returns when the others are committed or have failed.

@@ -230,7 +230,7 @@ func TestASlowStoreGetsFewerRequestsNotMore(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		require.Less(t, r.Client.Requests().Put-before, int64(14*8), "more than a healthy store gets in 14 s")
-		require.Equal(t, refusal.Busy, refusal.Of(r.Room()))
+		require.Equal(t, refusal.Busy, refusal.Of(r.Room("")))
 		release()
 		wg.Wait()
 	})

@@ -17,15 +17,12 @@ func (n *Node) Hasher() *keys.Hasher { return n.hasher }
 func (n *Node) Cuts(kind signal.Kind) keys.Cuts { return n.catalog.Current().Cuts(kind) }
 
 // Room implements api.Backend.
-func (n *Node) Room() error {
+func (n *Node) Room(tenant string) error {
 	if err := n.cluster.CutOff(); err != nil || n.roles.Writer == nil {
 		return err
 	}
-	return n.roles.Writer.Room()
+	return n.roles.Writer.Room(tenant)
 }
-
-// Lagging implements api.Backend.
-func (n *Node) Lagging() bool { return n.cluster.Lagging() }
 
 // Write implements api.Backend.
 func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string, error) {
@@ -62,7 +59,7 @@ func (n *Node) Commit(ctx context.Context, writes ...signal.Write) error {
 		}
 		slice[w.Kind] = append(slice[w.Kind], w.Chunks...)
 	}
-	err := n.Room()
+	err := n.Room("")
 	if err == nil {
 		_, err = n.cluster.Write(ctx, slice, false)
 	}

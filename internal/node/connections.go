@@ -30,12 +30,12 @@ const (
 	http2Frame  = 16 << 10
 )
 
-type seatKey struct{}
+type connKey struct{}
 
-func seatIn(ctx context.Context) *sched.Seat { return ctx.Value(seatKey{}).(*sched.Seat) }
+func connIn(ctx context.Context) *sched.Conn { return ctx.Value(connKey{}).(*sched.Conn) }
 
-// newLobby leaves an eighth of the process's files for peers and the bucket.
-func newLobby(cfg Config, listener net.Listener) *sched.Lobby {
+// limitConns leaves an eighth of the process's files for peers and the bucket.
+func limitConns(cfg Config, scheduler *sched.Scheduler, listener net.Listener) *sched.ConnLimiter {
 	conns, each := int64(math.MaxInt32), int64(connBytes)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
@@ -44,14 +44,14 @@ func newLobby(cfg Config, listener net.Listener) *sched.Lobby {
 	if cfg.TLS != nil {
 		each += tlsBytes
 	}
-	return sched.NewLobby(listener, cfg.connectionBytes(), conns, each)
+	return sched.NewConnLimiter(listener, scheduler.Account("connections"), conns, each)
 }
 
-// seatClients has a server charge its requests to the lobby that its connections come from.
-func seatClients(server *http.Server) error {
-	server.Handler = seated{server.Handler}
+// chargeRequests has a server charge its requests to the limiter that its connections come from.
+func chargeRequests(server *http.Server) error {
+	server.Handler = charged{server.Handler}
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, seatKey{}, sched.SeatOf(conn))
+		return context.WithValue(ctx, connKey{}, sched.ConnOf(conn))
 	}
 	//nolint:staticcheck // only this way can HTTP/2 have a lower limit on headers than HTTP/1
 	err := http2.ConfigureServer(server, &http2.Server{
@@ -68,7 +68,7 @@ func seatClients(server *http.Server) error {
 	for name, serve := range server.TLSNextProto {
 		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
 			if based, ok := h.(interface{ BaseContext() context.Context }); ok {
-				seatIn(based.BaseContext()).Grow(http2Bytes)
+				connIn(based.BaseContext()).Grow(http2Bytes)
 			}
 			serve(narrow, conn, h)
 		}
@@ -76,22 +76,24 @@ func seatClients(server *http.Server) error {
 	return nil
 }
 
-// seated serves the requests that there is room for.
-type seated struct{ http.Handler }
+// charged serves the requests that there is room for.
+type charged struct{ http.Handler }
 
-func (s seated) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	seat, bytes, shared := seatIn(r.Context()), sizeOf(r), int64(0)
+func (s charged) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn := connIn(r.Context())
+	bytes := sizeOf(r)
+	var shared int64
 	if r.ProtoMajor == 2 {
 		shared = http2Window
 	}
-	if !seat.Begin(bytes, shared) {
+	if !conn.Begin(bytes, shared) {
 		// There is no body, which a client could decline to take.
 		w.Header().Set("Connection", "close")
 		w.Header().Set("Retry-After", "1")
 		w.WriteHeader(http.StatusServiceUnavailable)
 		return
 	}
-	defer seat.End(bytes, shared)
+	defer conn.End(bytes, shared)
 	s.Handler.ServeHTTP(w, r)
 	// A stream lasts until its client has taken the reply. gRPC's have been flushed, or must not be.
 	if r.ProtoMajor == 2 && w.Header().Get("Grpc-Status") == "" {

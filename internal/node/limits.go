@@ -39,9 +39,8 @@ func (n *Node) takeShare(w signal.Write) error {
 	for _, c := range w.Chunks {
 		size += int64(len(c.Data))
 	}
-	bufferShort := n.roles.Writer != nil && n.roles.Writer.NearlyFull(size)
 	tailsShort := n.roles.Shards != nil && len(n.roles.Shards.Outrunning()) > 0
-	if (bufferShort || tailsShort) && n.shares.Heavy(tenant, size) {
+	if tailsShort && n.shares.Heavy(tenant, size) {
 		return refusal.Busy.Errorf("this node is short of memory for new rows, and tenant %s is among those that write the most: try again", tenant)
 	}
 	n.shares.Add(tenant, size)

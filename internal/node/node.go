@@ -102,9 +102,16 @@ func Signals(h *keys.Hasher) signal.Set {
 // Start opens the store, making it if need be, and starts the node's roles.
 // ctx bounds only the start: the node runs until Drain or Kill.
 func Start(ctx context.Context, cfg Config) (*Node, error) {
-	n := &Node{cfg: cfg, id: commit.NodeID(cfg.Random())}
-	n.sched = sched.New(sched.Config{Cores: cfg.Cores, Memory: cfg.Memory, Registerer: cfg.Registerer})
-	n.shares = sched.NewShares(cfg.bufferBytes() / 16)
+	return start(ctx, cfg, newScheduler(cfg))
+}
+
+func newScheduler(cfg Config) *sched.Scheduler {
+	return sched.New(sched.Config{Cores: cfg.Cores, Memory: cfg.Memory, Registerer: cfg.Registerer})
+}
+
+func start(ctx context.Context, cfg Config, scheduler *sched.Scheduler) (*Node, error) {
+	n := &Node{cfg: cfg, id: commit.NodeID(cfg.Random()), sched: scheduler}
+	n.shares = sched.NewShares(n.bufferBytes() / 32)
 	n.client = bucket.NewClient(cfg.Bucket, bucket.ClientOptions{Registerer: cfg.Registerer, Seed: cfg.Random(), NoHedging: cfg.NoHedging, Watch: cfg.Watch})
 	n.life, n.kill = context.WithCancel(n.sched.Context(context.WithoutCancel(ctx)))
 	n.chores, n.stopChores = context.WithCancel(n.life)

@@ -47,7 +47,8 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	cfg.Registerer = registry
-	network := peer.NewTCP(newLobby(cfg, listener))
+	scheduler := newScheduler(cfg)
+	network := peer.NewTCP(limitConns(cfg, scheduler, listener))
 	defer func() { _ = listener.Close() }()
 	cfg.Network = network
 	cfg.Watch = new(bucket.Watch)
@@ -71,10 +72,10 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	if err := seatClients(server); err != nil {
+	if err := chargeRequests(server); err != nil {
 		return err
 	}
-	clients := &headerMeter{Listener: network.Clients, limit: cfg.headerBytes()}
+	clients := &headerMeter{Listener: network.Clients, memory: scheduler.Account("headers")}
 	failed := make(chan error, 1)
 	go func() {
 		if cfg.TLS != nil {
@@ -85,7 +86,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	}()
 	defer func() { _ = server.Close() }()
 
-	n, err := Start(ctx, cfg)
+	n, err := start(ctx, cfg, scheduler)
 	if ctx.Err() != nil && err != nil {
 		return nil
 	} else if err != nil {
@@ -107,7 +108,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 
 // API returns the node's protocols.
 func (n *Node) API() *api.Server {
-	s := api.NewServer(n, n.cfg.bodyBytes())
+	s := api.NewServer(n, n.sched)
 	s.WrapDecoder = n.cfg.WrapDecoder
 	s.Guard, s.Local = n.guard, n.cfg.Local
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){

@@ -23,16 +23,12 @@ import (
 )
 
 // How a node's memory is shared out. The rest is for the garbage collector.
-func (c Config) tailBytes() int64   { return c.Memory / 2 }
-func (c Config) cacheBytes() int64  { return min(c.Memory/8, 512<<20) }
-func (c Config) bufferBytes() int64 { return min(c.Memory/8, 256<<20) }
-func (c Config) bodyBytes() int64   { return min(c.Memory/8, 512<<20) }
-func (c Config) headerBytes() int64 { return c.Memory / 32 }
-func (c Config) flushBytes() int64  { return min(c.Memory/64, 256<<20) }
-func (c Config) ruleBytes() int64   { return c.Memory / 8 }
+func (c Config) tailBytes() int64  { return c.Memory / 2 }
+func (c Config) cacheBytes() int64 { return min(c.Memory/8, 512<<20) }
+func (c Config) flushBytes() int64 { return min(c.Memory/64, 256<<20) }
 
-// connectionBytes has room for all the requests that an overloaded node keeps waiting.
-func (c Config) connectionBytes() int64 { return c.Memory / 3 }
+// bufferBytes bounds the writes that wait for the bucket. One tenant may have half.
+func (n *Node) bufferBytes() int64 { return 2 * n.sched.TaskBytes() }
 
 // wire builds the node's parts, and lists every goroutine that lasts as long as it does.
 func (n *Node) wire() (err error) {
@@ -43,12 +39,12 @@ func (n *Node) wire() (err error) {
 	n.refusals = newRefusalMeter(cfg.Registerer)
 	n.cluster, err = cluster.New(n.life, cluster.Config{
 		Self: self, Network: cfg.Network, Client: n.client, Catalog: n.catalog, Lanes: n.lanes, Ledger: n.ledger,
-		SegmentBytes: cfg.bufferBytes(), FlushAlone: cfg.FlushAlone, Random: cfg.Random, Log: cfg.Log, Registerer: cfg.Registerer,
+		SegmentBytes: n.sched.TaskBytes(), FlushAlone: cfg.FlushAlone, Random: cfg.Random, Log: cfg.Log, Registerer: cfg.Registerer,
 	})
 	if err != nil {
 		return err
 	}
-	n.stamper = stamp.NewStamper(n.client, fmt.Sprint(compact.ProbesFolder, "clock-", n.id), cfg.bufferBytes())
+	n.stamper = stamp.NewStamper(n.client, fmt.Sprint(compact.ProbesFolder, "clock-", n.id), n.sched.TaskBytes())
 	n.showLimit("pail_memory_limit_bytes", "Memory that the process may use.", cfg.Memory)
 	promauto.With(cfg.Registerer).NewCounterFunc(prometheus.CounterOpts{
 		Name: "pail_panics_total", Help: "Panics that failed one request or job. Each is a bug, and its stack is in the log.",
@@ -82,10 +78,10 @@ func (n *Node) wireIngest() {
 	}
 	n.roles.Writer = ingest.NewWriter(n.life, ingest.Config{
 		Self: n.id, Zone: n.cluster.Ingesters(), Health: n.cluster.Health,
-		Client: n.client, Lanes: n.lanes, FlushInterval: n.cfg.FlushInterval, BufferBytes: n.cfg.bufferBytes(),
+		Client: n.client, Lanes: n.lanes, FlushInterval: n.cfg.FlushInterval, BufferBytes: n.bufferBytes(),
 		Pack: pack, Feed: n.cluster, Log: n.cfg.Log, Registerer: n.cfg.Registerer,
 	})
-	n.showLimit("pail_ingest_buffer_limit_bytes", "Memory for writes that are not yet committed.", n.cfg.bufferBytes())
+	n.showLimit("pail_ingest_buffer_limit_bytes", "Memory for writes that are not yet committed.", n.bufferBytes())
 	n.run(n.chores, n.roles.Writer.Run)
 }
 
@@ -139,7 +135,7 @@ func (n *Node) wireReads() {
 func (n *Node) wireRules() {
 	n.ruler = rules.NewRuler(rules.Config{
 		Node: n.id, Members: n.catalog, Library: rules.NewLibrary(n.life, n.client, n.cfg.Random), Backend: n,
-		Alertmanagers: n.cfg.Alertmanagers, Memory: n.cfg.ruleBytes(), Log: n.cfg.Log, Registerer: n.cfg.Registerer,
+		Alertmanagers: n.cfg.Alertmanagers, Memory: n.sched.TaskBytes(), Log: n.cfg.Log, Registerer: n.cfg.Registerer,
 	})
 	if n.cfg.Query {
 		n.run(n.chores, n.ruler.Run)

@@ -7,11 +7,6 @@ import (
 )
 
 const (
-	// crowd is how many requests may be under way before anyone asks whether they are too many.
-	crowd = 48
-	// slowAt is the mean time of a request, and starvedAt the mean wait for a
-	// core, from which on a crowd is taken to be an overload.
-	slowAt     = 700 * time.Millisecond
 	starvedAt  = 8 * time.Millisecond
 	probeEvery = 10 * time.Millisecond
 )
@@ -44,12 +39,3 @@ type mean struct{ atomic.Int64 }
 
 func (m *mean) get() time.Duration  { return time.Duration(m.Load()) }
 func (m *mean) add(d time.Duration) { m.Store(int64(m.get() + (d-m.get())/16)) }
-
-// pace follows how long requests of one kind take.
-type pace struct{ took mean }
-
-func (p *pace) ended(entered time.Time) { p.took.add(min(time.Since(entered), 4*slowAt)) }
-
-// slow reports whether requests are slow, with n under way. A very large crowd
-// is, though none of it may have ended yet to say so.
-func (p *pace) slow(n int) bool { return p.took.get() > slowAt || n > 8*crowd }

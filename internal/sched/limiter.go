@@ -12,9 +12,9 @@ import (
 const (
 	// targetDelay is how long short work may usually wait for a core before its tenant is held back.
 	targetDelay = lease
-	// admitTimeout is how long a request waits to be admitted. A client that is still waiting for
+	// AdmitTimeout is how long a request waits to be admitted. A client that is still waiting for
 	// its refusal sends nothing, so this also bounds how fast it can try again.
-	admitTimeout = time.Second
+	AdmitTimeout = time.Second
 	// gain is the part of the way by which one request moves its tenant's limit and mean delay.
 	gain = 8
 )
@@ -32,6 +32,7 @@ type limiter struct {
 	delay    time.Duration // the mean of the last few requests'
 	limit    float64
 	until    time.Duration // when the limit lapses
+	slowed   time.Duration // until when its requests count as delayed
 	waiting  []chan struct{}
 }
 
@@ -59,6 +60,18 @@ func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string) (conte
 	return ctx, t, nil
 }
 
+// SlowWrites has a tenant's limit on writes shrink for a while, since the query nodes cannot index them all.
+func (s *Scheduler) SlowWrites(tenant string, d time.Duration) {
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g := s.groups[groupKey{priority: Fresh, tenant: tenant, called: true}]; g != nil {
+		g.limiter.slowed = s.now() + d
+	}
+}
+
 // Exempt is Admit for a read that is never refused, such as a rule's.
 func (s *Scheduler) Exempt(ctx context.Context, tenant string) (context.Context, *Task) {
 	if s == nil {
@@ -80,7 +93,7 @@ func (s *Scheduler) enter(ctx context.Context, l *limiter) bool {
 	admitted := make(chan struct{})
 	l.waiting = append(l.waiting, admitted)
 	s.mu.Unlock()
-	round.Wait(ctx, admitted, admitTimeout)
+	round.Wait(ctx, admitted, AdmitTimeout)
 	s.Waited("admission", s.now()-began)
 	s.mu.Lock()
 	if !slices.Contains(l.waiting, admitted) {
@@ -103,12 +116,15 @@ func (t *Task) leaveWindow() {
 
 func (l *limiter) leave(delay, now time.Duration) {
 	delay = min(delay, 2*targetDelay) // one long wait is a pause, and says little
+	if now < l.slowed {
+		delay = 2 * targetDelay
+	}
 	l.delay += (delay - l.delay) / gain
 	if now >= l.until {
 		l.limit = float64(l.underWay)
 	}
-	if l.delay > targetDelay || now < l.until && delay > targetDelay {
-		l.until = now + admitTimeout
+	if l.delay > targetDelay || now < l.until && len(l.waiting) > 0 {
+		l.until = now + AdmitTimeout
 	}
 	l.limit = max(l.limit+float64(targetDelay-delay)/float64(gain*targetDelay), 1)
 	l.underWay--

@@ -184,7 +184,7 @@ func TestAFewThatAreCutOffFromACrowdSendTheirClientsToIt(t *testing.T) {
 		began = time.Now()
 		for _, h := range []*Host{writer, reader} {
 			assert.Contains(s.t, s.ask(h, s.books[1], check.Summed, check.Default).Text, "cut off")
-			assert.ErrorContains(s.t, h.Node().Room(), "cut off")
+			assert.ErrorContains(s.t, h.Node().Room(""), "cut off")
 		}
 		assert.Less(s.t, time.Since(began), 100*time.Millisecond)
 		s.sees(c.queriers[0], 2, check.Strong)
@@ -219,8 +219,8 @@ func TestAnIngesterThatHasLostItsPoolRefusesBeforeTheCheckpointTellsIt(t *testin
 			time.Sleep(7 * time.Millisecond)
 		}
 		writes.Wait()
-		assert.NoError(s.t, writer.Node().Room(), "members that are only late do not count")
+		assert.NoError(s.t, writer.Node().Room(""), "members that are only late do not count")
 		time.Sleep(4 * time.Second)
-		assert.ErrorContains(s.t, writer.Node().Room(), "cut off")
+		assert.ErrorContains(s.t, writer.Node().Room(""), "cut off")
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // NewServer returns a server, without routes, over one store for each signal given.
 func NewServer(stores map[signal.Kind]*signaltest.Store) *api.Server {
-	return api.NewServer(backend(stores), 1<<30)
+	return api.NewServer(backend(stores), nil)
 }
 
 type backend map[signal.Kind]*signaltest.Store
@@ -22,8 +22,7 @@ func (backend) Hasher() *keys.Hasher { return signaltest.Hasher }
 
 func (backend) Cuts(signal.Kind) keys.Cuts { return nil }
 
-func (backend) Room() error   { return nil }
-func (backend) Lagging() bool { return false }
+func (backend) Room(string) error { return nil }
 
 func (backend) Admit(_ context.Context, _ signal.Source, w signal.Write) (signal.Write, error) {
 	return w, nil

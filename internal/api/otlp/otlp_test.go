@@ -33,8 +33,7 @@ type recorder struct {
 	err      error
 }
 
-func (*recorder) Room() error   { return nil }
-func (*recorder) Lagging() bool { return false }
+func (*recorder) Room(string) error { return nil }
 
 func (*recorder) Hasher() *keys.Hasher       { return nil }
 func (*recorder) Cuts(signal.Kind) keys.Cuts { return nil }
@@ -56,7 +55,7 @@ func (r *recorder) decode(src signal.Source, body []byte) (signal.Write, error) 
 }
 
 func (r *recorder) server() *api.Server {
-	s := api.NewServer(r, 1<<30)
+	s := api.NewServer(r, nil)
 	Register(s, [signal.Kinds]Decoder{r.decode, r.decode, r.decode})
 	return s
 }

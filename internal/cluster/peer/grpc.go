@@ -92,8 +92,8 @@ type trusting struct {
 
 func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn, info, err := t.TransportCredentials.ServerHandshake(raw)
-	if seat := sched.SeatOf(raw); seat != nil && err == nil {
-		seat.Trust()
+	if limited := sched.ConnOf(raw); limited != nil && err == nil {
+		limited.Trust()
 	}
 	return conn, info, err
 }
