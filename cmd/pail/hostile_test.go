@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// smallNode has 16 MiB for a query, 64 MiB for bodies and as much for what they decode to.
+// smallNode has 16 MiB for a query, 96 MiB for a write, and about 110 MiB for one tenant's queries.
 func (s *site) smallNode() string { return s.serve("--memory", "256MiB") }
 
 // ask evaluates a query at the epoch, or with steps from then on, 10 ms apart.
@@ -174,11 +174,20 @@ func TestSlowClientsHoldBoundedMemoryAndLeaveOthersRoom(t *testing.T) {
 
 	// Each answer holds 13 MB, and is too long for the sockets' buffers.
 	unread := "GET /api/v1/query_range?" + s.rangeOf("queue_depth", 10_000).Encode() + " HTTP/1.1\r\nHost: localhost\r\n\r\n"
-	first := s.begin(node, 1, unread)
-	require.Contains(t, s.firstAnswer(first), "200")
-	assert.Contains(t, s.firstAnswer(s.begin(node, 1, unread)), "429")
+	readers := s.begin(node, 1, unread)
+	require.Contains(t, s.firstAnswer(readers), "200")
+	for answered := true; answered; {
+		require.Less(t, len(readers), 6, "the answers that nobody reads are not charged")
+		next := s.begin(node, 1, unread)[0]
+		readers = append(readers, next)
+		require.NoError(t, next.SetReadDeadline(time.Now().Add(2*time.Second)))
+		line, _ := bufio.NewReader(next).ReadString('\n') // it waits for memory, or is refused
+		answered = strings.Contains(line, "200")
+	}
 	assert.Equal(t, http.StatusOK, s.ask(node+"/api/v1/", "queue_depth", 1, "X-Scope-OrgID", "other").status)
-	require.NoError(t, first[0].Close())
+	for _, reader := range readers {
+		require.NoError(t, reader.Close())
+	}
 	assert.Eventually(t, func() bool { return s.ask(node+"/api/v1/", "queue_depth", 10_000).status == http.StatusOK }, 20*time.Second, 100*time.Millisecond)
 }
 
@@ -187,8 +196,11 @@ func TestRegexpsAreChargedUntilTheAnswerIsSent(t *testing.T) {
 	node := s.smallNode()
 	s.writeSeries(node, 80)
 	costly := `queue!~"` + strings.Repeat("x{1000}", 95) + `"}`
-	unread := s.begin(node, 1, "GET /api/v1/query_range?"+s.rangeOf("queue_depth{"+costly, 10_000).Encode()+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
-	require.Contains(t, s.firstAnswer(unread), "200")
+	unread := "GET /api/v1/query_range?" + s.rangeOf("queue_depth{"+costly, 10_000).Encode() + " HTTP/1.1\r\nHost: localhost\r\n\r\n"
+	for held := 0; s.ask(node+"/api/v1/", `{job="shop",`+costly, 1).status == http.StatusOK; held++ {
+		require.Less(t, held, 3, "three such queries have all the memory that one tenant may")
+		require.Contains(t, s.firstAnswer(s.begin(node, 1, unread)), "200")
+	}
 	for _, api := range []string{"/api/v1/", "/loki/api/v1/"} {
 		assert.Equal(t, http.StatusTooManyRequests, s.ask(node+api, `{job="shop",`+costly, 1).status, api)
 		assert.Equal(t, http.StatusOK, s.ask(node+api, `{job=~"s.{3}"}`, 1).status, api)

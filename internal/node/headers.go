@@ -6,16 +6,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
-
-	"pail/internal/sched"
+	"sync/atomic"
 )
 
-const (
-	// freeHeaderBytes is what any connection may send of a request's headers.
-	freeHeaderBytes = 16 << 10
-	// headerCost is about how much memory a byte of many short headers takes once parsed.
-	headerCost = 16
-)
+// freeHeaderBytes is what any connection may send of a request's headers.
+const freeHeaderBytes = 16 << 10
 
 var errHeaders = errors.New("too many connections are sending long headers")
 
@@ -23,7 +18,8 @@ var errHeaders = errors.New("too many connections are sending long headers")
 // anyone can send: the credential is among them.
 type headerMeter struct {
 	net.Listener
-	memory *sched.Account
+	limit int64
+	used  atomic.Int64
 }
 
 func (m *headerMeter) Accept() (net.Conn, error) {
@@ -42,9 +38,8 @@ func noteState(conn net.Conn, state http.ConnState) {
 	if c, ok := conn.(*meteredConn); ok {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		c.meter.memory.Add(-c.charged())
-		c.read = 0
-		c.exempt = state != http.StateNew && state != http.StateIdle
+		c.meter.used.Add(-c.charged())
+		c.read, c.exempt = 0, state != http.StateNew && state != http.StateIdle
 	}
 }
 
@@ -60,20 +55,16 @@ type meteredConn struct {
 // NetConn returns the connection that c wraps.
 func (c *meteredConn) NetConn() net.Conn { return c.Conn }
 
-func (c *meteredConn) charged() int64 { return headerCost * max(c.read-freeHeaderBytes, 0) }
+func (c *meteredConn) charged() int64 { return max(c.read-freeHeaderBytes, 0) }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.exempt {
-		return n, err
-	}
-	before := c.charged()
-	c.read += int64(n)
-	if c.charged() > before && !c.meter.memory.Take(c.charged()-before) {
-		c.read -= int64(n)
-		return 0, errHeaders
+	if before := c.charged(); !c.exempt {
+		if c.read += int64(n); c.charged() > before && c.meter.used.Add(c.charged()-before) > c.meter.limit {
+			return 0, errHeaders
+		}
 	}
 	return n, err
 }

@@ -75,7 +75,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	if err := chargeRequests(server); err != nil {
 		return err
 	}
-	clients := &headerMeter{Listener: network.Clients, memory: scheduler.Account("headers")}
+	clients := &headerMeter{Listener: network.Clients, limit: scheduler.TaskBytes() / 4}
 	failed := make(chan error, 1)
 	go func() {
 		if cfg.TLS != nil {

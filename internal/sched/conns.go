@@ -71,15 +71,18 @@ func (l *ConnLimiter) Accept() (net.Conn, error) {
 }
 
 // maxBytes returns how much the connections may hold in all. It is never less than a task may, so that
-// a node whose memory is full of other things still lets its peers and its operator in.
+// a node whose memory is full of other things still lets its operator in. Anyone can open
+// connections, so they never have more than a third of the process's memory.
 func (l *ConnLimiter) maxBytes() int64 {
-	return max(l.charged+l.memory.Room(), l.memory.s.TaskBytes())
+	s := l.memory.s
+	return min(max(l.charged+l.memory.Room(), s.TaskBytes()), s.memory.limit/9*4)
 }
 
 // unlock also closes the connections that there is no room for.
 func (l *ConnLimiter) unlock() {
 	var evicted []*Conn
 	maxBytes := l.maxBytes()
+	maxBytes = max(maxBytes, l.busy.bytes+maxBytes/8) // the room may have shrunk since the requests began
 	for l.idle.Len() > 0 && (l.all.bytes > maxBytes || l.all.conns > l.maxConns) {
 		c := l.idle.Front().Value.(*Conn)
 		c.leave()

@@ -1,0 +1,189 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/round"
+)
+
+// bench is a Scheduler in virtual time, where to compute is to sleep with a core.
+type bench struct {
+	*Scheduler
+	t    *testing.T
+	ctx  context.Context
+	jobs sync.WaitGroup
+}
+
+func withBench(t *testing.T, cores int, test func(*bench)) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		b := &bench{Scheduler: New(Config{Cores: cores, Memory: 1 << 30}), t: t, ctx: ctx}
+		defer b.jobs.Wait()
+		defer cancel()
+		test(b)
+	})
+}
+
+func compute(ctx context.Context, d time.Duration) error {
+	for ; d > 0; d -= time.Millisecond {
+		if err := Yield(ctx); err != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+// hog starts a task that computes for ever on some goroutines.
+func (b *bench) hog(p Priority, tenant string, goroutines int) *Task {
+	ctx, task := b.Start(b.ctx, p, tenant)
+	b.jobs.Go(func() {
+		defer task.End()
+		_ = round.Each(ctx, make([]int, goroutines), goroutines, func(ctx context.Context, _ int) error { return compute(ctx, time.Hour) })
+	})
+	return task
+}
+
+// stream keeps some tasks under way, each of which computes for 4 ms. It returns their CPU so far.
+func (b *bench) stream(p Priority, tenant string, tasks int) *atomic.Int64 {
+	cpu := new(atomic.Int64)
+	for range tasks {
+		b.jobs.Go(func() {
+			for b.ctx.Err() == nil {
+				ctx, task := b.Start(b.ctx, p, tenant)
+				task.Meter(cpu)
+				_ = compute(ctx, 4*time.Millisecond)
+				task.End()
+			}
+		})
+	}
+	return cpu
+}
+
+// read returns how long a read takes that needs some CPU.
+func (b *bench) read(tenant string, cpu time.Duration) time.Duration {
+	began := time.Now()
+	ctx, task := b.Start(b.ctx, ShortRead, tenant)
+	defer task.End()
+	require.NoError(b.t, compute(ctx, cpu))
+	return time.Since(began)
+}
+
+func TestAShortReadNeverWaitsForLongWork(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for _, p := range []Priority{KeepUp, ShortRead, ShortRead, Merge} {
+			b.hog(p, "a", 16)
+		}
+		time.Sleep(time.Second + 500*time.Microsecond)
+		assert.Equal(t, 15*time.Millisecond, b.read("a", 15*time.Millisecond))
+	})
+}
+
+func TestAReadThatIsBarelyLongPassesTheSearches(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for range 30 {
+			b.hog(ShortRead, "a", 8)
+		}
+		time.Sleep(20 * time.Second)
+		assert.Less(t, b.read("a", 50*time.Millisecond), 60*time.Millisecond)
+	})
+}
+
+func TestEveryClassGetsItsLeastShareAndTheFirstGetsTheRest(t *testing.T) {
+	const cores, seconds = 8, 10
+	withBench(t, cores, func(b *bench) {
+		var cpu [priorities]*atomic.Int64
+		for p := Fresh; p < priorities; p++ {
+			cpu[p] = b.stream(p, "", 2*cores)
+		}
+		time.Sleep(seconds * time.Second)
+		share := func(p Priority) float64 { return time.Duration(cpu[p].Load()).Seconds() / seconds / cores }
+		for p := ShortRead; p < priorities; p++ {
+			assert.InEpsilon(t, leastShares[p], share(p), 0.1, p)
+		}
+		assert.Greater(t, share(Fresh), 0.7)
+
+		b.SetMergeBacklog(1)
+		cpu[Merge].Store(0)
+		time.Sleep(seconds * time.Second)
+		assert.InEpsilon(t, 0.25, share(Merge), 0.1)
+	})
+}
+
+func TestLongReadsAreSharedBetweenTenantsAndThenBetweenQueries(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		alone := b.hog(LongRead, "a", 4)
+		narrow := b.hog(LongRead, "b", 4)
+		wide := b.hog(LongRead, "b", 64)
+		time.Sleep(20 * time.Second)
+		assert.InEpsilon(t, 20, alone.Usage().CPU.Seconds(), 0.05)
+		assert.InEpsilon(t, 10, narrow.Usage().CPU.Seconds(), 0.05)
+		assert.InEpsilon(t, 10, wide.Usage().CPU.Seconds(), 0.05)
+	})
+}
+
+func TestATenantsManyShortReadsHardlyDelayAnothers(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.stream(ShortRead, "a", 500)
+		time.Sleep(time.Second)
+		assert.LessOrEqual(t, b.read("b", 10*time.Millisecond), 10*time.Millisecond+quantum)
+	})
+}
+
+func TestWaitingHoldsNoCore(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		ctx, task := b.Start(b.ctx, ShortRead, "a")
+		defer task.End()
+		require.NoError(t, Yield(ctx))
+		b.jobs.Go(func() {
+			_ = round.Each(ctx, []int{1, 2}, 2, func(ctx context.Context, _ int) error {
+				err := Yield(ctx)
+				round.Sleep(ctx, time.Hour)
+				return err
+			})
+		})
+		synctest.Wait()
+		assert.Equal(t, time.Millisecond, b.read("a", time.Millisecond))
+	})
+}
+
+func TestACoreThatIsNotGivenBackIsTakenAway(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		ctx, task := b.Start(b.ctx, ShortRead, "a")
+		defer task.End()
+		require.NoError(t, Yield(ctx))
+		assert.Equal(t, lease+time.Millisecond, b.read("a", time.Millisecond))
+	})
+}
+
+func TestAQueryWhoseClientHasGoneStopsWaiting(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		holding, holder := b.Start(b.ctx, ShortRead, "a")
+		defer holder.End()
+		require.NoError(t, Yield(holding))
+		ctx, cancel := context.WithTimeout(b.ctx, time.Millisecond)
+		defer cancel()
+		ctx, task := b.Start(ctx, ShortRead, "a")
+		require.ErrorIs(t, Yield(ctx), context.DeadlineExceeded)
+		task.End()
+		holder.End()
+		assert.Empty(t, b.groups)
+		assert.Empty(t, b.running)
+	})
+}
+
+func BenchmarkYield(b *testing.B) {
+	ctx, task := New(Config{Cores: 1}).Start(b.Context(), Merge, "")
+	defer task.End()
+	for b.Loop() {
+		_ = Yield(ctx)
+	}
+}

@@ -1,0 +1,93 @@
+package sched
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/base/round"
+)
+
+// outcomes are those of one tenant's requests.
+type outcomes struct {
+	mu                sync.Mutex
+	answered, refused int
+	slowest           time.Duration
+}
+
+// offer sends requests at a rate for some time. Each takes 5 ms of CPU, and then waits for the bucket.
+// Its client tries again at once when it is refused, until the time is over.
+func (b *bench) offer(tenant string, perSecond int, span, bucket time.Duration) *outcomes {
+	o := new(outcomes)
+	end := time.Now().Add(span)
+	request := func() {
+		began := time.Now()
+		for time.Now().Before(end) {
+			ctx, task, err := b.Admit(b.ctx, Fresh, tenant)
+			if err == nil {
+				_ = compute(ctx, 5*time.Millisecond)
+				round.Sleep(ctx, bucket)
+				task.End()
+			}
+			o.mu.Lock()
+			if err != nil {
+				o.refused++
+				o.mu.Unlock()
+				continue
+			}
+			if time.Now().Before(end) {
+				o.answered++
+			}
+			o.slowest = max(o.slowest, time.Since(began))
+			o.mu.Unlock()
+			return
+		}
+	}
+	var requests sync.WaitGroup
+	for time.Now().Before(end) {
+		requests.Go(request)
+		time.Sleep(time.Second / time.Duration(perSecond))
+	}
+	requests.Wait()
+	return o
+}
+
+func TestAnOverloadIsServedAtCapacityAndOnlyItsTenantIsRefused(t *testing.T) {
+	const capacity, bucket = 400, 200 * time.Millisecond
+	withBench(t, 2, func(b *bench) {
+		var light *outcomes
+		var both sync.WaitGroup
+		both.Go(func() { light = b.offer("light", 20, 20*time.Second, bucket) })
+		heavy := b.offer("heavy", 2*capacity, 20*time.Second, bucket)
+		both.Wait()
+		assert.Greater(t, heavy.answered+light.answered, 20*capacity*95/100)
+		assert.Positive(t, heavy.refused)
+		assert.Zero(t, light.refused)
+		assert.Less(t, light.slowest, bucket+10*time.Millisecond)
+
+		after := b.offer("heavy", capacity/2, 5*time.Second, bucket)
+		assert.Zero(t, after.refused)
+		assert.Less(t, after.slowest, bucket+10*time.Millisecond)
+		assert.Empty(t, b.groups)
+	})
+}
+
+func TestASlowBucketIsNoOverload(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		o := b.offer("a", 300, 20*time.Second, 5*time.Second)
+		assert.Zero(t, o.refused)
+		assert.Less(t, o.slowest, 5*time.Second+10*time.Millisecond)
+	})
+}
+
+func TestWritesThatTheQueryNodesCannotIndexAreSlowed(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.jobs.Go(func() {
+			round.Sleep(b.ctx, time.Second)
+			b.SlowWrites("a", time.Hour)
+		})
+		assert.Less(t, b.offer("a", 100, 20*time.Second, 200*time.Millisecond).answered, 500)
+	})
+}

@@ -1,0 +1,118 @@
+package sched
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
+)
+
+const mib = 1 << 20
+
+// fill has a tenant's long reads take all the memory that they may, and returns how to give it back.
+func (b *bench) fill(tenant string) (end func()) {
+	_, task := b.Start(b.ctx, LongRead, tenant)
+	for task.Charge(mib) == nil {
+	}
+	return task.End
+}
+
+func TestQueriesThatDoNotFitTogetherWaitAndAreAllAnswered(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var queries sync.WaitGroup
+		for range 100 {
+			queries.Go(func() {
+				ctx, task := b.Start(b.ctx, ShortRead, "a")
+				defer task.End()
+				assert.NoError(t, task.Retry(ctx, func() error {
+					for range 60 {
+						if err := task.Charge(mib); err != nil {
+							return fmt.Errorf("an engine hides why: %v", err)
+						}
+						b.mu.Lock()
+						assert.Less(t, b.memory.used, b.memory.limit)
+						b.mu.Unlock()
+						time.Sleep(time.Millisecond)
+					}
+					return nil
+				}))
+			})
+		}
+		queries.Wait()
+		assert.Zero(t, b.memory.used)
+	})
+}
+
+func TestAQueryThatCouldNeverFitIsRefusedWithoutWaiting(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for limit, want := range map[int64]string{0: "memory limit of 64 MiB", mib: "tenant a's query size limit of 1.0 MiB"} {
+			ctx, task := b.Start(b.ctx, ShortRead, "a")
+			charge := Read{Payer: "a", MaxBytes: limit}.Charger(task)
+			err := task.Retry(ctx, func() error { return charge(65 * mib) })
+			assert.ErrorContains(t, err, want)
+			assert.Equal(t, refusal.OverLimit, refusal.Of(err))
+			task.End()
+		}
+	})
+}
+
+func TestLongReadsLeaveMemoryToShortOnesTailsAndFlushes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for i := range 3 {
+			defer b.fill(fmt.Sprint("tenant", i))()
+		}
+		_, rule := b.Start(b.ctx, ShortRead, "tenant0")
+		defer rule.End()
+		assert.NoError(t, rule.Charge(mib))
+		assert.Greater(t, b.Account("tails").Room(), int64(300*mib))
+
+		began := time.Now()
+		ctx, flush := b.Start(b.ctx, KeepUp, "")
+		defer flush.End()
+		require.NoError(t, flush.Reserve(ctx, b.TaskBytes()))
+		assert.Zero(t, time.Since(began))
+	})
+}
+
+func TestAWaitForMemoryEndsWithItsContextAndLetsTheNextThrough(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		end := b.fill("a")
+		ctx, cancel := context.WithTimeout(b.ctx, time.Second)
+		defer cancel()
+		ctx, first := b.Start(ctx, LongRead, "a")
+		require.ErrorIs(t, first.Reserve(ctx, 10*mib), context.DeadlineExceeded)
+		first.End()
+
+		time.AfterFunc(time.Second, end)
+		ctx, second := b.Start(b.ctx, LongRead, "a")
+		require.NoError(t, second.Reserve(ctx, 10*mib))
+		assert.EqualValues(t, 10*mib, b.memory.used)
+		second.End()
+	})
+}
+
+func TestCachesTakeWhatIsFreeAndGiveWay(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.jobs.Go(func() { b.Run(b.ctx) })
+		var size atomic.Int64
+		b.Cache(size.Store)
+		idle := size.Load()
+		assert.Greater(t, idle, int64(600*mib))
+
+		tails := b.Account("tails")
+		tails.Add(400 * mib)
+		synctest.Wait()
+		assert.Equal(t, idle-400*mib, size.Load())
+		tails.Add(-400 * mib)
+		synctest.Wait()
+		assert.Equal(t, idle, size.Load())
+	})
+}
