@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -60,16 +59,27 @@ func (c *Cluster) Offer(outline commit.Record, rows segment.Slice) {
 // announce returns when every query node that is alive has a commit's rows, or has had its time.
 func (c *Cluster) announce(outline commit.Record) {
 	in := &calls.Announce{Commit: commitMessage(outline.ID), Outline: outline.Entries, Flusher: nodeMessage(c.Self.Writer), Zone: c.Self.Zone}
-	var lagging atomic.Int64
+	var mu sync.Mutex
+	var lagging int
+	var blamed []string
 	asked := c.tellQueryNodes(func(ctx context.Context, to commit.Writer) {
 		var out calls.Announced
 		_, _ = c.invoke(ctx, to, methodAnnounce, in, nil, &out) // a node that misses it fetches the commit later
-		if out.Lagging {
-			lagging.Add(1)
+		for _, tenant := range out.Outrunning {
+			c.suspectOutrunning(tenant, to)
+		}
+		if len(out.Lagging) > 0 {
+			mu.Lock()
+			defer mu.Unlock()
+			lagging++
+			blamed = append(blamed, out.Lagging...)
 		}
 	})
-	if 2*int(lagging.Load()) > asked {
-		c.lag.seen.renew()
+	mu.Lock()
+	defer mu.Unlock()
+	// A node that is dead, paused or cut off says nothing, and a few that are slow have other replicas.
+	if 2*lagging > asked {
+		c.slow(blamed)
 	}
 }
 
@@ -122,8 +132,11 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 	select {
 	case <-done:
 	default:
-		out.Lagging = !c.Shards.Loading() // fewer writes would hardly speed that up
+		if !c.Shards.Loading() { // fewer writes would hardly speed that up
+			out.Lagging = c.pressure.rates.Blame(c.pressure.rates.Tenants())
+		}
 	}
+	out.Outrunning = c.outrunning()
 	return reply(appendFrame(nil, &out, nil))
 }
 
@@ -139,21 +152,3 @@ func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]by
 	c.Shards.Learn(catalog.Snapshot{Frontier: commit.Frontier{{Lane: id.Lane, Next: id.Seq + 1}}})
 	return reply(appendFrame(nil, new(calls.Empty), nil))
 }
-
-// lag is whether most query nodes are behind: as this node has seen, and as a flusher has told it.
-type lag struct{ seen, heard complaint }
-
-// complaint lasts for maxLag after it was last made.
-type complaint struct{ made atomic.Pointer[time.Time] }
-
-func (c *complaint) renew() { c.made.Store(new(time.Now())) }
-
-func (c *complaint) lasts() bool {
-	made := c.made.Load()
-	return made != nil && time.Since(*made) < maxLag
-}
-
-// Lagging reports whether most query nodes say that they are behind, so that
-// more writes would soon leave no read answerable. One that is dead, paused or cut off
-// says nothing, and a few that are slow have twins.
-func (c *Cluster) Lagging() bool { return c.lag.seen.lasts() || c.lag.heard.lasts() }

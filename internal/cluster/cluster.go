@@ -76,7 +76,7 @@ type Cluster struct {
 	rivalSeen atomic.Bool // another has written a checkpoint while this node leads
 
 	announced announcements
-	lag       lag
+	pressure  *pressure
 	segments  *segments
 	shortcuts allowance
 	kinds     kinds
@@ -102,6 +102,7 @@ const (
 	methodTurn
 	methodFetch
 	methodCue
+	methodOutrunning
 	methods
 )
 
@@ -117,6 +118,7 @@ func New(life context.Context, cfg Config) (c *Cluster, err error) {
 	c.standing.term = cfg.Catalog.Roster().Term
 	c.standing.generation = cfg.Catalog.Current().Generation
 	c.announced.last = map[commit.LaneID]chan struct{}{}
+	c.pressure = newPressure()
 	c.segments = newSegments(life, cfg.Client, cfg.SegmentBytes)
 	c.transport, err = cfg.Network.Join(life, cfg.Self.Node, cfg.Catalog.Secret, c.handle)
 	go c.Health.Run(life) // calls are made before Run and after it
@@ -149,20 +151,21 @@ func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte)
 		return ctx.Err()
 	}
 	handlers := [methods]handler{
-		methodPing:      func(*Cluster, context.Context, *wire.Reader, func([]byte) error) error { return nil },
-		methodHeartbeat: (*Cluster).serveHeartbeat,
-		methodPositions: (*Cluster).servePositions,
-		methodAnnounce:  (*Cluster).serveAnnounce,
-		methodSettle:    (*Cluster).serveSettle,
-		methodAsk:       (*Cluster).serveAsk,
-		methodTurn:      (*Cluster).serveTurn,
-		methodCue:       (*Cluster).serveCue,
-		methodScan:      (*Cluster).serveScan,
-		methodProof:     (*Cluster).serveProof,
-		methodVitals:    (*Cluster).serveVitals,
-		methodFetch:     (*Cluster).serveFetch,
-		methodWrite:     (*Cluster).serveWrite,
-		methodClaim:     (*Cluster).serveClaim,
+		methodPing:       func(*Cluster, context.Context, *wire.Reader, func([]byte) error) error { return nil },
+		methodHeartbeat:  (*Cluster).serveHeartbeat,
+		methodPositions:  (*Cluster).servePositions,
+		methodAnnounce:   (*Cluster).serveAnnounce,
+		methodSettle:     (*Cluster).serveSettle,
+		methodAsk:        (*Cluster).serveAsk,
+		methodTurn:       (*Cluster).serveTurn,
+		methodCue:        (*Cluster).serveCue,
+		methodScan:       (*Cluster).serveScan,
+		methodProof:      (*Cluster).serveProof,
+		methodVitals:     (*Cluster).serveVitals,
+		methodFetch:      (*Cluster).serveFetch,
+		methodWrite:      (*Cluster).serveWrite,
+		methodClaim:      (*Cluster).serveClaim,
+		methodOutrunning: (*Cluster).serveOutrunning,
 	}
 	r := wire.NewReader(request)
 	m := method(r.Byte())

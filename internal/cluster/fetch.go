@@ -97,6 +97,7 @@ func (a announced) Fetch(ctx context.Context, want segment.Ranges) (segment.Slic
 		sources = slices.Insert(sources, 0, flusher)
 	}
 	rows, err := a.c.fetch(ctx, a.c.kinds.fetchNew, sources, a.request(want))
+	a.c.pressure.received(rows)
 	if a.Zone != a.c.Self.Zone {
 		a.c.shortcuts.add(int64(rows.EncodedSize()) / shortcutShare)
 	}

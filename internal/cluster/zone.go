@@ -98,7 +98,8 @@ func (c *Cluster) serveTurn(_ context.Context, r *wire.Reader, reply func([]byte
 
 func (z zone) Cue(ctx context.Context, to commit.Writer, cue ingest.Cue) (ingest.Cued, error) {
 	var out calls.Cued
-	in := &calls.Cue{Flusher: nodeMessage(cue.Flusher), MaxBytes: cue.MaxBytes, Lagging: z.lag.seen.lasts()}
+	in := &calls.Cue{Flusher: nodeMessage(cue.Flusher), MaxBytes: cue.MaxBytes}
+	z.addPressure(in)
 	_, err := z.invoke(ctx, to, methodCue, in, nil, &out)
 	return ingest.Cued{Sending: out.Sending, Leaving: out.Leaving}, err
 }
@@ -111,9 +112,7 @@ func (c *Cluster) serveCue(_ context.Context, r *wire.Reader, reply func([]byte)
 	if c.Writer == nil {
 		return errNoWriter
 	}
-	if in.Lagging {
-		c.lag.heard.renew()
-	}
+	c.takePressure(&in)
 	cued := c.Writer.Cue(ingest.Cue{Flusher: nodeOf(in.Flusher), MaxBytes: in.MaxBytes})
 	return reply(appendFrame(nil, &calls.Cued{Sending: cued.Sending, Leaving: cued.Leaving}, nil))
 }

@@ -18,7 +18,7 @@ func (n *Node) Cuts(kind signal.Kind) keys.Cuts { return n.catalog.Current().Cut
 
 // Room implements api.Backend.
 func (n *Node) Room(tenant string) error {
-	if err := n.cluster.CutOff(); err != nil || n.roles.Writer == nil {
+	if err := cmp.Or(n.cluster.CutOff(), n.cluster.Room(tenant)); err != nil || n.roles.Writer == nil {
 		return err
 	}
 	return n.roles.Writer.Room(tenant)
@@ -30,9 +30,6 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 		return "", err
 	}
 	if err := n.stamper.Fix(ctx, w); err != nil {
-		return "", err
-	}
-	if err := n.takeShare(w); err != nil {
 		return "", err
 	}
 	token := commit.Token{Kind: w.Kind}

@@ -29,24 +29,6 @@ func newRefusalMeter(registry prometheus.Registerer) refusalMeter {
 	}
 }
 
-// takeShare refuses the heaviest tenants' writes before the memory that all tenants need is full.
-func (n *Node) takeShare(w signal.Write) error {
-	if len(w.Chunks) == 0 {
-		return nil
-	}
-	tenant := w.Chunks[0].Tenant
-	var size int64
-	for _, c := range w.Chunks {
-		size += int64(len(c.Data))
-	}
-	tailsShort := n.roles.Shards != nil && len(n.roles.Shards.Outrunning()) > 0
-	if tailsShort && n.shares.Heavy(tenant, size) {
-		return refusal.Busy.Errorf("this node is short of memory for new rows, and tenant %s is among those that write the most: try again", tenant)
-	}
-	n.shares.Add(tenant, size)
-	return nil
-}
-
 // Admit implements api.Backend. It costs a tenant without limits one map lookup.
 func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ signal.Write, err error) {
 	limits := n.guard.Limits(src.Tenant)

@@ -75,7 +75,6 @@ type Node struct {
 	ledger   *quota.Ledger
 	refusals refusalMeter
 	sched    *sched.Scheduler
-	shares   *sched.Shares
 	hasher   *keys.Hasher
 	mint     commit.Mint
 	lanes    *commit.Lanes
@@ -111,7 +110,6 @@ func newScheduler(cfg Config) *sched.Scheduler {
 
 func start(ctx context.Context, cfg Config, scheduler *sched.Scheduler) (*Node, error) {
 	n := &Node{cfg: cfg, id: commit.NodeID(cfg.Random()), sched: scheduler}
-	n.shares = sched.NewShares(n.bufferBytes() / 32)
 	n.client = bucket.NewClient(cfg.Bucket, bucket.ClientOptions{Registerer: cfg.Registerer, Seed: cfg.Random(), NoHedging: cfg.NoHedging, Watch: cfg.Watch})
 	n.life, n.kill = context.WithCancel(n.sched.Context(context.WithoutCancel(ctx)))
 	n.chores, n.stopChores = context.WithCancel(n.life)

@@ -127,7 +127,7 @@ func (x Borrow_Which) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Borrow_Which.Descriptor instead.
 func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type Scanned_Outcome int32
@@ -176,7 +176,7 @@ func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scanned_Outcome.Descriptor instead.
 func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Empty struct {
@@ -656,9 +656,10 @@ func (x *Answer) GetLeft() []uint64 {
 type Cue struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Flusher *Node                  `protobuf:"bytes,1,opt,name=flusher,proto3" json:"flusher,omitempty"`
-	// Most query nodes are behind with the flusher's commits.
-	Lagging       bool  `protobuf:"varint,2,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	MaxBytes      int64 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The tenants because of which most query nodes are behind with the flusher's commits.
+	Slowed        []string   `protobuf:"bytes,2,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	MaxBytes      int64      `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Refused       []*Refused `protobuf:"bytes,4,rep,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,11 +701,11 @@ func (x *Cue) GetFlusher() *Node {
 	return nil
 }
 
-func (x *Cue) GetLagging() bool {
+func (x *Cue) GetSlowed() []string {
 	if x != nil {
-		return x.Lagging
+		return x.Slowed
 	}
-	return false
+	return nil
 }
 
 func (x *Cue) GetMaxBytes() int64 {
@@ -712,6 +713,66 @@ func (x *Cue) GetMaxBytes() int64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *Cue) GetRefused() []*Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+// Refused is a tenant whose writes a query node has no room for.
+type Refused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	By            *Node                  `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refused) Reset() {
+	*x = Refused{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refused) ProtoMessage() {}
+
+func (x *Refused) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refused.ProtoReflect.Descriptor instead.
+func (*Refused) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Refused) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Refused) GetBy() *Node {
+	if x != nil {
+		return x.By
+	}
+	return nil
 }
 
 type Cued struct {
@@ -724,7 +785,7 @@ type Cued struct {
 
 func (x *Cued) Reset() {
 	*x = Cued{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +797,7 @@ func (x *Cued) String() string {
 func (*Cued) ProtoMessage() {}
 
 func (x *Cued) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +810,7 @@ func (x *Cued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cued.ProtoReflect.Descriptor instead.
 func (*Cued) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cued) GetSending() bool {
@@ -781,7 +842,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +854,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +867,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Announce) GetCommit() *Commit {
@@ -838,15 +899,18 @@ func (x *Announce) GetZone() string {
 }
 
 type Announced struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lagging       bool                   `protobuf:"varint,1,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tenants because of which the node is behind with the commit, if it is.
+	Lagging []string `protobuf:"bytes,1,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	// The tenants whose writes it has no room for.
+	Outrunning    []string `protobuf:"bytes,2,rep,name=outrunning,proto3" json:"outrunning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +922,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,14 +935,21 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Announced) GetLagging() bool {
+func (x *Announced) GetLagging() []string {
 	if x != nil {
 		return x.Lagging
 	}
-	return false
+	return nil
+}
+
+func (x *Announced) GetOutrunning() []string {
+	if x != nil {
+		return x.Outrunning
+	}
+	return nil
 }
 
 // Settle says that a lane's commits up to this one have happened, and that their owners have them.
@@ -891,7 +962,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +974,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +987,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Settle) GetCommit() *Commit {
@@ -939,7 +1010,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1022,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1035,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetCommit() *Commit {
@@ -1014,7 +1085,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1097,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1110,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1149,7 +1220,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1232,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1245,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replica) GetKeys() *Range {
@@ -1238,7 +1309,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1321,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1334,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lead) GetRoster() []byte {
@@ -1291,7 +1362,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1374,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1387,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Positions) GetLanes() []byte {
@@ -1336,7 +1407,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1419,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1432,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Borrow) GetWhich() Borrow_Which {
@@ -1382,7 +1453,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1465,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1478,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Proof) GetSnapshot() []byte {
@@ -1450,7 +1521,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1533,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1546,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Vitals) GetPuts() int64 {
@@ -1581,7 +1652,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1664,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1677,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Scan) GetTenant() []byte {
@@ -1683,7 +1754,7 @@ type Scanned struct {
 
 func (x *Scanned) Reset() {
 	*x = Scanned{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1766,7 @@ func (x *Scanned) String() string {
 func (*Scanned) ProtoMessage() {}
 
 func (x *Scanned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1779,7 @@ func (x *Scanned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
 func (*Scanned) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scanned) GetOutcome() Scanned_Outcome {
@@ -1790,11 +1861,15 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05TAKEN\x10\x00\x12\b\n" +
 	"\x04BUSY\x10\x01\x12\b\n" +
 	"\x04FULL\x10\x02\x12\v\n" +
-	"\aOPENING\x10\x03\"h\n" +
+	"\aOPENING\x10\x03\"\x95\x01\n" +
 	"\x03Cue\x12*\n" +
-	"\aflusher\x18\x01 \x01(\v2\x10.pail.calls.NodeR\aflusher\x12\x18\n" +
-	"\alagging\x18\x02 \x01(\bR\alagging\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\":\n" +
+	"\aflusher\x18\x01 \x01(\v2\x10.pail.calls.NodeR\aflusher\x12\x16\n" +
+	"\x06slowed\x18\x02 \x03(\tR\x06slowed\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12-\n" +
+	"\arefused\x18\x04 \x03(\v2\x13.pail.calls.RefusedR\arefused\"C\n" +
+	"\aRefused\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
+	"\x02by\x18\x02 \x01(\v2\x10.pail.calls.NodeR\x02by\":\n" +
 	"\x04Cued\x12\x18\n" +
 	"\asending\x18\x01 \x01(\bR\asending\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\"\x90\x01\n" +
@@ -1802,9 +1877,12 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12*\n" +
 	"\aflusher\x18\x03 \x01(\v2\x10.pail.calls.NodeR\aflusher\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"%\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"E\n" +
 	"\tAnnounced\x12\x18\n" +
-	"\alagging\x18\x01 \x01(\bR\alagging\"4\n" +
+	"\alagging\x18\x01 \x03(\tR\alagging\x12\x1e\n" +
+	"\n" +
+	"outrunning\x18\x02 \x03(\tR\n" +
+	"outrunning\"4\n" +
 	"\x06Settle\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\"t\n" +
 	"\x05Fetch\x12*\n" +
@@ -1911,7 +1989,7 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(Answer_State)(0),    // 0: pail.calls.Answer.State
 	(Borrow_Which)(0),    // 1: pail.calls.Borrow.Which
@@ -1926,44 +2004,47 @@ var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(*Turn)(nil),         // 10: pail.calls.Turn
 	(*Answer)(nil),       // 11: pail.calls.Answer
 	(*Cue)(nil),          // 12: pail.calls.Cue
-	(*Cued)(nil),         // 13: pail.calls.Cued
-	(*Announce)(nil),     // 14: pail.calls.Announce
-	(*Announced)(nil),    // 15: pail.calls.Announced
-	(*Settle)(nil),       // 16: pail.calls.Settle
-	(*Fetch)(nil),        // 17: pail.calls.Fetch
-	(*Heartbeat)(nil),    // 18: pail.calls.Heartbeat
-	(*Replica)(nil),      // 19: pail.calls.Replica
-	(*Lead)(nil),         // 20: pail.calls.Lead
-	(*Positions)(nil),    // 21: pail.calls.Positions
-	(*Borrow)(nil),       // 22: pail.calls.Borrow
-	(*Proof)(nil),        // 23: pail.calls.Proof
-	(*Vitals)(nil),       // 24: pail.calls.Vitals
-	(*Scan)(nil),         // 25: pail.calls.Scan
-	(*Scanned)(nil),      // 26: pail.calls.Scanned
-	nil,                  // 27: pail.calls.Vitals.AcknowledgementsEntry
-	nil,                  // 28: pail.calls.Vitals.BucketPutsEntry
+	(*Refused)(nil),      // 13: pail.calls.Refused
+	(*Cued)(nil),         // 14: pail.calls.Cued
+	(*Announce)(nil),     // 15: pail.calls.Announce
+	(*Announced)(nil),    // 16: pail.calls.Announced
+	(*Settle)(nil),       // 17: pail.calls.Settle
+	(*Fetch)(nil),        // 18: pail.calls.Fetch
+	(*Heartbeat)(nil),    // 19: pail.calls.Heartbeat
+	(*Replica)(nil),      // 20: pail.calls.Replica
+	(*Lead)(nil),         // 21: pail.calls.Lead
+	(*Positions)(nil),    // 22: pail.calls.Positions
+	(*Borrow)(nil),       // 23: pail.calls.Borrow
+	(*Proof)(nil),        // 24: pail.calls.Proof
+	(*Vitals)(nil),       // 25: pail.calls.Vitals
+	(*Scan)(nil),         // 26: pail.calls.Scan
+	(*Scanned)(nil),      // 27: pail.calls.Scanned
+	nil,                  // 28: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                  // 29: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	0,  // 0: pail.calls.Answer.state:type_name -> pail.calls.Answer.State
 	4,  // 1: pail.calls.Cue.flusher:type_name -> pail.calls.Node
-	5,  // 2: pail.calls.Announce.commit:type_name -> pail.calls.Commit
-	4,  // 3: pail.calls.Announce.flusher:type_name -> pail.calls.Node
-	5,  // 4: pail.calls.Settle.commit:type_name -> pail.calls.Commit
-	5,  // 5: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
-	6,  // 6: pail.calls.Fetch.want:type_name -> pail.calls.Range
-	4,  // 7: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
-	19, // 8: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
-	6,  // 9: pail.calls.Replica.keys:type_name -> pail.calls.Range
-	1,  // 10: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	27, // 11: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	28, // 12: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	6,  // 13: pail.calls.Scan.keys:type_name -> pail.calls.Range
-	2,  // 14: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 2: pail.calls.Cue.refused:type_name -> pail.calls.Refused
+	4,  // 3: pail.calls.Refused.by:type_name -> pail.calls.Node
+	5,  // 4: pail.calls.Announce.commit:type_name -> pail.calls.Commit
+	4,  // 5: pail.calls.Announce.flusher:type_name -> pail.calls.Node
+	5,  // 6: pail.calls.Settle.commit:type_name -> pail.calls.Commit
+	5,  // 7: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
+	6,  // 8: pail.calls.Fetch.want:type_name -> pail.calls.Range
+	4,  // 9: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
+	20, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	6,  // 11: pail.calls.Replica.keys:type_name -> pail.calls.Range
+	1,  // 12: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
+	28, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	29, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	6,  // 15: pail.calls.Scan.keys:type_name -> pail.calls.Range
+	2,  // 16: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_calls_calls_proto_init() }
@@ -1971,14 +2052,14 @@ func file_internal_cluster_calls_calls_proto_init() {
 	if File_internal_cluster_calls_calls_proto != nil {
 		return
 	}
-	file_internal_cluster_calls_calls_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_cluster_calls_calls_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
