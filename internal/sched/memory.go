@@ -169,27 +169,44 @@ func (a *Account) record(bytes int64) {
 	}
 }
 
-// grant ends the waits that there is room for. Those of one account end in order.
+// grant ends the waits that there is room for. Accounts take turns, and the waits of each end in order.
 func (m *budget) grant() {
-	m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool {
-		for a.claims.Len() > 0 {
-			c := a.claims.Front().Value.(*claim)
-			if c.bytes > a.room() {
-				return false
-			}
-			a.claims.Remove(a.claims.Front())
-			a.record(c.bytes)
-			close(c.granted)
+	for {
+		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.claims.Len() == 0 })
+		starved := m.starved()
+		i := slices.IndexFunc(m.waiting, func(a *Account) bool { return a.fits(a.firstClaim().bytes, starved) })
+		if i < 0 {
+			return
 		}
-		return true
+		a := m.waiting[i]
+		c := a.firstClaim()
+		a.claims.Remove(a.claims.Front())
+		a.record(c.bytes)
+		close(c.granted)
+		m.waiting = append(slices.Delete(m.waiting, i, i+1), a)
+	}
+}
+
+func (a *Account) firstClaim() *claim { return a.claims.Front().Value.(*claim) }
+
+// starved reports whether an account that holds nothing waits for memory that other tasks hold.
+func (m *budget) starved() bool {
+	return slices.ContainsFunc(m.waiting, func(a *Account) bool {
+		return a.held == 0 && a.firstClaim().bytes <= a.room()+m.working/2
 	})
+}
+
+// fits keeps accounts that hold memory from reserving more while another is starved. Their
+// many small claims would otherwise take each byte that is freed, and its large one never fit.
+func (a *Account) fits(bytes int64, starved bool) bool {
+	return bytes <= a.room() && (!starved || a.held == 0 || a.keepsUp())
 }
 
 // await takes bytes once there is room. It lets go of the scheduler's lock meanwhile.
 func (a *Account) await(ctx context.Context, bytes int64) error {
 	s := a.s
 	if a.claims.Len() == 0 {
-		if bytes <= a.room() {
+		if a.fits(bytes, s.memory.starved()) {
 			a.record(bytes)
 			return nil
 		}
@@ -289,7 +306,9 @@ func (t *Task) charge(bytes, limit int64) (within bool, err error) {
 		t.lengthen()
 		t.s.dispatch()
 	}
-	if charged > t.held() && charged-t.held() > t.group.account.room() {
+	// A write cannot be read again, so one that is alone goes on. Otherwise a large one might be refused for ever.
+	alone := t.group.priority == Fresh && *t.group.account.use == t.held()
+	if !alone && charged > t.held() && charged-t.held() > t.group.account.room() {
 		t.lacked = max(t.lacked, charged)
 		return true, ErrNoMemory
 	}

@@ -116,3 +116,25 @@ func TestCachesTakeWhatIsFreeAndGiveWay(t *testing.T) {
 		assert.Equal(t, idle, size.Load())
 	})
 }
+
+func TestManyTenantsSmallJobsDoNotStarveALargeQuery(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for i := range 1000 {
+			b.jobs.Go(func() {
+				for b.ctx.Err() == nil {
+					ctx, task := b.Start(b.ctx, ShortRead, fmt.Sprint(i%10))
+					if task.Reserve(ctx, 2*mib) == nil {
+						time.Sleep(time.Duration(100+i) * time.Millisecond)
+					}
+					task.End()
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(b.ctx, time.Second)
+		defer cancel()
+		ctx, task := b.Start(ctx, LongRead, "other")
+		defer task.End()
+		require.NoError(t, task.Reserve(ctx, b.TaskBytes()))
+	})
+}
