@@ -58,6 +58,7 @@ func (s *site) begin(node string, count int, text string) (conns []net.Conn) {
 
 // firstAnswer waits until the node answers or drops one of some connections, and returns the line that it said.
 func (s *site) firstAnswer(conns []net.Conn) string {
+	s.Helper()
 	said := make(chan string, len(conns))
 	for _, conn := range conns {
 		go func() { line, _ := bufio.NewReader(conn).ReadString('\n'); said <- line }()
