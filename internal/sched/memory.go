@@ -19,9 +19,6 @@ const (
 	taskPart = 6
 	// A read that holds one part in largePart of that is a long one.
 	largePart = 32
-	// An account may hold greed times what is left free. So one takes two thirds of the
-	// budget at most, two take two fifths each, and there is always room for one that needs little.
-	greed = 2
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -133,7 +130,12 @@ func (a *Account) room() int64 {
 		// Tasks end soon, and others can wait. So however many tenants have some, they leave the tails their room.
 		free += max(m.working-m.keepingUp-a.s.TaskBytes(), 0)
 	}
-	room := (greed*free - a.held) / (greed + 1)
+	// The node's own accounts may hold twice what they leave free, and a tenant's as much as
+	// it leaves. So there is always room for one that needs little.
+	room := (2*free - a.held) / 3
+	if a.tasks != nil && a.tasks.tenant != "" {
+		room = (free - a.held) / 2
+	}
 	switch {
 	case !a.keepsUp():
 		return room
@@ -241,6 +243,9 @@ func (s *Scheduler) TaskBytes() int64 {
 	return s.memory.limit / taskPart
 }
 
+// queryBytes is what a query may hold for its scans, and again for what it makes of their replies.
+func (s *Scheduler) queryBytes() int64 { return s.TaskBytes() / 2 }
+
 func (t *Task) held() int64 { return max(t.charged, t.reserved) }
 
 func (t *Task) hold(charged, reserved int64) {
@@ -331,10 +336,10 @@ func (t *Task) Retry(ctx context.Context, work func() error) error {
 		lacked := t.lacked
 		reserved := t.reserved
 		t.s.mu.Unlock()
-		if lacked == 0 || reserved >= t.s.TaskBytes() {
+		if lacked == 0 || reserved >= t.s.queryBytes() {
 			return err
 		}
-		if err := t.Reserve(ctx, 2*lacked); err != nil {
+		if err := t.Reserve(ctx, min(2*lacked, t.s.queryBytes())); err != nil {
 			return err
 		}
 	}

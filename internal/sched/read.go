@@ -31,7 +31,7 @@ func (r Read) Charger(t *Task) func(bytes int64) error {
 	if t == nil {
 		return t.Charge
 	}
-	limit := t.s.TaskBytes() / 2 // for its scans, and again for what is made of their replies
+	limit := t.s.queryBytes()
 	if r.MaxBytes > 0 {
 		limit = min(limit, r.MaxBytes)
 	}
