@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -54,12 +55,15 @@ func (a *account) yielding(ctx context.Context) func(bytes int64) error {
 // form is the body of a request that is not a write, charged as it arrives.
 type form struct {
 	io.ReadCloser
+	reply http.ResponseWriter
 	account
 }
 
 func (f *form) Read(p []byte) (int, error) {
 	n, err := f.ReadCloser.Read(p)
 	if refused := f.charge(formCost * int64(n)); refused != nil {
+		// Or net/http would wait for more of the body before it sends the refusal. Not every transport has deadlines.
+		_ = http.NewResponseController(f.reply).SetReadDeadline(time.Now())
 		return 0, refused
 	}
 	return n, err

@@ -42,7 +42,7 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 	s.register(Route{pattern, need}, func(w *recorder, r *http.Request, denied error) {
 		_, task := s.sched.Exempt(r.Context(), cmp.Or(r.Header.Get(tenantKey), DefaultTenant))
 		defer task.End()
-		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
+		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), w, account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
 		if denied == nil && need != Public {
 			denied = f.charge(formCost * int64(len(r.URL.RawQuery)))
 		}
