@@ -46,6 +46,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Pail refuses {{ $value | humanizePercentage }} of {{ $labels.needs }}s."
+      - alert: PailShortOfCores
+        expr: sum by (instance) (rate(pail_wait_seconds_total{job="pail", reason=~"core_fresh|core_short_read"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "On {{ $labels.instance }}, {{ $value | humanize }} writes and short queries are waiting for a core on average."
       - alert: PailProofStale
         expr: pail_proof_age_seconds{job="pail"} > 10
         for: 2m
