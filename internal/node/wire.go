@@ -24,7 +24,6 @@ import (
 
 // How a node's memory is shared out. The rest is for the garbage collector.
 func (c Config) tailBytes() int64  { return c.Memory / 2 }
-func (c Config) cacheBytes() int64 { return min(c.Memory/8, 512<<20) }
 func (c Config) flushBytes() int64 { return min(c.Memory/64, 256<<20) }
 
 // bufferBytes bounds the writes that wait for the bucket. One tenant may have half.
@@ -90,7 +89,9 @@ func (n *Node) wireShards() {
 	if cfg.WrapSignals != nil {
 		signals = cfg.WrapSignals(signals)
 	}
-	cache := block.NewCache(n.client, cfg.cacheBytes())
+	cache := block.NewCache(n.client, cfg.Memory)
+	n.sched.Cache(cache.Resize)
+	n.run(n.life, cache.Run)
 	n.roles.Shards = shard.NewServer(n.life, shard.Config{
 		Client: n.client, Catalog: n.catalog, Signals: signals, Blocks: cache,
 		Owns: n.cluster.Owns, Fetch: n.cluster.Fetch,

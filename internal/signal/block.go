@@ -87,8 +87,12 @@ type Block interface {
 	// block, and caches nothing.
 	Fetch(ctx context.Context, s Span, check func([]byte) error) ([]byte, error)
 	// Memo caches something decoded from the block, such as its footer or an
-	// index, under a name. load also returns the memory that the value takes.
+	// index, under a name. load also returns the memory that the value takes,
+	// which must share none with what Read returned.
 	Memo(ctx context.Context, name string, load func(context.Context) (value any, bytes int64, err error)) (any, error)
+	// Remember and Recall are the two halves of Memo, for a value that is a by-product of other work.
+	Remember(name string, value any, bytes int64)
+	Recall(name string) (value any, ok bool)
 }
 
 // BlockSink receives new blocks. Several may be open at once.

@@ -26,6 +26,7 @@ const (
 // the number of row groups, whatever streams they hold.
 type directory struct {
 	filters [filterKinds][]signal.Span // by row group
+	sheets  [filterKinds][]sheet
 	// pairBytes is, by row group, the memory that its metadata takes once decoded,
 	// besides the text. Short pairs take many times their size.
 	pairBytes []int64
@@ -103,6 +104,7 @@ func (x *directory) readRowGroups(r *wire.Reader, f columns.File) {
 			x.filters[kind] = append(x.filters[kind], s)
 			end = s.Offset + s.Length
 		}
+		x.sheets[kind] = sheetsOf(x.filters[kind])
 	}
 	for range f.Groups {
 		x.pairBytes = append(x.pairBytes, int64(uint32(r.Uint())))

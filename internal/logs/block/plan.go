@@ -2,8 +2,6 @@ package block
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"sort"
@@ -12,10 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/keys"
-	"pail/internal/logs/grams"
 	"pail/internal/logs/logql"
-	"pail/internal/sched"
-	"pail/internal/signal"
 )
 
 // maxStretchBytes bounds what one Stretch fetches, unless one row group has more.
@@ -195,57 +190,4 @@ func (f *File) columnsFor(q *Query, instances bool) []int {
 // columnOf returns the column of a name of metadata, or -1.
 func (f *File) columnOf(name string) int {
 	return slices.IndexFunc(f.names, func(n []byte) bool { return n != nil && string(n) == name })
-}
-
-// filter drops the runs whose row group's filters rule out q's hints.
-func (f *File) filter(ctx context.Context, q *Query, runs []selected, charge func(int64) error) (_ []selected, err error) {
-	var probe grams.Probe
-	for _, s := range q.Contains {
-		probe.NeedSubstring([]byte(s))
-	}
-	for _, l := range q.Equals {
-		if l.Name == traceID && !slices.ContainsFunc(runs, func(r selected) bool { return r.stream.labels.Has(traceID) }) {
-			probe.NeedValue([]byte(l.Value))
-		}
-	}
-	// The word filters are far smaller, so they go first.
-	if probe.UsesWords() {
-		runs, err = f.filterBy(ctx, runs, f.filters[wordFilter], probe.PassesWords, charge)
-	}
-	if probe.UsesIDs() && err == nil {
-		runs, err = f.filterBy(ctx, runs, f.filters[idFilter], probe.PassesIDs, charge)
-	}
-	return runs, err
-}
-
-func (f *File) filterBy(ctx context.Context, runs []selected, filters []signal.Span, passes func([]byte) bool, charge func(int64) error) ([]selected, error) {
-	kept := runs[:0]
-	for len(runs) > 0 {
-		// Filters of nearby row groups lie together, so one span covers many.
-		span, n := filters[runs[0].rowGroup], 1
-		for ; n < len(runs); n++ {
-			next := filters[runs[n].rowGroup]
-			if next.Offset < span.Offset || next.Offset+next.Length-span.Offset > maxFilterBytes {
-				break
-			}
-			span.Length = max(span.Length, next.Offset+next.Length-span.Offset)
-		}
-		if err := charge(span.Length); err != nil {
-			return nil, err
-		}
-		data, err := f.file.Block.Read(ctx, span)
-		if err = errors.Join(err, charge(-span.Length)); err != nil {
-			return nil, fmt.Errorf("read the filters of a log block: %w", err)
-		}
-		if err := sched.Yield(ctx); err != nil {
-			return nil, err
-		}
-		for _, r := range runs[:n] {
-			if s := filters[r.rowGroup]; passes(data[0][s.Offset-span.Offset:][:s.Length]) {
-				kept = append(kept, r)
-			}
-		}
-		runs = runs[n:]
-	}
-	return kept, nil
 }

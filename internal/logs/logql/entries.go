@@ -7,6 +7,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql/pipeline"
@@ -74,28 +75,32 @@ func (e packedEntry) unpack() (Entry, error) {
 func (s *scan) entries(ctx context.Context) ([]byte, error) {
 	sel := &s.selection
 	sel.Lines, sel.AllMetadata, sel.Limited, sel.Backward = true, true, true, s.backward
-	tops, err := collect(ctx, s, nil, func(w worker) *top {
-		return &top{scan: s, worker: w, memory: signal.Tab{Charge: s.source.Charge}}
+	t := &top{scan: s}
+	_, err := collect(ctx, s, nil, func(w worker) *finder {
+		return &finder{top: t, worker: w, memory: signal.Tab{Charge: s.source.Charge}}
 	})
 	if err != nil {
 		return nil, err
 	}
-	var all []packedEntry
-	for _, t := range tops {
-		all = append(all, t.kept...)
-	}
 	w := &wire.Writer{}
-	wire.WriteList(w, s.best(all), packedEntry.write)
+	wire.WriteList(w, s.best(t.kept), packedEntry.write)
 	return w.B, s.source.Charge(int64(len(w.B)))
 }
 
-// top keeps the best entries that one goroutine has seen. Once it has the limit
-// they are a heap, with the worst on top, and no row beyond that one is of use.
+// top keeps the best entries that a scan has seen. Once it has the limit they are a heap, with
+// the worst on top, and no row beyond that one is of use. All the scan's goroutines share it, or
+// each would have to find the limit by itself before any could stop.
 type top struct {
 	*scan
+	mu   sync.Mutex
+	kept []packedEntry
+}
+
+// finder offers to a top the entries that one goroutine finds.
+type finder struct {
+	*top
 	worker
 	memory signal.Tab
-	kept   []packedEntry
 	spare  packedEntry // the next candidate reuses its memory
 }
 
@@ -110,7 +115,7 @@ func (t *top) Pop() any {
 	return last
 }
 
-func (t *top) consume(b *Batch) error {
+func (t *finder) consume(b *Batch) error {
 	t.row.Begin(b.Stream, b.Shared)
 	n := len(b.Times)
 	reverse := n > 0 && t.backward == (b.Times[0] < b.Times[n-1])
@@ -132,27 +137,40 @@ func (t *top) consume(b *Batch) error {
 	return nil
 }
 
-func (t *top) offer(row *pipeline.Row) error {
+func (t *finder) offer(row *pipeline.Row) error {
 	const entryBytes = 64
 	before := cap(t.spare.line) + cap(t.spare.labels)
 	e := pack(row, t.spare)
 	grown := cap(e.line) + cap(e.labels) - before
+	var added bool
+	t.spare, added = t.exchange(e)
+	if added {
+		grown += entryBytes
+	}
+	return t.memory.Add(grown)
+}
+
+// exchange takes an entry, and returns the one that is left out, unless it could add it.
+func (t *top) exchange(e packedEntry) (out packedEntry, added bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	switch {
 	case len(t.kept) < t.limit:
-		t.spare, grown = packedEntry{}, grown+entryBytes
+		added = true
 		heap.Push(t, e)
 	case t.compare(e, t.kept[0]) < 0:
-		t.spare, t.kept[0] = t.kept[0], e
+		out = t.kept[0]
+		t.kept[0] = e
 		heap.Fix(t, 0)
 	default:
-		t.spare = e
+		return e, false
 	}
 	if full := len(t.kept) == t.limit; full && t.backward {
 		t.selection.Window.Narrow(t.kept[0].time, math.MaxInt64)
 	} else if full {
 		t.selection.Window.Narrow(math.MinInt64, t.kept[0].time)
 	}
-	return t.memory.Add(grown)
+	return out, added
 }
 
 func pack(row *pipeline.Row, into packedEntry) packedEntry {

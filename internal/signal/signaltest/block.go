@@ -93,3 +93,9 @@ func (b *Block) Memo(ctx context.Context, name string, load func(context.Context
 	}
 	return v, err
 }
+
+// Remember implements signal.Block.
+func (b *Block) Remember(name string, value any, _ int64) { b.memos.Store(name, value) }
+
+// Recall implements signal.Block.
+func (b *Block) Recall(name string) (any, bool) { return b.memos.Load(name) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/maypok86/otter/v2"
 
@@ -28,18 +29,15 @@ const (
 
 func endingOf(id ID) name { return name{id: id, page: endingPage} }
 
-type item struct {
-	value any
-	bytes int64
-}
-
-// Cache reads blocks, and keeps in bounded memory what is read most.
+// Cache reads blocks, and keeps in bounded memory what is likely to be read again.
 // Blocks never change, so nothing in it goes stale.
 type Cache struct {
 	client *bucket.Client
-	items  *otter.Cache[name, item]
+	items  *otter.Cache[name, *item]
 	// keepsPages is false in the private Cache of an uncached block.
 	keepsPages bool
+	minute     atomic.Uint32 // how often it has aged
+	trial      trial
 
 	mu    sync.Mutex
 	loads map[name]*load
@@ -47,13 +45,18 @@ type Cache struct {
 
 // NewCache returns a Cache that holds about this many bytes at most.
 func NewCache(client *bucket.Client, bytes int64) *Cache {
-	const overhead = 160 // of an entry
-	return &Cache{client: client, keepsPages: true, loads: map[name]*load{}, items: otter.Must(&otter.Options[name, item]{
+	const overhead = 200 // of an entry
+	return &Cache{client: client, keepsPages: true, loads: map[name]*load{}, items: otter.Must(&otter.Options[name, *item]{
 		MaximumWeight: uint64(max(bytes, 1)),
-		Weigher:       func(_ name, it item) uint32 { return uint32(min(max(it.bytes, 0)+overhead, math.MaxUint32)) },
-		Executor:      func(task func()) { task() }, // whoever adds evicts, so the bound holds under load
+		Weigher: func(n name, it *item) uint32 {
+			return uint32(min(max(it.bytes, 0)+int64(len(n.memo))+overhead, math.MaxUint32))
+		},
+		Executor: func(task func()) { task() }, // whoever adds evicts, so the bound holds under load
 	})}
 }
+
+// Resize changes the most that c holds.
+func (c *Cache) Resize(bytes int64) { c.items.SetMaximum(uint64(max(bytes, 1))) }
 
 // Open returns a block that is read through c. It does no I/O and holds no memory.
 func (c *Cache) Open(m Meta) signal.Block { return &reader{c, m} }
@@ -89,13 +92,6 @@ func (c *Cache) Forget(gone map[ID]bool) {
 
 // Bytes returns the memory in use.
 func (c *Cache) Bytes() int64 { return int64(c.items.WeightedSize()) }
-
-func (c *Cache) get(n name) (any, bool) {
-	it, ok := c.items.GetIfPresent(n)
-	return it.value, ok
-}
-
-func (c *Cache) set(n name, it item) { c.items.Set(n, it) }
 
 // load is the making of one item, by the first caller to miss it. That caller
 // does the work under its own context while later ones wait; if it gives up,
@@ -171,7 +167,7 @@ func (c *Cache) obtain(ctx context.Context, n name, build func(context.Context) 
 		l.fail(err)
 		return nil, err
 	}
-	c.set(n, item{value, bytes})
+	c.set(n, value, bytes)
 	l.value, l.err = value, nil
 	return value, nil
 }

@@ -32,7 +32,18 @@ func (r *reader) Contents() signal.Contents { return r.meta.Contents }
 func (r *reader) Size() int64 { return r.meta.Size }
 
 func (r *reader) Memo(ctx context.Context, memo string, load func(context.Context) (any, int64, error)) (any, error) {
-	return r.cache.obtain(ctx, name{r.meta.ID, memoPage, memo}, load)
+	return r.cache.obtain(ctx, name{r.meta.ID, memoPage, memo}, func(ctx context.Context) (any, int64, error) {
+		return load(context.WithValue(ctx, forMemo{}, true))
+	})
+}
+
+// forMemo marks the context of a memo's load. The memo is kept in place of the pages that it is made from.
+type forMemo struct{}
+
+func (r *reader) Recall(memo string) (any, bool) { return r.cache.get(name{r.meta.ID, memoPage, memo}) }
+
+func (r *reader) Remember(memo string, value any, bytes int64) {
+	r.cache.set(name{r.meta.ID, memoPage, memo}, value, bytes)
 }
 
 func (r *reader) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
@@ -249,10 +260,10 @@ func (g *gathering) fetchRun(ctx context.Context, run []*wanted, checksums *load
 		}
 		return nil
 	})
+	keep := g.cache.keepsPages && ctx.Value(forMemo{}) == nil
 	for _, w := range run {
-		if err == nil && g.cache.keepsPages {
-			w.data = bytes.Clone(w.data) // or one page would hold the whole reply in memory
-			g.cache.set(g.name(w.page), item{w.data, pageSize})
+		if err == nil && keep {
+			g.cache.set(g.name(w.page), bytes.Clone(w.data), pageSize) // or one page would hold the whole reply in memory
 		}
 		if err == nil {
 			w.load.value, w.load.err = w.data, nil
@@ -270,7 +281,7 @@ func (g *gathering) assemble(ctx context.Context, s signal.Span) ([]byte, error)
 	i := sort.Search(len(g.pages), func(i int) bool { return g.pages[i].page >= at/pageSize })
 	for ; at < min(end, g.boundary); i++ {
 		n := min(end-at, pageSize-at%pageSize)
-		pieces = append(pieces, g.pages[i].data[at%pageSize:][:n])
+		pieces = appendPiece(pieces, g.pages[i].data[at%pageSize:][:n])
 		at += n
 	}
 	if at < end {
@@ -283,6 +294,18 @@ func (g *gathering) assemble(ctx context.Context, s signal.Span) ([]byte, error)
 		return slices.Clip(pieces[0]), nil
 	}
 	return bytes.Join(pieces, nil), nil
+}
+
+// appendPiece lengthens the last piece if the new one follows it in memory, as the pages of one reply do.
+func appendPiece(pieces [][]byte, piece []byte) [][]byte {
+	if len(pieces) > 0 {
+		last := &pieces[len(pieces)-1]
+		if room := (*last)[len(*last):cap(*last)]; len(room) >= len(piece) && &room[0] == &piece[0] {
+			*last = (*last)[:len(*last)+len(piece)]
+			return pieces
+		}
+	}
+	return append(pieces, piece)
 }
 
 // Check reads every byte of a block, which verifies it, in bounded memory.

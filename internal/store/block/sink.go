@@ -237,9 +237,9 @@ func (s *Sink) add(ctx context.Context, m Meta, end []byte) error {
 		if err != nil {
 			return fmt.Errorf("open %s, which was just written: %w", m.ID.Key(), err)
 		}
-		private.set(endingOf(m.ID), item{e, int64(len(e.data))})
+		private.set(endingOf(m.ID), e, int64(len(e.data)))
 		if s.cache != nil {
-			s.cache.set(endingOf(m.ID), item{e, int64(len(e.data))})
+			s.cache.set(endingOf(m.ID), e, int64(len(e.data)))
 		}
 	}
 	if s.weigh != nil {

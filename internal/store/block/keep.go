@@ -1,0 +1,125 @@
+package block
+
+import (
+	"context"
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/base/round"
+)
+
+// A Cache may be allowed gigabytes, but takes only what saves requests. Most pages are read once, by a
+// search that passes through. So a bulky item is first kept on trial, among a few others, and stays
+// only if it is read again or was on trial lately. Whatever nobody has read for some minutes goes.
+const (
+	trialBytes = 64 << 20
+	// Pages are bulky, and so are memos of this size. The rest save a request each for little memory.
+	bulkyBytes       = 256 << 10
+	bulkyIdleMinutes = 4
+	smallIdleMinutes = 16
+)
+
+type item struct {
+	value any
+	bytes int64
+	bulky bool
+	// lastRead is a minute of the Cache.
+	lastRead  atomic.Uint32
+	readAgain atomic.Bool
+}
+
+func (c *Cache) get(n name) (any, bool) {
+	it, ok := c.items.GetIfPresent(n)
+	if !ok {
+		return nil, false
+	}
+	if minute := c.minute.Load(); it.lastRead.Load() != minute || !it.readAgain.Load() {
+		it.lastRead.Store(minute)
+		it.readAgain.Store(true)
+	}
+	return it.value, true
+}
+
+func (c *Cache) set(n name, value any, bytes int64) {
+	it := &item{value: value, bytes: bytes, bulky: n.page >= 0 || n.page == memoPage && bytes >= bulkyBytes}
+	it.lastRead.Store(c.minute.Load())
+	c.items.Set(n, it)
+	if it.bulky {
+		c.putOnTrial(n, bytes)
+	}
+}
+
+// trial is the bulky items that have been read only once.
+type trial struct {
+	mu    sync.Mutex
+	queue []onTrial // oldest first
+	bytes int64
+	// dropped has a slot for about each page that the Cache could hold. A slot has the mark of the last item
+	// with that slot to be dropped. So a scan that is far larger than the Cache erases its own marks.
+	dropped []mark
+}
+
+type onTrial struct {
+	name  name
+	bytes int64
+}
+
+type mark struct{ hash, minute uint16 }
+
+var markSeed = maphash.MakeSeed()
+
+func (t *trial) slotOf(n name) (slot *mark, hash uint16) {
+	sum := maphash.Comparable(markSeed, n)
+	return &t.dropped[sum%uint64(len(t.dropped))], uint16(sum>>48) | 1
+}
+
+func (c *Cache) putOnTrial(n name, bytes int64) {
+	t := &c.trial
+	minute := uint16(c.minute.Load())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.dropped) > 0 {
+		if slot, hash := t.slotOf(n); slot.hash == hash && minute-slot.minute <= bulkyIdleMinutes {
+			return
+		}
+	}
+	t.queue = append(t.queue, onTrial{n, bytes})
+	t.bytes += bytes
+	for t.bytes > trialBytes {
+		oldest := t.queue[0]
+		t.queue = t.queue[1:]
+		t.bytes -= oldest.bytes
+		if entry, ok := c.items.GetEntryQuietly(oldest.name); ok && !entry.Value.readAgain.Load() {
+			c.drop(oldest.name, minute)
+		}
+	}
+}
+
+func (c *Cache) drop(n name, minute uint16) {
+	const mostSlots = 1 << 22
+	c.items.Invalidate(n)
+	if c.trial.dropped == nil {
+		c.trial.dropped = make([]mark, min(1+c.items.GetMaximum()/pageSize, mostSlots))
+	}
+	slot, hash := c.trial.slotOf(n)
+	*slot = mark{hash, minute}
+}
+
+// Run drops what nobody reads any more, until ctx ends.
+func (c *Cache) Run(ctx context.Context) {
+	for round.Sleep(ctx, time.Minute) {
+		c.age()
+	}
+}
+
+func (c *Cache) age() {
+	minute := c.minute.Add(1)
+	for n, it := range c.items.All() {
+		idle := minute - it.lastRead.Load()
+		if idle > smallIdleMinutes || it.bulky && idle > bulkyIdleMinutes {
+			c.items.Invalidate(n)
+		}
+	}
+}
