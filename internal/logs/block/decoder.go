@@ -130,9 +130,12 @@ func (d *Decoder) prepare(read []int) error {
 	return nil
 }
 
-// divide sorts some rows of one run, of which there must be one, by their groups.
+// divide sorts some rows of one run by their groups.
 // It returns the number of groups, whose rows rowsOf then returns.
 func (d *Decoder) divide(rows []int32) (groups int) {
+	if len(rows) == 0 {
+		return 0
+	}
 	index := d.vectors[groupColumn].Index
 	lo, hi := index[rows[0]], index[rows[0]]
 	for _, row := range rows {

@@ -96,11 +96,12 @@ type Stretch struct {
 	// decoded at one time.
 	Bytes, DecodedBytes int64
 
-	file    *File
-	query   *Query
-	columns []int
-	section *Section
-	picks   []pick // in the query's direction
+	file     *File
+	query    *Query
+	columns  []int
+	hitsName string
+	section  *Section
+	picks    []pick // in the query's direction
 }
 
 // PlanBytes returns the memory that s itself takes.
@@ -118,6 +119,7 @@ func (x Index) Plan(ctx context.Context, q *Query, charge func(int64) error) (st
 	}
 	instances := slices.ContainsFunc(runs, func(r selected) bool { return len(r.matchers) > 0 || q.needsInstance(r.stream) })
 	read := f.columnsFor(q, instances)
+	name := hitsName(q, read)
 	// A scan that may stop early fetches one row group first, then two, and so on.
 	var s *Stretch
 	rowGroups := 0
@@ -125,7 +127,7 @@ func (x Index) Plan(ctx context.Context, q *Query, charge func(int64) error) (st
 		if i == 0 || r.rowGroup != runs[i-1].rowGroup {
 			size := f.bytesOf(r.rowGroup, read)
 			if s == nil || s.Bytes+size > maxStretchBytes || q.Limited && rowGroups >= len(stretches) {
-				s, rowGroups = &Stretch{MinTime: r.minTime, Bytes: x.section.Bytes(), file: f, section: x.section, query: q, columns: read}, 0
+				s, rowGroups = &Stretch{MinTime: r.minTime, Bytes: x.section.Bytes(), file: f, section: x.section, query: q, columns: read, hitsName: name}, 0
 				stretches = append(stretches, s)
 			}
 			s.Bytes, rowGroups = s.Bytes+size, rowGroups+1

@@ -17,8 +17,15 @@ import (
 // Fetched is a stretch in memory, still compressed.
 type Fetched struct {
 	*Stretch
-	runs  []selected
+	runs  []fetchedRun
 	pages []columns.Pages
+}
+
+// fetchedRun has its hits if they are known. If not, its row group was read.
+type fetchedRun struct {
+	selected
+	hits  []hit
+	known bool
 }
 
 // Fetch reads those row groups of s that the query's window still wants.
@@ -29,13 +36,21 @@ func (s *Stretch) Fetch(ctx context.Context) (f Fetched, err error) {
 	}
 	var rowGroups []int
 	for _, p := range s.picks {
-		if r := index.resolve(p); s.query.Window.Overlaps(r.minTime, r.maxTime) {
-			f.runs = append(f.runs, r)
+		r := fetchedRun{selected: index.resolve(p)}
+		if !s.query.Window.Overlaps(r.minTime, r.maxTime) {
+			continue
+		}
+		r.hits, r.known = s.recall(r.run)
+		if !r.known {
 			rowGroups = append(rowGroups, r.rowGroup)
 		}
+		f.runs = append(f.runs, r)
+	}
+	f.Stretch = s
+	if len(rowGroups) == 0 {
+		return f, nil
 	}
 	slices.Sort(rowGroups)
-	f.Stretch = s
 	f.pages, err = s.file.file.Revisit(ctx, slices.Compact(rowGroups), s.columns)
 	return f, err
 }
@@ -55,23 +70,34 @@ func (f Fetched) Scan(ctx context.Context, d *Decoder, to Receiver) error {
 		if !f.query.Window.Overlaps(r.minTime, r.maxTime) {
 			continue
 		}
-		if d.pages == nil || d.pages.Group != r.rowGroup {
-			d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == r.rowGroup })])
-		}
-		rows, err := d.candidates(f.query, r)
-		if err == nil && len(rows) > 0 {
-			if err = d.prepare(f.columns); err == nil {
-				err = d.handOver(f.query, r, rows, to)
-			}
-		}
-		if err != nil {
+		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
-		if err := sched.Yield(ctx); err != nil {
+		if err := f.scanRun(d, r, to); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f Fetched) scanRun(d *Decoder, r fetchedRun, to Receiver) error {
+	if r.known {
+		return handOverHits(f.query, r.hits, to)
+	}
+	if d.pages == nil || d.pages.Group != r.rowGroup {
+		d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == r.rowGroup })])
+	}
+	rows, err := d.candidates(f.query, r.selected)
+	if err == nil && len(rows) > 0 {
+		err = d.prepare(f.columns)
+	}
+	if err != nil {
+		return err
+	}
+	if err := f.remember(d, r.selected, rows); err != nil {
+		return err
+	}
+	return d.handOver(f.query, r.selected, rows, to)
 }
 
 // candidates returns the rows of a run that may pass the query's hints, and
@@ -170,19 +196,15 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 		if err != nil {
 			return err
 		}
-		if !q.Keys.Contains(h.Key) || !q.Window.Overlaps(h.MinTime, h.MaxTime) {
-			continue
-		}
-		if counts, err := to.Claim(h.ID); err != nil {
-			return err
-		} else if !counts {
-			continue
-		}
-		batch, err := d.gather(own)
+		counts, err := q.claim(&h, to)
 		if err != nil {
 			return err
 		}
-		if err := d.unfold(batch, q, r.stream, int(own[0])); err != nil {
+		if !counts {
+			continue
+		}
+		batch, err := d.batchOf(q, r, own)
+		if err != nil {
 			return err
 		}
 		if err := to.Consume(batch); err != nil {
@@ -190,4 +212,21 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 		}
 	}
 	return nil
+}
+
+// claim reports whether a group is wanted, and this copy of it is the one that counts.
+func (q *Query) claim(h *group.Header, to Receiver) (bool, error) {
+	if !q.Keys.Contains(h.Key) || !q.Window.Overlaps(h.MinTime, h.MaxTime) {
+		return false, nil
+	}
+	return to.Claim(h.ID)
+}
+
+// batchOf returns some rows of one group of a run, as a consumer takes them.
+func (d *Decoder) batchOf(q *Query, r selected, rows []int32) (*logql.Batch, error) {
+	batch, err := d.gather(rows)
+	if err != nil {
+		return nil, err
+	}
+	return batch, d.unfold(batch, q, r.stream, int(rows[0]))
 }
