@@ -3,8 +3,14 @@ package columns
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
 	"pail/internal/sched"
 	"pail/internal/signal/pack"
 )
@@ -94,4 +100,49 @@ func (g *Encoded) Size() (bytes int64) {
 		bytes += int64(len(g.Chunks[i].data))
 	}
 	return bytes
+}
+
+// Chunk returns a column that Read has fetched, without decompressing it, to be appended to another file.
+func (f File) Chunk(p *Pages, column int) (Chunk, error) {
+	g := &f.Groups[p.Group]
+	if g.Empty(column) {
+		return Chunk{}, nil
+	}
+	info, err := describeChunk(p.chunks[column])
+	if err != nil {
+		return Chunk{}, refusal.Damaged.Errorf("copy column %s of row group %d: %w", f.Columns[column].Name, p.Group, err)
+	}
+	info.nulls = info.values - g.values[column]
+	if least, greatest := g.TextBounds(column); greatest != "" {
+		info.least = []byte(least)
+		info.greatest = []byte(greatest)
+	}
+	// Only the whole file knows how many bytes its values have.
+	values := float64(f.unpacked) * float64(info.unpacked) / float64(max(f.size, 1))
+	return Chunk{p.chunks[column], info, int64(values)}, nil
+}
+
+// describeChunk reads the headers of a chunk's pages.
+func describeChunk(chunk []byte) (info chunkInfo, err error) {
+	defer catch(&err)
+	for int(info.size) < len(chunk) {
+		var h format.PageHeader
+		in := compact.NewReaderFromBytes(chunk[info.size:])
+		if err := thrift.NewDecoder(in).Decode(&h); err != nil {
+			return info, err
+		}
+		if h.CompressedPageSize < 0 || int(h.CompressedPageSize) > len(chunk)-int(info.size)-in.BytesRead() {
+			return info, wire.ErrMalformed
+		}
+		info.dataOffset = info.size
+		info.values = h.DataPageHeader.V.NumValues
+		info.encoding = h.DataPageHeader.V.Encoding
+		info.size += int32(in.BytesRead()) + h.CompressedPageSize
+		info.unpacked += int32(in.BytesRead()) + h.UncompressedPageSize
+	}
+	if info.encoding == format.DeltaByteArray {
+		return info, errors.New("strings that share prefixes must be decoded to be measured")
+	}
+	info.decoded = info.unpacked
+	return info, nil
 }

@@ -31,6 +31,7 @@ type Footer struct {
 
 	memory   int64 // of the footer, stored and decoded
 	unpacked int64 // the bytes of all values, with no repeat left out
+	size     int64 // of all groups
 }
 
 // Group describes a row group.
@@ -40,6 +41,7 @@ type Group struct {
 	// prefixes that they share, and a dictionary's entries count once.
 	Size   int64
 	chunks []signal.Span // with a length of zero if the column has no values
+	values []int32       // in each column
 	bounds []bounds
 }
 
@@ -60,6 +62,9 @@ func (g *Group) Span(first, end int) signal.Span {
 
 // Empty reports whether a column has no values in this group.
 func (g *Group) Empty(column int) bool { return g.chunks[column].Length == 0 }
+
+// Values returns how many values a column has in this group.
+func (g *Group) Values(column int) int { return int(g.values[column]) }
 
 // TextBounds returns the least and greatest value of a column that has Bounds.
 // Both are empty if either was too long to be kept.
@@ -146,14 +151,15 @@ func parseFooter(b []byte, limit int64) (f *Footer, size int64, err error) {
 		if f.Groups[i], err = parseGroup(&file.RowGroups[i], len(f.Columns), limit); err != nil {
 			return nil, 0, err
 		}
-		size += int64(72 + 16*len(f.Columns) + 80*len(f.Groups[i].bounds))
+		f.size += f.Groups[i].Size
+		size += int64(96 + 20*len(f.Columns) + 80*len(f.Groups[i].bounds))
 	}
 	f.memory = size + int64(len(b))
 	return f, size, nil
 }
 
 func parseGroup(group *format.RowGroup, columns int, limit int64) (Group, error) {
-	g := Group{Rows: int(group.NumRows), Size: group.TotalByteSize, chunks: make([]signal.Span, columns)}
+	g := Group{Rows: int(group.NumRows), Size: group.TotalByteSize, chunks: make([]signal.Span, columns), values: make([]int32, columns)}
 	if len(group.Columns) != columns || g.Rows <= 0 || g.Rows > maxValues || g.Size < 0 {
 		return g, errors.New("a row group has an impossible size")
 	}
@@ -169,6 +175,7 @@ func parseGroup(group *format.RowGroup, columns int, limit int64) (Group, error)
 		if g.chunks[i].Offset = start; m.Statistics.NullCount < m.NumValues {
 			g.chunks[i].Length = m.TotalCompressedSize
 		}
+		g.values[i] = int32(m.NumValues - m.Statistics.NullCount)
 		if len(m.Statistics.MaxValue) > 0 {
 			g.bounds = append(g.bounds, bounds{i, string(m.Statistics.MinValue), string(m.Statistics.MaxValue)})
 		}
@@ -214,16 +221,27 @@ func (f File) Read(ctx context.Context, groups, columns []int) ([]Pages, error) 
 	return pages, nil
 }
 
-// Cursor reads all the groups of a file in order, several at a time.
+// Cursor reads some groups of a file in order, several at a time.
 type Cursor struct {
-	file  File
-	bytes int64
-	next  int
-	ready []Pages
+	file   File
+	bytes  int64
+	unread []int
+	ready  []Pages
 }
 
-// Cursor returns a Cursor that fetches about readAhead bytes at a time.
-func (f File) Cursor(readAhead int64) *Cursor { return &Cursor{file: f, bytes: readAhead} }
+// Cursor returns a Cursor over all the groups, which fetches about readAhead bytes at a time.
+func (f File) Cursor(readAhead int64) *Cursor {
+	all := make([]int, len(f.Groups))
+	for i := range all {
+		all[i] = i
+	}
+	return f.CursorOf(all, readAhead)
+}
+
+// CursorOf is Cursor for some groups.
+func (f File) CursorOf(groups []int, readAhead int64) *Cursor {
+	return &Cursor{file: f, bytes: readAhead, unread: groups}
+}
 
 // Weigh estimates what it takes to decode b's groups, one by one, from a Cursor.
 // It counts the footer. A signal adds its own indexes.
@@ -244,19 +262,20 @@ func Weigh(ctx context.Context, b signal.Block, readAhead int64) (signal.Weight,
 // Next returns every column of the next group, or false after the last.
 func (c *Cursor) Next(ctx context.Context) (p Pages, ok bool, err error) {
 	if len(c.ready) == 0 {
-		var groups []int
-		for size := int64(0); c.next < len(c.file.Groups) && (size == 0 || size < c.bytes); c.next++ {
-			groups = append(groups, c.next)
-			size += c.file.Groups[c.next].Span(0, len(c.file.Columns)).Length
+		n := 0
+		for size := int64(0); n < len(c.unread) && (size == 0 || size < c.bytes); n++ {
+			size += c.file.Groups[c.unread[n]].Span(0, len(c.file.Columns)).Length
 		}
-		if len(groups) == 0 {
+		if n == 0 {
 			return p, false, nil
 		}
-		if c.ready, err = c.file.Read(ctx, groups, nil); err != nil {
-			c.next -= len(groups)
+		c.ready, err = c.file.Read(ctx, c.unread[:n], nil)
+		if err != nil {
 			return p, false, err
 		}
+		c.unread = c.unread[n:]
 	}
-	p, c.ready = c.ready[0], c.ready[1:]
+	p = c.ready[0]
+	c.ready = c.ready[1:]
 	return p, true, sched.Yield(ctx)
 }

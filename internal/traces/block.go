@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -16,7 +17,8 @@ import (
 )
 
 // A block has a row for each span, in order of tenant, cluster, minute, key and start.
-// Nearly all rows have no cluster, so a trace lies together, and a row group covers little time. The columns
+// Nearly all rows have no cluster, so a trace lies together, and a row group covers little time.
+// The row groups that a merge has copied come last, each in that order by itself. The columns
 // below come first, then one for each of the commonest attributes.
 const (
 	tenantColumn = iota
@@ -65,8 +67,10 @@ var schema = []columns.Column{
 var headColumns = []int{tenantColumn, traceColumn, serviceColumn, nameColumn, startColumn, durationColumn}
 
 const (
-	blockVersion = 4
-	manifestKey  = "pail.traces"
+	blockVersion = 5
+	// sortedVersion differs only in that no row group was ever copied.
+	sortedVersion = 4
+	manifestKey   = "pail.traces"
 )
 
 // manifest is kept in the footer, as JSON. It points to raw bytes between and after the row groups.
@@ -76,6 +80,8 @@ type manifest struct {
 	Operations, Origins []part
 	// Uses counts the values in each attribute's column.
 	Uses []int64
+	// Copied is how many of the last row groups are out of order. They may repeat spans of any other.
+	Copied int `json:",omitempty"`
 }
 
 // block is a block of spans whose footer has been read.
@@ -109,7 +115,7 @@ func readLayout(file columns.File) (*blockLayout, error) {
 	if err := json.Unmarshal([]byte(file.Metadata[manifestKey]), &l.manifest); err != nil {
 		return nil, refusal.Damaged.Errorf("read the manifest of a block of spans: %w", err)
 	}
-	if l.Version != blockVersion {
+	if l.Version != blockVersion && l.Version != sortedVersion {
 		return nil, refusal.Damaged.Errorf("a block of spans has version %d, and this Pail reads %d", l.Version, blockVersion)
 	}
 	if !partsCover(l.Origins, len(file.Groups)) || !partsCover(l.Operations, len(file.Groups)) {
@@ -127,9 +133,10 @@ func readLayout(file columns.File) (*blockLayout, error) {
 
 // mayHold reports whether the row groups from first up to end may have rows of a tenant.
 func (b *block) mayHold(tenant string, first, end int) bool {
-	least, _ := b.Groups[first].TextBounds(tenantColumn)
-	_, greatest := b.Groups[end-1].TextBounds(tenantColumn)
-	return least <= tenant && (tenant <= greatest || greatest == "")
+	return slices.ContainsFunc(b.Groups[first:end], func(g columns.Group) bool {
+		least, greatest := g.TextBounds(tenantColumn)
+		return least <= tenant && (tenant <= greatest || greatest == "")
+	})
 }
 
 // groupFilter is what the term index says of one row group.

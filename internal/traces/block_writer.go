@@ -70,7 +70,7 @@ func compareRows(a, b *row) int {
 	return compareSpans(a.Span, b.Span)
 }
 
-// blockWriter takes distinct rows in order. It holds one row group, and the indexes.
+// blockWriter takes distinct rows in order. It holds a few row groups, and the indexes.
 type blockWriter struct {
 	out        signal.BlockWriter
 	file       *columns.Writer
@@ -91,6 +91,7 @@ type blockWriter struct {
 	digest     *digest  // to be carried, or nil
 	groupRows  int64
 	groupBytes int
+	unsorted   bool // from the open row group on
 
 	// The open row group.
 	vectors []columns.Vector
@@ -174,12 +175,16 @@ func (w *blockWriter) add(r *row) {
 	v[restColumn].AppendBytes(r.rest)
 	attributes := w.shredder.shred(r.attributes, v, int(w.group.Rows))
 
-	if entry := cards.Entry(hashOf(r.key), w.groups); len(w.traces) == 0 || w.traces[len(w.traces)-1] != entry {
-		w.traces = append(w.traces, entry)
-	}
+	w.addTrace(r.key)
 	w.addNames(r)
 	w.group.Include(r.contents())
 	w.size += r.weight(attributes) + w.origins.size() - origins
+}
+
+func (w *blockWriter) addTrace(key uint64) {
+	if entry := cards.Entry(hashOf(key), w.groups); len(w.traces) == 0 || w.traces[len(w.traces)-1] != entry {
+		w.traces = append(w.traces, entry)
+	}
 }
 
 // addNames indexes the row's service and operation, if they are new to the group.
@@ -219,10 +224,7 @@ func (w *blockWriter) endGroup(ctx context.Context) error {
 		skipTo(&w.vectors[fixedColumns+i], int(w.group.Rows))
 		w.manifest.Uses[i] += int64(w.vectors[fixedColumns+i].Len())
 	}
-	w.addTerms()
-	w.contents.Include(w.group)
-	w.group, w.size, w.groups = signal.Contents{}, 0, w.groups+1
-	clear(w.terms)
+	w.indexGroup()
 	if err := w.encodeGroup(ctx); err != nil {
 		return fmt.Errorf("write a block of spans: %w", err)
 	}
@@ -252,12 +254,21 @@ func (w *blockWriter) encodeGroup(ctx context.Context) error {
 	return err
 }
 
-func (w *blockWriter) addTerms() {
+// indexGroup ends the open row group in all but the file.
+func (w *blockWriter) indexGroup() {
 	f := groupFilter{w.group.Keys, w.group.MinTime, w.group.MaxTime, columns.NewBloom(len(w.terms), termFilterBits)}
 	for term := range w.terms {
 		f.Add(term)
 	}
 	f.write(&w.termIndex)
+	clear(w.terms)
+	w.contents.Include(w.group)
+	w.group = signal.Contents{}
+	w.size = 0
+	w.groups++
+	if w.unsorted {
+		w.manifest.Copied++
+	}
 }
 
 func (w *blockWriter) writeRaw(b []byte) signal.Span {

@@ -26,12 +26,8 @@ type cursor struct {
 	oldest   int64 // the horizon of the row's tenant
 }
 
-func (t traces) newCursor(ctx context.Context, from signal.Block, horizon func(string) int64) (*cursor, error) {
-	b, err := openBlock(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	return &cursor{row: row{Span: new(Span)}, traces: t, block: b, groups: b.Cursor(readAhead), reader: new(groupReader), horizon: horizon}, nil
+func (t traces) newCursor(b *block, groups *columns.Cursor, horizon func(string) int64) *cursor {
+	return &cursor{row: row{Span: new(Span)}, traces: t, block: b, groups: groups, reader: new(groupReader), horizon: horizon}
 }
 
 // advance moves to the next row that is not before its horizon, and reports whether there is one.
@@ -59,6 +55,7 @@ func (c *cursor) advance(ctx context.Context) (bool, error) {
 func (c *cursor) nextGroup(ctx context.Context) (bool, error) {
 	pages, ok, err := c.groups.Next(ctx)
 	if !ok || err != nil {
+		*c.reader = groupReader{} // the merge may go on for long
 		return false, err
 	}
 	if p := partFor(c.block.Origins, pages.Group); p != c.origins || c.reader.origins == nil {
@@ -119,23 +116,42 @@ func (traces) Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) 
 
 // merge has the first new block carry d, unless that is nil.
 func (t traces) merge(ctx context.Context, inputs []signal.Block, horizon func(tenant string) int64, d *digest, out signal.BlockSink) error {
-	var m merger
-	var all census
-	for _, from := range inputs {
-		c, err := t.newCursor(ctx, from, horizon)
-		if err != nil {
+	t = t.within(ctx)
+	sources, attributes, err := t.planMerge(ctx, inputs, horizon)
+	if err != nil {
+		return err
+	}
+	w := writer{traces: t, out: out, attributes: attributes, level: pack.Tight, groupRows: mergedGroupRows, digest: d}
+	defer w.stop(ctx)
+	var cursors []*cursor
+	for _, s := range sources {
+		cursors = append(cursors, t.newCursor(s.block, s.CursorOf(s.sorted, readAhead), horizon))
+	}
+	if err := w.addMerged(ctx, cursors...); err != nil {
+		return err
+	}
+	w.unsorted = true
+	for _, s := range sources {
+		if err := w.copyGroups(ctx, s, t.newCursor(s.block, s.CursorOf(s.copied, readAhead), horizon)); err != nil {
 			return err
 		}
-		all.spans += from.Contents().Rows
-		for i, a := range c.block.attributes {
-			all.add(a.attribute, c.block.Uses[i])
+		for _, group := range s.thinned {
+			if err := w.addMerged(ctx, t.newCursor(s.block, s.CursorOf([]int{group}, readAhead), horizon)); err != nil {
+				return err
+			}
 		}
+	}
+	return w.endBlock(ctx)
+}
+
+// addMerged writes the distinct rows of some cursors in order, and ends the row group.
+func (w *writer) addMerged(ctx context.Context, cursors ...*cursor) error {
+	var m merger
+	for _, c := range cursors {
 		if err := m.push(ctx, c); err != nil {
 			return err
 		}
 	}
-	w := writer{traces: t.within(ctx), out: out, attributes: all.commonest(), level: pack.Tight, groupRows: mergedGroupRows, digest: d}
-	defer w.stop(ctx)
 	for len(m) > 0 {
 		c := m[0]
 		if err := w.add(ctx, &c.row); err != nil {
@@ -146,5 +162,5 @@ func (t traces) merge(ctx context.Context, inputs []signal.Block, horizon func(t
 			return err
 		}
 	}
-	return w.endBlock(ctx)
+	return w.endGroup(ctx)
 }

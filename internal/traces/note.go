@@ -1,6 +1,7 @@
 package traces
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -71,17 +72,23 @@ func readNote(b signal.Block) (*noted, error) {
 	return n, nil
 }
 
+// readCards returns the first cards of the block's own deck. They often come with the footer.
+func (n *noted) readCards(ctx context.Context, count int) ([]byte, error) {
+	parts, err := n.Read(ctx, n.own.span(0, count))
+	if err != nil {
+		return nil, err
+	}
+	if err := n.own.Check(0, count, parts[0]); err != nil {
+		return nil, refusal.Damaged.Errorf("%w", err)
+	}
+	return parts[0], nil
+}
+
 // ownCards returns all of the block's own deck, through the cache.
 func (n *noted) ownCards(ctx context.Context) ([]byte, error) {
 	memo, err := n.Memo(ctx, "cards", func(ctx context.Context) (any, int64, error) {
-		parts, err := n.Read(ctx, n.own.span(0, n.own.Cards()))
-		if err != nil {
-			return nil, 0, err
-		}
-		if err := n.own.Check(0, n.own.Cards(), parts[0]); err != nil {
-			return nil, 0, refusal.Damaged.Errorf("%w", err)
-		}
-		return append([]byte(nil), parts[0]...), n.own.Size(), nil
+		data, err := n.readCards(ctx, n.own.Cards())
+		return bytes.Clone(data), n.own.Size(), err
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read a block's index of traces: %w", err)

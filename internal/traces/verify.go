@@ -11,10 +11,11 @@ import (
 
 // Verify implements signal.Signal. It also checks that the block's indexes and directories would lead a query to every row.
 func (t traces) Verify(ctx context.Context, b signal.Block) (found signal.Contents, err error) {
-	var v verifier
-	if v.cursor, err = t.newCursor(ctx, b, func(string) int64 { return math.MinInt64 }); err != nil {
+	opened, err := openBlock(ctx, b)
+	if err != nil {
 		return found, err
 	}
+	v := verifier{cursor: t.newCursor(opened, opened.Cursor(readAhead), func(string) int64 { return math.MinInt64 })}
 	if err := v.loadTraces(ctx, b); err != nil {
 		return found, err
 	}

@@ -20,6 +20,7 @@ type writer struct {
 	level      pack.Level
 	groupRows  int64
 	digest     *digest      // for the first block to carry, or nil
+	unsorted   bool         // once the rows that come in order have ended
 	block      *blockWriter // nil between blocks
 }
 
@@ -29,19 +30,29 @@ func (w *writer) add(ctx context.Context, r *row) error {
 			return err
 		}
 	}
-	if w.block == nil {
-		w.block = newBlockWriter(w.out.NewBlock(ctx), w.attributes, w.level, w.groupRows, w.groupBytes())
-		w.block.digest = w.digest
-		w.digest = nil
-	}
-	w.block.add(r)
+	w.open(ctx).add(r)
 	if w.block.group.Rows%pieceRows == 0 {
 		return sched.Yield(ctx)
 	}
 	return nil
 }
 
+// open returns the open block, which it may begin.
+func (w *writer) open(ctx context.Context) *blockWriter {
+	if w.block == nil {
+		w.block = newBlockWriter(w.out.NewBlock(ctx), w.attributes, w.level, w.groupRows, w.groupBytes())
+		w.block.digest = w.digest
+		w.digest = nil
+	}
+	w.block.unsorted = w.unsorted
+	return w.block
+}
+
+// endGroup ends the open row group, if there is one, and its block if that is full.
 func (w *writer) endGroup(ctx context.Context) error {
+	if w.block == nil {
+		return nil
+	}
 	if err := w.block.endGroup(ctx); err != nil {
 		return err
 	}

@@ -1,0 +1,136 @@
+package traces
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"pail/internal/base/refusal"
+	"pail/internal/columns"
+	"pail/internal/signal"
+)
+
+// copyGroups copies the row groups that c has yet to read.
+func (w *writer) copyGroups(ctx context.Context, in *mergeInput, c *cursor) error {
+	// renumbered has, for each column of the input, its number in the new block.
+	var renumbered [256]byte
+	for column := range fixedColumns {
+		renumbered[column] = byte(column)
+	}
+	for i, a := range in.attributes {
+		if place := slices.Index(w.attributes, a.attribute); place >= 0 {
+			renumbered[fixedColumns+i] = byte(fixedColumns + place)
+		}
+	}
+	for {
+		ok, err := c.nextGroup(ctx)
+		if !ok || err != nil {
+			return err
+		}
+		name, _ := in.Groups[c.reader.Group].TextBounds(tenantColumn)
+		g := copiedGroup{groupReader: c.reader, from: in, tenant: w.newTenant(name), renumbered: &renumbered}
+		if err := w.open(ctx).copyGroup(ctx, g); err != nil {
+			return fmt.Errorf("copy a row group of spans: %w", err)
+		}
+		if err := w.endGroup(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// copiedGroup is a row group of one tenant, with its head decoded.
+type copiedGroup struct {
+	*groupReader
+	from       *mergeInput
+	tenant     *tenant
+	renumbered *[256]byte
+}
+
+// copyGroup indexes a row group from its narrow columns. It encodes again only the two that hold numbers which
+// the block gives out: the places of origins, and the columns of attributes. No row group may be open.
+func (w *blockWriter) copyGroup(ctx context.Context, g copiedGroup) error {
+	if err := w.pipeline.Drain(ctx); err != nil {
+		return err
+	}
+	for _, column := range []int{kindColumn, originColumn, orderColumn} {
+		if err := g.decode(column, column+1); err != nil {
+			return err
+		}
+	}
+	w.beginGroup(g.tenant)
+	if err := w.indexRows(g); err != nil {
+		return err
+	}
+	order := g.vectors[orderColumn].Strings.Data
+	for i, column := range order {
+		order[i] = g.renumbered[column]
+	}
+
+	all := w.file.Columns()
+	encoded := columns.Encoded{Rows: g.Rows, Chunks: make([]columns.Chunk, len(all))}
+	stored := &g.from.Groups[g.Group]
+	for column := range g.from.Columns {
+		to := int(g.renumbered[column])
+		var err error
+		switch {
+		case stored.Empty(column):
+			continue
+		case column == originColumn || column == orderColumn:
+			encoded.Chunks[to], err = columns.EncodeChunk(&all[to], w.level, &g.vectors[column])
+		default:
+			encoded.Chunks[to], err = g.from.Chunk(&g.Pages, column)
+		}
+		if err != nil {
+			return err
+		}
+		if to >= fixedColumns {
+			w.manifest.Uses[to-fixedColumns] += int64(stored.Values(column))
+		}
+	}
+	f := &g.from.byGroup[g.Group]
+	w.group = signal.Contents{Keys: f.keys, MinTime: f.oldest, MaxTime: f.newest, Rows: int64(g.Rows), Tenants: g.tenant.set}
+	w.indexGroup()
+	return w.file.Append(encoded)
+}
+
+// indexRows adds the group's traces, names and origins to the block's indexes, and gives its rows the new places of their origins.
+func (w *blockWriter) indexRows(g copiedGroup) error {
+	// A service or a name stands here for its entry in its column's dictionary.
+	type operation struct{ service, name, kind int32 }
+	operations := map[operation]struct{}{}
+	places := map[uint64]int32{}
+	v := g.vectors
+	r := row{tenant: g.tenant, Span: new(Span)}
+	for i := range g.Rows {
+		if id := v[traceColumn].Bytes(i); i == 0 || !bytes.Equal(id, r.Trace[:]) {
+			copy(r.Trace[:], id)
+			w.addTrace(r.Trace.key(g.tenant.seed))
+		}
+		service := v[serviceColumn].Entry(i)
+		r.Service = v[serviceColumn].Strings.At(service)
+
+		op := operation{int32(service), int32(v[nameColumn].Entry(i)), int32(v[kindColumn].Ints[i])}
+		if _, known := operations[op]; !known {
+			operations[op] = struct{}{}
+			r.Name = v[nameColumn].Bytes(i)
+			r.Kind = op.kind
+			w.addNames(&r)
+		}
+
+		place := &v[originColumn].Ints[i]
+		origin := uint64(service)<<32 | uint64(uint32(*place))
+		moved, known := places[origin]
+		if !known {
+			var listed bool
+			r.resource, r.scope, listed = g.origins.origin(r.Service, *place)
+			if !listed {
+				return refusal.Damaged.Errorf("row %d of group %d has an origin that its block does not list", i, g.Group)
+			}
+			moved = w.origins.place(&r.Origin)
+			places[origin] = moved
+		}
+		*place = int64(moved)
+	}
+	return nil
+}

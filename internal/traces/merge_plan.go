@@ -1,0 +1,135 @@
+package traces
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"pail/internal/base/round"
+	"pail/internal/signal"
+	"pail/internal/traces/cards"
+)
+
+// A merge copies the row groups that it could not make better: those that are at least half full, of
+// one tenant, and have no expired row. It rewrites the rest in order, which joins small ones and drops repeats.
+//
+// Copying leaves a trace in as many row groups as it was, and a retried span in both. That costs little
+// while few traces are in several inputs. Past maxOverlap of them, every row is rewritten that is in order.
+const maxOverlap = 0.25
+
+// mergeInput is a block, and what becomes of each of its row groups.
+type mergeInput struct {
+	*block
+	byGroup []groupFilter
+	// sorted are rewritten with those of the other inputs. thinned were out of order already, but
+	// cannot be copied, so each is rewritten alone.
+	sorted, copied, thinned []int
+}
+
+// planMerge also returns the attributes that get columns.
+func (t traces) planMerge(ctx context.Context, blocks []signal.Block, horizon func(string) int64) ([]*mergeInput, []attribute, error) {
+	inputs, err := round.Map(ctx, blocks, func(ctx context.Context, from signal.Block) (*mergeInput, error) {
+		b, err := openBlock(ctx, from)
+		return &mergeInput{block: b}, err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	copying := slices.ContainsFunc(inputs, (*mergeInput).hasFullGroups)
+	if copying && len(blocks) > 1 {
+		overlap, err := overlapOf(ctx, blocks)
+		if err != nil {
+			return nil, nil, err
+		}
+		copying = overlap <= maxOverlap
+	}
+	attributes := attributesOf(inputs)
+	for _, in := range inputs {
+		if in.hasFullGroups() {
+			in.byGroup, err = in.filters(ctx, newInFlight(t.scanBytes()))
+			if err != nil {
+				return nil, nil, err
+			}
+		}
+		for group := range in.Groups {
+			inOrder := group < len(in.Groups)-in.Copied
+			switch {
+			case (copying || !inOrder) && in.isFull(group) && in.canCopy(group, attributes, horizon):
+				in.copied = append(in.copied, group)
+			case inOrder:
+				in.sorted = append(in.sorted, group)
+			default:
+				in.thinned = append(in.thinned, group)
+			}
+		}
+	}
+	return inputs, attributes, nil
+}
+
+// isFull reports whether a row group is at least half full. Its Size is about a quarter of what a writer counts.
+func (in *mergeInput) isFull(group int) bool {
+	g := &in.Groups[group]
+	return g.Rows >= mergedGroupRows/2 || g.Size >= maxGroupBytes/8
+}
+
+func (in *mergeInput) hasFullGroups() bool {
+	for group := range in.Groups {
+		if in.isFull(group) {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *mergeInput) canCopy(group int, attributes []attribute, horizon func(string) int64) bool {
+	g := &in.Groups[group]
+	tenant, last := g.TextBounds(tenantColumn)
+	if tenant != last || tenant == "" || in.byGroup[group].oldest < horizon(tenant) {
+		return false
+	}
+	for i, a := range in.attributes {
+		if !g.Empty(fixedColumns+i) && !slices.Contains(attributes, a.attribute) {
+			return false
+		}
+	}
+	return true
+}
+
+// attributesOf prefers those that have a column in a row group which may be copied.
+func attributesOf(inputs []*mergeInput) []attribute {
+	var all census
+	for _, in := range inputs {
+		all.spans += in.Block.Contents().Rows
+	}
+	for _, in := range inputs {
+		full := in.hasFullGroups()
+		for i, a := range in.attributes {
+			all.add(a.attribute, in.Uses[i])
+			if full && in.Uses[i] > 0 {
+				all.add(a.attribute, all.spans)
+			}
+		}
+	}
+	return all.commonest()
+}
+
+// overlapOf estimates what part of the blocks' traces are repeats of one in another block.
+func overlapOf(ctx context.Context, blocks []signal.Block) (float64, error) {
+	var notes []*noted
+	var decks []cards.Deck
+	for _, b := range blocks {
+		n, err := readNote(b)
+		if err != nil {
+			return 0, err
+		}
+		notes = append(notes, n)
+		decks = append(decks, n.own.Deck)
+	}
+	firstCards, err := round.Map(ctx, notes, func(ctx context.Context, n *noted) ([]byte, error) {
+		return n.readCards(ctx, 1)
+	})
+	if err != nil {
+		return 0, fmt.Errorf("read a block's index of traces: %w", err)
+	}
+	return cards.Overlap(decks, firstCards), nil
+}
