@@ -108,7 +108,8 @@ type Signal interface {
 	Flush(ctx context.Context, r keys.Range, chunks []Chunk, out BlockSink) error
 	// Merge writes the rows of inputs as one block, or none if no row is left,
 	// in memory that does not grow with their size. It drops repeated rows, and
-	// rows from before their tenant's horizon, in Unix milliseconds.
+	// rows from before their tenant's horizon, in Unix milliseconds. It may keep a small part
+	// of the repeats, if that lets it copy rows without decoding them.
 	//
 	// It begins another block only when one has reached a bound (see MaxFooterBytes),
 	// so all but the last that it finishes are full, and are not merged again.

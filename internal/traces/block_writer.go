@@ -17,12 +17,12 @@ import (
 )
 
 const (
-	// A row group is the least that a query reads. Larger ones compress better,
-	// which matters for what is kept, and less for the flushes that are read most.
-	flushedGroupRows = 16 << 10
-	mergedGroupRows  = 24 << 10
-	minGroupBytes    = 1 << 20
-	maxGroupBytes    = 16 << 20
+	// A span is compressed once, by its flush, and merges copy it as it is.
+	level = pack.Tight
+	// A row group is the least that a query reads. Larger ones compress better.
+	groupRows     = 24 << 10
+	minGroupBytes = 1 << 20
+	maxGroupBytes = 16 << 20
 	// A row group with several tenants has at most sharedGroupBytes more than so
 	// many ordinary rows would, so that no tenant pays for another's heavy ones.
 	sharedGroupBytes = 1 << 20
@@ -76,7 +76,6 @@ type blockWriter struct {
 	file       *columns.Writer
 	pipeline   columns.Pipeline
 	spare      [][]columns.Vector // of row groups that have been written
-	level      pack.Level
 	shredder   *shredder
 	manifest   manifest
 	contents   signal.Contents
@@ -89,7 +88,6 @@ type blockWriter struct {
 	termIndex  wire.Writer
 	traces     []uint64 // entries for the index of traces
 	digest     *digest  // to be carried, or nil
-	groupRows  int64
 	groupBytes int
 	unsorted   bool // from the open row group on
 
@@ -101,13 +99,13 @@ type blockWriter struct {
 	terms   map[uint64]struct{}
 }
 
-func newBlockWriter(out signal.BlockWriter, attributes []attribute, level pack.Level, groupRows int64, groupBytes int) *blockWriter {
+func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes int) *blockWriter {
 	all := slices.Clone(schema)
 	for _, a := range attributes {
 		all = append(all, a.column())
 	}
 	return &blockWriter{
-		out: out, file: columns.NewWriter(out, all, level), level: level, groupRows: groupRows, groupBytes: groupBytes, shredder: newShredder(attributes),
+		out: out, file: columns.NewWriter(out, all, level), groupBytes: groupBytes, shredder: newShredder(attributes),
 		manifest: manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
 		vectors:  make([]columns.Vector, len(all)), terms: map[uint64]struct{}{},
 	}
@@ -125,7 +123,7 @@ func (w *blockWriter) endsBefore(r *row) bool {
 	if w.group.Rows == 0 {
 		return false
 	}
-	if w.size >= w.groupBytes || w.group.Rows >= w.groupRows {
+	if w.size >= w.groupBytes || w.group.Rows >= groupRows {
 		return true
 	}
 	if r.tenant.is(w.first) {
@@ -237,7 +235,7 @@ func (w *blockWriter) encodeGroup(ctx context.Context) error {
 	all := w.file.Columns()
 	var g columns.Encoded
 	encode := func(ctx context.Context) (err error) {
-		g, err = columns.Encode(ctx, all, w.level, full)
+		g, err = columns.Encode(ctx, all, level, full)
 		return err
 	}
 	write := func() error {
@@ -279,11 +277,11 @@ func (w *blockWriter) writeRaw(b []byte) signal.Span {
 // writeDirectories ends the part of each directory that has at least some bytes.
 func (w *blockWriter) writeDirectories(least int) {
 	if size := w.operations.size(); size >= least {
-		w.manifest.Operations = append(w.manifest.Operations, part{w.writeRaw(w.operations.take(w.level)), w.groups, int64(size)})
+		w.manifest.Operations = append(w.manifest.Operations, part{w.writeRaw(w.operations.take(level)), w.groups, int64(size)})
 		w.lastGroups = w.lastGroups[:0]
 	}
 	if size := w.origins.size(); size >= least {
-		w.manifest.Origins = append(w.manifest.Origins, part{w.writeRaw(w.origins.take(w.level)), w.groups, int64(size)})
+		w.manifest.Origins = append(w.manifest.Origins, part{w.writeRaw(w.origins.take(level)), w.groups, int64(size)})
 	}
 }
 

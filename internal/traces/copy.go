@@ -77,7 +77,7 @@ func (w *blockWriter) copyGroup(ctx context.Context, g copiedGroup) error {
 		case stored.Empty(column):
 			continue
 		case column == originColumn || column == orderColumn:
-			encoded.Chunks[to], err = columns.EncodeChunk(&all[to], w.level, &g.vectors[column])
+			encoded.Chunks[to], err = columns.EncodeChunk(&all[to], level, &g.vectors[column])
 		default:
 			encoded.Chunks[to], err = g.from.Chunk(&g.Pages, column)
 		}

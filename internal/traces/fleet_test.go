@@ -115,7 +115,7 @@ func TestBlocksOfManyGroupsAnswerAsTheTailDoesInFewReads(t *testing.T) {
 	}
 	s.Trim()
 	require.NoError(t, s.Merge(t.Context(), keepAll))
-	require.Greater(t, s.Blocks()[0].Contents().Rows, int64(10*flushedGroupRows))
+	require.Greater(t, s.Blocks()[0].Contents().Rows, int64(7*groupRows))
 
 	past := Window{epoch, epoch + uint64(100*time.Second)}
 	for _, f := range []Filter{

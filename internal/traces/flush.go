@@ -13,7 +13,6 @@ import (
 	"pail/internal/columns"
 	"pail/internal/sched"
 	"pail/internal/signal"
-	"pail/internal/signal/pack"
 )
 
 // censusRuns is about how many runs a flush looks at to choose its columns.
@@ -176,7 +175,7 @@ func (t traces) writeRuns(ctx context.Context, runs []flushRun, out signal.Block
 			return err
 		}
 	}
-	w := writer{traces: t, out: out, attributes: sample.commonest(), level: pack.Fast, groupRows: flushedGroupRows}
+	w := writer{traces: t, out: out, attributes: sample.commonest()}
 	defer w.stop(ctx)
 	var spans []Span
 	var order []*Span

@@ -7,7 +7,6 @@ import (
 
 	"pail/internal/columns"
 	"pail/internal/signal"
-	"pail/internal/signal/pack"
 )
 
 const readAhead = 4 << 20
@@ -121,7 +120,7 @@ func (t traces) merge(ctx context.Context, inputs []signal.Block, horizon func(t
 	if err != nil {
 		return err
 	}
-	w := writer{traces: t, out: out, attributes: attributes, level: pack.Tight, groupRows: mergedGroupRows, digest: d}
+	w := writer{traces: t, out: out, attributes: attributes, digest: d}
 	defer w.stop(ctx)
 	var cursors []*cursor
 	for _, s := range sources {

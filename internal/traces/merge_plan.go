@@ -69,7 +69,7 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, horizon fu
 // isFull reports whether a row group is at least half full. Its Size is about a quarter of what a writer counts.
 func (in *mergeInput) isFull(group int) bool {
 	g := &in.Groups[group]
-	return g.Rows >= mergedGroupRows/2 || g.Size >= maxGroupBytes/8
+	return g.Rows >= groupRows/2 || g.Size >= maxGroupBytes/8
 }
 
 func (in *mergeInput) hasFullGroups() bool {

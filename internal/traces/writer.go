@@ -5,7 +5,6 @@ import (
 
 	"pail/internal/sched"
 	"pail/internal/signal"
-	"pail/internal/signal/pack"
 )
 
 // pieceRows is how many rows are read or written before other work is given its turn.
@@ -17,8 +16,6 @@ type writer struct {
 	traces
 	out        signal.BlockSink
 	attributes []attribute
-	level      pack.Level
-	groupRows  int64
 	digest     *digest      // for the first block to carry, or nil
 	unsorted   bool         // once the rows that come in order have ended
 	block      *blockWriter // nil between blocks
@@ -40,7 +37,7 @@ func (w *writer) add(ctx context.Context, r *row) error {
 // open returns the open block, which it may begin.
 func (w *writer) open(ctx context.Context) *blockWriter {
 	if w.block == nil {
-		w.block = newBlockWriter(w.out.NewBlock(ctx), w.attributes, w.level, w.groupRows, w.groupBytes())
+		w.block = newBlockWriter(w.out.NewBlock(ctx), w.attributes, w.groupBytes())
 		w.block.digest = w.digest
 		w.digest = nil
 	}

@@ -21,8 +21,8 @@ type Level uint8
 // The levels.
 const (
 	Fast     Level = iota // for chunks
-	Balanced              // for flushes
-	Tight                 // for merges
+	Balanced              // for merges of metrics
+	Tight                 // for blocks of spans
 	levels
 )
 

@@ -1,0 +1,131 @@
+package traces
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+)
+
+// flushSpans is enough for one full row group and a small one.
+const flushSpans = groupRows + 500
+
+// numberedSpans commits traces of one span, a millisecond apart. Its attributes and
+// hosts depend on the span alone, but how common they are varies from flush to flush.
+func numberedSpans(t *testing.T, s *signaltest.Store, tenant string, first, end int) {
+	body := repeated(first, end, func(n int) []byte {
+		flush := n / flushSpans
+		span := numbered(n, n, startAt(epoch+uint64(n)*nanosPerMilli), nest(spanName, fmt.Append(nil, "op", flush, n%3)),
+			textPair(spanAttributes, fmt.Sprint("key", (flush+n%5/2)%4), fmt.Sprint(n%100)), textPair(spanAttributes, "all", fmt.Sprint(n)))
+		return resourceOf("host", fmt.Sprint(flush+n%7), nest(listField, span))
+	})
+	src := source
+	src.Tenant = tenant
+	w, err := DecodeOTLP(src, body)
+	require.NoError(t, err)
+	_, err = s.Commit(w)
+	require.NoError(t, err)
+}
+
+// answers asks a store for some traces by id, by a tag and by operation, and for its operations.
+func answers(t *testing.T, s *signaltest.Store, tenant string, w Window) (all []string) {
+	var ids []ID
+	for n := 1; n < 4*flushSpans; n += 97 {
+		ids = append(ids, idOf(n), idOf(flushSpans-n%200))
+	}
+	found, err := Find(t.Context(), s.Scanner(tenant), keys.All, ids[:MaxTraces], w)
+	require.NoError(t, err)
+	for _, f := range []Filter{{Window: w, Tags: map[string]string{"key1": "42"}}, {Window: w, Service: "unknown_service", Operation: "op1 2"}} {
+		more, err := Search(t.Context(), s.Scanner(tenant), f, 50)
+		require.NoError(t, err)
+		found = append(found, more...)
+	}
+	for _, trace := range found {
+		all = append(all, string(trace.OTLP()))
+	}
+	return all
+}
+
+func flushAll(t *testing.T, s *signaltest.Store) {
+	require.NoError(t, s.Flush(t.Context()))
+	s.Trim()
+}
+
+// mergeAll returns the new block, which it has verified.
+func mergeAll(t *testing.T, s *signaltest.Store, horizon func(string) int64) *block {
+	require.NoError(t, s.Merge(t.Context(), horizon))
+	require.Len(t, s.Blocks(), 1)
+	found, err := New(signaltest.Hasher).Verify(t.Context(), s.Blocks()[0])
+	require.NoError(t, err)
+	require.Equal(t, s.Blocks()[0].Contents(), found)
+	b, err := openBlock(t.Context(), s.Blocks()[0])
+	require.NoError(t, err)
+	return b
+}
+
+func TestCopiedRowGroupsAnswerAsTheirFlushesDid(t *testing.T) {
+	s := newStore()
+	for flush := range 3 {
+		numberedSpans(t, s, "b", max(flush*flushSpans-200, 1), (flush+1)*flushSpans) // with a retry from the flush before
+		numberedSpans(t, s, "c", 1+flush*100, 100+flush*100)
+		flushAll(t, s)
+		if flush == 0 {
+			continue
+		}
+		want := [][]string{answers(t, s, "b", AllTime), answers(t, s, "c", AllTime)}
+		b := mergeAll(t, s, keepAll)
+		require.Equal(t, flush+1, b.Copied)
+		require.Len(t, b.Groups, b.Copied+1, "the small row groups are joined")
+		require.True(t, slices.Equal(want[0], answers(t, s, "b", AllTime)) && slices.Equal(want[1], answers(t, s, "c", AllTime)))
+		for tenant, count := range map[string]int{"a": 0, "b": 3 * (flush + 1), "c": 3} {
+			operations, err := Operations(t.Context(), s.Scanner(tenant), "unknown_service", AllTime)
+			require.NoError(t, err)
+			require.Len(t, operations, count, tenant)
+		}
+	}
+	requireParquet(t, s.Blocks()[0])
+
+	const expired = flushSpans + flushSpans/2
+	horizon := epoch + expired*nanosPerMilli
+	want := answers(t, s, "b", Window{horizon, math.MaxUint64})
+	b := mergeAll(t, s, func(string) int64 { return int64(horizon / nanosPerMilli) })
+	require.EqualValues(t, horizon/nanosPerMilli, b.Block.Contents().MinTime)
+	require.InDelta(t, 3*flushSpans-expired+100, b.Block.Contents().Rows, 100)
+	require.True(t, slices.Equal(want, answers(t, s, "b", AllTime)))
+}
+
+// requireParquet reads every value of a block with another reader, and checks that each is in its own column.
+func requireParquet(t *testing.T, b signal.Block) {
+	type span struct {
+		ID   uint64  `parquet:"span_id"`
+		All  *string `parquet:"text.all"`
+		Key3 *string `parquet:"text.key3"`
+	}
+	spans, err := parquet.Read[span](bytes.NewReader(b.(*signaltest.Block).Data), b.Size())
+	require.NoError(t, err)
+	require.Len(t, spans, int(b.Contents().Rows))
+	for _, s := range spans {
+		if *s.All != fmt.Sprint(s.ID) || (s.Key3 != nil) != ((s.ID/flushSpans+s.ID%5/2)%4 == 3) {
+			t.Fatalf("span %d has the attributes of another", s.ID)
+		}
+	}
+}
+
+func TestAFlushThatWasSentAgainIsNotKeptTwice(t *testing.T) {
+	s := newStore()
+	for range 2 {
+		numberedSpans(t, s, "b", 1, flushSpans)
+		flushAll(t, s)
+	}
+	b := mergeAll(t, s, keepAll)
+	require.Zero(t, b.Copied)
+	require.EqualValues(t, flushSpans-1, b.Block.Contents().Rows)
+}
