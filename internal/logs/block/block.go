@@ -1,6 +1,7 @@
 // Package block owns the Parquet files that hold logs: one row for each line,
 // sorted by tenant, service and stream. A stream's groups follow each other in
-// order from one row group to the next, and are mixed within one.
+// order from one row group to the next, and are mixed within one. Before them come
+// the row groups of the stream that merges have copied, whose groups are in no order.
 //
 // A group is never split between row groups, and a block holds each group once.
 // An index says which rows belong to which stream, so a scan reads only the row

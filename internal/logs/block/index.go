@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/base64"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -30,7 +31,9 @@ type directory struct {
 	// pairBytes is, by row group, the memory that its metadata takes once decoded,
 	// besides the text. Short pairs take many times their size.
 	pairBytes []int64
-	sections  []Section
+	// unsorted lists the row groups that a merge has taken whole. Each has one stream, and comes before that stream's other runs.
+	unsorted []int
+	sections []Section
 	// last is the content of the last section, which lies in the footer too. So
 	// a block of few streams has no other, and one request opens it.
 	last []indexedStream
@@ -54,6 +57,9 @@ func (x *directory) encode(last []byte) string {
 		}
 		wire.WriteList(w, x.sections, Section.write)
 		w.Bytes(last)
+		for _, rowGroup := range x.unsorted {
+			w.Count(rowGroup)
+		}
 	}))
 }
 
@@ -68,6 +74,9 @@ func readDirectory(f columns.File) (*directory, int64, error) {
 			x.readRowGroups(r, f)
 			x.readSections(r, f)
 			last = r.Bytes()
+			for len(r.B) > 0 {
+				x.unsorted = append(x.unsorted, int(uint32(r.Uint())))
+			}
 		})
 	}
 	if err != nil {
@@ -75,6 +84,11 @@ func readDirectory(f columns.File) (*directory, int64, error) {
 	}
 	x.last, err = x.sections[len(x.sections)-1].decode(f, last)
 	return x, x.memory(), err
+}
+
+func (x *directory) isUnsorted(rowGroup int) bool {
+	_, found := slices.BinarySearch(x.unsorted, rowGroup)
+	return found
 }
 
 func (x *directory) memory() int64 {

@@ -134,25 +134,31 @@ func (w *writer) addInstance(h *group.Header, stored []logql.Pair) error {
 	if err != nil || len(pairs) == 0 {
 		return err
 	}
-	if len(s.instances) == 0 {
-		w.instances = map[string]int{}
-	}
 	values := wire.Writer{B: w.text[:0]}
 	for _, p := range pairs {
 		values.Bytes(p.Value)
 	}
 	w.text = values.B
-	i, known := w.instances[string(values.B)]
+	w.widenInstance(values.B, h.MinTime, h.MaxTime)
+	return nil
+}
+
+// widenInstance notes that an instance of the last stream has rows at two times.
+func (w *writer) widenInstance(values []byte, minTime, maxTime int64) {
+	s := w.lastStream()
+	if len(s.instances) == 0 {
+		w.instances = map[string]int{}
+	}
+	i, known := w.instances[string(values)]
 	if !known {
 		i = len(s.instances)
-		s.instances = append(s.instances, instance{values: string(values.B), minTime: h.MinTime})
+		s.instances = append(s.instances, instance{values: string(values), minTime: minTime})
 		w.instances[s.instances[i].values] = i
 		w.section.memory += instanceMemory(&s.instances[i])
 	}
 	in := &s.instances[i]
-	in.minTime = min(in.minTime, h.MinTime)
-	in.maxTime = max(in.maxTime, h.MaxTime)
-	return nil
+	in.minTime = min(in.minTime, minTime)
+	in.maxTime = max(in.maxTime, maxTime)
 }
 
 // choice is the instances of a stream that a selector matches.

@@ -11,119 +11,12 @@ import (
 	"pail/internal/signal"
 )
 
-// A merge shares readAhead between its inputs, within bounds for each.
+// A merge shares readAhead between its inputs, within bounds for each. An input's two cursors have half each.
 const (
-	readAhead    = 64 << 20
-	minReadAhead = 2 << 20
+	readAhead    = 128 << 20
+	minReadAhead = 4 << 20
 	maxReadAhead = 8 << 20
 )
-
-// cursor walks the groups of a block in order, one row group in memory at a time.
-type cursor struct {
-	decoder Decoder
-	pages   *columns.Cursor
-	all     []int // the columns to decode
-	// streams is the rest of one section, and sections those after it.
-	streams  []indexedStream
-	sections []Section
-
-	// The current group is one of those that streams[0].runs[run] divides into.
-	header             group.Header
-	run, group, groups int
-}
-
-// openCursor returns a cursor that stands at the block's first group.
-func openCursor(ctx context.Context, b signal.Block, inputs int) (*cursor, error) {
-	f, err := Open(ctx, b)
-	if err != nil {
-		return nil, err
-	}
-	share := min(max(readAhead/int64(inputs), minReadAhead), maxReadAhead)
-	c := &cursor{pages: f.file.Cursor(share), sections: f.sections, run: -1, decoder: Decoder{file: f}}
-	for column := groupColumn; column < len(f.names); column++ {
-		c.all = append(c.all, column)
-	}
-	return c, c.next(ctx)
-}
-
-func (c *cursor) done() bool { return len(c.streams) == 0 }
-
-func (c *cursor) stream() *Stream { return &c.streams[0].Stream }
-
-func (c *cursor) compare(o *cursor) int {
-	if order := c.stream().Compare(o.stream()); order != 0 {
-		return order
-	}
-	return c.header.Compare(&o.header)
-}
-
-func (c *cursor) next(ctx context.Context) (err error) {
-	if c.group++; c.group >= c.groups {
-		if err := c.nextRun(ctx); err != nil || c.done() {
-			return err
-		}
-	}
-	c.header, err = c.decoder.header(c.stream(), &c.streams[0].runs[c.run], c.decoder.rowsOf(c.group))
-	return err
-}
-
-// findRun moves on in the index, and reads its next section when it must.
-func (c *cursor) findRun(ctx context.Context) (err error) {
-	c.run++
-	for {
-		switch {
-		case len(c.streams) > 0 && c.run < len(c.streams[0].runs):
-			return nil
-		case len(c.streams) > 0:
-			c.streams = c.streams[1:]
-			c.run = 0
-		case len(c.sections) > 0:
-			c.streams, err = c.decoder.file.readStreams(ctx, &c.sections[0])
-			if err != nil {
-				return err
-			}
-			c.sections = c.sections[1:]
-		default:
-			return nil
-		}
-	}
-}
-
-func (c *cursor) nextRun(ctx context.Context) error {
-	if err := c.findRun(ctx); err != nil || c.done() {
-		return err
-	}
-	d, r := &c.decoder, &c.streams[0].runs[c.run]
-	if r.first == 0 {
-		pages, _, err := c.pages.Next(ctx)
-		if err != nil {
-			return err
-		}
-		d.begin(d.file, &pages)
-		if err := d.prepare(c.all); err != nil {
-			return err
-		}
-	}
-	d.rows = appendRange(d.rows[:0], r.first, r.end)
-	c.group, c.groups = 0, d.divide(d.rows)
-	return nil
-}
-
-// copyTo writes the rows of the current group that are not before a horizon, in
-// Unix milliseconds. There must be one.
-func (c *cursor) copyTo(ctx context.Context, out *Output, horizon int64) error {
-	d, h := &c.decoder, c.header
-	rows := d.rowsOf(c.group)
-	if group.Millis(h.MinTime) < horizon {
-		rows = slices.DeleteFunc(rows, func(row int32) bool { return group.Millis(d.vectors[timeColumn].Ints[row]) < horizon })
-	}
-	batch, err := d.gather(rows)
-	if err != nil {
-		return err
-	}
-	h.MinTime, h.Rows = slices.Min(batch.Times), len(rows)
-	return out.Add(ctx, c.stream(), &h, batch)
-}
 
 // Weigh is signal.Signal.Weigh.
 func Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
@@ -136,55 +29,110 @@ func Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
 		section = max(section, f.sections[i].Bytes())
 	}
 	weight, err := columns.Weigh(ctx, b, maxReadAhead)
-	weight.Memory += f.memory() + section + slices.Max(f.pairBytes)
+	weight.Memory += f.memory() + 2*section + slices.Max(f.pairBytes) + min(filterKinds*sheetBytes, b.Size())
 	return weight, err
+}
+
+// merge takes the streams in order. It first copies those row groups of a stream that are full, and then
+// rewrites its other groups in order. So a quiet stream's rows come together, and a busy one's are left as they are.
+type merge struct {
+	out       Output
+	horizonOf func(tenant string) int64
+	stream    Stream
+	horizon   int64 // of the stream's tenant, in Unix milliseconds
+	// unsorted has the ids in the stream's row groups that are out of order. The
+	// copies of any other group come one after another, and last is enough for those.
+	unsorted columns.Interner
+	last     group.ID
 }
 
 // Merge is signal.Signal.Merge.
 func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant string) int64, sink signal.BlockSink) error {
-	out := Output{Sink: sink}
-	defer out.Stop(ctx)
-	var last group.ID
-	horizons := map[string]int64{}
+	m := merge{out: Output{Sink: sink}, horizonOf: horizonOf}
+	defer m.out.Stop(ctx)
 	cursors, err := openCursors(ctx, inputs)
-	for ; err == nil && len(cursors) > 0; cursors, err = advance(ctx, cursors) {
-		c := cursors[0]
-		horizon, known := horizons[c.stream().Tenant]
-		if !known {
-			horizon = horizonOf(c.stream().Tenant)
-			horizons[c.stream().Tenant] = horizon
-		}
-		if c.header.ID == last || group.Millis(c.header.MaxTime) < horizon {
-			continue
-		}
-		last = c.header.ID
-		if err := c.copyTo(ctx, &out, horizon); err != nil {
-			return err
+	for err == nil && len(cursors) > 0 {
+		err = m.take(ctx, cursors[0])
+		if err == nil {
+			cursors, err = advance(ctx, cursors)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return out.Finish(ctx)
+	return m.out.Finish(ctx)
 }
 
-// openCursors returns cursors in order of their first groups.
+// take writes what c stands on.
+func (m *merge) take(ctx context.Context, c *cursor) error {
+	if *c.stream() != m.stream {
+		m.stream = *c.stream()
+		m.horizon = m.horizonOf(m.stream.Tenant)
+		m.unsorted.Reset()
+	}
+	if c.whole {
+		return m.takeWhole(ctx, c)
+	}
+	if c.header.ID == m.last {
+		return nil
+	}
+	m.last = c.header.ID
+	return m.rewriteGroup(ctx, c)
+}
+
+// rewriteGroup writes the rows of c's group that have not expired, unless it has been written out of order.
+func (m *merge) rewriteGroup(ctx context.Context, c *cursor) error {
+	d := &c.decoder
+	h := c.header
+	if group.Millis(h.MaxTime) < m.horizon || m.unsorted.Len() > 0 && m.unsorted.Find(c.storedID()) >= 0 {
+		return nil
+	}
+	rows := d.rowsOf(c.group)
+	if group.Millis(h.MinTime) < m.horizon {
+		rows = slices.DeleteFunc(slices.Clone(rows), func(row int32) bool { return group.Millis(d.vectors[timeColumn].Ints[row]) < m.horizon })
+	}
+	batch, err := d.gather(rows)
+	if err != nil {
+		return err
+	}
+	h.MinTime = slices.Min(batch.Times)
+	h.Rows = len(rows)
+	return m.out.Add(ctx, c.stream(), &h, batch)
+}
+
+// openCursors returns cursors in order of what they stand on.
 func openCursors(ctx context.Context, inputs []signal.Block) ([]*cursor, error) {
-	cursors, err := round.Map(ctx, inputs, func(ctx context.Context, b signal.Block) (*cursor, error) {
-		return openCursor(ctx, b, len(inputs))
+	share := min(max(readAhead/int64(max(len(inputs), 1)), minReadAhead), maxReadAhead)
+	pairs, err := round.Map(ctx, inputs, func(ctx context.Context, b signal.Block) ([]*cursor, error) {
+		f, err := Open(ctx, b)
+		if err != nil {
+			return nil, err
+		}
+		whole, rest, err := f.divideRowGroups(ctx)
+		if err != nil {
+			return nil, err
+		}
+		pair := []*cursor{f.newCursor(whole, share/2), f.newCursor(rest, share/2)}
+		pair[0].whole = true
+		for _, c := range pair {
+			if err := c.advance(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return pair, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	cursors = slices.DeleteFunc(cursors, (*cursor).done)
+	cursors := slices.DeleteFunc(slices.Concat(pairs...), (*cursor).done)
 	slices.SortFunc(cursors, (*cursor).compare)
 	return cursors, nil
 }
 
 // advance moves the first of some sorted cursors on, and keeps them sorted.
 func advance(ctx context.Context, cursors []*cursor) ([]*cursor, error) {
-	if err := cursors[0].next(ctx); err != nil || cursors[0].done() {
-		return cursors[1:], err
+	if err := cursors[0].advance(ctx); err != nil || cursors[0].done() {
+		return slices.Delete(cursors, 0, 1), err
 	}
 	for i := 1; i < len(cursors) && cursors[i].compare(cursors[i-1]) < 0; i++ {
 		cursors[i], cursors[i-1] = cursors[i-1], cursors[i]
@@ -192,19 +140,54 @@ func advance(ctx context.Context, cursors []*cursor) ([]*cursor, error) {
 	return cursors, nil
 }
 
-// Verify is signal.Signal.Verify. It also checks the order of the groups.
+// Verify is signal.Signal.Verify. It also checks the order of the groups, and that none is repeated.
 func Verify(ctx context.Context, b signal.Block) (found signal.Contents, err error) {
-	c, err := openCursor(ctx, b, 1)
-	var last cursor
-	for ; err == nil && !c.done(); err = c.next(ctx) {
-		if found.Rows > 0 && last.compare(c) >= 0 {
+	f, err := Open(ctx, b)
+	if err != nil {
+		return found, err
+	}
+	all := make([]int, len(f.file.Groups))
+	for i := range all {
+		all[i] = i
+	}
+	c := f.newCursor(all, maxReadAhead)
+	var order orderCheck
+	for err = c.advance(ctx); err == nil && !c.done(); err = c.advance(ctx) {
+		if !order.allows(c) {
 			return found, refusal.Damaged.Errorf("the groups of a log block are repeated or out of order")
 		}
-		last.streams, last.header = c.streams, c.header
 		if _, err := c.decoder.gather(c.decoder.rowsOf(c.group)); err != nil {
 			return found, err
 		}
 		found.Include(contentsOf(c.stream(), &c.header))
 	}
 	return found, err
+}
+
+// orderCheck is given each group of a block in turn.
+type orderCheck struct {
+	stream   Stream
+	unsorted columns.Interner
+	last     group.Header // of the stream's groups that are in order, if it has Rows
+}
+
+func (o *orderCheck) allows(c *cursor) bool {
+	switch order := o.stream.Compare(c.stream()); {
+	case order > 0:
+		return false
+	case order < 0:
+		o.stream = *c.stream()
+		o.unsorted.Reset()
+		o.last = group.Header{}
+	}
+	if o.unsorted.Find(c.storedID()) >= 0 {
+		return false
+	}
+	if c.file.isUnsorted(c.run().rowGroup) {
+		o.unsorted.Add(c.storedID())
+		return o.last.Rows == 0
+	}
+	follows := o.last.Rows == 0 || o.last.Compare(&c.header) < 0
+	o.last = c.header
+	return follows
 }

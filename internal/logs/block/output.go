@@ -13,25 +13,45 @@ import (
 // block's footer is held whole, by its writer or a reader, so only that can fill up.
 // It encodes on several cores, and its user must call Stop in the end.
 type Output struct {
-	Sink    signal.BlockSink
-	current *writer
+	Sink     signal.BlockSink
+	current  *writer
+	unsorted bool
 }
 
 // Add appends a group. Groups must come in order of stream, and then of header.
 // The rows' shared metadata must begin with their instance labels.
 func (o *Output) Add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
-	if err := sched.Yield(ctx); err != nil {
+	w, err := o.open(ctx)
+	if err != nil {
 		return err
+	}
+	return w.add(ctx, stream, h, rows)
+}
+
+// open returns the writer of a block that has room.
+func (o *Output) open(ctx context.Context) (*writer, error) {
+	if err := sched.Yield(ctx); err != nil {
+		return nil, err
 	}
 	if o.current != nil && o.current.footerBytes >= signal.MaxFooterBytes {
 		if err := o.Finish(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if o.current == nil {
 		o.current = newWriter(o.Sink.NewBlock(ctx))
 	}
-	return o.current.add(ctx, stream, h, rows)
+	o.current.unsorted = o.unsorted
+	return o.current, nil
+}
+
+// setUnsorted ends the row group, and says whether the groups that follow are out of order.
+func (o *Output) setUnsorted(ctx context.Context, unsorted bool) error {
+	o.unsorted = unsorted
+	if o.current == nil {
+		return nil
+	}
+	return o.current.endRowGroup(ctx)
 }
 
 // Finish completes the last block, if there is one.
@@ -41,6 +61,9 @@ func (o *Output) Finish(ctx context.Context) error {
 		return nil
 	}
 	o.current = nil
+	if w.contents.Rows == 0 {
+		return nil // it was opened for a row group that it could not take
+	}
 	return w.finish(ctx)
 }
 

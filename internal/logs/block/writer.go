@@ -36,7 +36,8 @@ type writer struct {
 		bytes []byte
 		count int
 	}
-	rowGroups int // that have ended, though some may be in the pipeline
+	unsorted  bool // is said of the open row group
+	rowGroups int  // that have ended, though some may be in the pipeline
 	// footerBytes is about what the footer would take if the block ended now, and
 	// sectionsBytes is the part that describes the sections.
 	footerBytes, sectionsBytes int64
@@ -85,20 +86,14 @@ func (w *writer) takeBuffers() {
 }
 
 func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
-	if w.sectionIsFull(stream, rows) {
-		if err := w.endSection(ctx); err != nil {
-			return err
-		}
+	isNew, err := w.beginStream(ctx, stream, rows)
+	if err != nil {
+		return err
 	}
-	isNew := len(w.section.streams) == 0 || w.lastStream().Stream != *stream
 	if w.rowGroupIsFull(stream, isNew, rows) {
 		if err := w.endRowGroup(ctx); err != nil {
 			return err
 		}
-	}
-	if isNew {
-		w.section.streams = append(w.section.streams, newIndexedStream(*stream))
-		w.section.memory += streamMemory(stream)
 	}
 	if err := w.addInstance(h, rows.Shared); err != nil {
 		return err
@@ -109,6 +104,21 @@ func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows 
 	w.addConstants(h.ID, rows)
 	w.addRows(rows)
 	return nil
+}
+
+// beginStream makes stream the last of a section that has room, and reports whether it was not.
+func (w *writer) beginStream(ctx context.Context, stream *Stream, rows *logql.Batch) (isNew bool, err error) {
+	if w.sectionIsFull(stream, rows) {
+		if err := w.endSection(ctx); err != nil {
+			return false, err
+		}
+	}
+	isNew = len(w.section.streams) == 0 || w.lastStream().Stream != *stream
+	if isNew {
+		w.section.streams = append(w.section.streams, newIndexedStream(*stream))
+		w.section.memory += streamMemory(stream)
+	}
+	return isNew, nil
 }
 
 func (w *writer) lastStream() *indexedStream { return &w.section.streams[len(w.section.streams)-1] }
@@ -132,7 +142,7 @@ func (w *writer) endSection(ctx context.Context) error {
 
 // measureFooter leaves out the last section, which a block may add to its bound.
 func (w *writer) measureFooter() {
-	const rowGroupBytes = 24 // in the directory
+	const rowGroupBytes = 26 // in the directory
 	directory := w.sectionsBytes + int64(rowGroupBytes*w.rowGroups)
 	w.footerBytes = w.file.FooterBytes() + int64(base64.StdEncoding.EncodedLen(int(directory)))
 }
@@ -160,8 +170,14 @@ func (w *writer) currentRun(isNew bool, minTime int64) *run {
 	return &s.runs[len(s.runs)-1]
 }
 
-// endRowGroup hands the open row group to the pipeline.
+// endRowGroup hands the open row group to the pipeline, if it has rows.
 func (w *writer) endRowGroup(ctx context.Context) error {
+	if w.rows == 0 {
+		return nil
+	}
+	if w.unsorted {
+		w.index.unsorted = append(w.index.unsorted, w.rowGroups)
+	}
 	full := w.buffers
 	all := w.file.Columns()
 	var g rowGroup

@@ -1,0 +1,213 @@
+package block
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
+	"pail/internal/columns"
+	"pail/internal/logs/group"
+	"pail/internal/logs/logql"
+	"pail/internal/signal"
+)
+
+// A merge cannot better a row group that one stream has half filled, so it copies that with its filters.
+// Late rows make nearly all such row groups overlap in time, so their groups are then out of order, and
+// the block's directory says so. Repeats of those groups are found by their ids, which the merge remembers.
+const (
+	// maxIDBytesPerRow leaves out row groups of groups so small that their ids would be many.
+	maxIDBytesPerRow = 3
+	// maxInstanceBytes leaves out streams with so many instances that each copy would fill a section.
+	maxInstanceBytes = sectionBytes / 4
+)
+
+// divideRowGroups returns those that a merge takes whole, and the rest.
+func (f *File) divideRowGroups(ctx context.Context) (whole, rest []int, err error) {
+	runs := f.walkRuns()
+	for err = runs.step(ctx); err == nil && !runs.done(); err = runs.step(ctx) {
+		r := runs.run()
+		if r.first > 0 {
+			continue
+		}
+		g := &f.file.Groups[r.rowGroup]
+		alone := r.end == g.Rows
+		full := g.Rows >= maxRows/2 || g.Size >= maxRawBytes/2
+		fewIDs := g.Span(groupColumn, groupColumn+1).Length <= maxIDBytesPerRow*int64(g.Rows)
+		switch unsorted := f.isUnsorted(r.rowGroup); {
+		case unsorted && !alone:
+			return nil, nil, refusal.Damaged.Errorf("row group %d of a log block is out of order, and has several streams", r.rowGroup)
+		case unsorted, alone && full && fewIDs && g.Empty(otherValuesColumn):
+			whole = append(whole, r.rowGroup)
+		default:
+			rest = append(rest, r.rowGroup)
+		}
+	}
+	return whole, rest, err
+}
+
+// takeWhole copies c's row group. If that has a repeat, an expired row or a name for which there is no column, it is rewritten by itself.
+func (m *merge) takeWhole(ctx context.Context, c *cursor) error {
+	if m.unsorted.Size() >= signal.MaxIndexBytes {
+		m.unsorted.Reset()
+		if err := m.out.Finish(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.decoder.decode(groupColumn); err != nil {
+		return err
+	}
+	ids := &c.decoder.vectors[groupColumn].Strings
+	var copied bool
+	var err error
+	if m.keepsAll(c, ids) {
+		copied, err = m.out.copyRowGroup(ctx, c, ids)
+	}
+	if err == nil && !copied {
+		err = m.rewriteWhole(ctx, c)
+	}
+	for i := range ids.Len() {
+		m.unsorted.Add(ids.At(i))
+	}
+	return err
+}
+
+// keepsAll reports whether the merge keeps every row of c's row group, and every instance of its stream.
+func (m *merge) keepsAll(c *cursor, ids *columns.Strings) bool {
+	for i := range ids.Len() {
+		if m.unsorted.Find(ids.At(i)) >= 0 {
+			return false
+		}
+	}
+	expired := func(in instance) bool { return group.Millis(in.minTime) < m.horizon }
+	return group.Millis(c.run().minTime) >= m.horizon && !slices.ContainsFunc(c.streams[0].instances, expired)
+}
+
+func (m *merge) rewriteWhole(ctx context.Context, c *cursor) error {
+	if err := c.divide(); err != nil {
+		return err
+	}
+	if err := m.out.setUnsorted(ctx, true); err != nil {
+		return err
+	}
+	for group := range c.groups {
+		if err := c.moveTo(group); err != nil {
+			return err
+		}
+		if err := m.rewriteGroup(ctx, c); err != nil {
+			return err
+		}
+	}
+	return m.out.setUnsorted(ctx, false)
+}
+
+// copyRowGroup reports false, and writes nothing, if the block cannot take c's row group as it is.
+func (o *Output) copyRowGroup(ctx context.Context, c *cursor, ids *columns.Strings) (bool, error) {
+	var instanceBytes int64
+	for i := range c.streams[0].instances {
+		instanceBytes += instanceMemory(&c.streams[0].instances[i])
+	}
+	if instanceBytes > maxInstanceBytes || !c.decoder.isEmpty(otherValuesColumn) {
+		return false, nil
+	}
+	w, err := o.open(ctx)
+	if err != nil {
+		return false, err
+	}
+	g := rowGroup{Encoded: columns.Encoded{Rows: c.run().end, Chunks: make([]columns.Chunk, maxColumns)}}
+	for column, name := range c.file.names {
+		if c.decoder.isEmpty(column) {
+			continue
+		}
+		to := column
+		if column >= firstMetadata {
+			to = w.columnOf(name)
+		}
+		if to == otherValuesColumn {
+			return false, nil
+		}
+		g.Chunks[to], err = c.file.file.Chunk(c.decoder.pages, column)
+		if err != nil {
+			return false, err
+		}
+	}
+	g.pairBytes = c.file.pairBytes[c.run().rowGroup]
+	for kind := range filterKinds {
+		g.filters[kind], err = c.filter(ctx, kind)
+		if err != nil {
+			return false, fmt.Errorf("read the filters of a log block: %w", err)
+		}
+	}
+	contents, ok := contentsOfRun(c.stream(), c.run(), ids)
+	if !ok {
+		return false, c.decoder.damaged(groupColumn)
+	}
+	w.contents.Include(contents)
+	return true, w.addCopy(ctx, &c.streams[0], *c.run(), g)
+}
+
+// heldSheet is the last sheet that a cursor has read.
+type heldSheet struct {
+	sheet
+	data []byte
+}
+
+// filter returns one filter of c's row group.
+func (c *cursor) filter(ctx context.Context, kind int) ([]byte, error) {
+	rowGroup := c.run().rowGroup
+	held := &c.sheets[kind]
+	if rowGroup >= held.endGroup {
+		sheets := c.file.sheets[kind]
+		s := sheets[slices.IndexFunc(sheets, func(s sheet) bool { return rowGroup < s.endGroup })]
+		data, err := c.file.file.Block.Read(ctx, s.Span)
+		if err != nil {
+			return nil, err
+		}
+		*held = heldSheet{s, data[0]}
+	}
+	filter := c.file.filters[kind][rowGroup]
+	return held.data[filter.Offset-held.Offset:][:filter.Length], nil
+}
+
+// contentsOfRun reports false if an id is malformed.
+func contentsOfRun(s *Stream, r *run, ids *columns.Strings) (signal.Contents, bool) {
+	c := signal.Contents{Tenants: signal.TenantOf(s.Tenant), Rows: int64(r.end), MinTime: group.Millis(r.minTime), MaxTime: group.Millis(r.maxTime)}
+	for i := range ids.Len() {
+		if len(ids.At(i)) != idBytes {
+			return c, false
+		}
+		key := keys.One(uint64(s.Service)<<32 | uint64(binary.BigEndian.Uint32(ids.At(i))))
+		if i == 0 {
+			c.Keys = key
+		}
+		c.Keys = c.Keys.Hull(key)
+	}
+	return c, true
+}
+
+// addCopy writes a row group that is all one run of a stream in another block.
+func (w *writer) addCopy(ctx context.Context, from *indexedStream, r run, g rowGroup) error {
+	if err := w.endRowGroup(ctx); err != nil {
+		return err
+	}
+	if err := w.pipeline.Drain(ctx); err != nil {
+		return err
+	}
+	if _, err := w.beginStream(ctx, &from.Stream, new(logql.Batch)); err != nil {
+		return err
+	}
+	// The index does not say which instances a run has, so it gets all that were writing meanwhile.
+	for _, in := range from.instances {
+		if in.minTime <= r.maxTime && r.minTime <= in.maxTime {
+			w.widenInstance([]byte(in.values), in.minTime, in.maxTime)
+		}
+	}
+	r.rowGroup = w.rowGroups
+	w.lastStream().runs = append(w.lastStream().runs, r)
+	w.section.memory += runMemory
+	w.index.unsorted = append(w.index.unsorted, w.rowGroups)
+	w.rowGroups++
+	return w.writeRowGroup(g)
+}
