@@ -138,11 +138,13 @@ func lengthAndBytes(r *wire.Reader) []byte {
 
 // levels sets v.Ends, and returns the number of values.
 func (d *decoder) levels(r *wire.Reader, shape Shape, rows, count int, v *Vector) int {
+	if shape == Optional {
+		return optionalLevels(r, rows, v)
+	}
 	d.defined = sized(d.defined, count)
-	if shape == Repeated {
-		if d.repeats = sized(d.repeats, count); !decodeRuns(d.repeats, lengthAndBytes(r), 1) || d.repeats[0] != 0 {
-			return 0
-		}
+	d.repeats = sized(d.repeats, count)
+	if !decodeRuns(d.repeats, lengthAndBytes(r), 1) || d.repeats[0] != 0 {
+		return 0
 	}
 	if !decodeRuns(d.defined, lengthAndBytes(r), 1) {
 		return 0
@@ -151,12 +153,64 @@ func (d *decoder) levels(r *wire.Reader, shape Shape, rows, count int, v *Vector
 	values := int32(0)
 	for i, defined := range d.defined {
 		values += defined & 1
-		if shape == Optional || i+1 == count || d.repeats[i+1] == 0 {
+		if i+1 == count || d.repeats[i+1] == 0 {
 			ends = append(ends, values)
 		}
 	}
 	v.Ends = ends
 	return int(values)
+}
+
+// optionalLevels is levels for a column in which a row has one value or none. Most of a block's columns
+// are so, and mostly empty, so it goes from the runs to the ends in one pass.
+func optionalLevels(r *wire.Reader, rows int, v *Vector) int {
+	runs := wire.NewReader(lengthAndBytes(r))
+	ends := sized(v.Ends, rows)
+	values := int32(0)
+	for rest := ends; len(rest) > 0; {
+		header := runs.Uint()
+		length := int(min(header>>1, maxValues))
+		if header&1 == 0 {
+			step := int32(runs.Byte() & 1)
+			length = min(length, len(rest))
+			for i := range rest[:length] {
+				values += step
+				rest[i] = values
+			}
+		} else if packed := runs.Take(length); runs.Err() == nil {
+			length = min(8*length, len(rest))
+			values = countBits(rest[:length], packed, values)
+		}
+		if runs.Err() != nil {
+			return 0
+		}
+		rest = rest[length:]
+	}
+	v.Ends = ends
+	return int(values)
+}
+
+// countBits fills out with the running count of the ones in packed, and returns the last.
+func countBits(out []int32, packed []byte, count int32) int32 {
+	for ; len(out) >= 8; out = out[8:] {
+		b := int32(packed[0])
+		packed = packed[1:]
+		eight := (*[8]int32)(out)
+		eight[0] = count + b&1
+		eight[1] = eight[0] + b>>1&1
+		eight[2] = eight[1] + b>>2&1
+		eight[3] = eight[2] + b>>3&1
+		eight[4] = eight[3] + b>>4&1
+		eight[5] = eight[4] + b>>5&1
+		eight[6] = eight[5] + b>>6&1
+		count = eight[6] + b>>7
+		eight[7] = count
+	}
+	for i := range out {
+		count += int32(packed[0] >> i & 1)
+		out[i] = count
+	}
+	return count
 }
 
 func (d *decoder) indexes(r *wire.Reader, t Type, count int, v *Vector) error {
@@ -219,6 +273,10 @@ func unpack(out []int32, packed []byte, width int) {
 		for i := range out {
 			out[i] = int32(binary.LittleEndian.Uint32(packed[4*i:]))
 		}
+	case 8:
+		for i, b := range packed[:len(out)] {
+			out[i] = int32(b)
+		}
 	case 16:
 		for i := range out {
 			out[i] = int32(binary.LittleEndian.Uint16(packed[2*i:]))
@@ -259,14 +317,20 @@ func decodeValues(src []byte, t Type, encoding format.Encoding, count int, v *Ve
 		}
 	case !t.isString() && encoding == format.ByteStreamSplit && len(src) == 8*count:
 		v.Ints = sized(v.Ints, count)
-		clear(v.Ints)
-		for b := range 8 {
-			for i, n := range src[b*count:][:count] {
-				v.Ints[i] |= int64(n) << (8 * b)
-			}
-		}
+		joinStreams(v.Ints, src)
 	default:
 		return fmt.Errorf("a page in encoding %s is malformed", encoding)
 	}
 	return err
+}
+
+// joinStreams undoes the Split encoding.
+func joinStreams(out []int64, src []byte) {
+	n := len(out)
+	stream := func(b int) []byte { return src[b*n:][:n] }
+	s0, s1, s2, s3, s4, s5, s6, s7 := stream(0), stream(1), stream(2), stream(3), stream(4), stream(5), stream(6), stream(7)
+	for i := range out {
+		low := int64(s0[i]) | int64(s1[i])<<8 | int64(s2[i])<<16 | int64(s3[i])<<24
+		out[i] = low | int64(s4[i])<<32 | int64(s5[i])<<40 | int64(s6[i])<<48 | int64(s7[i])<<56
+	}
 }

@@ -3,6 +3,7 @@ package compact_test
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -273,6 +274,48 @@ func TestAMergeThatDoesNotFitInMemoryGoesInSteps(t *testing.T) {
 			assert.Equal(t, want, most)
 			assert.Len(t, a.Blocks(), 1)
 			assert.Len(t, a.Rows(), 7)
+		})
+	}
+}
+
+// counted is a signal whose merges take a second, and count how many run at once.
+type counted struct {
+	signal.Signal
+	running, most *atomic.Int64
+}
+
+func (s counted) Merge(ctx context.Context, inputs []signal.Block, horizon func(string) int64, out signal.BlockSink) error {
+	s.running.Add(1)
+	defer s.running.Add(-1)
+	time.Sleep(time.Second / 2)
+	if running := s.running.Load(); running > s.most.Load() {
+		s.most.Store(running)
+	}
+	time.Sleep(time.Second / 2)
+	return s.Signal.Merge(ctx, inputs, horizon, out)
+}
+
+func TestMergesRunTogetherAsFarAsCoresAndMemoryAllow(t *testing.T) {
+	for _, c := range []struct {
+		node sched.Config
+		want int64
+	}{{sched.Config{Cores: 1, Memory: 1 << 30}, 1}, {sched.Config{Cores: 8, Memory: 1 << 30}, 6}, {sched.Config{Cores: 8, Memory: 16 << 20}, 3}} {
+		twoNodes(t, func(t *testing.T, a, _ *node) {
+			for i := range 12 { // in pairs that are days apart
+				flushed(a, aged(uint64(i), time.Duration(1+i/2)*3*day))
+			}
+			after(a, 2*time.Minute)
+			merges := counted{compacttest.Signals[signal.Logs], new(atomic.Int64), new(atomic.Int64)}
+			signals := compacttest.Signals
+			signals[signal.Logs] = merges
+			tiers := compact.DefaultTiers
+			tiers.Inputs = 2
+			proposed, err := compact.NewMerger(a.Proposer, signals, compact.MergerOptions{Tiers: tiers}).Pass(sched.New(c.node).Context(t.Context()))
+			require.NoError(t, err)
+			assert.Equal(t, 6, proposed)
+			assert.Equal(t, c.want, merges.most.Load())
+			require.Empty(t, a.Checkpoint())
+			assert.Len(t, a.Rows(), 12)
 		})
 	}
 }

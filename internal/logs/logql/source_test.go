@@ -232,6 +232,14 @@ func TestCostlyQueriesAreStopped(t *testing.T) {
 	}
 }
 
+func TestTheWorkersOfASearchReachItsLimitTogether(t *testing.T) {
+	s := requests(200, logfmtLine)
+	s.workers = 2
+	_, err := ask(t.Context(), &shard{source: s}, mustParse(t, `{} |= "status=200"`))
+	require.NoError(t, err)
+	assert.False(t, s.asked.Window.Overlaps(epoch, epoch+1), "neither has found 100 lines, but older ones are of no use")
+}
+
 func TestCostlyTextIsRefused(t *testing.T) {
 	for want, query := range map[string]string{
 		"bytes of LogQL":       "{}" + strings.Repeat(" ", 128<<10),

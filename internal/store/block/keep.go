@@ -85,6 +85,10 @@ func (c *Cache) putOnTrial(n name, bytes int64) {
 			return
 		}
 	}
+	if bytes > trialBytes {
+		c.drop(n, minute)
+		return
+	}
 	t.queue = append(t.queue, onTrial{n, bytes})
 	t.bytes += bytes
 	for t.bytes > trialBytes {

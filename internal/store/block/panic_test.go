@@ -40,7 +40,7 @@ func TestPagesWhoseReadPanicsCanBeReadAgain(t *testing.T) {
 		defer client.Close()
 		meta := write(t, newSink(client), file(3<<20, 100))
 		cache := NewCache(client, 1<<30)
-		cache.set(endingOf(meta.ID), item{value: "not an ending"})
+		cache.set(endingOf(meta.ID), "not an ending", 0)
 		_, err := cache.Open(meta).Read(t.Context(), span(0, 100))
 		require.Equal(t, refusal.Bug, refusal.Of(err))
 
