@@ -39,7 +39,9 @@ const (
 // MergerOptions configures a Merger. The zero value merges every shard.
 type MergerOptions struct {
 	// Mine says whether this node should merge a shard's blocks. Any number may.
-	Mine       func(signal.Kind, catalog.Shard) bool
+	Mine func(signal.Kind, catalog.Shard) bool
+	// Meter, which may be nil, is told of the task of each merge, so that its CPU counts towards a shard's cost.
+	Meter      func(context.Context, signal.Kind, keys.Range)
 	Tiers      Tiers // DefaultTiers if zero
 	Log        *slog.Logger
 	Registerer prometheus.Registerer
@@ -208,6 +210,9 @@ func (m *Merger) settled(cp *catalog.Checkpoint, merge Merge, offered *[]keys.Ra
 func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge, settled []signal.Block) error {
 	ctx, task := sched.Start(ctx, sched.Merge, "")
 	defer task.End()
+	if m.opt.Meter != nil {
+		m.opt.Meter(ctx, merge.Kind, merge.Inputs[0].Keys)
+	}
 	if err := task.Reserve(ctx, merge.memory()); err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func (n *Node) wireShards() {
 	mender := &compact.Mender{Proposer: proposer, Mine: mine, Log: cfg.Log}
 	n.run(n.chores, mender.Run)
 	n.run(n.chores, compact.NewMerger(proposer, signals, compact.MergerOptions{
-		Mine:  mine,
+		Mine: mine, Meter: n.roles.Shards.Meter,
 		Tiers: cfg.Tiers, Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
 }

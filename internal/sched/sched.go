@@ -109,5 +109,8 @@ func Cores(ctx context.Context) int {
 	if w := workerOf(ctx); w != nil {
 		return w.task.s.cores
 	}
+	if s := From(ctx); s != nil {
+		return s.cores
+	}
 	return processCores
 }
