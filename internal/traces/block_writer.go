@@ -75,7 +75,7 @@ type blockWriter struct {
 	out        signal.BlockWriter
 	file       *columns.Writer
 	pipeline   columns.Pipeline
-	spare      [][]columns.Vector // of row groups that have been written
+	spare      []*groupBuffers // of row groups that have been written
 	shredder   *shredder
 	manifest   manifest
 	contents   signal.Contents
@@ -92,11 +92,17 @@ type blockWriter struct {
 	unsorted   bool // from the open row group on
 
 	// The open row group.
+	*groupBuffers
+	group signal.Contents
+	first *tenant
+	size  int // of its rows, and of the origins that they brought
+	terms map[uint64]struct{}
+}
+
+// groupBuffers holds a row group while it is filled and encoded.
+type groupBuffers struct {
 	vectors []columns.Vector
-	group   signal.Contents
-	first   *tenant
-	size    int // of its rows, and of the origins that they brought
-	terms   map[uint64]struct{}
+	encoder columns.Encoder
 }
 
 func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes int) *blockWriter {
@@ -106,8 +112,8 @@ func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes i
 	}
 	return &blockWriter{
 		out: out, file: columns.NewWriter(out, all, level), groupBytes: groupBytes, shredder: newShredder(attributes),
-		manifest: manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
-		vectors:  make([]columns.Vector, len(all)), terms: map[uint64]struct{}{},
+		manifest:     manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
+		groupBuffers: &groupBuffers{vectors: make([]columns.Vector, len(all))}, terms: map[uint64]struct{}{},
 	}
 }
 
@@ -231,23 +237,23 @@ func (w *blockWriter) endGroup(ctx context.Context) error {
 
 // encodeGroup hands the vectors to the pipeline, and takes empty ones.
 func (w *blockWriter) encodeGroup(ctx context.Context) error {
-	full := w.vectors
+	full := w.groupBuffers
 	all := w.file.Columns()
 	var g columns.Encoded
 	encode := func(ctx context.Context) (err error) {
-		g, err = columns.Encode(ctx, all, level, full)
+		g, err = full.encoder.Encode(ctx, all, level, full.vectors)
 		return err
 	}
 	write := func() error {
-		shrink(full, int64(w.groupBytes))
+		shrink(full.vectors, int64(w.groupBytes))
 		w.spare = append(w.spare, full)
 		return w.file.Append(g)
 	}
 	err := w.pipeline.Add(ctx, encode, write)
 	if len(w.spare) == 0 {
-		w.spare = append(w.spare, make([]columns.Vector, len(all)))
+		w.spare = append(w.spare, &groupBuffers{vectors: make([]columns.Vector, len(all))})
 	}
-	w.vectors = w.spare[len(w.spare)-1]
+	w.groupBuffers = w.spare[len(w.spare)-1]
 	w.spare = w.spare[:len(w.spare)-1]
 	return err
 }
@@ -295,6 +301,9 @@ func (w *blockWriter) finish(ctx context.Context) error {
 	}
 	if err := w.pipeline.Drain(ctx); err != nil {
 		return fmt.Errorf("write a block of spans: %w", err)
+	}
+	for _, b := range append(w.spare, w.groupBuffers) {
+		b.encoder.Release()
 	}
 	var n note
 	if d := w.digest; d != nil {

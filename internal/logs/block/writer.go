@@ -43,6 +43,7 @@ type writer struct {
 	footerBytes, sectionsBytes int64
 	recentNames                [256]namedColumn
 	*buffers
+	spare []*buffers // of row groups that have been written
 }
 
 // buffers holds a row group while it is filled and encoded.
@@ -53,6 +54,7 @@ type buffers struct {
 	shared     columns.Interner
 	grams      grams.Builder
 	clusterer  clusterer
+	encoder    columns.Encoder
 	text       []byte
 }
 
@@ -81,7 +83,11 @@ func newWriter(out signal.BlockWriter) *writer {
 }
 
 func (w *writer) takeBuffers() {
-	w.buffers = bufferPool.Get().(*buffers)
+	if len(w.spare) == 0 {
+		w.spare = append(w.spare, bufferPool.Get().(*buffers))
+	}
+	w.buffers = w.spare[len(w.spare)-1]
+	w.spare = w.spare[:len(w.spare)-1]
 	w.vectors = w.vectors[:len(w.file.Columns())]
 }
 
@@ -183,12 +189,13 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 	var g rowGroup
 	encode := func(ctx context.Context) (err error) {
 		g, err = full.encode(ctx, all)
-		if err == nil {
-			bufferPool.Put(full)
-		}
 		return err
 	}
-	if err := w.pipeline.Add(ctx, encode, func() error { return w.writeRowGroup(g) }); err != nil {
+	write := func() error {
+		w.spare = append(w.spare, full)
+		return w.writeRowGroup(g)
+	}
+	if err := w.pipeline.Add(ctx, encode, write); err != nil {
 		return err
 	}
 	w.rowGroups++
@@ -216,7 +223,7 @@ func (b *buffers) encode(ctx context.Context, all []columns.Column) (g rowGroup,
 	b.rows = 0
 	b.size = 0
 	b.pairs = pairCounts{}
-	g.Encoded, err = columns.Encode(ctx, all, pack.Fast, b.vectors)
+	g.Encoded, err = b.encoder.Encode(ctx, all, pack.Fast, b.vectors)
 	shrink(b.vectors)
 	return g, err
 }
@@ -271,11 +278,15 @@ func (w *writer) finish(ctx context.Context) error {
 	if err := w.endRowGroup(ctx); err != nil {
 		return err
 	}
-	bufferPool.Put(w.buffers)
-	w.buffers = nil
 	if err := w.pipeline.Drain(ctx); err != nil {
 		return err
 	}
+	for _, b := range append(w.spare, w.buffers) {
+		b.encoder.Release()
+		bufferPool.Put(b)
+	}
+	w.buffers = nil
+	w.spare = nil
 	if err := w.writeFilters(0); err != nil {
 		return err
 	}
