@@ -1,16 +1,24 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/health"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
-// maxSides is how many sides of a partition may go on through the bucket at once. Each makes commits
-// of its own and loads every shard that it is asked about, so this bounds the requests, at any size.
-const maxSides = 32
+const (
+	// maxSides is how many sides of a partition may go on through the bucket at once. Each makes commits
+	// of its own and loads every shard that it is asked about, so this bounds the requests, at any size.
+	maxSides = 32
+	// reachSample is how many members stand for all. Pinging all would take a connection between every two nodes.
+	reachSample = 8
+)
 
 var errCutOff = refusal.Unavailable.Errorf("this node is cut off from nearly all the others: try another")
 
@@ -25,43 +33,40 @@ func (c *Cluster) CutOff() error {
 	return nil
 }
 
-// watchReach keeps CutOff true to what the detector knows.
+// watchReach keeps CutOff true to what the detector knows. That is only of the peers that have
+// been called. So while nobody answers this node, it has the sample pinged, a few at a time.
 func (c *Cluster) watchReach(ctx context.Context) {
-	for {
-		judged := c.Health.Changed()
-		listed := c.Catalog.Changed()
-		c.cutOff.Store(c.measureReach())
-		select {
-		case <-judged:
-		case <-listed:
-		case <-ctx.Done():
+	for round.Sleep(ctx, health.SuspectAfter) {
+		sample, others := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
+		pings := 0
+		if c.Health.Isolated() {
+			pings = reachSample / 4
 		}
-		if !round.Sleep(ctx, health.SuspectAfter/3) { // nodes die by the hundred
-			return
-		}
-	}
-}
-
-// measureReach reports whether this node is cut off. The detector knows only of the peers that have been
-// called. So while nobody answers this node, or the others have dropped it, it has ever more of them pinged.
-func (c *Cluster) measureReach() (cutOff bool) {
-	roster := c.Catalog.Roster()
-	members := 1
-	var states [health.Dead + 1]int
-	for _, m := range roster.Members {
-		if m.Node != c.Self.Node {
-			members++
-			states[c.Health.State(m.Node)]++
-		}
-	}
-	if c.Health.Isolated() || !c.Listed() {
-		pings := 3 * (states[health.Suspect] + states[health.Dead])
-		for _, m := range roster.Members {
-			if pings > 0 && m.Node != c.Self.Node && c.Health.State(m.Node) == health.Alive {
+		reached := 1.0
+		for _, m := range sample {
+			state := c.Health.State(m.Node)
+			if state != health.Dead {
+				reached += float64(others) / float64(len(sample))
+			}
+			if state == health.Alive && pings > 0 {
 				c.Health.Check(m.Writer)
 				pings--
 			}
 		}
+		c.cutOff.Store(reached*maxSides < float64(others+1))
 	}
-	return (members-states[health.Dead])*maxSides < members
+}
+
+// sampleOf returns the members that follow a node, and how many there are besides it. Ids are random, so that is a fair sample.
+func sampleOf(members []catalog.Member, self commit.NodeID) (sample []catalog.Member, others int) {
+	next, listed := slices.BinarySearchFunc(members, self, func(m catalog.Member, id commit.NodeID) int { return cmp.Compare(m.Node, id) })
+	others = len(members)
+	if listed {
+		next++
+		others--
+	}
+	for i := range min(others, reachSample) {
+		sample = append(sample, members[(next+i)%len(members)])
+	}
+	return sample, others
 }

@@ -66,11 +66,11 @@ type Detector struct {
 	changed round.Broadcast
 	wake    chan struct{}
 
-	mu       sync.Mutex
-	peers    map[commit.NodeID]*peer
-	watched  []*peer       // those that have calls or pings under way, or are not alive
-	now      time.Duration // in whole ticks
-	isolated bool
+	mu      sync.Mutex
+	peers   map[commit.NodeID]*peer
+	watched []*peer       // those that have calls or pings under way, or are not alive
+	now     time.Duration // in whole ticks
+	heard   time.Duration // when any peer last answered
 }
 
 // peer is what is known of one node. Its times are by the detector's clock.
@@ -119,11 +119,11 @@ func (d *Detector) State(id commit.NodeID) State {
 // Changed returns a channel that is closed when the state of any peer next changes.
 func (d *Detector) Changed() <-chan struct{} { return d.changed.Next() }
 
-// Isolated reports whether no peer has answered anything since one was last found suspect or dead.
+// Isolated reports whether some peer is not alive, and no other has answered anything lately.
 func (d *Detector) Isolated() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.isolated
+	return d.now-d.heard > d.suspectAfter() && slices.ContainsFunc(d.watched, func(p *peer) bool { return p.state != Alive })
 }
 
 // Wait returns when done is closed, or as soon as a peer is not alive.
@@ -338,7 +338,7 @@ func (d *Detector) wakeUp() {
 }
 
 func (d *Detector) hear(p *peer) {
-	d.isolated = false
+	d.heard = d.now
 	p.answers++
 	p.heard = d.now
 }
@@ -348,7 +348,6 @@ func (d *Detector) set(p *peer, state State) {
 		return
 	}
 	p.state = state
-	d.isolated = state != Alive
 	d.meter.changes[state].Inc()
 	p.changed.Notify()
 	d.changed.Notify()

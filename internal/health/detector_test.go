@@ -90,8 +90,10 @@ func TestAPeerThatRefusesIsDeadAtOnceAndAliveOnceItAnswers(t *testing.T) {
 		require.ErrorIs(t, n.call(n.ctx, node(2), 0), ErrUnreachable)
 		synctest.Wait()
 		require.Equal(t, Dead, n.state(2))
-		require.True(t, n.Isolated())
 		<-changed
+		require.False(t, n.Isolated())
+		time.Sleep(2 * SuspectAfter)
+		require.True(t, n.Isolated())
 
 		n.set(2, time.Millisecond)
 		require.ErrorIs(t, n.call(n.ctx, node(2), 0), ErrUnreachable, "only pings go to the dead")

@@ -130,9 +130,7 @@ func (w *Writer) noteHandOver(t *trip, answered bool) {
 		s.lost++
 		s.lastLost = time.Now()
 		if s.lost >= maxLost {
-			s.aloneUntil = time.Now().Add(health.DeadAfter)
-			s.cuesLeft = 0
-			s.left.Notify()
+			s.goAlone()
 		}
 	}
 }

@@ -25,6 +25,13 @@ type sender struct {
 	aloneUntil time.Time
 }
 
+// goAlone has this node flush its own writes for a while.
+func (s *sender) goAlone() {
+	s.aloneUntil = time.Now().Add(health.DeadAfter)
+	s.cuesLeft = 0
+	s.left.Notify()
+}
+
 func (s *sender) alone() bool { return time.Now().Before(s.aloneUntil) }
 
 // late is how far past its time a turn must be before a sender asks again.
@@ -69,15 +76,18 @@ func (w *Writer) askForTurns(ctx context.Context) {
 	}
 	ranking := w.Zone.Ranking()
 	ranking = ranking[:rankOf(ranking, w.Self)+1] // this node always answers
-	s, err := health.Ask(ctx, w.asks, ranking, func(ctx context.Context, to commit.Writer) (scheduler, error) {
+	asking, cancel := context.WithTimeout(ctx, health.DeadAfter/3)
+	defer cancel()
+	s, err := health.Ask(asking, w.asks, ranking, func(ctx context.Context, to commit.Writer) (scheduler, error) {
 		sinceTurn, err := w.Zone.Ask(ctx, to)
 		return scheduler{to, sinceTurn}, err
 	})
-	if err != nil {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if err != nil { // several in a row are silent, so the rest probably are too
+		w.sender.goAlone()
+		return
+	}
 	// A turn has passed this node by though it had asked, so the flushers do not know it or cannot call it.
 	missed := len(w.queue) > 0 && min(time.Since(w.queue[0].queuedAt), time.Since(w.sender.lastCue)) > s.sinceTurn+w.late()
 	if missed && s.Node != w.Self {

@@ -131,3 +131,21 @@ func TestASilentQueryNodeDoesNotHoldUpWhatOthersSee(t *testing.T) {
 		}
 	})
 }
+
+// Each new pair costs a TLS handshake, and nodes that are slow for want of CPU would get slower.
+func TestACrowdWhoseCallsAreAllSlowDoesNotConnectEveryPair(t *testing.T) {
+	play(t, func(s *stage) {
+		s.crowd()
+		time.Sleep(5 * time.Second)
+		pairs := map[[2]string]bool{}
+		slow := s.Obstruct(Crawl, func(hop Hop) bool {
+			if hop.Op == "call" {
+				pairs[[2]string{hop.Caller, hop.Callee}] = true
+			}
+			return hop.Op == "call" && !hop.Reply
+		})
+		time.Sleep(20 * time.Second)
+		slow.Lift()
+		require.Less(s.t, len(pairs), 20**crowdSize)
+	})
+}
