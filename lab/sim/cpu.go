@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -89,13 +90,17 @@ type cpu struct {
 	mu   sync.Mutex
 	free []time.Time // when each core has done all that is queued for it
 	used time.Duration
+	// plenty, once it is set, makes all work free.
+	plenty *atomic.Bool
 }
 
-func newCPU(cores int) *cpu { return &cpu{free: make([]time.Time, max(cores, 1))} }
+func newCPU(cores int, plenty *atomic.Bool) *cpu {
+	return &cpu{free: make([]time.Time, max(cores, 1)), plenty: plenty}
+}
 
 // enqueue queues one slice of work, and returns how long it is until that is done.
 func (c *cpu) enqueue(work time.Duration) time.Duration {
-	if work == 0 {
+	if work == 0 || c.plenty.Load() {
 		return 0
 	}
 	c.mu.Lock()

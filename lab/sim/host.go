@@ -57,7 +57,7 @@ type Host struct {
 // Start starts a host, and does not wait for it.
 func (w *World) Start(spec Spec) *Host {
 	w.mu.Lock()
-	h := &Host{Spec: spec, Name: fmt.Sprint("n", len(w.hosts)), world: w, cpu: newCPU(spec.Cores), called: map[*Host]bool{}}
+	h := &Host{Spec: spec, Name: fmt.Sprint("n", len(w.hosts)), world: w, cpu: newCPU(spec.Cores, &w.plentyOfCores), called: map[*Host]bool{}}
 	h.random = w.chance(h.Name)
 	h.life, h.die = context.WithCancel(w.life)
 	w.hosts = append(w.hosts, h)

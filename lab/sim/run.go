@@ -77,6 +77,7 @@ func Run(seed uint64, trace io.Writer) Outcome {
 
 	r.note("the storm is over")
 	r.Model.SetProfile(faults.S3)
+	r.plentyOfCores.Store(true)
 	r.staff(c)
 	r.Client.Incident(r.recover())
 	r.Client.Incident(r.audit())
@@ -105,7 +106,7 @@ func (r *run) settle(c *rand.Rand) {
 }
 
 // FirstScarceSeed is the first of the seeds in which work takes time, on one or two cores.
-// One in four of them has zones.
+// Like every fault, that ends with the storm. One in four of them has zones.
 const FirstScarceSeed = 2_000_000
 
 // scarceCosts draws costs under which a seed's few requests queue for seconds.

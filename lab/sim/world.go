@@ -45,7 +45,8 @@ type World struct {
 	end   context.CancelFunc
 	trace io.Writer // may be nil
 
-	damaged atomic.Bool
+	damaged       atomic.Bool
+	plentyOfCores atomic.Bool
 
 	mu        sync.Mutex
 	hosts     []*Host
