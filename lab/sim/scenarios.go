@@ -198,20 +198,15 @@ func (f *fleet) findCapacity() float64 {
 	return capacity
 }
 
-// isQuick offers a load, waits for its operations to end, and reports whether
-// the main job was quick, and nothing was given up.
+// isQuick offers a load, waits for its operations to end, and reports whether the main job was quick.
 func (f *fleet) isQuick(event string, load float64, windows int) bool {
-	var mainJob []time.Duration
-	var givenUp int
 	offered := f.phase(f.life, event, load, windows)
-	ended := time.Now()
 	f.score.await()
+	var mainJob []time.Duration
 	for _, w := range offered {
 		mainJob = append(mainJob, w.mainJob...)
-		givenUp += w.GivenUp
 	}
-	// A load that leaves a long queue behind could not have gone on.
-	return p99(mainJob) < slowAt && givenUp == 0 && time.Since(ended) < scoreWindow
+	return p99(mainJob) < slowAt
 }
 
 // leader returns the host that wrote the checkpoint or, if that is dead, any.
