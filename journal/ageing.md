@@ -83,3 +83,32 @@ mean time of the longer queries. It is one run of each, on a shared machine. The
 - The real run's cache held an hour of pages of blocks that had since been merged. Later versions forget those, so the gap in GETs may be smaller for them.
 
 The aged run's highest memory, 4.98 GB, was in its first seconds, just after its last merge. The real run's highest was 4.78.
+
+## Making it lighter and quicker
+
+At scale 0.1, `--age 60m` took 23 minutes and 90 GB, of which the stand-in held 57.
+
+**Time.** I profiled a rush of 9094751 at scale 0.01 on four cores. The cores were never idle. In its first 35 s, the processes used:
+
+| | Core-seconds | Mostly on |
+|---|---|---|
+| Query nodes | 57 | flushes, and then merges |
+| Ingesters | 49 | decoding and encoding rows |
+| Generator | 17 | |
+| Stand-in | 7 | |
+
+So four fifths is the work that Pail does for any row, and a generator that cost nothing would save an eighth. Thirty minutes of past took 157 s of rush and 117 s of settling.
+At that rate, 70 minutes at scale 0.1 need over 7 minutes of 32 full cores before the settling. I left the rush as it is.
+
+What can be saved is doing it again. A list of scenarios shares one cluster, and `--saved-store` keeps a store for later runs. Its rows stay at the times at which they were written, and there were three ways to meet them:
+
+| Way | |
+|---|---|
+| Fill the gap up to the present | That is what `--history` does. After an hour it costs as much as ageing |
+| Let the fleet run in the past | The nodes choose what to cache and merge by their clocks, so it would be another store |
+| Set every process's clock back | Chosen. The promise checker already builds Pail with a clock that can be set. It needs the source, not a binary |
+
+A run from a saved store still settles for 90 s, since the nodes' caches are empty. I have not compared its figures with those of a freshly aged one.
+
+**Memory.** The stand-in could already keep everything in files, but then each PUT writes one, and a busy disk would show in the main job's p99. Now it keeps the newest objects in memory, and
+one goroutine moves the oldest to files. Segments die young, so in the measured load only blocks should reach the disk. In the run above, with 0.8 GB allowed, its peak up to the last seconds of the rush was 1.4 GB.
