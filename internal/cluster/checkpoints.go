@@ -51,8 +51,8 @@ func (c *Cluster) approveAsLeader(base, candidate *catalog.Checkpoint) bool {
 	return true
 }
 
-// stepIn tries to write the checkpoint that the leader has not. Only if that succeeds, with the leader idle all
-// along, does this node take over. So a store that is slow or broken for everybody does not pass the lead around.
+// stepIn tries to write the checkpoints that the leader has not. Only if two in a row succeed, with the leader idle
+// all along, does this node take over. So a store that is slow or broken for everybody does not pass the lead around.
 func (c *Cluster) stepIn(ctx context.Context, w *compact.Checkpointer) error {
 	defer c.standing.waitAgain()
 	stale, err := c.Catalog.Refresh(ctx)
@@ -60,12 +60,18 @@ func (c *Cluster) stepIn(ctx context.Context, w *compact.Checkpointer) error {
 	if err != nil || !c.mayStepIn(was) {
 		return err
 	}
-	won, err := w.Step(ctx, func(base, _ *catalog.Checkpoint) bool { return base.Generation == stale.Generation })
-	roster := c.Catalog.Roster()
-	if !won || roster.Term != was.Term {
-		return err
+	for own := range uint64(2) {
+		round.Sleep(ctx, time.Duration(own)*compact.CheckpointInterval)
+		won, err := w.Step(ctx, func(base, _ *catalog.Checkpoint) bool { return base.Generation == stale.Generation+own })
+		if !won {
+			return err
+		}
 	}
-	c.lead(c.succeeding(roster, roster.Term), "it has written the checkpoint that the leader could not")
+	roster := c.Catalog.Roster()
+	if roster.Term != was.Term {
+		return nil
+	}
+	c.lead(c.succeeding(roster, roster.Term), "it has written the checkpoints that the leader could not")
 
 	// The old leader passes the news on to all that follow it.
 	in := c.heartbeat()

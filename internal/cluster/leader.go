@@ -22,7 +22,7 @@ import (
 //     That needs no request to the bucket. See arrange.
 //  2. The leader is dead, and the checkpoint has stood still, so this node is not merely cut off. It
 //     then wins the stored roster by If-Match. That is also how a new store gets its first leader. See keepRoster.
-//  3. It is a standby, and has written the checkpoint that a living leader failed to. See WriteCheckpoints.
+//  3. It is a standby, and has written the checkpoints that a living leader failed to. See WriteCheckpoints.
 
 const (
 	// takeOverAfter is how long the checkpoint may stand still before the first standby steps in. The second waits twice that, and so on.

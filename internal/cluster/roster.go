@@ -68,15 +68,15 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 	if err := k.reread(ctx); err != nil {
 		return err
 	}
+	if k.outnumbersStored() {
+		round.Sleep(ctx, lateAfter) // those that have turned to the rival are late by then
+	}
 	own := k.Catalog.Roster()
-	if own.Leader == k.Self.Node && k.stored.After(own.RosterVersion) {
-		if k.draining.Load() || !k.followers.outnumber(k.stored.Roster, k.Self.Node) {
-			k.Catalog.Adopt(k.stored.Roster)
-			return nil
-		}
+	if k.outnumbersStored() {
 		own = k.succeeding(own, k.stored.Term)
 		k.lead(own, "its rival has fewer followers")
 	}
+	k.Catalog.Adopt(k.stored.Roster)
 	if !own.After(k.stored.RosterVersion) {
 		return nil
 	}
@@ -84,6 +84,13 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 	k.stored, err = k.Catalog.ReplaceRoster(ctx, k.stored, own)
 	round.Sleep(ctx, revisionGap(own))
 	return err
+}
+
+// outnumbersStored reports whether the stored roster would depose this node, though more follow this one.
+func (k *rosterKeeper) outnumbersStored() bool {
+	own := k.Catalog.Roster()
+	deposed := own.Leader == k.Self.Node && k.stored.After(own.RosterVersion)
+	return deposed && !k.draining.Load() && k.followers.outnumber(k.stored.Roster, k.Self.Node)
 }
 
 func (k *rosterKeeper) searchIsDue() bool {
@@ -121,8 +128,8 @@ func (k *rosterKeeper) stagger() time.Duration {
 	}
 	spread := revisionGap(roster) << min(k.failures, 5)
 	wait := time.Duration(k.Random() % uint64(spread))
-	if k.Self.Query {
-		wait += spread
+	if !k.Self.Ingest {
+		wait += spread + 2*health.SuspectAfter
 	}
 	return wait
 }

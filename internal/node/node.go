@@ -169,6 +169,9 @@ func (n *Node) Ready() bool {
 	return n.ready.Load()
 }
 
+// Roster returns the members and owners as this node knows them.
+func (n *Node) Roster() *catalog.Roster { return n.catalog.Roster() }
+
 // Drain commits the writes in flight, hands on what only this node has, and closes the node's lanes. Reads go on until Kill.
 func (n *Node) Drain(ctx context.Context) (err error) {
 	var leaving sync.WaitGroup

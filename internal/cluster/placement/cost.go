@@ -12,8 +12,8 @@ import (
 const (
 	cpuPart    = 1
 	memoryPart = 0.4
-	loadPart   = 0.2
-	widthPart  = 0.05
+	loadPart   = 0.1
+	widthPart  = 0.03
 )
 
 // Below these, for each node, a cost is too small to be worth a move or a split.

@@ -13,38 +13,47 @@ const loadsAtOnce = int(signal.Kinds)
 
 // nameHolders sets which nodes serve and load each shard.
 //
-// A shard that nobody serves must come from the bucket, so only one node loads it.
-// The other owner is named when that one serves, and copies it.
+// A shard that nobody serves must come from the bucket, so only one node loads it. The other
+// owner is named when that one serves, and when it has no such shard to load itself.
 func (p *decision) nameHolders() {
-	for _, n := range p.nodes {
-		n.loading = 0
-	}
-	var unserved []*placed
+	var served, unserved []*placed
 	for _, s := range p.shards {
-		serving := p.servers(s)
-		if len(serving) == 0 {
+		if len(p.servers(s)) > 0 {
+			served = append(served, s)
+		} else {
 			unserved = append(unserved, s)
-			continue
 		}
+	}
+	busy := p.nameLoaders(heaviestFirst(unserved))
+	for _, s := range served {
+		serving := p.servers(s)
+		s.Loading = slices.DeleteFunc(slices.Clone(s.Owners), func(id commit.NodeID) bool {
+			return !p.stays(id) || slices.Contains(serving, id) || busy[id] && s.Rank(id) < 0
+		})
 		s.Serving = serving
-		s.Loading = slices.DeleteFunc(slices.Clone(s.Owners), func(id commit.NodeID) bool { return !p.stays(id) || slices.Contains(serving, id) })
 	}
-	loaders := make([]*node, len(unserved))
-	unserved = heaviestFirst(unserved)
+}
+
+// nameLoaders gives each shard that nobody serves one node to load it, and returns those that are busy with that.
+func (p *decision) nameLoaders(unserved []*placed) (busy map[commit.NodeID]bool) {
+	begun := make([]*node, len(unserved))
 	for i, s := range unserved {
-		loaders[i] = p.lastLoader(s)
-		if loaders[i] != nil {
-			loaders[i].loading++
+		begun[i] = p.lastLoader(s)
+		if begun[i] != nil {
+			begun[i].cold[s.kind]++
 		}
 	}
+	busy = map[commit.NodeID]bool{}
 	for i, s := range unserved {
-		loader := p.chooseLoader(s, loaders[i])
+		loader := p.chooseLoader(s, begun[i])
 		s.Serving = slices.DeleteFunc(slices.Clone(s.Serving), func(id commit.NodeID) bool { return !p.serves(id, s) || !p.byID[id].needed })
 		s.Loading = nil
 		if loader != nil {
 			s.Loading = []commit.NodeID{loader.id()}
+			busy[loader.id()] = busy[loader.id()] || !s.stuck
 		}
 	}
+	return busy
 }
 
 // stays reports whether a node is running, and is not leaving.
@@ -81,38 +90,45 @@ func (p *decision) lastLoader(s *placed) *node {
 // chooseLoader returns the one node that should load a shard, or nil if none should yet. A node that
 // has begun goes on, unless it has so much else to load that an owner would be done sooner.
 func (p *decision) chooseLoader(s *placed, begun *node) *node {
-	var owner *node
-	for i, id := range s.Owners {
-		// One that is joining waits a moment for the first owner's replacement, or it would load both their shares.
-		if n := p.byID[id]; owner == nil && n != nil && (n.State == Present || n.State == Joining && i == 0) {
-			owner = n
+	var owners []*node
+	for _, id := range s.Owners {
+		if n := p.byID[id]; n != nil && n.available() {
+			owners = append(owners, n)
 		}
 	}
-	if begun != nil {
-		if owner == nil || begun.loading <= owner.loading+loadsAtOnce {
-			return begun
-		}
-		begun.loading--
+	if len(owners) < len(s.Owners) && len(owners) > 0 && owners[0].State == Joining {
+		return begun // the other's replacement is probably about to come, and to share the work
 	}
-	loader := owner
-	if loader == nil && !slices.ContainsFunc(s.Owners, func(id commit.NodeID) bool { return p.stays(id) && p.byID[id].State == Joining }) {
-		loader = p.leastLoading()
+	loader := idlest(owners, s.kind)
+	switch {
+	case begun != nil && (loader == nil || begun.colds() <= loader.colds()+loadsAtOnce):
+		return begun
+	case begun != nil:
+		begun.cold[s.kind]--
+	case loader == nil:
+		loader = idlest(slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State != Present }), s.kind)
 	}
 	if loader != nil {
-		loader.loading++
-		if loader != owner {
-			loader.burden += s.weight(0)
-		}
+		loader.cold[s.kind]++
 	}
 	return loader
 }
 
-// leastLoading returns the node that can best take a shard that is not its own, or nil.
-func (p *decision) leastLoading() (best *node) {
-	for _, n := range p.holders {
-		if n.State == Present && (best == nil || cmp.Or(cmp.Compare(n.loading, best.loading), cmp.Compare(n.burden, best.burden)) < 0) {
-			best = n
-		}
+// idlest returns the node that has least to load of a signal, and then of all, or nil.
+func idlest(nodes []*node, kind signal.Kind) *node {
+	if len(nodes) == 0 {
+		return nil
 	}
-	return best
+	return slices.MinFunc(nodes, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.cold[kind], b.cold[kind]), cmp.Compare(a.colds(), b.colds()), cmp.Compare(a.burden, b.burden))
+	})
+}
+
+func (n *node) available() bool { return n.State == Present || n.State == Joining }
+
+func (n *node) colds() (all int) {
+	for _, count := range n.cold {
+		all += count
+	}
+	return all
 }

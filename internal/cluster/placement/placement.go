@@ -37,7 +37,7 @@ type State uint8
 const (
 	// Present nodes report on time.
 	Present State = iota
-	// Joining nodes have only just come, and others may be about to. They get only what is theirs, or nobody's.
+	// Joining nodes have only just come, and others may be about to. Nothing is moved to them yet.
 	Joining
 	// Late nodes have missed a report, but are not known to be dead. They keep what they have, and get nothing more.
 	Late
@@ -101,6 +101,8 @@ type node struct {
 	owns    []*placed
 	burden  float64
 	loading int  // replicas that it has been told to load, and does not serve yet
+	// cold counts, for each signal, the shards that it loads and nobody serves.
+	cold [signal.Kinds]int
 	needed  bool // it is leaving, but has the last replica of some shard
 }
 

@@ -13,7 +13,7 @@ const (
 	// A shard is split when it has hotShare times a node's share of its signal's bytes,
 	// or when one replica costs costlyShare of a node's mean burden, until there are maxShardsPerNode.
 	hotShare         = 1.2
-	costlyShare      = 0.6
+	costlyShare      = 0.4
 	maxShardsPerNode = 4
 )
 
@@ -34,7 +34,7 @@ func Split(f Facts) {
 	cp := f.Checkpoint
 	for _, s := range p.shards {
 		excess := float64(s.measured.Load) / max(hotShare*load[s.kind]/float64(nodes), slightLoad)
-		if p.Steady && s.measured.CPU > slightCPU {
+		if p.Steady && (s.measured.CPU+s.measured.ChoreCPU > slightCPU || s.measured.Memory > slightMemory) {
 			excess = max(excess, s.weight(0)/(costlyShare*burden/float64(nodes)))
 		}
 		quantiles := s.measured.Quantiles
