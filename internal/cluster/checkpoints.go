@@ -83,22 +83,23 @@ func (c *Cluster) stepIn(ctx context.Context, w *compact.Checkpointer) error {
 	return nil
 }
 
-// readCheckpoints keeps this node's checkpoint recent, until ctx ends. Query nodes need each one. The others need
-// little but the shards' bounds, which the roster tells them of, so all together they read at a bounded rate.
+// readCheckpoints keeps this node's checkpoint recent, until ctx ends. A query node reads each one as soon as it hears
+// of it. The others need little but the shards' bounds, which the roster tells them of, so all together they read at a bounded rate.
 func (c *Cluster) readCheckpoints(ctx context.Context) {
-	var split *catalog.Roster // the last that made this node read
+	var sought uint64 // the last generation whose news made this node read
 	for read := time.Now(); ctx.Err() == nil; {
 		changed := c.Catalog.Changed()
+		signs := c.standing.signs.Next()
 		roster := c.Catalog.Roster()
+		cp := c.Catalog.Current()
+		newest := c.standing.newest()
+		wanted := newest > max(cp.Generation, sought) && (c.Self.Query || hasMoreShards(roster, cp))
 		wait := c.checkpointGap(roster) - time.Since(read)
-		if roster != split && hasMoreShards(roster, c.Catalog.Current()) {
-			split = roster
-			wait = 0
-		}
-		if wait > 0 {
-			round.Wait(ctx, changed, wait)
+		if wait > 0 && !wanted {
+			waitForEither(ctx, changed, signs, wait)
 			continue
 		}
+		sought = newest
 		if roster.Leader != c.Self.Node {
 			_, _ = c.Catalog.Refresh(ctx) // a failure shows wherever the catalog is needed
 		}
@@ -106,9 +107,10 @@ func (c *Cluster) readCheckpoints(ctx context.Context) {
 	}
 }
 
+// checkpointGap returns the longest time that this node goes without reading the checkpoint.
 func (c *Cluster) checkpointGap(roster *catalog.Roster) time.Duration {
 	if c.Self.Query {
-		return compact.CheckpointInterval
+		return compact.CheckpointInterval + heartbeatEvery/2
 	}
 	if _, standby := c.standbysAhead(roster); standby {
 		return 3 * compact.CheckpointInterval

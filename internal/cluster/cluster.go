@@ -73,6 +73,7 @@ type Cluster struct {
 	standing  standing
 	encoded   encodedRoster
 	stranded  stranded
+	proposed  round.Broadcast
 	rivalSeen atomic.Bool // another has written a checkpoint while this node leads
 
 	announced announcements

@@ -76,10 +76,11 @@ func (c *Cluster) follow(ctx context.Context) {
 	}
 }
 
-// beatWhileActing sends one heartbeat, and gives it up if another node should get it instead.
+// beatWhileActing sends one heartbeat, and gives it up if another node should get it instead, or there is news.
 func (c *Cluster) beatWhileActing(ctx context.Context, to commit.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, lateAfter+health.DeadAfter)
 	defer cancel()
+	news := c.proposed.Next()
 	in := c.heartbeat()
 	in.HoldNanoseconds = int64(c.hold())
 	done := make(chan error, 1)
@@ -100,6 +101,10 @@ func (c *Cluster) beatWhileActing(ctx context.Context, to commit.Writer) error {
 		select {
 		case err := <-done:
 			return err
+		case <-news:
+			cancel()
+			<-done
+			return nil
 		case <-late.C:
 			c.Health.Check(to)
 		case <-judged:
@@ -107,6 +112,9 @@ func (c *Cluster) beatWhileActing(ctx context.Context, to commit.Writer) error {
 		}
 	}
 }
+
+// Proposed sends a heartbeat at once, so that the next checkpoint judges what this node has just proposed.
+func (c *Cluster) Proposed() { c.proposed.Notify() }
 
 // hold returns how long the leader may keep a heartbeat. A node that is loading will soon have news.
 func (c *Cluster) hold() time.Duration {
@@ -165,8 +173,9 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 	in := &calls.Heartbeat{
 		Node: nodeMessage(c.Self.Writer), Zone: c.Self.Zone, Ingest: c.Self.Ingest, Query: c.Self.Query,
 		Term: version.Term, Leader: uint64(version.Leader), Change: version.Change,
-		Leaving: c.draining.Load(),
-		Lanes:   c.positions(),
+		Generation: c.standing.newest(),
+		Leaving:    c.draining.Load(),
+		Lanes:      c.positions(),
 	}
 	if c.Shards != nil {
 		for _, r := range c.Shards.Reports() {
@@ -205,7 +214,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 			out.Roster = c.encoded.of(roster)
 			break
 		}
-		if time.Until(until) <= 0 {
+		if time.Until(until) <= 0 || in.Query && c.Catalog.Current().Generation > in.Generation {
 			break
 		}
 		if !round.Wait(ctx, changed, time.Until(until)) {

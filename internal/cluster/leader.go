@@ -134,7 +134,7 @@ func (c *Cluster) lead(roster *catalog.Roster, why string) {
 func (c *Cluster) facts(roster *catalog.Roster, cp *catalog.Checkpoint) placement.Facts {
 	return placement.Facts{
 		Roster: roster, Checkpoint: cp, Nodes: c.followers.running(roster, c.Health),
-		Now: time.Now(), Steady: c.standing.steadyFor() > steadyAfter,
+		Now: time.Now(), Phase: c.standing.phase(),
 	}
 }
 
@@ -155,7 +155,7 @@ func (c *Cluster) revise(roster *catalog.Roster) bool {
 	}
 	for kind, shards := range next.Shards {
 		if !slices.EqualFunc(shards, roster.Shards[kind], catalog.Replicas.Equal) {
-			c.standing.unsettle()
+			c.standing.unsettle(roster, next)
 		}
 	}
 	return c.Catalog.Adopt(next)

@@ -194,6 +194,9 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 				others = append(others, m.Writer)
 			}
 		}
+		if len(named) == 0 && c.Self.Query && c.draining.Load() && !tried(c.Self.Node) {
+			return []commit.Writer{c.Self.Writer} // it still has what it had
+		}
 		if len(named) > 0 {
 			return named
 		}

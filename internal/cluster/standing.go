@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/cluster/placement"
+	"pail/internal/store/catalog"
 )
 
 // standing is what a node has seen of the leader's work.
@@ -17,8 +19,9 @@ type standing struct {
 	// reply is when the leader last answered a heartbeat, and told the generation that it then knew.
 	reply time.Time
 	told  uint64
-	// shifted is when this node, as the leader, last changed which nodes hold a shard.
+	// shifted is when this node, as the leader, last changed which nodes hold a shard, and since is the phase that that began.
 	shifted time.Time
+	since   placement.Phase
 	signs   round.Broadcast
 }
 
@@ -58,6 +61,13 @@ func (s *standing) move() {
 	s.signs.Notify()
 }
 
+// newest returns the highest generation that this node has heard of.
+func (s *standing) newest() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.generation
+}
+
 func (s *standing) stillFor() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -94,14 +104,20 @@ func (s *standing) inTouch(generation uint64) bool {
 	return time.Since(s.reply) < 2*lateAfter && generation <= s.told+2
 }
 
-func (s *standing) unsettle() {
+// unsettle notes that this node, as the leader, has changed which nodes hold some shard.
+func (s *standing) unsettle(before, after *catalog.Roster) {
+	phase := s.phase().After(before, after)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.shifted = time.Now()
+	s.since = phase
 }
 
-func (s *standing) steadyFor() time.Duration {
+func (s *standing) phase() placement.Phase {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(s.shifted)
+	if time.Since(s.shifted) > steadyAfter {
+		return placement.Steady
+	}
+	return s.since
 }

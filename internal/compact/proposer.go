@@ -24,6 +24,9 @@ const longWait = 3 * time.Minute
 // Proposer writes blocks and proposes them on this node's compaction lane.
 // It is safe for concurrent use, and a slow proposal holds up no other.
 type Proposer struct {
+	// Proposed, which may be nil, is called after each proposal.
+	Proposed func()
+
 	lanes   *commit.Lanes
 	client  *bucket.Client
 	catalog *catalog.Catalog
@@ -72,6 +75,9 @@ func (p *Proposer) Propose(ctx context.Context, kind signal.Kind, build func(sig
 	defer cancel()
 	if _, err := claim.Commit(ctx, proposal.Encode(), nil); err != nil {
 		return fmt.Errorf("propose blocks of %s %s: %w", kind, proposal.Keys, err)
+	}
+	if p.Proposed != nil {
+		p.Proposed()
 	}
 	return nil
 }

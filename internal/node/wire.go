@@ -102,6 +102,7 @@ func (n *Node) wireShards() {
 	n.run(n.life, n.roles.Shards.Run)
 
 	proposer := compact.NewProposer(n.lanes, n.client, n.catalog, signals, cache)
+	proposer.Proposed = n.cluster.Proposed
 	flusher := &compact.Flusher{
 		Catalog: n.catalog, Proposer: proposer, Tails: n.roles.Shards, Rank: n.cluster.Rank,
 		Interval: cfg.CompactInterval, MaxBytes: cfg.flushBytes(), Random: cfg.Random, Log: cfg.Log,

@@ -311,7 +311,7 @@ func TestARollingRestartMovesNothingAndDelaysNoRead(t *testing.T) {
 				}
 			}
 		}
-		require.Empty(s.t, s.roster().Absent)
+		require.Empty(s.t, door.Node().Roster().Absent)
 	})
 }
 

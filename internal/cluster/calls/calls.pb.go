@@ -1078,7 +1078,9 @@ type Heartbeat struct {
 	// The copies of segments that no record will name, as a list of segment.ID.
 	Losers []byte `protobuf:"bytes,12,opt,name=losers,proto3" json:"losers,omitempty"`
 	// A roster for the receiver, from the node that has replaced it as the leader.
-	Roster        []byte `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
+	Roster []byte `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
+	// Of the newest checkpoint that the sender has heard of. A query node is answered as soon as there is a newer.
+	Generation    uint64 `protobuf:"varint,14,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1202,6 +1204,13 @@ func (x *Heartbeat) GetRoster() []byte {
 		return x.Roster
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Replica is a shard.Report.
@@ -1888,7 +1897,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05Fetch\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12%\n" +
-	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"\xf3\x02\n" +
+	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"\x93\x03\n" +
 	"\tHeartbeat\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.pail.calls.NodeR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
@@ -1903,7 +1912,10 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	" \x01(\fR\x05lanes\x12/\n" +
 	"\breplicas\x18\v \x03(\v2\x13.pail.calls.ReplicaR\breplicas\x12\x16\n" +
 	"\x06losers\x18\f \x01(\fR\x06losers\x12\x16\n" +
-	"\x06roster\x18\r \x01(\fR\x06roster\"\xd5\x01\n" +
+	"\x06roster\x18\r \x01(\fR\x06roster\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x0e \x01(\x04R\n" +
+	"generation\"\xd5\x01\n" +
 	"\aReplica\x12%\n" +
 	"\x04keys\x18\x01 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x10\n" +

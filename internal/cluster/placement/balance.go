@@ -2,15 +2,18 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"pail/internal/signal"
 	"pail/internal/store/commit"
 )
 
+// loadsAtOnce is how many replicas a node may be loading before no more are moved to it.
+const loadsAtOnce = int(signal.Kinds)
+
 // tolerance is by how much a node's burden may differ from the mean before shards
 // move. It is twice that while the costs are not steady, and so less certain.
-const tolerance = 0.15
+const tolerance = 0.125
 
 // charge adds a shard to the burdens of its owners, or takes it off them with a sign of -1.
 func (p *decision) charge(s *placed, sign float64) {
@@ -20,6 +23,7 @@ func (p *decision) charge(s *placed, sign float64) {
 			continue
 		}
 		n.burden += sign * s.weight(rank)
+		n.bySignal[s.kind] += sign * s.weight(rank)
 		if sign > 0 {
 			n.owns = append(n.owns, s)
 		} else {
@@ -48,7 +52,7 @@ func (p *decision) staff() {
 				return cmp.Or(
 					falseFirst(p.sharesZone(a, s.Owners), p.sharesZone(b, s.Owners)),
 					falseFirst(s.Rank(a.id()) < 0, s.Rank(b.id()) < 0),
-					cmp.Compare(a.burden, b.burden),
+					cmp.Compare(a.strain(s.kind), b.strain(s.kind)),
 				)
 			})
 			p.setOwners(s, append(slices.Clone(s.Owners), best.id()))
@@ -71,10 +75,14 @@ func (p *decision) settled(s *placed) bool {
 	return !slices.ContainsFunc(s.Owners, func(id commit.NodeID) bool { return !p.serves(id, s) })
 }
 
-// receivers returns the nodes that may be given another replica, the least burdened first.
-func (p *decision) receivers() []*node {
+// strain is a node's burden as it bears on one signal, which counts twice. The signals have their
+// peaks at different times and differ much in what they take to load, so each is best spread evenly too.
+func (n *node) strain(kind signal.Kind) float64 { return n.burden + n.bySignal[kind] }
+
+// receivers returns the nodes that may be given another replica of a signal, the least strained first.
+func (p *decision) receivers(kind signal.Kind) []*node {
 	able := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State != Present || n.loading >= loadsAtOnce })
-	slices.SortStableFunc(able, func(a, b *node) int { return cmp.Compare(a.burden, b.burden) })
+	slices.SortStableFunc(able, func(a, b *node) int { return cmp.Compare(a.strain(kind), b.strain(kind)) })
 	return able
 }
 
@@ -87,7 +95,7 @@ func (p *decision) separateZones() {
 		if len(s.Owners) < replicas || !p.sharesZone(p.byID[s.Owners[1]], s.Owners[:1]) || !p.settled(s) {
 			continue
 		}
-		receivers := p.receivers()
+		receivers := p.receivers(s.kind)
 		if i := slices.IndexFunc(receivers, func(n *node) bool { return !p.sharesZone(n, s.Owners) }); i >= 0 {
 			p.apply(move{shard: s, rank: 1, to: receivers[i]})
 		}
@@ -99,8 +107,7 @@ type move struct {
 	shard *placed
 	rank  int
 	to    *node
-	// gain is by how much it lowers the sum of the squares of the burdens.
-	gain float64
+	gain  float64
 }
 
 func (p *decision) apply(m move) {
@@ -114,44 +121,58 @@ func (p *decision) apply(m move) {
 	p.setOwners(m.shard, owners)
 }
 
-// rebalance lightens the most burdened node that can be lightened, again and again. It ends,
-// since each move lowers the sum of the squares of the burdens by a good part of itself.
+// rebalance lightens the most burdened node that can be lightened, again and again. It ends, since
+// each move clearly lowers the sum of the squares of the burdens and of their parts for each signal.
 func (p *decision) rebalance() {
-	var total float64
-	for _, n := range p.holders {
-		total += n.burden
-	}
-	b := balance{decision: p, mean: total / float64(len(p.holders)), slack: tolerance}
-	b.trifle = total / float64(replicas*len(p.shards)) / 4
-	if !p.Steady {
-		b.slack *= 2
-	}
+	b := newBalance(p)
 	givers := slices.Clone(p.holders)
-	receivers := p.receivers()
 	for len(givers) > 0 {
 		from := slices.MaxFunc(givers, func(a, b *node) int { return cmp.Compare(a.burden, b.burden) })
-		best := b.bestMove(from, receivers)
+		best := b.bestMove(from)
 		if best.shard == nil {
 			givers = slices.DeleteFunc(givers, func(n *node) bool { return n == from })
 			continue
 		}
 		p.apply(best)
-		receivers = p.receivers()
+		b.rankReceivers()
 	}
 }
 
 type balance struct {
 	*decision
-	mean, slack float64
+	mean  [signal.Kinds]float64 // of the strains
+	slack float64
 	// trifle is a weight that is not worth moving.
 	trifle float64
+	ranked [signal.Kinds][]*node
+}
+
+func newBalance(p *decision) *balance {
+	b := &balance{decision: p, slack: tolerance}
+	if p.Phase != Steady {
+		b.slack *= 2
+	}
+	for _, n := range p.holders {
+		b.trifle += n.burden / float64(replicas*len(p.shards)) / 4
+		for kind := range signal.Kinds {
+			b.mean[kind] += n.strain(kind) / float64(len(p.holders))
+		}
+	}
+	b.rankReceivers()
+	return b
+}
+
+func (b *balance) rankReceivers() {
+	for kind := range signal.Kinds {
+		b.ranked[kind] = b.receivers(kind)
+	}
 }
 
 // bestMove returns the move that best lightens a node, or the zero move.
 // Handing the chores to the other owner loads nothing, so it counts double.
-func (b balance) bestMove(from *node, receivers []*node) (best move) {
+func (b *balance) bestMove(from *node) (best move) {
 	consider := func(m move, weight, bonus float64) {
-		m.gain = bonus * b.gain(from, m.to, weight)
+		m.gain = bonus * b.gain(from, m.to, m.shard.kind, weight)
 		if m.gain > best.gain {
 			best = m
 		}
@@ -165,6 +186,7 @@ func (b balance) bestMove(from *node, receivers []*node) (best move) {
 		if rank == 0 {
 			consider(move{shard: s, to: other}, s.chores, 2)
 		}
+		receivers := b.ranked[s.kind]
 		i := slices.IndexFunc(receivers, func(n *node) bool {
 			return n != other && n != from && (n.Zone != other.Zone || from.Zone == other.Zone)
 		})
@@ -177,11 +199,15 @@ func (b balance) bestMove(from *node, receivers []*node) (best move) {
 
 // gain returns what moving a weight is worth. That is nothing unless one of the two nodes is out of bounds, and
 // the gap between them clearly narrows: a move that only turned it round would be undone by the next noise.
-func (b balance) gain(from, to *node, weight float64) float64 {
-	gap := from.burden - to.burden
-	outOfBounds := from.burden > b.mean*(1+b.slack) || to.burden < b.mean*(1-b.slack)
-	if !outOfBounds || weight < b.trifle || gap-weight < b.mean*b.slack {
+func (b *balance) gain(from, to *node, kind signal.Kind, weight float64) float64 {
+	mean := b.mean[kind]
+	outOfBounds := from.strain(kind) > mean*(1+b.slack) || to.strain(kind) < mean*(1-b.slack)
+	if b.Phase == Recovering {
+		outOfBounds = to.strain(kind) < mean/2 // it is a new node, and no replacement
+	}
+	margin := from.strain(kind) - to.strain(kind) - 2*weight
+	if !outOfBounds || weight < b.trifle || margin < mean*b.slack {
 		return 0
 	}
-	return gap*gap - math.Pow(gap-2*weight, 2)
+	return weight * margin
 }

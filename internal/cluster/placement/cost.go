@@ -11,7 +11,7 @@ import (
 // that CPU and memory show only over a minute, and the width is all there is to go by while nothing is written.
 const (
 	cpuPart    = 1
-	memoryPart = 0.4
+	memoryPart = 0.5
 	loadPart   = 0.1
 	widthPart  = 0.03
 )

@@ -8,9 +8,6 @@ import (
 	"pail/internal/store/commit"
 )
 
-// loadsAtOnce is how many replicas a node is given to load in one go, when there is a choice.
-const loadsAtOnce = int(signal.Kinds)
-
 // nameHolders sets which nodes serve and load each shard.
 //
 // A shard that nobody serves must come from the bucket, so only one node loads it. The other
@@ -40,16 +37,20 @@ func (p *decision) nameLoaders(unserved []*placed) (busy map[commit.NodeID]bool)
 	for i, s := range unserved {
 		begun[i] = p.lastLoader(s)
 		if begun[i] != nil {
-			begun[i].cold[s.kind]++
+			begun[i].addCold(s, 1)
 		}
 	}
 	busy = map[commit.NodeID]bool{}
 	for i, s := range unserved {
 		loader := p.chooseLoader(s, begun[i])
+		// An owner that has only fallen behind keeps its replica.
+		loading := slices.DeleteFunc(slices.Clone(s.Owners), func(id commit.NodeID) bool {
+			return !p.stays(id) || s.Rank(id) < 0 || p.byID[id] == begun[i] || p.byID[id] == loader
+		})
 		s.Serving = slices.DeleteFunc(slices.Clone(s.Serving), func(id commit.NodeID) bool { return !p.serves(id, s) || !p.byID[id].needed })
-		s.Loading = nil
+		s.Loading = loading
 		if loader != nil {
-			s.Loading = []commit.NodeID{loader.id()}
+			s.Loading = slices.Insert(loading, 0, loader.id())
 			busy[loader.id()] = busy[loader.id()] || !s.stuck
 		}
 	}
@@ -88,7 +89,7 @@ func (p *decision) lastLoader(s *placed) *node {
 }
 
 // chooseLoader returns the one node that should load a shard, or nil if none should yet. A node that
-// has begun goes on, unless it has so much else to load that an owner would be done sooner.
+// has begun goes on, unless it has a whole node's share more to load than an owner.
 func (p *decision) chooseLoader(s *placed, begun *node) *node {
 	var owners []*node
 	for _, id := range s.Owners {
@@ -96,20 +97,23 @@ func (p *decision) chooseLoader(s *placed, begun *node) *node {
 			owners = append(owners, n)
 		}
 	}
+	if begun != nil && len(s.Loading)+len(s.Serving) > 1 {
+		return begun // it has only fallen behind
+	}
 	if len(owners) < len(s.Owners) && len(owners) > 0 && owners[0].State == Joining {
 		return begun // the other's replacement is probably about to come, and to share the work
 	}
 	loader := idlest(owners, s.kind)
 	switch {
-	case begun != nil && (loader == nil || begun.colds() <= loader.colds()+loadsAtOnce):
+	case begun != nil && (loader == nil || begun.colds <= loader.colds+len(loader.owns)):
 		return begun
 	case begun != nil:
-		begun.cold[s.kind]--
+		begun.addCold(s, -1)
 	case loader == nil:
 		loader = idlest(slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State != Present }), s.kind)
 	}
 	if loader != nil {
-		loader.cold[s.kind]++
+		loader.addCold(s, 1)
 	}
 	return loader
 }
@@ -120,15 +124,13 @@ func idlest(nodes []*node, kind signal.Kind) *node {
 		return nil
 	}
 	return slices.MinFunc(nodes, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.cold[kind], b.cold[kind]), cmp.Compare(a.colds(), b.colds()), cmp.Compare(a.burden, b.burden))
+		return cmp.Or(cmp.Compare(a.cold[kind], b.cold[kind]), cmp.Compare(a.colds, b.colds), cmp.Compare(a.burden, b.burden))
 	})
 }
 
 func (n *node) available() bool { return n.State == Present || n.State == Joining }
 
-func (n *node) colds() (all int) {
-	for _, count := range n.cold {
-		all += count
-	}
-	return all
+func (n *node) addCold(s *placed, sign int) {
+	n.colds += sign
+	n.cold[s.kind] += float64(sign) * s.each
 }

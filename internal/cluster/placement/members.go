@@ -69,15 +69,17 @@ func (p *decision) inherit() {
 		}
 		return known || p.Roster.IsAbsent(n.id()) && !n.Query || n.State == Late || n.State == Leaving
 	})
+	// A place in another zone is taken only when none in the node's own is about to fall vacant.
+	undecided := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.Query && n.State == Late })
 	heirOf := map[commit.NodeID]commit.NodeID{}
-	for _, alike := range []func(a, b catalog.Member) bool{
-		func(a, b catalog.Member) bool { return a.Addr == b.Addr && a.Zone == b.Zone },
-		func(a, b catalog.Member) bool { return a.Zone == b.Zone },
-		func(_, _ catalog.Member) bool { return true },
+	for _, alike := range []func(catalog.Member, *node) bool{
+		func(a catalog.Member, n *node) bool { return a.Addr == n.Addr && a.Zone == n.Zone },
+		func(a catalog.Member, n *node) bool { return a.Zone == n.Zone },
+		func(_ catalog.Member, n *node) bool { return n.State == Present && !undecided },
 	} {
 		heirs = slices.DeleteFunc(heirs, func(n *node) bool {
 			i := slices.IndexFunc(p.absent, func(a catalog.Absence) bool {
-				return a.Query == n.Query && (!a.Query || owners[a.Node]) && alike(a.Member, n.Member)
+				return a.Query == n.Query && (!a.Query || owners[a.Node]) && alike(a.Member, n)
 			})
 			if i >= 0 {
 				heirOf[p.absent[i].Node] = n.id()

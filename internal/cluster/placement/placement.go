@@ -45,6 +45,32 @@ const (
 	Leaving
 )
 
+// Phase says how far the costs that nodes report can be trusted.
+type Phase uint8
+
+// The phases.
+const (
+	// Settling means that replicas have come or gone within the time that costs are averaged over.
+	Settling Phase = iota
+	// Recovering is Settling after a query node was lost. The costs are then those of making up for that.
+	Recovering
+	// Steady means that none have.
+	Steady
+)
+
+// After returns the phase that follows a change in which nodes hold the shards.
+func (p Phase) After(before, after *catalog.Roster) Phase {
+	lost := slices.ContainsFunc(before.Members, func(m catalog.Member) bool {
+		_, member := after.Member(m.Node)
+		return m.Query && !member
+	})
+	awaited := slices.ContainsFunc(before.Absent, func(a catalog.Absence) bool { return a.Query })
+	if p == Recovering || lost || awaited {
+		return Recovering
+	}
+	return Settling
+}
+
 // Node is a running node, and what it last reported.
 type Node struct {
 	catalog.Member
@@ -59,8 +85,7 @@ type Facts struct {
 	// Nodes, in order, are all that are not known to be dead.
 	Nodes []Node
 	Now   time.Time
-	// Steady means that no replica has come or gone for as long as costs are averaged over.
-	Steady bool
+	Phase Phase
 }
 
 // Next returns the roster that should follow, with the same version.
@@ -98,12 +123,14 @@ type decision struct {
 
 type node struct {
 	Node
-	owns    []*placed
-	burden  float64
-	loading int  // replicas that it has been told to load, and does not serve yet
-	// cold counts, for each signal, the shards that it loads and nobody serves.
-	cold [signal.Kinds]int
-	needed  bool // it is leaving, but has the last replica of some shard
+	owns     []*placed
+	burden   float64
+	bySignal [signal.Kinds]float64 // of its burden
+	loading  int                   // replicas that it has been told to load, and does not serve yet
+	// colds counts the shards that it loads and nobody serves, and cold weighs them for each signal.
+	colds  int
+	cold   [signal.Kinds]float64
+	needed bool // it is leaving, but has the last replica of some shard
 }
 
 // placed is one shard of the checkpoint.
@@ -178,7 +205,9 @@ func (p *decision) serves(id commit.NodeID, s *placed) bool {
 	if n != nil && n.State == Late {
 		return slices.Contains(s.Serving, id)
 	}
-	return slices.ContainsFunc(s.reports, func(r report) bool { return r.from == n && r.State != shard.Loading })
+	return slices.ContainsFunc(s.reports, func(r report) bool {
+		return r.from == n && (r.State == shard.Serving || r.State == shard.Draining && slices.Contains(s.Serving, id))
+	})
 }
 
 func (p *decision) served(s *placed) bool {

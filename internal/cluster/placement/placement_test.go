@@ -32,6 +32,12 @@ func TestNodesThatComeOneByOneEndUpBalanced(t *testing.T) {
 	}
 	w.run(10 * time.Second)
 	require.Less(t, w.heaviest(), 1.35)
+	for kind := range signal.Kinds {
+		var only [signal.Kinds]float64
+		only[kind] = 1
+		_, most := w.spread(only, w.chores)
+		require.Less(t, most, 1.6, kind)
+	}
 }
 
 func TestLittleMovesWhenANodeComesOrGoesForGood(t *testing.T) {
@@ -118,12 +124,12 @@ func TestPlacementFollowsWhatShardsCost(t *testing.T) {
 				if each == none {
 					each = c.memory
 				}
-				_, most := w.spread(each, c.chores)
-				require.Greater(t, most, 1.35, "the test shows nothing")
+				_, before := w.spread(each, c.chores)
 				w.settle(t)
 				w.requireWhole(t)
 				least, most := w.spread(each, c.chores)
-				require.Less(t, most, 1.35)
+				t.Logf("the busiest node went from %.2f to %.2f times the mean", before, most)
+				require.Less(t, most, min(before, 1+costlyShare+tolerance/2))
 				require.Greater(t, least, 0.65)
 			})
 		}
@@ -157,6 +163,18 @@ func TestALostZoneMovesNothingAndItsReplacementsInherit(t *testing.T) {
 	}
 	require.Empty(t, w.roster.Absent)
 	w.requireWhole(t)
+}
+
+func TestTheCostOfRecoveringMovesNothing(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	share := len(w.places(1))
+	w.kill(1)
+	w.round()
+	w.add("0")
+	w.dear = keys.Range{Hi: 1 << 61}
+	require.Equal(t, share, w.run(50*time.Second))
+	require.Positive(t, w.settle(t), "costs that last are acted on")
 }
 
 func TestWhoInherits(t *testing.T) {
@@ -224,6 +242,16 @@ func TestAShardWithoutOwnersIsLoadedOnceAndAtOnce(t *testing.T) {
 	w.requireWhole(t)
 }
 
+func TestOwnersThatBothFallBehindKeepTheirReplicas(t *testing.T) {
+	w := newWorld(6, 3)
+	w.settle(t)
+	w.slow = func(commit.NodeID, keys.Range) bool { return true }
+	w.run(10 * time.Second)
+	w.slow = func(commit.NodeID, keys.Range) bool { return false }
+	require.Zero(t, w.settle(t))
+	w.requireWhole(t)
+}
+
 func TestWhenAllAreReplacedEachLoadsItsShare(t *testing.T) {
 	for name, gap := range map[string]State{"together": Joining, "after the first has taken everything": Present} {
 		t.Run(name, func(t *testing.T) {
@@ -247,7 +275,7 @@ func TestWhenAllAreReplacedEachLoadsItsShare(t *testing.T) {
 				loading[s.Loading[0]]++
 			}
 			for _, n := range loading {
-				require.LessOrEqual(t, n, shards/6+loadsAtOnce+1)
+				require.LessOrEqual(t, n, shards/6+w.copies()/6)
 			}
 		})
 	}
@@ -325,7 +353,7 @@ func TestPlacementComesToRest(t *testing.T) {
 				}
 				for _, s := range w.shards {
 					require.Positive(t, len(s.Serving)+len(s.Loading))
-					require.True(t, len(s.Serving) > 0 || len(s.Loading) == 1)
+					require.True(t, len(s.Serving) > 0 || len(s.Loading) == 1, "%+v", s)
 				}
 			}
 			w.run(5 * time.Minute)

@@ -34,11 +34,11 @@ func Split(f Facts) {
 	cp := f.Checkpoint
 	for _, s := range p.shards {
 		excess := float64(s.measured.Load) / max(hotShare*load[s.kind]/float64(nodes), slightLoad)
-		if p.Steady && (s.measured.CPU+s.measured.ChoreCPU > slightCPU || s.measured.Memory > slightMemory) {
+		if p.Phase == Steady && (s.measured.CPU+s.measured.ChoreCPU > slightCPU || s.measured.Memory > slightMemory) {
 			excess = max(excess, s.weight(0)/(costlyShare*burden/float64(nodes)))
 		}
 		quantiles := s.measured.Quantiles
-		if !s.exact || excess <= 1 {
+		if !s.exact || excess <= 1 || p.Phase == Recovering {
 			continue
 		}
 		parts := min(int(math.Ceil(excess)), len(quantiles)/4)

@@ -37,6 +37,7 @@ type world struct {
 	// slow says which replicas do not finish loading.
 	slow    func(commit.NodeID, keys.Range) bool
 	shifted time.Time
+	phase   Phase
 }
 
 func newWorld(nodes, zones int) *world {
@@ -103,7 +104,9 @@ func (w *world) report(id commit.NodeID, kind signal.Kind, s catalog.Replicas) s
 		return r
 	}
 	in := w.within(kind, s.Keys)
-	measure := func(each float64) float64 { return each * w.effort(kind, s.Keys) * (1 + w.noise*(2*w.random.Float64()-1)) }
+	measure := func(each float64) float64 {
+		return each * w.effort(kind, s.Keys) * (1 + w.noise*(2*w.random.Float64()-1))
+	}
 	r.State = shard.Serving
 	r.Load = int64(len(in)) << 14
 	r.CPU = measure(w.cpu[kind])
@@ -134,11 +137,15 @@ func (w *world) round() (loads int) {
 	w.cp, _ = catalog.Next(w.cp, 1, nil, w.random.Uint64)
 	w.cp.Epoch = epoch
 	before := w.roster
-	facts := Facts{Roster: before, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now, Steady: w.now.Sub(w.shifted) > time.Minute}
+	if w.now.Sub(w.shifted) > time.Minute {
+		w.phase = Steady
+	}
+	facts := Facts{Roster: before, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now, Phase: w.phase}
 	Split(facts)
 	w.roster = Next(facts)
 	if !w.roster.Same(before) {
 		w.shifted = w.now
+		w.phase = w.phase.After(before, w.roster)
 	}
 	for kind, s := range w.shards {
 		for _, id := range slices.Concat(s.Serving, s.Loading) {
@@ -161,8 +168,7 @@ func (w *world) run(d time.Duration) (loads int) {
 func (w *world) settle(t *testing.T) (loads int) {
 	t.Helper()
 	began := w.now
-	w.shifted = w.now
-	for loads = w.round(); w.now.Sub(w.shifted) < 65*time.Second; {
+	for loads = w.round(); min(w.now.Sub(w.shifted), w.now.Sub(began)) < 65*time.Second; {
 		loads += w.round()
 		require.Less(t, w.now.Sub(began), 15*time.Minute, "placement does not settle")
 	}
