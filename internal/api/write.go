@@ -113,7 +113,7 @@ func (s *Server) admitWrite(ctx context.Context, tenant string) (context.Context
 		s.sched.Refused("room")
 		return ctx, nil, err
 	}
-	return s.sched.Admit(ctx, sched.Fresh, tenant)
+	return s.sched.Admit(ctx, sched.Fresh, tenant, sched.Route{})
 }
 
 // decode holds the body only until it returns.

@@ -129,7 +129,11 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 
 func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *sched.Task, error) {
 	if q.RulesOf == "" {
-		return r.Sched.Admit(ctx, sched.ShortRead, q.Tenant)
+		route := sched.Route{Signal: uint8(q.Kind), Keys: keys.All}
+		if shards := r.Catalog.Current().ShardsIn(q.Kind, q.Keys); len(shards) == 1 {
+			route.Keys = shards[0].Keys
+		}
+		return r.Sched.Admit(ctx, sched.ShortRead, q.Tenant, route)
 	}
 	ctx, task := r.Sched.Exempt(ctx, q.RulesOf)
 	return ctx, task, nil
@@ -246,8 +250,12 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	req.Keys = piece
 	req.Body = body
 	req.Sched.Long = s.task.Priority() == sched.LongRead
+	began := time.Now()
 	reply, err := s.shards.Scan(ctx, req)
 	if err != nil {
+		if ctx.Err() != nil {
+			s.task.GaveUp(time.Since(began))
+		}
 		s.note(err)
 		return nil, err
 	}

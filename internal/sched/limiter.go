@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 )
@@ -15,19 +16,22 @@ const (
 	// AdmitTimeout is how long a request waits to be admitted. A client that is still waiting for
 	// its refusal sends nothing, so this also bounds how fast it can try again.
 	AdmitTimeout = time.Second
+	// A long read may wait longSlack times as long.
+	longSlack = AdmitTimeout / targetDelay
 	// gain is the part of the way by which one request moves its tenant's limit and mean delay.
 	gain = 8
 )
 
 var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes have CPU for: try again, or add nodes")
 
-// limiter finds how many short reads, or writes, one tenant can have under way through this node.
+// limiter finds how many of one tenant's writes, or of its reads of one shard, can be under way through this node.
 //
 // Tenants take turns at the cores, so only one that asks for more than its share has to wait for
-// them. There is no limit until its requests do, here or at the shards. Then each request that
-// waited longer than targetDelay lowers the limit, and each other raises it. Requests that are
-// slow for another reason, such as the bucket, change nothing.
+// them. There is no limit until its requests do, here or at the shards. Then each request that waited
+// longer than targetDelay lowers the limit, by more the longer it waited, and each other raises it.
+// Requests that are slow for another reason, such as the bucket, change nothing.
 type limiter struct {
+	key      limiterKey
 	underWay int
 	delay    time.Duration // the mean of the last few requests'
 	limit    float64
@@ -36,27 +40,42 @@ type limiter struct {
 	waiting  []chan struct{}
 }
 
+type limiterKey struct {
+	priority Priority
+	tenant   string
+	route    Route
+}
+
+// Route tells apart reads that go to different nodes, so that a busy shard holds back only its own.
+type Route struct {
+	Signal uint8
+	Keys   keys.Range
+}
+
 func (l *limiter) full(now time.Duration) bool {
 	return now < l.until && float64(l.underWay) >= l.limit
 }
 
 // Admit is Start for a client's write (Fresh) or read (ShortRead). While its tenant is causing an
 // overload, the request waits and may be refused. The newest goes first, so that some are quick.
-func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string) (context.Context, *Task, error) {
+func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string, route Route) (context.Context, *Task, error) {
 	if s == nil {
 		return ctx, nil, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := groupKey{priority: p, tenant: tenant, called: true}
-	g := s.join(key)
-	if !s.enter(ctx, &g.limiter) {
-		s.leave(g)
+	key := limiterKey{p, tenant, route}
+	l := s.limiters[key]
+	if l == nil {
+		l = &limiter{key: key}
+		s.limiters[key] = l
+	}
+	if !s.enter(ctx, l) {
 		s.Refused("overload")
 		return ctx, nil, errOverloaded
 	}
-	ctx, t := s.begin(ctx, key)
-	t.window = g
+	ctx, t := s.begin(ctx, groupKey{priority: p, tenant: tenant, called: true})
+	t.limiter = l
 	return ctx, t, nil
 }
 
@@ -67,8 +86,8 @@ func (s *Scheduler) SlowWrites(tenant string, d time.Duration) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if g := s.groups[groupKey{priority: Fresh, tenant: tenant, called: true}]; g != nil {
-		g.limiter.slowed = s.now() + d
+	if l := s.limiters[limiterKey{priority: Fresh, tenant: tenant}]; l != nil {
+		l.slowed = s.now() + d
 	}
 }
 
@@ -103,21 +122,26 @@ func (s *Scheduler) enter(ctx context.Context, l *limiter) bool {
 	return false
 }
 
-// leaveWindow tells the tenant's limiter how the task fared, once it has ended or become long.
-func (t *Task) leaveWindow() {
-	g := t.window
-	if g == nil {
+// GaveUp notes that the task's client has gone while it waited for another node, which so never said why it took so long.
+func (t *Task) GaveUp(waited time.Duration) { t.Include(Usage{Delay: waited / longSlack}) }
+
+// leaveLimiter tells the task's limiter, if it has one, how the task fared.
+func (t *Task) leaveLimiter() {
+	l := t.limiter
+	if l == nil {
 		return
 	}
-	t.window = nil
-	g.limiter.leave(t.usage.Delay, t.s.now())
-	t.s.leave(g)
+	t.limiter = nil
+	l.leave(t.usage.Delay, t.s.now())
+	if l.underWay == 0 {
+		delete(t.s.limiters, l.key)
+	}
 }
 
 func (l *limiter) leave(delay, now time.Duration) {
-	delay = min(delay, 2*targetDelay) // one long wait is a pause, and says little
+	delay = min(delay, gain*targetDelay) // so that one request alone starts no limit, and takes away one place at most
 	if now < l.slowed {
-		delay = 2 * targetDelay
+		delay = max(delay, 2*targetDelay)
 	}
 	l.delay += (delay - l.delay) / gain
 	if now >= l.until {

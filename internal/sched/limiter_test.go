@@ -25,7 +25,7 @@ func (b *bench) offer(tenant string, perSecond int, span, bucket time.Duration) 
 	request := func() {
 		began := time.Now()
 		for time.Now().Before(end) {
-			ctx, task, err := b.Admit(b.ctx, Fresh, tenant)
+			ctx, task, err := b.Admit(b.ctx, Fresh, tenant, Route{})
 			if err == nil {
 				_ = compute(ctx, 5*time.Millisecond)
 				round.Sleep(ctx, bucket)
@@ -71,6 +71,7 @@ func TestAnOverloadIsServedAtCapacityAndOnlyItsTenantIsRefused(t *testing.T) {
 		assert.Zero(t, after.refused)
 		assert.Less(t, after.slowest, bucket+10*time.Millisecond)
 		assert.Empty(t, b.groups)
+		assert.Empty(t, b.limiters)
 	})
 }
 

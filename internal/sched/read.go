@@ -79,7 +79,7 @@ func (t *Task) Finish(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.stopAll(t)
-	t.leaveWindow()
+	t.leaveLimiter()
 	t.hold(t.charged, 0)
 	s.dispatch()
 }

@@ -64,17 +64,19 @@ type Scheduler struct {
 	born    time.Time
 	metrics metrics
 
-	mu      sync.Mutex
-	groups  map[groupKey]*group
-	classes [priorities]class
-	running []*worker // in the order in which they got their cores
-	alarmed bool
-	memory  budget
+	mu       sync.Mutex
+	groups   map[groupKey]*group
+	limiters map[limiterKey]*limiter
+	classes  [priorities]class
+	running  []*worker // in the order in which they got their cores
+	alarmed  bool
+	memory   budget
 }
 
 // New returns a Scheduler. Caches are resized only while Run runs.
 func New(cfg Config) *Scheduler {
 	s := &Scheduler{cores: max(cfg.Cores, 1), born: time.Now(), groups: map[groupKey]*group{}}
+	s.limiters = map[limiterKey]*limiter{}
 	s.memory = newBudget(cfg.Memory)
 	for p := range priorities {
 		s.classes[p].share = leastShares[p]

@@ -25,8 +25,8 @@ type Task struct {
 	began time.Duration
 
 	// The rest is guarded by s.mu.
-	group    *group // nil once the task has ended
-	window   *group // whose limit it counts towards, or nil
+	group    *group   // nil once the task has ended
+	limiter  *limiter // that admitted it, or nil
 	usage    Usage
 	own      time.Duration // the part of usage.CPU that was not included from other tasks
 	recent   recentUse
@@ -40,7 +40,7 @@ type Task struct {
 type Usage struct {
 	// CPU is how long its goroutines have had cores, in all.
 	CPU time.Duration
-	// Delay is its longest wait for a core, while it was short work.
+	// Delay is its longest wait for a core. That of long work counts for less.
 	Delay time.Duration
 }
 
@@ -51,7 +51,6 @@ type group struct {
 	recent  recentUse
 	waiting []*worker
 	account Account
-	limiter limiter
 }
 
 type groupKey struct {
@@ -127,7 +126,7 @@ func (t *Task) End() {
 		return
 	}
 	s.stopAll(t)
-	t.leaveWindow()
+	t.leaveLimiter()
 	t.hold(0, 0)
 	s.leave(t.group)
 	t.group = nil
@@ -204,7 +203,6 @@ func (t *Task) lengthen() {
 	if old == nil || old.priority != ShortRead {
 		return
 	}
-	t.leaveWindow()
 	waiting := s.dequeueAll(t)
 	key := old.groupKey
 	key.priority = LongRead
