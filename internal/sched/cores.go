@@ -31,9 +31,8 @@ type class struct {
 
 // worker is one goroutine of a task. Goroutines that share one by mistake share a core.
 type worker struct {
-	task   *Task
-	thread atomic.Int64
-	since  atomic.Int64 // when it got its core, or 0
+	task  *Task
+	since atomic.Int64 // when it got its core, or 0
 
 	// The rest is guarded by the scheduler's lock.
 	priority Priority      // under which it got its core
@@ -61,7 +60,6 @@ func Yield(ctx context.Context) error {
 	if since != 0 && s.now()-since < quantum {
 		return nil
 	}
-	defer w.lower()
 	ready := s.request(w)
 	if ready == nil {
 		return nil
@@ -104,7 +102,6 @@ func (w *worker) Fork() round.Worker { return &worker{task: w.task} }
 
 // Pause implements round.Worker.
 func (w *worker) Pause() {
-	w.raise()
 	if w.since.Load() == 0 {
 		return
 	}
@@ -259,16 +256,10 @@ func (s *Scheduler) nextClass() (next Priority, ok bool) {
 		if len(c.waiting) == 0 {
 			continue
 		}
-		if p == Control || trial() == "none" {
+		if p == Control {
 			return p, true
 		}
 		if p.short() && short >= s.cores || !p.short() && long >= s.cores {
-			continue
-		}
-		if trial() == "nice" && !p.short() {
-			short = 0
-		}
-		if trial() == "spare" && !p.short() && long >= max(s.cores-1, 1) {
 			continue
 		}
 		c.accrue(s.now(), s.cores)
