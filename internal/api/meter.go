@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"strconv"
 	"sync"
@@ -46,22 +47,26 @@ func (s *Server) timed(route Route, h func(*recorder, *http.Request)) http.Handl
 	m := &meter{durations: s.durations.MustCurryWith(prometheus.Labels{"route": route.Pattern, "needs": needs})}
 	return func(w http.ResponseWriter, r *http.Request) {
 		start, reply := time.Now(), recorders.Get().(*recorder)
-		*reply = recorder{ResponseWriter: w, status: http.StatusOK}
+		*reply = recorder{ResponseWriter: w, ctx: r.Context(), status: http.StatusOK}
 		func() {
 			defer reply.unsent.Free()
 			h(reply, r)
 		}()
 		m.observe(reply.status, time.Since(start))
-		reply.ResponseWriter = nil
+		*reply = recorder{}
 		recorders.Put(reply)
 	}
 }
+
+// pieceBytes is how much the protocols encode of a long answer before they write it.
+const pieceBytes = 64 << 10
 
 var recorders = sync.Pool{New: func() any { return new(recorder) }}
 
 // recorder notes a reply's status. Handlers reach the rest through http.ResponseController.
 type recorder struct {
 	http.ResponseWriter
+	ctx    context.Context
 	status int
 	begun  bool // some of the reply has been written
 	unsent sched.Unsent
@@ -73,9 +78,16 @@ func (r *recorder) WriteHeader(status int) {
 	r.ResponseWriter.WriteHeader(status)
 }
 
+// Write also gives way between the pieces of a long answer.
 func (r *recorder) Write(p []byte) (int, error) {
 	r.begun = true
-	return r.ResponseWriter.Write(p)
+	ctx := r.unsent.Encoding(r.ctx)
+	sched.Pause(ctx)
+	n, err := r.ResponseWriter.Write(p)
+	if err == nil && n >= pieceBytes {
+		err = sched.Yield(ctx)
+	}
+	return n, err
 }
 
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }

@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pail/internal/base/refusal"
+	"pail/internal/sched"
 )
 
 // budget shares out the memory for one kind of result among all the groups of a node.
@@ -14,14 +15,15 @@ import (
 // A tenant may hold no more than it leaves free: one alone gets half, and there is always some for the next.
 type budget struct {
 	what string // names the results in an error
+	node *sched.Account
 
 	mu      sync.Mutex
 	free    int64
 	tenants map[string]int64
 }
 
-func newBudget(what string, bytes int64) *budget {
-	return &budget{what: what, free: bytes, tenants: map[string]int64{}}
+func newBudget(what string, bytes int64, node *sched.Account) *budget {
+	return &budget{what: what, node: node, free: bytes, tenants: map[string]int64{}}
 }
 
 // change adds to what a tenant holds. Giving back never fails.
@@ -34,6 +36,7 @@ func (b *budget) change(tenant string, bytes int64) error {
 		return refusal.OverLimit.Errorf("with its result, the tenant passes the limit of %s of %s on one node: aggregate them, or raise --memory", limit, b.what)
 	}
 	b.free -= bytes
+	b.node.Add(bytes)
 	b.tenants[tenant] = held
 	if held == 0 {
 		delete(b.tenants, tenant)

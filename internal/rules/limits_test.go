@@ -145,7 +145,7 @@ func TestTheResultsOfAllGroupsShareTheNodesMemory(t *testing.T) {
 }
 
 func TestARuleThatFailsKeepsOnlyTheRoomThatItHad(t *testing.T) {
-	b := newBudget("series", 100)
+	b := newBudget("series", 100, nil)
 	a := b.account(tenant)
 	require.NoError(t, a.hold("r", 10, func() error { return nil }))
 	require.ErrorIs(t, a.hold("r", 50, func() error { return errDown }), errDown)

@@ -48,7 +48,6 @@ type pass struct {
 	recorded map[string][]labels.Labels
 	// lenient makes a query that might work later its rule's failure, and not the pass's.
 	lenient   bool
-	turn      turn
 	templates *expander         // of the evaluation under way
 	before    map[string]Result // what the one before it left
 	// until is the time up to which evaluations are due, and ahead has, by rule, the answers read for some of them.
@@ -82,7 +81,7 @@ var errQuery = errors.New("a query was refused")
 func (p *pass) evaluate(ctx context.Context, at int64) error {
 	before := p.state.Rules
 	p.before, p.state.Rules = before, make(map[string]Result, len(p.group.Rules))
-	p.templates = &expander{store: p.store, tenant: p.group.Tenant, turn: p.turn, metered: map[string]string{}}
+	p.templates = &expander{store: p.store, tenant: p.group.Tenant, metered: map[string]string{}}
 	for _, r := range p.group.Rules {
 		if err := p.showEarlierResults(ctx, r); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
@@ -37,7 +38,8 @@ type Config struct {
 	Library       *Library
 	Backend       Backend
 	Alertmanagers []*Alertmanager
-	Memory        int64 // for the results of rules
+	Memory        int64          // for the results of rules
+	Account       *sched.Account // is told what they take
 	Log           *slog.Logger
 	Registerer    prometheus.Registerer // may be nil
 }
@@ -62,8 +64,8 @@ func NewRuler(cfg Config) *Ruler {
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
 	return &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
-		series: newBudget("recorded series", cfg.Memory/2),
-		alerts: newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes)),
+		series: newBudget("recorded series", cfg.Memory/2, cfg.Account),
+		alerts: newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account),
 	}
 }
 
@@ -79,14 +81,11 @@ func (r *Ruler) Run(ctx context.Context) {
 			}
 		}
 	})
-	runners, turns := map[groupID]*runner{}, map[string]turn{}
+	runners := map[groupID]*runner{}
 	for ctx.Err() == nil {
 		changed, polled := r.Members.Changed(), r.polled.Next()
 		for _, g := range r.assign(runners) {
-			if turns[g.Tenant] == nil {
-				turns[g.Tenant] = make(turn, 1)
-			}
-			n := &runner{Ruler: r, store: store{evaluating{r.store.Backend, g.Tenant}}, outbox: newOutbox(len(r.Alertmanagers)), turn: turns[g.Tenant]}
+			n := &runner{Ruler: r, store: store{evaluating{r.store.Backend, g.Tenant}}, outbox: newOutbox(len(r.Alertmanagers))}
 			n.seriesRoom = r.series.account(g.Tenant)
 			n.alertRoom = r.alerts.account(g.Tenant)
 			n.edit(g)

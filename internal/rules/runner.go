@@ -39,7 +39,6 @@ type runner struct {
 	group    atomic.Pointer[Group]
 	edited   round.Broadcast
 	moved    atomic.Bool // the group is another node's
-	turn     turn
 	finished atomic.Bool
 	outbox   outbox
 
@@ -130,7 +129,7 @@ func (r *runner) step(ctx context.Context, g *Group) (err error) {
 		store: r.store, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: now.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach,
 		seriesRoom: r.seriesRoom, alertRoom: r.alertRoom,
-		turn: r.turn, lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > queryPatience,
+		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > queryPatience,
 	}
 	r.outbox.note(p.state)
 	first, evaluations := max(r.next(g), g.after(now.Add(-max(maxBehind, g.Interval)).UnixMilli())), 0

@@ -11,6 +11,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -33,6 +34,12 @@ func (s store) Read(ctx context.Context, q signal.Query, run func(context.Contex
 		q.Consistency = signal.Latest
 	}
 	return s.Backend.Read(ctx, q, run)
+}
+
+// Commit gives back the pass's core while it waits.
+func (s store) Commit(ctx context.Context, writes ...signal.Write) error {
+	sched.Pause(ctx)
+	return s.Backend.Commit(ctx, writes...)
 }
 
 // evaluating is a Backend whose reads evaluate one tenant's rules. Those that only show their state do not.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/template"
 
 	"pail/internal/base/refusal"
+	"pail/internal/sched"
 )
 
 // Templates are limited in work, not in time, so that all nodes give an alert the
@@ -36,17 +37,10 @@ var (
 	errGroupWork    = refusal.OverLimit.Errorf("the group's templates pass the limit of %d MiB of work for an evaluation", groupWork>>20)
 )
 
-// turn lets one of a tenant's templates run at a time, so that they take one core at most.
-type turn chan struct{}
-
-func (t turn) take() { t <- struct{}{} }
-func (t turn) give() { <-t }
-
 // expander fills in the templates of one evaluation of a group.
 type expander struct {
 	store   store
 	tenant  string
-	turn    turn
 	spent   int
 	metered map[string]string // by the template's text
 }
@@ -86,8 +80,9 @@ func (x *expansion) run(ctx context.Context, name, text string, s promql.Sample,
 	if len(text) > maxTemplateBytes {
 		return "", refusal.OverLimit.Errorf("it passes the limit of %d KiB for a template", maxTemplateBytes>>10)
 	}
-	x.turn.take()
-	defer x.turn.give()
+	if err := sched.Yield(ctx); err != nil {
+		return "", err
+	}
 	x.work = valueWork * len(text) // it is parsed for every series
 	if x.metered[text] == "" {
 		if x.metered[text], err = meter(text); err != nil {
@@ -148,8 +143,6 @@ func (x *expansion) query(ctx context.Context, text string, at time.Time) (promq
 	if err := x.spend(queryWork); err != nil {
 		return nil, err
 	}
-	x.turn.give()
-	defer x.turn.take()
 	found, err := x.store.promQL(ctx, x.tenant, text, at)
 	if err != nil && refusal.Of(err).Retryable() {
 		x.refused = err

@@ -20,7 +20,7 @@ import (
 var oven = promql.Sample{Metric: labels.FromStrings("instance", "oven.example:80", "job", "bakery"), F: 1234.5}
 
 func expandOne(text string) (string, error) {
-	x := &expansion{expander: &expander{turn: make(turn, 1), metered: map[string]string{}}}
+	x := &expansion{expander: &expander{metered: map[string]string{}}}
 	return x.run(context.Background(), "t", text, oven, 1000)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 )
 
 // Read says how the scans of a query are scheduled on the nodes that they go to.
@@ -50,7 +51,10 @@ func (r Read) Charger(t *Task) func(bytes int64) error {
 
 // Unsent holds the memory of queries that have ended, for as long as a client
 // takes to read their answers. The zero value is ready. It is for one goroutine.
-type Unsent struct{ tasks []*Task }
+type Unsent struct {
+	tasks []*Task
+	last  *worker // of the last of them
+}
 
 type unsentKey struct{}
 
@@ -64,7 +68,15 @@ func (u *Unsent) Free() {
 	for _, t := range u.tasks {
 		t.End()
 	}
-	u.tasks = nil
+	*u = Unsent{}
+}
+
+// Encoding returns a context in which the encoding of an answer is scheduled as a part of its query.
+func (u *Unsent) Encoding(ctx context.Context) context.Context {
+	if u.last == nil {
+		return ctx
+	}
+	return round.WithWorker(ctx, u.last)
 }
 
 // Finish is End, except that the memory goes to the context's Unsent, if it has one.
@@ -75,6 +87,7 @@ func (t *Task) Finish(ctx context.Context) {
 		return
 	}
 	u.tasks = append(u.tasks, t)
+	u.last = &worker{task: t}
 	s := t.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
