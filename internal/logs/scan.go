@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"pail/internal/logs/block"
+	"pail/internal/logs/grams"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/sched"
@@ -57,8 +58,9 @@ func (w *worker) consume(ctx context.Context, b *logql.Batch) error {
 }
 
 type decoders struct {
-	groups group.Decoder
-	blocks block.Decoder
+	groups  group.Decoder
+	blocks  block.Decoder
+	filters filterMaker
 }
 
 var decoderPool = sync.Pool{New: func() any { return new(decoders) }}
@@ -118,12 +120,14 @@ func (sc *scan) appendTailTasks(tasks []task, groups []*entry) []task {
 	}
 	for rest := groups; len(rest) > 0; {
 		t, n := task{minTime: rest[0].MinTime}, 0
-		for rows := 0; n < len(rest) && rows < taskRows; n++ {
-			rows, t.minTime, t.maxTime = rows+rest[n].Rows, min(t.minTime, rest[n].MinTime), max(t.maxTime, rest[n].MaxTime)
+		for rows := 0; n < len(rest) && (rows < taskRows || rest[n].stripe == rest[n-1].stripe); n++ {
+			rows += rest[n].Rows
+			t.minTime = min(t.minTime, rest[n].MinTime)
+			t.maxTime = max(t.maxTime, rest[n].MaxTime)
 		}
 		part := rest[:n]
 		t.run = func(ctx context.Context) ([]task, error) {
-			return nil, sc.work(ctx, func(w *worker) error { return sc.scanGroups(ctx, w, part) })
+			return nil, sc.work(ctx, func(w *worker) error { return sc.scanStripes(ctx, w, part) })
 		}
 		tasks, rest = append(tasks, t), rest[n:]
 	}
@@ -133,12 +137,14 @@ func (sc *scan) appendTailTasks(tasks []task, groups []*entry) []task {
 // needles is the selection's hints in the form that groups hold them.
 type needles struct {
 	inLines [][]byte
+	probe   grams.Probe  // of inLines
 	equals  []logql.Pair // by Selection.Equals
 }
 
 func needlesOf(sel *logql.Selection) (n needles) {
 	for _, text := range sel.Contains {
 		n.inLines = append(n.inLines, []byte(text))
+		n.probe.NeedSubstring([]byte(text))
 	}
 	for _, l := range sel.Equals {
 		n.equals = append(n.equals, logql.Pair{Name: []byte(l.Name), Value: []byte(l.Value)})
@@ -146,10 +152,35 @@ func needlesOf(sel *logql.Selection) (n needles) {
 	return n
 }
 
-func (sc *scan) scanGroups(ctx context.Context, w *worker, groups []*entry) error {
+func (sc *scan) scanStripes(ctx context.Context, w *worker, groups []*entry) error {
+	probe := &sc.needles.probe
+	for len(groups) > 0 {
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+		stripe := groups[0].stripe
+		n := 1
+		for n < len(groups) && groups[n].stripe == stripe {
+			n++
+		}
+		if (probe.UsesWords() || probe.UsesIDs()) && stripe.wantsFilters() {
+			if err := w.filters.filter(&w.groups, groups[:n]); err != nil {
+				return err
+			}
+		}
+		if err := sc.scanGroups(ctx, w, groups[:n], stripe.ruledOut(probe)); err != nil {
+			return err
+		}
+		groups = groups[n:]
+	}
+	return nil
+}
+
+// scanGroups passes over the groups whose places are set in ruledOut.
+func (sc *scan) scanGroups(ctx context.Context, w *worker, groups []*entry, ruledOut uint64) error {
 	want := &group.Wanted{Lines: sc.sel.Lines, AllMetadata: sc.sel.AllMetadata, Metadata: sc.sel.Metadata, InLines: sc.needles.inLines}
 	for _, g := range groups {
-		if !sc.sel.Window.Overlaps(g.MinTime, g.MaxTime) {
+		if ruledOut>>g.place&1 != 0 || !sc.sel.Window.Overlaps(g.MinTime, g.MaxTime) {
 			continue
 		}
 		want.InMetadata = want.InMetadata[:0]

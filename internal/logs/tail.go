@@ -42,6 +42,7 @@ type serviceGroups struct {
 	number  uint32
 	streams table[string, *stream] // by their encoded labels
 	entries []entry
+	open    *stripe // that the last entry is in
 }
 
 type stream struct {
@@ -53,13 +54,15 @@ type stream struct {
 type entry struct {
 	group.Group
 	stream *stream
+	stripe *stripe
 	commit signal.Ref
+	place  uint8 // in its stripe
 }
 
 const (
 	entryBytes   = int64(unsafe.Sizeof(entry{}))
 	streamBytes  = int64(unsafe.Sizeof(stream{}))
-	serviceBytes = int64(unsafe.Sizeof(serviceGroups{}))
+	serviceBytes = int64(unsafe.Sizeof(serviceGroups{}) + unsafe.Sizeof(stripe{}))
 	tenantBytes  = int64(unsafe.Sizeof(services{}))
 )
 
@@ -97,7 +100,8 @@ func (t *tail) add(tenant string, encoded group.Stream, g group.Group, commit si
 	}
 	s.entries++
 	room := cap(service.entries)
-	service.entries = append(service.entries, entry{g, s, commit})
+	stripe, place := service.addToStripe(g.Rows)
+	service.entries = append(service.entries, entry{g, s, stripe, commit, place})
 	t.bytes.Add(int64(cap(service.entries)-room) * entryBytes)
 }
 

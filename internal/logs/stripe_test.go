@@ -1,0 +1,54 @@
+package logs
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/logs/grams"
+)
+
+func TestATailThatIsSearchedAgainGetsFiltersWhichHideNothing(t *testing.T) {
+	const writes = 40
+	s := newStore(t, nil)
+	var sent []line
+	var late []line
+	for n := range writes {
+		lines := busyWrite(n)
+		if n%13 == 0 {
+			lines[7].text = "deadlock detected"
+		}
+		s.push("", lines...)
+		sent = append(sent, lines...)
+		if n == 1 {
+			late = []line{{service("busy"), map[string]string{}, epoch - int64(time.Hour), "out of memory"}}
+			s.push("", late...)
+		}
+	}
+	// The searches that make the filters do not see the late line.
+	for range 3 {
+		for _, text := range []string{"deadlock", "dlock det", fmt.Sprintf("%012d", 20_001), "nowhere"} {
+			sel := between(epoch-int64(time.Minute), epoch+int64(time.Hour))
+			sel.Contains = []string{text}
+			requireLines(t, wanted(sent, sel), s.read("t", sel))
+		}
+	}
+	sel := always()
+	sel.Contains = []string{"out of memory"}
+	requireLines(t, late, s.read("t", sel))
+
+	var probe grams.Probe
+	probe.NeedSubstring([]byte("nowhere"))
+	skipped := 0
+	s.scan("t", keys.All, func(_ context.Context, src *source) error {
+		for _, g := range src.tail.visible(&src.view, always()) {
+			skipped += int(g.stripe.ruledOut(&probe) >> g.place & 1)
+		}
+		return nil
+	})
+	require.Greater(t, skipped, writes*3/4)
+}
