@@ -13,7 +13,7 @@ import (
 	"pail/internal/signal"
 )
 
-// Flush holds each stream's labels once, a few bytes for each group, and a few row
+// Flush holds each stream's labels once, a few bytes for each group, and two row
 // groups for each class of lateness. That is less than a tail takes for the same chunks.
 func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
 	f := flush{chunks: chunks}

@@ -70,12 +70,12 @@ func compareRows(a, b *row) int {
 	return compareSpans(a.Span, b.Span)
 }
 
-// blockWriter takes distinct rows in order. It holds a few row groups, and the indexes.
+// blockWriter takes distinct rows in order. It holds two row groups, and the indexes.
 type blockWriter struct {
 	out        signal.BlockWriter
 	file       *columns.Writer
 	pipeline   columns.Pipeline
-	spare      []*groupBuffers // of row groups that have been written
+	spare      []columns.Vector // in the pipeline, or empty
 	shredder   *shredder
 	manifest   manifest
 	contents   signal.Contents
@@ -92,17 +92,11 @@ type blockWriter struct {
 	unsorted   bool // from the open row group on
 
 	// The open row group.
-	*groupBuffers
-	group signal.Contents
-	first *tenant
-	size  int // of its rows, and of the origins that they brought
-	terms map[uint64]struct{}
-}
-
-// groupBuffers holds a row group while it is filled and encoded.
-type groupBuffers struct {
 	vectors []columns.Vector
-	encoder columns.Encoder
+	group   signal.Contents
+	first   *tenant
+	size    int // of its rows, and of the origins that they brought
+	terms   map[uint64]struct{}
 }
 
 func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes int) *blockWriter {
@@ -112,8 +106,8 @@ func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes i
 	}
 	return &blockWriter{
 		out: out, file: columns.NewWriter(out, all, level), groupBytes: groupBytes, shredder: newShredder(attributes),
-		manifest:     manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
-		groupBuffers: &groupBuffers{vectors: make([]columns.Vector, len(all))}, terms: map[uint64]struct{}{},
+		manifest: manifest{Version: blockVersion, Uses: make([]int64, len(attributes))},
+		vectors:  make([]columns.Vector, len(all)), spare: make([]columns.Vector, len(all)), terms: map[uint64]struct{}{},
 	}
 }
 
@@ -228,34 +222,33 @@ func (w *blockWriter) endGroup(ctx context.Context) error {
 		skipTo(&w.vectors[fixedColumns+i], int(w.group.Rows))
 		w.manifest.Uses[i] += int64(w.vectors[fixedColumns+i].Len())
 	}
+	heavy := w.size > w.groupBytes+w.groupBytes/8
 	w.indexGroup()
-	if err := w.encodeGroup(ctx); err != nil {
+	if err := w.encodeGroup(ctx, heavy); err != nil {
 		return fmt.Errorf("write a block of spans: %w", err)
 	}
 	return nil
 }
 
-// encodeGroup hands the vectors to the pipeline, and takes empty ones.
-func (w *blockWriter) encodeGroup(ctx context.Context) error {
-	full := w.groupBuffers
-	all := w.file.Columns()
+// encodeGroup hands the vectors to the pipeline, and takes empty ones. A group that ended with
+// a large span is heavy, and no other is filled while it is encoded.
+func (w *blockWriter) encodeGroup(ctx context.Context, heavy bool) error {
+	full := w.vectors
 	var g columns.Encoded
-	encode := func(ctx context.Context) (err error) {
-		g, err = full.encoder.Encode(ctx, all, level, full.vectors)
+	encode := func(ctx context.Context, e *columns.Encoder) (err error) {
+		g, err = e.Encode(ctx, w.file.Columns(), level, full)
+		shrink(full, int64(w.groupBytes))
 		return err
 	}
-	write := func() error {
-		shrink(full.vectors, int64(w.groupBytes))
-		w.spare = append(w.spare, full)
-		return w.file.Append(g)
+	if err := w.pipeline.Add(ctx, encode, func() error { return w.file.Append(g) }); err != nil {
+		return err
 	}
-	err := w.pipeline.Add(ctx, encode, write)
-	if len(w.spare) == 0 {
-		w.spare = append(w.spare, &groupBuffers{vectors: make([]columns.Vector, len(all))})
+	if heavy {
+		return w.pipeline.Drain(ctx)
 	}
-	w.groupBuffers = w.spare[len(w.spare)-1]
-	w.spare = w.spare[:len(w.spare)-1]
-	return err
+	w.vectors = w.spare
+	w.spare = full
+	return nil
 }
 
 // indexGroup ends the open row group in all but the file.
@@ -301,9 +294,6 @@ func (w *blockWriter) finish(ctx context.Context) error {
 	}
 	if err := w.pipeline.Drain(ctx); err != nil {
 		return fmt.Errorf("write a block of spans: %w", err)
-	}
-	for _, b := range append(w.spare, w.groupBuffers) {
-		b.encoder.Release()
 	}
 	var n note
 	if d := w.digest; d != nil {

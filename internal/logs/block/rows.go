@@ -24,13 +24,14 @@ func (w *writer) addConstants(id group.ID, rows *logql.Batch) {
 	w.text = appendObject(w.text[:0], rows.Shared)
 	known := w.shared.Len()
 	w.vectors[sharedColumn].Index = appendCopies(w.vectors[sharedColumn].Index, w.shared.Add(w.text), n)
-	if w.shared.Len() > known {
-		w.size += len(w.text)
-		w.pairs.shared += len(rows.Shared)
+	if w.shared.Len() == known {
+		return
 	}
+	w.size += len(w.text)
+	w.pairs.shared += len(rows.Shared)
 	for _, p := range rows.Shared {
 		if string(p.Name) == traceID {
-			w.grams.AddValue(p.Value)
+			w.traceIDs.Append(p.Value)
 		}
 	}
 }

@@ -19,6 +19,9 @@ import (
 // maxFilterBytes is how much of one kind of filter is written together.
 const maxFilterBytes = 4 << 20
 
+// heavyBytes is the size of a row group that ends with a large group. No other is filled while it is encoded.
+const heavyBytes = maxRawBytes + maxRawBytes/8
+
 // writer writes groups, given in order, as one block.
 type writer struct {
 	out      signal.BlockWriter
@@ -43,19 +46,27 @@ type writer struct {
 	footerBytes, sectionsBytes int64
 	recentNames                [256]namedColumn
 	*buffers
-	spare []*buffers // of row groups that have been written
+	// openGroup is being filled, and spare is in the pipeline or empty.
+	*openGroup
+	spare *openGroup
 }
 
-// buffers holds a row group while it is filled and encoded.
+// buffers is the memory that one writer leaves to the next.
 type buffers struct {
+	groups [2]openGroup
+	text   []byte
+	// Only the pipeline uses these.
+	grams     grams.Builder
+	clusterer clusterer
+}
+
+// openGroup holds a row group while it is filled and encoded.
+type openGroup struct {
 	vectors    []columns.Vector
 	rows, size int
 	pairs      pairCounts
 	shared     columns.Interner
-	grams      grams.Builder
-	clusterer  clusterer
-	encoder    columns.Encoder
-	text       []byte
+	traceIDs   columns.Strings // of the entries of shared
 }
 
 // rowGroup is one that is ready to be written.
@@ -71,24 +82,23 @@ type namedColumn struct {
 	column int
 }
 
-var bufferPool = sync.Pool{New: func() any { return &buffers{vectors: make([]columns.Vector, 0, maxColumns)} }}
+var bufferPool = sync.Pool{New: func() any {
+	b := new(buffers)
+	for i := range b.groups {
+		b.groups[i].vectors = make([]columns.Vector, 0, maxColumns)
+	}
+	return b
+}}
 
 func newWriter(out signal.BlockWriter) *writer {
-	w := &writer{out: out, file: columns.NewWriter(out, schema, pack.Fast), columns: map[string]int{}}
-	w.takeBuffers()
+	w := &writer{out: out, file: columns.NewWriter(out, schema, pack.Fast), columns: map[string]int{}, buffers: bufferPool.Get().(*buffers)}
+	w.openGroup = &w.groups[0]
+	w.spare = &w.groups[1]
+	w.vectors = w.vectors[:len(schema)]
 	for i := firstMetadata; i < len(schema); i++ {
 		w.columns[schema[i].Name[len(metadataPrefix):]] = i
 	}
 	return w
-}
-
-func (w *writer) takeBuffers() {
-	if len(w.spare) == 0 {
-		w.spare = append(w.spare, bufferPool.Get().(*buffers))
-	}
-	w.buffers = w.spare[len(w.spare)-1]
-	w.spare = w.spare[:len(w.spare)-1]
-	w.vectors = w.vectors[:len(w.file.Columns())]
 }
 
 func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
@@ -184,57 +194,61 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 	if w.unsorted {
 		w.index.unsorted = append(w.index.unsorted, w.rowGroups)
 	}
-	full := w.buffers
+	full := w.openGroup
+	heavy := w.size+w.pairs.held() > heavyBytes
 	all := w.file.Columns()
 	var g rowGroup
-	encode := func(ctx context.Context) (err error) {
-		g, err = full.encode(ctx, all)
+	encode := func(ctx context.Context, e *columns.Encoder) (err error) {
+		g, err = w.encode(ctx, e, full, all)
 		return err
 	}
-	write := func() error {
-		w.spare = append(w.spare, full)
-		return w.writeRowGroup(g)
-	}
-	if err := w.pipeline.Add(ctx, encode, write); err != nil {
+	if err := w.pipeline.Add(ctx, encode, func() error { return w.writeRowGroup(g) }); err != nil {
 		return err
 	}
 	w.rowGroups++
-	w.takeBuffers()
+	if heavy {
+		return w.pipeline.Drain(ctx)
+	}
+	w.openGroup = w.spare
+	w.spare = full
+	w.vectors = w.vectors[:len(all)]
 	return nil
 }
 
-// encode empties b.
-func (b *buffers) encode(ctx context.Context, all []columns.Column) (g rowGroup, err error) {
+// encode empties full.
+func (b *buffers) encode(ctx context.Context, e *columns.Encoder, full *openGroup, all []columns.Column) (g rowGroup, err error) {
 	for i := range all {
 		if all[i].Shape != columns.Required {
-			endRows(&b.vectors[i], b.rows)
+			endRows(&full.vectors[i], full.rows)
 		}
 	}
-	shared := &b.vectors[sharedColumn].Strings
-	shared.Data = append(shared.Data, b.shared.Data...)
-	shared.Offsets = append(shared.Offsets, b.shared.Offsets...)
-	b.shared.Reset()
-	b.clusterer.cluster(b.vectors)
+	shared := &full.vectors[sharedColumn].Strings
+	shared.Data = append(shared.Data, full.shared.Data...)
+	shared.Offsets = append(shared.Offsets, full.shared.Offsets...)
+	full.shared.Reset()
+	b.clusterer.cluster(full.vectors)
 	if err := sched.Yield(ctx); err != nil {
 		return g, err
 	}
-	g.filters = b.makeFilters()
-	g.pairBytes = b.pairs.bytes()
-	b.rows = 0
-	b.size = 0
-	b.pairs = pairCounts{}
-	g.Encoded, err = b.encoder.Encode(ctx, all, pack.Fast, b.vectors)
-	shrink(b.vectors)
+	g.filters = b.makeFilters(full)
+	g.pairBytes = full.pairs.bytes()
+	full.rows = 0
+	full.size = 0
+	full.pairs = pairCounts{}
+	full.traceIDs.Reset()
+	g.Encoded, err = e.Encode(ctx, all, pack.Fast, full.vectors)
+	shrink(full.vectors)
 	return g, err
 }
 
-func (b *buffers) makeFilters() (filters [filterKinds][]byte) {
-	lines := &b.vectors[lineColumn].Strings
-	traces := &b.vectors[traceColumn].Strings
-	for i := range traces.Len() {
-		b.grams.AddValue(traces.At(i))
+func (b *buffers) makeFilters(full *openGroup) (filters [filterKinds][]byte) {
+	lines := &full.vectors[lineColumn].Strings
+	for _, ids := range []*columns.Strings{&full.vectors[traceColumn].Strings, &full.traceIDs} {
+		for i := range ids.Len() {
+			b.grams.AddValue(ids.At(i))
+		}
 	}
-	salt := binary.BigEndian.Uint32(b.vectors[groupColumn].Strings.Data[4:])
+	salt := binary.BigEndian.Uint32(full.vectors[groupColumn].Strings.Data[4:])
 	filters[wordFilter] = b.grams.AppendWords(nil, lines.Data, salt)
 	filters[idFilter] = b.grams.AppendIDs(nil, lines)
 	return filters
@@ -281,11 +295,9 @@ func (w *writer) finish(ctx context.Context) error {
 	if err := w.pipeline.Drain(ctx); err != nil {
 		return err
 	}
-	for _, b := range append(w.spare, w.buffers) {
-		b.encoder.Release()
-		bufferPool.Put(b)
-	}
+	bufferPool.Put(w.buffers)
 	w.buffers = nil
+	w.openGroup = nil
 	w.spare = nil
 	if err := w.writeFilters(0); err != nil {
 		return err
