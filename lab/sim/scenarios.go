@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/signal"
 	"pail/lab/faults"
 )
 
@@ -114,13 +115,28 @@ func (f *fleet) lose(victims []*Host, silent bool) []*Window {
 	return slices.Concat(during, after)
 }
 
-// loseThird kills a third of each role, drawn from all zones, with the leader and the busiest flusher among them.
+// loseThird kills a third of each role, drawn from all zones, with the leader and the busiest flusher
+// among them. If it has room for them, so are both replicas of a shard of metrics.
 func loseThird(f *fleet, s Scenario) error {
 	hosts := f.Hosts()
 	f.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	first := []*Host{f.leader(), f.busiestFlusher()}
-	rest := slices.DeleteFunc(hosts, func(h *Host) bool { return slices.Contains(first, h) })
-	hosts = append(slices.Compact(first), rest...)
+	roster, err := f.Roster()
+	if err != nil {
+		return err
+	}
+	leader := f.leader()
+	flusher := f.busiestFlusher()
+	shard := oneOf(f.random, roster.Shards[signal.Metrics]...)
+	priority := func(h *Host) int {
+		switch {
+		case h == leader || h == flusher:
+			return 2
+		case slices.Contains(shard.Serving, h.ID()):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(hosts, func(a, b *Host) int { return priority(b) - priority(a) })
 	var victims []*Host
 	for _, query := range []bool{true, false} {
 		role := slices.DeleteFunc(slices.Clone(hosts), func(h *Host) bool { return h.Query != query })

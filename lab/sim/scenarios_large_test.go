@@ -5,7 +5,7 @@ package sim
 import "testing"
 
 func TestLargeScenarios(t *testing.T) {
-	playScenarios(t, 12, "zone", "queriers")
+	playScenarios(t, 12, "zone", "queriers", "overload")
 	playScenarios(t, 48, "third", "zone", "queriers", "overload")
 	playScenarios(t, 260, "third", "overload")
 	playScenarios(t, 1000, "third", "overload")

@@ -25,14 +25,14 @@ var (
 )
 
 // met lists the scenarios whose targets Pail meets. The others run only with -unmet.
-var met = []string{}
+var met = []string{"third/12", "third/12/silent"}
 
 func TestScenarios(t *testing.T) {
 	if *scenarioName != "" {
 		playScenario(t, Scenario{Name: *scenarioName, Nodes: *nodeCount, Silent: *silentDeath, Seed: *firstSeed})
 		return
 	}
-	playScenarios(t, 12, "third", "overload")
+	playScenarios(t, 12, "third")
 }
 
 // playScenarios plays some scenarios at one size, each with both kinds of death.
