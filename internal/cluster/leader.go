@@ -75,6 +75,7 @@ func (c *Cluster) mayStepIn(roster *catalog.Roster) bool {
 
 // arrange does all that a leader or a standby can do without the bucket, until ctx ends.
 func (c *Cluster) arrange(ctx context.Context) {
+	prepared := false
 	for ctx.Err() == nil {
 		news := c.followers.news.Next()
 		judged := c.Health.Changed()
@@ -93,6 +94,11 @@ func (c *Cluster) arrange(ctx context.Context) {
 			continue
 		default:
 			c.followers.forgetLate()
+			next := c.isNext(roster)
+			if next && !prepared {
+				c.pingQueryNodes(roster)
+			}
+			prepared = next
 		}
 		round.Sleep(ctx, gap)
 		var tick <-chan time.Time
@@ -105,6 +111,22 @@ func (c *Cluster) arrange(ctx context.Context) {
 		case <-changed:
 		case <-tick:
 		case <-ctx.Done():
+		}
+	}
+}
+
+// isNext reports whether this node is a standby, and all that rank above it are suspect or dead.
+func (c *Cluster) isNext(roster *catalog.Roster) bool {
+	nodes := succession(roster)
+	first := slices.IndexFunc(nodes, func(w commit.Writer) bool { return c.Health.State(w.Node) == health.Alive })
+	return first > 0 && nodes[first].Node == c.Self.Node
+}
+
+// pingQueryNodes lets a standby find those that have died with the leader in the same time as it finds the leader dead.
+func (c *Cluster) pingQueryNodes(roster *catalog.Roster) {
+	for _, m := range roster.Members {
+		if m.Query {
+			c.Health.Check(m.Writer)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"pail/internal/cluster/placement"
 	"pail/internal/compact"
 	"pail/internal/health"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -201,7 +202,10 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 			return named
 		}
 		left := joiningFor + heartbeatEvery/2 - c.stranded.since(roster)
-		if left > 0 && round.Wait(ctx, changed, left) {
+		if left > 0 && ctx.Err() == nil {
+			began := time.Now()
+			round.Wait(ctx, changed, left)
+			sched.From(c.life).Waited("replica", time.Since(began))
 			continue
 		}
 		if c.Self.Query && !tried(c.Self.Node) && !c.Listed() {
