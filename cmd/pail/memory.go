@@ -50,11 +50,15 @@ func paceCollector(ctx context.Context, limit int64) {
 	var before, lately uint64
 	for was := 0; round.Sleep(ctx, paceEvery); {
 		metrics.Read(heap)
-		live, allocated := heap[0].Value.Uint64(), heap[1].Value.Uint64()
-		lately, before = lately-lately/burstPaces+allocated-before, allocated
+		live := heap[0].Value.Uint64()
+		allocated := heap[1].Value.Uint64()
+		lately += allocated - before - lately/burstPaces
+		before = allocated
 		growth := max(live*growthPercent/100, minGrowth, min(lately, live))
-		// A change stops the world, so small ones are not worth it.
-		if percent := int(100 * growth / max(live, minGrowth/2)); percent > was+was/4 || percent < was-was/4 {
+		percent := int(100 * growth / max(live, minGrowth/2))
+		// A change stops the world, so small ones are not worth it, but for the last after a burst.
+		settled := percent <= growthPercent && was > growthPercent
+		if settled || percent > was+was/4 || percent < was-was/4 {
 			debug.SetGCPercent(percent)
 			was = percent
 		}
