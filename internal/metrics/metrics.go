@@ -26,7 +26,8 @@ func New(h *keys.Hasher) signal.Signal {
 	return &metrics{h, func() int64 { return time.Now().UnixMilli() }}
 }
 
-// memoryOf returns about what a scan of blocks or the warming of a cache may hold, besides what it makes.
+// memoryOf returns about what the warming of a cache may hold, besides what it makes. A scan's
+// blocks may take half of that, and so may each of the three parts of a flush.
 func memoryOf(ctx context.Context) int64 { return sched.From(ctx).TaskBytes() / 2 }
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.

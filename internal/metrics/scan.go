@@ -34,7 +34,7 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit
 	if f.LabelsOnly {
 		take = j.visitLabels
 	}
-	if err := block.Scan(ctx, s.hasher, memoryOf(ctx), v, &older, take); err != nil {
+	if err := block.Scan(ctx, s.hasher, memoryOf(ctx)/2, v, &older, take); err != nil {
 		return err
 	}
 	if err := pinned.Each(ctx, j.visitRecent); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,32 +65,37 @@ func TestWarmingTakesTheLastMinutesFirstAndGoesOnAfterAMerge(t *testing.T) {
 	cached := func(span string) (float64, error) {
 		return evaluate(t.Context(), onePiece{tail: tail, blocks: allUnreadable(blocks)}, "sum(count_over_time(m["+span+"]))", epoch)
 	}
-	require.ErrorIs(t, warm(t.Context(), tail, append(allUnreadable(blocks[:30]), blocks[30:]...)), errUnreadable)
+	require.ErrorIs(t, warm(t.Context(), tail, append(allUnreadable(blocks[:20]), blocks[20:]...)), errUnreadable)
 	count, err := cached("5m")
 	require.NoError(t, err)
 	assert.EqualValues(t, 5*300, count)
-	_, err = cached("10m")
+	_, err = cached("15m")
 	require.ErrorIs(t, err, errUnreadable)
 
-	// The newest block now also has the oldest rows, and the next one is loaded already.
-	merged := []signal.Block{mergeOf(t, append(slices.Clone(blocks[:33]), blocks[39])...), mergeOf(t, blocks[33:39]...)}
+	// The newest block now also has the oldest rows, and all the others are loaded already.
+	merged := []signal.Block{mergeOf(t, append(slices.Clone(blocks[:26]), blocks[39])...), mergeOf(t, blocks[33:39]...), mergeOf(t, blocks[26:33]...)}
 	require.NoError(t, warm(t.Context(), tail, merged))
 	count, err = cached("1h")
 	require.NoError(t, err)
 	assert.EqualValues(t, 40*300, count)
 }
 
-func TestWarmingThatFailsAgainAndAgainLoadsNothingTwice(t *testing.T) {
-	blocks := flushEachMinute(t, 60, func(at int64) []row { return scrape(at, 0, 300) })
-	newer := mergeOf(t, blocks[20:]...)
-	older := mergeOf(t, blocks[:20]...)
+func TestWarmingAgainLoadsOnlyThePointsThatMayBeMissing(t *testing.T) {
+	blocks := flushEachMinute(t, 60, func(at int64) []row {
+		rows := scrape(at, 0, 300)
+		for i := range rows {
+			rows[i].f = math.Sqrt(float64(at + int64(i)))
+		}
+		return rows
+	})
+	// Late points make the two overlap.
+	newer := mergeOf(t, append(slices.Clone(blocks[20:]), blocks[18])...)
+	older := unreadable{mergeOf(t, blocks[:20]...)}
 	tail := atEpoch().NewTail(keys.All, blocks)
-	var sizes []int64
-	for range 3 {
-		require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, unreadable{older}}), errUnreadable)
-		sizes = append(sizes, tail.Bytes())
-	}
-	assert.Len(t, slices.Compact(sizes), 1)
+	require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, older}), errUnreadable)
+	once := tail.Bytes()
+	require.ErrorIs(t, warm(t.Context(), tail, []signal.Block{newer, older}), errUnreadable)
+	assert.Less(t, tail.Bytes(), once*9/8)
 }
 
 // manyGroups returns rows of 70 names, which fill more row groups than that.
