@@ -48,12 +48,18 @@ type fleet struct {
 	written int
 }
 
+type fleetSize struct {
+	nodes, ingesterCores int
+	// rate is how many writes a second stand for the standard load, and how many reads without a token.
+	rate float64
+}
+
 // startFleet starts a cluster in which 3 of 13 nodes are query nodes, and waits until all are ready.
-func startFleet(w *World, nodes, ingesterCores int, table io.Writer) (*fleet, error) {
+func startFleet(w *World, size fleetSize, table io.Writer) (*fleet, error) {
+	nodes := size.nodes
 	queriers := max(1, int(math.Round(float64(nodes)/13))) * len(zoneNames)
 	scale := float64(queriers) / fullQueriers
-	size := math.Sqrt(float64(nodes))
-	f := &fleet{World: w, random: w.chance("fleet"), shelves: 20*queriers + 1, writeRate: 12 * size, readRate: 12 * size}
+	f := &fleet{World: w, random: w.chance("fleet"), shelves: 20*queriers + 1, writeRate: size.rate, readRate: size.rate}
 	f.writers.random = w.chance("writers")
 	f.readers.random = w.chance("readers")
 	f.score.watch(w, table)
@@ -68,7 +74,7 @@ func startFleet(w *World, nodes, ingesterCores int, table io.Writer) (*fleet, er
 			FlushInterval: times(100*time.Millisecond, fewer), CompactInterval: 30 * time.Second, Sweep: compact.DefaultSweepTimes,
 		}}
 		if spec.Ingest {
-			spec.Cores = ingesterCores
+			spec.Cores = size.ingesterCores
 		}
 		f.start(spec)
 	}

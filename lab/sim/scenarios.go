@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// slowAt is the p99 from which on a window counts as not recovered.
 	slowAt = time.Second
+	// maxOverloadRate bounds the clients that wait and try again, which would otherwise take gigabytes.
+	maxOverloadRate = 120
 	// outage is how long dead nodes stay away, and how long an overload lasts.
 	outage = time.Minute
 	// The steady load lasts until every shard has been flushed, and then as long again.
@@ -55,11 +58,12 @@ func (s Scenario) Play(out, trace io.Writer) error {
 	if script == nil {
 		return fmt.Errorf("there is no scenario %q", s.Name)
 	}
-	ingesterCores := 4
+	size := fleetSize{nodes: s.Nodes, ingesterCores: 4, rate: 12 * math.Sqrt(float64(s.Nodes))}
 	if s.Name == "overload" {
-		ingesterCores = 1
+		size.ingesterCores = 1
+		size.rate = min(size.rate, maxOverloadRate)
 	}
-	f, err := startFleet(w, s.Nodes, ingesterCores, out)
+	f, err := startFleet(w, size, out)
 	if err != nil {
 		return err
 	}
@@ -199,12 +203,16 @@ func overload(f *fleet, _ Scenario) error {
 	return missed
 }
 
-// findCapacity raises the load until two steps in a row are slow. Its steps are the benchmark's, but it skips the first two.
+// findCapacity returns the highest load that is quick, in the benchmark's steps.
+// It begins near the answer, and ends when two steps in a row are slow.
 func (f *fleet) findCapacity() float64 {
 	const step = 1.15
-	capacity := 1.0
+	capacity := math.Pow(step, 6)
+	for capacity > step && !f.isQuick("the search", capacity, 2) {
+		capacity /= step
+	}
 	slowSteps := 0
-	for load := step * step * step; slowSteps < 2; load *= step {
+	for load := capacity * step; slowSteps < 2; load *= step {
 		slowSteps++
 		if f.isQuick("a step up", load, 2) {
 			capacity = load
