@@ -72,7 +72,7 @@ func (s Scenario) Play(out, trace io.Writer) error {
 	steady := f.phase(w.life, "steady", 1, steadyWindows)
 	missed := script(f, s)
 	f.score.printReasons()
-	if recovery(steady) > 0 {
+	if recovery(steady[:steadyWindows-1]) > 0 { // what is under way as the last one ends meets the fault
 		missed = errors.Join(missed, errors.New("the steady load had a p99 over 1 s"))
 	}
 	w.Client.Incident(f.audit())
