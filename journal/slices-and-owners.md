@@ -55,6 +55,8 @@ silent, or still waiting for a commit, goes to the twin.
 
 ## Membership without gossip
 
+This has been replaced: see [leader.md](leader.md) and [ownership.md](ownership.md).
+
 The plan was gossip, seeded from the bucket. But the checkpoint's author already asks every writer
 where its lanes are, every 2 s, and every node already reads the checkpoint. So the same call is the
 roll call, and the checkpoint lists the members and each shard's owners. One node decides placement,

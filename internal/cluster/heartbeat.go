@@ -79,12 +79,19 @@ func (c *Cluster) follow(ctx context.Context) {
 // beatWhileActing sends one heartbeat, and gives it up if another node should get it instead, or there is news.
 func (c *Cluster) beatWhileActing(ctx context.Context, to commit.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, lateAfter+health.DeadAfter)
-	defer cancel()
 	news := c.proposed.Next()
 	in := c.heartbeat()
 	in.HoldNanoseconds = int64(c.hold())
-	done := make(chan error, 1)
-	round.Go(func() error { return c.beat(ctx, to, in) }, func(err error) { done <- err })
+	var failure error
+	done := make(chan struct{})
+	round.Go(func() error { return c.beat(ctx, to, in) }, func(err error) {
+		failure = err
+		close(done)
+	})
+	defer func() {
+		cancel()
+		<-done
+	}()
 	late := time.NewTimer(lateAfter)
 	defer late.Stop()
 	if !c.standing.known() {
@@ -94,16 +101,12 @@ func (c *Cluster) beatWhileActing(ctx context.Context, to commit.Writer) error {
 		judged := c.Health.Changed()
 		changed := c.Catalog.Changed()
 		if acting, _ := c.actingLeader(); acting != to {
-			cancel()
-			<-done
 			return nil
 		}
 		select {
-		case err := <-done:
-			return err
+		case <-done:
+			return failure
 		case <-news:
-			cancel()
-			<-done
 			return nil
 		case <-late.C:
 			c.Health.Check(to)

@@ -3,20 +3,13 @@ package cluster
 import (
 	"context"
 	"errors"
-	"slices"
-	"sync"
 	"time"
 
-	"pail/internal/base/keys"
 	"pail/internal/base/round"
-	"pail/internal/cluster/placement"
 	"pail/internal/compact"
 	"pail/internal/health"
-	"pail/internal/sched"
-	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
-	"pail/internal/store/commit"
 )
 
 // rosterLimit keeps a store that refuses the roster from being asked again and again by every node.
@@ -167,71 +160,4 @@ func (k *rosterKeeper) claim(ctx context.Context) error {
 	}
 	k.Catalog.Adopt(stored.Roster)
 	return nil
-}
-
-// Owns reports whether this node should hold a shard. One that it has handed on counts until the new owners serve it.
-func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool { return c.Rank(kind, s) >= 0 }
-
-// Rank returns this node's place among those that hold a shard, or -1. The first flushes and merges it.
-func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
-	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
-}
-
-// lastResort returns whom to ask for some keys when none of their replicas can be reached. The leader is
-// probably about to name one, so it waits a moment for that. If the leader does not, it sees no fault, or
-// cannot be reached either. Then the answer is the query node that all would pick, which loads the keys when it is asked.
-func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range, tried func(commit.NodeID) bool) []commit.Writer {
-	for {
-		changed := c.Catalog.Changed()
-		roster := c.Catalog.Roster()
-		replicas := roster.Replicas(kind, r)
-		var named, others []commit.Writer
-		for _, m := range roster.Members {
-			switch {
-			case !m.Query || tried(m.Node) || c.Health.State(m.Node) == health.Dead:
-			case replicas.Rank(m.Node) >= 0:
-				named = append(named, m.Writer)
-			default:
-				others = append(others, m.Writer)
-			}
-		}
-		if len(named) == 0 && c.Self.Query && c.draining.Load() && !tried(c.Self.Node) {
-			return []commit.Writer{c.Self.Writer} // it still has what it had
-		}
-		if len(named) > 0 {
-			return named
-		}
-		left := joiningFor + heartbeatEvery/2 - c.stranded.since(roster)
-		if left > 0 && ctx.Err() == nil {
-			began := time.Now()
-			round.Wait(ctx, changed, left)
-			sched.From(c.life).Waited("replica", time.Since(began))
-			continue
-		}
-		if c.Self.Query && !tried(c.Self.Node) && !c.Listed() {
-			others = append(others, c.Self.Writer)
-		}
-		if len(others) == 0 || ctx.Err() != nil {
-			return nil
-		}
-		affinity := placement.ByAffinity(replicas.Keys)
-		return []commit.Writer{slices.MinFunc(others, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })}
-	}
-}
-
-// stranded remembers when a roster first left a scan without a replica, so that only the first scans wait for the next.
-type stranded struct {
-	mu     sync.Mutex
-	roster *catalog.Roster
-	first  time.Time
-}
-
-func (s *stranded) since(roster *catalog.Roster) time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.roster != roster {
-		s.roster = roster
-		s.first = time.Now()
-	}
-	return time.Since(s.first)
 }

@@ -293,6 +293,33 @@ func TestWhenAllAreReplacedOneLeadsAndTheRestInherit(t *testing.T) {
 	}
 }
 
+func TestANodeThatWasAwayLoadsNothingAgain(t *testing.T) {
+	for name, away := range map[string]func(*stage, *Host) *Obstacle{
+		"paused":  func(_ *stage, h *Host) *Obstacle { return h.Pause() },
+		"cut off": func(s *stage, h *Host) *Obstacle { return s.Obstruct(Lose, calls(h)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				ingesters, queriers := s.team()
+				s.write(ingesters[0], 0)
+				s.rest()
+				before, h := s.roster(), queriers[0]
+				obstacle := away(s, h)
+				time.Sleep(30 * time.Second)
+				require.True(s.t, s.roster().IsAbsent(h.ID()))
+				obstacle.Lift()
+				for range 1000 {
+					time.Sleep(10 * time.Millisecond)
+					for _, shards := range ingesters[0].Node().Roster().Shards {
+						require.False(s.t, slices.ContainsFunc(shards, func(r catalog.Replicas) bool { return len(r.Loading) > 0 }))
+					}
+				}
+				require.True(s.t, s.roster().Same(before))
+			})
+		})
+	}
+}
+
 func TestARollingRestartMovesNothingAndDelaysNoRead(t *testing.T) {
 	play(t, func(s *stage) {
 		ingesters, _ := s.team()

@@ -152,9 +152,9 @@ func newDecision(f Facts) *decision {
 	p := &decision{Facts: f, byID: make(map[commit.NodeID]*node, len(f.Nodes))}
 	for _, n := range f.Nodes {
 		p.nodes = append(p.nodes, &node{Node: n})
-		p.byID[n.Member.Node] = p.nodes[len(p.nodes)-1]
+		p.byID[n.Node] = p.nodes[len(p.nodes)-1]
 		if n.Query && n.State != Leaving {
-			p.holders = append(p.holders, p.byID[n.Member.Node])
+			p.holders = append(p.holders, p.byID[n.Node])
 		}
 	}
 	for kind := range signal.Kinds {

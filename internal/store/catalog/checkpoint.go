@@ -164,7 +164,8 @@ func (c *Checkpoint) Cuts(kind signal.Kind) (cuts keys.Cuts) {
 func (c *Checkpoint) Watermarks(kind signal.Kind, r keys.Range) (low, high uint64) {
 	low = c.Epoch
 	for _, s := range c.ShardsIn(kind, r) {
-		low, high = min(low, s.Watermark), max(high, s.Watermark)
+		low = min(low, s.Watermark)
+		high = max(high, s.Watermark)
 	}
 	return low, high
 }

@@ -182,7 +182,8 @@ func (l *list[T]) sound() bool {
 func (l *list[T]) repage(maxInline, pageSize int, newName func() PageName) {
 	var loose []T
 	if len(l.inline) > maxInline {
-		loose, l.inline = slices.Clone(l.inline), nil
+		loose = slices.Clone(l.inline)
+		l.inline = nil
 	}
 	var kept []page[T]
 	for _, p := range slices.Backward(l.pages) {

@@ -75,7 +75,8 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 	c.endEpochs()
 	for _, id := range closed {
 		i, _ := c.laneIndex(id)
-		c.Lanes[i].Closed, c.Lanes[i].ClosedIn = true, c.Epoch
+		c.Lanes[i].Closed = true
+		c.Lanes[i].ClosedIn = c.Epoch
 	}
 	c.forgetCompacted(base.LowWatermark())
 	c.repage(random)
@@ -159,9 +160,11 @@ func (c *Checkpoint) forgetCompacted(oldLow uint64) {
 // halves keep the watermark and the blocks of the whole.
 func (c *Checkpoint) Split(kind signal.Kind, key uint64) {
 	i := c.Cuts(kind).Piece(key)
-	left, right := c.Shards[kind][i], c.Shards[kind][i]
+	left := c.Shards[kind][i]
+	right := left
 	if key != left.Keys.Lo {
-		left.Keys.Hi, right.Keys.Lo = key-1, key
+		left.Keys.Hi = key - 1
+		right.Keys.Lo = key
 		c.Shards[kind] = slices.Replace(c.Shards[kind], i, i+1, left, right)
 	}
 }

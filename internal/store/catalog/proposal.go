@@ -92,7 +92,8 @@ func (c *Checkpoint) accept(at commit.Position, p Proposal, now int64) error {
 			return fmt.Errorf("block %s is not the proposal's own", out.ID.Key())
 		}
 	}
-	made, err := Block{Arrived: now}, error(nil)
+	made := Block{Arrived: now}
+	var err error
 	switch {
 	case p.Mends != nil:
 		err = c.mend(p)

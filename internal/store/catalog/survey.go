@@ -38,7 +38,8 @@ func (s *Survey) Registrations(ctx context.Context) ([]commit.Registration, erro
 	if err != nil {
 		return nil, fmt.Errorf("list the lanes: %w", err)
 	}
-	cp, cache := s.Catalog.Current(), &s.Catalog.registrations
+	cp := s.Catalog.Current()
+	cache := &s.Catalog.registrations
 	cache.Range(func(id, _ any) bool {
 		if lane, _ := cp.Lane(id.(commit.LaneID)); lane.Closed {
 			cache.Delete(id)
