@@ -36,7 +36,7 @@ log scan's workers, a write's turn to decompress, and a pooled reader of spans t
 At first a panic in `Tail.Add` was only returned as an error. That is wrong twice: the tail may be half changed
 and is then read as if it were whole, and the commit is never held, so its shard never flushes. Now the tail is marked broken and
 its scans fail, but the holding keeps the chunks. The flush does not need the tail, and after it the holding starts again. A panic in
-`Flush` itself has no such way round: that shard waits for a fix.
+`Flush` itself had no such way round at first. Now [the chunks that cause it become holes](replicas.md#a-panic-in-a-flush).
 
 Prometheus's engine recovers its own panics, and Pail had been answering those with 422 as the user's mistake. They count as bugs now.
 

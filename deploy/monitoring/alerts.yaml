@@ -16,11 +16,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot be scraped."
       - alert: PailTailMemoryShort
-        expr: max_over_time(pail_tail_bytes{job="pail"}[10m]) / pail_tail_limit_bytes{job="pail"} > 0.8
+        expr: max_over_time(pail_tail_fullness{job="pail"}[10m]) > 0.75
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Tails on {{ $labels.instance }} reach {{ $value | humanizePercentage }} of their memory."
+          summary: "One signal's tails on {{ $labels.instance }} reach {{ $value | humanizePercentage }} of their room."
 
   - name: pail-requests
     rules:

@@ -62,6 +62,15 @@ func (m *memory) free(kind signal.Kind) int64 {
 	return free
 }
 
+// fullness returns the largest part of its room that any signal has taken.
+func (m *memory) fullness() (most float64) {
+	for kind := range signal.Kinds {
+		used := m.used[kind].Load()
+		most = max(most, float64(used)/float64(max(used+m.free(kind), used, 1)))
+	}
+	return most
+}
+
 // crowded reports whether a signal should drop cached rows, so as to keep room for commits.
 func (m *memory) crowded(kind signal.Kind) bool {
 	return m.used[kind].Load() > greed/2*m.free(kind)

@@ -1,0 +1,143 @@
+package compact_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/compact"
+	"pail/internal/compact/compacttest"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/segment"
+)
+
+const flushInterval = 30 * time.Second
+
+// emptyTails has every epoch, without rows, and gives one to each proposal.
+type emptyTails struct {
+	rank           atomic.Int64
+	short, failing atomic.Bool
+	calls          atomic.Int64 // for compacttest.Kind
+}
+
+func (e *emptyTails) Short(signal.Kind) bool { return e.short.Load() }
+
+func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Range, from uint64, _ int64,
+	_ func(context.Context, []signal.Chunk) error,
+) (uint64, segment.Holes, error) {
+	if kind != compacttest.Kind {
+		<-ctx.Done()
+		return from, nil, ctx.Err()
+	}
+	e.calls.Add(1)
+	if e.failing.Load() {
+		return from, nil, errors.New("no block can be put")
+	}
+	return from + 1, nil, nil
+}
+
+// flushing runs a Flusher on a node, beside which the flushes of all other signals hang.
+func flushing(t *testing.T, n *node, tails *emptyTails) {
+	ctx, stop := context.WithCancel(t.Context())
+	f := &compact.Flusher{
+		Catalog: n.Catalog, Proposer: n.Proposer, Tails: tails, Interval: flushInterval, Random: n.Random, Log: slog.New(slog.DiscardHandler),
+		Rank: func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
+	}
+	var running sync.WaitGroup
+	running.Go(func() { f.Run(ctx) })
+	t.Cleanup(func() {
+		stop()
+		running.Wait()
+	})
+}
+
+// untilFlushed writes checkpoints until all epochs are flushed, and returns how long that took.
+func untilFlushed(t *testing.T, n *node) time.Duration {
+	began := time.Now()
+	for cp := n.Refresh(); cp.Shards[compacttest.Kind][0].Watermark < cp.Epoch; cp = n.Refresh() {
+		require.Less(t, time.Since(began), time.Hour)
+		round.Sleep(t.Context(), compact.CheckpointInterval)
+		require.Empty(t, n.Checkpoint())
+	}
+	return time.Since(began)
+}
+
+func writeEpochs(n *node, epochs int) {
+	for range epochs {
+		n.Write(aged(1, 0))
+		n.Checkpoint()
+	}
+}
+
+func TestWhenAShardIsFlushed(t *testing.T) {
+	const verdict = 2 * compact.CheckpointInterval
+	for name, c := range map[string]struct {
+		rank, epochs int
+		short        bool
+		least, most  time.Duration
+	}{
+		"after the interval":          {0, 1, false, flushInterval / 2, flushInterval + verdict},
+		"at once if memory is short":  {0, 1, true, 0, verdict},
+		"at once if it has a backlog": {0, 40, false, 0, verdict},
+		"later by a standby":          {1, 40, false, flushInterval / 2, flushInterval},
+	} {
+		t.Run(name, func(t *testing.T) {
+			twoNodes(t, func(t *testing.T, a, _ *node) {
+				writeEpochs(a, c.epochs)
+				tails := new(emptyTails)
+				tails.rank.Store(int64(c.rank))
+				tails.short.Store(c.short)
+				flushing(t, a, tails)
+				took := untilFlushed(t, a)
+				require.GreaterOrEqual(t, took, c.least)
+				require.LessOrEqual(t, took, c.most)
+				require.EqualValues(t, c.epochs, tails.calls.Load())
+			})
+		})
+	}
+}
+
+func TestAStandbyFlushesAsSoonAsItIsFirst(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		writeEpochs(a, 20)
+		tails := new(emptyTails)
+		tails.rank.Store(1)
+		flushing(t, a, tails)
+		time.Sleep(time.Second)
+		require.Zero(t, tails.calls.Load())
+		tails.rank.Store(0)
+		require.LessOrEqual(t, untilFlushed(t, a), 2*compact.CheckpointInterval)
+	})
+}
+
+func TestAFlushIsNotRepeatedBeforeItsVerdict(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		writeEpochs(a, 1)
+		tails := new(emptyTails)
+		flushing(t, a, tails)
+		time.Sleep(time.Hour)
+		require.EqualValues(t, 1, tails.calls.Load())
+	})
+}
+
+func TestAFlushThatFailsRestsAndIsTriedAgain(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		writeEpochs(a, 20)
+		tails := new(emptyTails)
+		tails.failing.Store(true)
+		flushing(t, a, tails)
+		time.Sleep(time.Minute)
+		require.InDelta(t, 6, tails.calls.Load(), 1)
+		tails.failing.Store(false)
+		require.Less(t, untilFlushed(t, a), flushInterval/2)
+	})
+}
