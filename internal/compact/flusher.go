@@ -99,7 +99,7 @@ func (f *Flusher) tend(ctx context.Context, id shardID) {
 		case wait > 0:
 			round.Wait(ctx, changed, min(wait, CheckpointInterval))
 		default:
-			f.flush(ctx, id, from, changed)
+			f.flush(ctx, id, from)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func (f *Flusher) due(epochs uint64) time.Time {
 //
 // If they are too large for one proposal it makes several, and does not wait for verdicts
 // in between: at one part for each checkpoint, a backlog could grow faster than it shrinks.
-func (f *Flusher) flush(ctx context.Context, id shardID, from uint64, changed <-chan struct{}) {
+func (f *Flusher) flush(ctx context.Context, id shardID, from uint64) {
 	goal := f.Catalog.Current().Epoch
 	to := from
 	var err error
@@ -125,7 +125,7 @@ func (f *Flusher) flush(ctx context.Context, id shardID, from uint64, changed <-
 		to, err = f.propose(ctx, id, to)
 	}
 	if to == from && errors.Is(err, errNotReady) {
-		round.Wait(ctx, changed, CheckpointInterval)
+		round.Sleep(ctx, CheckpointInterval/8) // the tail lacks a commit that is on its way
 		return
 	}
 	if err != nil && !errors.Is(err, errNotReady) && ctx.Err() == nil {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// flushCost is about how much memory a flush needs for each byte of its chunks.
-	flushCost = 8
+	flushCost = 6
 	// maxPoisoned is how many chunks one flush may leave out because they make it panic. If more do, the bug is not about them.
 	maxPoisoned = 8
 )
@@ -58,7 +58,7 @@ func (r *replica) intact() []held {
 	return slices.DeleteFunc(found, func(c held) bool { return len(c.holes) > 0 })
 }
 
-// Finished passes to write the chunks of some whole epochs after from, in parts of about
+// Finished passes to write the chunks of some whole epochs after from, in parts of at most
 // maxBytes. It returns the last of those epochs, and holes for the rows that cannot be written.
 // It takes epochs while they fit in one part. If none is ready, it returns from.
 //
@@ -74,6 +74,10 @@ func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range
 		return from, nil, nil
 	}
 	fromBucket := !r.hasRoom() || len(r.missing(cp.Frontier(from), 1)) > 0
+	if fromBucket || s.Short(kind) {
+		// Then two flushes fit in the memory that is set aside for keeping up, and one that waits for the bucket does not stop the other.
+		maxBytes /= 2
+	}
 	bytes := maxBytes
 	if !fromBucket {
 		bytes = min(r.bytes.Load(), maxBytes)

@@ -57,7 +57,7 @@ func TestAnEpochLargerThanMemoryIsFlushedInParts(t *testing.T) {
 		_, err := g.scan()
 		require.ErrorIs(t, err, errNoRoom)
 
-		to, parts, _ := g.finished(0, 4*overhead)
+		to, parts, _ := g.finished(0, 8*overhead)
 		require.EqualValues(t, 1, to)
 		require.Len(t, parts, 10)
 		require.ElementsMatch(t, upTo(30), slices.Concat(parts...))
@@ -72,7 +72,7 @@ func TestABacklogLargerThanMemoryIsWorkedOff(t *testing.T) {
 		for flushes := 0; g.writer.Catalog.Current().Shards[kind][0].Watermark < 60; flushes++ {
 			require.Less(t, flushes, 13)
 			require.LessOrEqual(t, g.memory.total(), g.config.TailBytes)
-			g.flush(6 * overhead)
+			g.flush(12 * overhead)
 			require.Empty(t, g.writer.Checkpoint())
 			g.refresh()
 		}
