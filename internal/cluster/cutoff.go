@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -37,9 +38,15 @@ func (c *Cluster) CutOff() error {
 // been called. So while nobody answers this node, it has the sample pinged, a few at a time.
 func (c *Cluster) watchReach(ctx context.Context) {
 	for round.Sleep(ctx, health.SuspectAfter) {
+		changed := c.Health.Changed()
+		if c.Health.AllAlive() {
+			c.cutOff.Store(false)
+			round.Wait(ctx, changed, time.Hour)
+			continue
+		}
 		sample, others := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
 		pings := 0
-		if c.Health.Isolated() {
+		if c.Health.Unheard() {
 			pings = reachSample / 4
 		}
 		reached := 1.0

@@ -5,6 +5,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	SuspectAfter = 150 * time.Millisecond
 	// DeadAfter is how long a peer that is being pinged may be silent before it is dead.
 	DeadAfter = 3 * time.Second
-	// tick is the step of the detector's clock.
+	// tick is the step of the detector's clock while any peer is in doubt.
 	tick = SuspectAfter / 3
 	// pingsPerTick bounds the pings of peers that are already suspect or dead, however many those are.
 	pingsPerTick = 4
@@ -70,6 +71,7 @@ type Detector struct {
 	peers   map[commit.NodeID]*peer
 	watched []*peer       // those that have calls or pings under way, or are not alive
 	now     time.Duration // in whole ticks
+	step    time.Duration // that is under way, or zero
 	heard   time.Duration // when any peer last answered
 }
 
@@ -101,7 +103,7 @@ type call struct{ cancel context.CancelCauseFunc }
 
 // NewDetector returns a Detector that works while Run runs. The Registerer may be nil.
 func NewDetector(self commit.NodeID, ping func(context.Context, commit.Writer) error, r prometheus.Registerer) *Detector {
-	d := &Detector{self: self, ping: ping, pings: hedge.NewLatency(0), wake: make(chan struct{}, 1), peers: map[commit.NodeID]*peer{}}
+	d := &Detector{self: self, ping: ping, pings: hedge.NewLatency(SuspectAfter), wake: make(chan struct{}, 1), peers: map[commit.NodeID]*peer{}}
 	d.meter = newMeter(d, r)
 	return d
 }
@@ -119,11 +121,18 @@ func (d *Detector) State(id commit.NodeID) State {
 // Changed returns a channel that is closed when the state of any peer next changes.
 func (d *Detector) Changed() <-chan struct{} { return d.changed.Next() }
 
-// Isolated reports whether some peer is not alive, and no other has answered anything lately.
-func (d *Detector) Isolated() bool {
+// AllAlive reports whether no peer is suspect or dead.
+func (d *Detector) AllAlive() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.now-d.heard > d.suspectAfter() && slices.ContainsFunc(d.watched, func(p *peer) bool { return p.state != Alive })
+	return !slices.ContainsFunc(d.watched, func(p *peer) bool { return p.state != Alive })
+}
+
+// Unheard reports whether no peer at all has answered lately. While all are alive, that only means that none was called.
+func (d *Detector) Unheard() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.now-d.heard >= d.suspectAfter()
 }
 
 // Wait returns when done is closed, or as soon as a peer is not alive.
@@ -198,47 +207,45 @@ func (d *Detector) Retain(keep func(commit.NodeID) bool) {
 func (d *Detector) Run(ctx context.Context) {
 	var pings sync.WaitGroup
 	defer pings.Wait()
-	clock := time.NewTimer(tick)
+	clock := time.NewTimer(time.Hour)
 	defer clock.Stop()
-	ticking := true
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-clock.C:
-			ticking = false
 			d.advance()
 		case <-d.wake:
 		}
-		due, idle := d.takeWanted()
+		due, step := d.takeWanted()
 		for _, p := range due {
 			pings.Go(func() { d.probe(ctx, p) })
 		}
-		if !ticking && !idle {
-			ticking = true
-			clock.Reset(tick)
+		if step > 0 {
+			clock.Reset(step)
 		}
 	}
 }
 
-// advance moves the clock by one tick, judges the peers, and decides which to ping.
+// advance moves the clock by one step, judges the peers, and decides which to ping.
 func (d *Detector) advance() {
 	suspectAfter := d.suspectAfter()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.now += tick
+	d.now += d.step
+	d.step = 0
 	var again []*peer
 	for _, p := range d.watched {
 		silence := d.now - p.heard
 		switch {
-		case p.probe == probeSent && silence > DeadAfter:
+		case p.probe == probeSent && silence >= DeadAfter:
 			d.set(p, Dead)
-		case p.probe == probeSent && d.now-p.pinged > suspectAfter:
+		case p.probe == probeSent && d.now-p.pinged >= suspectAfter:
 			d.set(p, max(p.state, Suspect))
 		case p.probe != probeIdle:
-		case p.state != Alive && d.now-p.pinged > SuspectAfter:
+		case p.state != Alive && d.now-p.pinged >= SuspectAfter:
 			again = append(again, p)
-		case p.state == Alive && len(p.calls) > 0 && silence > suspectAfter:
+		case p.state == Alive && len(p.calls) > 0 && silence >= suspectAfter:
 			p.probe = probeWanted
 		}
 	}
@@ -254,20 +261,36 @@ func (d *Detector) advance() {
 }
 
 // suspectAfter is longer while all pings are slow, since a suspect is only one that is worse than the others.
-func (d *Detector) suspectAfter() time.Duration { return max(SuspectAfter, d.pings.Late()) }
+func (d *Detector) suspectAfter() time.Duration {
+	return min(max(SuspectAfter, d.pings.Late()), DeadAfter/3)
+}
 
-// takeWanted returns the peers to ping now, and whether the clock may stop.
-func (d *Detector) takeWanted() (due []*peer, idle bool) {
+// takeWanted returns the peers to ping now, and the step to set the clock to, if any. Waking
+// a process is dear, so the steps are long while all is well, and cease while there are no calls.
+func (d *Detector) takeWanted() (due []*peer, step time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range d.watched {
+		if p.probe != probeIdle || p.state != Alive {
+			step = tick
+		}
+		step = cmp.Or(step, SuspectAfter)
+	}
+	switch {
+	case d.step != 0 && d.step <= step:
+		step = 0 // the one under way will do
+	case step != 0:
+		d.step = 0 // any that is under way is too long, and does not count
+	}
+	for _, p := range d.watched {
 		if p.probe == probeWanted {
 			p.probe = probeSent
-			p.pinged = d.now
+			p.pinged = d.stamp()
 			due = append(due, p)
 		}
 	}
-	return due, len(d.watched) == 0
+	d.step += step
+	return due, step
 }
 
 // probe pings a peer once.
@@ -280,15 +303,15 @@ func (d *Detector) probe(ctx context.Context, p *peer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.probe = probeIdle
-	took := d.now - p.pinged
+	took := max(d.now-p.pinged, 0)
 	switch {
 	case errors.Is(err, ErrUnreachable):
 		d.set(p, Dead)
-	case err != nil && d.now-p.heard > DeadAfter:
+	case err != nil && d.now-p.heard >= DeadAfter:
 		d.set(p, Dead)
 	case err != nil:
 		d.check(p)
-	case took > d.suspectAfter():
+	case took >= d.suspectAfter():
 		d.pings.Observe(took)
 		d.set(p, Suspect)
 		d.hear(p)
@@ -300,6 +323,9 @@ func (d *Detector) probe(ctx context.Context, p *peer) {
 }
 
 // The methods below need d.mu to be held.
+
+// stamp returns the time, rounded up.
+func (d *Detector) stamp() time.Duration { return d.now + d.step }
 
 func (d *Detector) peer(to commit.Writer) *peer {
 	p := d.peers[to.Node]
@@ -315,7 +341,7 @@ func (d *Detector) watch(p *peer) {
 		return
 	}
 	p.watched = true
-	p.heard = d.now
+	p.heard = d.stamp()
 	d.watched = append(d.watched, p)
 	if len(d.watched) == 1 {
 		d.wakeUp()
@@ -338,9 +364,9 @@ func (d *Detector) wakeUp() {
 }
 
 func (d *Detector) hear(p *peer) {
-	d.heard = d.now
+	d.heard = d.stamp()
 	p.answers++
-	p.heard = d.now
+	p.heard = d.stamp()
 }
 
 func (d *Detector) set(p *peer, state State) {

@@ -91,14 +91,14 @@ func TestAPeerThatRefusesIsDeadAtOnceAndAliveOnceItAnswers(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, Dead, n.state(2))
 		<-changed
-		require.False(t, n.Isolated())
+		require.False(t, n.Unheard())
 		time.Sleep(2 * SuspectAfter)
-		require.True(t, n.Isolated())
+		require.True(t, n.Unheard())
 
 		n.set(2, time.Millisecond)
 		require.ErrorIs(t, n.call(n.ctx, node(2), 0), ErrUnreachable, "only pings go to the dead")
 		require.Less(t, n.until(2, Alive), 300*time.Millisecond)
-		require.False(t, n.Isolated())
+		require.False(t, n.Unheard())
 	})
 }
 
@@ -199,7 +199,7 @@ func TestThreeHundredDeadPeersCostFewPingsAndNoneOnceForgotten(t *testing.T) {
 				}
 				go func() { _ = n.call(n.ctx, node(id), 0) }()
 			}
-			time.Sleep(DeadAfter + 2*tick)
+			time.Sleep(DeadAfter + SuspectAfter + tick) // silence is rounded to a step of the clock
 			require.Equal(t, 300, n.count(Dead))
 			require.Equal(t, 700, n.count(Alive))
 

@@ -34,7 +34,7 @@ type Kind struct {
 func (d *Detector) Kind(name string, soonest time.Duration) *Kind {
 	soonest = max(soonest, hedge.Soonest)
 	return &Kind{
-		Latency:  hedge.NewLatency(soonest),
+		Latency:  hedge.NewLatency(0),
 		detector: d,
 		soonest:  soonest,
 		worst:    Suspect,

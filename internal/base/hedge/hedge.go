@@ -30,13 +30,15 @@ type Latency struct {
 	mu      sync.Mutex
 	samples [recentSamples]time.Duration
 	seen    int
+	guessed bool
 	median  time.Duration
 	late    time.Duration
 }
 
-// NewLatency returns a Latency for which a call is late after some time, until it has samples.
+// NewLatency returns a Latency for which a call is late after some time, until it has a few samples.
+// If that time is zero, it goes by the very first.
 func NewLatency(late time.Duration) *Latency {
-	return &Latency{median: late / 2, late: late}
+	return &Latency{median: late / 2, late: late, guessed: late > 0}
 }
 
 // Observe learns from a call that was answered.
@@ -45,7 +47,7 @@ func (l *Latency) Observe(took time.Duration) {
 	defer l.mu.Unlock()
 	l.samples[l.seen%recentSamples] = took
 	l.seen++
-	if l.seen%refreshEvery != 0 {
+	if l.seen%refreshEvery != 0 && (l.guessed || l.seen > refreshEvery) {
 		return
 	}
 	samples := l.samples
