@@ -46,13 +46,14 @@ func (c *Cluster) readers(id commit.ID) []commit.Writer {
 
 // Fetch asks this zone's readers for the rows that a commit has of some keys.
 func (c *Cluster) Fetch(ctx context.Context, id commit.ID, want segment.Ranges) (segment.Slice, error) {
+	// A scan may have waited for the announced fetch already, and must have time left for the bucket.
+	ctx, cancel := context.WithTimeout(ctx, max(health.DeadAfter/2, 2*c.kinds.fetchOld.Late()))
+	defer cancel()
 	return c.fetch(ctx, c.kinds.fetchOld, c.readers(id), &calls.Fetch{Commit: commitMessage(id), Want: rangeMessages(want)})
 }
 
 // fetch gives up as soon as no source is alive, since the scans that wait for the commit can get it in no other way meanwhile.
 func (c *Cluster) fetch(ctx context.Context, kind *health.Kind, sources []commit.Writer, in *calls.Fetch) (segment.Slice, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(health.DeadAfter, 2*kind.Late()))
-	defer cancel()
 	sources = sources[:min(len(sources), sourcesPerFetch)]
 	return health.Ask(ctx, kind, sources, func(ctx context.Context, from commit.Writer) (segment.Slice, error) {
 		return c.fetchFrom(ctx, from, in)
@@ -90,6 +91,8 @@ func (a announced) request(want segment.Ranges) *calls.Fetch {
 }
 
 func (a announced) Fetch(ctx context.Context, want segment.Ranges) (segment.Slice, error) {
+	ctx, cancel := context.WithTimeout(ctx, health.DeadAfter)
+	defer cancel()
 	sources := a.c.readers(commitOf(a.Commit))
 	if a.Zone == a.c.Self.Zone {
 		flusher := nodeOf(a.Flusher)

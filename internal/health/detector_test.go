@@ -199,7 +199,7 @@ func TestThreeHundredDeadPeersCostFewPingsAndNoneOnceForgotten(t *testing.T) {
 				}
 				go func() { _ = n.call(n.ctx, node(id), 0) }()
 			}
-			time.Sleep(DeadAfter + SuspectAfter + tick) // silence is rounded to a step of the clock
+			time.Sleep(DeadAfter + SuspectAfter + tick/2) // silence is rounded to a step of the clock
 			require.Equal(t, 300, n.count(Dead))
 			require.Equal(t, 700, n.count(Alive))
 

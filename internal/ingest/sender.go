@@ -13,6 +13,9 @@ import (
 // more. Asking again costs one call, as a cue does. So an idle ingester costs nothing.
 const emptyCues = 2
 
+// askedAtOnce is how many ingesters must be silent before a sender flushes by itself.
+const askedAtOnce = 8
+
 // sender is the state of an ingester as one whose queue the flushers collect.
 type sender struct {
 	// cuesLeft is zero unless a scheduler has it on its list.
@@ -74,18 +77,17 @@ func (w *Writer) askForTurns(ctx context.Context) {
 		commit.Writer
 		sinceTurn time.Duration
 	}
-	ranking := w.Zone.Ranking()
-	ranking = ranking[:rankOf(ranking, w.Self)+1] // this node always answers
-	asking, cancel := context.WithTimeout(ctx, health.DeadAfter/3)
-	defer cancel()
-	s, err := health.Ask(asking, w.asks, ranking, func(ctx context.Context, to commit.Writer) (scheduler, error) {
+	began := time.Now()
+	s, err := health.Ask(ctx, w.asks, w.schedulers(), func(ctx context.Context, to commit.Writer) (scheduler, error) {
 		sinceTurn, err := w.Zone.Ask(ctx, to)
 		return scheduler{to, sinceTurn}, err
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if err != nil { // several in a row are silent, so the rest probably are too
-		w.sender.goAlone()
+	if err != nil {
+		if time.Since(began) >= health.SuspectAfter { // they were silent and did not just refuse, so the rest would be as slow to try
+			w.sender.goAlone()
+		}
 		return
 	}
 	// A turn has passed this node by though it had asked, so the flushers do not know it or cannot call it.
@@ -93,6 +95,19 @@ func (w *Writer) askForTurns(ctx context.Context) {
 	if missed && s.Node != w.Self {
 		w.handTo(s.Writer, w.fullBatch()/2)
 	}
+}
+
+// schedulers returns the first few ingesters that are alive, up to this one, which always answers.
+func (w *Writer) schedulers() (alive []commit.Writer) {
+	for _, p := range w.Zone.Ranking() {
+		if w.Health.State(p.Node) == health.Alive {
+			alive = append(alive, p)
+		}
+		if p.Node == w.Self || len(alive) == askedAtOnce {
+			break
+		}
+	}
+	return alive
 }
 
 // flushAlone gives this node a turn in which nobody is cued, and waits until the next is due.

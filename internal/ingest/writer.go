@@ -137,7 +137,7 @@ func NewWriter(life context.Context, cfg Config) *Writer {
 	w.byTenant = map[string]int64{}
 	w.memory = sched.From(life).Account("writes")
 	w.meter = newMeter(w)
-	w.asks = cfg.Health.Kind("ask", answerWithin)
+	w.asks = cfg.Health.Kind("ask", answerWithin).OnlyAlive()
 	w.turns = cfg.Health.Kind("turn", answerWithin).OnlyAlive()
 	w.commits = cfg.Health.Kind("commit", stuckAfter)
 	w.schedule.senders = map[commit.NodeID]time.Time{}
