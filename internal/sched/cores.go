@@ -15,6 +15,9 @@ const (
 	quantum = 2 * time.Millisecond
 	// lease is how long it may keep the core without a Yield. After that it is taken to be waiting for something.
 	lease = 25 * quantum
+	// Until a long read has used barelyLong it goes before KeepUp, beyond that class's least share. Otherwise a
+	// rule or a panel that is just too large to be short would take several times as long during each flush.
+	barelyLong = 2 * lease
 )
 
 // leastShares is the part of the cores that each class gets however busy those before it are.
@@ -266,7 +269,10 @@ func (s *Scheduler) nextClass() (next Priority, ok bool) {
 		if c.credit > 0 && float64(c.running) < math.Ceil(c.share*float64(s.cores)) {
 			return p, true
 		}
-		if !ok && (p.short() || short+long < s.cores) {
+		if !p.short() && short+long >= s.cores {
+			continue
+		}
+		if !ok || p == LongRead && next == KeepUp && c.nextWorker().task.own < barelyLong {
 			next = p
 			ok = true
 		}

@@ -187,3 +187,12 @@ func BenchmarkYield(b *testing.B) {
 		_ = Yield(ctx)
 	}
 }
+
+func TestAReadThatIsBarelyLongPassesAFlushToo(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.hog(LongRead, "a", 8)
+		b.hog(KeepUp, "", 2)
+		time.Sleep(time.Second)
+		assert.Less(t, b.read("a", 60*time.Millisecond), 75*time.Millisecond)
+	})
+}

@@ -132,13 +132,13 @@ func (t *Task) leaveLimiter() {
 		return
 	}
 	t.limiter = nil
-	l.leave(t.usage.Delay, t.s.now())
+	l.leave(t.usage.Delay, t.began, t.s.now())
 	if l.underWay == 0 {
 		delete(t.s.limiters, l.key)
 	}
 }
 
-func (l *limiter) leave(delay, now time.Duration) {
+func (l *limiter) leave(delay, began, now time.Duration) {
 	delay = min(delay, gain*targetDelay) // so that one request alone starts no limit, and takes away one place at most
 	if now < l.slowed {
 		delay = max(delay, 2*targetDelay)
@@ -148,7 +148,7 @@ func (l *limiter) leave(delay, now time.Duration) {
 		l.limit = float64(l.underWay)
 	}
 	if l.delay > targetDelay || now < l.until && len(l.waiting) > 0 {
-		l.until = now + AdmitTimeout
+		l.until = max(l.until, now+max(now-began, AdmitTimeout)) // the next news may take as long as this did
 	}
 	l.limit = max(l.limit+float64(targetDelay-delay)/float64(gain*targetDelay), 1)
 	l.underWay--
