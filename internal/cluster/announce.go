@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
+	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -129,12 +130,15 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 	var out calls.Announced
 	done := c.Shards.Announced(commitOf(in.Commit), announced{c, &in})
 	round.Wait(ctx, done, maxLag)
+	behind := true
 	select {
 	case <-done:
+		behind = false
 	default:
-		if !c.Shards.Loading() { // fewer writes would hardly speed that up
-			out.Lagging = c.pressure.rates.Blame(c.pressure.rates.Tenants())
-		}
+	}
+	// Fewer writes would hardly speed up a node that is loading.
+	if (behind || sched.From(c.life).Crowded()) && !c.Shards.Loading() {
+		out.Lagging = c.pressure.rates.Blame(c.pressure.rates.Tenants())
 	}
 	out.Outrunning = c.outrunning()
 	return reply(appendFrame(nil, &out, nil))

@@ -20,7 +20,8 @@ import (
 // names the tenants that cause its trouble in its replies to announcements, and the flusher passes
 // that on in its cues. There are two kinds of trouble:
 //
-//   - Most query nodes are behind with a commit. Those tenants' writes are slowed, for as long as the news keeps coming.
+//   - Most query nodes are behind with a commit, or keep up only by making reads wait. Those
+//     tenants' writes are slowed, for as long as the news keeps coming.
 //   - One is short of room for rows that wait to be flushed. Those tenants' writes are refused. That
 //     may stop the news, so each ingester asks the query node itself, until it names them no more.
 type pressure struct {

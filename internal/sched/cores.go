@@ -100,6 +100,21 @@ func (s *Scheduler) SetMergeBacklog(backlog float64) {
 	s.classes[Merge].share = leastShares[Merge] + min(max(backlog, 0), 1)*(leastShares[KeepUp]-leastShares[Merge])
 }
 
+// Crowded reports whether fresh rows have more than their least share of the cores while short reads have long to wait for one.
+func (s *Scheduler) Crowded() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.now()
+	fresh := &s.classes[Fresh]
+	fresh.accrue(now, s.cores)
+	return fresh.credit < -longAfter && slices.ContainsFunc(s.classes[ShortRead].waiting, func(g *group) bool {
+		return now-g.waiting[0].queued > targetDelay
+	})
+}
+
 // Fork implements round.Worker.
 func (w *worker) Fork() round.Worker { return &worker{task: w.task} }
 

@@ -196,3 +196,15 @@ func TestAReadThatIsBarelyLongPassesAFlushToo(t *testing.T) {
 		assert.Less(t, b.read("a", 60*time.Millisecond), 75*time.Millisecond)
 	})
 }
+
+func TestANodeIsCrowdedOnlyWhileReadsQueueBehindFreshRows(t *testing.T) {
+	for _, loads := range [][]Priority{{Fresh}, {ShortRead}, {Fresh, ShortRead}} {
+		withBench(t, 2, func(b *bench) {
+			for _, p := range loads {
+				b.stream(p, "", 100)
+			}
+			time.Sleep(time.Second)
+			assert.Equal(t, len(loads) == 2, b.Crowded(), loads)
+		})
+	}
+}

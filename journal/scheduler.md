@@ -1,0 +1,96 @@
+# One scheduler on each node
+
+## The problem
+
+At scale 0.1, with two and a half times the cores that it needed, one person's search of an hour of logs took the rules' p99 from 0.2 s to 1 s. A backfill
+took away another tenant's reads for a minute. Every earlier [overload](overload.md) had been given a control of its own: a gate, a turnstile, a throttle, a brake,
+turns for cold scans, turns for decoding, and twelve fixed fractions of the memory that added up to more than all of it. None of them knew about flushes or merges.
+Several judged the CPU by how late a timer fired, which the simulation cannot see.
+
+[The architecture](../docs/architecture.md#sharing-cores-and-memory) describes what replaced them. This page is about the choices.
+
+## How long work gives way
+
+Go has no priorities, so something else must keep a search from delaying a rule. I built five ways into one binary, which changed between them every 5 s.
+One query node had two cores to itself, at scale 0.015 with ten minutes of data, while the benchmark's `incident` ran. A separate client asked about 50 small rules a second.
+Each way had four turns and about 1,000 of those rules. It is one run, on a busy machine.
+
+| Way | Rules' p50, ms | p90 | p99 | Cores used |
+|---|---|---|---|---|
+| Long work never waits, on 8 threads | 8.6 | 21.4 | 46.3 | 2.00 |
+| **It gets the slots that short work leaves, in pieces of 2 ms, on 8 threads** | 1.8 | 5.4 | 9.9 | 1.96 |
+| The same on 2 threads | 12.9 | 30.0 | 49.7 | 2.00 |
+| The same on 8 threads, and one core is kept idle | 1.9 | 4.4 | 12.9 | 1.36 |
+| It has two slots whatever short work does, on threads of nice 19 | 1.9 | 4.9 | 10.1 | 1.78 |
+
+Slots are as quick as anything else, and leave the least idle. They need the [spare threads](aged-store-costs.md#a-rule-waits-for-a-thread): with two, both are busy
+with long work, so Go does not notice that a request has arrived, and there is nobody to ask for a core. An idle core costs a third of the
+machine and buys nothing. Low priority works too, but a thread cannot get its priority back without a privilege, it gives no class a least share, and the simulation cannot see it.
+
+I did not try pacing by Go's scheduling latency. With spare threads it is the kernel that makes a goroutine wait, and that figure does not include it.
+
+## Nothing to release
+
+The usual interface is to run a function while holding a slot. But a scan reads the bucket, fans out, and waits on caches, several calls deep, and each of
+those would have to know whether a slot is held. One mistake would be a deadlock on a node with two slots.
+
+So work only calls `Yield`. The bucket's client and `round` give the core back, and the next `Yield` takes one again. A core that is held for 50 ms is
+taken away, so a forgotten wait costs time and is counted. In the first 20 s of the incident above, and the minutes before it, that happened four times.
+
+CPU is measured as the time for which a core is held. That counts too much on a crowded machine, but it is the same in the simulation's virtual time.
+
+## A read that is barely long
+
+In the order of the classes, a flush goes before every long read. So a rule of 60 ms became long after 20, and then shared an eighth of the cores with the searches:
+172 ms in a test in virtual time. A long read now passes flushes, beyond their quarter, until it has used 100 ms. The same rule takes under 75 ms.
+
+## Refusing
+
+The signal is the wait for a slot, which each scan brings back with its answer. The first limiter had one window for each tenant, which every request moved by an eighth
+of a place. It passed its own tests. In the simulation's `overload` at 12 nodes, reads fell to 52% of capacity, with 2,400 scans queued at the shards:
+
+| What was wrong | Now |
+|---|---|
+| Quick answers from idle shards raised the limit as fast as a hot one lowered it | A tenant has a limit for each shard, and one for reads of several |
+| A read whose client gave up brought back no wait, so the worst cases raised the limit | Its time counts as a wait |
+| From a window of thousands, an eighth of a place at a time was far too slow | A request that waited eight times the target takes away almost its whole place |
+| A read left the window when it became long, so nothing bounded those | It stays, and its waits count a twentieth |
+| A limit lapsed a second after the last answer, though searches took thirty | It lasts as long as its requests take |
+
+Fresh rows go before reads, so at twice capacity the writes still took more than before, and the reads less. A query node now also asks for fewer writes when
+short reads have waited 50 ms while fresh rows have more than their eighth. Two seeds of the same scenario, as parts of the capacity that each run found:
+
+| | Capacity, times the standard load | Writes | Reads |
+|---|---|---|---|
+| Writes are slowed only when commits are 750 ms late | 3.5, 4.0 | 163%, 134% | 88%, 67% |
+| **And when they crowd out reads** | 3.5, 3.1 | 100%, 118% | 116%, 131% |
+
+So it has a price: in the second seed the capacity that was found is lower, which also flatters that run's shares. All four recovered within 10 s, though
+the flushes that they had put off kept the query nodes busy for over 40 s more, and some searches were given up meanwhile.
+
+Refusals used to be paced, so that retries could not take all of a node's time. A request now waits for a second before it is refused, which does the same.
+
+## Memory
+
+A query does not know what it will need, and must not wait while it holds some, or two could wait for each other. It can always start again, though. So one that finds no room
+gives everything back, waits for twice what it had asked for, and starts again. A write cannot be read twice, so it gets 429, unless it is the only one being decoded.
+Without that exception, the simulation's nodes with very little memory never took a write again.
+
+There are no shares for tenants. An account may hold a multiple of what it leaves free, as a switch shares its buffers between ports. I began with twice. A tenant has
+several accounts, though, and with slow forms, slow writes and their connections one left another no room for a query of 13 MB, on a node of 256 MiB. A tenant's accounts now hold once what they leave.
+
+The tails keep a fixed limit of half the memory, since a commit must never be refused for a search's sake. They are counted in the budget, so that other work sees them.
+
+## Whose writes to refuse
+
+The old rule blamed whoever wrote most. In a backfill that can be the fleet, which has done nothing new. A query node now compares each tenant's last 30 s with seven eighths of its last
+half hour. A new flood is blamed even if it is the smaller, and under a lasting overload the largest is.
+
+Once a lone tenant is refused there are no commits, and so no replies to announcements that could renew the news or end it. So an ingester that has heard it asks the query node itself, until it is no longer true.
+
+## What is left
+
+- Calls between nodes, TLS, HTTP and the garbage collector are not scheduled. They get what the kernel gives a waking thread.
+- Under a CPU quota there are no spare threads, and the third row of the table applies.
+- A query that starts again for want of memory loses the work that it had done.
+- A backfill shares segments with the other tenants, so it makes their uploads longer until it is slowed.
