@@ -44,10 +44,11 @@ In the simulation, the main job's worst p99 in any 10 s when a zone dies, with n
 
 | | 12 nodes | 48 nodes |
 |---|---|---|
-| Its nodes refuse connections | 462 ms | 335 ms |
-| They fall silent | 954 ms | 548 ms |
+| Its nodes refuse connections | 462 ms, at 2051b10 | 341 ms |
+| They fall silent, and the clients' load balancer leaves them after 600 ms | 809 ms | 798 ms |
+| The same, after 50 ms | 344 ms | not run |
 
-The silent runs include clients that wait 600 ms for their load balancer to leave a dead node. We did not separate their share.
+So the target of 600 ms is missed for a silent zone, because its own clients wait for their load balancer before they try elsewhere.
 Nine real processes at scale 0.01, on a new store, had 301 ms when a zone was killed.
 
 ## What is left
