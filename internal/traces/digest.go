@@ -73,7 +73,7 @@ func carriers(blocks []*noted) []*noted {
 	return slices.DeleteFunc(slices.Clone(blocks), func(n *noted) bool { return n.covers == 0 })
 }
 
-// digestOf returns nil if the digest would save nothing.
+// digestOf returns nil if the digest would save nothing, or ctx has ended.
 func digestOf(ctx context.Context, blocks []*noted) *digest {
 	d := new(digest)
 	var decks []cards.Deck
@@ -87,6 +87,10 @@ func digestOf(ctx context.Context, blocks []*noted) *digest {
 	if len(decks) < 2 {
 		return nil
 	}
-	d.deck, d.data = cards.Combine(decks, data, digestRarity)
+	var err error
+	d.deck, d.data, err = cards.Combine(ctx, decks, data, digestRarity)
+	if err != nil {
+		return nil
+	}
 	return d
 }

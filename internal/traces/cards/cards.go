@@ -8,6 +8,7 @@
 package cards
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"math/bits"
@@ -16,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 )
 
 const (
@@ -90,7 +92,7 @@ func Build(entries []uint64, places, rarity int) (Deck, []byte) {
 
 // Combine returns one deck that gives, for a hash, the numbers of the decks that
 // have it. data holds the bytes of each, which must have passed Check.
-func Combine(decks []Deck, data [][]byte, rarity int) (Deck, []byte) {
+func Combine(ctx context.Context, decks []Deck, data [][]byte, rarity int) (Deck, []byte, error) {
 	total, hashBits := 0, maxHashBits
 	for i, d := range decks {
 		hashBits = min(hashBits, int(d.hashBits))
@@ -106,6 +108,9 @@ func Combine(decks []Deck, data [][]byte, rarity int) (Deck, []byte) {
 	}
 	var entries []uint64
 	for card := range b.Cards() {
+		if err := sched.Yield(ctx); err != nil {
+			return Deck{}, nil, err
+		}
 		entries = entries[:0]
 		for i := range readers {
 			for r := &readers[i]; !r.done && b.CardOf(r.hash) == card; r.advance() {
@@ -114,7 +119,8 @@ func Combine(decks []Deck, data [][]byte, rarity int) (Deck, []byte) {
 		}
 		b.addCard(entries)
 	}
-	return b.finish()
+	deck, combined := b.finish()
+	return deck, combined, nil
 }
 
 // Overlap estimates what part of some decks' hashes are repeats of one in an earlier deck.

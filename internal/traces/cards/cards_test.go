@@ -41,7 +41,8 @@ func TestNoPlaceIsLostInADeckOrInACombination(t *testing.T) {
 			}
 			decks, data, hashes = append(decks, d), append(data, b), append(hashes, own)
 		}
-		all, b := Combine(decks, data, rapid.IntRange(0, 50).Draw(t, "rarity"))
+		all, b, err := Combine(t.Context(), decks, data, rapid.IntRange(0, 50).Draw(t, "rarity"))
+		require.NoError(t, err)
 		require.NoError(t, all.Check(0, all.Cards(), b))
 		for place, own := range hashes {
 			for i := 0; i < len(own); i += 1 + i/100 {
