@@ -17,7 +17,7 @@ const (
 	trialBytes = 64 << 20
 	// Pages are bulky, and so are memos of this size. The rest save a request each for little memory.
 	bulkyBytes       = 256 << 10
-	bulkyIdleMinutes = 4
+	bulkyIdleMinutes = 2
 	smallIdleMinutes = 16
 )
 
