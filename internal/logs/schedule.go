@@ -14,8 +14,8 @@ const (
 	// maxTasks bounds the tasks of one scan that run at once. Most of them are
 	// waiting for the bucket.
 	maxTasks = 16
-	// taskBytes is twice what a task holds for ordinary rows. On a small node fewer run, and the scan takes longer.
-	taskBytes = 16 << 20
+	// taskBytes is four times what a task holds, so together they take half of what a query may. On a small node fewer run, and the scan takes longer.
+	taskBytes = 32 << 20
 	ramp      = 2
 )
 

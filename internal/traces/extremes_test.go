@@ -407,3 +407,38 @@ func TestAQuietTenantDecodesNoneOfAHeavyOnesRows(t *testing.T) {
 		require.Len(t, operations, 1)
 	}
 }
+
+// slowBlock makes reads overlap, as the bucket does.
+type slowBlock struct{ signal.Block }
+
+func (b slowBlock) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	time.Sleep(time.Millisecond)
+	return b.Block.Read(ctx, spans...)
+}
+
+func TestALargeTraceThatFitsAQueryIsAnsweredHoweverManyRowGroupsItHas(t *testing.T) {
+	const limit = 32 << 20
+	const spans = 200
+	n := newSmallNode(t, 16*limit)
+	for i := 0; i < spans; i += 5 {
+		n.write(heavyTenant, requestOf(repeated(i+1, i+6, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, limit*3/4/spans)))) })))
+		var sink signaltest.Sink
+		require.NoError(t, n.Flush(t.Context(), keys.All, n.chunks, &sink))
+		n.blocks = append(n.blocks, slowBlock{sink.Blocks[0]})
+		n.chunks = nil
+	}
+	var held atomic.Int64
+	v := signal.View{Tenant: heavyTenant, Keys: keys.All, Blocks: func(_, _ int64) []signal.Block { return n.blocks }, Charge: func(bytes int64) error {
+		if held.Add(bytes) > limit && bytes > 0 {
+			return refusal.OverLimit.Errorf("the query holds too much")
+		}
+		return nil
+	}}
+	sc := scanning{newStore().Scanner(heavyTenant), func(request []byte) ([][]byte, error) {
+		reply, err := n.NewTail(keys.All, nil).Scan(t.Context(), v, request)
+		return [][]byte{reply}, err
+	}}
+	found, err := Find(t.Context(), sc, keys.All, []ID{idOf(1)}, AllTime)
+	require.NoError(t, err)
+	require.Len(t, found[0].Spans, spans)
+}

@@ -28,7 +28,6 @@ type gathering struct {
 	copies map[int32]Origin
 	seen   columns.Interner // numbers the origins
 	origin []byte
-	size   int64
 }
 
 // find returns those of the traces that have spans in the view and the window, in the order given.
@@ -130,7 +129,7 @@ func (g *gathering) keep(s *Span) error {
 	}
 	kept.Origin = g.copies[number]
 	g.spans[place] = append(g.spans[place], &kept)
-	if g.size += size; g.size > maxAnswerBytes {
+	if g.inFlight.answer.Add(size) > maxAnswerBytes {
 		return errAnswerTooLarge
 	}
 	return g.view.Charge(size)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -33,26 +34,43 @@ type scan struct {
 	mu sync.Mutex
 }
 
-// inFlight is the width of a scan's fan-out, in bytes. The scan takes longer over
-// heavy blocks, and does not pass a query's limit on memory.
+// inFlight is the width of a scan's fan-out, in bytes. The scan takes longer over heavy blocks. The fan-out
+// narrows as the answer grows, so that whether a query fits its memory does not depend on what happens to be in flight.
 type inFlight struct {
-	bytes int64
-	free  *semaphore.Weighted
+	bytes  int64
+	free   *semaphore.Weighted
+	answer *atomic.Int64 // bytes that have been gathered
 }
 
-func newInFlight(bytes int64) inFlight { return inFlight{bytes, semaphore.NewWeighted(bytes)} }
+func newInFlight(bytes int64) inFlight {
+	return inFlight{bytes, semaphore.NewWeighted(bytes), new(atomic.Int64)}
+}
 
 // enter waits until there is room for a read, of which at most atOnce may run however small
 // they are. One that is larger than all the room goes alone.
 func (f inFlight) enter(ctx context.Context, bytes, atOnce int64) (leave func(), err error) {
-	bytes = min(max(bytes, f.bytes/atOnce), f.bytes)
-	if !f.free.TryAcquire(bytes) {
-		sched.Pause(ctx)
-		if err := f.free.Acquire(ctx, bytes); err != nil {
-			return nil, err
+	for {
+		weight := f.weigh(bytes, atOnce)
+		if !f.free.TryAcquire(weight) {
+			sched.Pause(ctx)
+			if err := f.free.Acquire(ctx, weight); err != nil {
+				return nil, err
+			}
 		}
+		if f.weigh(bytes, atOnce) == weight {
+			return func() { f.free.Release(weight) }, nil
+		}
+		f.free.Release(weight) // the answer has grown meanwhile
 	}
-	return func() { f.free.Release(bytes) }, nil
+}
+
+// weigh doubles a read's weight for each quarter of the room that the answer takes. Past the room itself, reads go alone.
+func (f inFlight) weigh(bytes, atOnce int64) int64 {
+	quarters := 4 * f.answer.Load() / max(f.bytes, 1)
+	if quarters >= 4 {
+		return f.bytes
+	}
+	return min(max(bytes, f.bytes/atOnce)<<quarters, f.bytes)
 }
 
 // Scan implements signal.Tail.
