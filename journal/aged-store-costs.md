@@ -90,12 +90,51 @@ The query nodes took 10 cores, where an earlier build's whole cluster had averag
 |---|---|---|---|
 | 30% | 17% | 10% | 8% |
 
-A merge decodes and compresses every row again, and five minutes may hold more than their share of merges. Copying row groups that
-do not overlap, without decoding them, is the design to try next. The machine also had other work, which makes each core count for less.
+The machine also had other work, which makes each core count for less. The merges' share was a burst, and they [now copy most rows](copying-merges.md).
+
+## Searches of logs
+
+Eight searches a second took 1.7 cores, so over 200 ms each. To see why, I wrote an hour of one shard: 96 million lines from a fleet a sixth the size, merged every 8 minutes.
+The benchmark's searches then ran over its last 16 minutes at that shard's rate, through the real cache, each on the blocks of its moment and with no tail. The first 6 minutes only warmed the cache.
+
+| Each search, in three runs by turns | GETs | MB | CPU, ms | The cache, MiB |
+|---|---|---|---|---|
+| Before (9094751) | 16.2, 16.3, 16.1 | 2.8 | 44, 54, 45 | 511, its limit |
+| with half that cache, one run | 25.0 | 4.9 | 53 | 255 |
+| Filters in sheets, one limit for all workers, a cache that may grow (b2dd861), one run | 7.6 | 1.7 | 42 | 836 |
+| **And hits remembered** (8f61a56) | 6.5, 6.5, 6.5 | 1.3 | 10, 14, 13 | 333 |
+
+| GETs and ms, before → after | A common word | A rare word | A request's id |
+|---|---|---|---|
+| | 17 → 12, 20 → 16 | 20 → 4.5, 114 → 13 | 11.5 → 3.3, 11 → 8 |
+
+- **Rare words were four fifths of the CPU.** Each hit lies in a row group of its own, which was fetched and decoded for that one line, and pushed everything else out of the cache. Now the few lines
+  that a search's hints leave of a row group are cached, by block and query. A line takes a kilobyte where its row group took 600.
+- **That helps only a search that is repeated.** The fleet has four rare words, which flatters it. The third row is what a search gets that nobody has made before. With a fifth as many searches, and 25 ms for each GET,
+  one run went from 23.8 GETs and 75 ms of CPU to 14.6 and 32, and from a p99 of 469 ms to 310.
+- **Each worker kept its own best hundred**, so a search with four workers could read on until each had found a hundred. They now share one heap.
+- **Filters were fetched a page at a time**, one request for each service in each block. They now come in sheets of 1 MiB, which serve the neighbours too.
+
+**This does not reproduce the 646 GETs.** It gives 130 a second for searches of logs, and 200 if traces and metrics leave them half of the cache. At scale 0.1 the busiest services are five times
+larger than here, and a search cost four to five times the CPU, so I believe that searches of logs were most of the 646. Merges read about 7 a second.
+
+A search of a tail decompresses all its service's lines, and the busiest services are searched dozens of times before a flush. The second search of some lines now makes their filters. In the first 35 s of
+scale 0.1, that took a search from 16, 18 and 17 ms to 8, 8 and 8.
+
+## A cache that may grow
+
+The scheduler offers the cache gigabytes, and most pages are read once. So a page now stays only if it is read again, either among the last 64 MiB of new pages or soon after it has left them. What is idle goes.
+
+| Minutes that a page may be idle | 1 | **2** | 4 |
+|---|---|---|---|
+| GETs a search | 6.7 | 6.5 | 6.4 |
+| The cache, MiB | 295 | 332 | 384 |
+
+On real processes, a search for an absent address through 25 million lines of all services took 2.7 s, and the cache of the node that scanned them went from 457 MB to 544.
 
 ## What was left
 
 - **The collector's pace.** Marking is 3% of the time, at a quarter of growth. An eighth might save 2 GB at scale 0.1, for twice that.
   But during a merge the allowance for bursts is larger than either, and the peak is what counts. I did not try it.
-- **Warming the metrics cache** reads through the cache of blocks, and fills it with pages that nothing reads again.
-- **Flushes and merges** are over half of the query nodes' time, and every row goes through both.
+- **A common word in a quiet service** takes two GETs in each recent block, also where only a neighbour in the row group has the word.
+- **Flushes** are now the largest part of the work on logs and spans, and every row goes through one.

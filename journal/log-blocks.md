@@ -130,4 +130,4 @@ I tried leaving them in place in row groups that several quiet services share (5
 - That histogram, by severity, takes 3.1 s of CPU, or 1 s on four cores. Counts kept for each row group
   would answer most of it from the footer.
 - A merge decodes and encodes every row, and builds the filters again. Full row groups that overlap nothing
-  could be copied, but late rows make nearly all of them overlap.
+  could be copied, but late rows make nearly all of them overlap. [A later design](copying-merges.md#logs) copies them all the same.

@@ -72,7 +72,8 @@ cache's size is the lever.
 The rare words are the dearest, though their filter is nearly perfect: a hundred hits lie in about a hundred row groups, and
 each is fetched and decompressed whole.
 
-## The tail has no filter
+## The tail has no filter at first
 
 A search decompresses the lines of its service's tail, at about 140 ns each (log-blocks.md). Building both filters costs
 as much as four such searches, and the ingester or both owners would pay that for every service, searched or not.
+So they are made [by the second search](aged-store-costs.md#searches-of-logs) that passes over some lines, and by nobody else.

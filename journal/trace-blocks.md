@@ -47,7 +47,7 @@ Most of the gap is numbers inside text, such as paths and addresses, and the 0.1
   three quarters are distinct saves 0.35. A dictionary for every text costs 3.1 more. Packing its indexes to their exact width would save 0.2.
 - zstd's best level saves 0.7 more, and takes a merge from 4,800 to 11,800 ns a span.
 - On one group's large columns zstd's three levels gave 869, 823 and 808 kB, in 19, 28 and 42 ms.
-  Flushes are soon merged and use the fastest; merges use the tightest.
+  Flushes are soon merged and use the fastest; merges use the tightest. ([Later](copying-merges.md), flushes took the tightest and merges began to copy.)
 
 | Rows in a group, at 50.5 | 4,096 | 16,384 | 32,768 | 65,536 |
 |---|---|---|---|---|
