@@ -109,8 +109,8 @@ The benchmark's searches then ran over its last 16 minutes at that shard's rate,
 | | 17 → 12, 20 → 16 | 20 → 4.5, 114 → 13 | 11.5 → 3.3, 11 → 8 |
 
 - **Rare words were four fifths of the CPU.** Each hit lies in a row group of its own, which was fetched and decoded for that one line, and pushed everything else out of the cache. Now the few lines
-  that a search's hints leave of a row group are cached, by block and query. A line takes a kilobyte where its row group took 600.
-- **That helps only a search that is repeated.** The fleet has four rare words, which flatters it. The third row is what a search gets that nobody has made before. With a fifth as many searches, and 25 ms for each GET,
+  that a search's hints leave of a row group are cached, by block and query. A line takes a kilobyte where its row group took 600 kB.
+- **That helps only a search that is repeated.** The fleet has four rare words, which flatters it. The third row shows how little CPU the rest saves without it. With a fifth as many searches, and 25 ms for each GET,
   one run went from 23.8 GETs and 75 ms of CPU to 14.6 and 32, and from a p99 of 469 ms to 310.
 - **Each worker kept its own best hundred**, so a search with four workers could read on until each had found a hundred. They now share one heap.
 - **Filters were fetched a page at a time**, one request for each service in each block. They now come in sheets of 1 MiB, which serve the neighbours too.
@@ -130,7 +130,7 @@ The scheduler offers the cache gigabytes, and most pages are read once. So a pag
 | GETs a search | 6.7 | 6.5 | 6.4 |
 | The cache, MiB | 295 | 332 | 384 |
 
-On real processes, a search for an absent address through 25 million lines of all services took 2.7 s, and the cache of the node that scanned them went from 457 MB to 544.
+On real processes, a search for an absent address through 24 million lines of all services took 2.7 s, and the cache of the node that scanned them went from 457 MB to 544.
 
 ## What was left
 
