@@ -51,8 +51,8 @@ as the leader is suspect. Only ingesters, which no shard waits for, are still fo
 - **Taking over after one checkpoint.** When the store held every put for 12 s and then let them go, the standby's put won as often as the leader's.
   The lead changed three times in five such stalls. It now takes two in a row, and does not change.
 - **Proposals seen only in heartbeats.** Surveys no longer ask the query nodes, so a flush could wait a second longer for its verdict. A proposal now sends a heartbeat at once.
-  We blamed that for a test of a cramped backlog that failed 5 times in 30, and were wrong: it went on failing. The old leader wrote a checkpoint every 400 ms
-  while a shard was unserved, which we had deleted as an accident. With that restored it failed once in 40.
+  We blamed that for a test of a cramped backlog that failed 5 times in 30, and were wrong. Then we brought back the old leader's quicker checkpoints
+  while a shard is unserved, which only hid it. The cause was that a full node ran one flush at a time. With that mended, and checkpoints every 2 s again, it passed 60 runs.
 
 ## What is left
 

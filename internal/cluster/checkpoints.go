@@ -35,19 +35,8 @@ func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer)
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot write a checkpoint", "err", err)
 		}
-		round.Sleep(ctx, checkpointInterval(c.Catalog.Roster())-time.Since(begun))
+		round.Sleep(ctx, compact.CheckpointInterval-time.Since(begun))
 	}
-}
-
-// checkpointInterval is shorter while a shard is being loaded, as far as the number of readers
-// allows. If its backlog does not fit in memory, each part has to wait for the verdict on the last.
-func checkpointInterval(roster *catalog.Roster) time.Duration {
-	for _, shards := range roster.Shards {
-		if slices.ContainsFunc(shards, func(r catalog.Replicas) bool { return len(r.Serving) == 0 && len(r.Loading) > 0 }) {
-			return min(8*revisionGap(roster), compact.CheckpointInterval)
-		}
-	}
-	return compact.CheckpointInterval
 }
 
 func (c *Cluster) approveAsLeader(base, candidate *catalog.Checkpoint) bool {
