@@ -53,6 +53,10 @@ as the leader is suspect. Only ingesters, which no shard waits for, are still fo
 - **Proposals seen only in heartbeats.** Surveys no longer ask the query nodes, so a flush could wait a second longer for its verdict. A proposal now sends a heartbeat at once.
   We blamed that for a test of a cramped backlog that failed 5 times in 30, and were wrong. Then we brought back the old leader's quicker checkpoints
   while a shard is unserved, which only hid it. The cause was that a full node ran one flush at a time. With that mended, and checkpoints every 2 s again, it passed 60 runs.
+- **Judging silence by the clock.** A lone node that was stopped for 34 s found its own heartbeat late, and dropped itself. A leader that is no member could not be pinged,
+  so it was never found dead, and that store had no leader again even after a restart. The simulation pauses messages and not goroutines, so only a real process showed it.
+  The leader now always counts itself, and not the time for which it did not look. One that is no member counts as dead.
+- **Rosters that went only one way.** A follower that knew of a later roster than its leader did would have waited for ever. It now passes that on.
 
 ## What is left
 

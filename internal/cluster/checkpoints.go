@@ -74,12 +74,10 @@ func (c *Cluster) stepIn(ctx context.Context, w *compact.Checkpointer) error {
 	c.lead(c.succeeding(roster, roster.Term), "it has written the checkpoints that the leader could not")
 
 	// The old leader passes the news on to all that follow it.
-	in := c.heartbeat()
-	in.Roster = c.Catalog.Roster().Encode()
 	ctx, cancel := context.WithTimeout(ctx, heartbeatEvery)
 	defer cancel()
 	old, _ := roster.Member(roster.Leader)
-	_ = c.beat(ctx, old.Writer, in) // or else they find it in the bucket
+	_ = c.tell(ctx, old.Writer) // or else they find it in the bucket
 	return nil
 }
 

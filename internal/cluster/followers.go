@@ -26,6 +26,8 @@ const (
 type followers struct {
 	mu   sync.Mutex
 	byID map[commit.NodeID]*follower
+	// looked is when running was last called.
+	looked time.Time
 	// news is notified when a heartbeat may call for another roster.
 	news round.Broadcast
 }
@@ -143,11 +145,20 @@ func (fs *followers) lanes() commit.Frontier {
 }
 
 // running returns the members and the newcomers, in order, without the dead. It has those pinged that are late.
-func (fs *followers) running(roster *catalog.Roster, detector *health.Detector) (nodes []placement.Node) {
+// This node is always among them, and the time for which it did not look counts against nobody: it may have been paused.
+func (fs *followers) running(roster *catalog.Roster, self catalog.Member, detector *health.Detector) (nodes []placement.Node) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	now := time.Now()
-	for _, m := range roster.Members {
+	if now.Sub(fs.looked) > lateAfter {
+		for _, f := range fs.byID {
+			if f.due.Before(now) {
+				f.due = now
+			}
+		}
+	}
+	fs.looked = now
+	for _, m := range roster.With(self) {
 		if fs.byID[m.Node] == nil {
 			fs.byID[m.Node] = expected(m, now)
 		}
@@ -159,7 +170,7 @@ func (fs *followers) running(roster *catalog.Roster, detector *health.Detector) 
 		}
 	}
 	for id, f := range fs.byID {
-		if !f.onTime(now) {
+		if !f.onTime(now) && id != self.Node {
 			_, member := roster.Member(id)
 			replaced := newest[f.Addr].After(f.heard)
 			if !member || replaced || detector.State(id) == health.Dead || now.Sub(f.due) > mutedFor {

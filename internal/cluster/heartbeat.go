@@ -151,11 +151,21 @@ func (c *Cluster) beat(ctx context.Context, to commit.Writer, in *calls.Heartbea
 	if err := c.adoptEncoded(out.Roster); err != nil {
 		return err
 	}
+	if out.Behind && len(in.Roster) == 0 {
+		return c.tell(ctx, to)
+	}
 	if to.Node == c.Catalog.Roster().Leader {
 		c.standing.answered(out.Generation)
 	}
 	c.standing.observe(c.Catalog.Roster().Term, out.Generation)
 	return nil
+}
+
+// tell sends this node's roster to one that has an older.
+func (c *Cluster) tell(ctx context.Context, to commit.Writer) error {
+	in := c.heartbeat()
+	in.Roster = c.encoded.of(c.Catalog.Roster())
+	return c.beat(ctx, to, in)
 }
 
 func (c *Cluster) adoptEncoded(encoded []byte) error {
@@ -226,6 +236,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		}
 	}
 	out.Generation = c.Catalog.Current().Generation
+	out.Behind = known.After(c.Catalog.Roster().RosterVersion)
 	return reply(appendFrame(nil, &out, nil))
 }
 

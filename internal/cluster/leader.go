@@ -45,8 +45,10 @@ func (c *Cluster) Listed() bool {
 	return member
 }
 
+// leaderIsDead is true too of a roster that has no leader, or does not say where that is.
 func (c *Cluster) leaderIsDead(roster *catalog.Roster) bool {
-	return roster.Leader == 0 || c.Health.State(roster.Leader) == health.Dead
+	_, member := roster.Member(roster.Leader)
+	return !member || c.Health.State(roster.Leader) == health.Dead
 }
 
 // standbysAhead returns how many standbys that may be alive rank above this node, and whether it is a standby itself.
@@ -155,7 +157,7 @@ func (c *Cluster) lead(roster *catalog.Roster, why string) {
 // facts returns what placement goes by, with a checkpoint or a candidate.
 func (c *Cluster) facts(roster *catalog.Roster, cp *catalog.Checkpoint) placement.Facts {
 	return placement.Facts{
-		Roster: roster, Checkpoint: cp, Nodes: c.followers.running(roster, c.Health),
+		Roster: roster, Checkpoint: cp, Nodes: c.followers.running(roster, c.Self, c.Health),
 		Now: time.Now(), Phase: c.standing.phase(),
 	}
 }

@@ -211,3 +211,54 @@ func TestTheRestGoOnWhenManyDieWithTheLeader(t *testing.T) {
 		})
 	}
 }
+
+// pause holds up all that a node does as the leader, as SIGSTOP would, and then lets that run first.
+func (m *member) pause(d time.Duration) {
+	m.followers.mu.Lock()
+	defer m.followers.mu.Unlock()
+	for _, f := range m.followers.byID {
+		f.heard = f.heard.Add(-d)
+		f.due = f.due.Add(-d)
+	}
+	m.followers.looked = m.followers.looked.Add(-d)
+}
+
+func TestALeaderThatWasPausedDropsNobody(t *testing.T) {
+	for _, size := range []int{1, 5} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCrowd(t)
+			nodes := c.start(size)
+			leader, _ := c.agree(nodes)
+			time.Sleep(5 * time.Second)
+			leader.pause(2 * mutedFor)
+			leader.revise(leader.Catalog.Roster())
+			require.Len(t, leader.Catalog.Roster().Members, size)
+			c.agree(nodes)
+		})
+	}
+}
+
+func TestARosterWhoseLeaderIsNoMemberGetsAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		orphaned := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 3, Leader: 7}}
+		_, err := c.store.Put(t.Context(), catalog.RosterKey, orphaned.Encode(), bucket.Condition{})
+		require.NoError(t, err)
+		_, took := c.agree(c.start(3))
+		require.Less(t, took, time.Second)
+	})
+}
+
+func TestAFollowerPassesOnARosterThatItsLeaderLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowd(t)
+		nodes := c.start(6)
+		leader, _ := c.agree(nodes)
+		time.Sleep(5 * time.Second)
+		// Only one node hears that the lead was handed to another.
+		others := slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m == leader })
+		others[0].Catalog.Adopt(others[1].succeeding(leader.Catalog.Roster(), 1))
+		_, took := c.agree(nodes)
+		require.Less(t, took, 3*takeOverAfter)
+	})
+}

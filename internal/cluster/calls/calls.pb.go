@@ -1077,7 +1077,7 @@ type Heartbeat struct {
 	Replicas []*Replica `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The copies of segments that no record will name, as a list of segment.ID.
 	Losers []byte `protobuf:"bytes,12,opt,name=losers,proto3" json:"losers,omitempty"`
-	// A roster for the receiver, from the node that has replaced it as the leader.
+	// The sender's roster, if it knows that the receiver has an older one.
 	Roster []byte `protobuf:"bytes,13,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Of the newest checkpoint that the sender has heard of. A query node is answered as soon as there is a newer.
 	Generation    uint64 `protobuf:"varint,14,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1311,7 +1311,9 @@ type Lead struct {
 	// In the encoding of catalog.Roster, if it is newer than the sender's.
 	Roster []byte `protobuf:"bytes,1,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Of the newest checkpoint that the leader knows.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The sender's roster is the newer, so it should send that.
+	Behind        bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1358,6 +1360,13 @@ func (x *Lead) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Lead) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // Positions answers an Empty, for a survey.
@@ -1924,12 +1933,13 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"load_bytes\x18\x06 \x01(\x03R\tloadBytes\x12\x1c\n" +
-	"\tquantiles\x18\a \x03(\x06R\tquantiles\">\n" +
+	"\tquantiles\x18\a \x03(\x06R\tquantiles\"V\n" +
 	"\x04Lead\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"!\n" +
+	"generation\x12\x16\n" +
+	"\x06behind\x18\x03 \x01(\bR\x06behind\"!\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05lanes\x18\x01 \x01(\fR\x05lanes\"e\n" +
 	"\x06Borrow\x12.\n" +
