@@ -12,6 +12,7 @@ import (
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
@@ -124,8 +125,8 @@ func (f *Flusher) flush(ctx context.Context, id shardID, from uint64) {
 	for to < goal && err == nil {
 		to, err = f.propose(ctx, id, to)
 	}
-	if to == from && errors.Is(err, errNotReady) {
-		round.Sleep(ctx, CheckpointInterval/8) // the tail lacks a commit that is on its way
+	if to == from && (errors.Is(err, errNotReady) || errors.Is(err, commit.ErrLaneOver)) {
+		round.Sleep(ctx, CheckpointInterval/8) // a commit is on its way to the tail, or another lane is needed
 		return
 	}
 	if err != nil && !errors.Is(err, errNotReady) && ctx.Err() == nil {

@@ -17,6 +17,7 @@ import (
 	"pail/internal/compact/compacttest"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
@@ -26,6 +27,7 @@ const flushInterval = 30 * time.Second
 type emptyTails struct {
 	rank           atomic.Int64
 	short, failing atomic.Bool
+	fenced         atomic.Bool  // for one call
 	calls          atomic.Int64 // for compacttest.Kind
 }
 
@@ -39,6 +41,9 @@ func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Rang
 		return from, nil, ctx.Err()
 	}
 	e.calls.Add(1)
+	if e.fenced.Swap(false) {
+		return from, nil, commit.ErrLaneOver
+	}
 	if e.failing.Load() {
 		return from, nil, errors.New("no block can be put")
 	}
@@ -126,6 +131,16 @@ func TestAFlushIsNotRepeatedBeforeItsVerdict(t *testing.T) {
 		flushing(t, a, tails)
 		time.Sleep(time.Hour)
 		require.EqualValues(t, 1, tails.calls.Load())
+	})
+}
+
+func TestAFlushWhoseLaneWasFencedDoesNotRest(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		writeEpochs(a, 20)
+		tails := new(emptyTails)
+		tails.fenced.Store(true)
+		flushing(t, a, tails)
+		require.Less(t, untilFlushed(t, a), 2*compact.CheckpointInterval)
 	})
 }
 

@@ -145,3 +145,14 @@ func TestAMissingRecordFailsEveryScanUntilItIsBack(t *testing.T) {
 		g.sees(1)
 	})
 }
+
+func TestEveryTailStartsAgainFromARebuiltCatalog(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.write()
+		g.start()
+		g.writer.Checkpoint(func(cp *catalog.Checkpoint) { cp.Rebuilt = cp.Generation })
+		g.refresh()
+		require.EqualValues(t, 2, g.signal.made.Load())
+		g.sees(1)
+	})
+}
