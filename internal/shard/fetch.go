@@ -45,14 +45,16 @@ type fetcher struct {
 	window      *semaphore.Weighted
 	windowBytes int64
 	recentBytes atomic.Int64
+	account     *sched.Account
 	filled      prometheus.Counter
 }
 
-func (f *fetcher) init(tailBytes int64, metrics promauto.Factory) {
+func (f *fetcher) init(life context.Context, tailBytes int64, metrics promauto.Factory) {
 	f.fetches = map[commit.ID]*fetch{}
 	f.windowBytes = max(tailBytes/8, 16<<20)
 	f.window = semaphore.NewWeighted(f.windowBytes)
 	f.recentBytes.Store(1 << 20)
+	f.account = sched.From(life).Account("tails")
 	f.filled = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "pail_tail_commits_fetched_total", Help: "Commits that a tail lacked, and fetched without having been told of them by their flusher.",
 	})
@@ -179,6 +181,8 @@ func (s *Server) fetch(id commit.ID) *fetch {
 			return err
 		}
 		defer f.window.Release(bytes)
+		f.account.Add(bytes)
+		defer f.account.Add(-bytes)
 		return s.fillGap(bucket.WithLimit(s.life, bucket.JobLimit), id)
 	})
 }

@@ -78,7 +78,7 @@ func NewServer(life context.Context, cfg Config) *Server {
 	s.replicas.Store(new([]*replica))
 	s.memory.init(life, cfg.TailBytes)
 	metrics := promauto.With(cfg.Registerer)
-	s.fetcher.init(cfg.TailBytes, metrics)
+	s.fetcher.init(life, cfg.TailBytes, metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_bytes", Help: "Memory held by tails and hot metrics."},
 		func() float64 { return float64(s.memory.total()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_fullness", Help: "The part of its room that the fullest signal has taken. At 0.8 it drops cached rows."},
