@@ -92,3 +92,16 @@ func TestWritesThatTheQueryNodesCannotIndexAreSlowed(t *testing.T) {
 		assert.Less(t, b.offer("a", 100, 20*time.Second, 200*time.Millisecond).answered, 500)
 	})
 }
+
+func TestStuckRequestsDoNotKeepTheirPlaces(t *testing.T) {
+	const capacity = 400
+	withBench(t, 2, func(b *bench) {
+		var others sync.WaitGroup
+		defer others.Wait()
+		others.Go(func() { b.offer("a", 3*capacity, 3*time.Second, 0) })
+		time.Sleep(2 * time.Second)
+		others.Go(func() { b.offer("a", 500, time.Second, time.Minute) })
+		time.Sleep(time.Second + 2*AdmitTimeout)
+		assert.Zero(t, b.offer("a", 5, 5*time.Second, 0).refused)
+	})
+}

@@ -1,0 +1,68 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/cluster/calls"
+	"pail/internal/cluster/peer"
+	"pail/internal/shard"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// slowReplicas is a network of nodes that answer pings at once, and scans after two seconds.
+type slowReplicas struct {
+	running bool // as opposed to waiting for the snapshot
+	scans   atomic.Int64
+}
+
+func (r *slowReplicas) Join(context.Context, commit.NodeID, []byte, peer.Handler) (peer.Transport, error) {
+	return r, nil
+}
+
+func (r *slowReplicas) Call(ctx context.Context, _ commit.Writer, request []byte, each func([]byte) error) error {
+	if method(request[0]) != methodScan {
+		return nil
+	}
+	r.scans.Add(1)
+	sign := newSign(each)
+	if r.running {
+		sign.sendAfter(signAfter)
+	}
+	round.Sleep(ctx, 2*time.Second)
+	sign.cancel()
+	return each(appendFrame(nil, new(calls.Scanned), nil))
+}
+
+func TestOnlyAScanThatIsNotRunningIsHedged(t *testing.T) {
+	for running, want := range map[bool]int64{true: 1, false: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := t.Context()
+			client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+			require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
+			cat, err := catalog.Open(ctx, client)
+			require.NoError(t, err)
+			roster := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 1}}
+			roster.Members = []catalog.Member{{Writer: commit.Writer{Node: 1}, Query: true}, {Writer: commit.Writer{Node: 2}, Query: true}}
+			roster.Shards[0] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{1, 2}}}
+			cat.Adopt(roster)
+			replicas := &slowReplicas{running: running}
+			c, err := New(ctx, Config{Self: catalog.Member{Writer: commit.Writer{Node: 3}}, Network: replicas, Catalog: cat})
+			require.NoError(t, err)
+
+			_, err = c.Scan(ctx, shard.Request{Keys: keys.All})
+			require.NoError(t, err)
+			require.Equal(t, want, replicas.scans.Load())
+		})
+	}
+}
