@@ -143,7 +143,8 @@ func TestASearchRemembersItsFewHitsAndStillCountsARetryOnce(t *testing.T) {
 
 	onePod := always()
 	onePod.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "k8s_pod_name", "pod2")}
-	search(onePod, text)
+	search(onePod, "9006 d")
+	search(always(), "9006 d")
 	noMetadata := always()
 	noMetadata.AllMetadata = false
 	search(noMetadata, "9009 d")
