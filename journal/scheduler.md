@@ -76,6 +76,10 @@ A query does not know what it will need, and must not wait while it holds some, 
 gives everything back, waits for twice what it had asked for, and starts again. A write cannot be read twice, so it gets 429, unless it is the only one being decoded.
 Without that exception, the simulation's nodes with very little memory never took a write again.
 
+That rule is not enough across calls. A query holds its replies while it waits for more scans, and a review found three queries that so took the memory which their own scans
+were waiting for. Now one scan at a time may start again without room, which overdraws the budget by a sixteenth of the memory at most. The same review found that a
+large rule queued behind its tenant's unread answers, so rules have accounts of their own.
+
 There are no shares for tenants. An account may hold a multiple of what it leaves free, as a switch shares its buffers between ports. I began with twice. A tenant has
 several accounts, though, and with slow forms, slow writes and their connections one left another no room for a query of 13 MB, on a node of 256 MiB. A tenant's accounts now hold once what they leave.
 

@@ -3,7 +3,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,7 +63,10 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		return nil, err
 	}
 	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: patience}
-	request.Sched.Payer = cmp.Or(q.RulesOf, q.Tenant)
+	request.Sched.Payer = q.Tenant
+	if q.RulesOf != "" {
+		request.Sched.Payer = sched.RulesOf(q.RulesOf)
+	}
 	if r.MaxBytes != nil {
 		request.Sched.MaxBytes = r.MaxBytes(q.Tenant)
 	}
@@ -135,7 +137,7 @@ func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *s
 		}
 		return r.Sched.Admit(ctx, sched.ShortRead, q.Tenant, route)
 	}
-	ctx, task := r.Sched.Exempt(ctx, q.RulesOf)
+	ctx, task := r.Sched.Exempt(ctx, sched.RulesOf(q.RulesOf))
 	return ctx, task, nil
 }
 

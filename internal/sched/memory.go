@@ -31,6 +31,7 @@ type budget struct {
 	working   int64             // the part of used that tasks hold
 	keepingUp int64             // the part of working that KeepUp holds
 	uses      map[string]*int64 // used, by what it is for
+	overdrawn *Task             // the scan that holds memory for which there was no room, or nil
 	waiting   []*Account        // that have claims
 
 	caches    []func(maxBytes int64)
@@ -41,6 +42,7 @@ type budget struct {
 
 // claim is a wait for memory.
 type claim struct {
+	task    *Task
 	bytes   int64
 	granted chan struct{}
 }
@@ -177,6 +179,13 @@ func (m *budget) grant() {
 		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.claims.Len() == 0 })
 		starved := m.starved()
 		i := slices.IndexFunc(m.waiting, func(a *Account) bool { return a.fits(a.firstClaim().bytes, starved) })
+		// Queries hold memory while they wait for their scans. So that they cannot wait for ever, one scan at a time runs without room.
+		if i < 0 && m.overdrawn == nil {
+			i = slices.IndexFunc(m.waiting, func(a *Account) bool { return a.firstClaim().task.scanning() })
+			if i >= 0 {
+				m.overdrawn = m.waiting[i].firstClaim().task
+			}
+		}
 		if i < 0 {
 			return
 		}
@@ -205,7 +214,7 @@ func (a *Account) fits(bytes int64, starved bool) bool {
 }
 
 // await takes bytes once there is room. It lets go of the scheduler's lock meanwhile.
-func (a *Account) await(ctx context.Context, bytes int64) error {
+func (a *Account) await(ctx context.Context, t *Task, bytes int64) error {
 	s := a.s
 	if a.claims.Len() == 0 {
 		if a.fits(bytes, s.memory.starved()) {
@@ -214,8 +223,9 @@ func (a *Account) await(ctx context.Context, bytes int64) error {
 		}
 		s.memory.waiting = append(s.memory.waiting, a)
 	}
-	c := &claim{bytes: bytes, granted: make(chan struct{})}
+	c := &claim{task: t, bytes: bytes, granted: make(chan struct{})}
 	place := a.claims.PushBack(c)
+	s.memory.grant()
 	began := s.now()
 	s.mu.Unlock()
 	round.Pause(ctx)
@@ -248,6 +258,19 @@ func (s *Scheduler) queryBytes() int64 { return s.TaskBytes() / 2 }
 
 func (t *Task) held() int64 { return max(t.charged, t.reserved) }
 
+// scanning reports whether the task is a scan that has found no room, and waits to start again.
+func (t *Task) scanning() bool { return t.retried && t.group != nil && !t.group.called }
+
+// release gives back all that the task holds.
+func (t *Task) release() {
+	m := &t.s.memory
+	t.hold(0, 0)
+	if m.overdrawn == t {
+		m.overdrawn = nil
+		m.grant()
+	}
+}
+
 func (t *Task) hold(charged, reserved int64) {
 	before := t.held()
 	t.charged = charged
@@ -267,14 +290,15 @@ func (t *Task) Reserve(ctx context.Context, bytes int64) error {
 	if t.group == nil {
 		return nil
 	}
-	t.hold(0, 0)
+	t.release()
+	t.retried = t.lacked > 0
 	t.lacked = 0
 	bytes = min(bytes, s.TaskBytes())
 	if bytes <= 0 {
 		return nil
 	}
 	account := &t.group.account
-	if err := account.await(ctx, bytes); err != nil {
+	if err := account.await(ctx, t, bytes); err != nil {
 		return err
 	}
 	if t.group != nil { // it may have ended, or become long

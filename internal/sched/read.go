@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -18,6 +19,11 @@ type Read struct {
 	// MaxBytes, unless it is zero, is the tenant's limit on a query's memory.
 	MaxBytes int64
 }
+
+const rulesSuffix = "/rules"
+
+// RulesOf returns the payer for a tenant's rules. It is not the tenant itself, so that no client can keep an alert from firing.
+func RulesOf(tenant string) string { return tenant + rulesSuffix }
 
 // Priority returns the class in which a scan starts.
 func (r Read) Priority() Priority {
@@ -42,7 +48,7 @@ func (r Read) Charger(t *Task) func(bytes int64) error {
 		case within:
 			return err
 		case limit == r.MaxBytes:
-			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", r.Payer, humanize.IBytes(uint64(limit)))
+			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", strings.TrimSuffix(r.Payer, rulesSuffix), humanize.IBytes(uint64(limit)))
 		default:
 			return refusal.OverLimit.Errorf("the query passes the memory limit of %s on one node: narrow it, or raise --memory", humanize.IBytes(uint64(limit)))
 		}

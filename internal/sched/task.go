@@ -34,6 +34,7 @@ type Task struct {
 	charged  int64
 	reserved int64 // it holds this much memory even while less is charged
 	lacked   int64 // what it would have held, had the last refused Charge succeeded
+	retried  bool  // its last Reserve followed such a Charge
 }
 
 // Usage is what a task has cost, and what it has suffered.
@@ -127,7 +128,7 @@ func (t *Task) End() {
 	}
 	s.stopAll(t)
 	t.leaveLimiter()
-	t.hold(0, 0)
+	t.release()
 	s.leave(t.group)
 	t.group = nil
 	s.dispatch()
