@@ -92,6 +92,19 @@ half hour. A new flood is blamed even if it is the smaller, and under a lasting 
 
 Once a lone tenant is refused there are no commits, and so no replies to announcements that could renew the news or end it. So an ingester that has heard it asks the query node itself, until it is no longer true.
 
+## On small real clusters
+
+One run each at scale 0.015, on a new store, with minutes of 30 s. One query node had two cores, and two ingesters shared two more with the store and the generator.
+The worst p99s are of windows of 5 s, which hold so few timed reads that a p99 is nearly a maximum.
+
+| | Main job: steady, whole event, worst window, ms | Rules: steady, worst window | |
+|---|---|---|---|
+| `incident` | 321, 261, 282 | 7, 19 | all 1,519 questions answered |
+| `backfill` | 302, 319, 428 | 16, 58 | 260,000 rows a second, and no 429 |
+
+So `backfill` missed its target of 1.25 times steady, in two windows of thirteen. The ingesters' cores bounded it, so it never tried the query node's limits.
+On a node of 1 GiB, ten tenants with 2,000 groups due every second left another tenant's rule of 1 s under 1.3 s late. A flood of 30 MB pushes got 48 refusals, and the tenant beside it none in 275 requests.
+
 ## What is left
 
 - Calls between nodes, TLS, HTTP and the garbage collector are not scheduled. They get what the kernel gives a waking thread.
