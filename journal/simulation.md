@@ -36,7 +36,7 @@ the same rules again.
 **Not simulated.** A bubble has one clock, so a node's own wall clock and the rate of its monotonic clock
 cannot be wrong. What can be is the bucket's clock (from 400 days behind to 25 ahead, with jumps) and
 each node's view of its timestamps. A paused node's timers still run, so it gives up on requests that a
-stopped process would still wait for. Computing takes no time, and a goroutine is never preempted, so
+stopped process would still wait for. Computing takes no time, except [where it is given a cost](simulated-cores.md), and a goroutine is never preempted, so
 interleavings between two waits are left to the race detector (31 seeds under it found no race). There
 is no gRPC or TLS, no multipart upload, no expiry by retention, and no log record without a timestamp.
 

@@ -4,9 +4,8 @@ package sim
 
 import "testing"
 
+// Larger clusters take many minutes each, so they are played only with -scenario and -nodes.
 func TestLargeScenarios(t *testing.T) {
 	playScenarios(t, 12, "zone", "queriers", "overload")
-	playScenarios(t, 48, "third", "zone", "queriers", "overload")
-	playScenarios(t, 260, "third", "overload")
-	playScenarios(t, 1000, "third", "overload")
+	playScenarios(t, 48, "third", "zone", "queriers")
 }

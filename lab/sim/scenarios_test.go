@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"testing/cryptotest"
@@ -20,12 +19,8 @@ var (
 	scenarioName = flag.String("scenario", "", "play only this scenario: third, zone, queriers or overload")
 	nodeCount    = flag.Int("nodes", 48, "how many nodes -scenario has")
 	silentDeath  = flag.Bool("silent", false, "in -scenario, the dead answer nothing")
-	playUnmet    = flag.Bool("unmet", false, "also play the scenarios whose targets are not yet met")
 	cpuProfile   = flag.String("scenarioprofile", "", "write a profile of -scenario's process to this file")
 )
-
-// met lists the scenarios whose targets Pail meets. The others run only with -unmet.
-var met = []string{"third/12", "third/12/silent"}
 
 func TestScenarios(t *testing.T) {
 	if *scenarioName != "" {
@@ -44,12 +39,7 @@ func playScenarios(t *testing.T, nodes int, names ...string) {
 			}
 			s := Scenario{Name: name, Nodes: nodes, Silent: silent, Seed: *firstSeed}
 			t.Run(s.String(), func(t *testing.T) {
-				if !*playUnmet && !slices.Contains(met, s.String()) {
-					t.Skip("the target is not yet met: see -unmet")
-				}
-				if nodes < 100 {
-					t.Parallel()
-				}
+				t.Parallel()
 				playScenario(t, s)
 			})
 		}
@@ -58,7 +48,7 @@ func playScenarios(t *testing.T, nodes int, names ...string) {
 
 // playScenario runs a scenario in a process of its own, with the runtime of the seeds.
 func playScenario(t *testing.T, s Scenario) {
-	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=25m", "-worker", "-scenario="+s.Name,
+	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=2h", "-worker", "-scenario="+s.Name,
 		fmt.Sprint("-nodes=", s.Nodes), fmt.Sprint("-silent=", s.Silent), fmt.Sprint("-seed=", s.Seed),
 		"-tracefile="+*traceFile, "-test.cpuprofile="+*cpuProfile)
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GODEBUG=adaptivestackstart=0", "GOMEMLIMIT=6GiB")
