@@ -31,11 +31,31 @@ ingesters in `overload` are far from full. A thousand nodes flush every 300 ms a
 
 ## Before and after one scheduler
 
-Seconds until every later 10 s has a p99 under 1 s, and the worst such p99. Each is one run of seed 1. Before is 9094751 with the wrappers added.
+Seconds until every later 10 s has a p99 under 1 s, and the worst such p99. Each is one run of seed 1, and runs of this size do not replay exactly. Before is 9094751 with the wrappers added.
 There its probe of the wait for a core also waited for a simulated one, flushes and warming used one core, warming cost 1,000 s with a tenth of it before rules were warm,
 and the third was drawn without making sure that a shard lost both replicas. All but the larger cost of warming favour it.
 
-TABLE
+| `third` | Before: refused; silent | After: refused; silent | Shards that got a new owner before, as the nodes died and came back |
+|---|---|---|---|
+| 12 nodes | 0 s; 0 s | 0 s; 0 s | 6 and 6 |
+| 48 | 40 s, 4.8 s; 20 s, 6.4 s | 10 s, 7.6 s; 20 s, 15 s | 22 and 26 |
+| 260 | 60 s, 2.9 s; not run | 10 s, 3.9 s; 10 s, 15 s | 118 and 117 |
+| 1,000 | not run; over 1 s even when steady, and 4.2 s when we stopped it, 30 s after the deaths | 10 s, 9.4 s; 10 s, 15 s | over 500 in those 30 s |
+
+After is 2dd7512, but for 260 nodes (559faa6) and for 1,000 silent ones (2c40f1e). Losing the nodes now moves next to nothing. The worst 10 s are worse than before, partly because a
+shard now always loses both replicas and its cache is cold for longer in this model. At 260 and 1,000 nodes up to a twelfth of the long reads are still given up while the nodes are away. The target does not count those.
+
+| `overload` | Before: capacity, and what writes and reads kept of it | After | Recovered, before and after |
+|---|---|---|---|
+| 12 nodes | 2.4 times the standard load: 131%, 79% | 3.5: 99%, 117% | at once; at once |
+| 48 | 2.0: 169%, 90% | 4.7: 90%, 105% | at once; at once |
+| 260 | 2.0: 162%, 82% | not finished | after 10 s; unknown |
+| 1,000 | not run | not finished | |
+
+The runs before at 12 and 48 nodes used the first search for capacity, described below. At 48 nodes the cores are still full 40 s after the overload, and over half of the long reads are given up meanwhile.
+
+`zone` passes at 12 and 48 nodes, with a worst p99 of 595 ms against a limit of 600. **`queriers` does not**: it takes 45 s at 12 nodes and 25 s at 48, against 15. Before, it took 25 s at 12.
+Reads that are barely long now pass the warming that would make them short. Without that rule, 12 nodes recover in 15 s.
 
 ## What it found
 
@@ -53,7 +73,7 @@ TABLE
   With priorities the main job stays quick at loads at which searches are already being given up, so this capacity is more than the cluster can keep up.
 - The steady p99 included the requests that were under way when the nodes died. That failed a run at 1,000 nodes, and the last 10 s are now left out of it.
 - Seeds with scarce cores kept them after their faults had ended. In seed 2,000,199 one extreme write then stood for minutes of flushing, and the store was not at rest in time.
-  The shortage now ends with the other faults. No other of the first 350 such seeds failed.
+  The shortage now ends with the other faults. No other of the first 350 such seeds has failed.
 
 ## Cost
 
