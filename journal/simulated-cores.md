@@ -43,7 +43,7 @@ and the third was drawn without making sure that a shard lost both replicas. All
 | 1,000 | not run; over 1 s even when steady, and 4.2 s when we stopped it, 30 s after the deaths | 10 s, 9.4 s; 10 s, 15 s | over 500 in those 30 s |
 
 After is 2dd7512, but for 260 nodes (559faa6) and for 1,000 silent ones (2c40f1e). Losing the nodes now moves next to nothing. The worst 10 s are worse than before, partly because a
-shard now always loses both replicas and its cache is cold for longer in this model. At 260 and 1,000 nodes up to a twelfth of the long reads are still given up while the nodes are away. The target does not count those.
+shard now always loses both replicas and its cache is cold for longer in this model. At 260 and 1,000 nodes up to an eighth of the long reads are still given up while the nodes are away. The target does not count those.
 
 | `overload` | Before: capacity, and what writes and reads kept of it | After | Recovered, before and after |
 |---|---|---|---|
