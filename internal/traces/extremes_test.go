@@ -416,7 +416,7 @@ func (b slowBlock) Read(ctx context.Context, spans ...signal.Span) ([][]byte, er
 	return b.Block.Read(ctx, spans...)
 }
 
-func TestALargeTraceThatFitsAQueryIsAnsweredHoweverManyRowGroupsItHas(t *testing.T) {
+func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T) {
 	const limit = 32 << 20
 	const spans = 200
 	n := newSmallNode(t, 16*limit)
@@ -424,7 +424,7 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverManyRowGroupsItHas(t *testing
 		n.write(heavyTenant, requestOf(repeated(i+1, i+6, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, limit*3/4/spans)))) })))
 		var sink signaltest.Sink
 		require.NoError(t, n.Flush(t.Context(), keys.All, n.chunks, &sink))
-		n.blocks = append(n.blocks, slowBlock{sink.Blocks[0]})
+		n.blocks = append(n.blocks, slowBlock{sink.Blocks[0]}, slowBlock{sink.Blocks[0]}) // and its retry
 		n.chunks = nil
 	}
 	var held atomic.Int64

@@ -24,15 +24,22 @@ type gathering struct {
 	window Window
 	keys   []uint64   // sorted
 	places map[ID]int // of each trace, in spans; read-only while gathering
-	spans  [][]*Span  // with repeats
+	spans  [][]*Span  // with the few repeats that last misses
+	// last has the span that was kept last under each key, so that a retry takes no memory.
+	last   map[spanKey]*Span
 	copies map[int32]Origin
 	seen   columns.Interner // numbers the origins
 	origin []byte
 }
 
+type spanKey struct {
+	trace     int // its place
+	id, start uint64
+}
+
 // find returns those of the traces that have spans in the view and the window, in the order given.
 func (s *scan) find(ctx context.Context, hits []hit, w Window) (whole []found, err error) {
-	g := gathering{scan: s, window: w, places: map[ID]int{}, spans: make([][]*Span, len(hits)), copies: map[int32]Origin{}}
+	g := gathering{scan: s, window: w, places: map[ID]int{}, spans: make([][]*Span, len(hits)), copies: map[int32]Origin{}, last: map[spanKey]*Span{}}
 	for i, h := range hits {
 		if s.inView(&h.id) {
 			g.places[h.id], g.keys = i, append(g.keys, h.id.key(s.seed))
@@ -119,6 +126,10 @@ func (g *gathering) keep(s *Span) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	key := spanKey{place, s.ID, s.Start}
+	if last := g.last[key]; last != nil && compareSpans(last, s) == 0 {
+		return nil
+	}
 	kept, size := *s, int64(spanOverhead+s.size()+len(s.Service))
 	kept.Name, kept.statusMessage = bytes.Clone(s.Name), bytes.Clone(s.statusMessage)
 	kept.attributes, kept.rest = bytes.Clone(s.attributes), bytes.Clone(s.rest)
@@ -129,6 +140,7 @@ func (g *gathering) keep(s *Span) error {
 	}
 	kept.Origin = g.copies[number]
 	g.spans[place] = append(g.spans[place], &kept)
+	g.last[key] = &kept
 	if g.inFlight.answer.Add(size) > maxAnswerBytes {
 		return errAnswerTooLarge
 	}
