@@ -65,7 +65,9 @@ short reads have waited 50 ms while fresh rows have more than their eighth. Two 
 | Writes are slowed only when commits are 750 ms late | 3.5, 4.0 | 163%, 134% | 88%, 67% |
 | **And when they crowd out reads** | 3.5, 3.1 | 100%, 118% | 116%, 131% |
 
-So it has a price: in the second seed the capacity that was found is lower, which also flatters that run's shares. All four recovered within 10 s, though
+At first any tenant's waiting reads counted, so a flood of reads got an innocent writer slowed. A review found that, and now only a tenant's own reads do.
+
+The rule has a price: in the second seed the capacity that was found is lower, which also flatters that run's shares. All four recovered within 10 s, though
 the flushes that they had put off kept the query nodes busy for over 40 s more, and some searches were given up meanwhile.
 
 Refusals used to be paced, so that retries could not take all of a node's time. A request now waits for a second before it is refused, which does the same.
@@ -109,5 +111,7 @@ On a node of 1 GiB, ten tenants with 2,000 groups due every second left another 
 
 - Calls between nodes, TLS, HTTP and the garbage collector are not scheduled. They get what the kernel gives a waking thread.
 - Under a CPU quota there are no spare threads, and the third row of the table applies.
+- Long reads share their cores equally, so hundreds of them can all be slow together. When all query nodes are replaced in the simulation at 48 nodes, cold rules are long
+  reads, and it takes 30 s to recover where 20 are allowed.
 - A query that starts again for want of memory loses the work that it had done.
 - A backfill shares segments with the other tenants, so it makes their uploads longer until it is slowed.

@@ -9,7 +9,6 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
-	"pail/internal/sched"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -136,10 +135,7 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 		behind = false
 	default:
 	}
-	// Fewer writes would hardly speed up a node that is loading.
-	if (behind || sched.From(c.life).Crowded()) && !c.Shards.Loading() {
-		out.Lagging = c.pressure.rates.Blame(c.pressure.rates.Tenants())
-	}
+	out.Lagging = c.lagging(behind)
 	out.Outrunning = c.outrunning()
 	return reply(appendFrame(nil, &out, nil))
 }

@@ -20,7 +20,7 @@ import (
 // names the tenants that cause its trouble in its replies to announcements, and the flusher passes
 // that on in its cues. There are two kinds of trouble:
 //
-//   - Most query nodes are behind with a commit, or keep up only by making reads wait. Those
+//   - Most query nodes are behind with a commit, or keep up only by making the writers' own reads wait. Those
 //     tenants' writes are slowed, for as long as the news keeps coming.
 //   - One is short of room for rows that wait to be flushed. Those tenants' writes are refused. That
 //     may stop the news, so each ingester asks the query node itself, until it names them no more.
@@ -47,6 +47,23 @@ func (p *pressure) received(rows segment.Slice) {
 			p.rates.Add(c.Tenant, int64(len(c.Data)))
 		}
 	}
+}
+
+// lagging returns the tenants whose writes this query node would have slowed. While it is not behind, that is only
+// for the sake of their own reads: otherwise one tenant's flood of reads would get another's writes refused.
+func (c *Cluster) lagging(behind bool) []string {
+	crowdedOut := sched.From(c.life).CrowdedOut()
+	if !behind && len(crowdedOut) == 0 {
+		return nil
+	}
+	if c.Shards.Loading() { // fewer writes would hardly speed that up
+		return nil
+	}
+	blamed := c.pressure.rates.Blame(c.pressure.rates.Tenants())
+	if behind {
+		return blamed
+	}
+	return slices.DeleteFunc(blamed, func(tenant string) bool { return !slices.Contains(crowdedOut, tenant) })
 }
 
 // outrunning returns the tenants whose writes this query node has no room for.

@@ -100,19 +100,25 @@ func (s *Scheduler) SetMergeBacklog(backlog float64) {
 	s.classes[Merge].share = leastShares[Merge] + min(max(backlog, 0), 1)*(leastShares[KeepUp]-leastShares[Merge])
 }
 
-// Crowded reports whether fresh rows have more than their least share of the cores while short reads have long to wait for one.
-func (s *Scheduler) Crowded() bool {
+// CrowdedOut returns the tenants whose short reads have long to wait for a core while fresh rows have more than their least share.
+func (s *Scheduler) CrowdedOut() (tenants []string) {
 	if s == nil {
-		return false
+		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.now()
 	fresh := &s.classes[Fresh]
 	fresh.accrue(now, s.cores)
-	return fresh.credit < -longAfter && slices.ContainsFunc(s.classes[ShortRead].waiting, func(g *group) bool {
-		return now-g.waiting[0].queued > targetDelay
-	})
+	if fresh.credit >= -longAfter {
+		return nil
+	}
+	for _, g := range s.classes[ShortRead].waiting {
+		if now-g.waiting[0].queued > targetDelay {
+			tenants = append(tenants, g.tenant)
+		}
+	}
+	return tenants
 }
 
 // Fork implements round.Worker.

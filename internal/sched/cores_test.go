@@ -204,7 +204,19 @@ func TestANodeIsCrowdedOnlyWhileReadsQueueBehindFreshRows(t *testing.T) {
 				b.stream(p, "", 100)
 			}
 			time.Sleep(time.Second)
-			assert.Equal(t, len(loads) == 2, b.Crowded(), loads)
+			assert.Equal(t, len(loads) == 2, len(b.CrowdedOut()) > 0, loads)
 		})
 	}
+}
+
+func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.stream(Fresh, "", 1)
+		b.stream(ShortRead, "writer", 1)
+		b.stream(ShortRead, "reader", 100)
+		for range 100 {
+			time.Sleep(time.Second / 7)
+			assert.Equal(t, []string{"reader"}, b.CrowdedOut())
+		}
+	})
 }
