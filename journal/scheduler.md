@@ -67,7 +67,7 @@ short reads have waited 50 ms while fresh rows have more than their eighth. Two 
 
 At first any tenant's waiting reads counted, so a flood of reads got an innocent writer slowed. A review found that, and now only a tenant's own reads do.
 
-The rule has a price: in the second seed the capacity that was found is lower, which also flatters that run's shares. All four recovered within 10 s, though
+With that, the first seed gave writes 113% and reads 92% of the same capacity. The rule has a price: in the second seed the capacity that was found is lower, which also flatters that run's shares. All four recovered within 10 s, though
 the flushes that they had put off kept the query nodes busy for over 40 s more, and some searches were given up meanwhile.
 
 Refusals used to be paced, so that retries could not take all of a node's time. A request now waits for a second before it is refused, which does the same.
