@@ -55,6 +55,9 @@ A flush first reserved eight times its part, which was more than the scheduler s
 `TestHazard17ManySuchEpochsTakeACheckpointEach` then failed in a third of its runs. We blamed the wait for a tail that was not ready, and shortening it changed nothing.
 With parts of a third the size it passed, but an hour's backlog took too long, since each part is a put. Parts are now half the size while memory is short, and reserve six times that, so two fit.
 
+That was too little on a real node. One of 512 MiB, with 200 s of backlog, peaked at 465 MiB with one flush at a time, and at 542 and 626 with two. We put that down to the encoders,
+which take 18 MiB for each core however small the part is. A flush now reserves those too, so a node that small runs one at a time again when it is full.
+
 ## A panic in a flush
 
 It used to stop its shard until the bug was fixed, and in the end all writes to those keys. Now the flush writes each half of its chunks, and so on, until it has found those that

@@ -16,6 +16,8 @@ import (
 const (
 	// flushCost is about how much memory a flush needs for each byte of its chunks.
 	flushCost = 6
+	// encoderBytes is what it needs besides for each core on which it encodes, however few the chunks are.
+	encoderBytes = 18 << 20
 	// maxPoisoned is how many chunks one flush may leave out because they make it panic. If more do, the bug is not about them.
 	maxPoisoned = 8
 )
@@ -75,7 +77,7 @@ func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range
 	}
 	fromBucket := !r.hasRoom() || len(r.missing(cp.Frontier(from), 1)) > 0
 	if fromBucket || s.Short(kind) {
-		// Then two flushes fit in the memory that is set aside for keeping up, and one that waits for the bucket does not stop the other.
+		// More flushes then fit in the memory that is left, and one that waits for the bucket is less likely to stop the others.
 		maxBytes /= 2
 	}
 	bytes := maxBytes
@@ -85,7 +87,8 @@ func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range
 	ctx, task := sched.Start(ctx, sched.KeepUp, "")
 	defer task.End()
 	task.Meter(&r.choreCPU)
-	if err := task.Reserve(ctx, flushCost*bytes); err != nil {
+	encoders := min(int64(sched.Cores(ctx)), sched.From(ctx).TaskBytes()/encoderBytes)
+	if err := task.Reserve(ctx, flushCost*bytes+encoders*encoderBytes); err != nil {
 		return from, nil, err
 	}
 
