@@ -67,7 +67,11 @@ func (c *Cluster) standbysAhead(roster *catalog.Roster) (ahead int, standby bool
 // mayStepIn reports whether the checkpoint has stood still for so long that it is this node's turn.
 // One that is no standby has a turn only when the leader and all standbys are dead.
 func (c *Cluster) mayStepIn(roster *catalog.Roster) bool {
-	c.standing.observe(roster.Term, c.Catalog.Current().Generation)
+	generation := c.Catalog.Current().Generation
+	if !c.leaderIsDead(roster) && generation == c.standing.newest()+1 {
+		generation-- // a checkpoint that the leader has not read back may be the last that reached the bucket
+	}
+	c.standing.observe(roster.Term, generation)
 	ahead, standby := c.standbysAhead(roster)
 	if c.draining.Load() || !standby && (ahead > 0 || !c.leaderIsDead(roster)) {
 		return false

@@ -91,10 +91,15 @@ func (s *stage) team() (ingesters, queriers []*Host) {
 		*hosts = append(*hosts, s.Start(spec))
 	}
 	s.until("all are ready", func() bool { return !slices.ContainsFunc(s.Hosts(), func(h *Host) bool { return !h.Ready() }) })
+	s.calm()
+	return ingesters, queriers
+}
+
+// calm waits until placement has come to rest.
+func (s *stage) calm() {
 	for was := new(catalog.Roster); !was.Same(s.roster()); time.Sleep(70 * time.Second) {
 		was = s.roster()
 	}
-	return ingesters, queriers
 }
 
 // leaders returns the hosts that take themselves for the leader.
@@ -130,7 +135,7 @@ func (s *stage) readsGoOn(h *Host, slots int, span, limit time.Duration) {
 	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
 		began := time.Now()
 		s.shows(s.ask(h, s.books[1], check.Summed, check.Bounded), slots)
-		require.Less(s.t, time.Since(began), limit)
+		require.Less(s.t, time.Since(began), limit, "%s into the reads", span-time.Until(end))
 	}
 }
 
@@ -165,7 +170,9 @@ func TestAStandbyReplacesTheLeader(t *testing.T) {
 			play(t, func(s *stage) {
 				ingesters, queriers := s.team()
 				s.write(ingesters[0], 0)
-				time.Sleep(query.Staleness)
+				s.rest()
+				s.calm()
+				s.readsGoOn(queriers[0], 1, 5*time.Second, time.Second) // so that no later read waits for a block
 				before, old := s.roster(), s.leaders()[0]
 				rest := without(s.Hosts(), old)
 				require.Contains(s.t, ingesters, old)
