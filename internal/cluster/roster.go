@@ -63,7 +63,10 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 		return err
 	}
 	if k.outnumbersStored() {
-		round.Sleep(ctx, lateAfter) // those that have turned to the rival are late by then
+		round.Sleep(ctx, lateAfter) // by then those that have turned to the rival are late here, and listed there
+		if err := k.reread(ctx); err != nil {
+			return err
+		}
 	}
 	own := k.Catalog.Roster()
 	if k.outnumbersStored() {
