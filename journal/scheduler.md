@@ -44,6 +44,9 @@ CPU is measured as the time for which a core is held. That counts too much on a 
 In the order of the classes, a flush goes before every long read. So a rule of 60 ms became long after 20, and then shared an eighth of the cores with the searches:
 172 ms in a test in virtual time. A long read now passes flushes, beyond their quarter, until it has used 100 ms. The same rule takes under 75 ms.
 
+That backfired when all query nodes were replaced. Reads of a cold cache are barely long, and passed the warming that would have ended them: 45 s to recover in the
+simulation at 12 nodes, against 15. So they pass nothing while a cache is being warmed.
+
 ## Refusing
 
 The signal is the wait for a slot, which each scan brings back with its answer. The first limiter had one window for each tenant, which every request moved by an eighth

@@ -293,7 +293,7 @@ func (s *Scheduler) nextClass() (next Priority, ok bool) {
 		if !p.short() && short+long >= s.cores {
 			continue
 		}
-		if !ok || p == LongRead && next == KeepUp && c.nextWorker().task.own < barelyLong {
+		if !ok || p == LongRead && next == KeepUp && s.urgent == 0 && c.nextWorker().task.own < barelyLong {
 			next = p
 			ok = true
 		}

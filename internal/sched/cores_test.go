@@ -220,3 +220,13 @@ func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
 		}
 	})
 }
+
+func TestColdReadsDoNotPassTheWarmingThatWouldEndThem(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		warming := b.hog(KeepUp, "", 2)
+		warming.Urge()
+		b.stream(LongRead, "a", 8)
+		time.Sleep(10 * time.Second)
+		assert.Greater(t, warming.Usage().CPU, 17*time.Second)
+	})
+}

@@ -69,6 +69,7 @@ type Scheduler struct {
 	limiters map[limiterKey]*limiter
 	classes  [priorities]class
 	running  []*worker // in the order in which they got their cores
+	urgent   int       // tasks
 	alarmed  bool
 	memory   budget
 }

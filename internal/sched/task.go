@@ -27,6 +27,7 @@ type Task struct {
 	// The rest is guarded by s.mu.
 	group    *group   // nil once the task has ended
 	limiter  *limiter // that admitted it, or nil
+	urgent   bool
 	usage    Usage
 	own      time.Duration // the part of usage.CPU that was not included from other tasks
 	recent   recentUse
@@ -129,6 +130,9 @@ func (t *Task) End() {
 	s.stopAll(t)
 	t.leaveLimiter()
 	t.release()
+	if t.urgent {
+		s.urgent--
+	}
 	s.leave(t.group)
 	t.group = nil
 	s.dispatch()
@@ -155,6 +159,19 @@ func (t *Task) Usage() Usage {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
 	return t.usage
+}
+
+// Urge says that no long read may pass KeepUp until the task ends, since they are long for want of its work.
+func (t *Task) Urge() {
+	if t == nil {
+		return
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	if t.group != nil && !t.urgent {
+		t.urgent = true
+		t.s.urgent++
+	}
 }
 
 // Meter has the task add to nanoseconds the CPU that it uses from now on.
