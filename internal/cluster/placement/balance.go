@@ -60,6 +60,54 @@ func (p *decision) staff() {
 	}
 }
 
+// newcomers returns the query nodes that own nothing, unless they may yet inherit a place.
+func (p *decision) newcomers() []*node {
+	if p.ownerMissing() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return len(n.owns) > 0 || !n.available() })
+}
+
+// shareUnloaded gives newcomers places that have yet to be loaded, from the owners that serve nothing yet or have
+// twice their share. That adds no work, so it is done in a shortage too. Otherwise the first node
+// to start would keep all, and never catch up.
+func (p *decision) shareUnloaded(newcomers []*node) {
+	if len(newcomers) == 0 {
+		return
+	}
+	gives := map[*node]bool{}
+	for _, n := range p.holders {
+		begun := slices.ContainsFunc(n.owns, func(s *placed) bool { return p.serves(n.id(), s) })
+		share := replicas * len(p.shards) / len(p.holders)
+		gives[n] = !begun || len(n.owns) >= 2*share
+	}
+	bySignal := func(n *node, kind signal.Kind) (owned int) {
+		for _, s := range n.owns {
+			if s.kind == kind {
+				owned++
+			}
+		}
+		return owned
+	}
+	for _, s := range heaviestFirst(p.shards) {
+		for rank, id := range s.Owners {
+			others := slices.Delete(slices.Clone(s.Owners), rank, rank+1)
+			from := p.byID[id]
+			to := slices.MinFunc(newcomers, func(a, b *node) int {
+				return cmp.Or(
+					falseFirst(p.sharesZone(a, others), p.sharesZone(b, others)),
+					cmp.Compare(bySignal(a, s.kind), bySignal(b, s.kind)),
+				)
+			})
+			apart := !p.sharesZone(to, others) || p.sharesZone(from, others)
+			evens := gives[from] && bySignal(from, s.kind) > bySignal(to, s.kind)+1
+			if evens && apart && !p.serves(id, s) && !slices.Contains(s.Owners, to.id()) {
+				p.apply(move{shard: s, rank: rank, to: to})
+			}
+		}
+	}
+}
+
 // sharesZone reports whether a node is in the zone of any of some owners.
 func (p *decision) sharesZone(n *node, owners []commit.NodeID) bool {
 	return slices.ContainsFunc(owners, func(id commit.NodeID) bool {

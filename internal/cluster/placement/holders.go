@@ -97,7 +97,7 @@ func (p *decision) chooseLoader(s *placed, begun *node) *node {
 			owners = append(owners, n)
 		}
 	}
-	if begun != nil && len(s.Loading)+len(s.Serving) > 1 {
+	if begun != nil && len(s.Loading)+len(s.Serving) > 1 && slices.Contains(s.Owners, begun.id()) {
 		return begun // it has only fallen behind
 	}
 	if len(owners) < len(s.Owners) && len(owners) > 0 && owners[0].State == Joining {
@@ -105,7 +105,7 @@ func (p *decision) chooseLoader(s *placed, begun *node) *node {
 	}
 	loader := idlest(owners, s.kind)
 	switch {
-	case begun != nil && (loader == nil || begun.colds <= loader.colds+len(loader.owns)):
+	case begun != nil && (loader == nil || begun.colds <= loader.colds+len(loader.owns)/replicas):
 		return begun
 	case begun != nil:
 		begun.addCold(s, -1)

@@ -91,7 +91,9 @@ type Facts struct {
 // Next returns the roster that should follow, with the same version.
 func Next(f Facts) *catalog.Roster {
 	p := newDecision(f)
+	newcomers := p.newcomers()
 	p.staff()
+	p.shareUnloaded(newcomers)
 	if !p.shortage() {
 		p.separateZones()
 		p.rebalance()
@@ -217,13 +219,15 @@ func (p *decision) served(s *placed) bool {
 // shortage reports whether an owner is missing or a shard is not served. Then some costs are
 // unknown or inflated, and splitting or moving shards would only add to what the nodes have to load.
 func (p *decision) shortage() bool {
+	return p.ownerMissing() || slices.ContainsFunc(p.shards, func(s *placed) bool { return !s.stuck && !p.served(s) })
+}
+
+func (p *decision) ownerMissing() bool {
 	missing := func(id commit.NodeID) bool {
 		n := p.byID[id]
 		return n == nil || n.State == Late || n.State == Leaving
 	}
-	return slices.ContainsFunc(p.shards, func(s *placed) bool {
-		return slices.ContainsFunc(s.Owners, missing) || !s.stuck && !p.served(s)
-	})
+	return slices.ContainsFunc(p.shards, func(s *placed) bool { return slices.ContainsFunc(s.Owners, missing) })
 }
 
 // heaviestFirst returns the shards in the order in which they are best shared out.

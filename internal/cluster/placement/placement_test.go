@@ -281,6 +281,35 @@ func TestWhenAllAreReplacedEachLoadsItsShare(t *testing.T) {
 	}
 }
 
+// The nodes of an old store were all away for so long that their places are forgotten, and come back one by one.
+func TestTheFirstNodeToStartDoesNotKeepEverything(t *testing.T) {
+	w := newWorld(6, 3)
+	w.settle(t)
+	shards := w.copies() / replicas
+	w.nodes = nil
+	w.run(AbsentFor + 2*time.Second)
+	w.slow = func(commit.NodeID, keys.Range) bool { return true }
+	for i := range 6 {
+		w.add(fmt.Sprint(i % 3))
+		w.round()
+	}
+	w.round()
+	loading := map[commit.NodeID]int{}
+	for _, s := range w.shards {
+		require.Len(t, s.Loading, 1)
+		loading[s.Loading[0]]++
+	}
+	require.Len(t, loading, 6)
+	for _, n := range loading {
+		require.LessOrEqual(t, n, shards/3)
+	}
+
+	w.slow = func(commit.NodeID, keys.Range) bool { return false }
+	w.settle(t)
+	w.requireWhole(t)
+	require.Less(t, w.heaviest(), 1.35)
+}
+
 func TestALeavingNodeStaysOnlyForItsLastReplicas(t *testing.T) {
 	w := newWorld(6, 3)
 	w.settle(t)
