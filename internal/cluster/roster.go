@@ -95,7 +95,8 @@ func (k *rosterKeeper) searchIsDue() bool {
 	if k.leaderIsDead(roster) && k.mayStepIn(roster) {
 		return true
 	}
-	lost := k.leaderIsDead(roster) || !k.standing.inTouch(k.Catalog.Current().Generation)
+	// A standby gets time to take over first. A leader that is cut off is storing rosters that would scatter its followers.
+	lost := !k.standing.inTouch(k.Catalog.Current().Generation)
 	return lost && time.Since(k.read) > compact.CheckpointInterval
 }
 

@@ -101,7 +101,7 @@ func (s *standing) awaitKnown(ctx context.Context) error {
 func (s *standing) inTouch(generation uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return time.Since(s.reply) < 2*lateAfter && generation <= s.told+2
+	return time.Since(s.reply) < takeOverAfter+lateAfter && generation <= s.told+2
 }
 
 // unsettle notes that this node, as the leader, has changed which nodes hold some shard.
