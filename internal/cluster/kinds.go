@@ -20,7 +20,7 @@ func newKinds(d *health.Detector) kinds {
 		fetchNew: d.Kind("fetch_new", health.SuspectAfter).OnlyAlive(),
 		fetchOld: d.Kind("fetch_old", health.SuspectAfter).OnlyAlive(),
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
-		proof:    d.Kind("proof", heartbeatEvery/2),
+		proof:    d.Kind("proof", heartbeatEvery/2).Fixed(),
 		recent:   d.Kind("recent", health.SuspectAfter/2),
 		claim:    d.Kind("claim", 2*health.SuspectAfter),
 	}
