@@ -138,3 +138,13 @@ func TestManyTenantsSmallJobsDoNotStarveALargeQuery(t *testing.T) {
 		require.NoError(t, task.Reserve(ctx, b.TaskBytes()))
 	})
 }
+
+// A scan's context comes from a client or a peer, not from the node. It sizes its fan-out by TaskBytes.
+func TestATaskLeadsToItsSchedulerWhereverItsContextCameFrom(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		ctx, task := b.Start(t.Context(), ShortRead, "a")
+		defer task.End()
+		assert.EqualValues(t, 128*mib, From(ctx).TaskBytes())
+		assert.Equal(t, 2, Cores(ctx))
+	})
+}

@@ -96,8 +96,11 @@ func (s *Scheduler) Context(ctx context.Context) context.Context {
 	return context.WithValue(ctx, schedulerKey{}, s)
 }
 
-// From returns the context's Scheduler, or nil. A node's own contexts all have one.
+// From returns the context's Scheduler, or nil. A node's own contexts all have one, and so has that of every task.
 func From(ctx context.Context) *Scheduler {
+	if w := workerOf(ctx); w != nil {
+		return w.task.s
+	}
 	s, _ := ctx.Value(schedulerKey{}).(*Scheduler)
 	return s
 }
@@ -109,9 +112,6 @@ func Start(ctx context.Context, p Priority, tenant string) (context.Context, *Ta
 
 // Cores returns how many goroutines are worth starting for work that only computes.
 func Cores(ctx context.Context) int {
-	if w := workerOf(ctx); w != nil {
-		return w.task.s.cores
-	}
 	if s := From(ctx); s != nil {
 		return s.cores
 	}
