@@ -35,8 +35,8 @@ type Config struct {
 	Secret, Tenant string
 	// Strong makes reads see the acknowledged writes of all other clients too.
 	Strong bool
-	// Patience is how long after a call's first failure it still retries. The default is a minute.
-	Patience time.Duration
+	// RetryFor is how long after a call's first failure it still retries. The default is a minute.
+	RetryFor time.Duration
 	// HTTP is http.DefaultClient if nil.
 	HTTP *http.Client
 }
@@ -51,7 +51,7 @@ type Client struct {
 
 // New returns a Client. It makes no request.
 func New(config Config) (*Client, error) {
-	config.HTTP, config.Patience = cmp.Or(config.HTTP, http.DefaultClient), cmp.Or(config.Patience, time.Minute)
+	config.HTTP, config.RetryFor = cmp.Or(config.HTTP, http.DefaultClient), cmp.Or(config.RetryFor, time.Minute)
 	c := &Client{config: config}
 	for _, address := range config.URLs {
 		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
@@ -109,7 +109,7 @@ func (c *Client) retry(ctx context.Context, try func(base string) error) error {
 			return err
 		}
 		if c.node.CompareAndSwap(node, node+1); failures == 1 {
-			giveUp = time.Now().Add(c.config.Patience)
+			giveUp = time.Now().Add(c.config.RetryFor)
 		}
 		if failures%len(c.urls) == 0 {
 			wait, backoff = max(wait, backoff), min(2*backoff, maxBackoff)

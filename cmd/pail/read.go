@@ -28,7 +28,7 @@ type nodeFlags struct {
 }
 
 func (f *nodeFlags) client() (*client.Client, error) {
-	config := client.Config{URLs: f.URL, Secret: f.Secret, Tenant: f.Tenant, Strong: f.Strong, Patience: 5 * time.Second}
+	config := client.Config{URLs: f.URL, Secret: f.Secret, Tenant: f.Tenant, Strong: f.Strong, RetryFor: 5 * time.Second}
 	if f.CA != "" {
 		pem, err := os.ReadFile(f.CA)
 		if err != nil {

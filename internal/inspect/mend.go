@@ -122,7 +122,7 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	return m.take(step, func() error { return m.edit(ctx, func(c *catalog.Checkpoint) { c.Drop(id) }) })
 }
 
-// edit stores a checkpoint that differs from the last by one change. It keeps its author, who goes on to write the next.
+// edit stores a checkpoint that differs from the last by one change. It keeps its leader, who goes on to write the next.
 func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint)) error {
 	for {
 		base, err := m.catalog.Refresh(ctx)

@@ -60,7 +60,7 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 		default:
 			r.Tenants[tenant] = keep
 		}
-		// It keeps its author, who goes on to write the next.
+		// It keeps its leader, who goes on to write the next.
 		next := catalog.Amend(base, base.Leader, random)
 		next.Retention = r
 		if base, err = cat.Replace(ctx, base, next); err != nil {

@@ -23,13 +23,13 @@ import (
 const (
 	// Staleness is how long after its acknowledgement a write may go unseen by a bounded read.
 	Staleness = 10 * time.Second
-	// patience is how long a read waits for a proof, and then for its shards to catch up.
-	patience = 6 * time.Second
-	// anyPatience is the same for a read that would rather have an old answer.
-	anyPatience = 500 * time.Millisecond
-	timeout     = 2 * time.Minute
-	maxTokens   = 10_000
-	maxStarts   = 8
+	// catchUpTimeout is how long a read waits for a proof, and then for its shards to catch up.
+	catchUpTimeout = 6 * time.Second
+	// anyTimeout is the same for a read that would rather have an old answer.
+	anyTimeout   = 500 * time.Millisecond
+	queryTimeout = 2 * time.Minute
+	maxTokens    = 10_000
+	maxStarts    = 8
 	// replyCost is about how much memory a query needs for each byte that its scans return.
 	replyCost = 4
 )
@@ -56,13 +56,13 @@ type Reader struct {
 // if compaction overtakes that snapshot.
 func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error) {
 	defer round.Catch(&err)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, refusal.OverLimit.Errorf("the query passed the time limit of %s", timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, refusal.OverLimit.Errorf("the query passed the time limit of %s", queryTimeout))
 	defer cancel()
 	owed, err := r.owed(q)
 	if err != nil {
 		return nil, err
 	}
-	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: patience}
+	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: catchUpTimeout}
 	request.Sched.Payer = q.Tenant
 	if q.RulesOf != "" {
 		request.Sched.Payer = sched.RulesOf(q.RulesOf)
@@ -83,7 +83,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	if q.Consistency == signal.Any {
 		warnings = []string{fmt.Sprintf("consistency is any: the answer may lack writes acknowledged in the last %s", proof.Age().Round(time.Millisecond))}
 		if len(owed) == 0 {
-			request.Timeout = anyPatience
+			request.Timeout = anyTimeout
 		}
 	}
 	snapshot := proof.Join(recent)
@@ -114,7 +114,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			starts++
 			ctx, snapshot = signal.Restart(ctx), snapshot.Join(r.Recent(ctx)).Join(cp.Snapshot())
 			if lagging { // one shard's blocks are past all that another has, so that one must be waited for
-				mayLag, request.Timeout = false, patience
+				mayLag, request.Timeout = false, catchUpTimeout
 			}
 		case err != nil && fallbacks < maxStarts-1 && behind != nil && mayLag && behind.Has.Covers(owed) && r.recentEnough(behind.Has, snapshot.Floor):
 			fallbacks++
@@ -176,7 +176,7 @@ func (r *Reader) prove(ctx context.Context, q signal.Query) (Proof, error) {
 			return proof, nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	proof, err := r.Proofs.Fresh(ctx)
 	if err != nil {

@@ -21,8 +21,8 @@ import (
 
 var oneCommit = catalog.Snapshot{Frontier: commit.Frontier{{Lane: 1, Next: 1}}}
 
-// shardsFunc answers scans by whether they hold the one commit, and by their patience.
-type shardsFunc func(holdsCommit bool, patience time.Duration) error
+// shardsFunc answers scans by whether they hold the one commit, and by their timeout.
+type shardsFunc func(holdsCommit bool, timeout time.Duration) error
 
 func (f shardsFunc) Scan(_ context.Context, req shard.Request) ([]byte, error) {
 	return nil, f(req.Snapshot.Frontier.Covers(oneCommit.Frontier), req.Timeout)
@@ -61,11 +61,11 @@ func readAny(t *testing.T, started catalog.Snapshot, shards shardsFunc) (err err
 
 func TestAnAnyReadWaitsWhenNoOlderSnapshotIsLeft(t *testing.T) {
 	// One shard has the commit in blocks, and another needs a second to fetch it.
-	require.NoError(t, readAny(t, catalog.Snapshot{}, func(holdsCommit bool, patience time.Duration) error {
+	require.NoError(t, readAny(t, catalog.Snapshot{}, func(holdsCommit bool, timeout time.Duration) error {
 		switch {
 		case !holdsCommit:
 			return shard.ErrOvertaken
-		case patience < time.Second:
+		case timeout < time.Second:
 			return &shard.BehindError{Reason: "slow"}
 		}
 		return nil

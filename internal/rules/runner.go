@@ -25,11 +25,11 @@ const (
 	passBytes = 8 << 20
 	// passMemory is what a pass reserves, and so bounds how many a tenant has under way. Few come near passBytes.
 	passMemory = passBytes / 4
-	// queryPatience is how long a query that is refused, while the store works,
+	// refusalTimeout is how long a query that is refused, while the store works,
 	// holds up its group. After that its rule fails and the others go on.
-	queryPatience = 30 * time.Second
-	firstRetry    = 250 * time.Millisecond
-	lastRetry     = 4 * time.Second
+	refusalTimeout = 30 * time.Second
+	firstRetry     = 250 * time.Millisecond
+	lastRetry      = 4 * time.Second
 )
 
 // runner evaluates one group for as long as it is this node's.
@@ -129,7 +129,7 @@ func (r *runner) step(ctx context.Context, g *Group) (err error) {
 		store: r.store, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: now.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach,
 		seriesRoom: r.seriesRoom, alertRoom: r.alertRoom,
-		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > queryPatience,
+		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
 	r.outbox.note(p.state)
 	first, evaluations := max(r.next(g), g.after(now.Add(-max(maxBehind, g.Interval)).UnixMilli())), 0

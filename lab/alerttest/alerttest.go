@@ -26,7 +26,7 @@ import (
 	"pail/lab/launch/launchtest"
 )
 
-const patience = 90 * time.Second
+const waitTimeout = 90 * time.Second
 
 // Page is one alert as it reaches the person on call.
 type Page struct {
@@ -160,7 +160,7 @@ func (s *stage) gate(next http.Handler) http.HandlerFunc {
 
 func (s *stage) await(what string, happened func() bool) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); !happened(); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(waitTimeout); !happened(); time.Sleep(100 * time.Millisecond) {
 		require.True(s.t, time.Now().Before(deadline), "waited in vain until %s", what)
 	}
 }

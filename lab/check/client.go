@@ -16,8 +16,8 @@ import (
 // TokenHeader carries commit tokens, both ways.
 const TokenHeader = "X-Commit-Token"
 
-// patience is how long a client waits for one reply.
-const patience = 20 * time.Second
+// replyTimeout is how long a client waits for one reply.
+const replyTimeout = 20 * time.Second
 
 // Node is where a request goes.
 type Node struct{ Name, URL string }
@@ -37,7 +37,7 @@ func NewClient() *Client {
 
 // NewClientOver is NewClient with another way to reach the nodes.
 func NewClientOver(transport http.RoundTripper) *Client {
-	return &Client{http: &http.Client{Transport: transport, Timeout: patience}, history: History{Began: time.Now()}}
+	return &Client{http: &http.Client{Transport: transport, Timeout: replyTimeout}, history: History{Began: time.Now()}}
 }
 
 // Now returns the time in the history.

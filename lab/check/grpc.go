@@ -33,7 +33,7 @@ func (encodedCodec) Unmarshal(data []byte, message any) error {
 // export is Do for a plain OTLP request, over gRPC. UNAVAILABLE is recorded as
 // no reply, since a client cannot tell them apart, and other errors as 500.
 func (c *Client) export(ctx context.Context, node Node, r Request) (Exchange, http.Header, []byte) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
 	sent := metadata.MD{}
 	for name, values := range r.Header {

@@ -137,7 +137,7 @@ func (s story) run(ctx context.Context) {
 // deliver sends the write to one node after another. Some clients hang up early, and some give up.
 func (s story) deliver(ctx context.Context) (token string, acknowledged bool) {
 	for {
-		wait := pick(s.random, s.upTo(400*time.Millisecond), 3*time.Second, 3*time.Second, patience, patience)
+		wait := pick(s.random, s.upTo(400*time.Millisecond), 3*time.Second, 3*time.Second, replyTimeout, replyTimeout)
 		attempt, cancel := context.WithTimeout(ctx, wait)
 		a := s.client.Send(attempt, pick(s.random, s.Nodes...), s.write, s.encoding())
 		cancel()

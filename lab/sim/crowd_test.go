@@ -60,7 +60,7 @@ func (c *crowd) leader() *Host {
 	return hosts[slices.IndexFunc(hosts, func(h *Host) bool { return h.ID() == id })]
 }
 
-func TestACrowdStartsAndLosesItsAuthorWithoutAllSurveying(t *testing.T) {
+func TestACrowdStartsAndLosesItsLeaderWithoutAllSurveying(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.crowd()
 		assert.Less(s.t, c.bill("starting", 0)["get"], 20**crowdSize)

@@ -107,8 +107,8 @@ func TestATenantThatFillsAShardDoesNotShutOutItsRules(t *testing.T) {
 }
 
 // Every survey reads every lane that is open and silent. If those were fenced only by
-// an author that lasts, slow surveys would depose the authors, and grow ever slower.
-func TestDeadLanesAreClosedThoughNoAuthorLasts(t *testing.T) {
+// a leader that lasts, slow surveys would depose the leaders, and grow ever slower.
+func TestDeadLanesAreClosedThoughNoLeaderLasts(t *testing.T) {
 	play(t, func(s *stage) {
 		hosts, doomed := []*Host{s.start(querier), s.start(querier)}, s.start(ingester)
 		s.write(doomed, 0)

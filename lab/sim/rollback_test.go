@@ -125,7 +125,7 @@ func rollBack(s *stage, prefixes []string, nodes string, busy bool) {
 			s.rest()
 		}
 	}
-	survivor, other := s.start(both), s.start(both) // the first is the author
+	survivor, other := s.start(both), s.start(both) // the first is the leader
 	deletes := s.count(requests(survivor, "delete", ""))
 	pause := func() *Obstacle {
 		// Nothing can recall a deletion that was asked for before the checkpoint was put back.

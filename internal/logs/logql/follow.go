@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// Patience is how long after its own time a row may become visible and still be followed.
-	Patience = 2 * time.Minute
+	// MaxLateness is how long after its own time a row may become visible and still be followed.
+	MaxLateness = 2 * time.Minute
 
 	second      = int64(time.Second)
 	maxFollowed = 2_000_000 // entries remembered
 )
 
-var errTooFast = refusal.OverLimit.Errorf("the tail passes the limit of %d lines a second, or %d in %v: add a filter", MaxEntries, maxFollowed, Patience)
+var errTooFast = refusal.OverLimit.Errorf("the tail passes the limit of %d lines a second, or %d in %v: add a filter", MaxEntries, maxFollowed, MaxLateness)
 
 // Follower finds the entries of a log query that it has not yet returned.
 //
@@ -77,7 +77,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	for s, count := range counts {
 		f.second(s).count = count
 	}
-	if f.forget(now-int64(Patience)) > maxFollowed {
+	if f.forget(now-int64(MaxLateness)) > maxFollowed {
 		return nil, errTooFast
 	}
 	return unpackAll(fresh)

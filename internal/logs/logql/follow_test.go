@@ -46,7 +46,7 @@ func TestFollowerReturnsEachLineOnce(t *testing.T) {
 			"poll": poll,
 			"wait": func(t *rapid.T) { now += tick * rapid.Int64Range(1, 400).Draw(t, "ticks") },
 			"write": func(t *rapid.T) {
-				age := rapid.Int64Range(-4, int64(logql.Patience)/tick).Draw(t, "age")
+				age := rapid.Int64Range(-4, int64(logql.MaxLateness)/tick).Draw(t, "age")
 				r := followedRow(now-age*tick, rapid.SampledFrom([]string{"a", "b"}).Draw(t, "line"))
 				s.write(t, r)
 				want = append(want, fmt.Sprint(r.time, r.line))
