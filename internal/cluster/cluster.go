@@ -97,7 +97,7 @@ const (
 	methodScan
 	methodProof
 	methodWrite
-	methodClaim
+	methodQuota
 	methodVitals
 	methodAsk
 	methodTurn
@@ -165,7 +165,7 @@ func (c *Cluster) handle(ctx context.Context, request []byte, reply func([]byte)
 		methodVitals:     (*Cluster).serveVitals,
 		methodFetch:      (*Cluster).serveFetch,
 		methodWrite:      (*Cluster).serveWrite,
-		methodClaim:      (*Cluster).serveClaim,
+		methodQuota:      (*Cluster).serveQuota,
 		methodOutrunning: (*Cluster).serveOutrunning,
 	}
 	r := wire.NewReader(request)

@@ -9,7 +9,7 @@ import (
 
 // kinds are the calls that may go to more than one node.
 type kinds struct {
-	scan, fetchNew, fetchOld, forward, claim, proof, recent *health.Kind
+	scan, fetchNew, fetchOld, forward, quota, proof, recent *health.Kind
 }
 
 // newKinds hedges a scan as soon as it is late. A second attempt at the others costs a
@@ -22,7 +22,7 @@ func newKinds(d *health.Detector) kinds {
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
 		proof:    d.Kind("proof", heartbeatEvery/2).Fixed(),
 		recent:   d.Kind("recent", health.SuspectAfter/2),
-		claim:    d.Kind("claim", 2*health.SuspectAfter),
+		quota:    d.Kind("quota", 2*health.SuspectAfter),
 	}
 }
 

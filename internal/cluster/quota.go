@@ -15,20 +15,20 @@ import (
 	"pail/internal/store/commit"
 )
 
-// Claim asks a tenant's keeper whether a write is within the tenant's limits, and which of its series are not.
+// CheckQuota asks a tenant's keeper whether a write is within the tenant's limits, and which of its series are not.
 // If the keeper is late or fails, this node judges by its own ledger.
-func (c *Cluster) Claim(ctx context.Context, claim quota.Claim) (refused []uint64, err error) {
-	keeper := c.keeper(claim.Tenant)
+func (c *Cluster) CheckQuota(ctx context.Context, req quota.Request) (refused []uint64, err error) {
+	keeper := c.keeper(req.Tenant)
 	if keeper.Node == c.Self.Node {
-		return c.Ledger.Grant(ctx, claim)
+		return c.Ledger.Grant(ctx, req)
 	}
 	type verdict struct {
 		refused []uint64
 		err     error
 	}
 	judges := []commit.Writer{keeper, c.Self.Writer}
-	v, err := health.Ask(ctx, c.kinds.claim, judges, func(ctx context.Context, to commit.Writer) (verdict, error) {
-		refused, err := callOnce(ctx, c, to, request(methodClaim, claim.Encode), quota.ReadSeries)
+	v, err := health.Ask(ctx, c.kinds.quota, judges, func(ctx context.Context, to commit.Writer) (verdict, error) {
+		refused, err := callOnce(ctx, c, to, request(methodQuota, req.Encode), quota.ReadSeries)
 		if refusal.Of(err) == refusal.Unavailable {
 			return verdict{refused: refused}, err
 		}
@@ -44,12 +44,12 @@ func (c *Cluster) keeper(tenant string) commit.Writer {
 	return slices.MaxFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(score(a), score(b)) })
 }
 
-func (c *Cluster) serveClaim(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
-	claim := quota.DecodeClaim(r)
+func (c *Cluster) serveQuota(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
+	req := quota.DecodeRequest(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
-	refused, err := c.Ledger.Grant(ctx, claim)
+	refused, err := c.Ledger.Grant(ctx, req)
 	if err != nil {
 		return err
 	}

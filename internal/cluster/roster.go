@@ -16,7 +16,7 @@ import (
 var rosterLimit = bucket.Limit{Timeout: takeOverAfter, Failures: 2}
 
 // keepRoster is all that the bucket has to do with the roster. The leader stores it there, and so finds
-// its rivals. A node that has lost the leader reads it there, and may claim it. Nothing else waits for this.
+// its rivals. A node that has lost the leader reads it there, and may replace it. Nothing else waits for this.
 func (c *Cluster) keepRoster(ctx context.Context) {
 	ctx = bucket.WithLimit(ctx, rosterLimit)
 	k := rosterKeeper{Cluster: c, read: time.Now()}
@@ -106,7 +106,7 @@ func (k *rosterKeeper) search(ctx context.Context) error {
 	if k.Leads() || !k.searchIsDue() {
 		return nil
 	}
-	err := k.claim(ctx)
+	err := k.takeOver(ctx)
 	switch {
 	case err == nil:
 		k.failures = 0
@@ -117,7 +117,7 @@ func (k *rosterKeeper) search(ctx context.Context) error {
 	return err
 }
 
-// stagger spreads out the nodes that have no rank, so that few claim before the winner is known. It grows while
+// stagger spreads out the nodes that have no rank, so that few try before the winner is known. It grows while
 // the bucket fails them. Query nodes go last, since an ingester has more time to lead and is less often replaced.
 func (k *rosterKeeper) stagger() time.Duration {
 	roster := k.Catalog.Roster()
@@ -132,7 +132,7 @@ func (k *rosterKeeper) stagger() time.Duration {
 	return wait
 }
 
-func (k *rosterKeeper) claim(ctx context.Context) error {
+func (k *rosterKeeper) takeOver(ctx context.Context) error {
 	due := func() bool {
 		roster := k.Catalog.Roster()
 		return roster.Leader != k.Self.Node && k.leaderIsDead(roster) && k.mayStepIn(roster)

@@ -19,8 +19,8 @@ type counted struct {
 	charged int64
 }
 
-// claim reports whether this is the one copy of a group that counts.
-func (c *counted) claim(id group.ID) (bool, error) {
+// counts reports whether this is the one copy of a group that counts.
+func (c *counted) counts(id group.ID) (bool, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if 4*c.used >= 3*len(c.slots) {

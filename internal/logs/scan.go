@@ -210,7 +210,7 @@ func (sc *scan) scanGroup(ctx context.Context, w *worker, g *entry, want *group.
 	if batch == nil {
 		return nil
 	}
-	counts, err := sc.counted.claim(g.ID)
+	counts, err := sc.counted.counts(g.ID)
 	if err != nil || !counts {
 		return err
 	}
@@ -222,7 +222,7 @@ func (sc *scan) scanStretch(ctx context.Context, f block.Fetched) error {
 	return sc.work(ctx, func(w *worker) error {
 		consume := func(b *logql.Batch) error { return w.consume(ctx, b) }
 		return sc.holding(f.DecodedBytes, func() error {
-			return f.Scan(ctx, &w.blocks, block.Receiver{Claim: sc.counted.claim, Consume: consume})
+			return f.Scan(ctx, &w.blocks, block.Receiver{Counts: sc.counted.counts, Consume: consume})
 		})
 	})
 }

@@ -32,11 +32,11 @@ func newRefusalMeter(registry prometheus.Registerer) refusalMeter {
 // Admit implements api.Backend. It costs a tenant without limits one map lookup.
 func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ signal.Write, err error) {
 	limits := n.guard.Limits(src.Tenant)
-	claim := quota.Claim{Tenant: src.Tenant, MaxRate: limits.RowsPerSecond, MaxSeries: limits.Series, Rows: int64(w.Rows)}
+	req := quota.Request{Tenant: src.Tenant, MaxRate: limits.RowsPerSecond, MaxSeries: limits.Series, Rows: int64(w.Rows)}
 	if limits.Series > 0 && w.Kind == signal.Metrics {
-		claim.Series, err = chunk.Identities(w.Chunks)
+		req.Series, err = chunk.Identities(w.Chunks)
 	}
-	if err != nil || len(w.Chunks) == 0 || claim.MaxRate == 0 && len(claim.Series) == 0 {
+	if err != nil || len(w.Chunks) == 0 || req.MaxRate == 0 && len(req.Series) == 0 {
 		return w, err
 	}
 	if err := n.catalog.Current().CheckBacklog(w.Kind, w.Chunks); err != nil {
@@ -47,7 +47,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	overSeries := n.refusals.rows.WithLabelValues(src.Tenant, "series")
 	newSeries := n.refusals.series.WithLabelValues(src.Tenant)
 
-	refused, err := n.cluster.Claim(ctx, claim)
+	refused, err := n.cluster.CheckQuota(ctx, req)
 	if refusal.Of(err) == refusal.Busy {
 		overRate.Add(float64(w.Rows))
 	}

@@ -32,7 +32,7 @@ type budget struct {
 	keepingUp int64             // the part of working that KeepUp holds
 	uses      map[string]*int64 // used, by what it is for
 	overdrawn *Task             // the scan that holds memory for which there was no room, or nil
-	waiting   []*Account        // that have claims
+	waiting   []*Account        // that have waiters
 
 	caches    []func(maxBytes int64)
 	sizedFor  int64 // used, when the caches were last sized
@@ -40,8 +40,8 @@ type budget struct {
 	resize    chan struct{}
 }
 
-// claim is a wait for memory.
-type claim struct {
+// waiter is a wait for memory.
+type waiter struct {
 	task    *Task
 	bytes   int64
 	granted chan struct{}
@@ -61,11 +61,11 @@ func (m *budget) use(name string) *int64 {
 // Account is one holder's part of the node's memory: a signal's tails, the buffer of writes, or
 // one tenant's tasks of one class. No account can take all that the others would need.
 type Account struct {
-	s      *Scheduler
-	use    *int64
-	tasks  *group // that hold it, or nil
-	held   int64
-	claims list.List // of *claim, the oldest first
+	s       *Scheduler
+	use     *int64
+	tasks   *group // that hold it, or nil
+	held    int64
+	waiters list.List // of *waiter, the oldest first
 }
 
 // Account returns a new account. use names it in the metrics, and several may have the same.
@@ -176,39 +176,39 @@ func (a *Account) record(bytes int64) {
 // grant ends the waits that there is room for. Accounts take turns, and the waits of each end in order.
 func (m *budget) grant() {
 	for {
-		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.claims.Len() == 0 })
+		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.waiters.Len() == 0 })
 		starved := m.starved()
-		i := slices.IndexFunc(m.waiting, func(a *Account) bool { return a.fits(a.firstClaim().bytes, starved) })
+		i := slices.IndexFunc(m.waiting, func(a *Account) bool { return a.fits(a.firstWaiter().bytes, starved) })
 		// Queries hold memory while they wait for their scans. So that they cannot wait for ever, one scan at a time runs without room.
 		if i < 0 && m.overdrawn == nil {
-			i = slices.IndexFunc(m.waiting, func(a *Account) bool { return a.firstClaim().task.scanning() })
+			i = slices.IndexFunc(m.waiting, func(a *Account) bool { return a.firstWaiter().task.scanning() })
 			if i >= 0 {
-				m.overdrawn = m.waiting[i].firstClaim().task
+				m.overdrawn = m.waiting[i].firstWaiter().task
 			}
 		}
 		if i < 0 {
 			return
 		}
 		a := m.waiting[i]
-		c := a.firstClaim()
-		a.claims.Remove(a.claims.Front())
+		c := a.firstWaiter()
+		a.waiters.Remove(a.waiters.Front())
 		a.record(c.bytes)
 		close(c.granted)
 		m.waiting = append(slices.Delete(m.waiting, i, i+1), a)
 	}
 }
 
-func (a *Account) firstClaim() *claim { return a.claims.Front().Value.(*claim) }
+func (a *Account) firstWaiter() *waiter { return a.waiters.Front().Value.(*waiter) }
 
 // starved reports whether an account that holds nothing waits for memory that other tasks hold.
 func (m *budget) starved() bool {
 	return slices.ContainsFunc(m.waiting, func(a *Account) bool {
-		return a.held == 0 && a.firstClaim().bytes <= a.room()+m.working/2
+		return a.held == 0 && a.firstWaiter().bytes <= a.room()+m.working/2
 	})
 }
 
 // fits keeps accounts that hold memory from reserving more while another is starved. Their
-// many small claims would otherwise take each byte that is freed, and its large one never fit.
+// many small requests would otherwise take each byte that is freed, and its large one never fit.
 func (a *Account) fits(bytes int64, starved bool) bool {
 	return bytes <= a.room() && (!starved || a.held == 0 || a.keepsUp())
 }
@@ -216,15 +216,15 @@ func (a *Account) fits(bytes int64, starved bool) bool {
 // await takes bytes once there is room. It lets go of the scheduler's lock meanwhile.
 func (a *Account) await(ctx context.Context, t *Task, bytes int64) error {
 	s := a.s
-	if a.claims.Len() == 0 {
+	if a.waiters.Len() == 0 {
 		if a.fits(bytes, s.memory.starved()) {
 			a.record(bytes)
 			return nil
 		}
 		s.memory.waiting = append(s.memory.waiting, a)
 	}
-	c := &claim{task: t, bytes: bytes, granted: make(chan struct{})}
-	place := a.claims.PushBack(c)
+	c := &waiter{task: t, bytes: bytes, granted: make(chan struct{})}
+	place := a.waiters.PushBack(c)
 	s.memory.grant()
 	began := s.now()
 	s.mu.Unlock()
@@ -239,7 +239,7 @@ func (a *Account) await(ctx context.Context, t *Task, bytes int64) error {
 	case <-c.granted:
 		return nil
 	default:
-		a.claims.Remove(place)
+		a.waiters.Remove(place)
 		s.memory.grant()
 		return context.Cause(ctx)
 	}

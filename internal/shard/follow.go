@@ -153,7 +153,7 @@ func (s *Server) tidy(r *replica) {
 		task.Meter(&r.cpu)
 		r.trim(ctx)
 		r.recount()
-		if w, ok := r.tail.(signal.Warmer); ok && s.memory.crowded(r.kind) {
+		if w, ok := r.tail.(signal.Warmer); ok && s.memory.mustShed(r.kind) {
 			s.Log.Warn("memory is short, so cached rows are dropped: add query nodes or memory", "signal", r.kind, "keys", r.keys)
 			_ = r.changeTail(func() error { // a panic is not returned
 				w.Shed(ctx)

@@ -74,7 +74,7 @@ func (r *replica) damage(v *version, req Request) error {
 }
 
 // mendedBy reports whether the blocks of a newer version have rows for which the replica has a hole.
-// The tail cannot go on then, since it may claim to cache all recent rows. r.mu must be held.
+// The tail cannot go on then, since it may be trusted to cache all recent rows. r.mu must be held.
 func (r *replica) mendedBy(next *version) bool {
 	for _, hole := range slices.Concat(r.current().holes, r.holes) {
 		wasCompacted := r.current().holes.Find(hole.Commit, r.kind) >= 0

@@ -20,7 +20,7 @@ var errNoRoom = refusal.Unavailable.Errorf("this node has no memory for more of 
 //
 //  1. Its flushes stop waiting (Server.Short).
 //  2. The tenants that write most of it get 429 (Server.Outrunning).
-//  3. Its cached rows are dropped (memory.crowded).
+//  3. Its cached rows are dropped (memory.mustShed).
 //  4. Its largest replicas take no more commits, and are flushed from the bucket (replica.hasRoom).
 //
 // The scheduler is told what the tails hold, and gives other work the rest. What
@@ -53,11 +53,11 @@ func (m *memory) total() (bytes int64) {
 func (m *memory) free(kind signal.Kind) int64 {
 	free := m.limit
 	for other := range signal.Kinds {
-		claim := m.used[other].Load()
+		taken := m.used[other].Load()
 		if other != kind {
-			claim = max(claim, min(2*claim, m.limit/3), m.limit/16)
+			taken = max(taken, min(2*taken, m.limit/3), m.limit/16)
 		}
-		free -= claim
+		free -= taken
 	}
 	return free
 }
@@ -71,8 +71,8 @@ func (m *memory) fullness() (most float64) {
 	return most
 }
 
-// crowded reports whether a signal should drop cached rows, so as to keep room for commits.
-func (m *memory) crowded(kind signal.Kind) bool {
+// mustShed reports whether a signal should drop cached rows, so as to keep room for commits.
+func (m *memory) mustShed(kind signal.Kind) bool {
 	return m.used[kind].Load() > greed/2*m.free(kind)
 }
 

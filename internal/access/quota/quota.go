@@ -25,8 +25,8 @@ import (
 // burst is how far a tenant may run ahead of its rate. Senders batch, so it must cover their rhythm.
 const burst = 5 * time.Second
 
-// Claim is what one write asks for, with the limits as its node knows them. A limit of zero is none.
-type Claim struct {
+// Request is what one write asks for, with the limits as its node knows them. A limit of zero is none.
+type Request struct {
 	Tenant             string
 	MaxRate, MaxSeries int64
 	Rows               int64
@@ -35,17 +35,17 @@ type Claim struct {
 }
 
 // Encode appends c.
-func (c Claim) Encode(w *wire.Writer) {
-	w.Text(c.Tenant)
-	w.Int(c.MaxRate)
-	w.Int(c.MaxSeries)
-	w.Int(c.Rows)
-	WriteSeries(w, c.Series)
+func (req Request) Encode(w *wire.Writer) {
+	w.Text(req.Tenant)
+	w.Int(req.MaxRate)
+	w.Int(req.MaxSeries)
+	w.Int(req.Rows)
+	WriteSeries(w, req.Series)
 }
 
-// DecodeClaim reads what Encode wrote.
-func DecodeClaim(r *wire.Reader) Claim {
-	return Claim{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r)}
+// DecodeRequest reads what Encode wrote.
+func DecodeRequest(r *wire.Reader) Request {
+	return Request{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r)}
 }
 
 // WriteSeries appends a list of series.
@@ -84,26 +84,26 @@ func (l *Ledger) Wait() {
 
 // Grant records c, and returns those of its series that must not be stored, as
 // often as c names them. After an error nothing may be stored.
-func (l *Ledger) Grant(ctx context.Context, c Claim) (refused []uint64, err error) {
+func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
 	var a *account
-	if c.MaxSeries > 0 && len(c.Series) > 0 {
-		a, err = l.account(ctx, c.Tenant)
+	if req.MaxSeries > 0 && len(req.Series) > 0 {
+		a, err = l.account(ctx, req.Tenant)
 		if err != nil {
 			return nil, err
 		}
 	}
-	held, ok := l.rates.Load(c.Tenant)
+	held, ok := l.rates.Load(req.Tenant)
 	if !ok {
-		held, _ = l.rates.LoadOrStore(c.Tenant, new(rate))
+		held, _ = l.rates.LoadOrStore(req.Tenant, new(rate))
 	}
 	r := held.(*rate)
-	if !r.take(c.Rows, c.MaxRate) {
-		return nil, refusal.Busy.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", c.Tenant, c.MaxRate)
+	if !r.take(req.Rows, req.MaxRate) {
+		return nil, refusal.Busy.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		refused = a.admit(c.Series, c.MaxSeries)
+		refused = a.admit(req.Series, req.MaxSeries)
 		// A flood of refused series must not use up the rate of the others.
-		r.giveBack(c.Rows * int64(len(refused)) / int64(len(c.Series)))
+		r.giveBack(req.Rows * int64(len(refused)) / int64(len(req.Series)))
 	}
 	return refused, nil
 }

@@ -33,7 +33,7 @@ func newJudge(t testing.TB, b bucket.Bucket) judge {
 
 // refuses returns the series that do not fit.
 func (j judge) refuses(limit int64, ids ...uint64) []uint64 {
-	refused, err := j.Grant(j.t.Context(), Claim{Tenant: "a", MaxSeries: limit, Series: ids})
+	refused, err := j.Grant(j.t.Context(), Request{Tenant: "a", MaxSeries: limit, Series: ids})
 	require.NoError(j.t, err)
 	return refused
 }
@@ -51,7 +51,7 @@ func TestRateHoldsForWritesOfAnySize(t *testing.T) {
 			j := newJudge(t, bucket.NewMemory())
 			granted := int64(0)
 			for range 60_000 {
-				if _, err := j.Grant(t.Context(), Claim{Tenant: "a", MaxRate: 1000, Rows: rows}); err == nil {
+				if _, err := j.Grant(t.Context(), Request{Tenant: "a", MaxRate: 1000, Rows: rows}); err == nil {
 					granted += rows
 				} else if refusal.Of(err) != refusal.Busy {
 					t.Fatal(err)
@@ -60,7 +60,7 @@ func TestRateHoldsForWritesOfAnySize(t *testing.T) {
 			}
 			assert.GreaterOrEqual(t, granted, int64(600_000))
 			assert.LessOrEqual(t, granted, 605_000+rows)
-			_, err := j.Grant(t.Context(), Claim{Tenant: "b", MaxRate: 1, Rows: 1})
+			_, err := j.Grant(t.Context(), Request{Tenant: "b", MaxRate: 1, Rows: 1})
 			assert.NoError(t, err)
 		})
 	}
@@ -70,7 +70,7 @@ func TestRefusedSeriesDoNotUseUpTheRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j := newJudge(t, bucket.NewMemory())
 		for range 100 {
-			_, err := j.Grant(t.Context(), Claim{Tenant: "a", MaxRate: 10, MaxSeries: 10, Rows: 1000, Series: numbers(0, 1000)})
+			_, err := j.Grant(t.Context(), Request{Tenant: "a", MaxRate: 10, MaxSeries: 10, Rows: 1000, Series: numbers(0, 1000)})
 			require.NoError(t, err)
 			time.Sleep(time.Second)
 		}
@@ -159,7 +159,7 @@ func TestALedgerThatCannotBeReadIsNotTakenForEmptyButADamagedOneIs(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		b := bucket.NewMemory()
 		j := newJudge(t, away{b})
-		_, err := j.Grant(t.Context(), Claim{Tenant: "a", MaxSeries: 1, Series: []uint64{1}})
+		_, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 1, Series: []uint64{1}})
 		assert.ErrorContains(t, err, "try again")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -176,13 +176,13 @@ func TestALedgerThatCannotBeReadIsNotTakenForEmptyButADamagedOneIs(t *testing.T)
 func BenchmarkKnownSeries(b *testing.B) {
 	j := newJudge(b, bucket.NewMemory())
 	const writes, perWrite = 500, 2000
-	claims := make([]Claim, writes)
-	for i := range claims {
-		claims[i] = Claim{Tenant: "a", MaxSeries: writes * perWrite, Series: numbers(uint64(i*perWrite), perWrite)}
-		j.refuses(writes*perWrite, claims[i].Series...)
+	requests := make([]Request, writes)
+	for i := range requests {
+		requests[i] = Request{Tenant: "a", MaxSeries: writes * perWrite, Series: numbers(uint64(i*perWrite), perWrite)}
+		j.refuses(writes*perWrite, requests[i].Series...)
 	}
 	for i := 0; b.Loop(); i++ {
-		_, _ = j.Grant(b.Context(), claims[i%writes])
+		_, _ = j.Grant(b.Context(), requests[i%writes])
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*perWrite), "ns/series")
 }
@@ -200,18 +200,18 @@ func BenchmarkTakingOverAMillionSeries(b *testing.B) {
 	}
 }
 
-func FuzzClaim(f *testing.F) {
+func FuzzRequest(f *testing.F) {
 	var w wire.Writer
-	Claim{"a", 1, 2, 3, []uint64{4}}.Encode(&w)
+	Request{"a", 1, 2, 3, []uint64{4}}.Encode(&w)
 	f.Add(w.B)
 	f.Add(savedSeries{1, []uint64{2}, []uint64{3}}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeSeries(data)
 		r := wire.NewReader(data)
-		if c := DecodeClaim(r); r.Done() == nil {
+		if c := DecodeRequest(r); r.Done() == nil {
 			var w wire.Writer
 			c.Encode(&w)
-			assert.Equal(t, c, DecodeClaim(wire.NewReader(w.B)))
+			assert.Equal(t, c, DecodeRequest(wire.NewReader(w.B)))
 			_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), c)
 		}
 	})

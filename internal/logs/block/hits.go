@@ -16,7 +16,7 @@ import (
 // search need not read the row group again. People refresh a search, page through it and share it.
 //
 // Hits depend only on the block and on what the query selects. Its window, its keys and the
-// claims that make a retry count once are applied to them afresh by each scan.
+// tests that make a retry count once are applied to them afresh by each scan.
 const (
 	maxHitRows  = 64
 	maxHitBytes = 64 << 10
@@ -127,7 +127,7 @@ func handOverHits(q *Query, hits []hit, to Receiver) error {
 		if q.Backward {
 			i = len(hits) - 1 - i
 		}
-		counts, err := q.claim(&hits[i].header, to)
+		counts, err := q.counts(&hits[i].header, to)
 		if counts && err == nil {
 			err = to.Consume(&hits[i].batch)
 		}

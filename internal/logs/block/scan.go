@@ -57,9 +57,9 @@ func (s *Stretch) Fetch(ctx context.Context) (f Fetched, err error) {
 
 // Receiver takes what a scan finds.
 type Receiver struct {
-	// Claim is asked about each group that has wanted rows, before they are
+	// Counts is asked about each group that has wanted rows, before they are
 	// handed over. They are left out unless it returns true.
-	Claim   func(group.ID) (bool, error)
+	Counts  func(group.ID) (bool, error)
 	Consume logql.Consumer
 }
 
@@ -196,7 +196,7 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 		if err != nil {
 			return err
 		}
-		counts, err := q.claim(&h, to)
+		counts, err := q.counts(&h, to)
 		if err != nil {
 			return err
 		}
@@ -214,12 +214,12 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 	return nil
 }
 
-// claim reports whether a group is wanted, and this copy of it is the one that counts.
-func (q *Query) claim(h *group.Header, to Receiver) (bool, error) {
+// counts reports whether a group is wanted, and this copy of it is the one that counts.
+func (q *Query) counts(h *group.Header, to Receiver) (bool, error) {
 	if !q.Keys.Contains(h.Key) || !q.Window.Overlaps(h.MinTime, h.MaxTime) {
 		return false, nil
 	}
-	return to.Claim(h.ID)
+	return to.Counts(h.ID)
 }
 
 // batchOf returns some rows of one group of a run, as a consumer takes them.

@@ -102,14 +102,14 @@ type load struct {
 	err   error
 }
 
-// claim returns the load of n, which is the caller's to end if it is new.
-func (c *Cache) claim(n name) (l *load, mine bool) {
+// join returns the load of n, which is the caller's to end if it is new.
+func (c *Cache) join(n name) (l *load, mine bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.claimLocked(n)
+	return c.joinLocked(n)
 }
 
-func (c *Cache) claimLocked(n name) (l *load, mine bool) {
+func (c *Cache) joinLocked(n name) (l *load, mine bool) {
 	if l = c.loads[n]; l != nil {
 		return l, false
 	}
@@ -155,8 +155,8 @@ func (c *Cache) obtain(ctx context.Context, n name, build func(context.Context) 
 	if value, ok := c.get(n); ok {
 		return value, nil
 	}
-	l, mine := c.claim(n)
-	for ; !mine; l, mine = c.claim(n) {
+	l, mine := c.join(n)
+	for ; !mine; l, mine = c.join(n) {
 		if value, err := l.wait(ctx); !errors.Is(err, errAbandoned) {
 			return value, err
 		}

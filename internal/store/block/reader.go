@@ -171,7 +171,7 @@ func (r *reader) name(page int64) name { return name{id: r.meta.ID, page: page} 
 // waits for those of others, so no two calls can wait for each other.
 func (g *gathering) gather(ctx context.Context) error {
 	for {
-		mine, others := g.claimMissing()
+		mine, others := g.joinMissing()
 		if len(mine)+len(others) == 0 {
 			return nil
 		}
@@ -188,9 +188,9 @@ func (g *gathering) gather(ctx context.Context) error {
 	}
 }
 
-// claimMissing claims all pages at one moment. Readers that took turns would each
+// joinMissing joins the loads of all pages at one moment. Readers that took turns would each
 // get some of a run, and make a request each.
-func (g *gathering) claimMissing() (mine, others []*wanted) {
+func (g *gathering) joinMissing() (mine, others []*wanted) {
 	if !slices.ContainsFunc(g.pages, func(w wanted) bool { return w.data == nil }) {
 		return nil, nil
 	}
@@ -202,7 +202,7 @@ func (g *gathering) claimMissing() (mine, others []*wanted) {
 			continue
 		}
 		var own bool
-		w.load, own = g.cache.claimLocked(g.name(w.page))
+		w.load, own = g.cache.joinLocked(g.name(w.page))
 		if own {
 			mine = append(mine, w)
 		} else {
