@@ -13,14 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// floors maps each folder in the last table of docs/architecture.md to its line there.
-type floors map[string]int
+// layers maps each folder in the last listing of docs/architecture.md to its line there.
+type layers map[string]int
 
-func readFloors(t *testing.T, tree fs.FS) floors {
+func readLayers(t *testing.T, tree fs.FS) layers {
 	page, err := fs.ReadFile(tree, "docs/architecture.md")
 	require.NoError(t, err)
 	parts := strings.Split(string(page), "```")
-	f := floors{}
+	f := layers{}
 	for depth, line := range strings.Split(parts[len(parts)-2], "\n") {
 		folders, _, _ := strings.Cut(line, "  ")
 		for folder := range strings.FieldsSeq(folders) {
@@ -31,7 +31,7 @@ func readFloors(t *testing.T, tree fs.FS) floors {
 }
 
 // folder returns the innermost listed folder that holds a package, or ".".
-func (f floors) folder(pkg string) string {
+func (f layers) folder(pkg string) string {
 	pkg = strings.TrimPrefix(pkg, "internal/")
 	for pkg != "." && f[pkg] == 0 {
 		pkg = path.Dir(pkg)
@@ -56,7 +56,7 @@ func productImports(t *testing.T, tree fs.FS) map[string][]string {
 			file, err := parser.ParseFile(token.NewFileSet(), name, source, parser.ImportsOnly)
 			require.NoError(t, err)
 			pkg := path.Dir(name)
-			imports[pkg] = append(imports[pkg], "") // a package that imports nothing needs a floor too
+			imports[pkg] = append(imports[pkg], "") // a package that imports nothing needs a layer too
 			for _, spec := range file.Imports {
 				imports[pkg] = append(imports[pkg], strings.Trim(spec.Path.Value, `"`))
 			}
@@ -68,25 +68,25 @@ func productImports(t *testing.T, tree fs.FS) map[string][]string {
 
 func TestImportsRunDownward(t *testing.T) {
 	tree := os.DirFS("..")
-	floors, used := readFloors(t, tree), map[string]bool{}
+	layers, used := readLayers(t, tree), map[string]bool{}
 	for pkg, imports := range productImports(t, tree) {
-		from := floors.folder(pkg)
+		from := layers.folder(pkg)
 		used[from] = true
-		if !assert.NotEqual(t, ".", from, "%s is on no floor of docs/architecture.md", pkg) {
+		if !assert.NotEqual(t, ".", from, "%s is on no layer of docs/architecture.md", pkg) {
 			continue
 		}
 		for _, imported := range imports {
 			if ours, ok := strings.CutPrefix(imported, "pail/"); ok {
-				to := floors.folder(ours)
-				assert.True(t, to == from || floors[to] > floors[from], "%s imports %s, which is not on a lower floor", pkg, ours)
+				to := layers.folder(ours)
+				assert.True(t, to == from || layers[to] > layers[from], "%s imports %s, which is not on a lower layer", pkg, ours)
 				assert.False(t, strings.HasSuffix(ours, "test"), "%s imports %s, which is for tests", pkg, ours)
 				assert.False(t, to == "lab" && from != "lab" && pkg != "cmd/pail-lab", "%s imports the test bench", pkg)
 			} else if imported == "net/http" || imported == "google.golang.org/grpc" {
-				assert.True(t, floors[from] <= floors["rules"] || from == "store/bucket", "%s imports %s", pkg, imported)
+				assert.True(t, layers[from] <= layers["rules"] || from == "store/bucket", "%s imports %s", pkg, imported)
 			}
 		}
 	}
-	for folder := range floors {
+	for folder := range layers {
 		assert.True(t, used[folder], "docs/architecture.md lists %s/, which holds no package", folder)
 	}
 }

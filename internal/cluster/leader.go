@@ -64,8 +64,8 @@ func (c *Cluster) standbysAhead(roster *catalog.Roster) (ahead int, standby bool
 	return ahead, false
 }
 
-// mayStepIn reports whether the checkpoint has stood still for so long that it is this node's turn.
-// One that is no standby has a turn only when the leader and all standbys are dead.
+// mayStepIn reports whether the checkpoint has stood still for so long that this node may try to lead.
+// One that is no standby may try only when the leader and all standbys are dead.
 func (c *Cluster) mayStepIn(roster *catalog.Roster) bool {
 	generation := c.Catalog.Current().Generation
 	if !c.leaderIsDead(roster) && generation == c.standing.newest()+1 {

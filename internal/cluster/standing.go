@@ -48,7 +48,7 @@ func (s *standing) answered(generation uint64) {
 	}
 }
 
-// waitAgain starts this node's wait for its turn afresh.
+// waitAgain starts this node's wait to step in afresh.
 func (s *standing) waitAgain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

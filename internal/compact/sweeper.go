@@ -144,7 +144,7 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	}
 	s.history = append(s.history, reading{cp, time.Now()})
 	if !mine || len(s.history) == 1 {
-		s.lastGarbage = time.Now() // there is no telling what was left before this node's turn
+		s.lastGarbage = time.Now() // there is no telling what was left before this node led
 	}
 	oldest := len(s.history)
 	for _, b := range s.brooms {

@@ -28,19 +28,19 @@ type Tiers struct {
 	Inputs int           // the most blocks in a merge
 	Target int64         // the most bytes in a merge
 	Full   int64         // a block of this size merges no more
-	// Crowd blocks of like size merge without waiting, if they hold at most Cheap bytes.
-	Crowd int
+	// Batch blocks of like size merge without waiting, if they hold at most Cheap bytes.
+	Batch int
 	Cheap int64
 }
 
 // DefaultTiers suit a flush every 30 seconds.
-var DefaultTiers = Tiers{Span: 16 * time.Minute, Factor: 16, Inputs: 32, Target: 512 << 20, Full: 160 << 20, Crowd: 8, Cheap: 8 << 20}
+var DefaultTiers = Tiers{Span: 16 * time.Minute, Factor: 16, Inputs: 32, Target: 512 << 20, Full: 160 << 20, Batch: 8, Cheap: 8 << 20}
 
 const (
 	// A block takes part in a merge only if the inputs are this many times its size:
 	// in a run that is complete, and in one that is still growing.
 	completeGrowth = 1.5
-	crowdGrowth    = 4
+	earlyGrowth    = 4
 	// tiny is the size up to which reading or rewriting a block costs about what its requests do.
 	tiny = 1 << 20
 
@@ -144,14 +144,14 @@ func (r run) over(at moment) bool {
 
 // inputs returns the blocks of a run that should merge now.
 func (t Tiers) inputs(r run, complete bool) []*catalog.Block {
-	growth := min(crowdGrowth, float64(t.Inputs)/2)
+	growth := min(earlyGrowth, float64(t.Inputs)/2)
 	switch {
 	case complete || r.large:
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return largest <= tiny || all >= completeGrowth*largest })
 	case len(r.blocks) == t.Inputs:
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return all >= growth*largest })
 	}
-	return smallest(r.blocks, t.Crowd, func(largest, all float64) bool { return all >= growth*largest && all <= float64(t.Cheap) })
+	return smallest(r.blocks, t.Batch, func(largest, all float64) bool { return all >= growth*largest && all <= float64(t.Cheap) })
 }
 
 // smallest leaves out the largest blocks until the sizes of the rest are worth a

@@ -135,7 +135,7 @@ func TestCompareTiers(t *testing.T) {
 		change func(*compact.Tiers)
 	}{
 		{"default", func(*compact.Tiers) {}},
-		{"fan-in 4", func(v *compact.Tiers) { v.Inputs, v.Crowd = 4, 4 }},
+		{"fan-in 4", func(v *compact.Tiers) { v.Inputs, v.Batch = 4, 4 }},
 		{"fan-in 8", func(v *compact.Tiers) { v.Inputs = 8 }},
 		{"fan-in 16", func(v *compact.Tiers) { v.Inputs = 16 }},
 		{"no crowds", func(v *compact.Tiers) { v.Cheap = 0 }},

@@ -42,7 +42,7 @@ type Monitor struct {
 	ask     Meter
 	looks   *round.Shared[*Overview]
 
-	turn     chan struct{} // full while a look has the rest
+	lock     chan struct{} // full while a look has the rest
 	readings window        // of the last rateWindow, oldest first
 	latest   *Overview
 	finished time.Time
@@ -50,7 +50,7 @@ type Monitor struct {
 
 // NewMonitor returns a Monitor that works until life ends.
 func NewMonitor(life context.Context, cat *catalog.Catalog, ask Meter) *Monitor {
-	m := &Monitor{catalog: cat, ask: ask, turn: make(chan struct{}, 1)}
+	m := &Monitor{catalog: cat, ask: ask, lock: make(chan struct{}, 1)}
 	m.looks = round.New(life, lookGap, lookTimeout, m.look)
 	return m
 }
@@ -61,8 +61,8 @@ func (m *Monitor) Overview(ctx context.Context) (*Overview, error) { return m.lo
 func (m *Monitor) look(ctx context.Context) (*Overview, error) {
 	begun := time.Now()
 	select {
-	case m.turn <- struct{}{}:
-		defer func() { <-m.turn }()
+	case m.lock <- struct{}{}:
+		defer func() { <-m.lock }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -55,7 +55,7 @@ func TestLargeIndexOfTracesIsReadInParts(t *testing.T) {
 	r := newRig(t, loopback{}, 1)
 	defer r.stop()
 	tiers := compact.DefaultTiers
-	tiers.Crowd = 2
+	tiers.Batch = 2
 	tiers.Cheap = tiers.Target
 	r.restart(time.Second, tiers)
 	start := time.Now().Add(-time.Minute).Truncate(time.Second)

@@ -177,15 +177,15 @@ func (p *Proofs) Keep(proof Proof) {
 // Run renews the proof until ctx ends.
 func (p *Proofs) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		// A survey that outlasts its turn is left to finish while the next one starts.
-		turn, cancel := context.WithTimeout(ctx, renewEvery)
-		_, _ = p.borrow(turn, false) // what matters is the age of the proof that results
+		// A survey that outlasts its period is left to finish while the next one starts.
+		period, cancel := context.WithTimeout(ctx, renewEvery)
+		_, _ = p.borrow(period, false) // what matters is the age of the proof that results
 		if proof, ok := p.Latest(); !ok || proof.Age() > Staleness/2-renewEvery/2 {
-			if _, err := p.Fresh(turn); err != nil && turn.Err() == nil {
+			if _, err := p.Fresh(period); err != nil && period.Err() == nil {
 				p.log.Error("cannot survey the lanes", "err", err)
 			}
 		}
-		<-turn.Done()
+		<-period.Done()
 		cancel()
 		p.Settled()
 	}

@@ -26,7 +26,7 @@ var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes
 
 // limiter finds how many of one tenant's writes, or of its reads of one shard, can be under way through this node.
 //
-// Tenants take turns at the cores, so only one that asks for more than its share has to wait for
+// Tenants share the cores equally, so only one that asks for more than its share has to wait for
 // them. There is no limit until its requests do, here or at the shards. Then each request that waited
 // longer than targetDelay lowers the limit, by more the longer it waited, and each other raises it.
 // Requests that are slow for another reason, such as the bucket, change nothing.

@@ -173,7 +173,7 @@ func (a *Account) record(bytes int64) {
 	}
 }
 
-// grant ends the waits that there is room for. Accounts take turns, and the waits of each end in order.
+// grant ends the waits that there is room for. Accounts alternate, and the waits of each end in order.
 func (m *budget) grant() {
 	for {
 		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.waiters.Len() == 0 })

@@ -163,13 +163,13 @@ func Search(ctx context.Context, sc signal.Scanner, f Filter, limit int) ([]Trac
 	if limit <= 0 {
 		return nil, nil
 	}
-	floors, err := estimateFloors(ctx, sc, f, limit)
+	starts, err := estimateStarts(ctx, sc, f, limit)
 	if err != nil {
 		return nil, err
 	}
 	var best []found
-	for _, floor := range floors {
-		f.Start, best = floor, nil
+	for _, start := range starts {
+		f.Start, best = start, nil
 		q := scanRequest{Verb: searchVerb, Filter: f, Limit: limit}
 		if err := q.ask(ctx, sc, keys.All, func(r *wire.Reader) { best = append(best, wire.ReadList(r, readFound)...) }); err != nil {
 			return nil, err
@@ -182,9 +182,9 @@ func Search(ctx context.Context, sc signal.Scanner, f Filter, limit int) ([]Trac
 	return decodeFound(ctx, sc, best[:min(len(best), limit)])
 }
 
-// estimateFloors returns ever earlier starts for a search's window. The first
+// estimateStarts returns ever earlier starts for a search's window. The first
 // is likely to leave limit traces in it, and the last is the window's own.
-func estimateFloors(ctx context.Context, sc signal.Scanner, f Filter, limit int) (floors []uint64, err error) {
+func estimateStarts(ctx context.Context, sc signal.Scanner, f Filter, limit int) (starts []uint64, err error) {
 	var times []uint64
 	if len(sc.Pieces(keys.All)) > 1 && !signal.Restarted(ctx) {
 		err = scanRequest{Verb: estimateVerb, Filter: f, Limit: limit}.ask(ctx, sc, keys.All, func(r *wire.Reader) {
@@ -194,10 +194,10 @@ func estimateFloors(ctx context.Context, sc signal.Scanner, f Filter, limit int)
 	slices.Sort(times)
 	for _, rank := range []int{limit + limit/8, 3 * limit} {
 		if rank <= len(times) {
-			floors = append(floors, max(times[len(times)-rank], f.Start))
+			starts = append(starts, max(times[len(times)-rank], f.Start))
 		}
 	}
-	return slices.Compact(append(floors, f.Start)), err
+	return slices.Compact(append(starts, f.Start)), err
 }
 
 // Services returns, sorted, every service that has a span in the window. With a

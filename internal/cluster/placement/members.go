@@ -96,7 +96,7 @@ func (p *decision) inherit() {
 }
 
 // standbys ranks the members that should take over from the leader. Ingesters come first, since they have less to do
-// than query nodes. The zones take turns, and the leader's is last, so that a lost zone costs no second try.
+// than query nodes. The zones alternate, and the leader's is last, so that a lost zone costs no second try.
 //
 // A leader that has lost most nodes may be the one that is cut off. It keeps the
 // standbys that it had, because those are how the others will find each other.
@@ -109,14 +109,14 @@ func (p *decision) standbys() (standbys []commit.Writer) {
 	slices.SortFunc(candidates, func(a, b *node) int {
 		return cmp.Or(falseFirst(a.Query, b.Query), cmp.Compare(fromMiddle(a.id()), fromMiddle(b.id())))
 	})
-	turn := map[*node]int{}
+	place := map[*node]int{}
 	inZone := map[string]int{}
 	for _, n := range candidates {
-		turn[n] = inZone[n.Zone]
+		place[n] = inZone[n.Zone]
 		inZone[n.Zone]++
 	}
 	slices.SortStableFunc(candidates, func(a, b *node) int {
-		return cmp.Or(falseFirst(a.Query, b.Query), cmp.Compare(turn[a], turn[b]), falseFirst(a.Zone == leaderZone, b.Zone == leaderZone))
+		return cmp.Or(falseFirst(a.Query, b.Query), cmp.Compare(place[a], place[b]), falseFirst(a.Zone == leaderZone, b.Zone == leaderZone))
 	})
 	if len(p.absent) >= len(p.nodes) {
 		standbys = slices.DeleteFunc(slices.Clone(p.Roster.Standbys), func(w commit.Writer) bool { return p.absence(w.Node) < 0 })

@@ -33,7 +33,7 @@ var errTooFast = refusal.OverLimit.Errorf("the tail passes the limit of %d lines
 type Follower struct {
 	query   *syntax.LogQuery
 	backlog int   // how many entries the first poll returns; zero after it
-	floor   int64 // no older row is wanted
+	oldest  int64 // no older row is wanted
 	seconds map[int64]*followed
 }
 
@@ -45,7 +45,7 @@ type followed struct {
 
 // Follow returns a Follower whose first poll has the last backlog entries since start.
 func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
-	return &Follower{query: query, backlog: backlog, floor: max(start, 0), seconds: map[int64]*followed{}}
+	return &Follower{query: query, backlog: backlog, oldest: max(start, 0), seconds: map[int64]*followed{}}
 }
 
 // Read runs its argument on a snapshot, perhaps more than once.
@@ -59,7 +59,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	var counts map[int64]int64
 	err := read(ctx, func(ctx context.Context, r Reader) (err error) {
 		if f.backlog > 0 {
-			fetched, err = r.packedEntries(ctx, f.query, Search{Start: f.floor, End: end, Limit: f.backlog, Backward: true})
+			fetched, err = r.packedEntries(ctx, f.query, Search{Start: f.oldest, End: end, Limit: f.backlog, Backward: true})
 			slices.Reverse(fetched)
 		} else if counts, err = f.grown(ctx, r, end); err == nil {
 			fetched, err = f.fetch(ctx, r, counts)
@@ -70,7 +70,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 		return nil, err
 	}
 	if f.backlog > 0 && len(fetched) == f.backlog {
-		f.floor = fetched[0].time
+		f.oldest = fetched[0].time
 	}
 	f.backlog = 0
 	fresh := f.remember(fetched)
@@ -92,8 +92,8 @@ func (f *Follower) second(s int64) *followed {
 
 // grown returns the count of each second that has more rows than when it was last fetched.
 func (f *Follower) grown(ctx context.Context, r Reader, end int64) (map[int64]int64, error) {
-	first, counts := f.floor/second, map[int64]int64{}
-	if end <= f.floor {
+	first, counts := f.oldest/second, map[int64]int64{}
+	if end <= f.oldest {
 		return counts, nil
 	}
 	w := windows{origin: first * second, width: second, step: second, count: int(end/second - first)}
@@ -123,7 +123,7 @@ func (f *Follower) fetch(ctx context.Context, r Reader, counts map[int64]int64) 
 		last.end, last.rows = s+1, last.rows+counts[s]
 	}
 	fetched, err := round.Map(ctx, runs, func(ctx context.Context, run run) ([]packedEntry, error) {
-		s := Search{Start: max(run.start*second, f.floor), End: run.end * second, Limit: min(MaxEntries, maxFollowed/len(runs))}
+		s := Search{Start: max(run.start*second, f.oldest), End: run.end * second, Limit: min(MaxEntries, maxFollowed/len(runs))}
 		entries, err := r.packedEntries(ctx, f.query, s)
 		if len(entries) == s.Limit && run.rows > int64(s.Limit) {
 			return nil, errTooFast
@@ -147,11 +147,11 @@ func (f *Follower) remember(fetched []packedEntry) (fresh []packedEntry) {
 	return fresh
 }
 
-// forget gives up on the rows before floor, and returns how many are still remembered.
-func (f *Follower) forget(floor int64) (left int) {
-	f.floor = max(f.floor, floor)
+// forget gives up on the rows before oldest, and returns how many are still remembered.
+func (f *Follower) forget(oldest int64) (left int) {
+	f.oldest = max(f.oldest, oldest)
 	for s, known := range f.seconds {
-		if s < f.floor/second {
+		if s < f.oldest/second {
 			delete(f.seconds, s)
 		} else {
 			left += len(known.hashes)

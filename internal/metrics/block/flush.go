@@ -35,7 +35,7 @@ const (
 //
 // A block is sorted, so a flush lists the sections of its chunks by family, and cuts the
 // list into stretches. Each core makes the row groups of one stretch, a family at a time, and
-// writes them in its turn. The list may hold about memory bytes, as may the family in hand and
+// writes them in order. The list may hold about memory bytes, as may the family in hand and
 // the other cores together. When the list or the family is too large, the flush writes what it
 // has, ends its blocks, and goes on with new ones.
 func Flush(ctx context.Context, memory int64, within keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
@@ -89,7 +89,7 @@ type sections struct {
 	bytes   int // of the list's sections
 }
 
-// flusher is what the cores of a flush share. Only the one whose turn it is uses the writers.
+// flusher is what the cores of a flush share. Only the one whose stretch is next uses the writers.
 type flusher struct {
 	memory  int64
 	within  keys.Range
@@ -137,21 +137,21 @@ func (f *flusher) list(ctx context.Context, c signal.Chunk) error {
 // stretch is some families that follow each other.
 type stretch struct {
 	families []*sections
-	// turn is closed once the stretch before has been written, and is nil for the first.
-	turn    <-chan struct{}
-	written chan struct{}
+	// previous is closed once the stretch before has been written, and is nil for the first.
+	previous <-chan struct{}
+	written  chan struct{}
 }
 
 func stretchesOf(families []*sections) (stretches []stretch) {
-	var turn chan struct{}
+	var previous chan struct{}
 	for len(families) > 0 {
 		n := 0
 		for bytes := 0; n < len(families) && bytes < stretchBytes; n++ {
 			bytes += families[n].bytes
 		}
 		written := make(chan struct{})
-		stretches = append(stretches, stretch{families[:n], turn, written})
-		turn = written
+		stretches = append(stretches, stretch{families[:n], previous, written})
+		previous = written
 		families = families[n:]
 	}
 	return stretches

@@ -19,8 +19,8 @@ type gatherer struct {
 	groupers [signal.Latenesses]grouper
 	pacer    pacer
 
-	turn       <-chan struct{} // nil once it has come
-	ready      []readyGroup    // that wait for the turn
+	previous   <-chan struct{} // nil once the stretch before has been written
+	ready      []readyGroup    // that wait for it
 	readyBytes int64
 
 	cursor  chunk.Cursor
@@ -60,7 +60,7 @@ func (g *gatherer) release() {
 }
 
 func (g *gatherer) writeStretch(ctx context.Context, s stretch) error {
-	g.turn = s.turn
+	g.previous = s.previous
 	for _, family := range s.families {
 		for _, body := range family.list {
 			if err := g.gather(ctx, family, body); err != nil {
@@ -78,23 +78,23 @@ func (g *gatherer) writeStretch(ctx context.Context, s stretch) error {
 	return nil
 }
 
-// emit writes a row group, or keeps it for the stretch's turn.
+// emit writes a row group, or keeps it until the stretch before has been written.
 func (g *gatherer) emit(ctx context.Context, group readyGroup) error {
 	g.ready = append(g.ready, group)
 	g.readyBytes += group.Size()
-	if g.turn != nil && g.held+g.readyBytes < aheadBytes {
+	if g.previous != nil && g.held+g.readyBytes < aheadBytes {
 		return nil
 	}
 	return g.writeReady(ctx)
 }
 
-// writeReady waits for the stretch's turn, and writes the row groups that are ready.
+// writeReady waits for the stretch before, and writes the row groups that are ready.
 func (g *gatherer) writeReady(ctx context.Context) error {
-	if g.turn != nil {
+	if g.previous != nil {
 		sched.Pause(ctx)
 		select {
-		case <-g.turn:
-			g.turn = nil
+		case <-g.previous:
+			g.previous = nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -130,7 +130,7 @@ func (g *gatherer) gather(ctx context.Context, family *sections, body chunk.Body
 		}
 		number = g.numberOf(c, number+1)
 		for t, value := c.Point(); value != nil; t, value = c.Point() {
-			if g.turn != nil && g.held+g.readyBytes >= aheadBytes {
+			if g.previous != nil && g.held+g.readyBytes >= aheadBytes {
 				err = g.writeReady(ctx)
 			}
 			if err == nil && g.held >= g.memory {

@@ -118,9 +118,9 @@ func (e *evaluation) delegate() {
 		if !e.from.takes(a) {
 			continue
 		}
-		standIn := &labels.Matcher{Name: "partial"}
-		e.delegated[standIn] = a
-		a.node.Expr = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{standIn}, PosRange: a.expr.Expr.PositionRange()}
+		placeholder := &labels.Matcher{Name: "partial"}
+		e.delegated[placeholder] = a
+		a.node.Expr = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{placeholder}, PosRange: a.expr.Expr.PositionRange()}
 		if a.node.Op == parser.COUNT {
 			a.node.Op = parser.SUM
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // Load says what a Get is for. Each has connections of its own, and writes and
-// listings have theirs, so that no crowd of reads can keep a commit waiting.
+// listings have theirs, so that no flood of reads can keep a commit waiting.
 type Load byte
 
 // The loads.

@@ -72,16 +72,16 @@ func (s *Survey) Registrations(ctx context.Context) ([]commit.Registration, erro
 
 // cachedRegistration is read by one survey at a time, however many overlap.
 type cachedRegistration struct {
-	turn chan struct{}
+	lock chan struct{}
 	commit.Registration
 }
 
 func (c *Catalog) registration(ctx context.Context, id commit.LaneID) (reg commit.Registration, err error) {
-	entry, _ := c.registrations.LoadOrStore(id, &cachedRegistration{turn: make(chan struct{}, 1)})
+	entry, _ := c.registrations.LoadOrStore(id, &cachedRegistration{lock: make(chan struct{}, 1)})
 	cached := entry.(*cachedRegistration)
 	select {
-	case cached.turn <- struct{}{}:
-		defer func() { <-cached.turn }()
+	case cached.lock <- struct{}{}:
+		defer func() { <-cached.lock }()
 	case <-ctx.Done():
 		return reg, context.Cause(ctx)
 	}

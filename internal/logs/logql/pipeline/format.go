@@ -12,7 +12,7 @@ import (
 
 const (
 	// templateBudget is how many bytes the templates of a pipeline may pass to
-	// functions and write, for one row. A call or a turn of a loop costs stepCost.
+	// functions and write, for one row. A call or an iteration of a loop costs stepCost.
 	templateBudget = 8 << 20
 	stepCost       = 256
 	// maxLoops bounds their nesting, since each is metered by the size of all that it holds.
@@ -43,7 +43,7 @@ func (p *Pipeline) formatter(text string) (*formatter, error) {
 	return f, meter(t.Root, 0)
 }
 
-// meter makes each loop write at every turn, so that Write can stop it. The list is inside some loops.
+// meter makes each loop write at every iteration, so that Write can stop it. The list is inside some loops.
 func meter(list *parse.ListNode, loops int) error {
 	if list == nil {
 		return nil
@@ -64,11 +64,11 @@ func meter(list *parse.ListNode, loops int) error {
 			if inner > maxLoops {
 				return fmt.Errorf("a template passes the limit of %d nested loops", maxLoops)
 			}
-			turn := make([]parse.Node, 1+len(n.List.String())/stepCost)
-			for i := range turn {
-				turn[i] = &parse.TextNode{NodeType: parse.NodeText}
+			marks := make([]parse.Node, 1+len(n.List.String())/stepCost)
+			for i := range marks {
+				marks[i] = &parse.TextNode{NodeType: parse.NodeText}
 			}
-			n.List.Nodes = append(turn, n.List.Nodes...)
+			n.List.Nodes = append(marks, n.List.Nodes...)
 		default:
 			continue
 		}

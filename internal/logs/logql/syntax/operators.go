@@ -16,11 +16,11 @@ var precedence = map[string]int{
 	"+": 4, "-": 4, "*": 5, "/": 5, "%": 5, "^": 6,
 }
 
-// expression parses operands joined by operators that bind tighter than floor.
-func (p *parser) expression(floor int) Expr {
+// expression parses operands joined by operators that bind tighter than least.
+func (p *parser) expression(least int) Expr {
 	return nested(p, func() Expr {
 		left := p.operand()
-		for precedence[strings.ToLower(p.token.text)] > floor {
+		for precedence[strings.ToLower(p.token.text)] > least {
 			left = p.binary(left)
 		}
 		return left
