@@ -61,7 +61,7 @@ func (c *Cluster) serveAsk(_ context.Context, r *wire.Reader, reply func([]byte)
 
 func (z zone) Turn(ctx context.Context, to commit.Writer, turn ingest.Turn, answered func(ingest.Answer)) (ingest.Collected, error) {
 	var out calls.Answer
-	in := &calls.Turn{Scheduler: uint64(turn.Scheduler), Insist: turn.Insist, Senders: convert[uint64](turn.Senders)}
+	in := &calls.Turn{Dispatcher: uint64(turn.Dispatcher), Insist: turn.Insist, Senders: convert[uint64](turn.Senders)}
 	err := z.call(ctx, to, appendFrame([]byte{byte(methodTurn)}, in, nil), func(r *wire.Reader) error {
 		_, err := readFrame(r, &out)
 		if err == nil {
@@ -82,7 +82,7 @@ func (c *Cluster) serveTurn(_ context.Context, r *wire.Reader, reply func([]byte
 	}
 	var out calls.Answer
 	var err error
-	turn := ingest.Turn{Scheduler: commit.NodeID(in.Scheduler), Insist: in.Insist, Senders: convert[commit.NodeID](in.Senders)}
+	turn := ingest.Turn{Dispatcher: commit.NodeID(in.Dispatcher), Insist: in.Insist, Senders: convert[commit.NodeID](in.Senders)}
 	collected := c.Writer.Turn(turn, func(a ingest.Answer) {
 		out.State = calls.Answer_State(a.State)
 		out.Flights = uint32(a.Flights)

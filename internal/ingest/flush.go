@@ -87,7 +87,7 @@ func (w *Writer) state(turn Turn) State {
 	switch {
 	case w.flights == maxFlights || w.collecting != nil:
 		return Full
-	case w.draining && turn.Scheduler != w.Self:
+	case w.draining && turn.Dispatcher != w.Self:
 		return Full
 	case w.lanes.choose(nil) == nil:
 		return Opening

@@ -18,7 +18,7 @@ const askedAtOnce = 8
 
 // sender is the state of an ingester as one whose queue the flushers collect.
 type sender struct {
-	// cuesLeft is zero unless a scheduler has it on its list.
+	// cuesLeft is zero unless a dispatcher has it on its list.
 	cuesLeft int
 	lastCue  time.Time
 	left     round.Broadcast
@@ -41,7 +41,7 @@ func (s *sender) alone() bool { return time.Now().Before(s.aloneUntil) }
 func (w *Writer) late() time.Duration { return w.FlushInterval / 4 }
 
 // askWhenNotCued asks for turns whenever writes are queued and no cue is coming: because this
-// node has been idle, or because the scheduler has gone.
+// node has been idle, or because the dispatcher has gone.
 func (w *Writer) askWhenNotCued(ctx context.Context) {
 	var asked time.Time
 	for ctx.Err() == nil {
@@ -73,14 +73,14 @@ func (w *Writer) askForTurns(ctx context.Context) {
 	w.mu.Lock()
 	w.sender.cuesLeft = emptyCues
 	w.mu.Unlock()
-	type scheduler struct {
+	type dispatcher struct {
 		commit.Writer
 		sinceTurn time.Duration
 	}
 	began := time.Now()
-	s, err := health.Ask(ctx, w.asks, w.schedulers(), func(ctx context.Context, to commit.Writer) (scheduler, error) {
+	s, err := health.Ask(ctx, w.asks, w.dispatchers(), func(ctx context.Context, to commit.Writer) (dispatcher, error) {
 		sinceTurn, err := w.Zone.Ask(ctx, to)
-		return scheduler{to, sinceTurn}, err
+		return dispatcher{to, sinceTurn}, err
 	})
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -97,8 +97,8 @@ func (w *Writer) askForTurns(ctx context.Context) {
 	}
 }
 
-// schedulers returns the first few ingesters that are alive, up to this one, which always answers.
-func (w *Writer) schedulers() (alive []commit.Writer) {
+// dispatchers returns the first few ingesters that are alive, up to this one, which always answers.
+func (w *Writer) dispatchers() (alive []commit.Writer) {
 	for _, p := range w.Zone.Ranking() {
 		if w.Health.State(p.Node) == health.Alive {
 			alive = append(alive, p)
@@ -114,7 +114,7 @@ func (w *Writer) schedulers() (alive []commit.Writer) {
 func (w *Writer) flushAlone(ctx context.Context) {
 	changed := w.lanes.changed.Next()
 	var answer Answer
-	w.Turn(Turn{Scheduler: w.Self, Insist: true}, func(a Answer) { answer = a })
+	w.Turn(Turn{Dispatcher: w.Self, Insist: true}, func(a Answer) { answer = a })
 	if answer.State != Opening {
 		changed = nil
 	}

@@ -19,7 +19,7 @@ const (
 	maxSpeedUp = 5
 )
 
-// schedule is the state of an ingester as its zone's scheduler.
+// schedule is the state of an ingester as its zone's dispatcher.
 type schedule struct {
 	// senders is who has asked for turns and not left, and when. Turns are given while there are any.
 	senders  map[commit.NodeID]time.Time
@@ -41,13 +41,13 @@ func (w *Writer) Ask(from commit.NodeID) (sinceTurn time.Duration, err error) {
 	return min(time.Since(w.schedule.lastTurn), time.Hour), nil
 }
 
-// giveTurns is the scheduler's loop.
+// giveTurns is the dispatcher's loop.
 func (w *Writer) giveTurns(ctx context.Context) {
 	var last, due time.Time
 	for round.Sleep(ctx, time.Until(due)) {
 		w.mu.Lock()
 		asked := w.schedule.asked.Next()
-		turn := Turn{Scheduler: w.Self, Senders: slices.Sorted(maps.Keys(w.schedule.senders))}
+		turn := Turn{Dispatcher: w.Self, Senders: slices.Sorted(maps.Keys(w.schedule.senders))}
 		w.mu.Unlock()
 		if len(turn.Senders) == 0 {
 			round.Wait(ctx, asked, time.Hour)
@@ -61,7 +61,7 @@ func (w *Writer) giveTurns(ctx context.Context) {
 		}
 		due = began.Add(w.gap(collected.Upload, began.Sub(last)))
 		last = began
-		// Two schedulers would make twice the commits. So any but the first gives a turn for each time that it is asked.
+		// Two dispatchers would make twice the commits. So any but the first gives a turn for each time that it is asked.
 		if !w.first() {
 			collected.Left = turn.Senders
 		}

@@ -73,7 +73,7 @@ type Config struct {
 //
 //   - As a sender (sender.go) it queues writes and asks for turns. When a flusher cues it, it hands
 //     them over. Whatever fails or is slow goes back in the queue (carry.go).
-//   - As the scheduler (turns.go), which is whichever ingester was asked, it gives
+//   - As the dispatcher (turns.go), which is whichever ingester was asked, it gives
 //     each turn to the first in the zone's ranking that is not still uploading.
 //   - As a flusher (flush.go) it cues the senders, and commits what it is handed.
 //

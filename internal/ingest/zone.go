@@ -24,10 +24,10 @@ type Zone interface {
 	Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (commit.ID, error)
 }
 
-// Turn is the scheduler's offer of the next flush.
+// Turn is the dispatcher's offer of the next flush.
 type Turn struct {
-	Scheduler commit.NodeID
-	Senders   []commit.NodeID // in order
+	Dispatcher commit.NodeID
+	Senders    []commit.NodeID // in order
 	// Insist means that no ingester is free, so this one should take it though it is uploading.
 	Insist bool
 }
@@ -45,7 +45,7 @@ type State uint8
 // The states.
 const (
 	Taken   State = iota
-	Busy          // it would take the turn if the scheduler insisted
+	Busy          // it would take the turn if the dispatcher insisted
 	Full          // it has all the flights that it may
 	Opening       // it has no lane yet, and is opening some
 )

@@ -526,7 +526,7 @@ func (x *Asked) GetNanosecondsSinceTurn() int64 {
 // Turn offers a turn. It is answered with an Answer at once, and with another when the turn has been taken.
 type Turn struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scheduler     uint64                 `protobuf:"fixed64,1,opt,name=scheduler,proto3" json:"scheduler,omitempty"`
+	Dispatcher    uint64                 `protobuf:"fixed64,1,opt,name=dispatcher,proto3" json:"dispatcher,omitempty"`
 	Insist        bool                   `protobuf:"varint,2,opt,name=insist,proto3" json:"insist,omitempty"`
 	Senders       []uint64               `protobuf:"fixed64,3,rep,packed,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -563,9 +563,9 @@ func (*Turn) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Turn) GetScheduler() uint64 {
+func (x *Turn) GetDispatcher() uint64 {
 	if x != nil {
-		return x.Scheduler
+		return x.Dispatcher
 	}
 	return 0
 }
@@ -1865,9 +1865,11 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x03Ask\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\"=\n" +
 	"\x05Asked\x124\n" +
-	"\x16nanoseconds_since_turn\x18\x01 \x01(\x03R\x14nanosecondsSinceTurn\"V\n" +
-	"\x04Turn\x12\x1c\n" +
-	"\tscheduler\x18\x01 \x01(\x06R\tscheduler\x12\x16\n" +
+	"\x16nanoseconds_since_turn\x18\x01 \x01(\x03R\x14nanosecondsSinceTurn\"X\n" +
+	"\x04Turn\x12\x1e\n" +
+	"\n" +
+	"dispatcher\x18\x01 \x01(\x06R\n" +
+	"dispatcher\x12\x16\n" +
 	"\x06insist\x18\x02 \x01(\bR\x06insist\x12\x18\n" +
 	"\asenders\x18\x03 \x03(\x06R\asenders\"\xca\x01\n" +
 	"\x06Answer\x12.\n" +
