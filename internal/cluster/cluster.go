@@ -207,7 +207,8 @@ func (c *Cluster) call(ctx context.Context, to commit.Writer, request []byte, re
 func callOnce[T any](ctx context.Context, c *Cluster, to commit.Writer, request []byte, decode func(*wire.Reader) T) (reply T, err error) {
 	replies := 0
 	err = c.call(ctx, to, request, func(r *wire.Reader) error {
-		reply, replies = decode(r), replies+1
+		reply = decode(r)
+		replies++
 		return nil
 	})
 	if err == nil && replies != 1 {

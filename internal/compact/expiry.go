@@ -36,7 +36,8 @@ func newExpiry(cp *catalog.Checkpoint) expiry {
 	}
 	e := expiry{now: cp.Stored.Unix() * 1000, changed: cp.Retention.Changed * 1000}
 	for _, keep := range slices.SortedFunc(maps.Keys(tenants), func(a, b time.Duration) int { return cmp.Compare(b, a) }) {
-		e.rules, e.longest = append(e.rules, rule{keep.Milliseconds(), tenants[keep]}), max(e.longest, keep)
+		e.rules = append(e.rules, rule{keep.Milliseconds(), tenants[keep]})
+		e.longest = max(e.longest, keep)
 	}
 	return e
 }
@@ -49,23 +50,35 @@ func newExpiry(cp *catalog.Checkpoint) expiry {
 // it is and however many rules there are, a rewrite waits for the block to be a
 // quarter older than at the last, which bounds their number.
 func (e expiry) due(b *catalog.Block) Reason {
-	applied, longest := b.Expired*1000, true
+	longest := true
 	for _, r := range e.rules {
 		if b.Tenants&r.tenants == 0 {
 			continue
 		}
-		horizon, slack := e.now-r.keep, r.keep/4
+		horizon := e.now - r.keep
+		slack := r.keep / 4
 		switch {
 		case b.MinTime >= horizon || spared(b, r.keep, e.now):
 		case longest && b.MaxTime < horizon:
 			return Expire
 		case b.MaxTime >= horizon && b.MinTime >= horizon-slack:
-		case applied <= e.changed || spared(b, r.keep, applied) || b.MaxTime >= applied-r.keep && e.now-applied > max(slack, (applied-b.Arrived*1000)/4):
+		case e.worthThinning(b, r.keep, slack):
 			return Thin
 		}
 		longest = false
 	}
 	return ""
+}
+
+// worthThinning reports whether a rule has yet to be applied to a block, or was applied so long ago that more has expired.
+func (e expiry) worthThinning(b *catalog.Block, keep, slack int64) bool {
+	applied := b.Expired * 1000
+	if applied <= e.changed || spared(b, keep, applied) {
+		return true
+	}
+	rowsWereLeft := b.MaxTime >= applied-keep
+	ageThen := applied - b.Arrived*1000
+	return rowsWereLeft && e.now-applied > max(slack, ageThen/4)
 }
 
 func spared(b *catalog.Block, keep, now int64) bool {

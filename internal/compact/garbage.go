@@ -86,7 +86,8 @@ var (
 func spentCommits(from, to *catalog.Checkpoint) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, lane := range lanesOf(from, to) {
-			was, is := Spent(from, lane.Lane), Spent(to, lane.Lane)
+			was := Spent(from, lane.Lane)
+			is := Spent(to, lane.Lane)
 			if lane.Kind == commit.Ingest && !numbered(segment.Folder, lane.Lane, was.Done, is.Done, yield) ||
 				!numbered(commit.CommitsFolder, lane.Lane, max(was.Next, 1)-1, is.Next, yield) ||
 				!lane.Closed && !yield(lane.Lane.Key()) {
@@ -114,7 +115,8 @@ func spentBlocks(from, to *catalog.Checkpoint) iter.Seq[string] {
 			}
 		}
 		for _, lane := range lanesOf(from, to) {
-			was, is := Spent(from, lane.Lane), Spent(to, lane.Lane)
+			was := Spent(from, lane.Lane)
+			is := Spent(to, lane.Lane)
 			if lane.Kind == commit.Compaction && !numbered(block.Folder, lane.Lane, was.Done, is.Done, yield) {
 				return
 			}

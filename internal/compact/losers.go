@@ -39,7 +39,8 @@ func (s *Sweeper) Discard(ids []segment.ID) {
 func (l *losers) take() (keys []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	keys, l.waiting = l.waiting, nil
+	keys = l.waiting
+	l.waiting = nil
 	return keys
 }
 
@@ -47,7 +48,8 @@ func (l *losers) take() (keys []string) {
 func (l *losers) reset() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.numbers, l.waiting = nil, nil
+	l.numbers = nil
+	l.waiting = nil
 }
 
 func (l *losers) has(key string) bool {
@@ -64,7 +66,8 @@ func (l *losers) forget(cp *catalog.Checkpoint) {
 	defer l.mu.Unlock()
 	for lane, numbers := range l.numbers {
 		spent := sort.Search(len(numbers), func(i int) bool { return !Garbage(cp, segment.ID{Lane: lane, Number: numbers[i]}.Key()) })
-		if l.numbers[lane] = numbers[spent:]; spent == len(numbers) {
+		l.numbers[lane] = numbers[spent:]
+		if spent == len(numbers) {
 			delete(l.numbers, lane)
 		}
 	}

@@ -31,10 +31,12 @@ const (
 func (m Merge) Proposal(cp *catalog.Checkpoint) catalog.Proposal {
 	p := catalog.Proposal{Kind: m.Kind, Keys: m.Inputs[0].Keys}
 	for _, b := range m.Inputs {
-		p.Keys, p.Inputs = p.Keys.Hull(b.Keys), append(p.Inputs, b.ID)
+		p.Keys = p.Keys.Hull(b.Keys)
+		p.Inputs = append(p.Inputs, b.ID)
 	}
 	if m.Reason != Grow {
-		p.Expired, p.Retention = cp.Stored.Unix(), cp.Retention.Version
+		p.Expired = cp.Stored.Unix()
+		p.Retention = cp.Retention.Version
 	}
 	return p
 }

@@ -130,7 +130,8 @@ func judged(cp *catalog.Checkpoint, proposed commit.Position) bool {
 // the present lane committed before the call.
 func (p *Proposer) Judged(ctx context.Context) (*catalog.Checkpoint, error) {
 	for goal := p.position(); ; {
-		changed, cp := p.catalog.Changed(), p.catalog.Current()
+		changed := p.catalog.Changed()
+		cp := p.catalog.Current()
 		if judged(cp, goal) {
 			return cp, nil
 		}

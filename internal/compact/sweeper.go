@@ -96,7 +96,8 @@ type broom struct {
 
 // NewSweeper returns a Sweeper that does nothing until Run or Pass.
 func NewSweeper(client *bucket.Client, cat *catalog.Catalog, opt SweeperOptions) *Sweeper {
-	opt.Every, opt.Log = cmp.Or(opt.Every, DefaultSweepTimes.Every), cmp.Or(opt.Log, slog.New(slog.DiscardHandler))
+	opt.Every = cmp.Or(opt.Every, DefaultSweepTimes.Every)
+	opt.Log = cmp.Or(opt.Log, slog.New(slog.DiscardHandler))
 	return &Sweeper{
 		client: client, catalog: cat, opt: opt,
 		brooms: []*broom{
@@ -149,7 +150,8 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	oldest := len(s.history)
 	for _, b := range s.brooms {
 		i := s.newestOlderThan(b.grace)
-		switch oldest = min(oldest, max(i, 0)); {
+		oldest = min(oldest, max(i, 0))
+		switch {
 		case i < 0:
 		case mine:
 			err = errors.Join(err, s.sweep(ctx, b, s.history[i].Checkpoint))
@@ -167,7 +169,8 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 
 // begin returns the stored checkpoint, once it is checked and the losing copies are deleted.
 func (s *Sweeper) begin(ctx context.Context, lost []string) (cp *catalog.Checkpoint, err error) {
-	if cp, err = s.catalog.Refresh(ctx); err != nil {
+	cp, err = s.catalog.Refresh(ctx)
+	if err != nil {
 		return nil, err
 	}
 	if err := s.catalog.Check(ctx); err != nil {
@@ -197,7 +200,8 @@ func (s *Sweeper) newestOlderThan(grace time.Duration) int {
 func (s *Sweeper) sweep(ctx context.Context, b *broom, cp *catalog.Checkpoint) error {
 	// Should this fail halfway, the rest is left to the cursors.
 	last := b.last
-	if b.last = cp; last != nil && last != cp {
+	b.last = cp
+	if last != nil && last != cp {
 		if err := s.deleteSuspects(ctx, b, last, cp); err != nil {
 			return err
 		}

@@ -121,15 +121,20 @@ func (t Tiers) runs(tier []*catalog.Block, span, widest float64) (runs []run) {
 		return cmp.Or(cmp.Compare(a.MaxTime, b.MaxTime), cmp.Compare(a.ID.Lane, b.ID.Lane), cmp.Compare(a.ID.N, b.ID.N))
 	})
 	for len(tier) > 0 {
-		n, bytes, large, first := 1, cost(tier[0]), false, float64(tier[0].MaxTime)
+		n := 1
+		bytes := cost(tier[0])
+		large := false
+		first := float64(tier[0].MaxTime)
 		end := min(first+span, (math.Floor(first/widest)+1)*widest)
 		for ; n < min(len(tier), t.Inputs) && float64(tier[n].MaxTime) < end; n++ {
-			if bytes += cost(tier[n]); bytes > t.Target {
+			bytes += cost(tier[n])
+			if bytes > t.Target {
 				large = true
 				break
 			}
 		}
-		runs, tier = append(runs, run{tier[:n], end, large}), tier[n:]
+		runs = append(runs, run{tier[:n], end, large})
+		tier = tier[n:]
 	}
 	return runs
 }

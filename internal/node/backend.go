@@ -38,7 +38,8 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 	}
 	var slice segment.Slice
 	var err error
-	if slice[w.Kind] = w.Chunks; len(w.Chunks) > 0 {
+	slice[w.Kind] = w.Chunks
+	if len(w.Chunks) > 0 {
 		token.ID, err = n.cluster.Write(ctx, slice, buffered)
 	}
 	if err != nil || buffered {

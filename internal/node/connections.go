@@ -36,7 +36,8 @@ func connIn(ctx context.Context) *sched.Conn { return ctx.Value(connKey{}).(*sch
 
 // limitConns leaves an eighth of the process's files for peers and the bucket.
 func limitConns(cfg Config, scheduler *sched.Scheduler, listener net.Listener) *sched.ConnLimiter {
-	conns, each := int64(math.MaxInt32), int64(connBytes)
+	conns := int64(math.MaxInt32)
+	each := int64(connBytes)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		conns = int64(min(files.Cur, math.MaxInt32)) / 8 * 7

@@ -39,7 +39,8 @@ func noteState(conn net.Conn, state http.ConnState) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.meter.used.Add(-c.charged())
-		c.read, c.exempt = 0, state != http.StateNew && state != http.StateIdle
+		c.read = 0
+		c.exempt = state != http.StateNew && state != http.StateIdle
 	}
 }
 
@@ -61,10 +62,14 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if before := c.charged(); !c.exempt {
-		if c.read += int64(n); c.charged() > before && c.meter.used.Add(c.charged()-before) > c.meter.limit {
-			return 0, errHeaders
-		}
+	if c.exempt {
+		return n, err
+	}
+	before := c.charged()
+	c.read += int64(n)
+	grown := c.charged() - before
+	if grown > 0 && c.meter.used.Add(grown) > c.meter.limit {
+		return 0, errHeaders
 	}
 	return n, err
 }

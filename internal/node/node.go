@@ -138,19 +138,23 @@ func (n *Node) openStore() (err error) {
 	if err := bucket.Probe(n.life, n.client, compact.ProbesFolder+n.id.String()+"/"); err != nil {
 		return err
 	}
-	if n.guard, err = access.Open(n.life, n.client, n.cfg.Exposed, n.cfg.Log); err != nil {
+	n.guard, err = access.Open(n.life, n.client, n.cfg.Exposed, n.cfg.Log)
+	if err != nil {
 		return err
 	}
-	if n.catalog, err = catalog.Open(n.life, n.client); errors.Is(err, catalog.ErrNoStore) {
+	n.catalog, err = catalog.Open(n.life, n.client)
+	if errors.Is(err, catalog.ErrNoStore) {
 		n.cfg.Log.Info("the bucket holds no store, so this node makes a new one")
-		if err = catalog.Create(n.life, n.client, n.cfg.Random); err == nil {
+		err = catalog.Create(n.life, n.client, n.cfg.Random)
+		if err == nil {
 			n.catalog, err = catalog.Open(n.life, n.client)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	n.hasher, n.mint = keys.NewHasher(n.catalog.Secret), commit.Mint{Store: n.catalog.ID, Secret: n.catalog.Secret}
+	n.hasher = keys.NewHasher(n.catalog.Secret)
+	n.mint = commit.Mint{Store: n.catalog.ID, Secret: n.catalog.Secret}
 	return nil
 }
 

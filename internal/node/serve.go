@@ -110,7 +110,8 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 func (n *Node) API() *api.Server {
 	s := api.NewServer(n, n.sched)
 	s.WrapDecoder = n.cfg.WrapDecoder
-	s.Guard, s.Local = n.guard, n.cfg.Local
+	s.Guard = n.guard
+	s.Local = n.cfg.Local
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){
 		signal.Metrics: metrics.DecodeOTLP, signal.Logs: logs.DecodeOTLP, signal.Traces: traces.DecodeOTLP,
 	})

@@ -85,7 +85,8 @@ func (n *Node) wireIngest() {
 }
 
 func (n *Node) wireShards() {
-	cfg, signals := n.cfg, Signals(n.hasher)
+	cfg := n.cfg
+	signals := Signals(n.hasher)
 	if cfg.WrapSignals != nil {
 		signals = cfg.WrapSignals(signals)
 	}
@@ -121,7 +122,8 @@ func (n *Node) wireReads() {
 	survey := &catalog.Survey{Catalog: n.catalog, Writers: n.cluster}
 	learn := func(catalog.Snapshot) {}
 	if shards := n.roles.Shards; shards != nil {
-		survey.Known, learn = func() commit.Frontier { return shards.Known().Frontier }, shards.Proven
+		survey.Known = func() commit.Frontier { return shards.Known().Frontier }
+		learn = shards.Proven
 		n.run(n.life, func(ctx context.Context) { n.roles.Proofs.Run(ctx) })
 		promauto.With(n.cfg.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "pail_proof_age_seconds", Help: "Reads here see every write acknowledged longer ago than this. Past 10 s, bounded reads are refused.",

@@ -92,8 +92,11 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			request.Newest = p.Lane
 		}
 	}
-	mayLag, lagging := q.Consistency == signal.Any, false
-	for starts, fallbacks := 1, 0; ; {
+	mayLag := q.Consistency == signal.Any
+	lagging := false
+	starts := 1
+	fallbacks := 0
+	for {
 		snapshot.Frontier = snapshot.Frontier.Join(owed)
 		request.Snapshot = snapshot
 		var s *session
@@ -103,6 +106,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		})
 		sched.Pause(ctx)
 		overtaken, behind := s.setbacks()
+		canFallBack := mayLag && behind != nil && fallbacks < maxStarts-1
 		switch {
 		case starts == maxStarts && overtaken:
 			return nil, shard.ErrOvertaken
@@ -112,15 +116,18 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 				return nil, err
 			}
 			starts++
-			ctx, snapshot = signal.Restart(ctx), snapshot.Join(r.Recent(ctx)).Join(cp.Snapshot())
+			ctx = signal.Restart(ctx)
+			snapshot = snapshot.Join(r.Recent(ctx)).Join(cp.Snapshot())
 			if lagging { // one shard's blocks are past all that another has, so that one must be waited for
-				mayLag, request.Timeout = false, catchUpTimeout
+				mayLag = false
+				request.Timeout = catchUpTimeout
 			}
-		case err != nil && fallbacks < maxStarts-1 && behind != nil && mayLag && behind.Has.Covers(owed) && r.recentEnough(behind.Has, snapshot.Floor):
+		case err != nil && canFallBack && behind.Has.Covers(owed) && r.recentEnough(behind.Has, snapshot.Floor):
 			fallbacks++
 			// Every shard must leave out what one lacks, or a write would be half seen.
 			snapshot = catalog.Snapshot{Epoch: snapshot.Floor, Floor: snapshot.Floor, Frontier: snapshot.Frontier.Meet(behind.Has)}
-			warnings, lagging = append(warnings[:1], "a shard is further behind than that: "+behind.Reason), true
+			warnings = append(warnings[:1], "a shard is further behind than that: "+behind.Reason)
+			lagging = true
 		case err != nil && ctx.Err() != nil:
 			return nil, context.Cause(ctx)
 		default:
@@ -143,7 +150,8 @@ func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *s
 
 // recentEnough reports whether f, on top of a floor, holds all that was acknowledged before this node started.
 func (r *Reader) recentEnough(f commit.Frontier, floor uint64) bool {
-	first, cp := r.Proofs.First(), r.Catalog.Current()
+	first := r.Proofs.First()
+	cp := r.Catalog.Current()
 	return first.Floor <= floor && !slices.ContainsFunc(first.Frontier, func(p commit.Position) bool {
 		return f.At(p.Lane).Next < p.Next && (!cp.Retired(p.Lane) || cp.Floor > floor)
 	})

@@ -32,7 +32,8 @@ type Regexps struct {
 // Add counts an expression before anything compiles it. One that is malformed is left to the compiler.
 func (r *Regexps) Add(expr string) error {
 	// Parsing is costly too, so the text is judged first.
-	least, classes := len(expr)/2, 0
+	least := len(expr) / 2
+	classes := 0
 	if strings.ContainsAny(expr, `\[`) {
 		classes = len(wideClass.FindAllStringIndex(expr, maxRegexpSize/classSize+1))
 	}
@@ -46,9 +47,11 @@ func (r *Regexps) Add(expr string) error {
 }
 
 func (r *Regexps) add(size int) error {
-	if r.size += size; r.size > maxRegexpSize {
+	r.size += size
+	if r.size > maxRegexpSize {
 		return errRegexpSize
-	} else if r.Pay != nil {
+	}
+	if r.Pay != nil {
 		return r.Pay(int64(size) * instructionBytes)
 	}
 	return nil
