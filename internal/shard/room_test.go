@@ -104,7 +104,7 @@ func TestOneSignalCannotTakeAnothersMemory(t *testing.T) {
 		m.used[signal.Logs].Add(m.free(signal.Logs))
 		require.Zero(t, m.free(signal.Logs))
 		require.InDelta(t, 1, m.fullness(), 0.001)
-		require.False(t, m.crowded(signal.Metrics), "%d bytes of metrics", cached)
+		require.False(t, m.mustShed(signal.Metrics), "%d bytes of metrics", cached)
 		require.GreaterOrEqual(t, m.free(signal.Traces), int64(limit/16))
 		require.GreaterOrEqual(t, m.free(signal.Metrics), min(cached, limit/3-cached))
 	}
