@@ -189,6 +189,7 @@ func readAll(t *testing.T, tail *tail, blocks []signal.Block, tenant string) (fo
 			return nil
 		},
 	}}
+	src.view.Borrow = src.view.Charge
 	consume := func(b *logql.Batch) error {
 		mu.Lock()
 		defer mu.Unlock()

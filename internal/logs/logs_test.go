@@ -211,6 +211,7 @@ func TestAScanStopsWhenMemoryIsRefused(t *testing.T) {
 	s.flush()
 	s.scan("t", keys.All, func(ctx context.Context, src *source) error {
 		src.view.Charge = func(int64) error { return refusal.OverLimit.Errorf("memory") }
+		src.view.Borrow = src.view.Charge
 		require.Equal(t, refusal.OverLimit, refusal.Of(src.Scan(ctx, always(), counter(new(atomic.Int64)))))
 		return nil
 	})
@@ -240,7 +241,7 @@ func TestAddTrimAndScanRunTogether(t *testing.T) {
 		var rows atomic.Int64
 		upTo := added.Load()
 		src := source{tail, signal.View{
-			Tenant: "t", Keys: keys.All, Charge: func(int64) error { return nil },
+			Tenant: "t", Keys: keys.All, Charge: func(int64) error { return nil }, Borrow: func(int64) error { return nil },
 			Blocks: func(int64, int64) []signal.Block { return nil },
 			Visible: func(ref signal.Ref) bool {
 				assert.GreaterOrEqual(t, int64(ref), trimmed.Load())

@@ -221,7 +221,7 @@ func (sc *scan) scanGroup(ctx context.Context, w *worker, g *entry, want *group.
 func (sc *scan) scanStretch(ctx context.Context, f block.Fetched) error {
 	return sc.work(ctx, func(w *worker) error {
 		consume := func(b *logql.Batch) error { return w.consume(ctx, b) }
-		return sc.holding(f.DecodedBytes, func() error {
+		return sc.borrowing(f.DecodedBytes, func() error {
 			return f.Scan(ctx, &w.blocks, block.Receiver{Counts: sc.counted.counts, Consume: consume})
 		})
 	})

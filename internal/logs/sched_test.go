@@ -40,6 +40,7 @@ func slowScan(ctx context.Context, t *testing.T, flushed bool) error {
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  func(int64, int64) []signal.Block { return sink.Blocks },
 		Charge:  func(int64) error { return nil },
+		Borrow:  func(int64) error { return nil },
 	}}
 	ctx, task := sched.Start(ctx, sched.LongRead, "t")
 	defer task.End()

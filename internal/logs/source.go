@@ -23,21 +23,25 @@ type source struct {
 
 func (s *source) Charge(bytes int64) error { return s.view.Charge(bytes) }
 
-// holding charges for some memory while f runs.
-func (s *source) holding(bytes int64, f func() error) error {
+// borrowing accounts for some memory while f runs.
+func (s *source) borrowing(bytes int64, f func() error) error {
 	if bytes == 0 {
 		return f()
 	}
-	if err := s.Charge(bytes); err != nil {
+	if err := s.view.Borrow(bytes); err != nil {
 		return err
 	}
-	return cmp.Or(f(), s.Charge(-bytes))
+	return cmp.Or(f(), s.view.Borrow(-bytes))
 }
 
 // withVisible calls use with the selected groups of the tail, and charges for their list.
 func (s *source) withVisible(sel *logql.Selection, use func([]*entry) error) error {
 	groups := s.tail.visible(&s.view, sel)
-	return s.holding(int64(cap(groups))*int64(unsafe.Sizeof(groups[0])), func() error { return use(groups) })
+	bytes := int64(cap(groups)) * int64(unsafe.Sizeof(groups[0]))
+	if err := s.Charge(bytes); err != nil {
+		return err
+	}
+	return cmp.Or(use(groups), s.Charge(-bytes))
 }
 
 func (s *source) Streams(ctx context.Context, sel *logql.Selection, found func(labels.Labels) error) error {
@@ -104,7 +108,7 @@ func (s *source) blockTasks(q *block.Query, visit indexVisitor) (tasks []task) {
 func (s *source) sectionTasks(f *block.File, q *block.Query, visit indexVisitor) (tasks []task) {
 	for _, section := range f.Sections(q) {
 		tasks = append(tasks, task{section.MinTime, section.MaxTime, func(ctx context.Context) (more []task, err error) {
-			err = s.holding(section.Bytes(), func() error {
+			err = s.borrowing(section.Bytes(), func() error {
 				index, err := f.Load(ctx, section)
 				if err == nil {
 					err = sched.Yield(ctx)
@@ -124,7 +128,7 @@ func (s *source) sectionTasks(f *block.File, q *block.Query, visit indexVisitor)
 // which fetches a stretch and calls use.
 func (s *source) planBlock(use func(context.Context, block.Fetched) error) indexVisitor {
 	return func(ctx context.Context, index block.Index, q *block.Query) (tasks []task, err error) {
-		stretches, err := index.Plan(ctx, q, s.Charge)
+		stretches, err := index.Plan(ctx, q, s.view.Borrow)
 		if err != nil || len(stretches) == 0 {
 			return nil, err
 		}
@@ -141,12 +145,12 @@ func (s *source) planBlock(use func(context.Context, block.Fetched) error) index
 
 // runStretch also gives back what was charged for the stretch's plan.
 func (s *source) runStretch(ctx context.Context, stretch *block.Stretch, use func(context.Context, block.Fetched) error) error {
-	if err := s.Charge(stretch.Bytes); err != nil {
-		return err
-	}
-	fetched, err := stretch.Fetch(ctx)
-	if err == nil {
-		err = use(ctx, fetched)
-	}
-	return cmp.Or(err, s.Charge(-stretch.Bytes-stretch.PlanBytes()))
+	err := s.borrowing(stretch.Bytes, func() error {
+		fetched, err := stretch.Fetch(ctx)
+		if err != nil {
+			return err
+		}
+		return use(ctx, fetched)
+	})
+	return cmp.Or(err, s.Charge(-stretch.PlanBytes()))
 }

@@ -264,6 +264,7 @@ func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]b
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  p.blocksIn,
 		Charge:  func(int64) error { return p.refuse },
+		Borrow:  func(int64) error { return p.refuse },
 	}, request)
 	return [][]byte{reply}, err
 }

@@ -277,6 +277,7 @@ func (s *racing) Scan(ctx context.Context, r keys.Range, request []byte) ([][]by
 		},
 		Blocks: func(_, _ int64) []signal.Block { return nil },
 		Charge: func(int64) error { return nil },
+		Borrow: func(int64) error { return nil },
 	}, request)
 	return [][]byte{reply}, err
 }

@@ -265,6 +265,7 @@ func (t *Task) scanning() bool { return t.retried && t.group != nil && !t.group.
 func (t *Task) release() {
 	m := &t.s.memory
 	t.hold(0, 0)
+	t.borrowed = 0
 	if m.overdrawn == t {
 		m.overdrawn = nil
 		m.grant()
@@ -312,12 +313,22 @@ func (t *Task) Reserve(ctx context.Context, bytes int64) error {
 // Charge accounts for memory that the task is about to hold, or with a negative number gives
 // some back. It never waits. The task must stop at an error, which is ErrNoMemory.
 func (t *Task) Charge(bytes int64) error {
-	_, err := t.charge(bytes, math.MaxInt64)
+	_, err := t.charge(bytes, 0, math.MaxInt64)
 	return err
 }
 
-// charge refuses, without an error, to let the task pass limit.
-func (t *Task) charge(bytes, limit int64) (within bool, err error) {
+// Borrow is Charge for what a scan holds only while it reads one piece of a block. It draws on the
+// node's memory like the rest, but a query is refused for it only if that one piece could never fit.
+func (t *Task) Borrow(bytes int64) error {
+	if t != nil && bytes > t.s.TaskBytes() {
+		return errOverNodeLimit(t.s.queryBytes())
+	}
+	_, err := t.charge(0, bytes, math.MaxInt64)
+	return err
+}
+
+// charge refuses, without an error, to let what the task keeps pass limit.
+func (t *Task) charge(kept, borrowed, limit int64) (within bool, err error) {
 	if t == nil {
 		return true, nil
 	}
@@ -326,10 +337,10 @@ func (t *Task) charge(bytes, limit int64) (within bool, err error) {
 	if t.group == nil {
 		return true, nil
 	}
-	charged := t.charged + bytes
-	if bytes > 0 && charged > limit {
+	if kept > 0 && t.charged-t.borrowed+kept > limit {
 		return false, nil
 	}
+	charged := t.charged + kept + borrowed
 	// A read that holds much must not take the room of its tenant's short reads.
 	if charged > t.s.TaskBytes()/largePart && t.group.priority == ShortRead {
 		t.lengthen()
@@ -342,6 +353,7 @@ func (t *Task) charge(bytes, limit int64) (within bool, err error) {
 		return true, ErrNoMemory
 	}
 	t.hold(charged, t.reserved)
+	t.borrowed += borrowed
 	return true, nil
 }
 
@@ -360,10 +372,14 @@ func (t *Task) Retry(ctx context.Context, work func() error) error {
 		lacked := t.lacked
 		reserved := t.reserved
 		t.s.mu.Unlock()
-		if lacked == 0 || reserved >= t.s.queryBytes() {
+		most := t.s.queryBytes()
+		if lacked > most { // with what it had borrowed
+			most = t.s.TaskBytes()
+		}
+		if lacked == 0 || reserved >= most {
 			return err
 		}
-		if err := t.Reserve(ctx, min(2*lacked, t.s.queryBytes())); err != nil {
+		if err := t.Reserve(ctx, min(2*lacked, most)); err != nil {
 			return err
 		}
 	}

@@ -148,3 +148,37 @@ func TestATaskLeadsToItsSchedulerWhereverItsContextCameFrom(t *testing.T) {
 		assert.Equal(t, 2, Cores(ctx))
 	})
 }
+
+func TestWhatAScanBorrowsTakesMemoryButDoesNotCountTowardItsLimit(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		_, task := b.Start(b.ctx, ShortRead, "a")
+		defer task.End()
+		charge := Read{Payer: "a"}.Charger(task)
+		require.NoError(t, task.Borrow(40*mib))
+		require.NoError(t, charge(64*mib))
+		assert.EqualValues(t, 104*mib, b.memory.used)
+		require.NoError(t, task.Borrow(-40*mib))
+		assert.Equal(t, refusal.OverLimit, refusal.Of(charge(1)))
+		assert.Equal(t, refusal.OverLimit, refusal.Of(task.Borrow(b.TaskBytes()+1)))
+	})
+}
+
+func TestScansThatBorrowMoreThanIsFreeWaitAndAreAllAnswered(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var scans sync.WaitGroup
+		for range 20 {
+			scans.Go(func() {
+				ctx, task := b.Start(b.ctx, ShortRead, "a")
+				defer task.End()
+				assert.NoError(t, task.Retry(ctx, func() error {
+					if err := (Read{Payer: "a"}).Charger(task)(60 * mib); err != nil {
+						return err
+					}
+					time.Sleep(time.Millisecond)
+					return task.Borrow(50 * mib)
+				}))
+			})
+		}
+		scans.Wait()
+	})
+}

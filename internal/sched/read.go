@@ -43,16 +43,20 @@ func (r Read) Charger(t *Task) func(bytes int64) error {
 		limit = min(limit, r.MaxBytes)
 	}
 	return func(bytes int64) error {
-		within, err := t.charge(bytes, limit)
+		within, err := t.charge(bytes, 0, limit)
 		switch {
 		case within:
 			return err
 		case limit == r.MaxBytes:
 			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", strings.TrimSuffix(r.Payer, rulesSuffix), humanize.IBytes(uint64(limit)))
 		default:
-			return refusal.OverLimit.Errorf("the query passes the memory limit of %s on one node: narrow it, or raise --memory", humanize.IBytes(uint64(limit)))
+			return errOverNodeLimit(limit)
 		}
 	}
+}
+
+func errOverNodeLimit(limit int64) error {
+	return refusal.OverLimit.Errorf("the query passes the memory limit of %s on one node: narrow it, or raise --memory", humanize.IBytes(uint64(limit)))
 }
 
 // Unsent holds the memory of queries that have ended, for as long as a client

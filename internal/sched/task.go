@@ -33,6 +33,7 @@ type Task struct {
 	recent   recentUse
 	meter    *atomic.Int64 // or nil
 	charged  int64
+	borrowed int64 // the part of charged that does not count toward a query's limit
 	reserved int64 // it holds this much memory even while less is charged
 	lacked   int64 // what it would have held, had the last refused Charge succeeded
 	retried  bool  // its last Reserve followed such a Charge

@@ -123,6 +123,7 @@ func (s *Server) scanPinned(ctx context.Context, req Request, r *replica, v *ver
 		Visible: visible.has,
 		Expired: v.cp.Stored.Add(-v.cp.Retention.Of(req.Tenant)).UnixMilli(),
 		Charge:  req.Sched.Charger(sched.TaskOf(ctx)),
+		Borrow:  sched.TaskOf(ctx).Borrow,
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {
 			for _, b := range v.blocks {
 				if b.MaxTime < minTime {

@@ -202,6 +202,9 @@ type View struct {
 	// with a negative number gives some back. The scan must stop at an error.
 	// It is safe for concurrent use.
 	Charge func(bytes int64) error
+	// Borrow is Charge for what one step of reading a block holds until that step ends. How much
+	// that is follows from caches, timing and other rows, so it does not count toward the query's limit.
+	Borrow func(bytes int64) error
 }
 
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.

@@ -66,7 +66,7 @@ func (h *history) spans(ctx context.Context, numbers ...int) (n int, err error) 
 		ids = append(ids, idOf(number))
 	}
 	v := signal.View{
-		Tenant: source.Tenant, Keys: keys.All, Charge: func(int64) error { return nil },
+		Tenant: source.Tenant, Keys: keys.All, Charge: func(int64) error { return nil }, Borrow: func(int64) error { return nil },
 		Blocks: func(_, _ int64) []signal.Block { return h.blocks },
 	}
 	found, err := Find(ctx, scanning{newStore().Scanner(source.Tenant), func(request []byte) ([][]byte, error) {

@@ -146,13 +146,13 @@ func (b *block) readDirectory(ctx context.Context, p part) (*directory, error) {
 	return d, nil
 }
 
-// directory charges for the time that it takes to decode p, after which the cache answers for it.
-func (b *block) directory(ctx context.Context, p part, charge func(int64) error) (*directory, error) {
+// directory borrows memory for the time that it takes to decode p, after which the cache answers for it.
+func (b *block) directory(ctx context.Context, p part, borrow func(int64) error) (*directory, error) {
 	memo, err := b.Block.Memo(ctx, fmt.Sprint("directory at ", p.Offset), func(ctx context.Context) (any, int64, error) {
-		if err := charge(2 * p.Memory); err != nil {
+		if err := borrow(2 * p.Memory); err != nil {
 			return nil, 0, err
 		}
-		defer func() { _ = charge(-2 * p.Memory) }() // giving back cannot fail
+		defer func() { _ = borrow(-2 * p.Memory) }() // giving back cannot fail
 		d, err := b.readDirectory(ctx, p)
 		if err != nil {
 			return nil, 0, err

@@ -277,6 +277,7 @@ func (n *smallNode) scanner(tenant string, limit int64) signal.Scanner {
 		}
 		return nil
 	}}
+	v.Borrow = v.Charge
 	return scanning{newStore().Scanner(tenant), func(request []byte) ([][]byte, error) {
 		reply, err := n.NewTail(keys.All, nil).Scan(n.Context(), v, request)
 		return [][]byte{reply}, err
@@ -409,10 +410,13 @@ func TestAQuietTenantDecodesNoneOfAHeavyOnesRows(t *testing.T) {
 }
 
 // slowBlock makes reads overlap, as the bucket does.
-type slowBlock struct{ signal.Block }
+type slowBlock struct {
+	signal.Block
+	delay time.Duration
+}
 
 func (b slowBlock) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
-	time.Sleep(time.Millisecond)
+	time.Sleep(b.delay)
 	return b.Block.Read(ctx, spans...)
 }
 
@@ -424,7 +428,8 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 		n.write(heavyTenant, requestOf(repeated(i+1, i+6, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, limit*3/4/spans)))) })))
 		var sink signaltest.Sink
 		require.NoError(t, n.Flush(t.Context(), keys.All, n.chunks, &sink))
-		n.blocks = append(n.blocks, slowBlock{sink.Blocks[0]}, slowBlock{sink.Blocks[0]}) // and its retry
+		slow := slowBlock{sink.Blocks[0], time.Millisecond}
+		n.blocks = append(n.blocks, slow, slow) // and its retry
 		n.chunks = nil
 	}
 	var held atomic.Int64
@@ -434,6 +439,7 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 		}
 		return nil
 	}}
+	v.Borrow = func(int64) error { return nil }
 	sc := scanning{newStore().Scanner(heavyTenant), func(request []byte) ([][]byte, error) {
 		reply, err := n.NewTail(keys.All, nil).Scan(t.Context(), v, request)
 		return [][]byte{reply}, err

@@ -30,6 +30,7 @@ type gathering struct {
 	copies map[int32]Origin
 	seen   columns.Interner // numbers the origins
 	origin []byte
+	bytes  int64 // of all that has been kept
 }
 
 type spanKey struct {
@@ -141,7 +142,8 @@ func (g *gathering) keep(s *Span) error {
 	kept.Origin = g.copies[number]
 	g.spans[place] = append(g.spans[place], &kept)
 	g.last[key] = &kept
-	if g.inFlight.answer.Add(size) > maxAnswerBytes {
+	g.bytes += size
+	if g.bytes > maxAnswerBytes {
 		return errAnswerTooLarge
 	}
 	return g.view.Charge(size)

@@ -108,7 +108,7 @@ func (l *listing) fromPart(ctx context.Context, b *block, p part) error {
 		return err
 	}
 	defer leave()
-	d, err := b.directory(ctx, p, l.view.Charge)
+	d, err := b.directory(ctx, p, l.view.Borrow)
 	if err := cmp.Or(err, sched.Yield(ctx)); err != nil {
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -34,43 +33,25 @@ type scan struct {
 	mu sync.Mutex
 }
 
-// inFlight is the width of a scan's fan-out, in bytes. The scan takes longer over heavy blocks. The fan-out
-// narrows as the answer grows, so that whether a query fits its memory does not depend on what happens to be in flight.
+// inFlight is the width of a scan's fan-out, in bytes. The scan takes longer over heavy blocks.
 type inFlight struct {
-	bytes  int64
-	free   *semaphore.Weighted
-	answer *atomic.Int64 // bytes that have been gathered
+	bytes int64
+	free  *semaphore.Weighted
 }
 
-func newInFlight(bytes int64) inFlight {
-	return inFlight{bytes, semaphore.NewWeighted(bytes), new(atomic.Int64)}
-}
+func newInFlight(bytes int64) inFlight { return inFlight{bytes, semaphore.NewWeighted(bytes)} }
 
 // enter waits until there is room for a read, of which at most atOnce may run however small
 // they are. One that is larger than all the room goes alone.
 func (f inFlight) enter(ctx context.Context, bytes, atOnce int64) (leave func(), err error) {
-	for {
-		weight := f.weigh(bytes, atOnce)
-		if !f.free.TryAcquire(weight) {
-			sched.Pause(ctx)
-			if err := f.free.Acquire(ctx, weight); err != nil {
-				return nil, err
-			}
+	weight := min(max(bytes, f.bytes/atOnce), f.bytes)
+	if !f.free.TryAcquire(weight) {
+		sched.Pause(ctx)
+		if err := f.free.Acquire(ctx, weight); err != nil {
+			return nil, err
 		}
-		if f.weigh(bytes, atOnce) == weight {
-			return func() { f.free.Release(weight) }, nil
-		}
-		f.free.Release(weight) // the answer has grown meanwhile
 	}
-}
-
-// weigh doubles a read's weight for each quarter of the room that the answer takes. Past the room itself, reads go alone.
-func (f inFlight) weigh(bytes, atOnce int64) int64 {
-	quarters := 4 * f.answer.Load() / max(f.bytes, 1)
-	if quarters >= 4 {
-		return f.bytes
-	}
-	return min(max(bytes, f.bytes/atOnce)<<quarters, f.bytes)
+	return func() { f.free.Release(weight) }, nil
 }
 
 // Scan implements signal.Tail.
@@ -179,17 +160,17 @@ func (s *scan) readGroup(ctx context.Context, g groupRef, columns []int, visit g
 		return err
 	}
 	defer leave()
-	if err := s.view.Charge(memory); err != nil {
+	if err := s.view.Borrow(memory); err != nil {
 		return err
 	}
-	defer func() { _ = s.view.Charge(-memory) }() // giving back cannot fail
+	defer func() { _ = s.view.Borrow(-memory) }() // giving back cannot fail
 	r := groupReaders.Get().(*groupReader)
 	defer r.release()
 	var fetching round.Group
 	defer func() { _ = fetching.Wait() }() // even after a panic, r is not released while it is written
 	if columns == nil {
 		fetching.Go(func() (err error) {
-			r.origins, err = g.block.directory(ctx, origins, s.view.Charge)
+			r.origins, err = g.block.directory(ctx, origins, s.view.Borrow)
 			return err
 		})
 	}

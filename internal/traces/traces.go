@@ -43,7 +43,7 @@ func (t traces) indexBytes() int { return int(min(t.flushBytes/2, signal.MaxInde
 // sortedSpans is how many spans of one trace a flush sorts at once.
 func (t traces) sortedSpans() int64 { return t.flushBytes / 4 / spanOverhead }
 
-// scanBytes is how much of its blocks a scan fetches and decodes at once. A query may hold twice that.
+// scanBytes is how much of its blocks a scan fetches and decodes at once.
 func (t traces) scanBytes() int64 { return min(t.flushBytes/2, maxScanBytes) }
 
 // Key returns the key of all the spans of a tenant's trace.

@@ -76,6 +76,7 @@ func TestHazard18WriteSpansTwoKeysAndOneIsInABlock(t *testing.T) {
 	require.NoError(t, tail.Add(0, w.Chunks))
 	view := signal.View{Tenant: "a", Keys: keys.All, Visible: func(signal.Ref) bool { return true },
 		Blocks: func(_, _ int64) []signal.Block { return sink.Blocks }, Charge: func(int64) error { return nil }}
+	view.Borrow = view.Charge
 	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), commits: tail.visible(view), inFlight: newInFlight(1)}
 	whole, err := s.find(t.Context(), []hit{{id: idOf(1)}, {id: idOf(2)}}, AllTime)
 	require.NoError(t, err)

@@ -41,7 +41,7 @@ func sheetsOf(filters []signal.Span) (sheets []sheet) {
 }
 
 // filter drops the runs whose row group's filters rule out q's hints.
-func (f *File) filter(ctx context.Context, q *Query, runs []selected, charge func(int64) error) (_ []selected, err error) {
+func (f *File) filter(ctx context.Context, q *Query, runs []selected, borrow func(int64) error) (_ []selected, err error) {
 	var probe grams.Probe
 	for _, s := range q.Contains {
 		probe.NeedSubstring([]byte(s))
@@ -53,10 +53,10 @@ func (f *File) filter(ctx context.Context, q *Query, runs []selected, charge fun
 	}
 	// The word filters are far smaller, so they go first.
 	if probe.UsesWords() {
-		runs, err = f.filterBy(ctx, runs, wordFilter, probe.PassesWords, charge)
+		runs, err = f.filterBy(ctx, runs, wordFilter, probe.PassesWords, borrow)
 	}
 	if probe.UsesIDs() && err == nil {
-		runs, err = f.filterBy(ctx, runs, idFilter, probe.PassesIDs, charge)
+		runs, err = f.filterBy(ctx, runs, idFilter, probe.PassesIDs, borrow)
 	}
 	return runs, err
 }
@@ -67,7 +67,7 @@ type sheetRuns struct {
 	runs []selected
 }
 
-func (f *File) filterBy(ctx context.Context, runs []selected, kind int, passes func([]byte) bool, charge func(int64) error) ([]selected, error) {
+func (f *File) filterBy(ctx context.Context, runs []selected, kind int, passes func([]byte) bool, borrow func(int64) error) ([]selected, error) {
 	var parts []*sheetRuns
 	rest := runs
 	for _, s := range f.sheets[kind] {
@@ -81,7 +81,7 @@ func (f *File) filterBy(ctx context.Context, runs []selected, kind int, passes f
 		rest = rest[n:]
 	}
 	err := round.Each(ctx, parts, sheetsAtOnce, func(ctx context.Context, p *sheetRuns) error {
-		data, err := f.readSheet(ctx, p.sheet, charge)
+		data, err := f.readSheet(ctx, p.sheet, borrow)
 		if err != nil {
 			return fmt.Errorf("read the filters of a log block: %w", err)
 		}
@@ -101,17 +101,17 @@ func (f *File) filterBy(ctx context.Context, runs []selected, kind int, passes f
 	return kept, sched.Yield(ctx)
 }
 
-// readSheet charges for the time that it takes to fetch s, after which the cache answers for it.
-func (f *File) readSheet(ctx context.Context, s sheet, charge func(int64) error) ([]byte, error) {
+// readSheet borrows memory for the time that it takes to fetch s, after which the cache answers for it.
+func (f *File) readSheet(ctx context.Context, s sheet, borrow func(int64) error) ([]byte, error) {
 	if s.Length == 0 {
 		return nil, nil
 	}
 	memo, err := f.file.Block.Memo(ctx, "filters at "+strconv.FormatInt(s.Offset, 10), func(ctx context.Context) (any, int64, error) {
-		if err := charge(s.Length); err != nil {
+		if err := borrow(s.Length); err != nil {
 			return nil, 0, err
 		}
 		data, err := f.file.Block.Read(ctx, s.Span)
-		if err := errors.Join(err, charge(-s.Length)); err != nil {
+		if err := errors.Join(err, borrow(-s.Length)); err != nil {
 			return nil, 0, err
 		}
 		return bytes.Clone(data[0]), s.Length, nil

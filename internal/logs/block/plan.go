@@ -108,9 +108,9 @@ type Stretch struct {
 func (s *Stretch) PlanBytes() int64 { return int64(cap(s.picks)) * int64(unsafe.Sizeof(pick{})) }
 
 // Plan returns the stretches that hold all the rows of the section which q could want.
-func (x Index) Plan(ctx context.Context, q *Query, charge func(int64) error) (stretches []*Stretch, err error) {
+func (x Index) Plan(ctx context.Context, q *Query, borrow func(int64) error) (stretches []*Stretch, err error) {
 	f := x.File
-	runs, err := f.filter(ctx, q, x.runs(q), charge)
+	runs, err := f.filter(ctx, q, x.runs(q), borrow)
 	if err != nil {
 		return nil, err
 	}

@@ -28,9 +28,9 @@ type reader struct {
 	file    file
 	groups  []int // yet to be fetched
 	columns int   // how many of the first columns are read
-	// charge is nil unless the reader is a query's.
-	charge  func(bytes int64) error
-	charged int64
+	// borrow is nil unless the reader is a query's.
+	borrow   func(bytes int64) error
+	borrowed int64
 
 	fetched      []columns.Pages
 	fetchedBytes int64
@@ -63,15 +63,15 @@ func (r *reader) releaseRows() {
 	}
 }
 
-// hold has a query pay for so many bytes in all.
+// hold has a query borrow so many bytes in all.
 func (r *reader) hold(bytes int64) error {
-	if r.charge == nil || bytes == r.charged {
+	if r.borrow == nil || bytes == r.borrowed {
 		return nil
 	}
-	if err := r.charge(bytes - r.charged); err != nil {
+	if err := r.borrow(bytes - r.borrowed); err != nil {
 		return err
 	}
-	r.charged = bytes
+	r.borrowed = bytes
 	return nil
 }
 
@@ -127,7 +127,7 @@ func reuse(old string, text []byte) string {
 }
 
 func (r *reader) nextGroup(ctx context.Context) bool {
-	if r.charge != nil { // so that the blocks of a scan which wait for a core hold no decoded rows
+	if r.borrow != nil { // so that the blocks of a scan which wait for a core hold no decoded rows
 		r.releaseRows()
 	}
 	if len(r.fetched) == 0 && len(r.groups) > 0 {
@@ -174,7 +174,7 @@ func (r *reader) fetch(ctx context.Context) (err error) {
 	if err := r.hold(r.fetchedBytes); err != nil {
 		return err
 	}
-	if r.charge != nil {
+	if r.borrow != nil {
 		r.fetched, err = r.file.Revisit(ctx, groups, wanted)
 	} else {
 		r.fetched, err = r.file.Read(ctx, groups, wanted)

@@ -37,7 +37,7 @@ func scanBlock(ctx context.Context, h *keys.Hasher, b signal.Block, v signal.Vie
 	}
 	r := newReader(file, file.groupsFor(v.Tenant, f))
 	defer r.close()
-	r.charge = v.Charge
+	r.borrow = v.Borrow
 	if f.LabelsOnly {
 		r.columns = valuesColumn
 	}

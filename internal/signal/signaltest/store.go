@@ -197,6 +197,7 @@ func (s scanner) view(r keys.Range) signal.View {
 		Keys:    r,
 		Visible: func(ref signal.Ref) bool { return !s.hidden[ref] && !s.void[ref] },
 		Charge:  func(int64) error { return nil },
+		Borrow:  func(int64) error { return nil },
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {
 			for _, b := range s.blocks {
 				if c := b.Contents(); c.MayHold(signal.TenantOf(s.tenant), r, minTime, maxTime) {
