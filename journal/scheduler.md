@@ -90,6 +90,17 @@ several accounts, though, and with slow forms, slow writes and their connections
 
 The tails keep a fixed limit of half the memory, since a commit must never be refused for a search's sake. They are counted in the budget, so that other work sees them.
 
+### A query that was sometimes too large
+
+The history checker, on nodes of 768 MiB, found a lookup of a 4 MiB trace that got 422 a few times in a run and was answered otherwise. Two guesses failed:
+narrowing the scan's fan-out as its answer grew, and not charging for repeated spans. A third, that one uncached directory was charged twice, did not survive a measurement, which
+showed a peak of 25 MiB against the limit of 48. So we logged what a refused scan held. It had 17 KB of answer, and 41 MB of directories and row groups in flight, though
+its fan-out should have been 24 MiB. A scan's context comes from a client or a peer and had no scheduler, so every scan had sized its fan-out for unlimited memory. The tests of spans set that size directly.
+
+That was the cause, but the measurement also showed the same lookup charged 25 MiB with a cold cache and 14 with a warm one. So a scan now borrows what it holds while it reads a piece of a block.
+That draws on the node's budget, and does not count toward the query's limit. The narrowing went again. A scan that starts again may now overdraw the budget by an eighth of the memory.
+What a query of metrics keeps still depends on whether its rows come from the cache or from blocks, and what a query of logs keeps on how many workers it had.
+
 ## Whose writes to refuse
 
 The old rule blamed whoever wrote most. In a backfill that can be the fleet, which has done nothing new. A query node now compares each tenant's last 30 s with seven eighths of its last
