@@ -97,7 +97,7 @@ func (w *Writer) state(turn Turn) State {
 	return Taken
 }
 
-// whomToCue returns the senders that this node can call, and its standbys. It notes the
+// whomToCue returns the senders that this node can call, and those next in line. It notes the
 // other senders as having left. w.mu must be held.
 func (w *Writer) whomToCue(c *collection, ranking []commit.Writer, senders []commit.NodeID) (peers []commit.Writer) {
 	if len(senders) == 0 {
@@ -107,8 +107,8 @@ func (w *Writer) whomToCue(c *collection, ranking []commit.Writer, senders []com
 	stays := map[commit.NodeID]bool{w.Self: !w.cued()}
 	for rank, p := range ranking {
 		_, sends := slices.BinarySearch(senders, p.Node)
-		standby := rank > self && rank <= self+standbys
-		if rank == self || w.draining || !sends && !standby { // one that is draining would refuse their rows
+		next := rank > self && rank <= self+nextInLine
+		if rank == self || w.draining || !sends && !next { // one that is draining would refuse their rows
 			continue
 		}
 		peers = append(peers, p)

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// standbys is how many ingesters after a flusher keep lanes open, to take a turn without delay.
-	standbys = 2
+	// nextInLine is how many ingesters after a flusher keep lanes open, to take a turn without delay.
+	nextInLine = 2
 	// keepLanes is how long lanes stay open after there was last a reason for them.
 	keepLanes = 2 * time.Minute
 )
@@ -87,7 +87,7 @@ func rankOf(ranking []commit.Writer, node commit.NodeID) int {
 // standsBy reports whether this node is among the first few after a flusher in the ranking, or before it.
 func (w *Writer) standsBy(flusher commit.NodeID) bool {
 	ranking := w.Zone.Ranking()
-	return rankOf(ranking, w.Self) <= max(rankOf(ranking, flusher), 0)+standbys
+	return rankOf(ranking, w.Self) <= max(rankOf(ranking, flusher), 0)+nextInLine
 }
 
 // wantLanesIfFirst has the first of a zone keep lanes while nothing is written. A

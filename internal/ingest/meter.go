@@ -24,7 +24,7 @@ func newMeter(w *Writer) meter {
 		defer w.mu.Unlock()
 		return float64(w.used)
 	})
-	gauge("pail_ingest_lanes", "Lanes that this node holds open for writes. Only flushers and their standbys have any.", func() float64 {
+	gauge("pail_ingest_lanes", "Lanes that this node holds open for writes. Only flushers and those next in line have any.", func() float64 {
 		return float64(len(w.Lanes.Positions(commit.Ingest)))
 	})
 	return meter{

@@ -100,7 +100,7 @@ func (w *Writer) gap(upload, in time.Duration) time.Duration {
 func (w *Writer) offerTurn(ctx context.Context, turn Turn) (_ Collected, taken bool) {
 	since := cmp.Or(w.schedule.openingSince, time.Now())
 	w.schedule.openingSince = time.Time{}
-	maxOpening := standbys + int(min(time.Since(since), Timeout)/time.Second)
+	maxOpening := nextInLine + int(min(time.Since(since), Timeout)/time.Second)
 	leastBusy := offered{Answer: Answer{Flights: maxFlights}}
 	left := w.Zone.Ranking()
 	for maxOpening >= 0 {
