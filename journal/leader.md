@@ -58,7 +58,7 @@ as the leader is suspect. Only ingesters, which no shard waits for, are still fo
   The leader now always counts itself, and not the time for which it did not look. One that is no member counts as dead.
 - **Rosters that went only one way.** A follower that knew of a later roster than its leader did would have waited for ever. It now passes that on.
 - **Hedging proofs by their usual time.** With the leader cut off from the bucket, every proof came after a hedge, so the usual time grew with each, until strong reads
-  timed out. A standby is now asked after a fixed half second.
+  timed out. We first gave proofs a fixed time. But any kind of call can learn so, and now each learns only from the time of the attempt that answered.
 
 ## What is left
 

@@ -20,7 +20,7 @@ func newKinds(d *health.Detector) kinds {
 		fetchNew: d.Kind("fetch_new", health.SuspectAfter).OnlyAlive(),
 		fetchOld: d.Kind("fetch_old", health.SuspectAfter).OnlyAlive(),
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
-		proof:    d.Kind("proof", heartbeatEvery/2).Fixed(),
+		proof:    d.Kind("proof", heartbeatEvery/2),
 		recent:   d.Kind("recent", health.SuspectAfter/2),
 		quota:    d.Kind("quota", 2*health.SuspectAfter),
 	}

@@ -88,7 +88,8 @@ type asking[T any] struct {
 }
 
 type attempt[T any] struct {
-	peer *peer
+	peer  *peer
+	began time.Time
 	// state is the worst that its peer has been seen in.
 	state   State
 	cost    cost
@@ -153,7 +154,7 @@ func (a *asking[T]) hopeless() bool {
 }
 
 func (a *asking[T]) start(ctx context.Context, p *peer, cost cost) {
-	at := &attempt[T]{peer: p, state: a.detector.State(p.Node), cost: cost}
+	at := &attempt[T]{peer: p, began: time.Now(), state: a.detector.State(p.Node), cost: cost}
 	a.left = slices.DeleteFunc(a.left, func(to commit.Writer) bool { return to.Node == p.Node })
 	a.newest = at
 	a.running = append(a.running, at)
@@ -217,13 +218,14 @@ func (a *asking[T]) failed(ctx context.Context, at *attempt[T]) {
 	}
 }
 
+// answered learns from the attempt's own time. If the wait for those before it counted as usual, each call would wait longer for them.
 func (a *asking[T]) answered(at *attempt[T]) {
 	if at.cost == paid {
 		at.peer.budget.Add(1)
 	}
-	took := time.Since(a.began)
+	took := time.Since(at.began)
 	if since := at.working.Load(); since != nil {
-		took = since.Sub(a.began)
+		took = since.Sub(at.began)
 	}
 	a.Latency.Observe(took)
 }

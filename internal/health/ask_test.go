@@ -176,3 +176,15 @@ func TestWhenAllAreBadTheyGetAboutAFifthMoreCalls(t *testing.T) {
 		})
 	}
 }
+
+func TestTheWaitForBadDestinationsDoesNotBecomeUsual(t *testing.T) {
+	play(t, func(t *testing.T, n *network) {
+		kind := n.Kind("test", soonest)
+		for range 20 {
+			began := time.Now()
+			answerer, _ := n.ask(kind, &server{takes: time.Minute}, &server{takes: time.Minute}, &server{})
+			require.Equal(t, 4, answerer)
+			require.LessOrEqual(t, time.Since(began), 2*soonest+time.Millisecond)
+		}
+	})
+}

@@ -22,7 +22,6 @@ const (
 
 // Kind is one kind of call, and what is usual for it.
 type Kind struct {
-	fixed   bool
 	Latency *hedge.Latency
 
 	detector *Detector
@@ -55,19 +54,7 @@ func (k *Kind) OnlyAlive() *Kind {
 }
 
 // Late returns the time after which a call of this kind is late.
-func (k *Kind) Late() time.Duration {
-	if k.fixed {
-		return k.soonest
-	}
-	return max(k.soonest, k.Latency.Late())
-}
-
-// Fixed makes a call late after soonest, whatever is usual. That suits one whose first destination is always
-// the same: if that one hangs, every answer comes after a hedge, and lateness would learn to wait ever longer.
-func (k *Kind) Fixed() *Kind {
-	k.fixed = true
-	return k
-}
+func (k *Kind) Late() time.Duration { return max(k.soonest, k.Latency.Late()) }
 
 // Count counts an extra attempt. Ask does so by itself.
 func (k *Kind) Count(why Reason) { k.counts[why].Inc() }
