@@ -32,10 +32,7 @@ test:
 # The tests on large data, which are in files named *large_test.go and carry the build tag "large".
 test-large:
 	go vet -tags large ./...
-	@git ls-files -co --exclude-standard '*large_test.go' | xargs -r dirname | sort -u | while read -r dir; do \
-		tests=$$(sed -nE 's/^func (Test[A-Za-z0-9_]*)\(.*/\1/p' "$$dir"/*large_test.go | paste -sd '|'); \
-		go test -tags large -timeout 30m -run "^($$tests)\$$" "./$$dir" || exit; \
-	done
+	lab/test-large
 
 # Drives the page in Chromium, against a running node.
 test-web: $(PAGE) build
