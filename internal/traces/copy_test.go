@@ -129,3 +129,18 @@ func TestAFlushThatWasSentAgainIsNotKeptTwice(t *testing.T) {
 	require.Zero(t, b.Copied)
 	require.EqualValues(t, flushSpans-1, b.Block.Contents().Rows)
 }
+
+func TestALargeTraceThatWasSentAgainAmongManySmallOnesIsNotKeptTwice(t *testing.T) {
+	for _, small := range []int{500, 5000} { // an index of one card, and of several
+		s := newStore()
+		for flush := range 2 {
+			numberedSpans(t, s, "c", 1+flush*small, 1+(flush+1)*small)
+			w, err := DecodeOTLP(source, requestOf(repeated(1, 41, func(n int) []byte { return numbered(1, n, nest(spanName, []byte(noise(n, 100_000)))) })))
+			require.NoError(t, err)
+			_, err = s.Commit(w)
+			require.NoError(t, err)
+			flushAll(t, s)
+		}
+		require.EqualValues(t, 2*small+40, mergeAll(t, s, keepAll).Block.Contents().Rows)
+	}
+}

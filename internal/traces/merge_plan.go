@@ -14,7 +14,7 @@ import (
 // one tenant, and have no expired row. It rewrites the rest in order, which joins small ones and drops repeats.
 //
 // Copying leaves a trace in as many row groups as it was, and a retried span in both. That costs little
-// while few traces are in several inputs. Past maxOverlap of them, every row is rewritten that is in order.
+// while few traces are in several inputs. If those have over maxOverlap of the bytes, every row is rewritten that is in order.
 const maxOverlap = 0.25
 
 // mergeInput is a block, and what becomes of each of its row groups.
@@ -37,7 +37,7 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, horizon fu
 	}
 	copying := slices.ContainsFunc(inputs, (*mergeInput).hasFullGroups)
 	if copying && len(blocks) > 1 {
-		overlap, err := overlapOf(ctx, blocks)
+		overlap, err := overlapOf(ctx, inputs)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -113,23 +113,22 @@ func attributesOf(inputs []*mergeInput) []attribute {
 	return all.commonest()
 }
 
-// overlapOf estimates what part of the blocks' traces are repeats of one in another block.
-func overlapOf(ctx context.Context, blocks []signal.Block) (float64, error) {
-	var notes []*noted
-	var decks []cards.Deck
-	for _, b := range blocks {
-		n, err := readNote(b)
+// overlapOf estimates what part of the inputs' bytes are of traces that another input has too.
+func overlapOf(ctx context.Context, inputs []*mergeInput) (float64, error) {
+	samples, err := round.Map(ctx, inputs, func(ctx context.Context, in *mergeInput) (cards.Sample, error) {
+		n, err := readNote(in.Block)
 		if err != nil {
-			return 0, err
+			return cards.Sample{}, err
 		}
-		notes = append(notes, n)
-		decks = append(decks, n.own.Deck)
-	}
-	firstCards, err := round.Map(ctx, notes, func(ctx context.Context, n *noted) ([]byte, error) {
-		return n.readCards(ctx, 1)
+		sample := cards.Sample{Deck: n.own.Deck}
+		for group := range in.Groups {
+			sample.Weights = append(sample.Weights, in.Groups[group].Size)
+		}
+		sample.Data, err = n.readCards(ctx, sample.SampleCards())
+		return sample, err
 	})
 	if err != nil {
 		return 0, fmt.Errorf("read a block's index of traces: %w", err)
 	}
-	return cards.Overlap(decks, firstCards), nil
+	return cards.Overlap(samples), nil
 }

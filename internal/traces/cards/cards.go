@@ -123,40 +123,6 @@ func Combine(ctx context.Context, decks []Deck, data [][]byte, rarity int) (Deck
 	return deck, combined, nil
 }
 
-// Overlap estimates what part of some decks' hashes are repeats of one in an earlier deck.
-// It needs only the first card of each, which must have passed Check.
-func Overlap(decks []Deck, firstCards [][]byte) float64 {
-	cardBits := uint8(0)
-	for _, d := range decks {
-		cardBits = max(cardBits, d.cardBits)
-	}
-	// Hashes are compared by the bits that their deck keeps, with those of the decks that keep at least as many.
-	order := make([]int, len(decks))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortFunc(order, func(a, b int) int { return int(decks[b].hashBits) - int(decks[a].hashBits) })
-	var seen []uint64
-	repeats := 0
-	for _, i := range order {
-		hashBits := decks[i].hashBits
-		slices.Sort(seen)
-		earlier := seen[:len(seen):len(seen)]
-		r := deckReader{deck: &decks[i], rest: firstCards[i]}
-		for r.advance(); !r.done && r.hash>>(64-cardBits) == 0; r.advance() {
-			if len(seen) > len(earlier) && seen[len(seen)-1] == r.hash {
-				continue
-			}
-			at, _ := slices.BinarySearch(earlier, r.hash)
-			if at < len(earlier) && (earlier[at]^r.hash)>>(64-hashBits) == 0 {
-				repeats++
-			}
-			seen = append(seen, r.hash)
-		}
-	}
-	return float64(repeats) / float64(max(len(seen), 1))
-}
-
 // builder encodes one card after another.
 type builder struct {
 	Deck
