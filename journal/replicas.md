@@ -58,6 +58,9 @@ With parts of a third the size it passed, but an hour's backlog took too long, s
 That was too little on a real node. One of 512 MiB, with 200 s of backlog, peaked at 465 MiB with one flush at a time, and at 542 and 626 with two. We put that down to the encoders,
 which take 18 MiB for each core however small the part is. A flush now reserves those too, so a node that small runs one at a time again when it is full.
 
+It still peaked at 586 MiB. A profile of the heap had 281 MB of replies from other nodes, where the tails counted 227 MiB in all. One reply brings a commit's chunks for every
+replica of the node, and they pointed into it. So flushing one signal freed its bytes in the books and nothing in the heap, and the books let it load more. A replica now copies its chunks.
+
 ## A panic in a flush
 
 It used to stop its shard until the bug was fixed, and in the end all writes to those keys. Now the flush writes each half of its chunks, and so on, until it has found those that

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,7 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 	r.mu.Unlock()
 
 	own := within(chunks, r.keys)
+	detach(own)
 	var err error
 	if len(own) > 0 {
 		err = r.changeTail(func() error { return r.tail.Add(ref, own) })
@@ -164,6 +166,20 @@ func within(chunks []signal.Chunk, span keys.Range) (found []signal.Chunk) {
 		}
 	}
 	return found
+}
+
+// detach gives some chunks memory of their own. The buffer in which they came has
+// those of other replicas too, and would stay alive, uncounted, until the last was flushed.
+func detach(chunks []signal.Chunk) {
+	size := 0
+	for _, c := range chunks {
+		size += len(c.Data)
+	}
+	buffer := make([]byte, 0, size)
+	for i, c := range chunks {
+		buffer = append(buffer, c.Data...)
+		chunks[i].Data = slices.Clip(buffer[len(buffer)-len(c.Data):])
+	}
 }
 
 // changeTail runs something that changes the tail.

@@ -87,7 +87,7 @@ func (r *replica) recount() {
 	var unflushed, bytes int64
 	if !r.dropped() {
 		unflushed = r.commits.bytes
-		bytes = unflushed + unflushed/8 + r.tail.Bytes() // chunks keep alive the buffers in which they came
+		bytes = unflushed + unflushed/8 + r.tail.Bytes() // the allocator rounds sizes up
 	}
 	grown := bytes - r.bytes.Swap(bytes)
 	r.memory.used[r.kind].Add(grown)

@@ -2,8 +2,11 @@ package shard
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +14,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/signal"
+	"pail/internal/store/segment"
 )
 
 func TestAFlushTakesWholeEpochsWhileTheyFit(t *testing.T) {
@@ -187,5 +191,25 @@ func TestAChunkThatMakesAFlushPanicBecomesAHole(t *testing.T) {
 		_, holes, err = g.poisoned(func(int64) bool { return true })
 		require.Equal(t, refusal.Bug, refusal.Of(err), "the rows are better left in the tail, where they can be read")
 		require.Zero(t, holes)
+	})
+}
+
+// A reply has the chunks of every replica that wanted them, and those of the others may be flushed long before.
+func TestAReplicaDoesNotKeepAliveTheReplyThatBroughtItsChunks(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.start()
+		id := g.write()
+		var reply weak.Pointer[byte]
+		<-g.Announced(id, source{fetch: func(ctx context.Context, want segment.Ranges) (segment.Slice, error) {
+			rows, err := g.read(ctx, id, want)
+			buffer := make([]byte, 0, 1<<20)
+			rows[kind][0].Data = append(buffer, rows[kind][0].Data...)
+			reply = weak.Make(&rows[kind][0].Data[0])
+			return rows, err
+		}})
+		synctest.Wait()
+		runtime.GC()
+		require.Nil(t, reply.Value())
+		require.False(t, g.all()[0].lacks(id))
 	})
 }
