@@ -5,11 +5,11 @@ package interop
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"os"
-	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -104,13 +104,13 @@ func copyLiveBlocks(t *testing.T, cluster *launch.Cluster) (dir string, ok bool)
 	dir, signals := t.TempDir(), map[string]bool{}
 	var files []struct{ Location, Signal string }
 	require.NoError(t, json.Unmarshal([]byte(list), &files))
-	for _, file := range files {
+	for i, file := range files {
 		response, err := http.Get(cluster.Store.URL + strings.TrimPrefix(file.Location, "s3:/"))
 		require.NoError(t, err)
 		block, err := io.ReadAll(response.Body)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
-		local := filepath.Join(dir, file.Signal+path.Base(file.Location))
+		local := filepath.Join(dir, fmt.Sprint(file.Signal, i)) // the last parts of two lanes' keys may be the same
 		require.NoError(t, os.WriteFile(local, block, 0o600))
 		list, signals[file.Signal] = strings.Replace(list, file.Location, local, 1), true
 	}
