@@ -40,8 +40,9 @@ Only a row group that one tenant has half filled is copied. The rest are joined 
 Rows are in order of a hash within a minute, so the few repeats at the edge of two flushes lie in nearly every row group of that minute. Rewriting those would be rewriting everything.
 So they stay: 992 spans of 3.2 million here. Queries always counted them once. SQL must, too, and whatever counts spans in future cannot assume that a merged block has no repeats. Its manifest says which row groups may.
 
-A client that sends a whole flush again must not double the block. A merge compares a sixteenth of each input's index of traces, and rewrites if the traces that repeat have over a quarter of the bytes.
-At first it counted traces. Three huge ones that were sent again among hundreds of small ones then made a block of 170 MB, where 91 MB would do.
+A client that sends a whole flush again must not double the block. A merge compares a sixteenth of each input's index of traces, and if over a quarter are repeats it rewrites.
+That missed a few huge traces that were sent again among hundreds of small ones: their block had 170 MB, where 91 MB would do. Weighing the traces by their bytes gave 125 MB,
+probably because they came in several merges, each under the quarter. So a row group with fewer than 64 traces is never copied.
 
 ## Logs
 

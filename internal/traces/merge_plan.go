@@ -14,13 +14,18 @@ import (
 // one tenant, and have no expired row. It rewrites the rest in order, which joins small ones and drops repeats.
 //
 // Copying leaves a trace in as many row groups as it was, and a retried span in both. That costs little
-// while few traces are in several inputs. If those have over maxOverlap of the bytes, every row is rewritten that is in order.
-const maxOverlap = 0.25
+// while few traces are in several inputs. Past maxOverlap of them, every row is rewritten that is in order.
+// That count says little of a row group with a few huge traces, which one retry would double, so none such is copied.
+const (
+	maxOverlap      = 0.25
+	minCopiedTraces = 64
+)
 
 // mergeInput is a block, and what becomes of each of its row groups.
 type mergeInput struct {
 	*block
 	byGroup []groupFilter
+	traces  map[int]int // about how many each row group has
 	// sorted are rewritten with those of the other inputs. thinned were out of order already, but
 	// cannot be copied, so each is rewritten alone.
 	sorted, copied, thinned []int
@@ -36,12 +41,15 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, horizon fu
 		return nil, nil, err
 	}
 	copying := slices.ContainsFunc(inputs, (*mergeInput).hasFullGroups)
-	if copying && len(blocks) > 1 {
-		overlap, err := overlapOf(ctx, inputs)
+	if copying {
+		samples, err := round.Map(ctx, blocks, sampleOf)
 		if err != nil {
 			return nil, nil, err
 		}
-		copying = overlap <= maxOverlap
+		copying = cards.Overlap(samples) <= maxOverlap
+		for i, in := range inputs {
+			in.traces = samples[i].Counts()
+		}
 	}
 	attributes := attributesOf(inputs)
 	for _, in := range inputs {
@@ -53,8 +61,9 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, horizon fu
 		}
 		for group := range in.Groups {
 			inOrder := group < len(in.Groups)-in.Copied
+			worthCopying := copying && in.traces[group] >= minCopiedTraces
 			switch {
-			case (copying || !inOrder) && in.isFull(group) && in.canCopy(group, attributes, horizon):
+			case (worthCopying || !inOrder) && in.isFull(group) && in.canCopy(group, attributes, horizon):
 				in.copied = append(in.copied, group)
 			case inOrder:
 				in.sorted = append(in.sorted, group)
@@ -113,22 +122,15 @@ func attributesOf(inputs []*mergeInput) []attribute {
 	return all.commonest()
 }
 
-// overlapOf estimates what part of the inputs' bytes are of traces that another input has too.
-func overlapOf(ctx context.Context, inputs []*mergeInput) (float64, error) {
-	samples, err := round.Map(ctx, inputs, func(ctx context.Context, in *mergeInput) (cards.Sample, error) {
-		n, err := readNote(in.Block)
-		if err != nil {
-			return cards.Sample{}, err
-		}
-		sample := cards.Sample{Deck: n.own.Deck}
-		for group := range in.Groups {
-			sample.Weights = append(sample.Weights, in.Groups[group].Size)
-		}
-		sample.Data, err = n.readCards(ctx, sample.SampleCards())
-		return sample, err
-	})
+// sampleOf reads a sample of a block's index of traces.
+func sampleOf(ctx context.Context, b signal.Block) (cards.Sample, error) {
+	n, err := readNote(b)
 	if err != nil {
-		return 0, fmt.Errorf("read a block's index of traces: %w", err)
+		return cards.Sample{}, err
 	}
-	return cards.Overlap(samples), nil
+	data, err := n.readCards(ctx, n.own.SampleCards())
+	if err != nil {
+		return cards.Sample{}, fmt.Errorf("read a block's index of traces: %w", err)
+	}
+	return cards.Sample{Deck: n.own.Deck, Data: data}, nil
 }
