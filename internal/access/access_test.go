@@ -88,7 +88,7 @@ func TestBadChangesAreRefused(t *testing.T) {
 	_, client := guardWithAgent(t)
 	for want, f := range map[string]func(*Policy) error{
 		"already":         func(p *Policy) error { return p.Add("agent", "acme", Admin, NewSecret()) },
-		"has that secret": func(p *Policy) error { return p.Add("twin", "other", Read, secret) },
+		"has that secret": func(p *Policy) error { return p.Add("second", "other", Read, secret) },
 		"20 to 200":       func(p *Policy) error { return p.Add("weak", "acme", Read, "hunter2") },
 		"a tenant must":   func(p *Policy) error { return p.Add("blank", "", Read, NewSecret()) },
 		"name must":       func(p *Policy) error { return p.Add("a:b", "acme", Read, NewSecret()) },

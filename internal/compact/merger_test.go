@@ -176,11 +176,11 @@ func TestChangedRetentionApplies(t *testing.T) {
 
 func TestSharedFilterBitCostsOneRewrite(t *testing.T) {
 	twoNodes(t, func(t *testing.T, a, _ *node) {
-		twin := "t"
-		for signal.TenantOf(twin) != signal.TenantOf("default") {
-			twin += "t"
+		namesake := "t"
+		for signal.TenantOf(namesake) != signal.TenantOf("default") {
+			namesake += "t"
 		}
-		retain(a, 30*day, map[string]time.Duration{twin: day})
+		retain(a, 30*day, map[string]time.Duration{namesake: day})
 		flushed(a, aged(1, 0))
 		rewrites := 0
 		for range 28 {

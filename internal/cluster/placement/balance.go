@@ -39,7 +39,7 @@ func (p *decision) setOwners(s *placed, owners []commit.NodeID) {
 }
 
 // staff gives each shard the owners that it lacks: it is new, or an absent one has lost its place.
-// A node that has been holding it meanwhile is the first choice.
+// A node that has had a replica meanwhile is the first choice.
 func (p *decision) staff() {
 	lacking := slices.DeleteFunc(slices.Clone(p.shards), func(s *placed) bool { return len(s.Owners) >= replicas })
 	for _, s := range heaviestFirst(lacking) {
