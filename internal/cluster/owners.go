@@ -24,9 +24,15 @@ func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool {
 	return replicas.Rank(c.Self.Node) >= 0 || roster.IsAbsent(c.Self.Node) && slices.Contains(replicas.Owners, c.Self.Node)
 }
 
-// Rank returns this node's place among those that hold a shard, or -1. The first flushes and merges it.
+// Rank returns this node's place among those that hold a shard, or -1. The first flushes it.
 func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
 	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
+}
+
+// Tidies reports whether this node should merge a shard's blocks. That can wait until it has loaded the shard, and would slow that.
+func (c *Cluster) Tidies(kind signal.Kind, s catalog.Shard) bool {
+	replicas := c.Catalog.Roster().Replicas(kind, s.Keys)
+	return len(replicas.Serving) > 0 && replicas.Serving[0] == c.Self.Node
 }
 
 // lastResort returns whom to ask for some keys when none of their replicas can be reached. The leader is

@@ -109,11 +109,11 @@ func (n *Node) wireShards() {
 		Interval: cfg.CompactInterval, MaxBytes: cfg.flushBytes(), Random: cfg.Random, Log: cfg.Log,
 	}
 	n.run(n.chores, flusher.Run)
-	mine := func(kind signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(kind, s) == 0 }
-	mender := &compact.Mender{Proposer: proposer, Mine: mine, Log: cfg.Log}
+	first := func(kind signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(kind, s) == 0 }
+	mender := &compact.Mender{Proposer: proposer, Mine: first, Log: cfg.Log}
 	n.run(n.chores, mender.Run)
 	n.run(n.chores, compact.NewMerger(proposer, signals, compact.MergerOptions{
-		Mine: mine, Meter: n.roles.Shards.Meter,
+		Mine: n.cluster.Tidies, Meter: n.roles.Shards.Meter,
 		Tiers: cfg.Tiers, Log: cfg.Log, Registerer: cfg.Registerer,
 	}).Run)
 }

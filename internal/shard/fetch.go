@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -41,29 +40,24 @@ type fetcher struct {
 	fetches   map[commit.ID]*fetch
 	announced int // how many of them
 
-	// The fetches that fill gaps share windowBytes. Each is taken to be as large as recent ones were.
-	window      *semaphore.Weighted
-	windowBytes int64
-	recentBytes atomic.Int64
-	account     *sched.Account
-	filled      prometheus.Counter
+	window  window // for those that fill gaps
+	account *sched.Account
+	filled  prometheus.Counter
 }
 
 func (f *fetcher) init(life context.Context, tailBytes int64, metrics promauto.Factory) {
 	f.fetches = map[commit.ID]*fetch{}
-	f.windowBytes = max(tailBytes/8, 16<<20)
-	f.window = semaphore.NewWeighted(f.windowBytes)
-	f.recentBytes.Store(1 << 20)
+	f.window.init(max(tailBytes/8, 16<<20))
 	f.account = sched.From(life).Account("tails")
 	f.filled = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "pail_tail_commits_fetched_total", Help: "Commits that a tail lacked, and fetched without having been told of them by their flusher.",
 	})
 }
 
-// note takes the size of a commit that has come. The estimate rises at once, and falls slowly.
-func (f *fetcher) note(rows segment.Slice) {
+// note takes a gap's commit that has come.
+func (f *fetcher) note(rows segment.Slice, asked time.Time) {
 	f.filled.Inc()
-	f.recentBytes.Store(max(int64(rows.EncodedSize()), f.recentBytes.Load()/8*7))
+	f.window.arrived(int64(rows.EncodedSize()), time.Since(asked))
 }
 
 // fetch is the reading of one commit.
@@ -176,11 +170,13 @@ func (s *Server) fetch(id commit.ID) *fetch {
 		return running
 	}
 	return f.start(id, nil, func() error {
-		bytes := min(max(f.recentBytes.Load(), f.windowBytes/fetchesAtOnce), f.windowBytes)
-		if err := f.window.Acquire(s.life, bytes); err != nil {
+		// Reads are waiting for the gap of a replica that has loaded.
+		urgent := slices.ContainsFunc(s.all(), func(r *replica) bool { return r.hasLoaded() && r.lacks(id) })
+		bytes, err := f.window.enter(s.life, urgent)
+		if err != nil {
 			return err
 		}
-		defer f.window.Release(bytes)
+		defer f.window.leave(bytes)
 		f.account.Add(bytes)
 		defer f.account.Add(-bytes)
 		return s.fillGap(bucket.WithLimit(s.life, bucket.JobLimit), id)
@@ -189,6 +185,7 @@ func (s *Server) fetch(id commit.ID) *fetch {
 
 // fillGap gets a commit through the zone's readers, or else from the bucket.
 func (s *Server) fillGap(ctx context.Context, id commit.ID) error {
+	asked := time.Now()
 	want := s.wanting(id)
 	if want.Empty() || s.fromReader(ctx, id, want) {
 		return nil
@@ -206,7 +203,7 @@ func (s *Server) fillGap(ctx context.Context, id commit.ID) error {
 			return err
 		}
 	}
-	s.fetcher.note(rows)
+	s.fetcher.note(rows, asked)
 	return s.deliver(want, func(r *replica, p sched.Priority) error { return s.salvage(r, p, rec, rows[r.kind], holes) })
 }
 
@@ -215,11 +212,12 @@ func (s *Server) fromReader(ctx context.Context, id commit.ID, want segment.Rang
 	if s.Fetch == nil {
 		return false
 	}
+	asked := time.Now()
 	rows, err := s.Fetch(ctx, id, want)
 	if err != nil {
 		return false
 	}
-	s.fetcher.note(rows)
+	s.fetcher.note(rows, asked)
 	return s.deliver(want, func(r *replica, p sched.Priority) error { return r.add(p, id, rows[r.kind]) }) == nil
 }
 

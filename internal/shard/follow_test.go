@@ -164,7 +164,7 @@ func TestLargeCommitsAreFetchedFewAtATime(t *testing.T) {
 		g.start()
 		time.Sleep(time.Second)
 		require.Equal(t, []State{Serving}, g.states())
-		require.LessOrEqual(t, most.Load()*int64(len(padding)), g.fetcher.windowBytes)
+		require.LessOrEqual(t, most.Load()*int64(len(padding)), g.fetcher.window.most)
 	})
 }
 

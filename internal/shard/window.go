@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// leastWindow is so little that it fills no link.
+	leastWindow = 1 << 20
+	// queueDelay is how much longer than on idle links a fetch may take before the window shrinks.
+	queueDelay = reviewEvery / 10
+)
+
+// window bounds the bytes of the gaps that are being fetched. Loading asks for all of a tail at once, over
+// the links that new commits need too. So the window grows only while fetches are about as quick as the
+// quickest, and shrinks when they queue somewhere. Each fetch is taken to be as large as recent ones were.
+type window struct {
+	most int64
+
+	mu       sync.Mutex
+	size     int64
+	used     int64
+	recent   int64
+	quickest time.Duration
+	waiting  []chan int64
+}
+
+func (w *window) init(most int64) {
+	w.most = most
+	w.size = leastWindow
+	w.recent = leastWindow / 4
+}
+
+// enter waits for room, and returns the bytes to give to leave. An urgent fetch goes before the others.
+func (w *window) enter(ctx context.Context, urgent bool) (bytes int64, err error) {
+	admitted := make(chan int64, 1)
+	w.mu.Lock()
+	if urgent {
+		w.waiting = slices.Insert(w.waiting, 0, admitted)
+	} else {
+		w.waiting = append(w.waiting, admitted)
+	}
+	w.admit()
+	w.mu.Unlock()
+	select {
+	case bytes = <-admitted:
+		return bytes, nil
+	case <-ctx.Done(): // the node is stopping
+		return 0, context.Cause(ctx)
+	}
+}
+
+// admit lets in the fetches that fit, and always one. w.mu must be held.
+func (w *window) admit() {
+	bytes := max(w.recent, w.size/fetchesAtOnce)
+	for len(w.waiting) > 0 && (w.used == 0 || w.used+bytes <= w.size) {
+		w.used += bytes
+		w.waiting[0] <- bytes
+		w.waiting = w.waiting[1:]
+	}
+}
+
+// arrived notes how large a fetch was, and how long it took to come.
+func (w *window) arrived(bytes int64, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.recent = max(bytes, w.recent/8*7)
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	step := max(w.recent, w.size/fetchesAtOnce)
+	if took > 2*w.quickest+queueDelay {
+		step = -step
+	}
+	w.size = min(max(w.size+step, leastWindow), w.most)
+}
+
+func (w *window) leave(bytes int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.used -= bytes
+	w.admit()
+	if w.used == 0 { // the links may be quite different by the next time
+		w.size = leastWindow
+		w.quickest = 0
+	}
+}
