@@ -25,7 +25,7 @@ import (
 
 const hour = 3600_000
 
-func atEpoch() signal.Signal { return &metrics{hasher, func() int64 { return epoch }} }
+func atEpoch() signal.Signal { return newMetrics(hasher, func() int64 { return epoch }) }
 
 // within returns the context of a node on which a flush, a scan or warming may hold so much memory, or any if that is zero.
 func within(ctx context.Context, memory int64) context.Context {

@@ -243,9 +243,10 @@ func queryOf(b *testing.B, asked fleet.Query) query.Query {
 
 // onePiece is a signal.Scanner of one tail and some blocks, which sees every commit.
 type onePiece struct {
-	tail   signal.Tail
-	blocks []signal.Block
-	refuse error // of any charge
+	tail    signal.Tail
+	blocks  []signal.Block
+	refuse  error // of any charge
+	warming bool
 }
 
 func (p onePiece) blocksIn(minTime, maxTime int64) []signal.Block {
@@ -263,6 +264,7 @@ func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]b
 		Tenant: tenant, Keys: r,
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  p.blocksIn,
+		Warming: p.warming,
 		Charge:  func(int64) error { return p.refuse },
 		Borrow:  func(int64) error { return p.refuse },
 	}, request)

@@ -23,7 +23,11 @@ import (
 
 // New returns the signal for the store that h belongs to.
 func New(h *keys.Hasher) signal.Signal {
-	return &metrics{h, func() int64 { return time.Now().UnixMilli() }}
+	return newMetrics(h, func() int64 { return time.Now().UnixMilli() })
+}
+
+func newMetrics(h *keys.Hasher, now func() int64) *metrics {
+	return &metrics{hasher: h, now: now, coldScan: make(chan struct{}, 1)}
 }
 
 // memoryOf returns about what the warming of a cache may hold, besides what it makes. A scan's
@@ -38,6 +42,8 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 type metrics struct {
 	hasher *keys.Hasher
 	now    func() int64
+	// coldScan holds a value while a scan of any tail reads blocks that are about to be cached.
+	coldScan chan struct{}
 }
 
 func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
@@ -47,7 +53,7 @@ func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 			cold = max(cold, after(c.MaxTime))
 		}
 	}
-	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold}}
+	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScan: m.coldScan}}
 }
 
 func (m *metrics) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {

@@ -287,7 +287,7 @@ func TestScansRaceWithAddAndTrim(t *testing.T) {
 	const commits, width = 150, 700
 	var clock, scanned atomic.Int64
 	clock.Store(epoch)
-	s := &racing{T: t, tail: (&metrics{hasher, clock.Load}).NewTail(keys.All, nil)}
+	s := &racing{T: t, tail: newMetrics(hasher, clock.Load).NewTail(keys.All, nil)}
 	var work sync.WaitGroup
 	work.Go(func() {
 		for i := range commits {

@@ -35,7 +35,7 @@ var hasher = signaltest.Hasher
 
 // newAt returns the signal with a clock that stands at *now.
 func newAt(now *int64) signal.Signal {
-	return &metrics{hasher, func() int64 { return *now }}
+	return newMetrics(hasher, func() int64 { return *now })
 }
 
 func forever(string) int64 { return math.MinInt64 }

@@ -198,7 +198,7 @@ func TestSameAnswersAsOneNaiveNode(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &machine{now: epoch, histograms: rapid.Bool().Draw(t, "histograms"), visible: map[string]naive{}, hidden: map[string]naive{}}
 		m.ctx = within(t.Context(), pick[int64](t, "memory", 0, 0, 1000))
-		m.sig = &metrics{hasher, func() int64 { return m.now }}
+		m.sig = newMetrics(hasher, func() int64 { return m.now })
 		m.store = signaltest.New(m.sig, drawCuts(t))
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "retry": m.retry, "flush": m.flush, "merge": m.merge, "restart": m.restart, "check": m.check,

@@ -16,6 +16,13 @@ import (
 // scan visits the series of the tail and the blocks as one. It reads blocks only
 // for the time before the tail's cache is complete.
 func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit series.Visit) error {
+	if v.Warming {
+		done, err := s.warmth.await(ctx, v.Tenant, f)
+		if err != nil {
+			return err
+		}
+		defer done()
+	}
 	loaded := s.warmth.from(v.Tenant, f) // first, since it falls after the points are in the tail
 	pinned, err := s.Pin(ctx, v, f)
 	if err != nil {

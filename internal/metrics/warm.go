@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pail/internal/base/round"
 	"pail/internal/metrics/block"
@@ -24,6 +25,10 @@ type warmth struct {
 	// cold is the time from which those blocks have no points. It holds until there are ranges.
 	cold   int64
 	ranges atomic.Pointer[[]*warmRange]
+	// halted means that the last call of Warm has returned, so that nothing is about to be loaded.
+	halted   atomic.Bool
+	progress round.Broadcast
+	coldScan chan struct{}
 }
 
 type warmRange struct {
@@ -51,9 +56,33 @@ func (w *warmth) from(tenant string, f *series.Filter) int64 {
 	return from
 }
 
+// await returns when what a filter may match is loaded, or when the scan may read the blocks for it. One
+// scan at a time may. It does what the warming is about to do for all, so many would keep that from ending.
+func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter) (done func(), err error) {
+	for {
+		progress := w.progress.Next()
+		if w.halted.Load() || w.from(tenant, f) <= f.MinTime {
+			return func() {}, sched.Yield(ctx)
+		}
+		sched.Pause(ctx)
+		began := time.Now()
+		select {
+		case w.coldScan <- struct{}{}:
+			return func() { <-w.coldScan }, nil
+		case <-progress:
+			sched.From(ctx).Waited("warming", time.Since(began))
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
 // Warm implements signal.Warmer. It takes the blocks of a few minutes at a time, the newest
 // first, since those are all that most queries need. After a failure it goes on where it was.
 func (s *shard) Warm(ctx context.Context, blocks []signal.Block) error {
+	s.warmth.halted.Store(false)
+	defer s.warmth.progress.Notify()
+	defer s.warmth.halted.Store(true)
 	blocks = slices.Clone(blocks)
 	slices.SortStableFunc(blocks, func(a, b signal.Block) int { return cmp.Compare(b.Contents().MaxTime, a.Contents().MaxTime) })
 	for len(blocks) > 0 && blocks[0].Contents().MaxTime >= s.DropOld() {
@@ -105,6 +134,7 @@ func (s *shard) warmBack(ctx context.Context, blocks []signal.Block, from int64)
 		}
 		loader.Finish()
 		r.from.Store(min(loaded, from))
+		s.warmth.progress.Notify()
 		return nil
 	})
 }

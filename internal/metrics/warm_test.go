@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
@@ -78,6 +79,55 @@ func TestWarmingTakesTheLastMinutesFirstAndGoesOnAfterAMerge(t *testing.T) {
 	count, err = cached("1h")
 	require.NoError(t, err)
 	assert.EqualValues(t, 40*300, count)
+}
+
+// held is a block whose reads wait.
+type held struct {
+	unreadable
+	entered *atomic.Int64
+	release <-chan struct{}
+}
+
+func (h held) Read(ctx context.Context, spans ...signal.Span) ([][]byte, error) {
+	h.entered.Add(1)
+	<-h.release
+	return h.Block.Read(ctx, spans...)
+}
+
+func TestWhileACacheWarmsOneScanReadsBlocksAndTheOthersWaitForIt(t *testing.T) {
+	for name, warmFrom := range map[string]func([]signal.Block) []signal.Block{"it loads": slices.Clone[[]signal.Block], "it fails": allUnreadable} {
+		t.Run(name, func(t *testing.T) {
+			blocks := flushEachMinute(t, 1, func(at int64) []row { return scrape(at, 0, 300) })
+			synctest.Test(t, func(t *testing.T) {
+				const scans = 20
+				tail := atEpoch().NewTail(keys.All, blocks)
+				release := make(chan struct{})
+				var reading, answered atomic.Int64
+				piece := onePiece{tail: tail, blocks: []signal.Block{held{unreadable{blocks[0]}, &reading, release}}, warming: true}
+				for range scans {
+					go func() {
+						count, err := evaluate(t.Context(), piece, "sum(count_over_time(m[5m]))", epoch)
+						assert.NoError(t, err)
+						assert.EqualValues(t, 300, count)
+						answered.Add(1)
+					}()
+				}
+				synctest.Wait()
+				assert.EqualValues(t, 1, reading.Load())
+
+				err := warm(t.Context(), tail, warmFrom(blocks))
+				synctest.Wait()
+				if err == nil {
+					assert.EqualValues(t, scans-1, answered.Load())
+				} else {
+					assert.EqualValues(t, scans, reading.Load())
+				}
+				close(release)
+				synctest.Wait()
+				assert.EqualValues(t, scans, answered.Load())
+			})
+		})
+	}
 }
 
 func TestWarmingAgainLoadsOnlyThePointsThatMayBeMissing(t *testing.T) {

@@ -124,6 +124,7 @@ func (s *Server) scanPinned(ctx context.Context, req Request, r *replica, v *ver
 		Expired: v.cp.Stored.Add(-v.cp.Retention.Of(req.Tenant)).UnixMilli(),
 		Charge:  req.Sched.Charger(sched.TaskOf(ctx)),
 		Borrow:  sched.TaskOf(ctx).Borrow,
+		Warming: !isClosed(r.warmed) && r.hasRoom() && s.owns(r),
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {
 			for _, b := range v.blocks {
 				if b.MaxTime < minTime {

@@ -205,6 +205,8 @@ type View struct {
 	// Borrow is Charge for what one step of reading a block holds until that step ends. How much
 	// that is follows from caches, timing and other rows, so it does not count toward the query's limit.
 	Borrow func(bytes int64) error
+	// Warming means that Warmer.Warm is running, or is about to.
+	Warming bool
 }
 
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.

@@ -148,6 +148,7 @@ func (t *costlyTail) Scan(ctx context.Context, v signal.View, request []byte) ([
 	if err := t.signal.host.work(ctx, cost); err != nil {
 		return nil, err
 	}
+	v.Warming = false // the real warming begins only when the model's has ended
 	return t.Tail.Scan(ctx, v, request)
 }
 

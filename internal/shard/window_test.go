@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// load fetches commits through a window, over a link that carries one at a time. It returns how long
+// that took, and the longest time for which something new would have had to queue for the link.
+func load(t *testing.T, commits int, bytes, bytesPerSecond int64, roundTrip time.Duration) (took, queued time.Duration) {
+	var w window
+	w.init(512 << 20)
+	began := time.Now()
+	var mu sync.Mutex
+	free := began
+	var fetches sync.WaitGroup
+	for range commits {
+		fetches.Go(func() {
+			held, err := w.enter(t.Context(), false)
+			assert.NoError(t, err)
+			defer w.leave(held)
+			asked := time.Now()
+			mu.Lock()
+			wait := max(free.Sub(asked), 0)
+			queued = max(queued, wait)
+			free = asked.Add(wait + time.Duration(bytes)*time.Second/time.Duration(bytesPerSecond))
+			sent := free
+			mu.Unlock()
+			time.Sleep(time.Until(sent) + roundTrip)
+			w.arrived(bytes, time.Since(asked))
+		})
+	}
+	fetches.Wait()
+	return time.Since(began), queued
+}
+
+func TestLoadingFillsALinkButLeavesNoLongQueue(t *testing.T) {
+	for name, c := range map[string]struct {
+		commits      int
+		bytes, speed int64
+		roundTrip    time.Duration
+		within       time.Duration
+	}{
+		"a narrow link":            {1000, 200 << 10, 10 << 20, 60 * time.Millisecond, 22 * time.Second},
+		"a wide link":              {1000, 200 << 10, 1 << 30, 60 * time.Millisecond, 2 * time.Second},
+		"tiny commits, slow store": {20000, 1 << 10, 10 << 20, 400 * time.Millisecond, 75 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				took, queued := load(t, c.commits, c.bytes, c.speed, c.roundTrip)
+				assert.Less(t, took, c.within)
+				assert.Less(t, queued, 500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestAGapThatAReadWaitsForGoesBeforeThoseOfLoading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w window
+		w.init(512 << 20)
+		for range 400 {
+			go func() {
+				held, _ := w.enter(t.Context(), false)
+				time.Sleep(time.Second)
+				w.leave(held)
+			}()
+		}
+		synctest.Wait()
+		began := time.Now()
+		held, err := w.enter(t.Context(), true)
+		assert.NoError(t, err)
+		assert.LessOrEqual(t, time.Since(began), time.Second)
+		w.leave(held)
+		time.Sleep(time.Hour)
+	})
+}
