@@ -57,3 +57,7 @@ Nine real processes at scale 0.01, on a new store, had 301 ms when a zone was ki
 9094751 had a p99 of 12 s for acknowledgements in the first 10 s, and served about a quarter of the writes, in its one run. Of three later builds, one had 4.4 s and then 0.5 s, and two gave up nearly everything.
 In the two, the nodes reported for half a minute and more that the stand-in did not answer. Over half of a profile was the kernel and the runtime waking threads.
 Since then the detector ticks a third as often while all is well, which did not end it, and a sender goes by the detector and not the clock before it flushes alone, which we have not tried there.
+
+The test with 200 ingesters passes on eight cores, and collapsed in all three runs on four, before any write. A survey that hears from no writer within 150 ms reads every lane instead.
+Twelve nodes were doing that, at about 1,000 GETs a second, and they answered pings so late that the lead passed on every 8 to 20 s.
+We had lenders say that they were working, and asked no standby after the second suspect one. That did not end it, so we did not keep it.

@@ -15,8 +15,10 @@ import (
 	"pail/lab/launch/launchtest"
 )
 
-// The run of "Every ingester flushes alone" in docs/benchmark.md, at a scale that two cores can carry. With so few
+// The run of "Every ingester flushes alone" in docs/benchmark.md, at a small scale. With so few
 // writes, most of an ingester's turns are empty. The simulation has the same test with a commit in every turn.
+//
+// It needs the whole machine.
 func TestLargeCompactionHoldsWhile200IngestersFlushAlone(t *testing.T) {
 	const ingesters = 200
 	c := launchtest.Start(t, launch.Config{
