@@ -111,7 +111,9 @@ func (r *run) watchActivity(ctx context.Context) {
 			return
 		}
 		now := readNodes(ctx, urls)
-		r.activity = append(r.activity, activityBetween(last, now))
+		activity := activityBetween(last, now)
+		r.activity = append(r.activity, activity)
+		r.recorder.noteBacklog(elapsed, activity.Backlog)
 		r.nodeTotals.add(last, now)
 		r.nodeTotals.span = elapsed
 		for url, metrics := range now {

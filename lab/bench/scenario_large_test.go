@@ -54,7 +54,8 @@ func TestLargeOverloadFindsACapacityAndDoublesIt(t *testing.T) {
 	requireEventDone(t, report)
 	overload := report.Scenario.Overload
 	assert.GreaterOrEqual(t, overload.Capacity, 1.0)
-	assert.GreaterOrEqual(t, overload.Steps[len(overload.Steps)-1].P99, Millis(recoveredUnder))
+	_, passed := highestBorne(overload.Steps)
+	assert.True(t, passed, overload.Steps)
 	assert.Greater(t, report.Offered.Queries, 0.012*queriesPerSecond)
 }
 

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -17,6 +18,8 @@ const (
 	maxSteps   = 30
 	// failedSteps in a row end it. One alone may be a stall of the store.
 	failedSteps = 2
+	// maxBacklog is a minute of epochs. Shards flush every 30 s, so one that has more is a whole round behind.
+	maxBacklog = 30
 )
 
 // OverloadReport has the capacity, and how much of it was kept while twice as much was offered.
@@ -35,8 +38,43 @@ type OverloadReport struct {
 
 // Step is one load of the search.
 type Step struct {
-	Load float64 `json:"load"`
-	P99  Millis  `json:"p99_ms"`
+	Load    float64 `json:"load"`
+	P99     Millis  `json:"p99_ms"`
+	GivenUp int64   `json:"given_up"`
+	Backlog int     `json:"backlog_epochs"`
+}
+
+// borne reports whether the nodes could go on at this load. The p99 alone does not say, since
+// they can keep the main job quick for a while by starving other reads and putting off flushes.
+func (s Step) borne() bool {
+	return s.P99 < recoveredUnder && s.GivenUp == 0 && s.Backlog <= maxBacklog
+}
+
+func (s Step) String() string {
+	return fmt.Sprintf("at %.2f times the fleet's load, the p99 is %s ms, with %d given up and %d epochs unflushed", s.Load, s.P99, s.GivenUp, s.Backlog)
+}
+
+// steps returns the first n.
+func (rec *record) steps(n int) (steps []Step) {
+	width := rec.Scenario.step()
+	for i := range n {
+		sum := rec.sum(i*width, (i+1)*width)
+		steps = append(steps, Step{Load: stepLoad(i), P99: sum.p99(), GivenUp: sum.GivenUp, Backlog: sum.Backlog})
+	}
+	return steps
+}
+
+// highestBorne returns the last step that was borne before failedSteps in a row were not, or -1, and whether there were such.
+func highestBorne(steps []Step) (highest int, passed bool) {
+	highest = -1
+	for i, step := range steps {
+		if step.borne() {
+			highest = i
+		} else if i-highest == failedSteps {
+			return highest, true
+		}
+	}
+	return highest, false
 }
 
 // step is the number of seconds in each.
@@ -123,22 +161,19 @@ func (r *run) writeSurplus(ctx context.Context, f *fleet.Fleet, w fleet.Write, d
 	}
 }
 
-// haltPastCapacity judges each step once its last operation should have ended.
+// haltPastCapacity judges the steps so far as each one ends, since an operation is given up long after it was due.
 func (r *run) haltPastCapacity(ctx context.Context, halt func()) {
-	width := r.scenario.step()
-	failed := 0
-	for step := 0; step < maxSteps && failed < failedSteps; step++ {
-		if !sleepUntil(ctx, r.opens.Add(seconds((step+1)*width)+recoveredUnder*time.Millisecond)) {
+	for n := 1; n <= maxSteps; n++ {
+		if !sleepUntil(ctx, r.opens.Add(seconds(n*r.scenario.step())+recoveredUnder*time.Millisecond)) {
 			return
 		}
 		r.recorder.mu.Lock()
-		p99 := r.recorder.sum(step*width, (step+1)*width).p99()
+		steps := r.recorder.steps(n)
 		r.recorder.mu.Unlock()
-		r.say("at %.2f times the fleet's load, the p99 is %s ms", stepLoad(step), p99)
-		if p99 >= recoveredUnder {
-			failed++
-		} else {
-			failed = 0
+		r.say("%s", steps[n-1])
+		_, passed := highestBorne(steps)
+		if passed {
+			break
 		}
 	}
 	halt()
@@ -146,22 +181,15 @@ func (r *run) haltPastCapacity(ctx context.Context, halt func()) {
 
 func (rec *record) assessSearch(out *ScenarioReport) {
 	width := rec.Scenario.step()
-	out.Overload = new(OverloadReport)
-	highest := -1
-	for step := range min(maxSteps, rec.Ran/width) {
-		p99 := rec.sum(step*width, (step+1)*width).p99()
-		out.Overload.Steps = append(out.Overload.Steps, Step{Load: stepLoad(step), P99: p99})
-		if p99 < recoveredUnder {
-			highest = step
-		}
-	}
+	out.Overload = &OverloadReport{Steps: rec.steps(min(maxSteps, rec.Ran/width))}
+	highest, _ := highestBorne(out.Overload.Steps)
 	out.SteadyP99 = rec.sum(0, width).p99()
 	out.GivenUp = rec.sum(0, (highest+1)*width).GivenUp
 	switch {
 	case highest < 0:
-		out.fail("the p99 was not under 1 s even at the fleet's own load")
+		out.fail("not even the fleet's own load was borne")
 	case highest == len(out.Overload.Steps)-1:
-		out.fail("the search ended at %g times the fleet's load, with the p99 still under 1 s", stepLoad(highest))
+		out.fail("the search ended at %g times the fleet's load, which was still borne", stepLoad(highest))
 	default:
 		out.Overload.Capacity = stepLoad(highest)
 		out.require(rec.sum((highest+1)*width, (highest+2)*width).keptUp(), "the generator ran late in the search, so the capacity may be its own")

@@ -37,6 +37,8 @@ type second struct {
 	Started, Late   int64
 	// Writes and Reads count what succeeded in this second, whenever it was due.
 	Writes, Reads int64
+	// Backlog is the most unflushed epochs that a node reported in this second, if any was asked.
+	Backlog int
 }
 
 // recorder fills in a record while the load runs. A nil one records nothing.
@@ -69,6 +71,16 @@ func (rec *recorder) beginJob(due time.Time) {
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
 	rec.at(due).Jobs++
+}
+
+// noteBacklog takes what the nodes said at the end of some time.
+func (rec *recorder) noteBacklog(elapsed time.Duration, epochs *int) {
+	if rec == nil || epochs == nil {
+		return
+	}
+	rec.mu.Lock()
+	defer rec.mu.Unlock()
+	rec.at(rec.opens.Add(elapsed - 1)).Backlog = *epochs
 }
 
 func (rec *recorder) observe(c class, due, done time.Time, ok bool) {
@@ -150,6 +162,7 @@ func (s *second) add(o *second) {
 	s.Late += o.Late
 	s.Writes += o.Writes
 	s.Reads += o.Reads
+	s.Backlog = max(s.Backlog, o.Backlog)
 }
 
 // sum adds up the seconds from one up to another.

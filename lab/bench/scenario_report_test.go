@@ -229,6 +229,21 @@ func TestTheCapacityIsTheHighestStepUnderASecond(t *testing.T) {
 	}
 }
 
+func TestALoadThatStarvesReadsOrFlushesIsPastTheCapacity(t *testing.T) {
+	for name, strain := range map[string]func(*second){
+		"given up": func(s *second) { s.GivenUp = 1 },
+		"backlog":  func(s *second) { s.Backlog = maxBacklog + 1 },
+	} {
+		trial := flawless(Capacity)
+		trial.Ran = 20*6 + 1
+		strain(&trial.Seconds[20*3])
+		strain(&trial.Seconds[20*4]) // what was due in the last step got through once the load had stopped
+		got := trial.assess(&trial.run)
+		assert.True(t, got.Met, name, got.Failures)
+		assert.InDelta(t, math.Pow(stepGrowth, 2), got.Overload.Capacity, 0.001, name)
+	}
+}
+
 func TestAnOperationCountsWhereItWasDueAndItsSuccessWhereItEnded(t *testing.T) {
 	opens := time.Now()
 	parts := []*recorder{newRecorder(&Scenario{Event: Zone, Minute: 60}, opens), newRecorder(&Scenario{Event: Zone, Minute: 60}, opens)}

@@ -60,7 +60,7 @@ func (t *table) overload(o *OverloadReport) {
 		return
 	}
 	for _, step := range o.Steps {
-		t.line("at %.2f times the load, the p99 is %s ms", step.Load, step.P99)
+		t.line("%s", step)
 	}
 	t.line("the capacity is %g times the fleet's load", o.Capacity)
 	if o.Writes+o.Reads > 0 {
