@@ -88,10 +88,12 @@ func (w *Writer) resendIfLate(t *trip) {
 }
 
 // resend queues the writes of a late batch again, and reports whether that is done with. While its
-// flusher is alive and has it there is a budget, because when all are slow, resends would take what first attempts need.
-// So a resend costs as many attempts as there are batches under way.
+// flusher is alive there is a budget, because when all are slow, resends would take what first attempts need.
+// So a resend costs as many attempts as there are batches under way. One that the flusher has not
+// got yet is no exception, since on a full link it is still on its way.
 func (w *Writer) resend(t *trip) bool {
 	alone := len(w.Zone.Ranking()) == 1
+	cost := float64(w.trips.Load())
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	own := slices.DeleteFunc(slices.Clone(t.writes), func(wr *write) bool { return wr.handed || wr.finished() })
@@ -100,14 +102,14 @@ func (w *Writer) resend(t *trip) bool {
 		return true
 	case w.Health.State(t.flusher.Node) != health.Alive:
 		w.commits.Count(health.Suspected)
-	case !t.received.Load(): // it is probably in no upload, so it adds to none
-		w.commits.Count(health.Late)
-	case alone:
+	case alone && t.received.Load():
 		return false
-	case w.resends.Spend(float64(w.trips.Load())):
+	case w.resends.Spend(cost):
 		w.commits.Count(health.Late)
+		w.tasks.Go(func() { w.refundIfLost(t, own[0], cost) })
 	default:
 		w.commits.Count(health.Denied)
+		w.noteHandOver(t, false)
 		return false
 	}
 	w.noteHandOver(t, false)
@@ -116,6 +118,17 @@ func (w *Writer) resend(t *trip) bool {
 		w.meter.resentWrites.Inc()
 	}
 	return true
+}
+
+// refundIfLost gives back the cost of a resend if a write is committed and its first flusher has still not got it.
+func (w *Writer) refundIfLost(t *trip, wr *write, cost float64) {
+	select {
+	case <-t.ended:
+	case <-wr.done:
+		if wr.err == nil && !t.received.Load() {
+			w.resends.Add(cost)
+		}
+	}
 }
 
 // noteHandOver learns whether this node's rows reach the flushers, which cues and pings do not show. If they do

@@ -26,13 +26,21 @@ func (w *Writer) roomFor(tenant string, bytes int64) error {
 	return nil
 }
 
+// room returns the error for a node that should be given no new work.
 func (w *Writer) room() error {
+	if !w.draining && len(w.pending) > 0 && time.Since(w.pending[0].arrived) > refuseAfter {
+		return errFull
+	}
+	return w.space()
+}
+
+// space returns the error for a node that cannot even take another ingester's queue. Those writes
+// have been admitted and have crossed the network, and if they are refused they only cross it again.
+func (w *Writer) space() error {
 	switch {
 	case w.draining:
 		return errDraining
 	case w.used > w.BufferBytes:
-		return errFull
-	case len(w.pending) > 0 && time.Since(w.pending[0].arrived) > refuseAfter:
 		return errFull
 	}
 	return nil

@@ -126,6 +126,10 @@ type write struct {
 	err  error
 }
 
+func newWrite(rows segment.Slice) *write {
+	return &write{rows: rows, size: int64(rows.EncodedSize()), holders: 1, done: make(chan struct{})}
+}
+
 func (wr *write) finished() bool { return closed(wr.done) }
 
 // held is the memory of a write: once as chunks, and once as a segment or a message.
@@ -159,8 +163,10 @@ func (w *Writer) Run(ctx context.Context) {
 // Write returns the commit that holds the rows. After an error, they may or may not
 // be stored. If buffered, it returns at once and without a commit.
 func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (commit.ID, error) {
+	wr := newWrite(rows)
+	wr.tenant = tenantOf(rows)
 	w.mu.Lock()
-	wr, err := w.add(rows, tenantOf(rows))
+	err := w.add(wr)
 	w.mu.Unlock()
 	if err != nil || buffered {
 		return commit.ID{}, err
@@ -170,11 +176,10 @@ func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (
 
 // Take is Write for the queue of another ingester.
 func (w *Writer) Take(ctx context.Context, from commit.NodeID, rows segment.Slice) (commit.ID, error) {
+	wr := newWrite(rows)
+	wr.handed = true
 	w.mu.Lock()
-	wr, err := w.add(rows, "")
-	if err == nil {
-		wr.handed = true
-	}
+	err := w.add(wr)
 	w.collecting.heard(from)
 	w.mu.Unlock()
 	if err != nil {
@@ -184,16 +189,20 @@ func (w *Writer) Take(ctx context.Context, from commit.NodeID, rows segment.Slic
 }
 
 // add queues a new write, if there is room. w.mu must be held.
-func (w *Writer) add(rows segment.Slice, tenant string) (*write, error) {
-	wr := &write{rows: rows, tenant: tenant, size: int64(rows.EncodedSize()), arrived: time.Now(), holders: 1, done: make(chan struct{})}
-	if err := w.roomFor(tenant, wr.held()); err != nil {
-		sched.From(w.life).Refused("room")
-		return nil, err
+func (w *Writer) add(wr *write) error {
+	err := w.space()
+	if !wr.handed {
+		err = w.roomFor(wr.tenant, wr.held())
 	}
-	w.hold(tenant, wr.held())
+	if err != nil {
+		sched.From(w.life).Refused("room")
+		return err
+	}
+	wr.arrived = time.Now()
+	w.hold(wr.tenant, wr.held())
 	w.pending = append(w.pending, wr)
 	w.enqueue(wr)
-	return wr, nil
+	return nil
 }
 
 // await gives a write up when its caller does. It is then not sent again.

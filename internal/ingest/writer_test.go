@@ -206,6 +206,22 @@ func TestADownStoreRefusesWritesAndBoundsTheBuffer(t *testing.T) {
 	})
 }
 
+func TestASlowFlusherRefusesClientsButNotTheRowsThatItHasCued(t *testing.T) {
+	run(t, func(t *testing.T, r rig) {
+		release := r.store.hold("")
+		_, err := r.Write(t.Context(), sliceOf("old"), true)
+		require.NoError(t, err)
+		time.Sleep(refuseAfter + time.Second)
+		_, err = r.Write(t.Context(), sliceOf("new"), true)
+		require.ErrorIs(t, err, errFull)
+
+		time.AfterFunc(time.Second, release)
+		id, err := r.Take(t.Context(), 2, sliceOf("handed"))
+		require.NoError(t, err)
+		require.Contains(t, r.holds(id), "handed")
+	})
+}
+
 func TestWritesThatComeAfterTheirTurnShareAFlush(t *testing.T) {
 	runAt(t, threeCopies, func(t *testing.T, r rig) {
 		before := r.Client.Requests().Put

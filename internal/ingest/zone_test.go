@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
@@ -29,6 +30,8 @@ import (
 type testZone struct {
 	members []*member
 	cues    atomic.Int64
+	// A hand-over's rows take transit to arrive.
+	transit atomic.Int64
 }
 
 // member is one of them. It is the Zone of its Writer.
@@ -119,6 +122,7 @@ func (l link) Cue(ctx context.Context, to commit.Writer, cue Cue) (cued Cued, er
 
 func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (id commit.ID, err error) {
 	err = l.call(ctx, to, func(w *Writer) error {
+		time.Sleep(time.Duration(l.from.zone.transit.Load()))
 		defer time.AfterFunc(ReceiptAfter, received).Stop()
 		id, err = w.Take(ctx, l.from.Self, rows)
 		return err
@@ -316,6 +320,19 @@ func TestLinksThatAreTooNarrowStillCarryWhatTheyCan(t *testing.T) {
 	o := offer(t, ingesters, bytes, network{speed: bytes / ingesters / 2}, calm)
 	require.Error(t, o.failure)
 	require.Greater(t, float64(o.acknowledged), 0.6*loadSeconds*loadWrites/2)
+}
+
+func TestRowsThatAreSlowToCrossAreSentAgainOnlyWithinTheBudget(t *testing.T) {
+	var zone *testZone
+	load(t, 4, 10e6, wideAndEven, func(z *testZone) {
+		zone = z
+		z.transit.Store(int64(2 * time.Second))
+	})
+	var resent float64
+	for _, m := range zone.members {
+		resent += testutil.ToFloat64(m.meter.resentWrites)
+	}
+	require.Less(t, resent, 300.0, "of 500 writes, and 346 without the budget")
 }
 
 func TestAPausedFlusherOrSchedulerDelaysFewWrites(t *testing.T) {
