@@ -123,11 +123,16 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 	if r.hasLoaded() { // what loading costs says nothing of the shard
 		task.Meter(&r.cpu)
 	}
-	if sched.Yield(ctx) != nil {
+	// Fresh rows wait for the lock first, or they would keep idle a core that a read could have.
+	// Others wait for their core first, or fresh rows would wait for it too.
+	if p != sched.Fresh && sched.Yield(ctx) != nil {
 		return nil // it is dropped, and needs nothing more
 	}
 	r.adding.take()
 	defer r.adding.release()
+	if p == sched.Fresh && sched.Yield(ctx) != nil {
+		return nil
+	}
 
 	r.mu.Lock()
 	l := r.commits.lane(id.Lane)
