@@ -16,6 +16,9 @@ const (
 	// AdmitTimeout is how long a request waits to be admitted. A client that is still waiting for
 	// its refusal sends nothing, so this also bounds how fast it can try again.
 	AdmitTimeout = time.Second
+	// A refusal costs about a tenth of what a small write does, and its client comes back. So while
+	// many wait, each waits up to maxTimeouts times as long. Collectors give up after 5 s or more.
+	maxTimeouts = 4
 	// A long read may wait longSlack times as long.
 	longSlack = AdmitTimeout / targetDelay
 	// gain is the part of the way by which one request moves its tenant's limit and mean delay.
@@ -109,10 +112,11 @@ func (s *Scheduler) enter(ctx context.Context, l *limiter) bool {
 		l.underWay++
 		return true
 	}
+	timeout := AdmitTimeout * time.Duration(min(1+len(l.waiting)/int(l.limit), maxTimeouts))
 	admitted := make(chan struct{})
 	l.waiting = append(l.waiting, admitted)
 	s.mu.Unlock()
-	round.Wait(ctx, admitted, AdmitTimeout)
+	round.Wait(ctx, admitted, timeout)
 	s.Waited("admission", s.now()-began)
 	s.mu.Lock()
 	if !slices.Contains(l.waiting, admitted) {

@@ -75,6 +75,15 @@ func TestAnOverloadIsServedAtCapacityAndOnlyItsTenantIsRefused(t *testing.T) {
 	})
 }
 
+func TestClientsThatComeBackAreRefusedLessOftenAsTheyPileUp(t *testing.T) {
+	const capacity, seconds = 400, 20
+	withBench(t, 2, func(b *bench) {
+		o := b.offer("a", 2*capacity, seconds*time.Second, 200*time.Millisecond)
+		const meanSurplus = capacity * seconds / 2
+		assert.Less(t, o.refused, meanSurplus*seconds/2, "each was refused about once a second")
+	})
+}
+
 func TestASlowBucketIsNoOverload(t *testing.T) {
 	withBench(t, 2, func(b *bench) {
 		o := b.offer("a", 300, 20*time.Second, 5*time.Second)
