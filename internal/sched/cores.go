@@ -100,7 +100,8 @@ func (s *Scheduler) SetMergeBacklog(backlog float64) {
 	s.classes[Merge].share = leastShares[Merge] + min(max(backlog, 0), 1)*(leastShares[KeepUp]-leastShares[Merge])
 }
 
-// CrowdedOut returns the tenants whose short reads have long to wait for a core while fresh rows have more than their least share.
+// CrowdedOut returns the tenants whose short reads have long to wait for a core while fresh rows have more than
+// their least share. Only a standing queue counts: one that a burst leaves is gone before fewer writes could help.
 func (s *Scheduler) CrowdedOut() (tenants []string) {
 	if s == nil {
 		return nil
@@ -114,7 +115,7 @@ func (s *Scheduler) CrowdedOut() (tenants []string) {
 		return nil
 	}
 	for _, g := range s.classes[ShortRead].waiting {
-		if now-g.waiting[0].queued > targetDelay {
+		if now-g.waiting[0].queued > targetDelay && now-g.queued > AdmitTimeout {
 			tenants = append(tenants, g.tenant)
 		}
 	}
@@ -169,6 +170,7 @@ func (s *Scheduler) enqueue(w *worker) {
 	if len(g.waiting) == 0 {
 		c := &s.classes[g.priority]
 		c.waiting = append(c.waiting, g)
+		g.queued = s.now()
 	}
 	g.waiting = append(g.waiting, w)
 }

@@ -203,7 +203,9 @@ func TestANodeIsCrowdedOnlyWhileReadsQueueBehindFreshRows(t *testing.T) {
 			for _, p := range loads {
 				b.stream(p, "", 100)
 			}
-			time.Sleep(time.Second)
+			time.Sleep(AdmitTimeout / 2)
+			assert.Empty(t, b.CrowdedOut(), "so far it is only a burst")
+			time.Sleep(AdmitTimeout)
 			assert.Equal(t, len(loads) == 2, len(b.CrowdedOut()) > 0, loads)
 		})
 	}
@@ -214,6 +216,7 @@ func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
 		b.stream(Fresh, "", 1)
 		b.stream(ShortRead, "writer", 1)
 		b.stream(ShortRead, "reader", 100)
+		time.Sleep(AdmitTimeout)
 		for range 100 {
 			time.Sleep(time.Second / 7)
 			assert.Equal(t, []string{"reader"}, b.CrowdedOut())

@@ -53,6 +53,7 @@ type group struct {
 	tasks   int
 	recent  recentUse
 	waiting []*worker
+	queued  time.Duration // since when some have always been waiting
 	account Account
 }
 
