@@ -9,6 +9,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -99,6 +100,9 @@ func (f *Flusher) tend(ctx context.Context, id shardID) {
 			round.Wait(ctx, changed, CheckpointInterval)
 		case wait > 0:
 			round.Wait(ctx, changed, min(wait, CheckpointInterval))
+		case rank > 0 && sched.From(ctx).Queued(sched.KeepUp):
+			// The first replica is probably late for the same reason, and two flushes of one shard would double the work.
+			round.Sleep(ctx, CheckpointInterval)
 		default:
 			f.flush(ctx, id, from)
 		}
