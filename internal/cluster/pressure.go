@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/sched"
+	"pail/internal/signal"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -20,8 +21,8 @@ import (
 // names the tenants that cause its trouble in its replies to announcements, and the flusher passes
 // that on in its cues. There are two kinds of trouble:
 //
-//   - Most query nodes are behind with a commit, or keep up only by making the writers' own reads wait. Those
-//     tenants' writes are slowed, for as long as the news keeps coming.
+//   - Most query nodes are behind with a commit, or keep up only by making the writers' own reads wait, or flushes
+//     that should not wait. Those tenants' writes are slowed, for as long as the news keeps coming.
 //   - One is short of room for rows that wait to be flushed. Those tenants' writes are refused. That
 //     may stop the news, so each ingester asks the query node itself, until it names them no more.
 type pressure struct {
@@ -52,6 +53,7 @@ func (p *pressure) received(rows segment.Slice) {
 // lagging returns the tenants whose writes this query node would have slowed. While it is not behind, that is only
 // for the sake of their own reads: otherwise one tenant's flood of reads would get another's writes refused.
 func (c *Cluster) lagging(behind bool) []string {
+	behind = behind || c.flushesStarve()
 	crowdedOut := sched.From(c.life).CrowdedOut()
 	if !behind && len(crowdedOut) == 0 {
 		return nil
@@ -64,6 +66,17 @@ func (c *Cluster) lagging(behind bool) []string {
 		return blamed
 	}
 	return slices.DeleteFunc(blamed, func(tenant string) bool { return !slices.Contains(crowdedOut, tenant) })
+}
+
+// flushesStarve reports whether new rows take the cores from flushes that are needed to make room. Left alone,
+// that ends in a backlog for which writes are refused outright, perhaps long after the load has fallen again.
+func (c *Cluster) flushesStarve() bool {
+	for kind := range signal.Kinds {
+		if c.Shards.Short(kind) {
+			return sched.From(c.life).FlushesCrowdedOut()
+		}
+	}
+	return false
 }
 
 // outrunning returns the tenants whose writes this query node has no room for.

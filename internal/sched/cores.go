@@ -28,6 +28,7 @@ type class struct {
 	share    float64
 	credit   time.Duration // what its least share entitles it to, less what it has had
 	credited time.Duration // when
+	recent   recentUse
 	running  int
 	waiting  []*group // that have goroutines waiting
 }
@@ -101,7 +102,7 @@ func (s *Scheduler) SetMergeBacklog(backlog float64) {
 }
 
 // CrowdedOut returns the tenants whose short reads have long to wait for a core while fresh rows have more than
-// their least share. Only a standing queue counts: one that a burst leaves is gone before fewer writes could help.
+// their least share. Both must have lasted: what a burst leaves is gone before fewer writes could help.
 func (s *Scheduler) CrowdedOut() (tenants []string) {
 	if s == nil {
 		return nil
@@ -109,17 +110,40 @@ func (s *Scheduler) CrowdedOut() (tenants []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := s.now()
-	fresh := &s.classes[Fresh]
-	fresh.accrue(now, s.cores)
-	if fresh.credit >= -longAfter {
+	if !s.exceedsShare(Fresh) {
 		return nil
 	}
 	for _, g := range s.classes[ShortRead].waiting {
-		if now-g.waiting[0].queued > targetDelay && now-g.queued > AdmitTimeout {
+		if now-g.waiting[0].queued > targetDelay && now-g.queued > gain/2*targetDelay {
 			tenants = append(tenants, g.tenant)
 		}
 	}
 	return tenants
+}
+
+// FlushesCrowdedOut reports whether work that keeps up is waiting for a core while fresh rows have more than their least share.
+func (s *Scheduler) FlushesCrowdedOut() bool {
+	if !s.Queued(KeepUp) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.exceedsShare(Fresh)
+}
+
+// Queued reports whether any work of a class is waiting for a core.
+func (s *Scheduler) Queued(p Priority) bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.classes[p].waiting) > 0
+}
+
+// exceedsShare reports whether a class has had more than its least share over the last few seconds.
+func (s *Scheduler) exceedsShare(p Priority) bool {
+	return s.classes[p].recent.cores(s.now()) > s.classes[p].share*float64(s.cores)
 }
 
 // Fork implements round.Worker.
@@ -230,6 +254,7 @@ func (s *Scheduler) stop(w *worker) {
 	s.running = remove(s.running, w)
 	c := &s.classes[w.priority]
 	c.running--
+	c.recent = c.recent.plus(cpu, now)
 	c.accrue(now, s.cores)
 	c.credit = max(c.credit-cpu, -lease)
 	s.metrics.cpu[w.priority].Add(cpu.Seconds())

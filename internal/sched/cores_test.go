@@ -203,9 +203,9 @@ func TestANodeIsCrowdedOnlyWhileReadsQueueBehindFreshRows(t *testing.T) {
 			for _, p := range loads {
 				b.stream(p, "", 100)
 			}
-			time.Sleep(AdmitTimeout / 2)
+			time.Sleep(3 * targetDelay)
 			assert.Empty(t, b.CrowdedOut(), "so far it is only a burst")
-			time.Sleep(AdmitTimeout)
+			time.Sleep(time.Second)
 			assert.Equal(t, len(loads) == 2, len(b.CrowdedOut()) > 0, loads)
 		})
 	}
@@ -216,7 +216,7 @@ func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
 		b.stream(Fresh, "", 1)
 		b.stream(ShortRead, "writer", 1)
 		b.stream(ShortRead, "reader", 100)
-		time.Sleep(AdmitTimeout)
+		time.Sleep(time.Second)
 		for range 100 {
 			time.Sleep(time.Second / 7)
 			assert.Equal(t, []string{"reader"}, b.CrowdedOut())

@@ -81,6 +81,7 @@ func New(cfg Config) *Scheduler {
 	s.memory = newBudget(cfg.Memory)
 	for p := range priorities {
 		s.classes[p].share = leastShares[p]
+		s.classes[p].recent = noUse
 	}
 	s.metrics = newMetrics(s, cfg.Registerer)
 	return s

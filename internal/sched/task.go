@@ -76,6 +76,11 @@ func (r recentUse) plus(cpu, now time.Duration) recentUse {
 	return recentUse(math.Log2(math.Exp2(float64(r)-age)+float64(cpu)) + age)
 }
 
+// cores returns how many have lately been kept busy.
+func (r recentUse) cores(now time.Duration) float64 {
+	return math.Exp2(float64(r)-float64(now)/float64(halfLife)) * math.Ln2 / float64(halfLife)
+}
+
 // Start begins a task, which must End. Work that is no tenant's has the tenant "".
 func (s *Scheduler) Start(ctx context.Context, p Priority, tenant string) (context.Context, *Task) {
 	if s == nil {
