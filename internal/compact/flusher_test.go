@@ -9,12 +9,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -27,8 +29,9 @@ const flushInterval = 30 * time.Second
 type emptyTails struct {
 	rank           atomic.Int64
 	short, failing atomic.Bool
-	fenced         atomic.Bool  // for one call
-	calls          atomic.Int64 // for compacttest.Kind
+	fenced         atomic.Bool      // for one call
+	calls          atomic.Int64     // for compacttest.Kind
+	sched          *sched.Scheduler // may be nil
 }
 
 func (e *emptyTails) Short(signal.Kind) bool { return e.short.Load() }
@@ -52,7 +55,7 @@ func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Rang
 
 // flushing runs a Flusher on a node, beside which the flushes of all other signals hang.
 func flushing(t *testing.T, n *node, tails *emptyTails) {
-	ctx, stop := context.WithCancel(t.Context())
+	ctx, stop := context.WithCancel(tails.sched.Context(t.Context()))
 	f := &compact.Flusher{
 		Catalog: n.Catalog, Proposer: n.Proposer, Tails: tails, Interval: flushInterval, Random: n.Random, Log: slog.New(slog.DiscardHandler),
 		Rank: func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
@@ -121,6 +124,29 @@ func TestAStandbyFlushesAsSoonAsItIsFirst(t *testing.T) {
 		require.Zero(t, tails.calls.Load())
 		tails.rank.Store(0)
 		require.LessOrEqual(t, untilFlushed(t, a), 2*compact.CheckpointInterval)
+	})
+}
+
+func TestAStandbyWhoseOwnWorkIsQueuedDoesNotRepeatALateFlush(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		writeEpochs(a, 20)
+		tails := &emptyTails{sched: sched.New(sched.Config{Cores: 1, Memory: 1 << 30})}
+		tails.rank.Store(1)
+		busy, idle := context.WithCancel(t.Context())
+		for range 3 {
+			go func() {
+				ctx, task := tails.sched.Start(busy, sched.KeepUp, "")
+				defer task.End()
+				for sched.Yield(ctx) == nil {
+					time.Sleep(10 * time.Millisecond)
+				}
+			}()
+		}
+		flushing(t, a, tails)
+		time.Sleep(2 * flushInterval)
+		assert.Zero(t, tails.calls.Load())
+		idle()
+		require.LessOrEqual(t, untilFlushed(t, a), 3*compact.CheckpointInterval)
 	})
 }
 

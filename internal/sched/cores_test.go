@@ -211,6 +211,25 @@ func TestANodeIsCrowdedOnlyWhileReadsQueueBehindFreshRows(t *testing.T) {
 	}
 }
 
+func TestFlushesAreCrowdedOutOnlyWhileFreshRowsTakeMoreThanTheirShare(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.hog(KeepUp, "", 4)
+		b.stream(ShortRead, "a", 4)
+		time.Sleep(time.Second)
+		assert.False(t, b.FlushesCrowdedOut(), "fewer writes would not help")
+
+		fresh := b.hog(Fresh, "", 1)
+		time.Sleep(4 * targetDelay)
+		assert.False(t, b.FlushesCrowdedOut(), "so far it is only a burst")
+		time.Sleep(2 * time.Second)
+		assert.True(t, b.FlushesCrowdedOut())
+
+		fresh.End()
+		time.Sleep(4 * time.Second)
+		assert.False(t, b.FlushesCrowdedOut(), "the backlog alone slows nobody")
+	})
+}
+
 func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
 	withBench(t, 2, func(b *bench) {
 		b.stream(Fresh, "", 1)
