@@ -102,6 +102,8 @@ func (w *Writer) resend(t *trip) bool {
 		return true
 	case w.Health.State(t.flusher.Node) != health.Alive:
 		w.commits.Count(health.Suspected)
+	case w.sender.lost >= maxLost && !t.received.Load(): // none arrives, so this node flushes it by itself
+		w.commits.Count(health.Late)
 	case alone && t.received.Load():
 		return false
 	case w.resends.Spend(cost):
