@@ -30,8 +30,7 @@ import (
 type testZone struct {
 	members []*member
 	cues    atomic.Int64
-	// A hand-over's rows take transit to arrive.
-	transit atomic.Int64
+	transit time.Duration // how long every third hand-over takes to arrive
 }
 
 // member is one of them. It is the Zone of its Writer.
@@ -39,6 +38,7 @@ type member struct {
 	*Writer
 	zone   *testZone
 	paused atomic.Bool
+	handed atomic.Int64
 }
 
 func (z *testZone) add(life context.Context, client *bucket.Client, interval time.Duration, buffer int64) *member {
@@ -122,7 +122,9 @@ func (l link) Cue(ctx context.Context, to commit.Writer, cue Cue) (cued Cued, er
 
 func (l link) Hand(ctx context.Context, to commit.Writer, rows segment.Slice, received func()) (id commit.ID, err error) {
 	err = l.call(ctx, to, func(w *Writer) error {
-		time.Sleep(time.Duration(l.from.zone.transit.Load()))
+		if l.from.handed.Add(1)%3 == 0 {
+			time.Sleep(l.from.zone.transit)
+		}
 		defer time.AfterFunc(ReceiptAfter, received).Stop()
 		id, err = w.Take(ctx, l.from.Self, rows)
 		return err
@@ -136,6 +138,8 @@ type network struct {
 	// On an even network uploads queue for the link instead of sharing it, and no put's delay
 	// is left to chance. Waits then vary little, so their bounds can be tight.
 	even bool
+	// transit is the testZone's.
+	transit time.Duration
 }
 
 // uplink is a store in which a put takes about 50 ms, and waits for its bytes to pass one node's link.
@@ -203,7 +207,7 @@ func offer(t *testing.T, ingesters int, bytes int, net network, meanwhile func(*
 	synctest.Test(t, func(t *testing.T) {
 		life, stop := context.WithCancel(t.Context())
 		store := bucket.NewMemory()
-		zone := new(testZone)
+		zone := &testZone{transit: net.transit}
 		var uploaded atomic.Int64
 		for range ingesters {
 			client := bucket.NewClient(uplink{store, net, new(faults.Uplinks), make(chan struct{}, 1), &uploaded}, bucket.ClientOptions{})
@@ -324,15 +328,12 @@ func TestLinksThatAreTooNarrowStillCarryWhatTheyCan(t *testing.T) {
 
 func TestRowsThatAreSlowToCrossAreSentAgainOnlyWithinTheBudget(t *testing.T) {
 	var zone *testZone
-	load(t, 4, 10e6, wideAndEven, func(z *testZone) {
-		zone = z
-		z.transit.Store(int64(2 * time.Second))
-	})
+	load(t, 4, 10e6, network{speed: 1e9, even: true, transit: 250 * time.Millisecond}, func(z *testZone) { zone = z })
 	var resent float64
 	for _, m := range zone.members {
 		resent += testutil.ToFloat64(m.meter.resentWrites)
 	}
-	require.Less(t, resent, 300.0, "of 500 writes, and 346 without the budget")
+	require.Less(t, resent, 0.1*(warmSeconds+loadSeconds)*loadWrites)
 }
 
 func TestAPausedFlusherOrSchedulerDelaysFewWrites(t *testing.T) {
