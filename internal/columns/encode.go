@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/parquet-go/parquet-go/encoding/delta"
 	"github.com/parquet-go/parquet-go/encoding/rle"
@@ -31,8 +30,15 @@ var (
 	deltaLengths = new(delta.LengthByteArrayEncoding)
 	deltaStrings = new(delta.ByteArrayEncoding)
 
-	encoders = sync.Pool{New: func() any { return new(encoder) }}
+	encoders pack.Pool[encoder]
 )
+
+func takeEncoder() *encoder {
+	if e := encoders.Get(); e != nil {
+		return e
+	}
+	return new(encoder)
+}
 
 // encoder turns a vector into a column chunk.
 type encoder struct {

@@ -45,7 +45,7 @@ func (e *encoder) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-var encoders [levels]sync.Pool
+var encoders [levels]Pool[encoder]
 
 // Compress appends src to dst as one zstd frame, at level Fast.
 func Compress(dst, src []byte) []byte { return Fast.Compress(dst, src) }
@@ -59,8 +59,8 @@ func (l Level) Compress(dst, src []byte, breaks ...int) []byte {
 	if len(src) == 0 {
 		return append(dst, emptyFrame...)
 	}
-	e, ok := encoders[l].Get().(*encoder)
-	if !ok {
+	e := encoders[l].Get()
+	if e == nil {
 		e = l.newEncoder()
 	}
 	e.out = dst
