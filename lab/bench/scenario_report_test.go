@@ -240,7 +240,7 @@ func TestALoadThatStarvesReadsOrFlushesIsPastTheCapacity(t *testing.T) {
 		strain(&trial.Seconds[20*4]) // what was due in the last step got through once the load had stopped
 		got := trial.assess(&trial.run)
 		assert.True(t, got.Met, name, got.Failures)
-		assert.InDelta(t, math.Pow(stepGrowth, 2), got.Overload.Capacity, 0.001, name)
+		assert.InDelta(t, stepGrowth*stepGrowth, got.Overload.Capacity, 0.001, name)
 	}
 }
 
