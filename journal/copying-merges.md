@@ -72,3 +72,8 @@ Merges themselves run one for each core, as memory allows. Their least share of 
 
 - Merging less often. Each block costs a search a request or two, which is what [had to fall](aged-store-costs.md#searches-of-logs).
 - Merging column by column, without making rows. It would keep order and drop every repeat, but compression is a third of the old cost and would stay.
+
+## Merges of huge spans on a small node
+
+With spans of 4 MB, a node of 512 MiB peaked at 505 to 541 MiB. Three merges ran at once. Each had reserved 64 MiB, the most that a task can, and held about 110 MB with its encoder.
+Allowing two gave 438, 439 and 531 MiB. All merges together now hold what one task may, and four runs peaked at 423 to 431 MiB.

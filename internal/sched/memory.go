@@ -139,6 +139,8 @@ func (a *Account) room() int64 {
 		room = (free - a.held) / 2
 	}
 	switch {
+	case a.tasks != nil && a.tasks.priority == Merge: // one of huge rows needs more than it can reserve, so it runs alone
+		return min(room, a.s.TaskBytes()-a.held)
 	case !a.keepsUp():
 		return room
 	case m.keepingUp == 0: // nothing else frees the tails, so one job always runs
