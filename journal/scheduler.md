@@ -121,6 +121,49 @@ The worst p99s are of windows of 5 s, which hold so few timed reads that a p99 i
 So `backfill` missed its target of 1.25 times steady, in two windows of thirteen. The ingesters' cores bounded it, so it never tried the query node's limits.
 On a node of 1 GiB, ten tenants with 2,000 groups due every second left another tenant's rule of 1 s under 1.3 s late. A flood of 30 MB pushes got 48 refusals, and the tenant beside it none in 275 requests.
 
+## Overload and backfill at scale 0.05
+
+Three query nodes had two cores and 8 GiB each. In `overload` ten ingesters shared three cores, and those were the limit. The stores were at most 200 s old, and each line is one run.
+
+| `overload` | Its minute | Capacity | Writes | Reads | Recovered after |
+|---|---|---|---|---|---|
+| The scheduler as first built | 24 s | 2.0 | 68% | 179% | 1 s |
+| Longer waits before a refusal, and a budget for all resends | 20 s | 2.0, given | 82% | 174% | 1 s |
+| **With all that is described below** | 60 s | 2.0 | 101% | 177% | 0 s |
+| 9094751, before the scheduler | 60 s | 2.0 | 122% | 189% | 1 s |
+
+So here the scheduler meets the target, and takes fewer writes than the version before it. Its first 10 s are also worse: the rules' p99 was 2.6 s against 0.2. A limit starts from the number
+under way when the first late requests end, which by then is hundreds. The shorter runs have more of that onset in them, so the first three lines overstate the gain.
+
+**Refusing is not free.** I was wrong that a second's wait paces the retries. 12,000 clients came back to be refused 8,000 times a second, and about 30% of the ingesters' profile was HTTP and refusing. A request
+now waits up to 4 s while many wait. Also, nearly a third of the writes were handed over twice, because a batch that its flusher had not yet got was sent again outside the budget. Putting all of those under the budget broke
+the test of an ingester whose hand-overs are all lost, so they are free again once three in a row have not arrived. I made both changes at once, and do not know what each gave.
+
+**When the query nodes are the limit.** To see that, I gave three of them four cores in all and the ingesters five, at scale 0.033, with minutes of 30 or 40 s.
+
+| Writes are slowed | Capacity | Writes | Recovered after | |
+|---|---|---|---|---|
+| whenever a read has waited 50 ms behind fresh rows | 2.0 | 106% | 21 s | One burst at the ordinary load made writes wait 3 s |
+| only once reads have queued for 1 s | 2.3 | 191% | 0 s | The backlog was still growing at the end |
+| after 200 ms, if indexing has long had over its share | 2.3, given | 190% | never | The tails filled, and the ordinary load got 429 half a minute later |
+| **and when it starves flushes that must make room** | 2.3, given | 153% | 3 s | |
+
+In the last run a second replica also no longer repeated a late flush while its own were queued. I inferred those repeats from the flushes' length, and did not count them. Even then writes were refused outright for a
+part of the overload, so the slowing comes late. Reads went on at about 190% in all four.
+
+A step of the search now counts only if nothing is given up and no shard is a minute behind with its flushes. In these runs the p99 always failed first.
+
+| `backfill`, full length | Main job: steady, worst, ms | Rules' worst | The other tenant |
+|---|---|---|---|
+| Before the changes to the slowing of writes | 278, 330 | 56 | 845,000 rows a second, and no 429 |
+| **After them** | 283, 337 | **139** | 724,000, and 260 refusals |
+| 9094751 | 271, 313 | 35 | 858,000, and no 429 |
+
+The fleet never got 429. The last build missed the rules' 100 ms in one window of thirteen, 80 s into the backfill, when flushes were a minute behind and the nodes had nearly twice their earlier memory. I do not know whether the changes
+caused that, or where the other tenant's few services fell. A backfill is not slowed for the sake of another tenant's reads until memory is short. Neither scenario has been run on an aged store, where the query nodes have less to spare.
+
+The ageing rush was no slower than at 9094751: 285 s of the fleet in 38 s against 240 in 35, at scale 0.025 on eight cores.
+
 ## What is left
 
 - Calls between nodes, TLS, HTTP and the garbage collector are not scheduled. They get what the kernel gives a waking thread.
