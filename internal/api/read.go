@@ -17,7 +17,7 @@ const maxQueryBytes = 4 << 20
 // Query returns what the request's headers and parameters ask of its snapshot.
 // A caller that knows which keys it will scan should narrow Keys.
 func (s *Server) Query(r *http.Request, kind signal.Kind) (q signal.Query, err error) {
-	q = signal.Query{Kind: kind, Keys: keys.All}
+	q = signal.Query{Kind: kind, Keys: keys.All, OverRange: strings.HasSuffix(r.URL.Path, "/query_range")}
 	if q.Tenant, err = s.Tenant(r.Header); err != nil {
 		return q, err
 	}

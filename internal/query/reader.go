@@ -138,7 +138,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 
 func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *sched.Task, error) {
 	if q.RulesOf == "" {
-		route := sched.Route{Signal: uint8(q.Kind), Keys: keys.All}
+		route := sched.Route{Signal: uint8(q.Kind), Keys: keys.All, OverRange: q.OverRange}
 		if shards := r.Catalog.Current().ShardsIn(q.Kind, q.Keys); len(shards) == 1 {
 			route.Keys = shards[0].Keys
 		}

@@ -53,6 +53,8 @@ type limiterKey struct {
 type Route struct {
 	Signal uint8
 	Keys   keys.Range
+	// OverRange keeps graphs apart too. They may be slow for long, and would take every place from the alerts.
+	OverRange bool
 }
 
 func (l *limiter) full(now time.Duration) bool {

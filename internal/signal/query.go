@@ -25,6 +25,8 @@ type Query struct {
 	Keys        keys.Range
 	Tokens      []string
 	Consistency Consistency
+	// OverRange tells a graph or a search from a query of one instant.
+	OverRange bool
 	// RulesOf is the tenant whose rules make the read, if any do. Such a read is never refused for overload.
 	RulesOf string
 }
