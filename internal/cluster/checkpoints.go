@@ -128,28 +128,37 @@ func hasMoreShards(roster *catalog.Roster, cp *catalog.Checkpoint) bool {
 // Reported returns the open lanes of the nodes whose heartbeats come to this one, as they were a moment ago.
 func (c *Cluster) Reported() commit.Frontier { return c.followers.lanes() }
 
-// Ask implements catalog.Writers. It does not wait for a writer that is slow, since the bucket can answer for it.
+// Ask implements catalog.Writers. It does not wait for a writer that is suspect, since the bucket can answer for it.
+// A short timeout would not do: a node that is short of CPU would hear from nobody in time, and read every lane on top.
 func (c *Cluster) Ask(ctx context.Context, writers []commit.Writer) commit.Frontier {
-	ctx, cancel := context.WithTimeout(ctx, health.SuspectAfter)
+	ctx, cancel := context.WithTimeout(ctx, health.DeadAfter)
 	defer cancel()
 	roster := c.Catalog.Roster()
+	writers = slices.DeleteFunc(slices.Clone(writers), func(to commit.Writer) bool {
+		return to.Addr == "" && to.Node != c.Self.Node || roster.IsAbsent(to.Node) || c.Health.State(to.Node) != health.Alive
+	})
 	answers := make([]commit.Frontier, len(writers))
+	ended := make([]chan struct{}, len(writers))
 	var asking sync.WaitGroup
 	for i, to := range writers {
-		if to.Addr == "" && to.Node != c.Self.Node || roster.IsAbsent(to.Node) || c.Health.State(to.Node) != health.Alive {
-			continue
-		}
+		ended[i] = make(chan struct{})
 		asking.Go(func() {
+			defer close(ended[i])
 			var out calls.Positions
 			if _, err := c.invoke(ctx, to, methodPositions, new(calls.Empty), nil, &out); err != nil {
 				return
 			}
 			r := wire.NewReader(out.Lanes)
-			if lanes := commit.DecodeFrontier(r); r.Done() == nil {
+			lanes := commit.DecodeFrontier(r)
+			if r.Done() == nil {
 				answers[i] = lanes
 			}
 		})
 	}
+	for i, to := range writers {
+		c.Health.Wait(to, ended[i])
+	}
+	cancel()
 	asking.Wait()
 	return commit.NewFrontier(slices.Concat(answers...)...)
 }

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -65,6 +66,48 @@ func TestReadsThatTheShardsHaveNoCPUForAreRefusedAtTheDoor(t *testing.T) {
 
 func TestRulesAreNotShed(t *testing.T) {
 	require.Zero(t, flood(t, "default"))
+}
+
+func TestAFloodOfGraphsTakesNoPlacesFromQueriesOfAnInstant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t, catalog.Snapshot{}, slowGraphs{})
+		read := func(overRange bool) error {
+			q := signal.Query{Keys: keys.All, Consistency: signal.Any, OverRange: overRange}
+			_, err := r.Read(t.Context(), q, func(ctx context.Context, s signal.Scanner) error {
+				_, err := s.Scan(ctx, keys.All, []byte(strconv.FormatBool(overRange)))
+				return err
+			})
+			return err
+		}
+		var refusedGraphs atomic.Int64
+		var reads sync.WaitGroup
+		for range 2000 {
+			reads.Go(func() {
+				if read(true) != nil {
+					refusedGraphs.Add(1)
+				}
+			})
+			reads.Go(func() {
+				began := time.Now()
+				assert.NoError(t, read(false))
+				assert.Zero(t, time.Since(began))
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		reads.Wait()
+		assert.Positive(t, refusedGraphs.Load())
+	})
+}
+
+// slowGraphs keeps a scan waiting for a core if it says "true".
+type slowGraphs struct{}
+
+func (slowGraphs) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	if string(req.Body) == "true" {
+		time.Sleep(2 * time.Second)
+		req.Spent(sched.Usage{Delay: 2 * time.Second})
+	}
+	return nil, nil
 }
 
 // lateShards takes as many seconds as the first byte of a scan says.
