@@ -61,3 +61,4 @@ Since then the detector ticks a third as often while all is well, which did not 
 The test with 200 ingesters passes on eight cores, and collapsed in all three runs on four, before any write. A survey that hears from no writer within 150 ms reads every lane instead.
 Twelve nodes were doing that, at about 1,000 GETs a second, and they answered pings so late that the lead passed on every 8 to 20 s.
 We had lenders say that they were working, and asked no standby after the second suspect one. That did not end it, so we did not keep it.
+A survey now waits for each writer until the detector suspects it, and no longer for 150 ms by the clock. That is one timer less, but the test still collapsed on four cores, in its one run.
