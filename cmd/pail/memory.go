@@ -17,6 +17,8 @@ const (
 	// programBytes is what the process holds outside the Go runtime: mostly its own code.
 	programBytes = 64 << 20
 	minMemory    = 192 << 20
+	// memoryPerCore leaves room for the buffers that work keeps on each core, and for its garbage.
+	memoryPerCore = 128 << 20
 	// The heap may grow by a part of its live size between collections, and always by minGrowth.
 	growthPercent = 25
 	minGrowth     = 48 << 20
@@ -38,6 +40,12 @@ func memoryLimit(flag string) (int64, error) {
 		return 0, fmt.Errorf("a node needs at least %s of memory, and has %s", humanize.IBytes(minMemory), humanize.IBytes(bytes))
 	}
 	return int64(min(bytes, 1<<50)), nil
+}
+
+// coresWithin returns how many of some cores the scheduler may use. A small node on a
+// large machine would otherwise make garbage faster than a crowded collector can take it.
+func coresWithin(memory int64, cores int) int {
+	return int(min(int64(cores), max(memory/memoryPerCore, 2)))
 }
 
 // paceCollector keeps the process under its limit, and steers the garbage

@@ -62,7 +62,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cores := runtime.GOMAXPROCS(0)
+	cores := coresWithin(memory, runtime.GOMAXPROCS(0))
 	if slices.Contains(c.Roles, "query") {
 		spareThreads()
 	} else {
