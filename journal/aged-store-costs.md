@@ -92,6 +92,9 @@ The query nodes took 10 cores, where an earlier build's whole cluster had averag
 
 The machine also had other work, which makes each core count for less. The merges' share was a burst, and they [now copy most rows](copying-merges.md).
 
+With merges that copy, cheaper searches and the new cache, two quiet runs at aca412b took 8.0 and 7.9 cores, 26 GB, 207 GETs a second and $2,237.
+So the bill is met, and the cores and the memory are not. [The figures](../docs/performance.md#the-standard-load-in-three-zones) are of a saved store, and have no old runs beside them.
+
 ## Searches of logs
 
 Eight searches a second took 1.7 cores, so over 200 ms each. To see why, I wrote an hour of one shard: 96 million lines from a fleet a sixth the size, merged every 8 minutes.

@@ -164,6 +164,14 @@ caused that, or where the other tenant's few services fell. A backfill is not sl
 
 The ageing rush was no slower than at 9094751: 285 s of the fleet in 38 s against 240 in 35, at scale 0.025 on eight cores.
 
+## At scale 0.1
+
+[On separate machines](../docs/performance.md#the-scenarios) `incident` and `backfill` both miss, with the rules' p99 at 170 to 230 ms. In 20 s of an incident the query nodes were 95% busy, and short reads
+waited 6 ms on average each time that they queued for a core. Long work may run beside short work for its least share, so the kernel then divides two cores among up to four threads and the collector. We suspect that, and have not tested it.
+
+A node of 256 MiB on 22 crowded cores once reached 274 MiB while its store was down, against about 195 on a quiet machine. The old turns for decoding had followed the memory, and the scheduler's slots followed
+only the cores. A node now uses one core for each 128 MiB. We did not reproduce the failure, so that cause is a guess.
+
 ## What is left
 
 - Calls between nodes, TLS, HTTP and the garbage collector are not scheduled. They get what the kernel gives a waking thread.
