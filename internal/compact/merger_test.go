@@ -299,7 +299,12 @@ func TestMergesRunTogetherAsFarAsCoresAndMemoryAllow(t *testing.T) {
 	for _, c := range []struct {
 		node sched.Config
 		want int64
-	}{{sched.Config{Cores: 1, Memory: 1 << 30}, 1}, {sched.Config{Cores: 8, Memory: 1 << 30}, 6}, {sched.Config{Cores: 8, Memory: 16 << 20}, 1}} {
+	}{
+		{sched.Config{Cores: 1, Memory: 1 << 30}, 1},
+		{sched.Config{Cores: 8, Memory: 1 << 30}, 6},
+		{sched.Config{Cores: 8, Memory: 64 << 20}, 3},
+		{sched.Config{Cores: 8, Memory: 16 << 20}, 1},
+	} {
 		twoNodes(t, func(t *testing.T, a, _ *node) {
 			for i := range 12 { // in pairs that are days apart
 				flushed(a, aged(uint64(i), time.Duration(1+i/2)*3*day))

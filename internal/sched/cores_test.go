@@ -235,7 +235,10 @@ func TestATenantsFloodOfReadsCrowdsOutOnlyItself(t *testing.T) {
 		b.stream(Fresh, "", 1)
 		b.stream(ShortRead, "writer", 1)
 		b.stream(ShortRead, "reader", 100)
-		time.Sleep(time.Second)
+		for range 7 { // so far it may be a burst
+			time.Sleep(time.Second / 7)
+			assert.NotContains(t, b.CrowdedOut(), "writer")
+		}
 		for range 100 {
 			time.Sleep(time.Second / 7)
 			assert.Equal(t, []string{"reader"}, b.CrowdedOut())

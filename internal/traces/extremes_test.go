@@ -439,7 +439,11 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 		}
 		return nil
 	}}
-	v.Borrow = func(int64) error { return nil }
+	var cost scanCost
+	v.Borrow = func(bytes int64) error {
+		cost.add(0, bytes)
+		return nil
+	}
 	sc := scanning{newStore().Scanner(heavyTenant), func(request []byte) ([][]byte, error) {
 		reply, err := n.NewTail(keys.All, nil).Scan(t.Context(), v, request)
 		return [][]byte{reply}, err
@@ -447,4 +451,7 @@ func TestALargeTraceThatFitsAQueryIsAnsweredHoweverOftenItIsStored(t *testing.T)
 	found, err := Find(t.Context(), sc, keys.All, []ID{idOf(1)}, AllTime)
 	require.NoError(t, err)
 	require.Len(t, found[0].Spans, spans)
+	require.Positive(t, cost.mostBorrowed)
+	require.LessOrEqual(t, cost.mostBorrowed, int64(limit/2))
+	require.Zero(t, cost.borrowed)
 }
