@@ -13,10 +13,11 @@ import (
 
 // scenarioFlags choose what happens after a steady minute.
 type scenarioFlags struct {
-	Scenario []bench.Event `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,capacity,all" placeholder:"NAME"`
-	Capacity float64       `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`
-	Wait     time.Duration `help:"Measure this much longer, so that nodes can be killed from outside up to so much later."`
-	Minute   int           `help:"How many seconds each of a scenario's minutes has. Fewer are for a quick try." default:"60"`
+	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,capacity,day,all" placeholder:"NAME"`
+	Episodes []bench.Episode `help:"What happens in a day, which lasts --seconds. The faults are yours to make." placeholder:"SECOND=NAME"`
+	Capacity float64         `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`
+	Wait     time.Duration   `help:"Measure this much longer, so that nodes can be killed from outside up to so much later."`
+	Minute   int             `help:"How many seconds each of a scenario's minutes has. Fewer are for a quick try." default:"60"`
 }
 
 func (f scenarioFlags) any() bool { return len(f.Scenario) > 0 }
@@ -42,7 +43,12 @@ func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) er
 	}
 	var unfinished error
 	for _, event := range events {
-		report, err := bench.RunScenario(ctx, config, bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores, Caveats: slices.Clip(caveats)})
+		scenario := bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores, Caveats: slices.Clip(caveats)}
+		if event == bench.Day {
+			scenario.Seconds = c.Seconds
+			scenario.Episodes = f.Episodes
+		}
+		report, err := bench.RunScenario(ctx, config, scenario)
 		err = errors.Join(err, c.Age.save(config))
 		if report != nil {
 			report.Profile = c.Profile

@@ -20,6 +20,8 @@ const (
 	Overload Event = "overload"
 	// Capacity is the first half of Overload: the search for the highest load.
 	Capacity Event = "capacity"
+	// Day is one long run with several Episodes, for a cluster that is too dear to age and audit for each.
+	Day Event = "day"
 )
 
 // Events lists the six scenarios. Those that leave more data in the store come last.
@@ -36,6 +38,9 @@ type Scenario struct {
 	Wait time.Duration
 	// Capacity is the multiple of the fleet's load that Overload doubles. If it is zero, it is searched for first.
 	Capacity float64
+	// A Day lasts for Seconds, and is steady until the first of its Episodes.
+	Seconds  int
+	Episodes []Episode
 	// Cores, if not empty, are dealt to the launched nodes and the lab's own processes.
 	Cores []int
 
@@ -57,7 +62,7 @@ func (s *Scenario) eventAt() int { return s.Minute + leadIn }
 // lasts is for how many seconds an event's load goes on, or its nodes stay away.
 func (s *Scenario) lasts() int {
 	switch s.Event {
-	case Incident, Backfill:
+	case Incident, Backfill, Day:
 		return s.Minute * 3 / 2
 	case Queriers:
 		return 0
@@ -77,6 +82,9 @@ func (s *Scenario) aftermath() int {
 }
 
 func (s *Scenario) duration() time.Duration {
+	if s.Event == Day {
+		return seconds(s.Seconds)
+	}
 	if s.Event == Capacity {
 		return seconds(maxSteps*s.step() + 2)
 	}
@@ -96,6 +104,9 @@ func RunScenario(ctx context.Context, c Config, s Scenario) (*Report, error) {
 	}
 	if s.Event.kills() && (c.Zones < 2 || min(len(c.Ingesters), len(c.Queriers)) < c.Zones) {
 		return nil, fmt.Errorf("%s needs several zones, with an ingester and a query node in each", s.Event)
+	}
+	if err := s.validateDay(); err != nil {
+		return nil, err
 	}
 	if c.History == nil {
 		c.History = new(History)
@@ -155,12 +166,12 @@ func (r *run) startScenario(ctx, inFlight context.Context, halt func()) {
 	if r.Part > 0 {
 		return
 	}
-	if s.Event != Capacity {
+	if s.Event != Capacity && s.Event != Day {
 		r.say("scenario %s: the event is due at %s (%d)", s.Event, r.eventBegins().Format(time.TimeOnly), r.eventBegins().Round(time.Second).Unix())
 	}
 	r.background.Go(func() { r.watchDeaths(ctx) })
 	switch {
-	case s.Event == Incident:
+	case len(s.incidents()) > 0:
 		r.background.Go(func() { r.investigate(ctx, inFlight) })
 	case s.Event == Backfill:
 		r.background.Go(func() { r.backfill(ctx) })

@@ -86,12 +86,15 @@ func (r *run) investigate(ctx, inFlight context.Context) {
 	var asking sync.WaitGroup
 	for person := range people {
 		asking.Go(func() {
-			next := r.eventBegins()
-			for turn := 0; next.Before(r.eventEnds()) && sleepUntil(ctx, next); turn++ {
-				answered := ask(person, turn)
-				next = time.Now()
-				if !answered {
-					next = next.Add(pauseAfterRefusal)
+			for _, at := range r.scenario.incidents() {
+				next := r.opens.Add(seconds(at))
+				ends := next.Add(seconds(r.scenario.lasts()))
+				for turn := 0; next.Before(ends) && sleepUntil(ctx, next); turn++ {
+					answered := ask(person, turn)
+					next = time.Now()
+					if !answered {
+						next = next.Add(pauseAfterRefusal)
+					}
 				}
 			}
 		})

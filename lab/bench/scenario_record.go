@@ -174,11 +174,13 @@ func (rec *record) sum(from, to int) *second {
 	return total
 }
 
-// p99 is the main job's. One that has not ended counts as given up.
-func (s *second) p99() Millis {
+func (s *second) p99() Millis { return s.quantile(0.99) }
+
+// quantile is the main job's. One that has not ended counts as given up.
+func (s *second) quantile(q float64) Millis {
 	c := countsOf(s.WriteRead)
 	c[buckets-1] += int64(max(0, s.Jobs-len(s.WriteRead)))
-	return c.quantile(0.99)
+	return c.quantile(q)
 }
 
 func (s *second) ruleP99() Millis { return countsOf(s.Rule).quantile(0.99) }

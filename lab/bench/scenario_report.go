@@ -48,6 +48,7 @@ type ScenarioReport struct {
 	Refusals    map[string]int64 `json:"fleet_refusals,omitempty"`
 	QueryCores  int              `json:"query_cores,omitempty"`
 
+	Episodes  []EpisodeReport  `json:"episodes,omitempty"`
 	Deaths    []Death          `json:"deaths,omitempty"`
 	Questions *QuestionsReport `json:"questions,omitempty"`
 	Backfill  *BackfillReport  `json:"backfill,omitempty"`
@@ -85,6 +86,10 @@ func (rec *record) assess(run *Report) *ScenarioReport {
 	out.require(run.Violations == 0, "%d answers were wrong", run.Violations)
 	out.require(run.Crashes == 0, "%d processes crashed", run.Crashes)
 	out.require(run.Unfinished() == "", "the run was %s", run.Unfinished())
+	if s.Event == Day {
+		rec.assessDay(out)
+		return out
+	}
 	out.require(s.Event.kills() || len(rec.Deaths) == 0, "%d nodes died", len(rec.Deaths))
 	if s.Event == Capacity {
 		rec.assessSearch(out)
@@ -176,7 +181,7 @@ func (rec *record) measure(out *ScenarioReport, began, recoveryFrom float64) {
 	out.WorstP99, out.WorstRuleP99 = worstOf(out.Windows)
 	out.EventP99 = rec.sum(steadyEnds, rec.Ran).p99()
 	out.GivenUp = rec.sum(steadyBegins, rec.Ran).GivenUp
-	out.Recovery = rec.recovery(recoveryFrom)
+	out.Recovery = rec.recovery(recoveryFrom, rec.Ran)
 	out.require(!math.IsNaN(float64(out.EventP99)), "no write was read back after the event")
 }
 
@@ -209,10 +214,10 @@ func worstOf(windows []Window) (p99, ruleP99 Millis) {
 	return p99, ruleP99
 }
 
-// recovery returns the time after which every window is fast, whichever second it begins with. It is nil if the last is slow.
-func (rec *record) recovery(from float64) *float64 {
+// recovery returns the time after which every window up to a second is fast, whichever second it begins with. It is nil if the last is slow.
+func (rec *record) recovery(from float64, to int) *float64 {
 	width := rec.Scenario.window()
-	last := rec.Ran - width
+	last := to - width
 	if last < int(from) {
 		return nil
 	}

@@ -33,6 +33,7 @@ func (t *table) scenario(s *ScenarioReport) {
 	for _, d := range s.Deaths {
 		t.line("%s (%s, zone %d, leader %t) died at %.1f s, and was replaced at %s", d.URL, d.Role, d.Zone, d.Leader, d.Died, figure("%.1f", d.Replaced))
 	}
+	t.episodes(s.Episodes)
 	t.questions(s.Questions)
 	if b := s.Backfill; b != nil {
 		t.line("backfilled %d samples and %d lines, %.0f a second; its refusals: %v", b.Samples, b.Lines, b.RowsPerSecond, b.Refusals)

@@ -20,6 +20,7 @@ type Request struct {
 	Size        int64  // of the body sent
 	Conditional bool   // a put with a condition
 	Sender      string // whose link the body passes under Narrow; empty is not limited
+	Weight      int    // for how many requests it counts against its folder's rate limit; 0 is 1
 }
 
 // keysRemembered bounds the memory of how often each key was asked for.
@@ -175,7 +176,7 @@ func (m *Model) admit(r Request, now time.Time) (p Profile, random *rand.Rand, o
 	if at.writes {
 		limit = writesPerSecond
 	}
-	m.load[at]++
+	m.load[at] += max(1, r.Weight)
 	const golden = 0x9e3779b97f4a7c15 // spreads consecutive attempts over all bits
 	chance := *rand.NewPCG(id, (attempt+1)*golden)
 	if m.profile == Together {

@@ -12,6 +12,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -222,6 +223,7 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request, body []byte) {
 func describe(r *http.Request) faults.Request {
 	_, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	request := faults.Request{Op: faults.Put, Key: key, Size: max(r.ContentLength, 0), Sender: sender(r)}
+	request.Weight, _ = strconv.Atoi(r.Header.Get(weightHeader))
 	switch {
 	case r.Method == http.MethodGet && key == "":
 		request.Op, request.Key = faults.List, r.URL.Query().Get("prefix")

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,12 +27,15 @@ import (
 // shareHeader marks a server's share of a request that another server delays and counts.
 const shareHeader = "X-Lab-Share"
 
+// weightHeader says among how many servers a request's folder is divided, so that each keeps to its part of the folder's rate limit.
+const weightHeader = "X-Lab-Weight"
+
 // Spread is one bucket over several Servers. It holds nothing, so any number of
 // them, given the same servers in the same order, are the same bucket.
 //
-// All keys of a folder are on one server, which keeps their conditions atomic
-// and applies the folder's rate limits. A listing or a batch of deletes goes to
-// every server, and one of them plays its delays and faults.
+// Each key is on one server, which keeps its conditions atomic. So are all keys of a
+// folder, except for segments and blocks: one lane of those can be more than a server's link carries.
+// A listing or a batch of deletes goes to every server, and one of them plays its delays and faults.
 type Spread struct {
 	servers []*url.URL
 	client  http.Client
@@ -53,7 +57,7 @@ func NewSpread(servers []string) (*Spread, error) {
 	}
 	s.proxy = httputil.ReverseProxy{
 		Transport:      s.client.Transport,
-		Rewrite:        func(r *httputil.ProxyRequest) { r.SetURL(s.servers[s.home(describe(r.In).Key)]) },
+		Rewrite:        s.route,
 		ModifyResponse: s.learnUplink,
 		ErrorHandler:   func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }, // a lost reply stays lost
 		ErrorLog:       slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
@@ -61,8 +65,25 @@ func NewSpread(servers []string) (*Spread, error) {
 	return s, nil
 }
 
+func (s *Spread) route(r *httputil.ProxyRequest) {
+	key := describe(r.In).Key
+	r.SetURL(s.servers[s.home(key)])
+	if scattered(key) {
+		r.Out.Header.Set(weightHeader, strconv.Itoa(len(s.servers)))
+	}
+}
+
 func (s *Spread) home(key string) int {
-	return int(xxh3.HashString(key[:strings.LastIndexByte(key, '/')+1]) % uint64(len(s.servers)))
+	if !scattered(key) {
+		key = key[:strings.LastIndexByte(key, '/')+1]
+	}
+	return int(xxh3.HashString(key) % uint64(len(s.servers)))
+}
+
+// scattered reports whether a key's folder is divided among the servers.
+func scattered(key string) bool {
+	above := path.Base(path.Dir(path.Dir(key)))
+	return above == "segments" || above == "blocks"
 }
 
 // ServeHTTP implements http.Handler.

@@ -54,3 +54,21 @@ func TestASpreadIsOneBucket(t *testing.T) {
 	must(t, 200, "PUT", fronts[1]+"/_lab/profile", "s3")
 	require.EqualValues(t, "s3", stats(servers[2]).Profile)
 }
+
+func TestOneLanesSegmentsUseEveryServersLink(t *testing.T) {
+	servers := []string{start(t, Options{}), start(t, Options{}), start(t, Options{})}
+	spread, err := NewSpread(servers)
+	require.NoError(t, err)
+	front := httptest.NewServer(spread)
+	t.Cleanup(front.Close)
+	for i := range 60 {
+		key := fmt.Sprint(front.URL, "/pail/prefix/segments/lane/", i)
+		must(t, 200, "PUT", key, fmt.Sprint(i))
+		require.Equal(t, fmt.Sprint(i), must(t, 200, "GET", key, ""))
+	}
+	for _, server := range servers {
+		var stats Stats
+		require.NoError(t, json.Unmarshal([]byte(must(t, 200, "GET", server+"/_lab/stats", "")), &stats))
+		require.Greater(t, int(stats.Objects), 8)
+	}
+}
