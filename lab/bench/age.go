@@ -345,13 +345,19 @@ func (a *ager) offerMissing(ctx context.Context, group *errgroup.Group) {
 
 func (a *ager) send(ctx context.Context, s fleet.Stretch) error {
 	buffer := a.bodies.Get().(*[]byte)
-	body, rows := a.fleet.AppendStretch((*buffer)[:0], s)
+	header := s.Header()
+	appendStretch := a.fleet.AppendStretch
+	if a.Cluster == nil {
+		header.Set("Content-Encoding", "snappy")
+		appendStretch = a.fleet.AppendSnappyStretch
+	}
+	body, rows := appendStretch((*buffer)[:0], s)
 	if rows == 0 {
 		return nil
 	}
 	for try := 1; ; try++ {
 		sent := time.Now()
-		answer, ok := a.client.do(ctx, a.ingesters, request{class: ack, path: s.Signal.Path(), header: s.Header(), body: body, due: sent})
+		answer, ok := a.client.do(ctx, a.ingesters, request{class: ack, path: s.Signal.Path(), header: header, body: body, due: sent})
 		if ok {
 			a.rows.Add(int64(rows))
 			// An attempt that was refused unread may still hold the body, but nobody will store what it sends.

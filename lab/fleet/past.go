@@ -3,6 +3,8 @@ package fleet
 import (
 	"encoding/binary"
 	"net/http"
+
+	"github.com/klauspost/compress/s2"
 )
 
 // Stretch names a host's writes of one signal in the seconds from First up to End.
@@ -37,6 +39,22 @@ func (f *Fleet) AppendStretch(dst []byte, s Stretch) (body []byte, rows int) {
 		return frameAsSnappy(m.b, len(dst)), rows
 	}
 	return m.b, rows
+}
+
+// AppendSnappyStretch is AppendStretch for a network, where bytes cost more than compressing them. Its Content-Encoding is snappy.
+func (f *Fleet) AppendSnappyStretch(dst []byte, s Stretch) (body []byte, rows int) {
+	c := compressors.Get().(*compressor)
+	defer compressors.Put(c)
+	c.raw, rows = f.AppendStretch(c.raw[:0], s)
+	if rows == 0 {
+		return dst, 0
+	}
+	raw := c.raw
+	if s.Signal == Metrics {
+		raw = raw[snappyHeaderBytes:]
+	}
+	c.block = s2.EncodeSnappy(c.block[:cap(c.block)], raw)
+	return append(dst, c.block...), rows
 }
 
 // snappyHeaderBytes holds the length of a block as a varint of five bytes, and then the tag and length of a literal.
