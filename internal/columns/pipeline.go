@@ -7,8 +7,8 @@ import (
 	"pail/internal/sched"
 )
 
-// Pipeline encodes a writer's row group on a second core while the writer fills the next. Each is about
-// half of the work, and encoding takes many times a row group's memory, so only one is encoded at a time.
+// Pipeline encodes a writer's row group on a second core, if its work may have one, while the writer fills the next.
+// Each is about half of the work, and encoding takes many times a row group's memory, so only one is encoded at a time.
 // One goroutine uses it, and must Stop it. The zero value is ready.
 type Pipeline struct {
 	encoder  Encoder
@@ -20,6 +20,13 @@ type Pipeline struct {
 func (p *Pipeline) Add(ctx context.Context, encode func(context.Context, *Encoder) error, write func() error) error {
 	if err := p.Drain(ctx); err != nil {
 		return err
+	}
+	if sched.Cores(ctx) == 1 {
+		if err := encode(ctx, &p.encoder); err != nil {
+			return err
+		}
+		p.write = write
+		return nil
 	}
 	p.write = write
 	p.encoding.Go(func() error {

@@ -39,7 +39,6 @@ type Flusher struct {
 	Interval time.Duration
 	// MaxBytes bounds the chunks that are made into blocks at once.
 	MaxBytes int64
-	Random   func() uint64
 	Log      *slog.Logger
 }
 
@@ -78,7 +77,7 @@ func (f *Flusher) Run(ctx context.Context) {
 // tend flushes one shard for as long as it is this node's.
 func (f *Flusher) tend(ctx context.Context, id shardID) {
 	var from uint64
-	var due time.Time // of the epochs after from; zero while there are none
+	var seen, due time.Time // of the epochs after from; zero while there are none
 	for ctx.Err() == nil {
 		changed := f.Catalog.Changed()
 		cp := f.Catalog.Current()
@@ -89,12 +88,14 @@ func (f *Flusher) tend(ctx context.Context, id shardID) {
 		}
 		if s.Watermark != from || due.IsZero() {
 			from = s.Watermark
-			due = f.due(cp.Epoch - from)
+			seen = time.Now()
+			due = f.due(cp.Epoch-from, phase(cp, id))
 		}
-		wait := time.Until(due) + time.Duration(rank)*(f.Interval/2+verdictWait)
+		wait := time.Until(due)
 		if f.Tails.Short(id.kind) {
-			wait -= f.Interval
+			wait = time.Until(seen)
 		}
+		wait += time.Duration(rank) * (f.Interval/2 + verdictWait)
 		switch {
 		case due.IsZero():
 			round.Wait(ctx, changed, CheckpointInterval)
@@ -109,13 +110,31 @@ func (f *Flusher) tend(ctx context.Context, id shardID) {
 	}
 }
 
-// due returns when so many epochs should be flushed. The time that they took counts, and chance keeps shards out of step.
-func (f *Flusher) due(epochs uint64) time.Time {
+// phase returns how far into each interval a shard is flushed, from 0 to 1. The store's shards are
+// evenly apart and the signals take turns, so nodes that share cores or a link have an even load.
+func phase(cp *catalog.Checkpoint, id shardID) float64 {
+	shards := cp.Shards[id.kind]
+	place := float64(cp.Cuts(id.kind).Piece(id.keys.Lo)) + float64(id.kind)/float64(signal.Kinds)
+	return place / float64(len(shards))
+}
+
+// due returns when so many epochs should be flushed: at the shard's first moment after the
+// oldest is a quarter of an interval old. A wrong clock only shifts that moment.
+func (f *Flusher) due(epochs uint64, phase float64) time.Time {
 	if epochs == 0 {
 		return time.Time{}
 	}
-	passed := time.Duration(epochs)*CheckpointInterval + time.Duration(f.Random()%uint64(f.Interval/4+1))
-	return time.Now().Add(max(f.Interval-passed, 0))
+	now := time.Now()
+	earliest := now.Add(f.Interval/4 - time.Duration(epochs)*CheckpointInterval)
+	offset := time.Duration(phase * float64(f.Interval))
+	moment := earliest.Add(-offset).Truncate(f.Interval).Add(offset + f.Interval)
+	return now.Add(max(moment.Sub(now), 0))
+}
+
+// behind reports whether a flush of the epochs after from has reason to take more than one core.
+func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
+	epochs := f.Catalog.Current().Epoch - from
+	return f.Tails.Short(kind) || time.Duration(epochs)*CheckpointInterval > f.Interval+f.Interval/4+verdictWait
 }
 
 // flush proposes the finished epochs after from, and returns when it is worth looking at the shard again.
@@ -154,6 +173,9 @@ var errNotReady = errors.New("the tail has no finished epoch")
 
 // propose makes one proposal, and returns its last epoch, or from if it fails.
 func (f *Flusher) propose(ctx context.Context, id shardID, from uint64) (uint64, error) {
+	if !f.behind(id.kind, from) {
+		ctx = sched.Unhurried(ctx)
+	}
 	p := catalog.Proposal{Keys: id.keys, From: from}
 	err := f.Proposer.Propose(ctx, id.kind, func(out signal.BlockSink) (_ catalog.Proposal, err error) {
 		p.To, p.Holes, err = f.Tails.Finished(ctx, id.kind, id.keys, from, f.MaxBytes, func(ctx context.Context, chunks []signal.Chunk) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,12 +32,14 @@ type emptyTails struct {
 	short, failing atomic.Bool
 	fenced         atomic.Bool      // for one call
 	calls          atomic.Int64     // for compacttest.Kind
+	cores          atomic.Int64     // that the last call could use
+	last           sync.Map         // when each range was last called for
 	sched          *sched.Scheduler // may be nil
 }
 
 func (e *emptyTails) Short(signal.Kind) bool { return e.short.Load() }
 
-func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Range, from uint64, _ int64,
+func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, r keys.Range, from uint64, _ int64,
 	_ func(context.Context, []signal.Chunk) error,
 ) (uint64, segment.Holes, error) {
 	if kind != compacttest.Kind {
@@ -44,6 +47,8 @@ func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Rang
 		return from, nil, ctx.Err()
 	}
 	e.calls.Add(1)
+	e.last.Store(r, time.Now())
+	e.cores.Store(int64(sched.Cores(ctx)))
 	if e.fenced.Swap(false) {
 		return from, nil, commit.ErrLaneOver
 	}
@@ -57,7 +62,7 @@ func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, _ keys.Rang
 func flushing(t *testing.T, n *node, tails *emptyTails) {
 	ctx, stop := context.WithCancel(tails.sched.Context(t.Context()))
 	f := &compact.Flusher{
-		Catalog: n.Catalog, Proposer: n.Proposer, Tails: tails, Interval: flushInterval, Random: n.Random, Log: slog.New(slog.DiscardHandler),
+		Catalog: n.Catalog, Proposer: n.Proposer, Tails: tails, Interval: flushInterval, Log: slog.New(slog.DiscardHandler),
 		Rank: func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
 	}
 	var running sync.WaitGroup
@@ -93,7 +98,6 @@ func TestWhenAShardIsFlushed(t *testing.T) {
 		short        bool
 		least, most  time.Duration
 	}{
-		"after the interval":          {0, 1, false, flushInterval / 2, flushInterval + verdict},
 		"at once if memory is short":  {0, 1, true, 0, verdict},
 		"at once if it has a backlog": {0, 40, false, 0, verdict},
 		"later by a standby":          {1, 40, false, flushInterval / 2, flushInterval},
@@ -109,6 +113,80 @@ func TestWhenAShardIsFlushed(t *testing.T) {
 				require.GreaterOrEqual(t, took, c.least)
 				require.LessOrEqual(t, took, c.most)
 				require.EqualValues(t, c.epochs, tails.calls.Load())
+			})
+		})
+	}
+}
+
+func TestAShardIsFlushedOnceInEachInterval(t *testing.T) {
+	for start := time.Duration(0); start < flushInterval; start += flushInterval / 7 {
+		twoNodes(t, func(t *testing.T, a, _ *node) {
+			time.Sleep(start)
+			tails := new(emptyTails)
+			flushing(t, a, tails)
+			flushes := []time.Time{time.Now()}
+			for range 5 * flushInterval / compact.CheckpointInterval {
+				time.Sleep(compact.CheckpointInterval)
+				writeEpochs(a, 1)
+				at, ok := tails.last.Load(a.Refresh().Shards[compacttest.Kind][0].Keys)
+				if ok && at.(time.Time).Sub(flushes[len(flushes)-1]) > compact.CheckpointInterval {
+					flushes = append(flushes, at.(time.Time))
+				}
+			}
+			require.GreaterOrEqual(t, len(flushes), 5)
+			assert.InDelta(t, flushInterval*3/4, flushes[1].Sub(flushes[0]), float64(flushInterval/2))
+			for i := 2; i < len(flushes); i++ {
+				assert.InDelta(t, flushInterval, flushes[i].Sub(flushes[i-1]), float64(compact.CheckpointInterval/2))
+			}
+		})
+	}
+}
+
+func TestShardsThatWereWrittenTogetherAreFlushedEvenlyApart(t *testing.T) {
+	const shards = 6
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		a.Checkpoint(func(cp *catalog.Checkpoint) {
+			for key := range uint64(shards - 1) {
+				cp.Split(compacttest.Kind, key+1) // as narrow as the parts of a hot service
+			}
+		})
+		writeEpochs(a, 1)
+		tails := new(emptyTails)
+		flushing(t, a, tails)
+		began := time.Now()
+		time.Sleep(2 * flushInterval)
+		var moments []time.Duration
+		for _, at := range tails.last.Range {
+			moments = append(moments, at.(time.Time).Sub(began))
+		}
+		slices.Sort(moments)
+		require.Len(t, moments, shards)
+		assert.Greater(t, moments[0], flushInterval/8)
+		for i := 1; i < shards; i++ {
+			assert.InDelta(t, flushInterval/shards, moments[i]-moments[i-1], float64(time.Millisecond))
+		}
+	})
+}
+
+func TestAFlushTakesOneCoreUnlessItIsBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		epochs int
+		short  bool
+		cores  int
+	}{
+		"on time":         {16, false, 1},
+		"a backlog":       {40, false, 8},
+		"memory is short": {1, true, 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			twoNodes(t, func(t *testing.T, a, _ *node) {
+				writeEpochs(a, c.epochs)
+				tails := &emptyTails{sched: sched.New(sched.Config{Cores: 8, Memory: 1 << 30})}
+				tails.short.Store(c.short)
+				tails.failing.Store(true) // so that it stays as far behind
+				flushing(t, a, tails)
+				time.Sleep(flushInterval)
+				assert.EqualValues(t, c.cores, tails.cores.Load())
 			})
 		})
 	}

@@ -106,7 +106,7 @@ func (n *Node) wireShards() {
 	proposer.Proposed = n.cluster.Proposed
 	flusher := &compact.Flusher{
 		Catalog: n.catalog, Proposer: proposer, Tails: n.roles.Shards, Rank: n.cluster.Rank,
-		Interval: cfg.CompactInterval, MaxBytes: cfg.flushBytes(), Random: cfg.Random, Log: cfg.Log,
+		Interval: cfg.CompactInterval, MaxBytes: cfg.flushBytes(), Log: cfg.Log,
 	}
 	n.run(n.chores, flusher.Run)
 	first := func(kind signal.Kind, s catalog.Shard) bool { return n.cluster.Rank(kind, s) == 0 }

@@ -111,8 +111,19 @@ func Start(ctx context.Context, p Priority, tenant string) (context.Context, *Ta
 	return From(ctx).Start(ctx, p, tenant)
 }
 
+type unhurriedKey struct{}
+
+// Unhurried returns a context for work that is not behind, in which Cores is one. The cores that a node sees
+// may be shared with other processes, whose urgent work this scheduler knows nothing of.
+func Unhurried(ctx context.Context) context.Context {
+	return context.WithValue(ctx, unhurriedKey{}, true)
+}
+
 // Cores returns how many goroutines are worth starting for work that only computes.
 func Cores(ctx context.Context) int {
+	if ctx.Value(unhurriedKey{}) != nil {
+		return 1
+	}
 	if s := From(ctx); s != nil {
 		return s.cores
 	}
