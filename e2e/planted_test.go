@@ -7,10 +7,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,7 +57,7 @@ func TestCheckerCatchesPlantedFaults(t *testing.T) {
 			defer cancel()
 			load.Go(func() { r.client.Run(ctx, check.Load{Nodes: []check.Node{liar}, Seed: 1, Rate: 20, HTTPOnly: true}) })
 			if c.rules[0] == check.Lost {
-				time.Sleep(5 * time.Second)
+				r.await("a write of each signal was lost", func() bool { return eachSignalLost(r.client.History()) })
 				cancel()
 				load.Wait()
 				require.NoError(t, r.client.AuditAnew(t.Context(), r.Cluster))
@@ -85,6 +85,18 @@ func loseSomeWrites(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		r.Header.Set("X-Scope-OrgID", "void")
 	}
 	node.ServeHTTP(w, r)
+}
+
+// eachSignalLost reports whether loseSomeWrites has given a token for a write of every signal.
+func eachSignalLost(h check.History) bool {
+	lost := map[check.Signal]bool{}
+	for _, w := range h.Writes {
+		acknowledged := slices.ContainsFunc(w.Attempts, func(a check.Attempt) bool { return a.Token != "" })
+		if acknowledged && w.Tenant != "default" {
+			lost[h.Books[w.Book].Signal] = true
+		}
+	}
+	return len(lost) == len(check.Signals)
 }
 
 func forgetRetries(w http.ResponseWriter, r *http.Request, node http.Handler) {
