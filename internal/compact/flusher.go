@@ -119,13 +119,13 @@ func phase(cp *catalog.Checkpoint, id shardID) float64 {
 }
 
 // due returns when so many epochs should be flushed: at the shard's first moment after the
-// oldest is a quarter of an interval old. A wrong clock only shifts that moment.
+// oldest is half an interval old. A wrong clock only shifts that moment.
 func (f *Flusher) due(epochs uint64, phase float64) time.Time {
 	if epochs == 0 {
 		return time.Time{}
 	}
 	now := time.Now()
-	earliest := now.Add(f.Interval/4 - time.Duration(epochs)*CheckpointInterval)
+	earliest := now.Add(f.Interval/2 - time.Duration(epochs)*CheckpointInterval)
 	offset := time.Duration(phase * float64(f.Interval))
 	moment := earliest.Add(-offset).Truncate(f.Interval).Add(offset + f.Interval)
 	return now.Add(max(moment.Sub(now), 0))
@@ -134,7 +134,7 @@ func (f *Flusher) due(epochs uint64, phase float64) time.Time {
 // behind reports whether a flush of the epochs after from has reason to take more than one core.
 func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
 	epochs := f.Catalog.Current().Epoch - from
-	return f.Tails.Short(kind) || time.Duration(epochs)*CheckpointInterval > f.Interval+f.Interval/4+verdictWait
+	return f.Tails.Short(kind) || time.Duration(epochs)*CheckpointInterval > f.Interval*3/2+verdictWait
 }
 
 // flush proposes the finished epochs after from, and returns when it is worth looking at the shard again.

@@ -125,7 +125,7 @@ func TestAShardIsFlushedOnceInEachInterval(t *testing.T) {
 			tails := new(emptyTails)
 			flushing(t, a, tails)
 			flushes := []time.Time{time.Now()}
-			for range 5 * flushInterval / compact.CheckpointInterval {
+			for range 6 * flushInterval / compact.CheckpointInterval {
 				time.Sleep(compact.CheckpointInterval)
 				writeEpochs(a, 1)
 				at, ok := tails.last.Load(a.Refresh().Shards[compacttest.Kind][0].Keys)
@@ -134,7 +134,7 @@ func TestAShardIsFlushedOnceInEachInterval(t *testing.T) {
 				}
 			}
 			require.GreaterOrEqual(t, len(flushes), 5)
-			assert.InDelta(t, flushInterval*3/4, flushes[1].Sub(flushes[0]), float64(flushInterval/2))
+			assert.InDelta(t, flushInterval, flushes[1].Sub(flushes[0]), float64(flushInterval/2+compact.CheckpointInterval))
 			for i := 2; i < len(flushes); i++ {
 				assert.InDelta(t, flushInterval, flushes[i].Sub(flushes[i-1]), float64(compact.CheckpointInterval/2))
 			}
@@ -161,7 +161,7 @@ func TestShardsThatWereWrittenTogetherAreFlushedEvenlyApart(t *testing.T) {
 		}
 		slices.Sort(moments)
 		require.Len(t, moments, shards)
-		assert.Greater(t, moments[0], flushInterval/8)
+		assert.Greater(t, moments[0], flushInterval/3)
 		for i := 1; i < shards; i++ {
 			assert.InDelta(t, flushInterval/shards, moments[i]-moments[i-1], float64(time.Millisecond))
 		}
