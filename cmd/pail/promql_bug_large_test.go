@@ -1,0 +1,108 @@
+//go:build large
+
+package main
+
+import (
+	"bytes"
+	"compress/gzip"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/lab/known"
+	"pail/lab/launch"
+)
+
+// SEC-1. Without the dot in the first name, each query gets 422 at once.
+func TestBugSecurityADottedNameDoesNotLiftTheLimitsOfPromQL(t *testing.T) {
+	if known.Bug(t, "SEC-1") {
+		return
+	}
+	times := strings.Repeat
+	for name, query := range map[string]string{
+		"tokens":  "a.b-" + times("abs("+times("-", 95), 30_000) + "b" + times(")", 30_000),
+		"regexps": "a.b{" + secList(10, `x=~"`+times(".{1000}", 3000)+`"`) + "}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := secStart(newSite(t), launch.Both, 512)
+			t.Log(n.query(time.Minute, "greedy", secPromQL, query))
+			n.watch(0)
+		})
+	}
+}
+
+// SEC-12. Each body has 31 KB as it is sent.
+func TestBugSecurityOTLPMetricsStayWithinTheMemory(t *testing.T) {
+	if known.Bug(t, "SEC-12") {
+		return
+	}
+	times := strings.Repeat
+	attribute := nest(nest("k", 1)+nest(times("\x01", 31_000_000), 2, 5, 1, 1), 7)
+	for name, body := range map[string]string{
+		"keys of an entity": nest(times(nest("", 3), 16_000_000), 1, 1, 3),
+		"an array as JSON":  nest(nest("m", 1)+nest(attribute+"\x21"+times("\x00", 8), 5, 1), 1, 2, 2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := secStart(newSite(t), launch.Both, 256)
+			var zipped bytes.Buffer
+			w := gzip.NewWriter(&zipped)
+			_, _ = w.Write([]byte(body)) // a Buffer takes everything
+			require.NoError(t, w.Close())
+			t.Log(n.try(time.Minute, http.MethodPost, "/v1/metrics", zipped.String(), "Content-Type", "application/x-protobuf", "Content-Encoding", "gzip"))
+			n.watch(0)
+		})
+	}
+}
+
+// SEC-10. The tenant's series have 2 MB of labels in all.
+func TestBugSecurityInfoStaysWithinTheMemory(t *testing.T) {
+	if known.Bug(t, "SEC-10") {
+		return
+	}
+	n := secStart(newSite(t), launch.Both, 512)
+	gauge := func(name string, points int, label func(int) (name, value string)) string {
+		rows := make([]string, points)
+		for i := range rows {
+			key, value := label(i)
+			rows[i] = fmt.Sprintf(`{"timeUnixNano":"%d","asDouble":1,"attributes":[{"key":%q,"value":{"stringValue":%q}}]}`, n.epoch.UnixNano(), key, value)
+		}
+		return fmt.Sprintf(`{"name":%q,"gauge":{"dataPoints":[%s]}}`, name, strings.Join(rows, ","))
+	}
+	metrics := []string{gauge("base", 3000, func(i int) (string, string) { return "n", fmt.Sprint(i) })}
+	for i := range 500 {
+		metrics = append(metrics, gauge(fmt.Sprintf("x%d_info", i), 1, func(int) (string, string) { return fmt.Sprint("l", i), strings.Repeat("v", 4000) }))
+	}
+	require.Equal(t, "{}", n.send(n.url+"/v1/metrics", export("Metrics", "metrics", "shop", metrics)).body)
+	t.Log(n.query(time.Minute, "default", secPromQL, `count(info(base, {__name__=~"x.+_info"}))`))
+	n.watch(0)
+}
+
+// SEC-10. 200 histograms have 500 buckets each, none of them in common.
+func TestBugSecuritySumsOfHistogramsStayWithinTheMemory(t *testing.T) {
+	if known.Bug(t, "SEC-10") {
+		return
+	}
+	n := secStart(newSite(t), launch.Both, 512)
+	points := make([]string, 200)
+	for i := range points {
+		points[i] = fmt.Sprintf(`{"timeUnixNano":"%d","count":500,"scale":8,"attributes":[{"key":"n","value":{"intValue":%d}}],"positive":{"offset":%d,"bucketCounts":[%s]}}`,
+			n.epoch.UnixNano(), i, 500*i, secList(500, "1"))
+	}
+	metric := `{"name":"h","exponentialHistogram":{"aggregationTemporality":2,"dataPoints":[` + strings.Join(points, ",") + `]}}`
+	require.Equal(t, "{}", n.send(n.url+"/v1/metrics", export("Metrics", "metrics", "shop", []string{metric})).body)
+	at := n.epoch.Unix()
+	var asking sync.WaitGroup
+	for range 4 {
+		asking.Go(func() {
+			t.Log(n.query(time.Minute, "default", "/api/v1/query_range", fmt.Sprintf("histogram_quantile(0.5, sum(h @ %d) * time())", at),
+				"start", fmt.Sprint(at), "end", fmt.Sprint(at+450), "step", "1"))
+		})
+	}
+	asking.Wait()
+	n.watch(0)
+}

@@ -1,0 +1,125 @@
+// Package known marks a test as expected to fail, because it shows a bug that is still open:
+//
+//	func TestAWriteIsKept(t *testing.T) {
+//		if known.Bug(t, "WRI-1") {
+//			return
+//		}
+//		...
+//
+// A marked test still runs, in a process of its own that is bounded in time and memory. Whatever
+// happens there, the test passes, so one that depends on timing never refuses a good commit. The
+// outcome is logged, and is added to the file that PAIL_KNOWN_BUGS_REPORT names.
+//
+// With PAIL_KNOWN_BUGS=fail the marks are ignored.
+package known
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+const (
+	modeVariable   = "PAIL_KNOWN_BUGS"
+	reportVariable = "PAIL_KNOWN_BUGS_REPORT"
+)
+
+// bounds is what a marked test may take, with the processes that it starts.
+type bounds struct {
+	time  time.Duration
+	bytes int64
+}
+
+var limits = bounds{time: 5 * time.Minute, bytes: 6 << 30}
+
+// Bug must be the first statement of a top-level test. It reports whether it has
+// run the test, which must then return. The ids are those of journal/bugs.
+func Bug(t *testing.T, ids ...string) (ran bool) {
+	t.Helper()
+	if os.Getenv(modeVariable) == "fail" {
+		return false
+	}
+	output, err := runAlone(t.Context(), t.Name(), limits)
+	outcome := "failed, as expected"
+	if err == nil {
+		outcome = "PASSED: if the bug is fixed, take the mark off"
+	}
+	line := fmt.Sprintf("known bug %s: %s %s", strings.Join(ids, ", "), t.Name(), outcome)
+	t.Logf("%s (%v)\n%s", line, err, output)
+	if err := report(line); err != nil {
+		t.Errorf("report a known bug: %v", err)
+	}
+	return true
+}
+
+// runAlone runs one test of this binary without its mark. Nodes that it starts end with it.
+func runAlone(ctx context.Context, name string, within bounds) (output []byte, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	ctx, cancel := context.WithTimeoutCause(ctx, within.time, errors.New("it took too long"))
+	defer cancel()
+
+	var printed bytes.Buffer
+	cmd := exec.CommandContext(ctx, os.Args[0], "-test.run=^"+name+"$")
+	cmd.Env = append(os.Environ(), modeVariable+"=fail")
+	cmd.Stdout = &printed
+	cmd.Stderr = &printed
+	cmd.WaitDelay = time.Second
+	if err := cmd.Start(); err != nil {
+		return nil, err
+	}
+	ended := make(chan error)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case err := <-ended:
+			if err != nil && ctx.Err() != nil {
+				err = context.Cause(ctx)
+			}
+			return printed.Bytes()[:min(printed.Len(), 4<<10)], err
+		case <-time.After(50 * time.Millisecond):
+			if resident(strconv.Itoa(cmd.Process.Pid)) > within.bytes {
+				stop(errors.New("it took too much memory"))
+			}
+		}
+	}
+}
+
+// resident returns the memory of a process and its descendants, or 0 where there is no /proc.
+func resident(pid string) (total int64) {
+	var size, pages int64
+	statm, _ := os.ReadFile("/proc/" + pid + "/statm")
+	if _, err := fmt.Sscan(string(statm), &size, &pages); err != nil {
+		return 0
+	}
+	total = pages * int64(os.Getpagesize())
+	lists, _ := filepath.Glob("/proc/" + pid + "/task/*/children")
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for child := range strings.FieldsSeq(string(children)) {
+			total += resident(child)
+		}
+	}
+	return total
+}
+
+func report(line string) error {
+	path := os.Getenv(reportVariable)
+	if path == "" {
+		return nil
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, line)
+	return errors.Join(err, file.Close())
+}
