@@ -1,0 +1,353 @@
+// Command witness starts real Pail nodes, abuses them under load, records what its clients sent and
+// got, and checks the record against docs/promise-list.md. It uses only the public API and commands.
+//
+// Writes come in books of 40. Every write spans six services or traces, and every read is of one book,
+// so each answer says exactly which writes it saw. A PromQL read carries that set in the same query as
+// its rates and histograms, so those are checked exactly, also while writes are in doubt.
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+var (
+	bin          = flag.String("bin", "", "the folder of pail and pail-lab")
+	dir          = flag.String("dir", "", "for logs and the history")
+	port         = flag.Int("port", 11001, "the first of 400 ports, of which it takes free ones")
+	seed         = flag.Uint64("seed", 1, "chooses the writes, the faults and the store's delays, but not the timing")
+	seconds      = flag.Int("seconds", 300, "how long the faults last")
+	roles        = flag.String("roles", "ingest ingest ingest query query query ingest,query", "the nodes")
+	zones        = flag.Int("zones", 2, "how many zones the nodes are dealt to")
+	profile      = flag.String("profile", "", "the stand-in's. By default hostile, or stalls without faults")
+	memory       = flag.String("memory", "1GiB", "each node's")
+	compact      = flag.String("compact", "2s", "--compact-interval")
+	faults       = flag.String("faults", "all", "all, none, or names from faults.go")
+	longest      = flag.Duration("longest", 25*time.Second, "of an ordinary fault")
+	gap          = flag.Duration("gap", 16*time.Second, "the most time between faults, in each sequence")
+	chains       = flag.Int("sequences", 2, "how many faults can be on at once")
+	writers      = flag.Int("writers", 2, "books of each signal that are written at once")
+	rate         = flag.Int("reads", 40, "reads a second, besides those that follow a write")
+	bulk         = flag.Int("bulk", 0, "rows for each service in the writes of a tenant that floods, and may be refused. Try 1000")
+	inFiles      = flag.Bool("file", false, "use a file:// bucket. Faults of the bucket then do nothing, so leave them out")
+	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
+	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert")
+	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
+	again        = flag.String("check", "", "only check this history.json")
+
+	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
+	began   = time.Now()
+	mu      sync.Mutex // guards history
+	history History
+)
+
+// History is all that the clients sent and got, and all that was done to the cluster. Times are Unix milliseconds.
+type History struct {
+	Seed                           uint64
+	Profile                        string
+	Began, Loaded, Calm, End, Done int64 // the nodes start; the load starts; the faults end; the last kill; the audit ends
+	Books                          []*Book
+	Attempts                       []*Attempt
+	Reads                          []*Read
+	Tails                          []*Tail
+	Faults                         []*Fault
+	Lives                          []*Life
+	Trips                          []*Trip
+	Notices                        []Notice
+	Findings                       []Finding      // of the checks that are made on the spot
+	Counts                         map[string]int // of what was done, and of what the bucket saw
+}
+
+// Finding is one check of a promise. It held if Text is empty.
+type Finding struct{ Promise, Text string }
+
+func now() int64 { return began.UnixMilli() + time.Since(began).Milliseconds() }
+
+func locked(f func()) { mu.Lock(); defer mu.Unlock(); f() }
+
+func count(what string) { locked(func() { history.Counts[what]++ }) }
+
+func hold(promise string, ok bool, format string, args ...any) {
+	f := Finding{Promise: promise}
+	if !ok {
+		f.Text = fmt.Sprintf("at %.1fs: ", time.Since(began).Seconds()) + fmt.Sprintf(format, args...)
+	}
+	locked(func() { history.Findings = append(history.Findings, f) })
+}
+
+func lying(how string) bool { return strings.Contains(*lie, how) }
+
+type dice struct{ *rand.Rand }
+
+func newDice(stream uint64) dice { return dice{rand.New(rand.NewPCG(*seed, stream))} }
+func (d dice) fork() dice        { return newDice(d.Uint64()) }
+func (d dice) oneIn(n int) bool  { return d.IntN(n) == 0 }
+func (d dice) between(a, b time.Duration) time.Duration {
+	return a + time.Duration(d.Int64N(int64(max(b-a, 1))))
+}
+func pick[T any](d dice, of ...T) T { return of[d.IntN(len(of))] }
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Exchange is one request. Its Status is 0 if no whole reply came.
+type Exchange struct {
+	Node, Status int
+	Sent, Done   int64
+	TimedOut     bool   `json:",omitempty"`
+	NoRetryAfter bool   `json:",omitempty"`
+	Text         string `json:",omitempty"` // of a refusal or an error
+}
+
+func (e Exchange) refused() bool { return e.Status == 429 || e.Status == 503 }
+
+func call(n *node, patience time.Duration, method, path string, body []byte, header ...string) (Exchange, http.Header, []byte) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	req, _ := http.NewRequestWithContext(ctx, method, "http://"+n.addr()+path, bytes.NewReader(body))
+	for i := 0; i < len(header); i += 2 {
+		if header[i+1] != "" {
+			req.Header.Add(header[i], header[i+1])
+		}
+	}
+	if tenant := req.Header.Get("X-Scope-OrgID"); *auth && req.Header.Get("Authorization") == "" {
+		req.Header.Set("Authorization", bearer(cmp.Or(tenant, "keep")))
+	}
+	by, grpc := client, req.Header.Get("Content-Type") == "application/grpc"
+	if grpc {
+		by = grpcClient
+	}
+	e := Exchange{Node: n.i, Sent: now()}
+	if n.pid.Load() == 0 { // another program could have its port
+		e.Done, e.Text = e.Sent, "the node does not run"
+		return e, nil, nil
+	}
+	var data []byte
+	reply, err := by.Do(req)
+	if err == nil {
+		data, err = io.ReadAll(reply.Body)
+		reply.Body.Close()
+	}
+	if e.Done = now(); err != nil {
+		e.TimedOut, e.Text = errors.Is(err, context.DeadlineExceeded), fmt.Sprint(errors.Unwrap(err))
+		return e, nil, nil
+	}
+	e.Status = reply.StatusCode
+	e.NoRetryAfter = e.refused() && reply.Header.Get("Retry-After") == ""
+	if code := reply.Header.Get("Grpc-Status") + reply.Trailer.Get("Grpc-Status"); grpc && e.Status == 200 && code != "0" {
+		e.Status, data = 400, []byte("gRPC "+code+" "+reply.Header.Get("Grpc-Message")+reply.Trailer.Get("Grpc-Message"))
+		if code == "14" {
+			e.Status = 503
+		}
+	}
+	if e.Status/100 != 2 {
+		e.Text = fmt.Sprintf("%.400s", data)
+	}
+	return e, reply.Header, data
+}
+
+var grpcClient = func() *http.Client {
+	p := new(http.Protocols)
+	p.SetUnencryptedHTTP2(true)
+	return &http.Client{Transport: &http.Transport{Protocols: p}}
+}()
+
+func gauge(n *node, name string) (float64, bool) {
+	_, _, page := call(n, 2*time.Second, "GET", "/metrics", nil)
+	if m := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (\S+)$`).FindSubmatch(page); m != nil {
+		v, err := strconv.ParseFloat(string(m[1]), 64)
+		return v, err == nil
+	}
+	return 0, false
+}
+
+func say(format string, args ...any) {
+	fmt.Printf("%6.1fs %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+// recovery wants every node to take a write of each signal and to answer a strong read of it, within a minute.
+func recovery() {
+	var wg sync.WaitGroup
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for _, n := range members() {
+		for k, signal := range signals {
+			wg.Go(func() {
+				d := newDice(uint64(9000 + 3*n.i + k))
+				b := shelve(&Book{Signal: signal, Tenant: "keep", Base: now() / 1000 * 1000, Step: 500, Fat: 2}, nil)
+				c := b.copyOf(0, "")
+				wrote, answered := false, false
+				for ; !answered && ctx.Err() == nil; sleep(ctx, 300*time.Millisecond) {
+					if wrote = wrote || attempt(d, b, 0, c, n, 20*time.Second); wrote {
+						answered = read(d, b, n, "strong", nil, kinds[signal][0], false, 20*time.Second) && ctx.Err() == nil
+					}
+				}
+				hold("P105", answered, "a minute after the last fault node %d (%s) does not serve %s; it took a write: %v", n.i, n.role, signal, wrote)
+			})
+		}
+	}
+	wg.Wait()
+	say("the nodes were tried for %.1fs after the last fault", time.Since(start).Seconds())
+	backlog, ok := 0.0, false
+	for time.Since(start) < 3*time.Minute && (!ok || backlog >= 45) {
+		time.Sleep(500 * time.Millisecond)
+		backlog, ok = gauge(members()[rand.N(len(members()))], "pail_compaction_backlog_epochs")
+	}
+	hold("P58", ok && backlog < 45, "3 minutes after the last fault the backlog is %v epochs", backlog)
+}
+
+// garbage wants most of the segments, records and blocks of a long run to be gone.
+func garbage() {
+	var stats struct {
+		Folders map[string]struct{ Objects int }
+	}
+	if reply, err := client.Get("http://" + address(0) + "/_lab/stats"); err == nil {
+		json.NewDecoder(reply.Body).Decode(&stats)
+		reply.Body.Close()
+	}
+	for name, f := range stats.Folders {
+		name, made := strings.Trim(name, "/"), 0
+		locked(func() {
+			made, history.Counts["bucket: left in "+name] = history.Counts["bucket: put in "+name], f.Objects
+		})
+		if *seconds >= 300 && (name == "segments" || name == "commits" || name == "blocks") {
+			hold("P14", f.Objects < made/2, "%d of %d objects are left in %s", f.Objects, made, name)
+		}
+	}
+}
+
+func readLogs() {
+	files, _ := filepath.Glob(filepath.Join(*dir, "node*.log"))
+	for _, f := range files {
+		text, _ := os.ReadFile(f)
+		line := regexp.MustCompile(`(?m)^.*(panic|fatal error|DATA RACE).*$`).Find(text)
+		hold("P100", line == nil, "%s has: %.400s", filepath.Base(f), line)
+	}
+}
+
+func run() {
+	if *profile == "" {
+		*profile = map[bool]string{true: "stalls", false: "hostile"}[*faults == "none"]
+	}
+	if *inFiles {
+		*profile = "file"
+		must("", os.RemoveAll(filepath.Join(*dir, "bucket")))
+	}
+	history = History{Seed: *seed, Profile: *profile, Began: now(), Counts: map[string]int{}}
+	startCluster()
+	must(pail("retention", "--tenant", "keep", "365d"))
+	must(pail("retention", "--tenant", "twin", "365d"))
+	must(pail("retention", "--tenant", "bulk", "365d"))
+	must(pail("retention", "--tenant", "brief", fmt.Sprint(briefly/1000, "s")))
+	loadRules()
+	time.Sleep(8 * time.Second) // nodes follow the rules within about 5 s
+	history.Loaded = now()
+
+	load, endLoad := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	loop := func(stream int, f func(dice)) {
+		clients.Go(func() {
+			for d := newDice(uint64(stream)); load.Err() == nil; {
+				f(d.fork())
+			}
+		})
+	}
+	for k, signal := range signals {
+		for w := range *writers {
+			loop(100+10*w+k, func(d dice) { writeBook(load, d, &clients, signal, false) })
+		}
+		if *bulk > 0 {
+			loop(90+k, func(d dice) { writeBook(load, d, &clients, signal, true) })
+		}
+	}
+	var reading atomic.Int32
+	loop(1, func(d dice) {
+		if time.Sleep(d.between(0, 2*time.Second/time.Duration(*rate))); reading.Load() < 400 {
+			reading.Add(1)
+			clients.Go(func() { defer reading.Add(-1); readSomething(d) })
+		}
+	})
+	for k := range 2 {
+		loop(2+k, func(d dice) { follow(load, d); sleep(load, time.Second) })
+	}
+	loop(4, func(d dice) { badToken(d); badCredential(d); sleep(load, 500*time.Millisecond) })
+	loop(5, func(d dice) { lookAtRules(d); sleep(load, 500*time.Millisecond) })
+	loop(8, func(dice) { // the proxies are in this process, so if it is starved, so are the nodes' links
+		if before := now(); sleep(load, 100*time.Millisecond) && now()-before > 600 {
+			count("times that the checker was over 0.5 s late. If many, give it more cores")
+		}
+	})
+	settle := tripAlerts()
+
+	say("load and faults for %ds, seed %d, store %s", *seconds, *seed, *profile)
+	makeFaults(time.Duration(*seconds) * time.Second)
+	locked(func() { history.Calm = now() })
+	recovery()
+	settle()
+	garbage()
+
+	say("killing every node under load, and auditing through new ones")
+	locked(func() { history.End = now() })
+	for _, n := range members() {
+		n.kill()
+	}
+	endLoad()
+	clients.Wait()
+	for _, n := range members() {
+		n.start()
+	}
+	audit()
+	auditRules()
+	text, err := pail("fsck")
+	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
+	locked(func() { history.Done = now() })
+	stopCluster()
+	readLogs()
+	mu.Lock() // for good
+	data, _ := json.Marshal(history)
+	os.WriteFile(filepath.Join(*dir, "history.json"), data, 0o644)
+}
+
+func must(text string, err error) {
+	if err != nil {
+		log.Print(text, err)
+		os.Exit(2)
+	}
+}
+
+func main() {
+	if flag.Parse(); *again != "" {
+		data, err := os.ReadFile(*again)
+		must("", errors.Join(err, json.Unmarshal(data, &history)))
+	} else {
+		must("", os.MkdirAll(*dir, 0o755))
+		run()
+	}
+	if !check(&history) {
+		os.Exit(1)
+	}
+}
