@@ -17,12 +17,14 @@ import (
 	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
 const (
-	// signAfter is how long a scan runs before its node says so. From then on it is hedged only if that node becomes suspect.
+	// signAfter is how long a scan runs before its node says so. From then on it is hedged only if that node becomes suspect,
+	// or says that the scan is stuck.
 	signAfter = 8 * time.Millisecond
 )
 
@@ -48,7 +50,7 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			return nil, errNoQueryNode
 		}
 		answer, err := health.Ask(ctx, c.kinds.scan, nodes, func(ctx context.Context, to commit.Writer) (scanned, error) {
-			return c.scanAt(ctx, to, request, req.Spent)
+			return c.scanAt(ctx, to, request, req)
 		})
 		switch {
 		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN:
@@ -94,22 +96,44 @@ type scanned struct {
 }
 
 // scanAt makes one attempt. A replica that is behind has failed, since another may not be.
-func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, spent func(sched.Usage)) (scanned, error) {
-	answer := scanned{Scanned: new(calls.Scanned)}
+func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, req shard.Request) (scanned, error) {
+	var answer scanned
+	var worked bool
 	end := c.balancer.begin(to.Node)
-	err := c.invokeSigned(ctx, to, request, func() { health.Working(ctx) }, func(r *wire.Reader) error {
-		err := proto.Unmarshal(r.Bytes(), answer.Scanned)
-		answer.reply = r.Take(len(r.B))
-		return err
+	err := c.call(ctx, to, request, func(r *wire.Reader) error {
+		if len(r.B) == 0 {
+			health.Working(ctx)
+			return nil
+		}
+		got := new(calls.Scanned)
+		if err := proto.Unmarshal(r.Bytes(), got); err != nil {
+			return err
+		}
+		if req.Spent != nil {
+			req.Spent(sched.Usage{CPU: time.Duration(got.CpuNanoseconds), Delay: time.Duration(got.DelayNanoseconds)})
+		}
+		switch got.Outcome {
+		case calls.Scanned_RUNNING:
+			worked = true
+			health.Working(ctx)
+		case calls.Scanned_STUCK:
+			health.Stuck(ctx)
+		default:
+			answer = scanned{got, r.Take(len(r.B))}
+		}
+		return nil
 	})
+	if err == nil && answer.Scanned == nil {
+		err = fmt.Errorf("%s sent no answer to a scan", to.Addr)
+	}
 	if err != nil {
 		end(-1)
+		if worked && ctx.Err() == nil && req.Wasted != nil {
+			req.Wasted()
+		}
 		return scanned{}, err
 	}
 	end(answer.Scans)
-	if spent != nil {
-		spent(sched.Usage{CPU: time.Duration(answer.CpuNanoseconds), Delay: time.Duration(answer.DelayNanoseconds)})
-	}
 	if answer.Outcome == calls.Scanned_BEHIND {
 		return scanned{}, &shard.BehindError{Has: commit.DecodeFrontier(wire.NewReader(answer.Has)), Reason: string(answer.Reason)}
 	}
@@ -126,6 +150,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		Payer:              []byte(req.Sched.Payer),
 		Long:               req.Sched.Long,
 		MaxBytes:           req.Sched.MaxBytes,
+		Progress:           true,
 	}
 }
 
@@ -165,16 +190,27 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	defer c.balancer.served.Add(-1)
 	sign := newSign(reply)
 	defer sign.cancel()
-	req.Started = func() { sign.sendAfter(signAfter) }
-	out := new(calls.Scanned)
-	req.Spent = func(u sched.Usage) {
-		out.CpuNanoseconds = int64(u.CPU)
-		out.DelayNanoseconds = int64(u.Delay)
+	progress := &scanProgress{client: c.Client}
+	req.Started = func(task *sched.Task) {
+		if in.Progress {
+			sign.followWith(func() []byte { return progress.report(task) })
+		}
+		if c.Client.ReadsHang() {
+			sign.sendAfter(reportEvery) // so it is hedged as soon as it is late, as it will be if it needs the bucket
+		} else {
+			sign.sendAfter(signAfter)
+		}
 	}
+	var usage sched.Usage
+	req.Spent = func(u sched.Usage) { usage = u }
 	answer, err := c.Shards.Scan(ctx, req)
 	sign.cancel()
 
-	out.Scans = c.balancer.served.Load() - 1
+	out := &calls.Scanned{
+		Scans:            c.balancer.served.Load() - 1,
+		CpuNanoseconds:   int64(usage.CPU - progress.reported),
+		DelayNanoseconds: int64(usage.Delay),
+	}
 	behind, isBehind := errors.AsType[*shard.BehindError](err)
 	switch {
 	case errors.Is(err, shard.ErrOvertaken):
@@ -187,4 +223,20 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		return err
 	}
 	return reply(append(appendFrame(nil, out, nil), answer...))
+}
+
+// scanProgress makes the reports of a scan that lasts.
+type scanProgress struct {
+	client   *bucket.Client
+	reported time.Duration // of its CPU
+}
+
+func (p *scanProgress) report(task *sched.Task) []byte {
+	used := task.Usage().CPU - p.reported
+	p.reported += used
+	out := &calls.Scanned{Outcome: calls.Scanned_RUNNING, CpuNanoseconds: int64(used)}
+	if used == 0 && p.client.ReadsOverdue() {
+		out.Outcome = calls.Scanned_STUCK
+	}
+	return appendFrame(nil, out, nil)
 }

@@ -10,12 +10,17 @@ import (
 	"pail/internal/store/commit"
 )
 
+// reportEvery is how often a scan that lasts says how it is getting on.
+const reportEvery = time.Second
+
 // sign is an empty reply that comes before the answer to a slow call. It says that the work has begun.
 // A ping cannot say that, and without it the caller could not tell long work from a request that is lost or queued.
+// Reports may follow it, by which the caller can tell long work from work that is stuck.
 type sign struct {
-	mu    sync.Mutex
-	reply func([]byte) error // nil once the sign is sent or cancelled
-	timer *time.Timer
+	mu     sync.Mutex
+	reply  func([]byte) error // nil once it is cancelled
+	report func() []byte      // may be nil
+	timer  *time.Timer
 }
 
 func newSign(reply func([]byte) error) *sign { return &sign{reply: reply} }
@@ -25,16 +30,28 @@ func (s *sign) sendAfter(d time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.timer == nil {
-		s.timer = time.AfterFunc(d, s.send)
+		s.timer = time.AfterFunc(d, func() { s.send(func() []byte { return []byte{} }) })
 	}
 }
 
-func (s *sign) send() {
+// followWith has reports follow the sign. Only the first call counts, which must come before sendAfter.
+func (s *sign) followWith(report func() []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.reply != nil {
-		_ = s.reply([]byte{}) // if the caller has gone, the answer fails too
-		s.reply = nil
+	if s.timer == nil {
+		s.report = report
+	}
+}
+
+func (s *sign) send(message func() []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.reply == nil {
+		return
+	}
+	_ = s.reply(message()) // if the caller has gone, the answer fails too
+	if s.report != nil {
+		s.timer = time.AfterFunc(reportEvery, func() { s.send(s.report) })
 	}
 }
 

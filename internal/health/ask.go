@@ -64,14 +64,28 @@ func Ask[T any](ctx context.Context, kind *Kind, destinations []commit.Writer, t
 }
 
 // Working tells Ask that the destination of an attempt has begun what may be long work. From then on
-// the attempt is not late, however long it takes. ctx is the one that was given to try.
+// the attempt is not late, however long it takes, unless it gets Stuck. ctx is the one that was given to try.
 func Working(ctx context.Context) {
-	if since, ok := ctx.Value(workingKey{}).(*atomic.Pointer[time.Time]); ok {
-		since.CompareAndSwap(nil, new(time.Now()))
+	if p, ok := ctx.Value(progressKey{}).(*progress); ok {
+		p.since.CompareAndSwap(nil, new(time.Now()))
+		p.working.Store(true)
 	}
 }
 
-type workingKey struct{}
+// Stuck takes back Working: the destination waits for something that another may not have to.
+func Stuck(ctx context.Context) {
+	if p, ok := ctx.Value(progressKey{}).(*progress); ok {
+		p.working.Store(false)
+	}
+}
+
+// progress is what the destination of an attempt has said of it.
+type progress struct {
+	since   atomic.Pointer[time.Time] // when it began to work
+	working atomic.Bool
+}
+
+type progressKey struct{}
 
 // asking is the state of one Ask.
 type asking[T any] struct {
@@ -91,9 +105,9 @@ type attempt[T any] struct {
 	peer  *peer
 	began time.Time
 	// state is the worst that its peer has been seen in.
-	state   State
-	cost    cost
-	working atomic.Pointer[time.Time]
+	state    State
+	cost     cost
+	progress progress
 
 	value T
 	err   error
@@ -159,7 +173,7 @@ func (a *asking[T]) start(ctx context.Context, p *peer, cost cost) {
 	a.newest = at
 	a.running = append(a.running, at)
 	a.timer.Reset(max(a.Late(), time.Since(a.began)))
-	ctx = context.WithValue(ctx, workingKey{}, &at.working)
+	ctx = context.WithValue(ctx, progressKey{}, &at.progress)
 	round.Go(func() (err error) {
 		at.value, err = a.try(ctx, p.Writer)
 		return err
@@ -175,7 +189,7 @@ func (a *asking[T]) overdue(ctx context.Context) {
 	switch {
 	case a.detector.State(a.newest.peer.Node) != Alive:
 		a.hedge(ctx, Suspected)
-	case a.newest.working.Load() == nil:
+	case !a.newest.progress.working.Load():
 		a.detector.Check(a.newest.peer.Writer)
 		a.hedge(ctx, Late)
 	}
@@ -224,7 +238,7 @@ func (a *asking[T]) answered(at *attempt[T]) {
 		at.peer.budget.Add(1)
 	}
 	took := time.Since(at.began)
-	if since := at.working.Load(); since != nil {
+	if since := at.progress.since.Load(); since != nil {
 		took = since.Sub(at.began)
 	}
 	a.Latency.Observe(took)

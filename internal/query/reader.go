@@ -56,7 +56,7 @@ type Reader struct {
 // if compaction overtakes that snapshot.
 func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error) {
 	defer round.Catch(&err)
-	ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, refusal.OverLimit.Errorf("the query passed the time limit of %s", queryTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, errOutOfTime)
 	defer cancel()
 	owed, err := r.owed(q)
 	if err != nil {
@@ -102,9 +102,13 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		var s *session
 		err = task.Retry(ctx, func() error {
 			s = newSession(r.Shards, r.Catalog.Current(), r.Catalog.Roster(), request, task)
+			defer s.watch.stop()
 			return run(ctx, s)
 		})
 		sched.Pause(ctx)
+		if err != nil && ctx.Err() != nil {
+			return nil, whyEnded(ctx, s)
+		}
 		overtaken, behind := s.setbacks()
 		canFallBack := mayLag && behind != nil && fallbacks < maxStarts-1
 		switch {
@@ -128,12 +132,19 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			snapshot = catalog.Snapshot{Epoch: snapshot.Floor, Floor: snapshot.Floor, Frontier: snapshot.Frontier.Meet(behind.Has)}
 			warnings = append(warnings[:1], "a shard is further behind than that: "+behind.Reason)
 			lagging = true
-		case err != nil && ctx.Err() != nil:
-			return nil, context.Cause(ctx)
 		default:
 			return warnings, err
 		}
 	}
+}
+
+// whyEnded returns the error of a read whose context has ended. s is its last session, or nil.
+func whyEnded(ctx context.Context, s *session) error {
+	cause := context.Cause(ctx)
+	if s != nil && errors.Is(cause, errOutOfTime) {
+		return s.watch.timeout()
+	}
+	return cause
 }
 
 func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *sched.Task, error) {
@@ -201,6 +212,7 @@ type session struct {
 	cp      *catalog.Checkpoint
 	roster  *catalog.Roster
 	request shard.Request
+	watch   *stopwatch
 
 	// A query engine may hide the errors of its scans, so they are noted here.
 	mu        sync.Mutex
@@ -209,11 +221,19 @@ type session struct {
 }
 
 func newSession(shards Shards, cp *catalog.Checkpoint, roster *catalog.Roster, request shard.Request, task *sched.Task) *session {
-	request.Spent = task.Include
-	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, roster: roster, request: request}
+	watch := startStopwatch()
+	request.Wasted = watch.reset
+	request.Spent = func(u sched.Usage) {
+		task.Include(u)
+		watch.spent(u.CPU)
+	}
+	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, roster: roster, request: request, watch: watch}
 }
 
 func (s *session) setbacks() (overtaken bool, behind *shard.BehindError) {
+	if s == nil { // it got no memory to start with
+		return false, nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.overtaken, s.behind
@@ -261,7 +281,9 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	req.Body = body
 	req.Sched.Long = s.task.Priority() == sched.LongRead
 	began := time.Now()
+	s.watch.scanning(1)
 	reply, err := s.shards.Scan(ctx, req)
+	s.watch.scanning(-1)
 	if err != nil {
 		if ctx.Err() != nil {
 			s.task.GaveUp(time.Since(began))

@@ -136,19 +136,27 @@ const (
 	Scanned_ANSWERED  Scanned_Outcome = 0
 	Scanned_OVERTAKEN Scanned_Outcome = 1
 	Scanned_BEHIND    Scanned_Outcome = 2
+	// These two are no answers: more follows.
+	Scanned_RUNNING Scanned_Outcome = 14
+	// It has done nothing since the last report, and its node waits for the bucket.
+	Scanned_STUCK Scanned_Outcome = 15
 )
 
 // Enum value maps for Scanned_Outcome.
 var (
 	Scanned_Outcome_name = map[int32]string{
-		0: "ANSWERED",
-		1: "OVERTAKEN",
-		2: "BEHIND",
+		0:  "ANSWERED",
+		1:  "OVERTAKEN",
+		2:  "BEHIND",
+		14: "RUNNING",
+		15: "STUCK",
 	}
 	Scanned_Outcome_value = map[string]int32{
 		"ANSWERED":  0,
 		"OVERTAKEN": 1,
 		"BEHIND":    2,
+		"RUNNING":   14,
+		"STUCK":     15,
 	}
 )
 
@@ -1661,9 +1669,11 @@ type Scan struct {
 	TimeoutNanoseconds int64  `protobuf:"varint,4,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
 	Body               []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	// These are sched.Read.
-	Payer         []byte `protobuf:"bytes,6,opt,name=payer,proto3" json:"payer,omitempty"`
-	Long          bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
-	MaxBytes      int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Payer    []byte `protobuf:"bytes,6,opt,name=payer,proto3" json:"payer,omitempty"`
+	Long     bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
+	MaxBytes int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The caller takes a Scanned that is RUNNING or STUCK for each second that the scan lasts.
+	Progress      bool `protobuf:"varint,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1754,6 +1764,13 @@ func (x *Scan) GetMaxBytes() int64 {
 	return 0
 }
 
+func (x *Scan) GetProgress() bool {
+	if x != nil {
+		return x.Progress
+	}
+	return false
+}
+
 // Scanned is followed by the signal's own reply, if the outcome is ANSWERED.
 type Scanned struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1763,7 +1780,7 @@ type Scanned struct {
 	Reason []byte `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How many other scans the node had under way.
 	Scans int64 `protobuf:"varint,4,opt,name=scans,proto3" json:"scans,omitempty"`
-	// These are sched.Usage.
+	// These are sched.Usage. The CPU is what has not been reported before.
 	CpuNanoseconds   int64 `protobuf:"varint,5,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	DelayNanoseconds int64 `protobuf:"varint,6,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1977,7 +1994,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fBucketPutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x14\n" +
-	"\x12_proof_age_seconds\"\xed\x01\n" +
+	"\x12_proof_age_seconds\"\x89\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -1986,19 +2003,22 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
 	"\x05payer\x18\x06 \x01(\fR\x05payer\x12\x12\n" +
 	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
-	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\"\x8a\x02\n" +
+	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x1a\n" +
+	"\bprogress\x18\x0f \x01(\bR\bprogress\"\xa2\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\fR\x06reason\x12\x14\n" +
 	"\x05scans\x18\x04 \x01(\x03R\x05scans\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12+\n" +
-	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\"2\n" +
+	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\"J\n" +
 	"\aOutcome\x12\f\n" +
 	"\bANSWERED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\n" +
 	"\n" +
-	"\x06BEHIND\x10\x02B\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
+	"\x06BEHIND\x10\x02\x12\v\n" +
+	"\aRUNNING\x10\x0e\x12\t\n" +
+	"\x05STUCK\x10\x0fB\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
 
 var (
 	file_internal_cluster_calls_calls_proto_rawDescOnce sync.Once

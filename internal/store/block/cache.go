@@ -3,6 +3,7 @@ package block
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -146,7 +147,7 @@ func (l *load) wait(ctx context.Context) (any, error) {
 	case <-l.done:
 		return l.value, l.err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, fmt.Errorf("wait for a block that is being read from the bucket: %w", ctx.Err())
 	}
 }
 
@@ -156,8 +157,10 @@ func (c *Cache) obtain(ctx context.Context, n name, build func(context.Context) 
 		return value, nil
 	}
 	l, mine := c.join(n)
+	waiting, cancel := bucket.Limited(ctx, maxRun*pageSize)
+	defer cancel()
 	for ; !mine; l, mine = c.join(n) {
-		if value, err := l.wait(ctx); !errors.Is(err, errAbandoned) {
+		if value, err := l.wait(waiting); !errors.Is(err, errAbandoned) {
 			return value, err
 		}
 	}

@@ -170,22 +170,25 @@ func (r *reader) name(page int64) name { return name{id: r.meta.ID, page: page} 
 // gather gets the pages that are missing. It ends its own loads before it
 // waits for those of others, so no two calls can wait for each other.
 func (g *gathering) gather(ctx context.Context) error {
-	for {
-		mine, others := g.joinMissing()
-		if len(mine)+len(others) == 0 {
-			return nil
-		}
+	mine, others := g.joinMissing()
+	if len(others) == 0 {
+		return g.fetchPages(ctx, mine)
+	}
+	waiting, cancel := bucket.Limited(ctx, max(maxRun, int64(len(g.pages)))*pageSize)
+	defer cancel()
+	for ; len(mine)+len(others) > 0; mine, others = g.joinMissing() {
 		if err := g.fetchPages(ctx, mine); err != nil {
 			return err
 		}
 		for _, w := range others {
-			value, err := w.load.wait(ctx)
+			value, err := w.load.wait(waiting)
 			if err != nil && !errors.Is(err, errAbandoned) {
 				return err
 			}
 			w.data, _ = value.([]byte)
 		}
 	}
+	return nil
 }
 
 // joinMissing joins the loads of all pages at one moment. Readers that took turns would each

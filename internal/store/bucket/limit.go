@@ -24,6 +24,12 @@ func WithLimit(ctx context.Context, limit Limit) context.Context {
 	return context.WithValue(ctx, limitKey{}, limit)
 }
 
+// Limited returns a context for waiting on another's call of some size, which ends when a call of one's own would.
+func Limited(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	ctx, cancel, _ := limited(ctx, size)
+	return ctx, cancel
+}
+
 // limited returns the context of one call that moves size bytes, and its limit.
 func limited(ctx context.Context, size int64) (context.Context, context.CancelFunc, Limit) {
 	limit, _ := ctx.Value(limitKey{}).(Limit)
