@@ -15,6 +15,8 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/lab/launch"
 )
 
 // extremeMetrics is what one tenant writes: some requests, each of many series.
@@ -76,5 +78,19 @@ func TestHazard24ANodeStoresExtremeMetricsWithinItsMemory(t *testing.T) {
 		form := url.Values{"query": {`sum(count_over_time({i=~"[0-7]"}[1h]))`}, "time": {s.epoch.Format(time.RFC3339Nano)}}
 		got := s.sendForm(node+"/api/v1/query", form, "X-Scope-OrgID", e.tenant)
 		assert.Contains(t, got.body, fmt.Sprintf(`"%d"`, 8*e.samples), e.tenant)
+	}
+}
+
+func TestADottedNameDoesNotLiftTheLimitsOfPromQL(t *testing.T) {
+	times := strings.Repeat
+	for name, query := range map[string]string{
+		"tokens":  "a.b-" + times("abs("+times("-", 95), 30_000) + "b" + times(")", 30_000),
+		"regexps": "a.b{" + secList(10, `x=~"`+times(".{1000}", 3000)+`"`) + "}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := secStart(newSite(t), launch.Both, 512)
+			t.Log(n.query(time.Minute, "greedy", secPromQL, query))
+			n.watch(0)
+		})
 	}
 }

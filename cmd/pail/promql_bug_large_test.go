@@ -18,24 +18,6 @@ import (
 	"pail/lab/launch"
 )
 
-// SEC-1. Without the dot in the first name, each query gets 422 at once.
-func TestBugSecurityADottedNameDoesNotLiftTheLimitsOfPromQL(t *testing.T) {
-	if known.Bug(t, "SEC-1") {
-		return
-	}
-	times := strings.Repeat
-	for name, query := range map[string]string{
-		"tokens":  "a.b-" + times("abs("+times("-", 95), 30_000) + "b" + times(")", 30_000),
-		"regexps": "a.b{" + secList(10, `x=~"`+times(".{1000}", 3000)+`"`) + "}",
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := secStart(newSite(t), launch.Both, 512)
-			t.Log(n.query(time.Minute, "greedy", secPromQL, query))
-			n.watch(0)
-		})
-	}
-}
-
 // SEC-12. Each body has 31 KB as it is sent.
 func TestBugSecurityOTLPMetricsStayWithinTheMemory(t *testing.T) {
 	if known.Bug(t, "SEC-12") {

@@ -57,15 +57,12 @@ func takesStretches(rules []*Rule) bool {
 
 // calls reports whether one of the words, outside a string, opens a call or an aggregation.
 func calls(text string, words []string) bool {
-	lexer, suspect := parser.Lex(text), false
-	for item := (parser.Item{}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
-		switch lexer.NextItem(&item); {
-		case item.Typ == parser.COMMENT:
-		case suspect && (item.Typ == parser.LEFT_PAREN || item.Typ == parser.BY || item.Typ == parser.WITHOUT):
+	suspect := false
+	for item := range query.Tokens(text) {
+		if suspect && (item.Typ == parser.LEFT_PAREN || item.Typ == parser.BY || item.Typ == parser.WITHOUT) {
 			return true
-		default:
-			suspect = slices.Contains(words, strings.ToLower(item.Val))
 		}
+		suspect = slices.Contains(words, strings.ToLower(item.Val))
 	}
 	return false
 }

@@ -124,3 +124,20 @@ func printed[T fmt.Stringer](all []T) (texts []string) {
 	}
 	return texts
 }
+
+// An evaluation is of one instant, so `@ end()` is its own time, also when it is made late.
+func TestADottedNameDoesNotChangeWhatALateRuleRecords(t *testing.T) {
+	for _, name := range []string{"room_heat", "room.heat"} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load("record: copy, expr: " + name + " @ end()")
+				r.write(t0, 1, name)
+				r.write(plus(t0, 45), 9, name)
+				until(t0, 70)
+				r.start()
+				until(t0, 71)
+				assert.Equal(r.t, []float64{1}, r.values("max_over_time(copy[1h] offset 30s)"), "what was recorded for the times before the 9")
+			})
+		})
+	}
+}

@@ -60,9 +60,11 @@ func (c Client) selectSeries(ctx context.Context, s series.Selector) (found []*s
 func (Client) takes(*aggregation) bool { return true }
 
 func (c Client) aggregate(ctx context.Context, a *aggregation) (*partial, error) {
+	alone := a.query
+	alone.Text = a.alone.text
 	w := wire.Writer{B: []byte{aggregateRequest}}
-	a.query.write(&w)
-	w.Count(a.number)
+	alone.write(&w)
+	w.Count(0)
 	replies, err := c.Scanner.Scan(ctx, a.filter(0, 0).Keys(c.Hasher, c.Tenant), w.B)
 	whole := newPartial(a)
 	for i := 0; i < len(replies) && err == nil; i++ {
@@ -72,6 +74,8 @@ func (c Client) aggregate(ctx context.Context, a *aggregation) (*partial, error)
 			err = whole.join(r)
 		}
 	}
+	a.alone.relocate(whole.notes.Warnings)
+	a.alone.relocate(whole.notes.Infos)
 	return whole, err
 }
 

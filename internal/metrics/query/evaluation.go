@@ -19,6 +19,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
+	"pail/internal/signal"
 )
 
 // store is where an evaluation gets its series: one piece, or all of them.
@@ -89,6 +90,9 @@ const (
 )
 
 func (e *evaluation) run(ctx context.Context) (Result, error) {
+	if err := e.payForReplacements(); err != nil {
+		return Result{}, err
+	}
 	e.forecast = newForecast(e.statement.Expr, e.query, e.from.charge)
 	if err := e.forecast.pay(); err != nil {
 		return Result{}, err
@@ -100,6 +104,14 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	}
 	e.notes.add(notesOf(out.Warnings, e.query))
 	return Result{out.Value, e.notes}, nil
+}
+
+// payForReplacements charges a piece for the regular expressions that label_replace will compile.
+func (e *evaluation) payForReplacements() error {
+	if e.from.remote() {
+		return nil // the query's own node paid as it parsed
+	}
+	return addReplacements(regexpsOn(&signal.Tab{Charge: e.from.charge}), e.statement.Expr)
 }
 
 func notesOf(a annotations.Annotations, q Query) (n Notes) {

@@ -81,8 +81,9 @@ func (l listing) write(w *wire.Writer) {
 	wire.WriteList(w, l.selectors, writeSelector)
 }
 
-func readListing(r *wire.Reader) listing {
-	return listing{r.Byte(), r.Text(), int(min(r.Uint(), maxListed+1)), wire.ReadList(r, readSelector)}
+func readListing(r *wire.Reader, mayCompile func(expr string) bool) listing {
+	selector := func(r *wire.Reader) series.Selector { return readSelector(r, mayCompile) }
+	return listing{r.Byte(), r.Text(), int(min(r.Uint(), maxListed+1)), wire.ReadList(r, selector)}
 }
 
 // firstOf returns the first of some items in order, or all if limit is zero.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -10,11 +11,15 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
 // maxSelectedBytes limits the encoded series that one piece returns for one selector.
 const maxSelectedBytes = 256 << 20
+
+// parsedCost is about how much memory each byte of a request takes once it is parsed, besides regular expressions.
+const parsedCost = 4
 
 // Piece answers requests from the series of one signal.View.
 type Piece struct {
@@ -27,27 +32,46 @@ type Piece struct {
 // Answer is signal.Tail's Scan.
 func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
+	// Every piece compiles a request's regular expressions for itself, so every scan pays for them.
+	memory := signal.Tab{Charge: p.Charge}
+	compiled := regexpsOn(&memory)
+	refused := memory.Add(parsedCost * len(request))
+	mayCompile := func(expr string) bool {
+		if refused == nil {
+			refused = compiled.Add(expr)
+		}
+		return refused == nil
+	}
+	var q Query
 	var answer func() ([]byte, error)
 	switch r.Byte() {
 	case selectRequest:
-		s := readSelector(r)
+		s := readSelector(r, mayCompile)
 		answer = func() ([]byte, error) { return p.encodeSeries(ctx, s) }
 	case listRequest:
-		l := readListing(r)
+		l := readListing(r, mayCompile)
 		answer = func() ([]byte, error) { return p.list(ctx, l) }
 	case evaluateRequest:
-		q := readQuery(r)
+		q = readQuery(r)
 		answer = func() ([]byte, error) { return replyWith(evaluate(ctx, q, p, new(atomic.Bool))) }
 	case aggregateRequest:
-		q, number := readQuery(r), r.Uint()
+		q = readQuery(r)
+		number := r.Uint()
 		answer = func() ([]byte, error) { return replyWith(p.aggregateNumber(ctx, q, number)) }
 	default:
 		r.Fail()
 	}
-	if err := r.Done(); err != nil {
-		return nil, malformed(err)
+	if err := cmp.Or(refused, malformed(r.Done())); err != nil {
+		return nil, err
+	}
+	if err := CheckText(compiled, q.Text); err != nil {
+		return nil, err
 	}
 	return answer()
+}
+
+func regexpsOn(memory *signal.Tab) *sched.Regexps {
+	return &sched.Regexps{Pay: func(bytes int64) error { return memory.Add(int(bytes)) }}
 }
 
 func replyWith(body interface{ write(*wire.Writer) }, outcome error) ([]byte, error) {

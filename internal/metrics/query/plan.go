@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -11,13 +12,12 @@ import (
 
 // aggregation is a part of a query that pieces can evaluate apart.
 type aggregation struct {
-	query Query
-	// number is its place among the query's aggregations, which any node finds
-	// alike by parsing the same text. Annotations then point into that text.
-	number   int
+	query    Query
 	expr     parser.AggregateExpr
 	selector *parser.VectorSelector
 	lookback int64
+	// alone is what other nodes are sent, if it is left to them.
+	alone excerpt
 
 	node *parser.AggregateExpr // where it is in the statement
 }
@@ -33,7 +33,7 @@ func (e *evaluation) aggregations() (found []*aggregation) {
 		if selector := perSeries(n.Expr); selector != nil {
 			expr := *n
 			expr.Grouping = slices.Clone(n.Grouping) // the engine sorts its own while replies are joined
-			found = append(found, &aggregation{e.query, len(found), expr, selector, e.statement.LookbackDelta.Milliseconds(), n})
+			found = append(found, &aggregation{query: e.query, expr: expr, selector: selector, lookback: e.statement.LookbackDelta.Milliseconds(), node: n})
 		}
 		return nil
 	})
@@ -114,9 +114,13 @@ func perSeriesOperand(operands ...parser.Expr) *parser.VectorSelector {
 // of what the store returns, which the engine then aggregates once more.
 func (e *evaluation) delegate() {
 	e.delegated = map[*labels.Matcher]*aggregation{}
+	tokens := sync.OnceValue(func() []parser.Item { return slices.Collect(Tokens(e.query.Text)) })
 	for _, a := range e.aggregations() {
 		if !e.from.takes(a) {
 			continue
+		}
+		if e.from.remote() {
+			a.alone = a.excerpt(tokens())
 		}
 		placeholder := &labels.Matcher{Name: "partial"}
 		e.delegated[placeholder] = a

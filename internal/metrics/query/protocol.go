@@ -17,7 +17,7 @@ const (
 	selectRequest    = iota + 1 // a selector; the reply lists series
 	listRequest                 // a Listing; the reply lists strings
 	evaluateRequest             // a Query; the reply is an outcome and a Result
-	aggregateRequest            // a Query and an aggregation's number; the reply is an outcome and a partial
+	aggregateRequest            // a Query and the number of one of its aggregations; the reply is an outcome and a partial
 )
 
 // The outcomes.
@@ -72,11 +72,19 @@ func writeSelector(s series.Selector, w *wire.Writer) {
 	})
 }
 
-func readSelector(r *wire.Reader) series.Selector {
+// readSelector fails at a regular expression that mayCompile refuses.
+func readSelector(r *wire.Reader, mayCompile func(expr string) bool) series.Selector {
 	s := series.Selector{Stream: series.Stream(r.Byte()), MinTime: r.Int(), MaxTime: r.Int()}
 	s.Matchers = wire.ReadList(r, func(r *wire.Reader) *labels.Matcher {
-		m, err := labels.NewMatcher(labels.MatchType(r.Byte()), r.Text(), r.Text())
-		if err != nil || m.Type > labels.MatchNotRegexp {
+		kind := labels.MatchType(r.Byte())
+		name := r.Text()
+		value := r.Text()
+		if kind > labels.MatchNotRegexp || kind >= labels.MatchRegexp && !mayCompile(value) {
+			r.Fail()
+			return nil
+		}
+		m, err := labels.NewMatcher(kind, name, value)
+		if err != nil {
 			r.Fail()
 		}
 		return m

@@ -78,19 +78,28 @@ func dwells(expr parser.Expr, q Query) (found bool) {
 // quadratic time in that depth, and the parser compiles every matcher.
 func CheckText(regexps *sched.Regexps, texts ...string) error {
 	for _, text := range texts {
-		lexer, tokens, isRegexp := parser.Lex(text), 0, false
-		for item := (parser.Item{}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
-			if tokens++; tokens > maxTokens {
-				return refusal.OverLimit.Errorf("the query passes the limit of %d tokens", maxTokens)
-			}
-			if lexer.NextItem(&item); isRegexp && item.Typ == parser.STRING {
-				expr, _ := strutil.Unquote(item.Val) // the parser reports what is malformed
-				if err := regexps.Add(expr); err != nil {
-					return err
-				}
-			}
-			isRegexp = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX || isRegexp && item.Typ == parser.COMMENT
+		if err := checkTokens(regexps, text); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func checkTokens(regexps *sched.Regexps, text string) error {
+	tokens := 0
+	isRegexp := false
+	for item := range Tokens(text) {
+		tokens++
+		switch {
+		case tokens >= maxTokens:
+			return refusal.OverLimit.Errorf("the query passes the limit of %d tokens", maxTokens)
+		case isRegexp && item.Typ == parser.STRING:
+			expr, _ := strutil.Unquote(item.Val) // the parser reports what is malformed
+			if err := regexps.Add(expr); err != nil {
+				return err
+			}
+		}
+		isRegexp = item.Typ == parser.EQL_REGEX || item.Typ == parser.NEQ_REGEX
 	}
 	return nil
 }
@@ -182,18 +191,27 @@ func ParseWithin(q Query, regexps *sched.Regexps) (*Statement, error) {
 			s.filters = append(s.filters, series.Selector{Matchers: n.LabelMatchers}.Filter())
 		case *parser.Call:
 			s.open = s.open || n.Func.Name == "info"
-			if n.Func.Name == "label_replace" && err == nil {
-				err = regexps.Add(textOf(n.Args[4]))
-			}
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	} else if len(s.filters) > maxSelectors || depth > maxDepth {
+	if len(s.filters) > maxSelectors || depth > maxDepth {
 		return nil, refusal.OverLimit.Errorf("the query passes the limit of %d selectors, or of %d levels of nesting", maxSelectors, maxDepth)
 	}
+	if err := addReplacements(regexps, e.statement.Expr); err != nil {
+		return nil, err
+	}
 	return s, nil
+}
+
+// addReplacements counts the regular expressions of an expression's calls of label_replace.
+func addReplacements(regexps *sched.Regexps, expr parser.Expr) (err error) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "label_replace" {
+			err = regexps.Add(textOf(call.Args[4]))
+		}
+		return err
+	})
+	return err
 }
 
 // Keys returns the keys that the query scans.
