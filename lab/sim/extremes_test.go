@@ -59,3 +59,17 @@ func (s *stage) mergedTimes() int {
 	}
 	return slices.Min(levels[:])
 }
+
+// A node of 512 MiB acknowledges one trace of 4 MB, which is an eighth of what a query may keep. It must give it back.
+// All its spans start at one time, so no narrower query exists.
+func TestATraceOf4MBIsReadBackAt512MiB(t *testing.T) {
+	play(t, func(s *stage) {
+		small := both
+		small.Memory = 512 << 20
+		h := s.start(small)
+		w := s.Client.NewExtremeWrite(extreme.ShapeNamed("noisy services of spans"), extreme.PageBytes)
+		sent := s.Client.Send(s.life, h.Door(), w, check.Encoding{})
+		require.True(s.t, sent.OK(), "%d %s", sent.Status, sent.Text)
+		s.shows(s.Client.Ask(s.life, h.Door(), check.Query{Tenant: w.Tenant, Book: w.Book, Tokens: []string{sent.Token}}), 1)
+	})
+}
