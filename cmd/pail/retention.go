@@ -7,17 +7,25 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/access"
 	"pail/internal/inspect"
 	"pail/internal/store/bucket"
 )
 
 type retentionCommand struct {
 	inspectFlags
-	Tenant string `help:"Set this tenant's retention, not the store's."`
-	Keep   string `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant, 0 means as long as the store does. Without it, nothing is changed."`
+	Tenant *string `help:"Set this tenant's retention, not the store's."`
+	Keep   string  `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant, 0 means as long as the store does. Without it, nothing is changed."`
 }
 
 func (c *retentionCommand) Run(ctx context.Context) error {
+	var tenant string
+	if c.Tenant != nil {
+		tenant = *c.Tenant
+		if err := access.CheckName("tenant", tenant); err != nil {
+			return fmt.Errorf("--tenant: %w", err)
+		}
+	}
 	return c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
 		if c.Keep == "" {
 			return inspect.Retention(ctx, client)
@@ -26,6 +34,6 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, fmt.Errorf("%w: give a retention such as 12h, 30d or 1y", err)
 		}
-		return inspect.SetRetention(ctx, client, c.Tenant, time.Duration(keep), random)
+		return inspect.SetRetention(ctx, client, tenant, time.Duration(keep), random)
 	})
 }
