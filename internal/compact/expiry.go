@@ -15,7 +15,7 @@ import (
 // is shorter. It lets whoever wrote old rows read them back.
 const spareFor = time.Hour
 
-// expiry applies a checkpoint's retention as of the time it was stored.
+// expiry applies a checkpoint's retention as of a time that has surely passed.
 type expiry struct {
 	now, changed int64  // Unix milliseconds
 	rules        []rule // the longest first
@@ -34,7 +34,7 @@ func newExpiry(cp *catalog.Checkpoint) expiry {
 	for tenant, keep := range cp.Retention.Tenants {
 		tenants[keep] |= signal.TenantOf(tenant)
 	}
-	e := expiry{now: cp.Stored.Unix() * 1000, changed: cp.Retention.Changed * 1000}
+	e := expiry{now: cp.Passed().Unix() * 1000, changed: cp.Retention.Changed * 1000}
 	for _, keep := range slices.SortedFunc(maps.Keys(tenants), func(a, b time.Duration) int { return cmp.Compare(b, a) }) {
 		e.rules = append(e.rules, rule{keep.Milliseconds(), tenants[keep]})
 		e.longest = max(e.longest, keep)
@@ -73,7 +73,9 @@ func (e expiry) due(b *catalog.Block) Reason {
 // worthThinning reports whether a rule has yet to be applied to a block, or was applied so long ago that more has expired.
 func (e expiry) worthThinning(b *catalog.Block, keep, slack int64) bool {
 	applied := b.Expired * 1000
-	if applied <= e.changed || spared(b, keep, applied) {
+	// A change that is dated ahead must wait for its time, or every rewrite would seem to precede it.
+	changedSince := applied <= e.changed && e.changed <= e.now
+	if applied == 0 || changedSince || spared(b, keep, applied) {
 		return true
 	}
 	rowsWereLeft := b.MaxTime >= applied-keep
@@ -87,7 +89,7 @@ func spared(b *catalog.Block, keep, now int64) bool {
 
 // horizon returns, for a merge planned from cp, the time before which a tenant's rows are dropped.
 func (m Merge) horizon(cp *catalog.Checkpoint) func(tenant string) int64 {
-	now := cp.Stored.Unix() * 1000
+	now := cp.Passed().Unix() * 1000
 	return func(tenant string) int64 {
 		keep := cp.Retention.Of(tenant).Milliseconds()
 		if m.Reason == Grow || spared(m.Inputs[0], keep, now) {

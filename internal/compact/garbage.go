@@ -6,7 +6,7 @@
 // not at all; the sweeper removes only what one stored checkpoint shows to be
 // garbage, and the copies of a segment that their own writer has given up.
 // Nothing is deleted while the store contradicts its checkpoint.
-// No node's wall clock decides anything.
+// No clock alone makes a row expire: see catalog.Checkpoint.Passed.
 package compact
 
 import (

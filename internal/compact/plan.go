@@ -35,7 +35,7 @@ func (m Merge) Proposal(cp *catalog.Checkpoint) catalog.Proposal {
 		p.Inputs = append(p.Inputs, b.ID)
 	}
 	if m.Reason != Grow {
-		p.Expired = cp.Stored.Unix()
+		p.Expired = cp.Passed().Unix()
 		p.Retention = cp.Retention.Version
 	}
 	return p
@@ -86,7 +86,7 @@ func (g group) compare(o group) int {
 
 // Plan returns the merges that are due: expiries, which cost nothing, and then
 // the oldest backlog first. No block is in two of them. It is a pure function,
-// whose only clock is the time at which the bucket stored cp.
+// whose only clocks are those of cp.
 func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 	rules := newExpiry(cp)
 	var expired [signal.Kinds][]*catalog.Block
@@ -114,7 +114,7 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 	}
 	slices.SortFunc(order, group.compare)
 	for _, g := range order {
-		at := moment{now: cp.Stored, caughtUp: cp.Shards[g.kind][g.first].Watermark == cp.Epoch, retention: rules.longest}
+		at := moment{now: cp.Steady(), caughtUp: cp.Shards[g.kind][g.first].Watermark == cp.Epoch, retention: rules.longest}
 		for _, inputs := range p.Tiers.merges(groups[g], at) {
 			for _, part := range p.divide(inputs) {
 				plan = append(plan, Merge{g.kind, part, Grow})

@@ -243,7 +243,7 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		}
 		var batch []string
 		for _, e := range page.Entries {
-			if Garbage(cp, e.Key) || folder == ProbesFolder && cp.Stored.Sub(e.Modified) > probeLife {
+			if Garbage(cp, e.Key) || folder == ProbesFolder && cp.Steady().Sub(e.Modified) > probeLife {
 				batch = append(batch, e.Key)
 			}
 		}

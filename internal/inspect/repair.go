@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
@@ -80,7 +79,7 @@ func (r *repairer) giveUp(flaw commit.Flaw, advice string) {
 // version of Pail. Then this build must not judge the store.
 func (r *repairer) foreign(flaws []commit.Flaw) bool {
 	for _, flaw := range flaws {
-		if strings.Contains(flaw.Why, wire.OtherVersion) {
+		if wire.SaysOtherVersion(flaw.Why) {
 			r.giveUp(flaw, "Another version of Pail wrote it. Use that version.")
 		}
 	}

@@ -51,7 +51,9 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 		if tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep {
 			return rulesOf(r), cat.Witness(ctx, base) // where a repair finds the rules
 		}
-		r.Version, r.Changed, r.Tenants = r.Version+1, base.Stored.Unix(), maps.Collect(maps.All(r.Tenants))
+		r.Version++
+		r.Changed = base.Steady().Unix()
+		r.Tenants = maps.Collect(maps.All(r.Tenants))
 		switch {
 		case tenant == "":
 			r.Default = keep

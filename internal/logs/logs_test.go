@@ -116,16 +116,18 @@ func TestOnlyAKeyedWriteWithoutTimesNeedsAStamp(t *testing.T) {
 	}
 }
 
-func TestRetentionDropsRowsAndStillKnowsTheirGroup(t *testing.T) {
-	s, old, recent := newStore(t, nil), lineOf("cart", epoch, "old"), lineOf("cart", epoch+1e9, "recent")
+func TestRetentionDropsAGroupOnlyAsAWhole(t *testing.T) {
+	s := newStore(t, nil)
+	gone, old, recent := lineOf("cart", epoch-1e9, "gone"), lineOf("cart", epoch, "old"), lineOf("cart", epoch+1e9, "recent")
 	expire := func(horizon int64) {
 		require.NoError(t, s.Merge(t.Context(), func(string) int64 { return horizon / 1e6 }))
 	}
 	for range 2 {
+		s.push("", gone)
 		s.push("", old, recent)
 		s.flush()
 		expire(recent.time)
-		requireLines(t, []line{recent}, s.read("t", always()))
+		requireLines(t, []line{old, recent}, s.read("t", always()))
 	}
 	expire(recent.time + 1e6)
 	require.Empty(t, s.Blocks())

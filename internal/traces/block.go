@@ -116,7 +116,7 @@ func readLayout(file columns.File) (*blockLayout, error) {
 		return nil, refusal.Damaged.Errorf("read the manifest of a block of spans: %w", err)
 	}
 	if l.Version != blockVersion && l.Version != sortedVersion {
-		return nil, refusal.Damaged.Errorf("a block of spans has version %d, and this Pail reads %d", l.Version, blockVersion)
+		return nil, refusal.Damaged.Errorf("a block of spans %w", wire.OtherVersion(l.Version, blockVersion))
 	}
 	if !partsCover(l.Origins, len(file.Groups)) || !partsCover(l.Operations, len(file.Groups)) {
 		return nil, refusal.Damaged.Errorf("a directory of a block of spans does not match its row groups")

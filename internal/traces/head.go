@@ -50,7 +50,7 @@ func (h *headWriter) reset() {
 func (c *chunk) readHead(data []byte) error {
 	r := wire.Reader{B: data}
 	if version := r.Byte(); version != chunkVersion {
-		return fmt.Errorf("a chunk of spans has version %d, and this Pail reads %d", version, chunkVersion)
+		return fmt.Errorf("a chunk of spans %w", wire.OtherVersion(int(version), chunkVersion))
 	}
 	c.runs = c.runs[:0]
 	c.services = c.services[:0]

@@ -1,10 +1,12 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -12,8 +14,16 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum is the CRC-32C of b.
 func Checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
-// OtherVersion begins the error for an object that is intact, but of another version of its format.
-const OtherVersion = "has format version"
+const otherVersion = "has format version"
+
+// OtherVersion returns the error for something that is intact, but of another version of its format.
+// Every check of a stored version must use it, or a repair takes the thing for damaged.
+func OtherVersion(found, readable int) error {
+	return fmt.Errorf(otherVersion+" %d, and this build reads %d", found, readable)
+}
+
+// SaysOtherVersion reports whether the text of an error has that of OtherVersion in it. Flaws are kept as text.
+func SaysOtherVersion(why string) bool { return strings.Contains(why, otherVersion) }
 
 // Format names one kind of object. Its envelope is the magic, the version,
 // the body, and a checksum of all three.
@@ -29,6 +39,11 @@ func (f Format) Seal(write func(*Writer)) []byte {
 	return binary.LittleEndian.AppendUint32(w.B, Checksum(w.B))
 }
 
+// Begins reports whether object begins with the format's magic and version.
+func (f Format) Begins(object []byte) bool {
+	return bytes.HasPrefix(object, append([]byte(f.Magic), f.Version))
+}
+
 // Open checks the envelope of object and has read consume its whole body.
 func (f Format) Open(object []byte, read func(*Reader)) error {
 	head, end := len(f.Magic)+1, len(object)-4
@@ -38,7 +53,7 @@ func (f Format) Open(object []byte, read func(*Reader)) error {
 	case binary.LittleEndian.Uint32(object[end:]) != Checksum(object[:end]):
 		return errors.New("wrong checksum")
 	case object[head-1] != f.Version:
-		return fmt.Errorf(OtherVersion+" %d, and this build reads %d", object[head-1], f.Version)
+		return OtherVersion(int(object[head-1]), int(f.Version))
 	}
 	r := Reader{B: object[head:end]}
 	read(&r)

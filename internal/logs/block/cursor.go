@@ -85,7 +85,8 @@ func (c *cursor) compare(o *cursor) int {
 	case o.whole:
 		return 1
 	}
-	return c.header.Compare(&o.header)
+	// Of two copies of a group the longer comes first, since older stores have groups that the retention has cut.
+	return cmp.Or(c.header.Compare(&o.header), cmp.Compare(o.header.Rows, c.header.Rows))
 }
 
 // advance moves to the next group, or to the next row group if c is whole.

@@ -80,7 +80,8 @@ func (m *merge) take(ctx context.Context, c *cursor) error {
 	return m.rewriteGroup(ctx, c)
 }
 
-// rewriteGroup writes the rows of c's group that have not expired, unless it has been written out of order.
+// rewriteGroup writes c's group, unless all its rows have expired or it has been written out of order.
+// A group is never cut, since its id must go on standing for all its rows.
 func (m *merge) rewriteGroup(ctx context.Context, c *cursor) error {
 	d := &c.decoder
 	h := c.header
@@ -88,15 +89,10 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor) error {
 		return nil
 	}
 	rows := d.rowsOf(c.group)
-	if group.Millis(h.MinTime) < m.horizon {
-		rows = slices.DeleteFunc(slices.Clone(rows), func(row int32) bool { return group.Millis(d.vectors[timeColumn].Ints[row]) < m.horizon })
-	}
 	batch, err := d.gather(rows)
 	if err != nil {
 		return err
 	}
-	h.MinTime = slices.Min(batch.Times)
-	h.Rows = len(rows)
 	return m.out.Add(ctx, c.stream(), &h, batch)
 }
 

@@ -94,7 +94,7 @@ func Each(chunk []byte, visit func(stream Stream, g Group) error) error {
 func EachAt(chunk []byte, visit func(offset int, stream Stream, g Group) error) error {
 	r := wire.Reader{B: chunk}
 	if v := r.Byte(); v != version {
-		return fmt.Errorf("a log chunk has format version %d, and this build reads %d", v, version)
+		return fmt.Errorf("a log chunk %w", wire.OtherVersion(int(v), version))
 	}
 	for len(r.B) > 0 {
 		offset := len(chunk) - len(r.B)

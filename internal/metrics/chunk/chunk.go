@@ -43,7 +43,7 @@ type Header struct {
 func ReadHeader(c signal.Chunk) (Header, error) {
 	r := wire.Reader{B: c.Data}
 	if v := r.Byte(); v != version {
-		return Header{}, refusal.Damaged.Errorf("a metrics chunk has format version %d, and this build reads %d", v, version)
+		return Header{}, refusal.Damaged.Errorf("a metrics chunk %w", wire.OtherVersion(int(v), version))
 	}
 	h := Header{Job: r.Bytes(), Rows: int(min(r.Uint(), maxRows+1)), Time: r.Int()}
 	h.Keys = keys.Range{Lo: c.Keys.Lo &^ math.MaxUint32, Hi: c.Keys.Lo | math.MaxUint32}

@@ -101,7 +101,7 @@ func (m *Meta) parseEnding(data []byte) (*ending, error) {
 	case int64(len(trailer)) < tableEnd || !bytes.HasPrefix(trailer, []byte(tableMagic)):
 		return nil, errors.New("it has no table of checksums")
 	case trailer[tableHead-1] != formatVersion:
-		return nil, fmt.Errorf("it has format version %d, and this build reads %d", trailer[tableHead-1], formatVersion)
+		return nil, fmt.Errorf("it %w", wire.OtherVersion(int(trailer[tableHead-1]), formatVersion))
 	}
 	e := &ending{data: data, sums: trailer[tableHead:tableEnd]}
 	page := from / pageSize

@@ -115,7 +115,7 @@ func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, er
 			return nil, usurped{why, next}
 		}
 		next.etag = object.ETag
-		next.Stored = object.Modified
+		next.setTime(object.Modified, known, thisMoment())
 		err = loadPages(ctx, c.client, next, known)
 		if refusal.Of(err) == refusal.Damaged && next.Generation > lostIn {
 			lostIn = next.Generation // swept, if the checkpoint has moved on
@@ -183,6 +183,7 @@ func (c *Catalog) Replace(ctx context.Context, base, next *Checkpoint) (*Checkpo
 	if err := verify(ctx); err != nil {
 		return nil, err
 	}
+	next.storedClock = base.clock.worthStoring(thisMoment())
 	err := put(ctx, c.client, next, bucket.Condition{IfMatch: base.etag})
 	if err != nil && !errors.Is(err, bucket.ErrConflict) {
 		return nil, fmt.Errorf("replace the checkpoint: %w", err)

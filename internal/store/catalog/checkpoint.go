@@ -55,6 +55,9 @@ type Checkpoint struct {
 	// Stored is when the bucket stored this checkpoint, by its own clock.
 	Stored time.Time
 	etag   string
+	// storedClock is the steady clock of the checkpoint's writer, if that was worth storing, and clock is this node's.
+	storedClock, clock steadyClock
+	read               time.Time // by this node's wall clock
 }
 
 // Lane is what the catalog knows of a lane.

@@ -12,11 +12,19 @@ import (
 	"pail/internal/store/segment"
 )
 
-var checkpointFormat = wire.Format{Magic: "PailCat", Version: 3}
+// A checkpoint has clockedFormat only while it carries a steady clock, which follows the rest.
+var (
+	checkpointFormat = wire.Format{Magic: "PailCat", Version: 3}
+	clockedFormat    = wire.Format{Magic: "PailCat", Version: 4}
+)
 
 // Encode returns the checkpoint as an object, without its pages.
 func (c *Checkpoint) Encode() []byte {
-	return checkpointFormat.Seal(func(w *wire.Writer) {
+	format := checkpointFormat
+	if !c.storedClock.shows.IsZero() {
+		format = clockedFormat
+	}
+	return format.Seal(func(w *wire.Writer) {
 		w.Uint(c.Generation)
 		w.Fixed(uint64(c.Leader))
 		w.Fixed(c.nonce)
@@ -34,6 +42,9 @@ func (c *Checkpoint) Encode() []byte {
 		c.epochs.encode(w)
 		c.blocks.encode(w)
 		c.retired.encode(w)
+		if format == clockedFormat {
+			c.storedClock.encode(w)
+		}
 	})
 }
 
@@ -42,7 +53,11 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 	if _, halted := unhalt(object); halted {
 		return c, errHalted
 	}
-	return c, checkpointFormat.Open(object, func(r *wire.Reader) {
+	format := checkpointFormat
+	if clockedFormat.Begins(object) {
+		format = clockedFormat
+	}
+	return c, format.Open(object, func(r *wire.Reader) {
 		c.Generation, c.Leader, c.nonce, c.Epoch, c.Floor = r.Uint(), readNode(r), r.Fixed(), r.Uint(), r.Uint()
 		c.surveyed = r.Int()
 		c.terms = wire.ReadList(r, decodeTerm)
@@ -56,6 +71,9 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		c.epochs = decodeList(r, decodeEpoch)
 		c.blocks = decodeList(r, decodeBlock)
 		c.retired = decodeList(r, decodeRetiredLane)
+		if format == clockedFormat {
+			c.storedClock = decodeSteadyClock(r)
+		}
 	})
 }
 

@@ -1,0 +1,115 @@
+package catalog
+
+import (
+	"time"
+
+	"pail/internal/base/wire"
+)
+
+const (
+	// leastJump is how far the bucket's clock may gain on the monotonic one between two checkpoints, and be believed at once.
+	leastJump = time.Minute
+	// longestDoubt is how long a larger jump must last, unless it has lasted as long as it was large.
+	longestDoubt = time.Hour
+)
+
+// moment is a reading of the node's two clocks.
+type moment struct{ wall, monotonic time.Time }
+
+func thisMoment() moment {
+	now := time.Now()
+	return moment{wall: now.Round(0), monotonic: now}
+}
+
+// steadyClock follows the bucket's clock from checkpoint to checkpoint, but
+// not over a jump ahead until that has lasted. Meanwhile it goes on by the
+// monotonic clock. A time in which no node ran looks like a jump, and is treated as one.
+type steadyClock struct {
+	shows time.Time
+	// doubted is how long the bucket's clock has been further ahead than is believed.
+	doubted time.Duration
+	// inDoubt means that it was so at the last reading.
+	inDoubt bool
+	read    time.Time // when it showed that, by this node's monotonic clock
+}
+
+// at returns the clock as it has gone on by itself.
+func (s steadyClock) at(now moment) steadyClock {
+	if s.shows.IsZero() {
+		return s
+	}
+	elapsed := now.monotonic.Sub(s.read)
+	s.shows = s.shows.Add(elapsed)
+	s.read = now.monotonic
+	if s.inDoubt {
+		s.doubted += elapsed
+	}
+	return s
+}
+
+// earlier returns the one of two clocks that shows the earlier time. A clock that is not set does not count.
+func (s steadyClock) earlier(o steadyClock) steadyClock {
+	if s.shows.IsZero() || !o.shows.IsZero() && o.shows.Before(s.shows) {
+		return o
+	}
+	return s
+}
+
+// follow takes in a reading of the bucket's clock.
+func (s steadyClock) follow(reading time.Time, now moment) steadyClock {
+	jump := reading.Sub(s.shows)
+	switch {
+	case s.shows.IsZero():
+		return steadyClock{shows: reading, read: now.monotonic}
+	case jump < 0 && s.shows.Sub(now.wall) <= leastJump: // the reading is an old one, or the bucket's clock alone went back
+		return steadyClock{shows: s.shows, read: now.monotonic}
+	case jump <= leastJump, s.doubted >= min(jump, longestDoubt):
+		return steadyClock{shows: reading, read: now.monotonic}
+	}
+	s.inDoubt = true
+	s.read = now.monotonic
+	return s
+}
+
+// worthStoring returns the clock if a node that starts later could not take it from the
+// time of the next checkpoint, and else one that is not set.
+func (s steadyClock) worthStoring(now moment) steadyClock {
+	s = s.at(now)
+	if s.inDoubt || now.wall.Sub(s.shows) > leastJump {
+		return s
+	}
+	return steadyClock{}
+}
+
+func (s steadyClock) encode(w *wire.Writer) {
+	w.Int(s.shows.UnixMilli())
+	w.Int(s.doubted.Milliseconds())
+}
+
+func decodeSteadyClock(r *wire.Reader) steadyClock {
+	return steadyClock{shows: time.UnixMilli(r.Int()), doubted: time.Duration(r.Int()) * time.Millisecond}
+}
+
+// setTime notes when the bucket stored a checkpoint that has just been read, after known.
+func (c *Checkpoint) setTime(stored time.Time, known *Checkpoint, now moment) {
+	c.Stored = stored
+	c.clock = known.clock.at(now).earlier(c.storedClock).follow(stored, now)
+	c.read = now.wall
+}
+
+// Steady returns Stored, less any jump of the bucket's clock that has not lasted yet.
+func (c *Checkpoint) Steady() time.Time {
+	if c.clock.inDoubt {
+		return c.clock.shows
+	}
+	return c.Stored
+}
+
+// Passed returns a time that had come when the checkpoint was read, by the bucket's clock, by
+// the node's, and without a recent jump. Whatever is deleted for its age goes by it.
+func (c *Checkpoint) Passed() time.Time {
+	if !c.read.IsZero() && c.read.Before(c.Steady()) {
+		return c.read
+	}
+	return c.Steady()
+}

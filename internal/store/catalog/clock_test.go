@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const aYear = 365 * 24 * time.Hour
+
+// machine writes a checkpoint every 2 s. Its clocks are wrong by so much: with file://, by the same.
+type machine struct {
+	t                  *testing.T
+	right              time.Time
+	bucketOff, nodeOff time.Duration
+
+	object []byte
+	stored time.Time
+	known  *Checkpoint
+}
+
+func newMachine(t *testing.T) *machine {
+	m := &machine{t: t, right: time.Unix(1_800_000_000, 0), object: First(1).Encode()}
+	m.stored = m.right
+	m.restart()
+	m.run(10 * time.Second)
+	return m
+}
+
+func (m *machine) now() moment { return moment{wall: m.right.Add(m.nodeOff), monotonic: m.right} }
+
+func (m *machine) setClocks(off time.Duration) {
+	m.bucketOff = off
+	m.nodeOff = off
+}
+
+func (m *machine) read() {
+	cp, err := decodeCheckpoint(m.object)
+	require.NoError(m.t, err)
+	cp.setTime(m.stored, m.known, m.now())
+	m.known = cp
+}
+
+func (m *machine) restart() {
+	m.known = new(Checkpoint)
+	m.read()
+}
+
+// run returns how far ahead of the right time Passed has been at the most.
+func (m *machine) run(d time.Duration) (ahead time.Duration) {
+	for range d / (2 * time.Second) {
+		m.right = m.right.Add(2 * time.Second)
+		next := Amend(m.known, 0, func() uint64 { return 1 })
+		next.storedClock = m.known.clock.worthStoring(m.now())
+		m.object = next.Encode()
+		m.stored = m.right.Add(m.bucketOff)
+		m.read()
+		ahead = max(ahead, m.known.Passed().Sub(m.right))
+	}
+	return ahead
+}
+
+func TestOneWrongClockNeverMakesTimePass(t *testing.T) {
+	for _, off := range [][2]time.Duration{{aYear, 0}, {0, aYear}, {-aYear, 0}, {0, -aYear}} {
+		m := newMachine(t)
+		m.bucketOff = off[0]
+		m.nodeOff = off[1]
+		assert.Zero(t, m.run(3*time.Hour), off)
+		m.restart()
+		assert.Zero(t, m.run(time.Minute), off)
+		m.setClocks(0)
+		m.run(2 * time.Hour)
+		assert.Equal(t, m.right, m.known.Passed(), off)
+	}
+}
+
+func TestAJumpOfAllClocksIsNotBelievedThoughNodesRestart(t *testing.T) {
+	m := newMachine(t)
+	m.setClocks(aYear)
+	for range 50 {
+		m.restart()
+		assert.Zero(t, m.run(time.Minute))
+	}
+	m.setClocks(0)
+	m.run(2 * time.Minute)
+	assert.Equal(t, m.right, m.known.Passed())
+	assert.True(t, checkpointFormat.Begins(m.object))
+}
+
+func TestTimeInWhichNoNodeRanIsBelievedOnceItHasLasted(t *testing.T) {
+	for down, wait := range map[time.Duration]time.Duration{50 * time.Second: 0, 5 * time.Minute: 5 * time.Minute, aYear: time.Hour} {
+		m := newMachine(t)
+		m.right = m.right.Add(down)
+		for range 10 {
+			m.restart()
+			m.run(wait/10 + 4*time.Second)
+		}
+		assert.Equal(t, m.right, m.known.Passed(), down)
+		assert.True(t, checkpointFormat.Begins(m.object), down)
+	}
+}

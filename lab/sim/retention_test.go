@@ -1,0 +1,119 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/inspect"
+	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/lab/check"
+)
+
+// The nodes' own clocks are right throughout.
+func TestABriefJumpOfTheBucketsClockDeletesNothing(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		exchange, token := writePush(s, h, "kept", "written today", time.Now())
+		require.True(t, exchange.OK(), exchange.Text)
+		s.rest()
+
+		s.SetBucketClock(365 * 24 * time.Hour)
+		time.Sleep(10 * time.Second)
+		s.SetBucketClock(0)
+		time.Sleep(2 * time.Minute)
+		require.Equal(t, []string{"written today"}, writeLinesAround(s, h, "kept", time.Now(), token))
+	})
+}
+
+// The block holds no row of the tenant, but passes its filter. That should cost one rewrite.
+func TestARetentionThatWasSetByAFastClockRewritesABlockOnce(t *testing.T) {
+	tenant := "t"
+	for signal.TenantOf(tenant)&signal.TenantOf("default") == 0 {
+		tenant += "t"
+	}
+	for _, ahead := range []time.Duration{0, 24 * time.Hour} { // 0 passes
+		t.Run(ahead.String(), func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				h := s.start(both)
+				require.True(t, bucketPush(s, h, "stays"))
+				s.rest()
+				operator := bucket.NewClient(newLink(h), bucket.ClientOptions{NoHedging: true})
+				defer operator.Close()
+				early := s.Obstruct(Refuse, requests(nil, "put", block.Folder)) // so that no rewrite ends while the clock is ahead
+				s.SetBucketClock(ahead)
+				time.Sleep(5 * time.Second)
+				_, err := inspect.SetRetention(s.life, operator, tenant, time.Minute, rand.Uint64)
+				require.NoError(t, err)
+				s.SetBucketClock(0)
+				time.Sleep(5 * time.Second)
+				early.Lift()
+				time.Sleep(5 * time.Minute)
+
+				puts := s.count(requests(nil, "put", block.Folder))
+				time.Sleep(10 * time.Minute)
+				require.Zero(t, puts.Load(), "puts of blocks in ten idle minutes")
+			})
+		})
+	}
+}
+
+func TestABucketsClockThatStaysAheadDeletesNothing(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(writeCalm())
+		at := time.Now()
+		exchange, token := writePush(s, h, "kept", "written today", at)
+		require.True(t, exchange.OK(), exchange.Text)
+		s.rest()
+		h.Kill()
+
+		s.SetBucketClock(365 * writeDay)
+		h = s.start(writeCalm())
+		time.Sleep(65 * time.Minute)
+		require.Equal(t, []string{"written today"}, writeLinesAround(s, h, "kept", at, token))
+	})
+}
+
+// An operator shortens the retention by mistake, puts it back, and sends the same batch again.
+func TestLinesThatAreSentAgainAfterTheRetentionWasAppliedAreKept(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		operator := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer operator.Close()
+		keep := func(d time.Duration) {
+			_, err := inspect.SetRetention(s.life, operator, "", d, rand.Uint64)
+			require.NoError(t, err)
+		}
+		at := time.Now().Add(time.Minute)
+		push := func() (token string) {
+			body := fmt.Appendf(nil, `{"streams":[{"stream":{"service_name":"shop"},"values":[["%d","older"],["%d","newer"]]}]}`,
+				at.UnixNano(), at.Add(29*time.Second).UnixNano())
+			exchange, reply, _ := s.Client.Do(s.life, h.Door(), http.MethodPost, check.Request{
+				Path: "/loki/api/v1/push", Header: http.Header{"Content-Type": {"application/json"}}, Body: body,
+			})
+			require.True(t, exchange.OK(), exchange.Text)
+			return reply.Get(check.TokenHeader)
+		}
+		push()
+		s.rest()
+		keep(20 * time.Second)
+		s.until("the retention has been applied, between the two lines' times", func() bool {
+			return slices.ContainsFunc(slices.Collect(s.checkpoint().Blocks()), func(b *catalog.Block) bool { return b.Expired != 0 })
+		})
+		keep(30 * writeDay)
+
+		token := push()
+		atOnce := writeLinesAround(s, h, "shop", at, token)
+		time.Sleep(5 * time.Minute)
+		both := []string{"older", "newer"}
+		require.Equal(t, [][]string{both, both}, [][]string{atOnce, writeLinesAround(s, h, "shop", at, token)}, "at once, and after a merge")
+	})
+}
