@@ -39,7 +39,7 @@ var (
 	profile      = flag.String("profile", "", "the stand-in's. By default hostile, or stalls without faults")
 	memory       = flag.String("memory", "1GiB", "each node's")
 	compact      = flag.String("compact", "2s", "--compact-interval")
-	faults       = flag.String("faults", "all", "all, none, or names from faults.go")
+	faults       = flag.String("faults", "all", "none, or any of all, abuses, scenes and the names of single faults")
 	longest      = flag.Duration("longest", 25*time.Second, "of an ordinary fault")
 	gap          = flag.Duration("gap", 16*time.Second, "the most time between faults, in each sequence")
 	chains       = flag.Int("sequences", 2, "how many faults can be on at once")
@@ -50,6 +50,7 @@ var (
 	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
 	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert")
 	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
+	probing      = flag.Bool("probes", false, "also send late lines under a live tail, OTLP points without an instance id, and random regular expressions")
 	again        = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
@@ -66,6 +67,7 @@ type History struct {
 	Books                          []*Book
 	Attempts                       []*Attempt
 	Reads                          []*Read
+	Others                         []Other
 	Tails                          []*Tail
 	Faults                         []*Fault
 	Lives                          []*Life
@@ -76,7 +78,16 @@ type History struct {
 }
 
 // Finding is one check of a promise. It held if Text is empty.
-type Finding struct{ Promise, Text string }
+type Finding struct {
+	Promise, Text string
+	IfCalm        *Exchange `json:",omitempty"` // it counts only if nothing had failed before this
+}
+
+// Other is a valid request that is about no book.
+type Other struct {
+	Exchange
+	What string
+}
 
 func now() int64 { return began.UnixMilli() + time.Since(began).Milliseconds() }
 
@@ -263,6 +274,7 @@ func run() {
 	must(pail("retention", "--tenant", "twin", "365d"))
 	must(pail("retention", "--tenant", "bulk", "365d"))
 	must(pail("retention", "--tenant", "brief", fmt.Sprint(briefly/1000, "s")))
+	must(pail("retention", "--tenant", probeTenant, "365d"))
 	loadRules()
 	time.Sleep(8 * time.Second) // nodes follow the rules within about 5 s
 	history.Loaded = now()
@@ -301,6 +313,11 @@ func run() {
 			count("times that the checker was over 0.5 s late. If many, give it more cores")
 		}
 	})
+	for k, probe := range probes {
+		if *probing {
+			loop(20+k, func(d dice) { probe(load, d); sleep(load, 3*time.Second) })
+		}
+	}
 	settle := tripAlerts()
 
 	say("load and faults for %ds, seed %d, store %s", *seconds, *seed, *profile)
@@ -322,10 +339,12 @@ func run() {
 	}
 	audit()
 	auditRules()
+	auditProbes()
 	text, err := pail("fsck")
 	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
 	locked(func() { history.Done = now() })
 	stopCluster()
+	watching.Wait()
 	readLogs()
 	mu.Lock() // for good
 	data, _ := json.Marshal(history)
