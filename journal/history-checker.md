@@ -47,6 +47,7 @@ the times that a read was owed a write, and the run fails if they are few.
 - Reads did not stay cheap. A search by tag, or a metric's name, decodes all of a tenant's rows, and after ten minutes
   a read took about 25 ms of CPU. New tenants now take over every 200 books, but only after the first 1,200: a run of ten
   minutes keeps the load under which one [failed](#a-run-that-starved). The audit still reads them all.
+  That change has since been [taken back](bugs/tes-4-long-check-got-lighter.md).
 - It took any warning on an `any` read, without holding the answer to the age in it. It could not tell a handler's
   panic from a kill. Nothing showed that a partition had met a call, or that a shard had split.
 

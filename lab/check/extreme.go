@@ -1,10 +1,8 @@
 package check
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"time"
 
@@ -85,31 +83,4 @@ func (v *verifier) checkStamps() {
 			v.fail(Moved, v.tellRead(earlier)+moved+v.tellSlot(r, 0))
 		}
 	}
-}
-
-const (
-	// compactWithin is how long after the last fault compaction may take to be seen keeping up.
-	compactWithin = 3 * time.Minute
-	// smallBacklog is in epochs: three times what the default --compact-interval leaves.
-	smallBacklog = 45
-)
-
-// awaitCompaction waits until a node shows that the backlog has shrunk, and is small.
-// The backlog is that of the shard furthest behind, so under load it only grows while any shard cannot flush.
-func (c *Client) awaitCompaction(ctx context.Context, node Node) error {
-	ctx, cancel := context.WithTimeout(ctx, compactWithin)
-	defer cancel()
-	var largest float64
-	for sleep(ctx, 500*time.Millisecond) {
-		e, _, body := c.Do(ctx, node, http.MethodGet, Request{Path: "/metrics"})
-		if !e.OK() {
-			continue
-		}
-		backlog := Metric(body, "pail_compaction_backlog_epochs")
-		if backlog <= 1 || backlog < min(largest, smallBacklog) {
-			return nil
-		}
-		largest = max(largest, backlog)
-	}
-	return fmt.Errorf("compaction does not keep up %s after the last fault: %s showed a backlog of %.0f epochs", compactWithin, node.Name, largest)
 }

@@ -25,7 +25,7 @@ func (c *Client) heat(ctx context.Context, load Load) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	for random := rand.New(rand.NewPCG(load.Seed, 3)); sleep(ctx, load.HotEvery-hotFor); {
-		tenant, service := pick(random, tenantsOf(len(c.History().Books))...), Book{ID: random.IntN(1000)}.partService(random.IntN(Parts))
+		tenant, service := pick(random, tenants...), Book{ID: random.IntN(1000)}.partService(random.IntN(Parts))
 		for end := time.Now().Add(hotFor); time.Now().Before(end) && sleep(ctx, hotGap); {
 			node, request := pick(random, load.Nodes...), pick(random, hotLines, hotSamples)(service, time.Now().Add(-24*time.Hour), random)
 			request.Header.Set("X-Scope-OrgID", tenant)

@@ -14,18 +14,6 @@ var (
 	views   = []View{Whole, Whole, Summed, Summed, OnePart, Recent}
 )
 
-// tenantsOf returns who writes a book. A query may have to decode all of its tenant's rows,
-// so new tenants take over every so many books, and a read costs no more after an hour.
-// The first ones last through a run of ten minutes, whose reads do grow dearer.
-func tenantsOf(book int) []string {
-	const firstBooks, laterBooks = 1200, 200
-	if book < firstBooks {
-		return tenants
-	}
-	era := book / laterBooks
-	return []string{fmt.Sprint("blue", era), fmt.Sprint("red", era), fmt.Sprint("red", era, "-2")}
-}
-
 const (
 	writtenShare  = 0.75 // of a book's slots, by each tenant; the others must stay empty
 	longAfter     = 100 * time.Second
@@ -78,7 +66,7 @@ func (c *Client) Run(ctx context.Context, load Load) {
 
 // plan returns the writes of a book.
 func plan(book Book, random *rand.Rand) (writes []Write) {
-	for _, tenant := range tenantsOf(book.ID) {
+	for _, tenant := range tenants {
 		for slot := range Slots {
 			if random.Float64() > writtenShare {
 				continue
