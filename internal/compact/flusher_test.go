@@ -134,7 +134,7 @@ func TestAShardIsFlushedOnceInEachInterval(t *testing.T) {
 				}
 			}
 			require.GreaterOrEqual(t, len(flushes), 5)
-			assert.InDelta(t, flushInterval, flushes[1].Sub(flushes[0]), float64(flushInterval/2+compact.CheckpointInterval))
+			assert.InDelta(t, flushInterval, flushes[1].Sub(flushes[0]), float64(flushInterval/2))
 			for i := 2; i < len(flushes); i++ {
 				assert.InDelta(t, flushInterval, flushes[i].Sub(flushes[i-1]), float64(compact.CheckpointInterval/2))
 			}
