@@ -37,4 +37,5 @@ writes and 32 MiB of answers read ahead while it catches up, and 4 MiB of alerts
 
 One tenant's 20,000 groups of a second stopped another tenant's only rule: it was 35 s late and not moving. All states are read as one
 tenant's, and the 1,024 queries that a tenant may have at once were taken. A tenant now has 128 passes under way on a node at most, and
-the other's rule stayed within 1.3 s. Eight such tenants together can still reach the limit, until those reads are admitted under each group's own tenant.
+the other's rule stayed within 1.3 s. Many such tenants no longer stall the others either: beside 12 with 2,000 groups of a second each, on one node
+of 1 GiB and three cores at 6aee70d, another tenant's rule was at most 1.24 s old in 12 looks over 2 minutes.

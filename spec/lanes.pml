@@ -3,7 +3,8 @@
  * Every process may pause for ever between two bucket requests (a crash), every
  * reply to a commit may be lost, and every PUT may land again arbitrarily late.
  * Each -D switch below drops one rule; ./check shows that each drop breaks a promise.
- * Not modelled: shards, block merges, and the counting of retried writes. */
+ * Not modelled: shards, block merges, the counting of retried writes, the witness, rebuilding
+ * the catalog, retired lanes, and the early sweep of losing copies. docs/architecture.md names their tests. */
 
 #define N 2                      /* commits the writer attempts */
 #define EMPTY  0
