@@ -59,6 +59,5 @@ that took 20 s, and every later 10 s had a p99 between 270 and 430 ms. Nothing w
 
 ## What is left
 
-- A sender whose pings and cues pass, but whose hand-overs fail, as on a link that drops only large packets, never flushes by itself. Its writes get 503.
 - The bill has a floor of about $600 a month for each busy zone at the default interval, however light the load. A small cluster that minds should lengthen the interval.
 - A zone's turns all pass through one node, which makes a few calls for each. We have not run more than 67 real ingesters in a zone.

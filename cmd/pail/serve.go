@@ -31,8 +31,8 @@ type serveCommand struct {
 	Zone            string        `help:"This node's availability zone. Rows cross between zones only through the bucket, and a shard's two owners are in different ones."`
 	Roles           []string      `default:"ingest,query" enum:"ingest,query" help:"What this node does."`
 	Memory          string        `placeholder:"SIZE" help:"The memory this node may use, such as 8GiB. The default is the cgroup's limit, or all of the machine's."`
-	FlushInterval   time.Duration `default:"100ms" help:"The longest that a write waits for its zone's next flush. Shorter is faster and costs more requests. Give every ingester the same."`
-	CompactInterval time.Duration `default:"30s" help:"How often a shard's tail is written out as blocks. Shorter takes less memory and more merging."`
+	FlushInterval   time.Duration `default:"100ms" help:"The longest that a write waits for its zone's next flush. Shorter is faster and costs more requests. At most 5s. Give every ingester the same."`
+	CompactInterval time.Duration `default:"30s" help:"How often a shard's tail is written out as blocks. Shorter takes less memory and more merging. At most 30m."`
 	Alertmanager    []string      `placeholder:"URL" help:"Send alerts to this Alertmanager. Repeat it for each of a cluster, and give every query node the same."`
 	NoHedging       bool          `hidden:"" help:"Never hedge a request to the bucket. For measurements."`
 	FlushAlone      bool          `hidden:"" help:"Commit this node's writes without the other ingesters of its zone. For measurements."`

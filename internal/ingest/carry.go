@@ -17,6 +17,8 @@ const (
 	ReceiptAfter = stuckAfter * 2 / 3
 	// maxLost is how many hand-overs in a row may fail to arrive before a sender flushes by itself.
 	maxLost = 3
+	// slowLink is the speed, in bytes a second, below which a large write is late. A sender does not know its flusher's.
+	slowLink = 2e6
 )
 
 // carrier commits a batch. If that takes long, it calls received once the flusher has the rows.
@@ -24,7 +26,7 @@ type carrier func(ctx context.Context, received func()) (commit.ID, error)
 
 // handTo sends the queue to another ingester, and reports whether there was anything in it. w.mu must be held.
 func (w *Writer) handTo(to commit.Writer, maxBytes int64) bool {
-	b := w.dequeue(maxBytes)
+	b := w.dequeue(maxBytes, true)
 	if len(b.writes) == 0 {
 		return false
 	}
@@ -43,6 +45,11 @@ type trip struct {
 	ended    chan struct{}
 }
 
+// mayBeUploading reports whether a trip's size explains why it has not ended.
+func (t *trip) mayBeUploading() bool {
+	return t.large && time.Since(t.began).Seconds() < float64(t.size)/slowLink
+}
+
 // carry has a flusher commit a batch. If that fails, the writes are queued again. So are
 // this node's own if it is late, and then the first commit counts. w.mu must be held.
 func (w *Writer) carry(b batch, flusher commit.Writer, store carrier) {
@@ -53,10 +60,10 @@ func (w *Writer) carry(b batch, flusher commit.Writer, store carrier) {
 		defer cancel()
 		id, err := store(ctx, func() { t.received.Store(true) })
 		close(t.ended)
-		if err == nil {
-			w.commits.Latency.Observe(time.Since(t.began))
-		} else {
+		if err != nil {
 			w.commits.Count(health.Failed)
+		} else if !b.large {
+			w.commits.Latency.Observe(time.Since(t.began))
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
@@ -102,6 +109,10 @@ func (w *Writer) resend(t *trip) bool {
 		return true
 	case w.Health.State(t.flusher.Node) != health.Alive:
 		w.commits.Count(health.Suspected)
+	case w.draining && t.flusher.Node != w.Self: // there will be no later chance
+		w.commits.Count(health.Late)
+	case t.mayBeUploading():
+		return false
 	case w.sender.lost >= maxLost && !t.received.Load(): // none arrives, so this node flushes it by itself
 		w.commits.Count(health.Late)
 	case alone && t.received.Load():

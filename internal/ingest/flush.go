@@ -60,7 +60,7 @@ func (w *Writer) Turn(turn Turn, answered func(Answer)) Collected {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.collecting = nil
-	b := w.dequeue(2 * w.fullBatch())
+	b := w.dequeue(2*w.fullBatch(), !w.largeUpload) // two on one link would both be late
 	if len(b.writes) > 0 {
 		w.fly(b)
 	}
@@ -82,6 +82,9 @@ func (w *Writer) fullBatch() int64 {
 	return max(int64(speed*longestUpload.Seconds()), leastBatch)
 }
 
+// isLarge reports whether a write is more than a segment should hold.
+func (w *Writer) isLarge(bytes int64) bool { return bytes > 2*max(w.fullBatch(), firstBatch) }
+
 // state decides about a turn. w.mu must be held.
 func (w *Writer) state(turn Turn) State {
 	switch {
@@ -91,7 +94,7 @@ func (w *Writer) state(turn Turn) State {
 		return Full
 	case w.lanes.choose(nil) == nil:
 		return Opening
-	case !turn.Insist && (w.uploads > 0 || w.room() != nil):
+	case !turn.Insist && (w.uploads > 0 || w.room("") != nil):
 		return Busy
 	}
 	return Taken
@@ -169,11 +172,13 @@ func (w *Writer) cue(ctx context.Context, to commit.Writer, cue Cue, c *collecti
 func (w *Writer) fly(b batch) {
 	w.flights++
 	w.uploads++
+	w.largeUpload = w.largeUpload || b.large
 	w.meter.flushes.Inc()
 	uploaded := sync.OnceFunc(func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.uploads--
+		w.largeUpload = w.largeUpload && !b.large
 	})
 	w.carry(b, commit.Writer{Node: w.Self}, func(ctx context.Context, received func()) (commit.ID, error) {
 		received()

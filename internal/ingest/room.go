@@ -16,7 +16,7 @@ func (w *Writer) Room(tenant string) error {
 // roomFor lets a tenant hold as much of the buffer as it leaves free, so there is always some
 // for the others. One that holds none may add a write of any size. w.mu must be held.
 func (w *Writer) roomFor(tenant string, bytes int64) error {
-	if err := w.room(); err != nil {
+	if err := w.room(tenant); err != nil {
 		return err
 	}
 	held := w.byTenant[tenant]
@@ -26,12 +26,26 @@ func (w *Writer) roomFor(tenant string, bytes int64) error {
 	return nil
 }
 
-// room returns the error for a node that should be given no new work.
-func (w *Writer) room() error {
-	if !w.draining && len(w.pending) > 0 && time.Since(w.pending[0].arrived) > refuseAfter {
+// room returns the error for a node that should be given no new work of a tenant.
+func (w *Writer) room(tenant string) error {
+	if !w.draining && w.behind(tenant) {
 		return errFull
 	}
 	return w.space()
+}
+
+// behind reports whether a write has waited for too long. That a large one
+// has says little about the bucket, so it counts only against its own tenant.
+func (w *Writer) behind(tenant string) bool {
+	for _, wr := range w.pending {
+		if time.Since(wr.arrived) <= refuseAfter {
+			break
+		}
+		if !wr.finished() && (!wr.large || wr.tenant == tenant) {
+			return true
+		}
+	}
+	return false
 }
 
 // space returns the error for a node that cannot even take another ingester's queue. Those writes

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"pail/internal/base/round"
@@ -15,6 +16,9 @@ const emptyCues = 2
 
 // askedAtOnce is how many ingesters must be silent before a sender flushes by itself.
 const askedAtOnce = 8
+
+// doubtAfter is how far past its time a turn must be before a sender looks whether its dispatcher is at fault.
+const doubtAfter = time.Second
 
 // sender is the state of an ingester as one whose queue the flushers collect.
 type sender struct {
@@ -43,13 +47,14 @@ func (w *Writer) late() time.Duration { return w.FlushInterval / 4 }
 // askWhenNotCued asks for turns whenever writes are queued and no cue is coming: because this
 // node has been idle, or because the dispatcher has gone.
 func (w *Writer) askWhenNotCued(ctx context.Context) {
-	var asked time.Time
+	var asked, doubted time.Time
 	for ctx.Err() == nil {
 		w.mu.Lock()
 		queued := w.queued.Next()
 		left := w.sender.left.Next()
 		waiting := len(w.queue) > 0
 		alone := w.sender.alone()
+		uncued := w.uncued()
 		var wait time.Duration
 		if w.sender.cuesLeft > 0 {
 			wait = w.FlushInterval + w.late() - min(time.Since(w.sender.lastCue), time.Since(asked))
@@ -62,6 +67,9 @@ func (w *Writer) askWhenNotCued(ctx context.Context) {
 			round.Wait(ctx, queued, time.Hour)
 		case alone:
 			w.flushAlone(ctx)
+		case min(uncued, time.Since(doubted)) > w.FlushInterval+doubtAfter:
+			w.doubtDispatcher(ctx, uncued)
+			doubted = time.Now()
 		default:
 			asked = time.Now()
 			w.askForTurns(ctx)
@@ -69,16 +77,40 @@ func (w *Writer) askWhenNotCued(ctx context.Context) {
 	}
 }
 
+// uncued returns how long writes have been queued without a cue. w.mu must be held.
+func (w *Writer) uncued() time.Duration {
+	if len(w.queue) == 0 {
+		return 0
+	}
+	return min(time.Since(w.queue[0].queuedAt), time.Since(w.sender.lastCue))
+}
+
+// doubtDispatcher offers a turn in which nobody is cued. If no ingester can take it, all are waiting for
+// the store, and one more flusher would not help. If one does and still no cue comes, this node goes alone.
+func (w *Writer) doubtDispatcher(ctx context.Context, uncued time.Duration) {
+	since := time.Now().Add(-uncued)
+	if _, taken := w.offerTurn(ctx, Turn{Dispatcher: w.Self}, &since); !taken {
+		return
+	}
+	round.Sleep(ctx, 2*longestCollection)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.uncued() > uncued {
+		w.sender.goAlone()
+	}
+}
+
 func (w *Writer) askForTurns(ctx context.Context) {
 	w.mu.Lock()
 	w.sender.cuesLeft = emptyCues
+	draining := w.draining
 	w.mu.Unlock()
 	type dispatcher struct {
 		commit.Writer
 		sinceTurn time.Duration
 	}
 	began := time.Now()
-	s, err := health.Ask(ctx, w.asks, w.dispatchers(), func(ctx context.Context, to commit.Writer) (dispatcher, error) {
+	s, err := health.Ask(ctx, w.asks, w.dispatchers(draining), func(ctx context.Context, to commit.Writer) (dispatcher, error) {
 		sinceTurn, err := w.Zone.Ask(ctx, to)
 		return dispatcher{to, sinceTurn}, err
 	})
@@ -91,15 +123,21 @@ func (w *Writer) askForTurns(ctx context.Context) {
 		return
 	}
 	// A turn has passed this node by though it had asked, so the flushers do not know it or cannot call it.
-	missed := len(w.queue) > 0 && min(time.Since(w.queue[0].queuedAt), time.Since(w.sender.lastCue)) > s.sinceTurn+w.late()
+	missed := w.uncued() > s.sinceTurn+w.late()
 	if missed && s.Node != w.Self {
 		w.handTo(s.Writer, w.fullBatch()/2)
 	}
 }
 
 // dispatchers returns the first few ingesters that are alive, up to this one, which always answers.
-func (w *Writer) dispatchers() (alive []commit.Writer) {
-	for _, p := range w.Zone.Ranking() {
+// One that is draining comes last, so that it has somebody to hand its writes to if it has lost the bucket.
+func (w *Writer) dispatchers(draining bool) (alive []commit.Writer) {
+	ranking := w.Zone.Ranking()
+	if draining {
+		self := rankOf(ranking, w.Self)
+		ranking = slices.Concat(ranking[:self], ranking[self+1:], ranking[self:self+1])
+	}
+	for _, p := range ranking {
 		if w.Health.State(p.Node) == health.Alive {
 			alive = append(alive, p)
 		}
@@ -110,12 +148,16 @@ func (w *Writer) dispatchers() (alive []commit.Writer) {
 	return alive
 }
 
-// flushAlone gives this node a turn in which nobody is cued, and waits until the next is due.
+// takeOwnTurn gives this node a turn in which nobody is cued.
+func (w *Writer) takeOwnTurn() (state State) {
+	w.Turn(Turn{Dispatcher: w.Self, Insist: true}, func(a Answer) { state = a.State })
+	return state
+}
+
+// flushAlone takes a turn, and waits until the next is due.
 func (w *Writer) flushAlone(ctx context.Context) {
 	changed := w.lanes.changed.Next()
-	var answer Answer
-	w.Turn(Turn{Dispatcher: w.Self, Insist: true}, func(a Answer) { answer = a })
-	if answer.State != Opening {
+	if w.takeOwnTurn() != Opening {
 		changed = nil
 	}
 	round.Wait(ctx, changed, w.FlushInterval)

@@ -25,8 +25,6 @@ type schedule struct {
 	senders  map[commit.NodeID]time.Time
 	asked    round.Broadcast
 	lastTurn time.Time
-	// openingSince is since when every offer has met an ingester without a lane, or zero. Only giveTurns touches it.
-	openingSince time.Time
 }
 
 // Ask has this node give turns in which another is cued. It returns the time since the last.
@@ -44,6 +42,7 @@ func (w *Writer) Ask(from commit.NodeID) (sinceTurn time.Duration, err error) {
 // giveTurns is the dispatcher's loop.
 func (w *Writer) giveTurns(ctx context.Context) {
 	var last, due time.Time
+	var openingSince time.Time
 	for round.Sleep(ctx, time.Until(due)) {
 		w.mu.Lock()
 		asked := w.schedule.asked.Next()
@@ -54,7 +53,7 @@ func (w *Writer) giveTurns(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		collected, taken := w.offerTurn(ctx, turn)
+		collected, taken := w.offerTurn(ctx, turn, &openingSince)
 		if !taken {
 			due = time.Now().Add(min(w.late(), answerWithin))
 			continue
@@ -97,9 +96,10 @@ func (w *Writer) gap(upload, in time.Duration) time.Duration {
 
 // offerTurn goes down the ranking, but past only so many that have no lane. It
 // passes ever more of them while they stay so, in case only they are cut off from the store.
-func (w *Writer) offerTurn(ctx context.Context, turn Turn) (_ Collected, taken bool) {
-	since := cmp.Or(w.schedule.openingSince, time.Now())
-	w.schedule.openingSince = time.Time{}
+// It keeps in openingSince since when every offer has met one without a lane, or zero.
+func (w *Writer) offerTurn(ctx context.Context, turn Turn, openingSince *time.Time) (_ Collected, taken bool) {
+	since := cmp.Or(*openingSince, time.Now())
+	*openingSince = time.Time{}
 	maxOpening := nextInLine + int(min(time.Since(since), Timeout)/time.Second)
 	leastBusy := offered{Answer: Answer{Flights: maxFlights}}
 	left := w.Zone.Ranking()
@@ -112,7 +112,7 @@ func (w *Writer) offerTurn(ctx context.Context, turn Turn) (_ Collected, taken b
 		case o.State == Taken:
 			return o.Collected, true
 		case o.State == Opening:
-			w.schedule.openingSince = since
+			*openingSince = since
 			maxOpening--
 		case o.State == Busy && o.Flights < leastBusy.Flights:
 			leastBusy = o

@@ -9,6 +9,7 @@ package ingest
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -33,14 +34,19 @@ const (
 	refuseAfter = 6 * time.Second
 	// Timeout is how long the store may take before a strict write is refused.
 	Timeout = 15 * time.Second
+	// MaxFlushInterval is the longest wait for a turn that leaves a write time to be committed within refuseAfter.
+	MaxFlushInterval = 5 * time.Second
 	// writeOverhead stands for the memory of a waiting request.
 	writeOverhead = 16 << 10
 )
 
 var (
 	errFull     = refusal.Busy.Errorf("the bucket is not keeping up with this node's writes: try again")
-	errSlow     = refusal.Unavailable.Errorf("the bucket did not answer in time, so the write may not be stored: send it again")
 	errDraining = refusal.Unavailable.Errorf("this node is shutting down: try another")
+	// ErrSlow is the refusal of a write that has waited for Timeout.
+	ErrSlow = refusal.Unavailable.Errorf("the bucket did not answer in time, so the write may not be stored: send it again")
+	errLong = refusal.Unavailable.Errorf("this large write did not reach the bucket within %s, so it may not be stored: "+
+		"send it again, and in smaller batches if the link to the bucket is slow", Timeout)
 )
 
 // Feed passes commits on to those who will serve them. It must not block.
@@ -102,11 +108,12 @@ type Writer struct {
 	freed    round.Broadcast
 	draining bool
 
-	sender     sender
-	schedule   schedule
-	collecting *collection // or nil
-	flights    int         // segments on their way to being committed
-	uploads    int         // those of them that are still being uploaded
+	sender      sender
+	schedule    schedule
+	collecting  *collection // or nil
+	flights     int         // segments on their way to being committed
+	uploads     int         // those of them that are still being uploaded
+	largeUpload bool        // one of those is a large write
 }
 
 // write is the rows of one request, or of one sender's queue. They are committed together or not at all.
@@ -117,6 +124,10 @@ type write struct {
 	arrived time.Time
 	// handed means that another ingester has it too, and sends it again if need be.
 	handed bool
+	// large means that it would hold up whatever went with it or after it. See Writer.isLarge.
+	large bool
+	// acknowledged means that it is buffered, and its client has been answered.
+	acknowledged bool
 
 	queuedAt time.Time // zero unless it is in the queue
 	holders  int       // the flights and calls that have its rows, and one more until it is finished
@@ -161,14 +172,16 @@ func (w *Writer) Run(ctx context.Context) {
 }
 
 // Write returns the commit that holds the rows. After an error, they may or may not
-// be stored. If buffered, it returns at once and without a commit.
+// be stored. If buffered, it returns at once and without a commit, unless the
+// node could not be sure to commit the rows if it had to shut down.
 func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (commit.ID, error) {
 	wr := newWrite(rows)
 	wr.tenant = tenantOf(rows)
 	w.mu.Lock()
 	err := w.add(wr)
+	wr.acknowledged = buffered && !wr.large && w.uploadTime(w.used/2) < refuseAfter
 	w.mu.Unlock()
-	if err != nil || buffered {
+	if err != nil || wr.acknowledged {
 		return commit.ID{}, err
 	}
 	return w.await(ctx, wr)
@@ -199,6 +212,7 @@ func (w *Writer) add(wr *write) error {
 		return err
 	}
 	wr.arrived = time.Now()
+	wr.large = w.isLarge(wr.size)
 	w.hold(wr.tenant, wr.held())
 	w.pending = append(w.pending, wr)
 	w.enqueue(wr)
@@ -207,7 +221,10 @@ func (w *Writer) add(wr *write) error {
 
 // await gives a write up when its caller does. It is then not sent again.
 func (w *Writer) await(ctx context.Context, wr *write) (commit.ID, error) {
-	err := errSlow
+	err := ErrSlow
+	if wr.large {
+		err = errLong
+	}
 	if !round.Wait(ctx, wr.done, Timeout) {
 		err = context.Cause(ctx)
 	}
@@ -257,17 +274,24 @@ func (w *Writer) enqueue(wr *write) {
 	}
 }
 
-// dequeue takes writes from the front of the queue until they have maxBytes. w.mu must be held.
-func (w *Writer) dequeue(maxBytes int64) (b batch) {
-	for len(b.writes) < len(w.queue) && b.size <= maxBytes {
-		wr := w.queue[len(b.writes)]
+// dequeue takes writes from the front of the queue until they have maxBytes. A large
+// write goes by itself, or is passed over unless takeLarge. w.mu must be held.
+func (w *Writer) dequeue(maxBytes int64, takeLarge bool) (b batch) {
+	for _, wr := range w.queue {
+		if wr.large && !takeLarge {
+			continue
+		}
+		if b.size > maxBytes || len(b.writes) > 0 && (b.large || wr.large) {
+			break
+		}
 		wr.queuedAt = time.Time{}
 		wr.holders++
 		b.writes = append(b.writes, wr)
 		b.rows.Append(wr.rows, segment.Everything)
 		b.size += wr.size
+		b.large = wr.large
 	}
-	w.queue = slices.Delete(w.queue, 0, len(b.writes))
+	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool { return wr.queuedAt.IsZero() })
 	return b
 }
 
@@ -276,21 +300,37 @@ type batch struct {
 	writes []*write
 	rows   segment.Slice
 	size   int64
+	large  bool // it is one large write
 }
 
-// Drain refuses new writes, and returns when the others are committed or have failed.
+// Drain refuses new writes, and returns when the others are committed or have failed. It counts on no
+// peer, since they may have forgotten this node already. It fails only if it leaves an acknowledged write.
 func (w *Writer) Drain(ctx context.Context) error {
-	for {
+	for ctx.Err() == nil {
 		w.mu.Lock()
 		w.draining = true
 		freed := w.freed.Next()
 		drained := len(w.pending) == 0
+		waiting := len(w.queue) > 0
 		w.mu.Unlock()
 		if drained {
 			return nil
 		}
-		if !round.Wait(ctx, freed, time.Second) {
-			return context.Cause(ctx)
+		if waiting {
+			w.takeOwnTurn()
+		}
+		round.Wait(ctx, freed, longestCollection)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	left := 0
+	for _, wr := range w.pending {
+		if wr.acknowledged && !wr.finished() {
+			left++
 		}
 	}
+	if left > 0 {
+		return fmt.Errorf("%d buffered writes were acknowledged and may be lost, since the bucket did not take them: %w", left, context.Cause(ctx))
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -35,12 +34,17 @@ import (
 
 const (
 	// drainTimeout fits within the 30 s that Kubernetes allows by default.
-	drainTimeout = 25 * time.Second
+	// It leaves a moment to exit within the 25 s that are promised.
+	drainTimeout = 24500 * time.Millisecond
+	// lastReplies is how long before that the requests that are left are refused.
+	lastReplies = time.Second
 	// A client has requestTimeout to send its request, and until replyTimeout to
 	// have read the reply: a minute more than the longest query.
 	requestTimeout = 30 * time.Second
 	replyTimeout   = 3 * time.Minute
 )
+
+var errShuttingDown = refusal.Unavailable.Errorf("this node is shutting down: try another")
 
 // Serve runs a node on a listener. When ctx ends it finishes what is in flight and returns.
 func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
@@ -58,8 +62,11 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	defer stopWatching()
 	watcher.Go(func() { logTrouble(watching, cfg.Watch, cfg.Log) })
 	door := &door{watch: cfg.Watch}
+	requests, refuseRequests := context.WithCancelCause(context.Background())
+	defer refuseRequests(nil)
 	server := &http.Server{
 		Handler:           door,
+		BaseContext:       func(net.Listener) context.Context { return requests },
 		TLSConfig:         cfg.TLS,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       requestTimeout,
@@ -103,7 +110,12 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	}
 	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	return errors.Join(n.Drain(draining), server.Shutdown(draining))
+	defer time.AfterFunc(drainTimeout-lastReplies, func() { refuseRequests(errShuttingDown) }).Stop()
+	lost := n.Drain(draining)
+	if server.Shutdown(draining) != nil {
+		cfg.Log.Warn("closing the connections of clients that have not finished their requests")
+	}
+	return lost
 }
 
 // API returns the node's protocols.
@@ -137,7 +149,7 @@ func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *
 		if _, err := n.guard.Identify(""); err != nil && refusal.Of(err).Retryable() {
 			api.Fail(w, err)
 		} else if stopping.Err() != nil {
-			api.Fail(w, refusal.Unavailable.Errorf("shutting down"))
+			api.Fail(w, errShuttingDown)
 		} else if !n.Ready() {
 			api.Fail(w, notReady(n.cfg.Watch, "this node is catching up with the bucket"))
 		} else {

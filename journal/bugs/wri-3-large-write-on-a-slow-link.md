@@ -1,0 +1,16 @@
+# WRI-3: one large write on a slow link was never committed, and shut every tenant out
+
+Status: fixed
+
+**How it showed.** A buffered push of 28 MB got 204 on a link of 3.45 MB/s. For minutes afterwards another tenant's one-line writes got 429.
+
+**Cause.** A batch was late after 300 ms whatever its size, so up to four copies shared each link, and each was cancelled after 15 s. A buffered write was queued again
+for ever, and any write older than 6 s had everybody refused.
+
+**Fix.** A write of more than two segments is large. It travels by itself, and a flusher uploads one at a time while small writes pass it. It is not late before its bytes
+would have gone at 2 MB/s. Its age refuses only its own tenant. It is never acknowledged from memory, so it is given up after 15 s like a strict write, and nothing is queued for ever.
+
+**Tests.** internal/ingest/links_test.go.
+
+**Cost.** A large buffered write is answered only once it is committed. An ingester that has not measured its link takes 2 MiB for large. A large write whose flusher
+is alive and cannot reach the store goes to another only after a second for each 2 MB. A write that the link cannot carry in 15 s gets 503 each time, with advice to send smaller batches.
