@@ -14,18 +14,18 @@ import (
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"pail/internal/base/recent"
 )
 
-const (
-	// resumeLimit is the most lines that Follow catches up on after it has lost its node.
-	resumeLimit = 100_000
-	pingEvery   = 10 * time.Second
-)
+const pingEvery = 10 * time.Second
 
 // stream is lines with the same labels, as Loki's API has them.
 type stream struct {
 	Labels map[string]string `json:"stream"`
 	Values [][2]string       `json:"values"`
+	// Groups, in a tail, has a number for each value. A write's retry has the same numbers.
+	Groups []uint64 `json:"groups,omitempty"`
 }
 
 // linesOf returns the lines of streams, oldest first.
@@ -54,23 +54,17 @@ func (c *Client) Logs(ctx context.Context, query string, start, end time.Time, l
 	return linesOf(streams), err
 }
 
-// Follow passes to each the last limit lines since start that match a LogQL query,
-// and then new ones as they come, until ctx ends or there is an error. If its node
-// fails, it goes on at another from the time of the newest line that it has passed,
-// and so misses older lines that arrive in between.
+// Follow passes to each the last limit lines since start that match a LogQL query, and then every
+// new one as it is committed, until ctx ends or there is an error. If its node fails, it goes on at
+// another from the same commit. If it has been away too long for that, it returns an error.
 func (c *Client) Follow(ctx context.Context, query string, start time.Time, limit int, each func(Line) error) error {
+	f := &follower{each: each, cursor: "none"}
 	for {
-		conn, err := c.dial(ctx, url.Values{"query": {query}, "start": {stamp(start)}, "limit": {strconv.Itoa(limit)}})
+		conn, err := c.dial(ctx, url.Values{"query": {query}, "start": {stamp(start)}, "limit": {strconv.Itoa(limit)}, "cursor": {f.cursor}})
 		if err != nil {
 			return err
 		}
-		err = receive(ctx, conn, func(l Line) error {
-			if !l.Time.Before(start) {
-				start, limit = l.Time.Add(1), resumeLimit
-			}
-			return each(l)
-		})
-		if err != nil {
+		if err := f.receive(ctx, conn); err != nil {
 			return err
 		}
 		select {
@@ -96,25 +90,70 @@ func (c *Client) dial(ctx context.Context, params url.Values) (conn *websocket.C
 	return conn, err
 }
 
+// follower is what Follow keeps from one connection to the next.
+type follower struct {
+	each   func(Line) error
+	cursor string
+	// passed is the last groups that were passed on. A new node may take their retries for new lines.
+	passed recent.Set
+}
+
 // receive returns nil when the connection is lost, and an error if another would do no better.
-func receive(ctx context.Context, conn *websocket.Conn, each func(Line) error) error {
+// It passes lines on only once it has the cursor that follows them, so that none comes again.
+func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 	defer func() { _ = conn.CloseNow() }()
 	go closeIfSilent(ctx, conn)
 	conn.SetReadLimit(-1)
+	var streams []stream
 	for {
-		var message struct{ Streams []stream }
+		var message struct {
+			Streams []stream
+			Cursor  string
+			More    bool
+		}
 		err := wsjson.Read(ctx, conn, &message)
 		if closed, ok := errors.AsType[websocket.CloseError](err); ok && closed.Code == websocket.StatusPolicyViolation {
 			return fmt.Errorf("the node ended the tail: %s", closed.Reason)
 		} else if err != nil {
 			return ctx.Err()
 		}
-		for _, l := range linesOf(message.Streams) {
-			if err := each(l); err != nil {
-				return err
+		streams = append(streams, message.Streams...)
+		if message.More {
+			continue
+		}
+		if message.Cursor == "" {
+			return errors.New("the node's tail has no cursors, and could miss lines: upgrade the node")
+		}
+		if err := f.pass(streams); err != nil {
+			return err
+		}
+		f.cursor = message.Cursor
+		streams = nil
+	}
+}
+
+// pass passes on the lines of groups that are new.
+func (f *follower) pass(streams []stream) error {
+	fresh := make([]stream, len(streams))
+	for i, s := range streams {
+		fresh[i].Labels = s.Labels
+		for j, value := range s.Values {
+			if j >= len(s.Groups) || !f.passed.Has(s.Groups[j]) {
+				fresh[i].Values = append(fresh[i].Values, value)
 			}
 		}
 	}
+	for _, s := range streams {
+		for _, group := range s.Groups {
+			f.passed.Add(group)
+		}
+	}
+	for _, l := range linesOf(fresh) {
+		if err := f.each(l); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // closeIfSilent closes conn once its node stops answering, and ends if conn is closed.

@@ -64,7 +64,7 @@ func (c *Client) WriteLogs(ctx context.Context, lines ...Line) error {
 		if l.Time.IsZero() {
 			l.Time = now
 		}
-		streams[i] = stream{l.Labels, [][2]string{{strconv.FormatInt(l.Time.UnixNano(), 10), l.Text}}}
+		streams[i] = stream{Labels: l.Labels, Values: [][2]string{{strconv.FormatInt(l.Time.UnixNano(), 10), l.Text}}}
 	}
 	body, err := json.Marshal(map[string]any{"streams": streams})
 	if err == nil {

@@ -141,10 +141,14 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 }
 
 func scanMessage(req shard.Request) *calls.Scan {
+	snapshot := message(req.Snapshot.Encode)
+	if req.Step != nil { // where a node that knows of no steps refuses it, and does not overlook it
+		snapshot = append(snapshot, message(req.Step.Encode)...)
+	}
 	return &calls.Scan{
 		Tenant:             []byte(req.Tenant),
 		Keys:               &calls.Range{Signal: uint32(req.Kind), Lo: req.Keys.Lo, Hi: req.Keys.Hi},
-		Snapshot:           message(req.Snapshot.Encode),
+		Snapshot:           snapshot,
 		TimeoutNanoseconds: int64(req.Timeout),
 		Body:               req.Body,
 		Payer:              []byte(req.Sched.Payer),
@@ -167,6 +171,9 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Timeout:  time.Duration(in.TimeoutNanoseconds),
 		Body:     in.Body,
 		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, MaxBytes: in.MaxBytes},
+	}
+	if len(snapshot.B) > 0 {
+		req.Step = shard.DecodeStep(snapshot)
 	}
 	return req, snapshot.Done()
 }

@@ -66,9 +66,14 @@ type decoders struct {
 var decoderPool = sync.Pool{New: func() any { return new(decoders) }}
 
 func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
+	return s.scanBut(ctx, &counted{charge: s.Charge}, sel, newConsumer)
+}
+
+// scanBut is Scan without the groups that are already counted.
+func (s *source) scanBut(ctx context.Context, already *counted, sel *logql.Selection, newConsumer func() logql.Consumer) error {
 	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, busy: make(chan struct{}, sched.Cores(ctx))}
 	sc.needles = needlesOf(sel)
-	sc.counted = &counted{charge: s.Charge}
+	sc.counted = already
 	tasks := s.blockTasks(&block.Query{Selection: sel}, s.planBlock(sc.scanStretch))
 	err := s.withVisible(sel, func(groups []*entry) error {
 		return runTasks(ctx, sel, sc.appendTailTasks(tasks, groups))
@@ -215,6 +220,7 @@ func (sc *scan) scanGroup(ctx context.Context, w *worker, g *entry, want *group.
 		return err
 	}
 	batch.Stream = g.stream.labels
+	batch.Group = g.Serial
 	return w.consume(ctx, batch)
 }
 

@@ -246,7 +246,11 @@ func (t *tail) visible(v *signal.View, sel *logql.Selection) (found []*entry) {
 }
 
 func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
-	return logql.Answer(ctx, &source{tail: t, view: v}, request)
+	all := &source{tail: t, view: v}
+	if v.Added != nil {
+		return answerAdded(ctx, all, request)
+	}
+	return logql.Answer(ctx, all, request)
 }
 
 func (t *tail) Bytes() int64 { return t.bytes.Load() }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 )
 
 // Consistency says how fresh a snapshot must be, tokens aside.
@@ -39,3 +40,28 @@ func Restart(ctx context.Context) context.Context { return context.WithValue(ctx
 // Restarted reports whether ctx came from Restart. Such a query must start all
 // its scans together, whatever that costs, or it may be overtaken for ever.
 func Restarted(ctx context.Context) bool { return ctx.Value(restarted{}) != nil }
+
+// Cursor names a set of commits. It means the same on every node, and is safe in a URL.
+type Cursor string
+
+// History is a Scanner that can also read by commit, as a live tail does.
+type History interface {
+	// Now returns the cursor of the Scanner's snapshot.
+	Now() Cursor
+	// Advance makes the later scans read only the rows that some commits have added to those of a cursor.
+	// It takes up to most of the snapshot's commits that the cursor lacks.
+	Advance(from Cursor, most int) (Step, error)
+	// Repeat is Advance by the same commits as an earlier step.
+	Repeat(Step) error
+}
+
+// Step is the commits between two cursors.
+type Step struct {
+	From, To Cursor
+	Commits  int
+	// Last means that To has all of the snapshot.
+	Last bool
+}
+
+// ErrGap means that some commits after a cursor can no longer be told from those before it.
+var ErrGap = refusal.Invalid.Errorf("the tail fell too far behind to go on without a gap: query for the lines since its last, and start a new one")

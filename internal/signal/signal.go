@@ -207,6 +207,9 @@ type View struct {
 	Borrow func(bytes int64) error
 	// Warming means that Warmer.Warm is running, or is about to.
 	Warming bool
+	// Added is nil unless the scan reads by commit (see History). It then has the tenant's chunks of those commits,
+	// and the scan is of their rows alone. Visible and Blocks give earlier rows, whose retries it must leave out.
+	Added []Chunk
 }
 
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.

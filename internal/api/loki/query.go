@@ -57,7 +57,7 @@ func search(c *call, q *syntax.LogQuery, start, end int64) (any, error) {
 		EncodingFlags []string  `json:"encodingFlags,omitempty"`
 		Result        []*stream `json:"result"`
 		Stats         struct{}  `json:"stats"`
-	}{ResultType: "streams", EncodingFlags: flags, Result: streams(entries, flags != nil)}), err
+	}{ResultType: "streams", EncodingFlags: flags, Result: streams(entries, flags != nil, false)}), err
 }
 
 func (c *call) entries(q *syntax.LogQuery, s logql.Search) ([]logql.Entry, error) {
@@ -76,6 +76,8 @@ func encodingFlags(r *http.Request) []string {
 type stream struct {
 	Labels map[string]string `json:"stream"`
 	Values [][]any           `json:"values"`
+	// Groups has the logql.Entry.Group of each value, in a resumable tail.
+	Groups []uint64 `json:"groups,omitempty"`
 }
 
 type categories struct {
@@ -85,7 +87,7 @@ type categories struct {
 
 // streams groups entries by all their labels or, to categorize, by those of
 // their stream, with the others beside each line. It keeps their order.
-func streams(entries []logql.Entry, categorize bool) []*stream {
+func streams(entries []logql.Entry, categorize, groups bool) []*stream {
 	result, byKey := []*stream{}, map[string]*stream{}
 	var key []byte
 	for _, e := range entries {
@@ -112,6 +114,9 @@ func streams(entries []logql.Entry, categorize bool) []*stream {
 			value = append(value, others)
 		}
 		s.Values = append(s.Values, value)
+		if groups {
+			s.Groups = append(s.Groups, e.Group)
+		}
 	}
 	return result
 }

@@ -1,9 +1,11 @@
 package loki
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -27,36 +29,75 @@ const (
 	maxCloseReason = 123 // bytes, by the protocol
 )
 
+// firstCursor is what a client sends for a cursor if it wants them, and has none yet.
+const firstCursor = "none"
+
 // tailer sends one client the new lines of its query.
 type tailer struct {
 	*call
 	follower *logql.Follower
 	delay    time.Duration
-	unsent   *sched.Unsent
+	// A resumable tail tells its client the cursors, and the group of each line.
+	resumable bool
+	told      signal.Cursor
+	waiting   []*polled // oldest first
+}
+
+// polled is the entries of one poll that are yet to be sent, and their memory.
+type polled struct {
+	entries []logql.Entry
+	at      time.Time
+	unsent  sched.Unsent
+}
+
+type tailMessage struct {
+	EncodingFlags []string  `json:"encodingFlags,omitempty"`
+	Streams       []*stream `json:"streams"`
+	// Cursor is set if the tail can be resumed from the end of this message. Otherwise More is.
+	Cursor signal.Cursor `json:"cursor,omitempty"`
+	More   bool          `json:"more,omitempty"`
+}
+
+func newTailer(c *call) *tailer {
+	q := c.logQuery(c.get("query"))
+	c.narrow(q)
+	cursor := c.get("cursor")
+	delay := c.count("delay_for", 0)
+	if delay > maxDelayFor {
+		c.wrong("delay_for", "at most 5")
+	}
+	if delay > 0 && cursor != "" {
+		c.wrong("delay_for", "0 if there is a cursor")
+	}
+	t := &tailer{call: c, delay: time.Duration(delay) * time.Second, resumable: cursor != ""}
+	if cursor == "" || cursor == firstCursor {
+		t.follower = logql.Follow(q, c.time("start", c.now-int64(time.Hour)), c.limit("limit", 100))
+	} else {
+		t.follower = logql.Resume(q, signal.Cursor(cursor))
+	}
+	return t
 }
 
 // tail polls once before it accepts the websocket, so that most errors get a status.
 func tail(s *api.Server, w http.ResponseWriter, r *http.Request) {
-	c := newCall(s, w, r)
-	q, delay := c.logQuery(c.get("query")), c.count("delay_for", 0)
-	if delay > maxDelayFor {
-		c.wrong("delay_for", "at most 5")
+	t := newTailer(newCall(s, w, r))
+	defer func() {
+		for _, p := range t.waiting {
+			p.unsent.Free()
+		}
+	}()
+	if t.err == nil {
+		t.err = t.poll(r.Context())
 	}
-	t := tailer{c, logql.Follow(q, c.time("start", c.now-int64(time.Hour)), c.limit("limit", 100)), time.Duration(delay) * time.Second, new(sched.Unsent)}
-	defer t.unsent.Free()
-	var backlog []logql.Entry
-	if c.narrow(q); c.err == nil {
-		backlog, c.err = t.poll(r.Context())
-	}
-	if c.err != nil {
-		api.Fail(w, c.err)
+	if t.err != nil {
+		api.Fail(w, t.err)
 		return
 	}
 	conn, err := websocket.Accept(w, r, &websocket.AcceptOptions{Subprotocols: []string{api.Subprotocol}})
 	if err != nil {
 		return // Accept has answered
 	}
-	err = t.run(conn.CloseRead(r.Context()), conn, backlog)
+	err = t.run(conn.CloseRead(r.Context()), conn)
 	status, reason := websocket.StatusPolicyViolation, err.Error()
 	if refusal.Of(err).Retryable() {
 		status = websocket.StatusTryAgainLater
@@ -66,61 +107,98 @@ func tail(s *api.Server, w http.ResponseWriter, r *http.Request) {
 	_ = conn.Close(status, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReason)], "")) // the client may be gone
 }
 
-func (t tailer) poll(ctx context.Context) ([]logql.Entry, error) {
+func (t *tailer) poll(ctx context.Context) (err error) {
 	if err := t.server.Authorize(t.request, api.Read); err != nil {
-		return nil, err
+		return err
 	} else if tenant, _ := t.server.Tenant(t.request.Header); tenant != t.snapshot.Tenant {
-		return nil, refusal.Forbidden.Errorf("the credential is now for another tenant")
+		return refusal.Forbidden.Errorf("the credential is now for another tenant")
 	}
-	ctx, cancel := context.WithTimeout(t.unsent.Context(ctx), tailTimeout)
+	p := &polled{at: time.Now()}
+	t.waiting = append(t.waiting, p)
+	ctx, cancel := context.WithTimeout(p.unsent.Context(ctx), tailTimeout)
 	defer cancel()
-	return t.follower.Poll(ctx, func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
+	p.entries, err = t.follower.Poll(ctx, func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
 		_, err := t.server.Backend.Read(ctx, t.snapshot, func(ctx context.Context, s signal.Scanner) error {
 			return run(ctx, t.reader(s))
 		})
 		return err
-	}, time.Now().Add(-t.delay).UnixNano())
+	}, p.at.UnixNano())
+	return err
 }
 
 // run goes on through errors that may pass, and returns the first that will not.
-func (t tailer) run(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) (err error) {
+func (t *tailer) run(ctx context.Context, conn *websocket.Conn) (err error) {
 	defer round.Catch(&err)
 	pinged := time.Now()
 	for {
-		ping := time.Since(pinged) > pingEvery
-		if ping {
-			pinged = time.Now()
-		}
-		if err := t.send(ctx, conn, entries, ping); err != nil {
+		if err := t.sendDue(ctx, conn); err != nil {
 			return err
 		}
-		t.unsent.Free()
+		if time.Since(pinged) > pingEvery {
+			pinged = time.Now()
+			if err := ping(ctx, conn); err != nil {
+				return err
+			}
+		}
+		pause := pollEvery
+		if err == nil && t.follower.Behind() {
+			pause = 0
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-time.After(pollEvery):
+		case <-time.After(pause):
 		}
-		if entries, err = t.poll(ctx); err != nil && !refusal.Of(err).Retryable() {
+		err = t.poll(ctx)
+		if err != nil && !refusal.Of(err).Retryable() {
 			return err
 		}
 	}
 }
 
-func (t tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql.Entry, ping bool) error {
+func ping(ctx context.Context, conn *websocket.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
+	defer cancel()
+	return conn.Ping(ctx)
+}
+
+// sendDue sends, oldest first, the entries that have waited for the delay since their own time or since they were found.
+func (t *tailer) sendDue(ctx context.Context, conn *websocket.Conn) error {
+	horizon := time.Now().Add(-t.delay)
+	var due []logql.Entry
+	for _, p := range t.waiting {
+		n := len(p.entries)
+		if t.delay > 0 && p.at.After(horizon) {
+			n = sort.Search(n, func(i int) bool { return p.entries[i].Time > horizon.UnixNano() })
+		}
+		due = append(due, p.entries[:n]...)
+		p.entries = p.entries[n:]
+	}
+	slices.SortStableFunc(due, func(a, b logql.Entry) int { return cmp.Compare(a.Time, b.Time) })
+	err := t.send(ctx, conn, due)
+	t.waiting = slices.DeleteFunc(t.waiting, func(p *polled) bool {
+		if len(p.entries) == 0 {
+			p.unsent.Free()
+		}
+		return len(p.entries) == 0
+	})
+	return err
+}
+
+func (t *tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
 	defer cancel()
 	flags := encodingFlags(t.request)
 	for some := range slices.Chunk(entries, entriesAtOnce) {
-		message := struct {
-			EncodingFlags []string  `json:"encodingFlags,omitempty"`
-			Streams       []*stream `json:"streams"`
-		}{flags, streams(some, flags != nil)}
+		message := tailMessage{EncodingFlags: flags, Streams: streams(some, flags != nil, t.resumable), More: t.resumable}
 		if err := wsjson.Write(ctx, conn, message); err != nil {
 			return err
 		}
 	}
-	if ping {
-		return conn.Ping(ctx)
+	cursor := t.follower.Cursor()
+	if !t.resumable || cursor == "" || cursor == t.told {
+		return nil
 	}
-	return nil
+	t.told = cursor
+	return wsjson.Write(ctx, conn, tailMessage{Streams: []*stream{}, Cursor: cursor})
 }

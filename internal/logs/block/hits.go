@@ -129,7 +129,9 @@ func handOverHits(q *Query, hits []hit, to Receiver) error {
 		}
 		counts, err := q.counts(&hits[i].header, to)
 		if counts && err == nil {
-			err = to.Consume(&hits[i].batch)
+			batch := hits[i].batch
+			batch.Group = hits[i].header.Serial
+			err = to.Consume(&batch)
 		}
 		if err != nil {
 			return err

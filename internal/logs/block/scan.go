@@ -207,6 +207,7 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 		if err != nil {
 			return err
 		}
+		batch.Group = h.Serial
 		if err := to.Consume(batch); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ func Answer(ctx context.Context, source Source, request []byte) ([]byte, error) 
 	s.selection.Matchers = query.Matchers
 	s.selection.Window.Set(q.windows.origin, q.windows.maxTime())
 	switch q.question {
-	case askEntries:
+	case askEntries, askFollowed:
 		return s.entries(ctx)
 	case askTable:
 		return s.table(ctx)

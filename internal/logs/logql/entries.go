@@ -19,6 +19,8 @@ type Entry struct {
 	Time   int64 // in Unix nanoseconds
 	Line   string
 	Labels []pipeline.Label // sorted by name
+	// Group is that of the row's Batch if a Follower found it, and otherwise zero.
+	Group uint64
 }
 
 // packedEntry is an Entry in transit. Entries are ordered by time, then by
@@ -26,6 +28,7 @@ type Entry struct {
 type packedEntry struct {
 	time         int64
 	line, labels []byte
+	group        uint64
 }
 
 func (q *request) compare(a, b packedEntry) int {
@@ -45,13 +48,22 @@ func (q *request) best(entries []packedEntry) []packedEntry {
 	return entries[:min(len(entries), q.limit)]
 }
 
-func (e packedEntry) write(w *wire.Writer) {
+func (q *request) writeEntry(e packedEntry, w *wire.Writer) {
 	w.Int(e.time)
 	w.Bytes(e.line)
 	w.Bytes(e.labels)
+	if q.question == askFollowed {
+		w.Fixed(e.group)
+	}
 }
 
-func readEntry(r *wire.Reader) packedEntry { return packedEntry{r.Int(), r.Bytes(), r.Bytes()} }
+func (q *request) readEntry(r *wire.Reader) packedEntry {
+	e := packedEntry{time: r.Int(), line: r.Bytes(), labels: r.Bytes()}
+	if q.question == askFollowed {
+		e.group = r.Fixed()
+	}
+	return e
+}
 
 // unpackedLabelBytes is what a label takes, beside its text, once it is unpacked. Packed, it takes three.
 const unpackedLabelBytes = 64
@@ -69,7 +81,7 @@ func (e packedEntry) unpack() (Entry, error) {
 	labels := wire.ReadList(r, func(r *wire.Reader) pipeline.Label {
 		return pipeline.Label{Name: r.Text(), Value: r.Text(), Origin: pipeline.Origin(r.Byte())}
 	})
-	return Entry{e.time, string(e.line), labels}, r.Done()
+	return Entry{e.time, string(e.line), labels, e.group}, r.Done()
 }
 
 func (s *scan) entries(ctx context.Context) ([]byte, error) {
@@ -83,7 +95,7 @@ func (s *scan) entries(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	w := &wire.Writer{}
-	wire.WriteList(w, s.best(t.kept), packedEntry.write)
+	wire.WriteList(w, s.best(t.kept), s.writeEntry)
 	return w.B, s.source.Charge(int64(len(w.B)))
 }
 
@@ -128,7 +140,7 @@ func (t *finder) consume(b *Batch) error {
 		}
 		kept, err := t.run(b, i)
 		if kept && err == nil {
-			err = t.offer(&t.row)
+			err = t.offer(&t.row, b.Group)
 		}
 		if err != nil {
 			return err
@@ -137,10 +149,11 @@ func (t *finder) consume(b *Batch) error {
 	return nil
 }
 
-func (t *finder) offer(row *pipeline.Row) error {
+func (t *finder) offer(row *pipeline.Row, group uint64) error {
 	const entryBytes = 64
 	before := cap(t.spare.line) + cap(t.spare.labels)
 	e := pack(row, t.spare)
+	e.group = group
 	grown := cap(e.line) + cap(e.labels) - before
 	var added bool
 	t.spare, added = t.exchange(e)
@@ -182,5 +195,5 @@ func pack(row *pipeline.Row, into packedEntry) packedEntry {
 		w.Text(l.Value)
 		w.Byte(byte(l.Origin))
 	}
-	return packedEntry{row.Time, append(into.line[:0], row.Line...), w.B}
+	return packedEntry{time: row.Time, line: append(into.line[:0], row.Line...), labels: w.B}
 }

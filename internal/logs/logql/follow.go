@@ -2,160 +2,181 @@ package logql
 
 import (
 	"context"
-	"maps"
+	"errors"
+	"math"
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
-
+	"pail/internal/base/recent"
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/signal"
 )
 
 const (
-	// MaxLateness is how long after its own time a row may become visible and still be followed.
-	MaxLateness = 2 * time.Minute
-
-	second      = int64(time.Second)
-	maxFollowed = 2_000_000 // entries remembered
+	// backlogLead is how far ahead of the present a line of the first poll may be.
+	backlogLead = int64(time.Minute)
+	// stepCommits is the most commits that one poll reads.
+	stepCommits = 256
 )
 
-var errTooFast = refusal.OverLimit.Errorf("the tail passes the limit of %d lines a second, or %d in %v: add a filter", MaxEntries, maxFollowed, MaxLateness)
+var errOneTime = refusal.OverLimit.Errorf("one commit has more lines of one time than a query may return: add a filter to the tail")
 
-// Follower finds the entries of a log query that it has not yet returned.
+// Follower returns each entry of a log query once, as it is committed, whatever its time.
 //
-// Rows become visible in any order, so no time divides the old from the new.
-// But rows are only ever added: each poll counts the selected streams' rows in
-// every recent second, which reads no line, and runs the query only on the seconds
-// whose count has grown. A hash of each entry returned tells which are new.
+// Its cursor says which commits it has read. A poll takes a step: it reads the rows of some
+// further commits. If those are too many for one query, the next polls take smaller steps, and
+// read a single commit in pages by time.
+//
+// The shards leave out the retries of rows from before the step, but they cannot once the step's
+// own rows are in blocks. So the Follower also remembers the last groups that it has returned.
 type Follower struct {
 	query   *syntax.LogQuery
-	backlog int   // how many entries the first poll returns; zero after it
-	oldest  int64 // no older row is wanted
-	seconds map[int64]*followed
+	backlog Search // of the first poll, unless there is a cursor
+	cursor  signal.Cursor
+	behind  bool
+	commits int   // that the next step may have
+	paging  *page // the next of a step that is partly read
+
+	returned recent.Set // the groups of the finished steps
+	pending  []uint64   // and those of the present one
 }
 
-// followed is what has been returned of one second.
-type followed struct {
-	count  int64 // when it was last fetched
-	hashes map[uint64]int32
+// page is the first entries of a step from some time on.
+type page struct {
+	step  signal.Step
+	start int64
+	limit int
 }
 
 // Follow returns a Follower whose first poll has the last backlog entries since start.
 func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
-	return &Follower{query: query, backlog: backlog, oldest: max(start, 0), seconds: map[int64]*followed{}}
+	return &Follower{query: query, backlog: Search{Start: start, Limit: backlog, Backward: true}, commits: stepCommits}
 }
 
-// Read runs its argument on a snapshot, perhaps more than once.
+// Resume returns a Follower that goes on from the Cursor of another.
+func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
+	return &Follower{query: query, cursor: cursor, commits: stepCommits}
+}
+
+// Cursor names the commits whose entries have been returned. It is
+// empty if the last poll ended in the middle of a commit.
+func (f *Follower) Cursor() signal.Cursor {
+	if f.paging != nil {
+		return ""
+	}
+	return f.cursor
+}
+
+// Behind reports whether the last poll has left something for the next.
+func (f *Follower) Behind() bool { return f.behind }
+
+// Read runs its argument on a snapshot, perhaps more than once. The Reader's Scanner must be a signal.History.
 type Read func(ctx context.Context, run func(context.Context, Reader) error) error
 
-// Poll returns, oldest first, the new entries up to the end of now's second.
-// If it fails, the next poll makes up for it.
+// Poll returns new entries, oldest first. If it fails, the next poll makes up for it.
 func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, error) {
-	end := (now/second + 1) * second
-	var fetched []packedEntry
-	var counts map[int64]int64
-	err := read(ctx, func(ctx context.Context, r Reader) (err error) {
-		if f.backlog > 0 {
-			fetched, err = r.packedEntries(ctx, f.query, Search{Start: f.oldest, End: end, Limit: f.backlog, Backward: true})
-			slices.Reverse(fetched)
-		} else if counts, err = f.grown(ctx, r, end); err == nil {
-			fetched, err = f.fetch(ctx, r, counts)
-		}
+	if f.cursor == "" {
+		return f.begin(ctx, read, now)
+	}
+	p, entries, err := f.readPage(ctx, read)
+	if err == nil && len(entries) == p.limit {
+		entries, err = f.turnPage(p, entries)
+	} else if err == nil {
+		f.paging = nil
+	}
+	if err != nil {
+		return nil, f.askForLess(p, err)
+	}
+	entries = slices.DeleteFunc(entries, func(e Entry) bool { return f.returned.Has(e.Group) })
+	f.note(entries)
+	f.behind = f.paging != nil || !p.step.Last
+	if f.paging == nil {
+		f.finish(p.step.To)
+	}
+	return entries, nil
+}
+
+func (f *Follower) begin(ctx context.Context, read Read, now int64) (entries []Entry, err error) {
+	f.backlog.End = now + backlogLead
+	var cursor signal.Cursor
+	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
+		cursor = r.Scanner.(signal.History).Now()
+		entries, err = r.entries(ctx, askFollowed, f.query, f.backlog)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if f.backlog > 0 && len(fetched) == f.backlog {
-		f.oldest = fetched[0].time
-	}
-	f.backlog = 0
-	fresh := f.remember(fetched)
-	for s, count := range counts {
-		f.second(s).count = count
-	}
-	if f.forget(now-int64(MaxLateness)) > maxFollowed {
-		return nil, errTooFast
-	}
-	return unpackAll(fresh)
+	slices.Reverse(entries)
+	f.note(entries)
+	f.finish(cursor)
+	return entries, nil
 }
 
-func (f *Follower) second(s int64) *followed {
-	if f.seconds[s] == nil {
-		f.seconds[s] = &followed{hashes: map[uint64]int32{}}
+// readPage reads the next page of the present step, or the first of a new one.
+func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []Entry, err error) {
+	p = page{limit: MaxEntries}
+	if f.paging != nil {
+		p = *f.paging
 	}
-	return f.seconds[s]
-}
-
-// grown returns the count of each second that has more rows than when it was last fetched.
-func (f *Follower) grown(ctx context.Context, r Reader, end int64) (map[int64]int64, error) {
-	first, counts := f.oldest/second, map[int64]int64{}
-	if end <= f.oldest {
-		return counts, nil
-	}
-	w := windows{origin: first * second, width: second, step: second, count: int(end/second - first)}
-	t, err := r.table(ctx, f.query.Selector(), request{windows: w}, r.newBudget())
-	if err != nil {
-		return nil, err
-	}
-	err = t.each(func(_ labels.Labels, cells []cell) error {
-		for _, c := range cells {
-			counts[first+int64(c.slice.first)] += c.count
-		}
-		return nil
-	})
-	maps.DeleteFunc(counts, func(s, count int64) bool { return f.seconds[s] != nil && count <= f.seconds[s].count })
-	return counts, err
-}
-
-// fetch returns all the entries of some seconds, with one scan for each run of them.
-func (f *Follower) fetch(ctx context.Context, r Reader, counts map[int64]int64) ([]packedEntry, error) {
-	type run struct{ start, end, rows int64 }
-	var runs []run
-	for _, s := range slices.Sorted(maps.Keys(counts)) {
-		if n := len(runs); n == 0 || runs[n-1].end != s || runs[n-1].rows+counts[s] > MaxEntries {
-			runs = append(runs, run{start: s})
-		}
-		last := &runs[len(runs)-1]
-		last.end, last.rows = s+1, last.rows+counts[s]
-	}
-	fetched, err := round.Map(ctx, runs, func(ctx context.Context, run run) ([]packedEntry, error) {
-		s := Search{Start: max(run.start*second, f.oldest), End: run.end * second, Limit: min(MaxEntries, maxFollowed/len(runs))}
-		entries, err := r.packedEntries(ctx, f.query, s)
-		if len(entries) == s.Limit && run.rows > int64(s.Limit) {
-			return nil, errTooFast
-		}
-		return entries, err
-	})
-	return slices.Concat(fetched...), err
-}
-
-// remember returns the entries that are new. Equal entries are told apart by their number.
-func (f *Follower) remember(fetched []packedEntry) (fresh []packedEntry) {
-	met := map[uint64]int32{}
-	for _, e := range fetched {
-		hash := xxh3.HashSeed(e.line, xxh3.HashSeed(e.labels, uint64(e.time)))
-		known := f.second(e.time / second).hashes
-		if met[hash]++; met[hash] > known[hash] {
-			known[hash] = met[hash]
-			fresh = append(fresh, e)
-		}
-	}
-	return fresh
-}
-
-// forget gives up on the rows before oldest, and returns how many are still remembered.
-func (f *Follower) forget(oldest int64) (left int) {
-	f.oldest = max(f.oldest, oldest)
-	for s, known := range f.seconds {
-		if s < f.oldest/second {
-			delete(f.seconds, s)
+	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
+		history := r.Scanner.(signal.History)
+		if f.paging != nil {
+			err = history.Repeat(p.step)
 		} else {
-			left += len(known.hashes)
+			p.step, err = history.Advance(f.cursor, f.commits)
 		}
+		entries = nil
+		if err == nil && p.step.Commits > 0 {
+			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit})
+		}
+		return err
+	})
+	return p, entries, err
+}
+
+// turnPage leaves the entries of a full page's last time to the next page, since there may be more of them.
+func (f *Follower) turnPage(p page, entries []Entry) ([]Entry, error) {
+	p.start = entries[len(entries)-1].Time
+	whole := slices.IndexFunc(entries, func(e Entry) bool { return e.Time == p.start })
+	if whole == 0 || p.step.Commits > 1 {
+		return nil, errOneTime
 	}
-	return left
+	f.paging = &p
+	return entries[:whole], nil
+}
+
+// askForLess makes the poll after a failure smaller. It returns nil if that makes up for a limit.
+func (f *Follower) askForLess(p page, failure error) error {
+	overLimit := refusal.Of(failure) == refusal.OverLimit
+	f.behind = overLimit
+	switch {
+	case p.step.Commits > 1:
+		f.commits = p.step.Commits / 2
+	case overLimit && p.step.Commits == 1 && p.limit > 1 && !errors.Is(failure, errOneTime):
+		p.limit /= 2
+		f.paging = &p
+	default:
+		return failure
+	}
+	if overLimit {
+		return nil
+	}
+	return failure
+}
+
+func (f *Follower) note(entries []Entry) {
+	for _, e := range entries {
+		f.pending = append(f.pending, e.Group)
+	}
+}
+
+func (f *Follower) finish(cursor signal.Cursor) {
+	for _, group := range f.pending {
+		f.returned.Add(group)
+	}
+	f.pending = nil
+	f.cursor = cursor
+	f.commits = min(2*f.commits, stepCommits)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/signal"
@@ -30,77 +32,112 @@ func followAll(t require.TestingT, backlog int) *logql.Follower {
 	return logql.Follow(mustParse(t, `{service_name="api"} | json`).(*syntax.LogQuery), epoch-int64(time.Hour), backlog)
 }
 
+func linesOf(entries []logql.Entry) (lines []string) {
+	for _, e := range entries {
+		lines = append(lines, fmt.Sprint(e.Time, e.Line))
+	}
+	return lines
+}
+
+// drain polls until the follower has caught up.
+func drain(t require.TestingT, f *logql.Follower, read logql.Read) (lines []string) {
+	for behind := true; behind; behind = f.Behind() {
+		entries, err := f.Poll(context.Background(), read, epoch)
+		require.NoError(t, err)
+		lines = append(lines, linesOf(entries)...)
+	}
+	return lines
+}
+
+// retry commits an earlier write of one row again.
+func (s *store) retry(t require.TestingT, number int, r row) {
+	writes := s.writes
+	s.writes = number
+	s.write(t, r)
+	s.writes = writes
+}
+
 func TestFollowerReturnsEachLineOnce(t *testing.T) {
 	const tick = int64(500 * time.Millisecond)
 	rapid.Check(t, func(t *rapid.T) {
-		s, follower, now := newStore(cutsThrough([]row{followedRow(0, "")}, 3)), followAll(t, 1000), epoch
-		var want, got []string
-		poll := func(*rapid.T) {
-			entries, err := follower.Poll(t.Context(), s.read, now)
-			require.NoError(t, err)
-			for _, e := range entries {
-				got = append(got, fmt.Sprint(e.Time, e.Line))
-			}
-		}
+		cuts := func(pieces uint64) keys.Cuts { return cutsThrough([]row{followedRow(0, "")}, pieces) }
+		s := newStore(cuts(3))
+		follower := followAll(t, 1000)
+		got := drain(t, follower, s.read)
+		var want []string
+		var written []row
+		poll := func(*rapid.T) { got = append(got, drain(t, follower, s.read)...) }
 		t.Repeat(map[string]func(*rapid.T){
 			"poll": poll,
-			"wait": func(t *rapid.T) { now += tick * rapid.Int64Range(1, 400).Draw(t, "ticks") },
 			"write": func(t *rapid.T) {
-				age := rapid.Int64Range(-4, int64(logql.MaxLateness)/tick).Draw(t, "age")
-				r := followedRow(now-age*tick, rapid.SampledFrom([]string{"a", "b"}).Draw(t, "line"))
+				age := rapid.Int64Range(-20_000, 20_000).Draw(t, "age")
+				r := followedRow(epoch-age*tick, rapid.SampledFrom([]string{"a", "b"}).Draw(t, "line"))
 				s.write(t, r)
+				written = append(written, r)
 				want = append(want, fmt.Sprint(r.time, r.line))
+			},
+			"retry": func(t *rapid.T) {
+				if len(written) > 0 {
+					i := rapid.IntRange(0, len(written)-1).Draw(t, "write")
+					s.retry(t, i, written[i])
+				}
+			},
+			"flush": func(t *rapid.T) { require.NoError(t, s.Flush(t.Context())) },
+			"trim":  func(*rapid.T) { s.Trim() },
+			"merge": func(t *rapid.T) { require.NoError(t, s.Merge(t.Context(), func(string) int64 { return 0 })) },
+			"new owners": func(t *rapid.T) {
+				require.NoError(t, s.Restart(t.Context(), cuts(rapid.Uint64Range(1, 4).Draw(t, "pieces")), false))
 			},
 			"poll that fails late": func(t *rapid.T) {
 				_, err := follower.Poll(t.Context(), func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
 					return errors.Join(s.read(ctx, run), errors.New("overtaken"))
-				}, now)
+				}, epoch)
 				require.Error(t, err)
 			},
 		})
-		now += 4 * tick
 		poll(t)
 		require.ElementsMatch(t, want, got)
 	})
 }
 
-type countingScanner struct {
+// watchedScanner counts scans, and refuses replies of over some bytes.
+type watchedScanner struct {
 	signal.Scanner
-	scans *int
+	signal.History
+	scans    *int
+	maxBytes int
 }
 
-func (c countingScanner) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
-	*c.scans++
-	return c.Scanner.Scan(ctx, r, request)
+func (w watchedScanner) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	*w.scans++
+	replies, err := w.Scanner.Scan(ctx, r, request)
+	if len(slices.Concat(replies...)) > w.maxBytes {
+		return nil, refusal.OverLimit.Errorf("too much")
+	}
+	return replies, err
 }
 
-func TestFollowerSkipsWhatIsBeforeItsBacklogAndThenOnlyCounts(t *testing.T) {
+func (s *store) watchedRead(scans *int, maxBytes int) logql.Read {
+	return func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
+		r := s.reader()
+		r.Scanner = watchedScanner{r.Scanner, r.Scanner.(signal.History), scans, maxBytes}
+		return run(ctx, r)
+	}
+}
+
+func TestFollowerSkipsWhatIsBeforeItsBacklogAndThenScansOnlyForNewCommits(t *testing.T) {
 	s, follower, scans := newStore(nil), followAll(t, 2), 0
 	s.write(t, followedRow(epoch-3, "a"), followedRow(epoch-2, "b"), followedRow(epoch-1, "c"))
-	poll := func() (lines string) {
-		scans = 0
-		entries, err := follower.Poll(t.Context(), func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
-			r := s.reader()
-			r.Scanner = countingScanner{r.Scanner, &scans}
-			return run(ctx, r)
-		}, epoch)
-		require.NoError(t, err)
-		for _, e := range entries {
-			lines += e.Line
-		}
-		return lines
-	}
-	require.Equal(t, "bc", poll())
-	require.Empty(t, poll())
-	require.Empty(t, poll())
+	read := s.watchedRead(&scans, 1<<20)
+	require.Equal(t, []string{fmt.Sprint(epoch-2, "b"), fmt.Sprint(epoch-1, "c")}, drain(t, follower, read))
+	require.Empty(t, drain(t, follower, read))
+	require.Empty(t, drain(t, follower, read))
 	require.Equal(t, 1, scans)
 }
 
-// Each second that has rows takes memory, and a poll after an outage counts very many.
 func TestFollowerCatchesUpWithAnHourOfSeconds(t *testing.T) {
 	s, follower := newStore(nil), followAll(t, 1)
-	_, err := follower.Poll(t.Context(), s.read, epoch)
-	require.NoError(t, err)
+	require.Empty(t, drain(t, follower, s.read))
 	rows := make([]row, 3600)
 	for i := range rows {
 		rows[i] = followedRow(epoch+int64(i)*int64(time.Second), "a")
@@ -109,4 +146,53 @@ func TestFollowerCatchesUpWithAnHourOfSeconds(t *testing.T) {
 	entries, err := follower.Poll(t.Context(), s.read, epoch+int64(time.Hour))
 	require.NoError(t, err)
 	require.Len(t, entries, len(rows))
+}
+
+func TestFollowerReadsInPartsWhatOneQueryCannotHold(t *testing.T) {
+	s, follower, scans := newStore(nil), followAll(t, 1), 0
+	read := s.watchedRead(&scans, 10_000)
+	require.Empty(t, drain(t, follower, read))
+	var want []string
+	for _, size := range []int{30, 1000, 30, 30, 700} {
+		var rows []row
+		for i := range size {
+			rows = append(rows, followedRow(epoch+int64(i/7), fmt.Sprint("line", len(want))))
+			want = append(want, fmt.Sprint(rows[i].time, rows[i].line))
+		}
+		s.write(t, rows...)
+	}
+	require.ElementsMatch(t, want, drain(t, follower, read))
+
+	s.write(t, slices.Repeat([]row{followedRow(epoch, "of one time")}, 1000)...)
+	var err error
+	for behind := true; behind && err == nil; behind = follower.Behind() {
+		_, err = follower.Poll(t.Context(), read, epoch)
+	}
+	require.ErrorContains(t, err, "more lines of one time")
+}
+
+func TestAResumedFollowerKnowsTheRetriesOfLinesThatItNeverSaw(t *testing.T) {
+	s, first := newStore(nil), followAll(t, 1)
+	flushed, unflushed := followedRow(epoch-int64(time.Hour), "flushed"), followedRow(epoch, "not flushed")
+	s.write(t, flushed)
+	require.NoError(t, s.Flush(t.Context()))
+	s.Trim()
+	s.write(t, unflushed)
+	drain(t, first, s.read)
+
+	s.retry(t, 0, flushed)
+	s.retry(t, 1, unflushed)
+	s.write(t, flushed)
+	second := logql.Resume(mustParse(t, `{service_name="api"}`).(*syntax.LogQuery), first.Cursor())
+	require.Equal(t, []string{fmt.Sprint(flushed.time, flushed.line)}, drain(t, second, s.read))
+}
+
+func TestFollowerSaysWhenItCannotGoOnWithoutAGap(t *testing.T) {
+	s, follower := newStore(nil), followAll(t, 1)
+	drain(t, follower, s.read)
+	s.write(t, followedRow(epoch, "a"))
+	require.NoError(t, s.Flush(t.Context()))
+	s.Sweep()
+	_, err := follower.Poll(t.Context(), s.read, epoch)
+	require.ErrorIs(t, err, signal.ErrGap)
 }

@@ -97,21 +97,17 @@ type Search struct {
 
 // Entries answers a log query, in the order of the search.
 func (r Reader) Entries(ctx context.Context, query *syntax.LogQuery, s Search) ([]Entry, error) {
-	packed, err := r.packedEntries(ctx, query, s)
-	if err != nil {
-		return nil, err
-	}
-	return unpackAll(packed)
+	return r.entries(ctx, askEntries, query, s)
 }
 
-func (r Reader) packedEntries(ctx context.Context, query *syntax.LogQuery, s Search) ([]packedEntry, error) {
+func (r Reader) entries(ctx context.Context, asked question, query *syntax.LogQuery, s Search) ([]Entry, error) {
 	if s.Limit < 1 {
 		return nil, refusal.Invalid.Errorf("limit must be at least 1")
 	}
 	if s.Limit > MaxEntries {
 		return nil, refusal.OverLimit.Errorf("limit passes the limit of %d entries a query", MaxEntries)
 	}
-	q := request{question: askEntries, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward}
+	q := request{question: asked, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward}
 	replies, err := r.ask(ctx, query, q)
 	if err != nil {
 		return nil, err
@@ -119,13 +115,16 @@ func (r Reader) packedEntries(ctx context.Context, query *syntax.LogQuery, s Sea
 	var all []packedEntry
 	for _, reply := range replies {
 		in := wire.NewReader(reply)
-		all = append(all, wire.ReadList(in, readEntry)...)
+		all = append(all, wire.ReadList(in, q.readEntry)...)
 		if err := in.Done(); err != nil {
 			return nil, replyError(err)
 		}
 	}
 	best := q.best(all)
-	return best, r.Scanner.Charge(unpackedLabelBytes * countLabels(best))
+	if err := r.Scanner.Charge(unpackedLabelBytes * countLabels(best)); err != nil {
+		return nil, err
+	}
+	return unpackAll(best)
 }
 
 func unpackAll(packed []packedEntry) (entries []Entry, err error) {

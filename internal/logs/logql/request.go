@@ -38,6 +38,7 @@ const (
 	askStreams
 	askNames
 	askValues
+	askFollowed // entries with their groups
 	questions
 )
 
@@ -94,7 +95,7 @@ func decodeRequest(b []byte) (*request, error) {
 		label:       r.Text(),
 	}
 	if version != requestVersion || q.question >= questions || q.fold >= folds || !q.windows.valid() ||
-		q.question == askEntries && (q.limit < 1 || q.limit > MaxEntries) || !slices.IsSorted(q.grouping.Names) {
+		(q.question == askEntries || q.question == askFollowed) && (q.limit < 1 || q.limit > MaxEntries) || !slices.IsSorted(q.grouping.Names) {
 		r.Fail()
 	}
 	if err := r.Done(); err != nil {

@@ -120,6 +120,8 @@ type Pair = pipeline.Pair
 // is valid only during the call to the consumer.
 type Batch struct {
 	Stream labels.Labels
+	// Group is the same for the batches that a write's retries have in this one's place, and for no other.
+	Group uint64
 	// Shared is the structured metadata that all the rows have.
 	Shared []Pair
 	// Times holds each row's time in Unix nanoseconds.

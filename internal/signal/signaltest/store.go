@@ -24,6 +24,7 @@ type Store struct {
 	tails        []signal.Tail
 	commits      [][]signal.Chunk // by Ref
 	flushed      int              // commits below this are in blocks
+	swept        int              // and those below this nowhere else
 	blocks       []signal.Block
 	hidden, void map[signal.Ref]bool
 }
@@ -162,27 +163,35 @@ func (s *Store) Blocks() []signal.Block {
 }
 
 // Scanner returns a tenant's way to read the store.
-func (s *Store) Scanner(tenant string) signal.Scanner { return scanner{s, tenant} }
+func (s *Store) Scanner(tenant string) signal.Scanner { return &scanner{Store: s, tenant: tenant} }
 
 type scanner struct {
 	*Store
 	tenant string
+	// The snapshot ends before this commit, once it has been given a cursor.
+	end *int
+	// step is nil unless the scanner reads by commit.
+	step *step
 }
 
-func (scanner) Charge(int64) error { return nil }
+func (*scanner) Charge(int64) error { return nil }
 
-func (s scanner) Pieces(r keys.Range) (pieces []keys.Range) {
+func (s *scanner) Pieces(r keys.Range) (pieces []keys.Range) {
 	for piece := s.cuts.Piece(r.Lo); piece <= s.cuts.Piece(r.Hi); piece++ {
 		pieces = append(pieces, r.Clip(s.cuts.Range(piece)))
 	}
 	return pieces
 }
 
-func (s scanner) Scan(ctx context.Context, r keys.Range, request []byte) (replies [][]byte, err error) {
+func (s *scanner) Scan(ctx context.Context, r keys.Range, request []byte) (replies [][]byte, err error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, piece := range s.Pieces(r) {
-		reply, err := s.tails[s.cuts.Piece(piece.Lo)].Scan(ctx, s.view(piece), request)
+		view := s.view(piece)
+		if err := s.narrowToStep(&view); err != nil {
+			return nil, err
+		}
+		reply, err := s.tails[s.cuts.Piece(piece.Lo)].Scan(ctx, view, request)
 		if err != nil {
 			return nil, err
 		}
@@ -191,11 +200,11 @@ func (s scanner) Scan(ctx context.Context, r keys.Range, request []byte) (replie
 	return replies, nil
 }
 
-func (s scanner) view(r keys.Range) signal.View {
+func (s *scanner) view(r keys.Range) signal.View {
 	return signal.View{
 		Tenant:  s.tenant,
 		Keys:    r,
-		Visible: func(ref signal.Ref) bool { return !s.hidden[ref] && !s.void[ref] },
+		Visible: s.visible,
 		Charge:  func(int64) error { return nil },
 		Borrow:  func(int64) error { return nil },
 		Blocks: func(minTime, maxTime int64) (found []signal.Block) {

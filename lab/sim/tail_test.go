@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
+	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
+	"pail/internal/signal"
+	"pail/lab/check"
+)
+
+// liveTail follows all the logs of the default tenant.
+type liveTail struct {
+	*stage
+	query    *syntax.LogQuery
+	follower *logql.Follower
+	lines    []string
+}
+
+func (s *stage) openTail(h *Host) *liveTail {
+	query, err := syntax.ParseLogQuery(`{kind="tailed"}`)
+	require.NoError(s.t, err)
+	l := &liveTail{stage: s, query: query, follower: logql.Follow(query, 0, 100)}
+	require.NoError(s.t, l.poll(h, signal.Strong))
+	return l
+}
+
+func (l *liveTail) poll(h *Host, level signal.Consistency) error {
+	q := signal.Query{Tenant: "default", Kind: signal.Logs, Keys: keys.All, Consistency: level}
+	entries, err := l.follower.Poll(l.life, func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
+		_, err := h.Node().Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) error {
+			return run(ctx, logql.Reader{Scanner: scanner, Hasher: h.Node().Hasher(), Tenant: q.Tenant})
+		})
+		return err
+	}, time.Now().UnixNano())
+	for _, e := range entries {
+		l.lines = append(l.lines, e.Line)
+	}
+	return err
+}
+
+func (l *liveTail) catchUp(h *Host) {
+	l.until("the tail has caught up", func() bool {
+		err := l.poll(h, signal.Strong)
+		require.True(l.t, refusal.Of(err).Retryable(), "%v", err)
+		return err == nil && !l.follower.Behind()
+	})
+}
+
+// sendTailed sends the line with some number, which is the same write each time.
+func (s *stage) sendTailed(h *Host, number int, at time.Time) {
+	body := fmt.Sprintf(`{"streams":[{"stream":{"kind":"tailed","service_name":"s%d"},"values":[["%d","%d"]]}]}`, number%7, at.UnixNano(), number)
+	s.until("a line is written", func() bool {
+		exchange, _, _ := s.Client.Do(s.life, h.Door(), http.MethodPost, check.Request{
+			Path: "/loki/api/v1/push", Header: http.Header{"Content-Type": {"application/json"}}, Body: []byte(body),
+		})
+		return exchange.OK()
+	})
+}
+
+// withGrace keeps commits for as long as a real node does, though it flushes them at once.
+func withGrace(spec Spec) Spec {
+	spec.Sweep.Grace = 20 * time.Second
+	return spec
+}
+
+func TestALiveTailSendsEachLineOnceThroughRetriesFlushesAndNewOwners(t *testing.T) {
+	play(t, func(s *stage) {
+		writers := []*Host{s.start(withGrace(ingester)), s.start(withGrace(ingester))}
+		readers := []*Host{s.start(withGrace(querier)), s.start(withGrace(querier)), s.start(withGrace(querier))}
+		tail := s.openTail(readers[0])
+		chance := rand.New(rand.NewPCG(1, 2))
+		var times []time.Time
+		var want []string
+		for i := range 900 {
+			times = append(times, time.Now().Add(-time.Duration(chance.Int64N(int64(2*time.Hour)))))
+			want = append(want, fmt.Sprint(i))
+			s.sendTailed(writers[i%2], i, times[i])
+			if again := chance.IntN(3 * len(times)); again < len(times) {
+				s.sendTailed(writers[chance.IntN(2)], again, times[again])
+			}
+			if i%200 == 50 {
+				readers[0].Kill()
+				readers = append(readers[1:], s.start(withGrace(querier)))
+			}
+			if i == 100 {
+				writers[0].Kill()
+				writers[0] = s.start(withGrace(ingester))
+			}
+			away := i%300 > 220 // for long enough that its commits are flushed
+			if i%3 == 0 && !away {
+				err := tail.poll(readers[chance.IntN(len(readers))], signal.Bounded)
+				require.True(t, refusal.Of(err).Retryable(), "%v", err)
+			}
+		}
+		tail.catchUp(readers[0])
+		require.ElementsMatch(t, want, tail.lines)
+	})
+}
+
+func TestALiveTailCatchesUpInSteps(t *testing.T) {
+	play(t, func(s *stage) {
+		slow := both
+		slow.Sweep.Grace = 2 * time.Minute
+		hosts := []*Host{s.start(slow), s.start(slow)}
+		tail := s.openTail(hosts[0])
+		var want []string
+		for i := range 600 {
+			want = append(want, fmt.Sprint(i))
+			s.sendTailed(hosts[i%3%2], i, time.Now())
+		}
+		tail.follower = logql.Resume(tail.query, tail.follower.Cursor())
+		require.NoError(t, tail.poll(hosts[1], signal.Bounded))
+		require.True(t, tail.follower.Behind())
+		tail.catchUp(hosts[1])
+		require.ElementsMatch(t, want, tail.lines)
+		time.Sleep(slow.Sweep.Grace)
+	})
+}
+
+func TestALiveTailSaysThatItsCommitsAreSwept(t *testing.T) {
+	for _, retired := range []bool{false, true} {
+		t.Run(fmt.Sprint("retired=", retired), func(t *testing.T) {
+			play(t, func(s *stage) {
+				writer, reader := s.start(ingester), s.start(querier)
+				tail := s.openTail(reader)
+				s.sendTailed(writer, 0, time.Now())
+				s.sendTailed(writer, 1, time.Now())
+				if retired {
+					writer.Kill()
+					s.until("its lane is retired", func() bool { return s.checkpoint().Floor > 0 })
+				}
+				s.rest()
+				time.Sleep(15 * time.Second)
+				err := tail.poll(reader, signal.Strong)
+				require.ErrorContains(t, err, "without a gap")
+				require.False(t, refusal.Of(err).Retryable())
+			})
+		})
+	}
+}
