@@ -157,7 +157,7 @@ func (c *Cache) obtain(ctx context.Context, n name, build func(context.Context) 
 		return value, nil
 	}
 	l, mine := c.join(n)
-	waiting, cancel := bucket.Limited(ctx, maxRun*pageSize)
+	waiting, cancel := bucket.Limited(ctx, 0)
 	defer cancel()
 	for ; !mine; l, mine = c.join(n) {
 		if value, err := l.wait(waiting); !errors.Is(err, errAbandoned) {

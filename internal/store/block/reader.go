@@ -174,7 +174,7 @@ func (g *gathering) gather(ctx context.Context) error {
 	if len(others) == 0 {
 		return g.fetchPages(ctx, mine)
 	}
-	waiting, cancel := bucket.Limited(ctx, max(maxRun, int64(len(g.pages)))*pageSize)
+	waiting, cancel := bucket.Limited(ctx, int64(len(g.pages))*pageSize)
 	defer cancel()
 	for ; len(mine)+len(others) > 0; mine, others = g.joinMissing() {
 		if err := g.fetchPages(ctx, mine); err != nil {
