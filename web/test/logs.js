@@ -74,3 +74,16 @@ pageTest("the live tail shows the tenant's new lines, and holds still while one 
   await open('logs', { live: 1, q: '{service_name=}' });
   await page.getByText('The request is not valid').waitFor();
 });
+
+pageTest('"Show older lines" gets past 300 lines of one second', async (page, open) => {
+  const at = Date.now() - 5000;
+  const burst = Array.from({ length: 300 }, (_, i) => ({ at, line: `burst ${i}` }));
+  const token = await writeLogs('syslog', [...burst, { at: at - 60_000, line: 'the cause' }]);
+  await open('logs', { token, q: '{service_name="syslog"}' });
+  for (let i = 0; i < 4; i++) {
+    await page.waitForTimeout(1000);
+    if (await page.getByText('the cause').count()) return;
+    await page.getByText('Show older lines').click();
+  }
+  assert.fail('four clicks did not reach the older line');
+});

@@ -95,3 +95,10 @@ pageTest('keys change the view and the theme, and the theme is kept', async (pag
   await page.reload();
   assert.equal(await page.locator('html').getAttribute('data-theme'), 'dark');
 });
+
+pageTest('a graph of 30 days has the series that began a minute ago', async (page, open) => {
+  const token = await writeGauge('oven', 'heat', [1, 2, 3]);
+  await open('metrics', { token, q: 'heat', from: 'now-30d' });
+  await page.getByText(/Nothing matches|drag to zoom/).waitFor();
+  assert.doesNotMatch(await page.innerText('main'), /Nothing matches/);
+});

@@ -49,6 +49,20 @@ pageTest('rules show as failing, firing, pending or quiet, with their history', 
   assert.match(parameter(page, 'q'), /drip/);
 });
 
+pageTest('the history of 30 days has the alert that fires now', async (page, open) => {
+  const file = 'groups: [{name: g, interval: 1s, rules: [{alert: Hot, expr: vector(1)}]}]';
+  await send('/api/v1/rules/files/f', file, { method: 'PUT' });
+  await eventually(async () => {
+    await open('alerts', { from: 'now-5m' });
+    await page.reload();
+    await page.locator('.history').waitFor({ timeout: 1000 });
+  });
+  await open('alerts', { from: 'now-30d' });
+  await page.reload();
+  await page.locator('.history, :text("No alert was")').first().waitFor();
+  assert.doesNotMatch(await page.innerText('main'), /No alert was pending or firing/);
+});
+
 pageTest('the cluster shows every node, its acknowledgements, and one that stops answering', async (page, open) => {
   const other = await startNode('--roles', 'ingest', '--zone', 'east');
   await open('cluster');

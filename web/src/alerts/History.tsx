@@ -1,8 +1,8 @@
 import { count, quote } from '../lib/format';
 import { useLoad } from '../lib/load';
 import { href } from '../lib/route';
-import { queryRange, type Matrix } from '../lib/series';
-import { around, clock, currentRange, dateTime, grid } from '../lib/time';
+import { querySteps, type Matrix } from '../lib/series';
+import { around, clock, coveringGrid, currentRange, dateTime } from '../lib/time';
 import { Card, Swatch } from '../parts/bits';
 import { Await, Empty } from '../parts/states';
 
@@ -14,7 +14,7 @@ interface Spell {
   most: number;
 }
 
-function spellsByRule({ series, times, step }: Matrix): [string, Spell[]][] {
+function spellsByRule({ range, series, times, step }: Matrix): [string, Spell[]][] {
   const rules = new Map<string, Spell[]>();
   // Firing is drawn last, and so over pending.
   for (const { labels, values } of series.toSorted((a, b) => b.labels.alertstate?.localeCompare(a.labels.alertstate))) {
@@ -25,7 +25,7 @@ function spellsByRule({ series, times, step }: Matrix): [string, Spell[]][] {
       if (values[i - 1] == null)
         spells.push({ state: labels.alertstate, from: (times[i] - step) * 1000, to: 0, most: 0 });
       const spell = spells.at(-1)!;
-      [spell.to, spell.most] = [times[i] * 1000, Math.max(spell.most, value)];
+      [spell.to, spell.most] = [Math.min(times[i] * 1000, range.to), Math.max(spell.most, value)];
     });
   }
   return [...rules].sort(([a], [b]) => a.localeCompare(b));
@@ -33,10 +33,10 @@ function spellsByRule({ series, times, step }: Matrix): [string, Spell[]][] {
 
 async function queryHistory(signal: AbortSignal) {
   const range = currentRange();
-  const steps = grid(range, 400);
+  const steps = coveringGrid(range, 400);
   // The window finds the alerts that began and ended between two steps.
   const query = `count by (alertname, alertstate) (ALERTS or max_over_time(ALERTS[${steps.step}s]))`;
-  return { range, rules: spellsByRule(await queryRange('api/v1/query_range', query, range, signal, steps)) };
+  return { range, rules: spellsByRule(await querySteps('api/v1/query_range', query, range, signal, steps)) };
 }
 
 /** When each rule's alerts were pending and firing, from the series ALERTS. */

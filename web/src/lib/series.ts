@@ -31,13 +31,33 @@ export interface Matrix {
   notes: string[];
 }
 
+/** Asks for a graph: a point at each round step, and one at the range's end, which may be most of a step later. */
+export async function queryRange(path: string, query: string, range: Range, signal: AbortSignal): Promise<Matrix> {
+  const steps = grid(range, 400);
+  const end = Math.floor(range.to / 1000);
+  const grids = end > steps.end ? [steps, { ...steps, start: end, end }] : [steps];
+  const parts = await Promise.all(grids.map((g) => querySteps(path, query, range, signal, g)));
+  return parts.reduce(joinMatrices);
+}
+
+function joinMatrices(early: Matrix, late: Matrix): Matrix {
+  const gaps = (m: Matrix) => m.times.map(() => null);
+  const [before, after] = [early, late].map((m) => new Map(m.series.map((s) => [s.name, s])));
+  const series = [...new Map([...before, ...after]).values()].map((s) => ({
+    ...s,
+    values: [...(before.get(s.name)?.values ?? gaps(early)), ...(after.get(s.name)?.values ?? gaps(late))],
+  }));
+  const notes = [...new Set([...early.notes, ...late.notes])];
+  return { ...early, times: [...early.times, ...late.times], series, notes };
+}
+
 /** Asks a range query of the Prometheus or the Loki API, and lays its answer on the steps. */
-export async function queryRange(
+export async function querySteps(
   path: string,
   query: string,
   range: Range,
   signal: AbortSignal,
-  { start, end, step }: Grid = grid(range, 400),
+  { start, end, step }: Grid,
 ): Promise<Matrix> {
   const answer = await get<Answer<RawSeries[]>>(path, { query, start, end, step }, signal);
   const times = Array.from({ length: (end - start) / step + 1 }, (_, i) => start + i * step);

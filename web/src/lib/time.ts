@@ -46,6 +46,12 @@ export function grid(range: Range, points: number) {
 }
 export type Grid = ReturnType<typeof grid>;
 
+/** A grid for counts of the step before each point: the points that end after the range begins, until they cover it. */
+export function coveringGrid(range: Range, points: number): Grid {
+  const { start, end, step } = grid(range, points);
+  return { start: start + step, end: end + step, step };
+}
+
 /** `2027-01-04 10:09:20.805`, in the zone shown. */
 export function stamp(ms: number): string {
   const shifted = new Date(ms - (zone.value ? 0 : new Date(ms).getTimezoneOffset() * units.m));

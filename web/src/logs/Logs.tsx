@@ -107,8 +107,6 @@ function Columns({ query, entries, children }: { query: string; entries: Entry[]
 
 function Found({ query, limit }: Props) {
   const answer = useLoad(async (signal) => queryLines(query, currentRange(), limit, signal), [query, limit]);
-  // The end is excluded, so it is put just after the oldest line: its neighbours in that millisecond are not skipped.
-  const older = (entries: Entry[]) => () => setRange({ from: currentRange().from, to: entries.at(-1)!.at + 1 });
   return (
     <>
       {!answer.error && answer.data?.length !== 0 && <Volume query={query} />}
@@ -121,11 +119,7 @@ function Found({ query, limit }: Props) {
                 aside={`answered in ${duration(answer.seconds)}`}
               >
                 <Lines query={query} entries={entries} />
-                {entries.length === limit && (
-                  <footer>
-                    <button onClick={older(entries)}>Show older lines</button>
-                  </footer>
-                )}
+                {entries.length === limit && <Older entries={entries} />}
               </Card>
             </Columns>
           ) : (
@@ -137,6 +131,25 @@ function Found({ query, limit }: Props) {
         }
       </Await>
     </>
+  );
+}
+
+function Older({ entries }: { entries: Entry[] }) {
+  const oldest = entries.at(-1)!.at;
+  const oneMoment = entries[0].at === oldest;
+  // The end is excluded, so it is put just after the oldest line: its neighbours in that millisecond are not skipped.
+  // If they fill the page, that would show the same page again.
+  const older = () => setRange({ from: currentRange().from, to: oneMoment ? oldest : oldest + 1 });
+  return (
+    <footer>
+      {oneMoment && (
+        <p class="note">
+          All these lines are of one millisecond, and it may have more. To see those, ask for more lines or add a
+          filter.
+        </p>
+      )}
+      <button onClick={older}>Show older lines</button>
+    </footer>
   );
 }
 

@@ -1,7 +1,7 @@
 import { count, duration, whole } from '../lib/format';
 import { useLoad } from '../lib/load';
-import { queryRange } from '../lib/series';
-import { currentRange, grid } from '../lib/time';
+import { querySteps } from '../lib/series';
+import { coveringGrid, currentRange } from '../lib/time';
 import { Card, Swatch } from '../parts/bits';
 import { Chart } from '../parts/Chart';
 import { levelLabel, levelOf, levels } from './entries';
@@ -11,17 +11,16 @@ const sum = (values: (number | null)[]) => values.reduce<number>((a, b) => a + (
 
 async function queryVolume(query: string, signal: AbortSignal) {
   const asked = currentRange();
-  // A step counts the lines before it, so the steps are those that end after the range begins, until they cover it.
-  const { start, end, step } = grid(asked, 120);
-  const steps = { start: start + step, end: end + step, step };
+  const steps = coveringGrid(asked, 120);
+  const { step } = steps;
   const counting = `sum by (${levelLabel}) (count_over_time(${query}\n| drop __error__, __error_details__ [${step}s]))`;
-  const { times, series } = await queryRange('loki/api/v1/query_range', counting, asked, signal, steps);
+  const { times, series } = await querySteps('loki/api/v1/query_range', counting, asked, signal, steps);
   const lines = levels.flatMap((name) => {
     const own = series.filter((s) => levelOf(s.labels) === name);
     const values = times.map((_, i) => sum(own.map((s) => s.values[i])));
     return own.length ? [{ name, color: `var(--level-${name})`, values, total: sum(values) }] : [];
   });
-  return { range: { from: start * 1000, to: steps.end * 1000 }, times, step, lines };
+  return { range: { from: (steps.start - step) * 1000, to: steps.end * 1000 }, times, step, lines };
 }
 
 /** How many lines match over time, by level. */
