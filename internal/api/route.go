@@ -107,6 +107,19 @@ func (s *Server) Authorize(r *http.Request, need Need) error {
 	return nil
 }
 
+// Caller returns the tenant that pays for a request, before it is routed. With authentication on, one without a valid credential has none.
+func (s *Server) Caller(r *http.Request) (tenant string, known bool) {
+	takeSocketHeaders(r.Header)
+	caller, err := s.Guard.Identify(r.Header.Get("Authorization"))
+	if caller != nil {
+		return caller.Tenant, true
+	}
+	if err == nil {
+		tenant, err = s.Tenant(r.Header)
+	}
+	return tenant, err == nil
+}
+
 // identity is the reply to GET /api/v1/whoami.
 type identity struct {
 	// Authentication says whether the store asks for credentials.

@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
-	"fmt"
 	"math"
 	"net"
 	"net/http"
+	"path"
+	"strings"
 	"syscall"
-
-	"golang.org/x/net/http2"
 
 	"pail/internal/sched"
 )
@@ -20,94 +18,109 @@ const (
 	tlsBytes     = 32 << 10
 	requestBytes = 32 << 10
 	fieldBytes   = 128 // for each value of a header, besides its text
-
-	// An HTTP/2 connection may be amid a block of headers at any time, which
-	// takes many times its size on the wire. So the block is limited, and paid for.
-	http2HeaderBytes = 64 << 10
-	http2Bytes       = http2HeaderBytes * 3 / 2
-	// http2Window is how much of its bodies a connection may send before they are read.
-	http2Window = 256 << 10
-	http2Frame  = 16 << 10
+	// redirectCost is the memory for each byte of a path and its parameters that a redirect repeats and escapes.
+	redirectCost = 16
 )
 
 type connKey struct{}
 
-func connIn(ctx context.Context) *sched.Conn { return ctx.Value(connKey{}).(*sched.Conn) }
+func connIn(ctx context.Context) *meteredConn { return ctx.Value(connKey{}).(*meteredConn) }
 
 // limitConns leaves an eighth of the process's files for peers and the bucket.
-func limitConns(cfg Config, scheduler *sched.Scheduler, listener net.Listener) *sched.ConnLimiter {
+func limitConns(scheduler *sched.Scheduler, listener net.Listener) net.Listener {
 	conns := int64(math.MaxInt32)
-	each := int64(connBytes)
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
 		conns = int64(min(files.Cur, math.MaxInt32)) / 8 * 7
 	}
-	if cfg.TLS != nil {
-		each += tlsBytes
-	}
-	return sched.NewConnLimiter(listener, scheduler.Account("connections"), conns, each)
+	return headerMeter{sched.NewConnLimiter(listener, scheduler, conns, connBytes)}
 }
 
 // chargeRequests has a server charge its requests to the limiter that its connections come from.
-func chargeRequests(server *http.Server) error {
-	server.Handler = charged{server.Handler}
+// caller returns the tenant whose credential a request has.
+func chargeRequests(server *http.Server, caller func(*http.Request) (tenant string, known bool)) error {
+	server.Handler = charged{server.Handler, caller}
+	server.DisableGeneralOptionsHandler = true // it would answer past the charging
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		return context.WithValue(ctx, connKey{}, sched.ConnOf(conn))
+		return context.WithValue(ctx, connKey{}, meterOf(conn))
 	}
-	//nolint:staticcheck // only this way can HTTP/2 have a lower limit on headers than HTTP/1
-	err := http2.ConfigureServer(server, &http2.Server{
-		MaxReadFrameSize: http2Frame, MaxUploadBufferPerConnection: http2Window, MaxUploadBufferPerStream: http2Window,
-		WriteByteTimeout: requestTimeout,
-	})
-	if err != nil {
-		return fmt.Errorf("set up HTTP/2: %w", err)
-	}
-	narrow := &http.Server{
-		MaxHeaderBytes: http2HeaderBytes,
-		ReadTimeout:    server.ReadTimeout, WriteTimeout: server.WriteTimeout, ConnState: server.ConnState, ErrorLog: server.ErrorLog,
-	}
-	for name, serve := range server.TLSNextProto {
-		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
-			if based, ok := h.(interface{ BaseContext() context.Context }); ok {
-				connIn(based.BaseContext()).Grow(http2Bytes)
-			}
-			serve(narrow, conn, h)
+	// The server keeps a request after its handler has returned, while it waits for the rest of the body or for the reader.
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		c := meterOf(conn)
+		c.hijacked = state == http.StateHijacked
+		if state == http.StateIdle || state == http.StateClosed {
+			c.endRequest()
 		}
 	}
-	return nil
+	return serveHTTP2(server)
 }
 
 // charged serves the requests that there is room for.
-type charged struct{ http.Handler }
+type charged struct {
+	http.Handler
+	caller func(*http.Request) (tenant string, known bool)
+}
 
 func (s charged) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := connIn(r.Context())
-	bytes := sizeOf(r)
-	var shared int64
-	if r.ProtoMajor == 2 {
-		shared = http2Window
-	}
-	if !conn.Begin(bytes, shared) {
-		// There is no body, which a client could decline to take.
-		w.Header().Set("Connection", "close")
-		w.Header().Set("Retry-After", "1")
-		w.WriteHeader(http.StatusServiceUnavailable)
+	if conn.streams != nil {
+		s.serveStream(conn, w, r)
 		return
 	}
-	defer conn.End(bytes, shared)
-	s.Handler.ServeHTTP(w, r)
-	// A stream lasts until its client has taken the reply. gRPC's have been flushed, or must not be.
-	if r.ProtoMajor == 2 && w.Header().Get("Grpc-Status") == "" {
-		_ = http.NewResponseController(w).Flush() // an error means that the client has gone
+	request, known := s.requestOf(r)
+	conn.pause()
+	if known && conn.Begin(request) {
+		conn.request = &request
+		defer func() {
+			if conn.hijacked { // the server says no more of it
+				conn.endRequest()
+			}
+		}()
+		s.Handler.ServeHTTP(w, r)
+		return
+	}
+	// This is the connection's last request, and it counts among the strangers until it is closed.
+	w.Header().Set("Connection", "close")
+	conn.Distrust()
+	conn.Grow(request.Bytes)
+	if known {
+		refuse(w)
+	} else {
+		s.Handler.ServeHTTP(w, r)
 	}
 }
 
-func sizeOf(r *http.Request) int64 {
-	size := requestBytes + 2*len(r.RequestURI)
+func (s charged) requestOf(r *http.Request) (_ sched.Request, known bool) {
+	tenant, known := s.caller(r)
+	// A redirect goes to the clean path, or to a directory's. Only operators ask for those.
+	redirected := !known || path.Clean(r.URL.Path) != r.URL.Path || strings.HasPrefix(r.URL.Path, "/debug")
+	return sched.Request{Tenant: tenant, Bytes: sizeOf(r, redirected)}, known
+}
+
+func (c *meteredConn) endRequest() {
+	if c.request != nil {
+		c.End(*c.request)
+		c.request = nil
+		c.resume()
+	}
+}
+
+// refuse answers without a body, which a client could decline to take.
+func refuse(w http.ResponseWriter) {
+	w.Header().Set("Connection", "close")
+	w.Header().Set("Retry-After", "1")
+	w.WriteHeader(http.StatusServiceUnavailable)
+}
+
+func sizeOf(r *http.Request, redirected bool) int64 {
+	size := requestBytes + 2*len(r.RequestURI) + len(r.Method) + len(r.Host)
+	if redirected {
+		size += redirectCost * len(r.RequestURI)
+	}
 	for name, values := range r.Header {
 		for _, value := range values {
 			size += fieldBytes + len(name) + len(value)
 		}
 	}
-	return int64(size)
+	return int64(size + fieldBytes*len(r.Trailer))
 }

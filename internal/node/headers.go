@@ -1,88 +1,92 @@
 package node
 
 import (
-	"crypto/tls"
-	"errors"
+	"bytes"
 	"net"
-	"net/http"
-	"sync"
 	"sync/atomic"
+
+	"pail/internal/sched"
 )
 
-// freeHeaderBytes is what any connection may send of a request's headers.
-const freeHeaderBytes = 16 << 10
+const (
+	// headerCost is the memory that a byte of headers takes while it is parsed, besides fieldBytes for each line.
+	headerCost = 4
+	// hiddenCost is the same for a byte under TLS, whose lines may be as short as can be.
+	hiddenCost = 16
+	// freeHeaderBytes is the part of connBytes that is for headers.
+	freeHeaderBytes = 16 << 10
+)
 
-var errHeaders = errors.New("too many connections are sending long headers")
+// headerMeter is a listener whose connections pay for a handshake and for headers as they
+// arrive. Anyone can send those: the certificate or the credential is among them.
+type headerMeter struct{ net.Listener }
 
-// headerMeter is a listener that bounds the memory of unfinished headers, which
-// anyone can send: the credential is among them.
-type headerMeter struct {
-	net.Listener
-	limit int64
-	used  atomic.Int64
-}
-
-func (m *headerMeter) Accept() (net.Conn, error) {
+func (m headerMeter) Accept() (net.Conn, error) {
 	conn, err := m.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	return &meteredConn{Conn: conn, meter: m}, nil
+	return &meteredConn{Conn: sched.ConnOf(conn)}, nil
 }
 
-// noteState is the server's ConnState.
-func noteState(conn net.Conn, state http.ConnState) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
-	if c, ok := conn.(*meteredConn); ok {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.meter.used.Add(-c.charged())
-		c.read = 0
-		c.exempt = state != http.StateNew && state != http.StateIdle
-	}
-}
-
-// meteredConn counts what it reads while it has no request.
+// meteredConn is charged for what it reads while it has no request.
 type meteredConn struct {
-	net.Conn
-	meter  *headerMeter
-	mu     sync.Mutex
-	read   int64
-	exempt bool
+	*sched.Conn
+	paused  atomic.Bool
+	headers atomic.Int64 // what it has read may take this much memory
+
+	begun, encrypted bool // belong to its reader
+
+	// These belong to the server's goroutine.
+	request  *sched.Request // of HTTP/1, until the server has let go of it
+	hijacked bool
+	streams  *http2Conn // once it speaks HTTP/2
+}
+
+// meterOf returns the meteredConn that conn wraps.
+func meterOf(conn net.Conn) *meteredConn {
+	for {
+		if c, ok := conn.(*meteredConn); ok {
+			return c
+		}
+		conn = conn.(interface{ NetConn() net.Conn }).NetConn()
+	}
 }
 
 // NetConn returns the connection that c wraps.
 func (c *meteredConn) NetConn() net.Conn { return c.Conn }
 
-func (c *meteredConn) charged() int64 { return max(c.read-freeHeaderBytes, 0) }
-
 func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.exempt {
-		return n, err
-	}
-	before := c.charged()
-	c.read += int64(n)
-	grown := c.charged() - before
-	if grown > 0 && c.meter.used.Add(grown) > c.meter.limit {
-		return 0, errHeaders
+	if n > 0 && !c.paused.Load() && c.Counts() {
+		c.meter(p[:n])
 	}
 	return n, err
 }
 
-func (c *meteredConn) Close() error {
-	noteState(c, http.StateClosed)
-	return c.Conn.Close()
+func (c *meteredConn) meter(read []byte) {
+	if !c.begun {
+		c.begun = true
+		c.encrypted = read[0] < ' ' || read[0] > '~' // a method is text
+		if c.encrypted {
+			c.Grow(tlsBytes)
+		}
+	}
+	cost := int64(hiddenCost * len(read))
+	if !c.encrypted {
+		cost = int64(headerCost*len(read) + fieldBytes*bytes.Count(read, []byte{'\n'}))
+	}
+	if beyond := c.headers.Add(cost) - freeHeaderBytes; beyond > 0 {
+		c.Grow(min(cost, beyond))
+	}
 }
 
-// CloseWrite lets the server finish its reply to a request that it has not read.
-func (c *meteredConn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
+// pause gives back what the headers were charged, and charges nothing until resume.
+func (c *meteredConn) pause() {
+	c.paused.Store(true)
+	if beyond := c.headers.Swap(0) - freeHeaderBytes; beyond > 0 {
+		c.Grow(-beyond)
 	}
-	return nil
 }
+
+func (c *meteredConn) resume() { c.paused.Store(false) }

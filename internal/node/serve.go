@@ -52,7 +52,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	cfg.Registerer = registry
 	scheduler := newScheduler(cfg)
-	network := peer.NewTCP(limitConns(cfg, scheduler, listener))
+	network := peer.NewTCP(limitConns(scheduler, listener))
 	defer func() { _ = listener.Close() }()
 	cfg.Network = network
 	cfg.Watch = new(bucket.Watch)
@@ -71,7 +71,6 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       requestTimeout,
 		WriteTimeout:      replyTimeout,
-		ConnState:         noteState,
 		IdleTimeout:       5 * time.Minute,
 		Protocols:         new(http.Protocols),
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),
@@ -79,16 +78,15 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	if err := chargeRequests(server); err != nil {
+	if err := chargeRequests(server, door.caller); err != nil {
 		return err
 	}
-	clients := &headerMeter{Listener: network.Clients, limit: scheduler.TaskBytes() / 4}
 	failed := make(chan error, 1)
 	go func() {
 		if cfg.TLS != nil {
-			failed <- server.ServeTLS(clients, "", "")
+			failed <- server.ServeTLS(network.Clients, "", "")
 		} else {
-			failed <- server.Serve(clients)
+			failed <- server.Serve(network.Clients)
 		}
 	}()
 	defer func() { _ = server.Close() }()
@@ -164,6 +162,13 @@ func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *
 type door struct {
 	open  atomic.Pointer[api.Server]
 	watch *bucket.Watch
+}
+
+func (d *door) caller(r *http.Request) (tenant string, known bool) {
+	if s := d.open.Load(); s != nil {
+		return s.Caller(r)
+	}
+	return "", false
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -2,45 +2,126 @@ package sched
 
 import (
 	"container/list"
+	"math/bits"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Strangers have one part in strangersPart of the connections.
+	strangersPart = 8
+	// In each acceptRound, new strangers may fill one part in roundsToFill of their pool. So
+	// however fast a flood comes, a client or a peer has some rounds in which to show who it is.
+	acceptRound  = 100 * time.Millisecond
+	roundsToFill = 4
+	// A connection that holds largeConn times what a new one does is large.
+	largeConn = 8
+	// A tenant's requests may hold tenantShare times what they leave free.
+	tenantShare = 3
 )
 
 // ConnLimiter is a listener that bounds the memory and the number of its connections.
 //
-// It never turns a connection away, since it may be a peer's. It makes room by
-// closing those that have been idle longest. Connections with a request under way
-// are not closed, so they may take only seven eighths of the room.
+// It never turns a connection away, since it may be a peer's. A connection is a stranger's until
+// it shows a credential. Strangers have a small pool of their own, and make room in it by having
+// each other closed, busy or not. In the rest, idle connections are closed for room, and those
+// with a request under way count toward their tenant's share.
 type ConnLimiter struct {
 	net.Listener
-	memory    *Account
-	maxConns  int64
+	maxConns  int64 // that are not strangers'
 	connBytes int64
+	pool      load // the most that strangers may hold
+	left      chan struct{}
+
+	knownMemory, strangersMemory *Account
 
 	mu        sync.Mutex
-	all, busy load
-	charged   int64
-	idle      list.List // of *Conn, the longest idle first
+	strangers closable
+	idle      closable
+	busy      load
+	tenants   map[string]load // busy, by tenant
+	round     time.Time       // when this round of accepting began
+	newcomers int64           // strangers that came in it
 }
 
 type load struct{ bytes, conns int64 }
 
-func (l load) plus(o load) load  { return load{l.bytes + o.bytes, l.conns + o.conns} }
-func (l load) minus(o load) load { return load{l.bytes - o.bytes, l.conns - o.conns} }
+func (l load) plus(o load) load   { return load{l.bytes + o.bytes, l.conns + o.conns} }
+func (l load) minus(o load) load  { return load{l.bytes - o.bytes, l.conns - o.conns} }
+func (l load) within(o load) bool { return l.bytes <= o.bytes && l.conns <= o.conns }
+
+// closable is connections that may be closed for room. They are kept apart by
+// size, so that a few large ones cannot push out many small ones, nor the reverse.
+type closable struct {
+	load
+	sizes [64]struct {
+		bytes int64
+		conns list.List // of *Conn, the oldest first
+	}
+}
+
+func (q *closable) add(c *Conn) {
+	size := &q.sizes[sizeOf(c.bytes)]
+	size.bytes += c.bytes
+	c.place = size.conns.PushBack(c)
+	q.load = q.plus(c.load())
+}
+
+func (q *closable) remove(c *Conn) {
+	size := &q.sizes[sizeOf(c.bytes)]
+	size.bytes -= c.bytes
+	size.conns.Remove(c.place)
+	q.load = q.minus(c.load())
+}
+
+// next returns the connection to close first: the oldest of the size that holds most. Ordinary ones, of less than
+// largeBytes, are spared while the large hold half of all, and the large while they do not. There must be one.
+func (q *closable) next(largeBytes int64) *Conn {
+	first := sizeOf(largeBytes)
+	var large int64
+	for i := first; i < len(q.sizes); i++ {
+		large += q.sizes[i].bytes
+	}
+	sizes := q.sizes[:first]
+	if large > q.bytes/2 {
+		sizes = q.sizes[first:]
+	}
+	most := &sizes[0]
+	for i := range sizes {
+		if sizes[i].bytes > most.bytes {
+			most = &sizes[i]
+		}
+	}
+	return most.conns.Front().Value.(*Conn)
+}
+
+func sizeOf(bytes int64) int { return bits.Len64(uint64(bytes)) }
 
 // NewConnLimiter returns a limiter of at most maxConns connections. Each takes connBytes of memory to begin with.
-func NewConnLimiter(l net.Listener, memory *Account, maxConns, connBytes int64) *ConnLimiter {
-	return &ConnLimiter{Listener: l, memory: memory, maxConns: maxConns, connBytes: connBytes}
+func NewConnLimiter(l net.Listener, s *Scheduler, maxConns, connBytes int64) *ConnLimiter {
+	pool := load{s.TaskBytes(), max(maxConns/strangersPart, 1)}
+	return &ConnLimiter{
+		Listener: l, maxConns: maxConns - pool.conns, connBytes: connBytes, pool: pool,
+		knownMemory: s.Account("connections"), strangersMemory: s.Account("strangers"),
+		left: make(chan struct{}, 1), tenants: map[string]load{},
+	}
 }
 
 // Conn is a connection of a ConnLimiter.
 type Conn struct {
 	net.Conn
-	limiter  *ConnLimiter
+	limiter *ConnLimiter
+	gone    atomic.Bool // it no longer counts
+
+	// The rest is guarded by limiter.mu.
 	bytes    int64
+	known    bool // it has shown a credential
 	requests int
-	place    *list.Element // while it is idle
-	gone     bool          // it no longer counts
+	tenant   string        // who pays for it while it has requests
+	place    *list.Element // while it has none
+	round    time.Time     // in which it came, until it stops being a newcomer
 }
 
 // ConnOf returns the Conn that conn wraps, or nil.
@@ -57,131 +138,236 @@ func ConnOf(conn net.Conn) *Conn {
 	}
 }
 
-// Accept implements net.Listener.
+// Accept implements net.Listener. It is for one goroutine.
 func (l *ConnLimiter) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{Conn: conn, limiter: l, bytes: l.connBytes}
-	l.mu.Lock()
-	defer l.unlock()
-	c.count()
+	for wait := l.welcome(c); wait > 0; wait = l.welcome(c) {
+		select {
+		case <-l.left:
+		case <-time.After(wait):
+		}
+	}
 	return c, nil
 }
 
-// maxBytes returns how much the connections may hold in all. It is never less than a task may, so that
-// a node whose memory is full of other things still lets its operator in. Anyone can open
-// connections, so they never have more than a third of the process's memory.
-func (l *ConnLimiter) maxBytes() int64 {
-	s := l.memory.s
-	return min(max(l.charged+l.memory.Room(), s.TaskBytes()), s.memory.limit/9*4)
+// welcome counts a new connection, or returns how long it is until the next round.
+func (l *ConnLimiter) welcome(c *Conn) (wait time.Duration) {
+	l.mu.Lock()
+	defer l.unlock()
+	wait = acceptRound - time.Since(l.round)
+	if wait <= 0 {
+		l.round = time.Now()
+		l.newcomers = 0
+	} else if l.newcomers >= min(l.pool.conns, l.pool.bytes/l.connBytes)/roundsToFill {
+		return wait
+	}
+	l.newcomers++
+	c.round = l.round
+	c.count()
+	return 0
+}
+
+// settle lets another newcomer take the place of one that has shown who it is.
+func (c *Conn) settle() {
+	l := c.limiter
+	if c.round.Equal(l.round) {
+		l.newcomers--
+		select {
+		case l.left <- struct{}{}:
+		default:
+		}
+	}
+	c.round = time.Time{}
+}
+
+// room returns how much the known connections may hold in all. It is never less than a task may, so that
+// a node whose memory is full of other things still lets its operator in, nor more than a third of the memory.
+func (l *ConnLimiter) room() load {
+	s := l.knownMemory.s
+	bytes := max(l.knownMemory.Held()+l.knownMemory.Room(), s.TaskBytes())
+	return load{min(bytes, s.memory.limit/9*4), l.maxConns}
 }
 
 // unlock also closes the connections that there is no room for.
 func (l *ConnLimiter) unlock() {
 	var evicted []*Conn
-	maxBytes := l.maxBytes()
-	maxBytes = max(maxBytes, l.busy.bytes+maxBytes/8) // the room may have shrunk since the requests began
-	for l.idle.Len() > 0 && (l.all.bytes > maxBytes || l.all.conns > l.maxConns) {
-		c := l.idle.Front().Value.(*Conn)
-		c.leave()
-		evicted = append(evicted, c)
+	evict := func(q *closable, most load) {
+		for !q.within(most) {
+			c := q.next(largeConn * l.connBytes)
+			c.leave()
+			evicted = append(evicted, c)
+		}
 	}
-	l.memory.Add(l.all.bytes - l.charged)
-	l.charged = l.all.bytes
+	evict(&l.strangers, l.pool)
+	room := l.room()
+	spare := room.minus(l.busy)
+	evict(&l.idle, load{max(spare.bytes, room.bytes/8), max(spare.conns, 0)}) // the room may have shrunk since the requests began
+	l.strangersMemory.set(l.strangers.bytes)
+	l.knownMemory.set(l.idle.bytes + l.busy.bytes)
 	l.mu.Unlock()
 	for _, c := range evicted {
 		_ = c.Conn.Close() // its reader is told
 	}
 }
 
+// allows reports whether a tenant's share has room for more.
+func (l *ConnLimiter) allows(tenant string, more load) bool {
+	room := l.room()
+	free := room.minus(l.busy).minus(more)
+	wanted := l.tenants[tenant].plus(more)
+	fits := func() bool { return wanted.within(load{tenantShare * free.bytes, tenantShare * free.conns}) }
+	if fits() {
+		return true
+	}
+	// The room may have shrunk since another tenant took its share. What that one holds beyond it shuts nobody out.
+	var most int64
+	for name, held := range l.tenants {
+		if name != tenant {
+			most = max(most, held.bytes)
+		}
+	}
+	free.bytes += max(most-room.bytes/(tenantShare+1)*tenantShare, 0)
+	return fits()
+}
+
+func (l *ConnLimiter) charge(tenant string, more load) {
+	l.busy = l.busy.plus(more)
+	l.tenants[tenant] = l.tenants[tenant].plus(more)
+	if l.tenants[tenant] == (load{}) {
+		delete(l.tenants, tenant)
+	}
+}
+
 func (c *Conn) load() load { return load{c.bytes, 1} }
 
 func (c *Conn) count() {
-	l := c.limiter
-	l.all = l.all.plus(c.load())
-	if c.requests > 0 {
-		l.busy = l.busy.plus(c.load())
-	} else {
-		c.place = l.idle.PushBack(c)
+	switch l := c.limiter; {
+	case c.requests > 0:
+		l.charge(c.tenant, c.load())
+	case c.known:
+		l.idle.add(c)
+	default:
+		l.strangers.add(c)
 	}
 }
 
 func (c *Conn) uncount() {
-	l := c.limiter
-	l.all = l.all.minus(c.load())
-	if c.requests > 0 {
-		l.busy = l.busy.minus(c.load())
-	} else {
-		l.idle.Remove(c.place)
+	switch l := c.limiter; {
+	case c.requests > 0:
+		l.charge(c.tenant, load{}.minus(c.load()))
+	case c.known:
+		l.idle.remove(c)
+	default:
+		l.strangers.remove(c)
 	}
 }
 
 func (c *Conn) leave() {
-	if !c.gone {
+	if !c.gone.Swap(true) {
 		c.uncount()
-		c.gone = true
 	}
 }
 
-func (c *Conn) change(requests int, bytes int64) {
-	if c.gone {
-		return
+// change keeps the counts right while edit changes the connection.
+func (c *Conn) change(edit func()) {
+	if !c.gone.Load() {
+		c.uncount()
+		edit()
+		c.count()
 	}
-	c.uncount()
-	c.requests += requests
-	c.bytes += bytes
-	c.count()
 }
 
-// Grow charges for more memory, for as long as the connection lasts.
-func (c *Conn) Grow(bytes int64) {
+// Counts reports whether the connection is still open and limited.
+func (c *Conn) Counts() bool { return !c.gone.Load() }
+
+// Known reports whether the connection has shown a credential.
+func (c *Conn) Known() bool {
 	c.limiter.mu.Lock()
-	defer c.limiter.unlock()
-	c.change(0, bytes)
+	defer c.limiter.mu.Unlock()
+	return c.known
 }
 
-// Begin admits a request that takes some bytes, and shared more together with the
-// connection's other requests. If it reports true, End must follow with the same sizes.
-func (c *Conn) Begin(bytes, shared int64) bool {
+// Grow charges the connection for more memory, or with a negative number gives some back.
+// If there is no room, this connection or another is closed.
+func (c *Conn) Grow(bytes int64) {
+	l := c.limiter
+	l.mu.Lock()
+	tooMuch := bytes > 0 && c.requests > 0 && !l.allows(c.tenant, load{bytes: bytes})
+	if !tooMuch {
+		c.change(func() { c.bytes += bytes })
+	}
+	l.unlock()
+	if tooMuch {
+		_ = c.Close() // its reader is told
+	}
+}
+
+// Request is what a request holds.
+type Request struct {
+	Tenant string
+	Bytes  int64
+	// Shared is held once for all the requests that a connection has under way. It is the same for each.
+	Shared int64
+}
+
+// Begin admits a request that has shown a credential. If it reports true, End must follow.
+func (c *Conn) Begin(r Request) bool {
 	l := c.limiter
 	l.mu.Lock()
 	defer l.unlock()
-	own := load{bytes: bytes}
-	busy := l.busy.plus(own)
-	if c.requests > 0 {
-		shared = 0
-	} else {
-		busy = busy.plus(load{c.bytes + shared, 1})
+	more := load{bytes: r.Bytes}
+	if c.requests == 0 {
+		more = more.plus(load{c.bytes + r.Shared, 1})
 	}
-	if c.gone || busy.bytes > l.maxBytes()/8*7 || busy.conns > l.maxConns/8*7 {
-		l.memory.s.Refused("connections")
+	if c.gone.Load() || !l.allows(r.Tenant, more) {
+		l.knownMemory.s.Refused("connections")
 		return false
 	}
-	c.change(1, shared)
-	l.all = l.all.plus(own)
-	l.busy = l.busy.plus(own)
+	c.settle()
+	c.change(func() {
+		if c.requests == 0 {
+			c.tenant = r.Tenant
+			c.bytes += r.Shared
+		}
+		c.known = true
+		c.requests++
+	})
+	l.charge(r.Tenant, load{bytes: r.Bytes})
 	return true
 }
 
 // End ends a request. Until then it counts, also if its connection has gone.
-func (c *Conn) End(bytes, shared int64) {
+func (c *Conn) End(r Request) {
 	l := c.limiter
 	l.mu.Lock()
 	defer l.unlock()
-	if c.requests > 1 {
-		shared = 0
-	}
-	c.change(-1, -shared)
-	l.all.bytes -= bytes
-	l.busy.bytes -= bytes
+	c.change(func() {
+		c.requests--
+		if c.requests == 0 {
+			c.bytes -= r.Shared
+		}
+	})
+	l.charge(r.Tenant, load{bytes: -r.Bytes})
+}
+
+// Distrust makes a connection that has no request a stranger's again.
+func (c *Conn) Distrust() {
+	c.limiter.mu.Lock()
+	defer c.limiter.unlock()
+	c.change(func() { c.known = false })
 }
 
 // Trust exempts a peer's connection from the limits, so that it is never closed for room.
 func (c *Conn) Trust() {
 	c.limiter.mu.Lock()
 	defer c.limiter.unlock()
+	if c.Counts() { // one that was closed for room must not speed up the flood
+		c.settle()
+	}
 	c.leave()
 }
 

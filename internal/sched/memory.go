@@ -108,6 +108,13 @@ func (a *Account) Add(bytes int64) {
 	a.add(bytes)
 }
 
+// set makes bytes all that the account holds.
+func (a *Account) set(bytes int64) {
+	a.s.mu.Lock()
+	defer a.s.mu.Unlock()
+	a.add(bytes - a.held)
+}
+
 // Take is Add if there is room, and reports whether there was.
 func (a *Account) Take(bytes int64) bool {
 	if a == nil {

@@ -1,0 +1,232 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+const (
+	// An HTTP/2 connection may be amid a block of headers at any time, which
+	// takes many times its size on the wire. So the block is limited, and paid for.
+	http2HeaderBytes = 64 << 10
+	http2Bytes       = http2HeaderBytes * 3 / 2
+	// http2Window is how much of its bodies a connection may send before they are read.
+	http2Window = 256 << 10
+	http2Frame  = 16 << 10
+	// strayBytes is the most that a stream can hold of which no handler knows.
+	strayBytes = 6 * http2HeaderBytes
+	// handlerTimeout is how long a stream has to reach its handler before it counts as a stray.
+	handlerTimeout = time.Second
+	// The server queues an answer to each ping, and to other frames, while its socket is full. They are charged by the batch.
+	answersInBatch, maxAnswers = 256, 10_000
+	answerBatchBytes           = answersInBatch * 128
+	frameHeaderSize            = 9
+)
+
+// serveHTTP2 has a server speak HTTP/2 through an http2Conn.
+func serveHTTP2(server *http.Server) error {
+	h2 := &http2.Server{
+		MaxReadFrameSize: http2Frame, MaxUploadBufferPerConnection: http2Window, MaxUploadBufferPerStream: http2Window,
+		WriteByteTimeout: requestTimeout,
+	}
+	//nolint:staticcheck // only this way can HTTP/2 have a lower limit on headers than HTTP/1
+	if err := http2.ConfigureServer(server, h2); err != nil {
+		return fmt.Errorf("set up HTTP/2: %w", err)
+	}
+	narrow := &http.Server{
+		MaxHeaderBytes: http2HeaderBytes,
+		ReadTimeout:    server.ReadTimeout, WriteTimeout: server.WriteTimeout, ErrorLog: server.ErrorLog,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				meterOf(conn).streams.forgetStrays()
+			}
+		},
+	}
+	for name := range server.TLSNextProto {
+		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
+			ctx := h.(interface{ BaseContext() context.Context }).BaseContext()
+			options := &http2.ServeConnOpts{Context: ctx, Handler: h, BaseConfig: narrow}
+			c := newHTTP2Conn(connIn(ctx))
+			// net/http hands over a connection without TLS in this disguise, and has read its preface.
+			if plain, ok := conn.NetConn().(interface{ UnencryptedNetConn() net.Conn }); ok {
+				c.Conn = plain.UnencryptedNetConn()
+				options.SawClientPreface = true
+				h2.ServeConn(c, options) //nolint:staticcheck // as above
+				return
+			}
+			c.Conn = conn
+			c.payload = len(http2.ClientPreface)
+			h2.ServeConn(secureHTTP2Conn{c, conn}, options) //nolint:staticcheck // as above
+		}
+	}
+	return nil
+}
+
+// serveStream charges a request until its stream is closed, which is when the client has taken the reply.
+func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.Request) {
+	request, known := s.requestOf(r)
+	request.Shared = http2Window
+	if r.Trailer != nil {
+		request.Bytes += strayBytes // a second block of headers
+	}
+	var end func()
+	switch {
+	case !known && !conn.Known():
+		bytes := request.Bytes
+		if r.ContentLength != 0 {
+			bytes += http2Window
+		}
+		conn.Grow(bytes)
+		end = func() { conn.Grow(-bytes) }
+	case conn.Begin(request): // strangers behind a proxy share its connection with tenants, and count as one more
+		end = func() { conn.End(request) }
+	default:
+		conn.streams.addStray(request.Bytes)
+		conn.streams.handled()
+		refuse(w)
+		return
+	}
+	conn.streams.handled()
+	closed := w.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // the context ends with the handler, and the stream later
+	defer func() {
+		go func() {
+			<-closed
+			end()
+		}()
+	}()
+	s.Handler.ServeHTTP(w, r)
+}
+
+// http2Conn follows the frames that a client sends, to charge for what the HTTP/2 server holds by itself.
+//
+// It reads nothing after a request's headers until a handler has charged for them. The server answers
+// or drops some requests without a handler. Those are strays, and count until the connection is idle.
+type http2Conn struct {
+	net.Conn
+	meter   *meteredConn
+	reached chan struct{} // a stream has reached its handler
+	strays  atomic.Int64  // what they are charged
+	writing atomic.Bool
+
+	// The rest belongs to the reader.
+	header   []byte // of the next frame, so far
+	payload  int    // how much is left of this frame
+	stream   uint32 // the newest
+	opening  bool   // its headers are being read
+	opened   bool   // this frame is the last of them
+	straying bool   // the last stream did not reach a handler
+	answers  int    // about how many frames may wait for theirs
+}
+
+func newHTTP2Conn(meter *meteredConn) *http2Conn {
+	meter.pause()
+	meter.Grow(http2Bytes)
+	meter.streams = &http2Conn{meter: meter, reached: make(chan struct{}, 1)}
+	return meter.streams
+}
+
+// NetConn returns the connection that c wraps.
+func (c *http2Conn) NetConn() net.Conn { return c.Conn }
+
+func (c *http2Conn) Write(p []byte) (int, error) {
+	c.writing.Store(true)
+	defer c.writing.Store(false)
+	return c.Conn.Write(p)
+}
+
+// Read never passes the end of a frame or of its header.
+func (c *http2Conn) Read(p []byte) (int, error) {
+	if c.payload > 0 {
+		n, err := c.Conn.Read(p[:min(len(p), c.payload)])
+		c.payload -= n
+		return n, err
+	}
+	if c.opened {
+		c.opened = false
+		c.awaitHandler()
+	}
+	n, err := c.Conn.Read(p[:min(len(p), frameHeaderSize-len(c.header))])
+	c.header = append(c.header, p[:n]...)
+	if len(c.header) == frameHeaderSize {
+		c.beginFrame()
+		c.header = c.header[:0]
+	}
+	return n, err
+}
+
+func (c *http2Conn) beginFrame() {
+	c.payload = int(binary.BigEndian.Uint32(c.header) >> 8)
+	kind := http2.FrameType(c.header[3])
+	flags := http2.Flags(c.header[4])
+	stream := binary.BigEndian.Uint32(c.header[5:]) &^ (1 << 31)
+	if kind == http2.FrameHeaders && stream > c.stream {
+		c.stream = stream
+		c.opening = true
+	}
+	if c.opening && flags.Has(http2.FlagHeadersEndHeaders) { // only continuations may come between, with the same flag
+		c.opening = false
+		c.opened = true
+	}
+	c.countAnswer()
+}
+
+func (c *http2Conn) countAnswer() {
+	before := c.answers / answersInBatch
+	if c.writing.Load() {
+		c.answers = min(c.answers+1, maxAnswers)
+	} else {
+		c.answers = max(c.answers-1, 0)
+	}
+	if batches := c.answers/answersInBatch - before; batches != 0 {
+		c.meter.Grow(int64(batches) * answerBatchBytes)
+	}
+}
+
+// awaitHandler waits only for the first of a run of strays, since the other streams wait too.
+func (c *http2Conn) awaitHandler() {
+	timeout := handlerTimeout
+	if c.straying && len(c.reached) == 0 {
+		timeout = time.Millisecond
+	}
+	select {
+	case <-c.reached:
+		c.straying = false
+	case <-time.After(timeout):
+		c.straying = true
+		c.addStray(strayBytes)
+	}
+}
+
+func (c *http2Conn) handled() {
+	select {
+	case c.reached <- struct{}{}:
+	default:
+	}
+}
+
+func (c *http2Conn) addStray(bytes int64) {
+	c.meter.Grow(bytes)
+	c.strays.Add(bytes)
+}
+
+func (c *http2Conn) forgetStrays() {
+	if bytes := c.strays.Swap(0); bytes > 0 {
+		c.meter.Grow(-bytes)
+	}
+}
+
+// secureHTTP2Conn lets the server see that a connection has TLS.
+type secureHTTP2Conn struct {
+	*http2Conn
+	tls *tls.Conn
+}
+
+func (c secureHTTP2Conn) ConnectionState() tls.ConnectionState { return c.tls.ConnectionState() }

@@ -1,0 +1,33 @@
+# SEC-4, SEC-5: a client without a credential ran a node out of memory, or got everyone refused
+
+Status: fixed
+
+**How it showed.** 151 requests with short headers and no body killed a node of 1 GiB. So did 56 HTTP/2 connections whose refusals nobody read, at 512 MiB.
+45 requests without a credential, or one tenant's five live tails, got every other request 503.
+
+**Cause.** A request was charged only while its handler ran, though the server holds it for longer. Unfinished headers were counted by their size on the wire,
+and a peer's handshake not at all. All requests drew on one pool, before their credential was looked at.
+
+**Fix.**
+
+- A connection is a stranger's until it shows a credential. Strangers have a pool of their own, in which they get only each other closed (sched/conns.go).
+  The oldest of the size that holds most goes first. New ones are let in by rounds, so a flood cannot push a client out at once.
+- Headers and handshakes are charged as they arrive, for what they take once parsed (node/headers.go).
+- A request is charged until the server lets go of it: until the connection is idle or closed, or the HTTP/2 stream is closed.
+- A tenant's requests may hold three times what they leave free.
+- Relatives that were found on the way: the HTTP/2 server answers some requests without any handler, and queues answers to pings. node/http2.go follows
+  the frames, reads nothing after a request's headers until a handler has charged for them, and charges the rest at their worst. And the page was compressed
+  for each request, by a compressor that nobody paid for. Now each file is compressed once.
+
+**The flood test that failed on crowded cores.** `TestFloodsOfConnectionsLeaveRoomForPeers/streams` failed again on the old build, on two cores beside six busy loops:
+`pail status` could not read the node's meter in its 2 s. By reading, the node started a goroutine for each of 50,000 streams before it refused any, and a peer's
+unfinished handshake counted as an idle connection, which each admitted stream could close. Now a connection's first refusal ends its streams, and no request closes a stranger.
+
+**Tests.** cmd/pail/strangers_large_test.go, and internal/sched/conns_test.go. The two older tests in the latter now give each connection a credential first,
+and expect three quarters for one tenant where they expected seven eighths for all.
+
+**Cost.** One tenant can have a seventh fewer requests under way. Over HTTP/1 a request without a credential ends its connection, so with authentication on a
+health check dials each time. A credential is hashed twice. An HTTP/2 request takes two more goroutines. A node of 256 MiB takes 2,500 new connections a second
+that show no credential, and larger nodes more. The metric of memory has a new `use`, `strangers`.
+
+**Tried, and failed.** To close the oldest of the heaviest size, and no more. A flood of long headers spreads over many sizes, so new connections were the heaviest.
