@@ -40,7 +40,7 @@ func (s *Server) Handle(pattern string, need Need, h http.HandlerFunc) {
 // HandleWith is Handle for a protocol that has its own way to refuse a request.
 func (s *Server) HandleWith(pattern string, need Need, refuse func(http.ResponseWriter, error), h http.HandlerFunc) {
 	s.register(Route{pattern, need}, func(w *recorder, r *http.Request, denied error) {
-		_, task := s.sched.Exempt(r.Context(), cmp.Or(r.Header.Get(tenantKey), DefaultTenant))
+		task := s.sched.Parameters(r.Context(), cmp.Or(r.Header.Get(tenantKey), DefaultTenant))
 		defer task.End()
 		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), w, account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
 		if denied == nil && need != Public {

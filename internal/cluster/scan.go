@@ -239,9 +239,10 @@ type scanProgress struct {
 }
 
 func (p *scanProgress) report(task *sched.Task) []byte {
-	used := task.Usage().CPU - p.reported
+	usage := task.Usage()
+	used := usage.CPU - p.reported
 	p.reported += used
-	out := &calls.Scanned{Outcome: calls.Scanned_RUNNING, CpuNanoseconds: int64(used)}
+	out := &calls.Scanned{Outcome: calls.Scanned_RUNNING, CpuNanoseconds: int64(used), DelayNanoseconds: int64(usage.Delay)}
 	if used == 0 && p.client.ReadsOverdue() {
 		out.Outcome = calls.Scanned_STUCK
 	}

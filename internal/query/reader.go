@@ -280,14 +280,10 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	req.Keys = piece
 	req.Body = body
 	req.Sched.Long = s.task.Priority() == sched.LongRead
-	began := time.Now()
 	s.watch.scanning(1)
 	reply, err := s.shards.Scan(ctx, req)
 	s.watch.scanning(-1)
 	if err != nil {
-		if ctx.Err() != nil {
-			s.task.GaveUp(time.Since(began))
-		}
 		s.note(err)
 		return nil, err
 	}

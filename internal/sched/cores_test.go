@@ -255,3 +255,17 @@ func TestColdReadsDoNotPassTheWarmingThatWouldEndThem(t *testing.T) {
 		assert.Greater(t, warming.Usage().CPU, 17*time.Second)
 	})
 }
+
+// A scan's caller learns of an overload from this, even if its client gives up before the scan has had a core.
+func TestAWaitForACoreCountsWhileItLasts(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		ctx, first := b.Start(b.ctx, ShortRead, "a")
+		defer first.End()
+		require.NoError(t, Yield(ctx))
+		ctx, second := b.Start(b.ctx, ShortRead, "a")
+		defer second.End()
+		b.jobs.Go(func() { _ = Yield(ctx) })
+		time.Sleep(lease / 2)
+		assert.Equal(t, lease/2, second.Usage().Delay)
+	})
+}

@@ -79,7 +79,7 @@ func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string, route 
 		s.Refused("overload")
 		return ctx, nil, errOverloaded
 	}
-	ctx, t := s.begin(ctx, groupKey{priority: p, tenant: tenant, called: true})
+	ctx, t := s.begin(ctx, groupKey{priority: p, tenant: tenant, stage: called})
 	t.limiter = l
 	return ctx, t, nil
 }
@@ -104,7 +104,18 @@ func (s *Scheduler) Exempt(ctx context.Context, tenant string) (context.Context,
 	round.Pause(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.begin(ctx, groupKey{priority: ShortRead, tenant: tenant, called: true})
+	return s.begin(ctx, groupKey{priority: ShortRead, tenant: tenant, stage: called})
+}
+
+// Parameters begins a task that holds what is made of a request's parameters, and never waits for memory.
+func (s *Scheduler) Parameters(ctx context.Context, tenant string) *Task {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, t := s.begin(ctx, groupKey{priority: ShortRead, tenant: tenant, stage: parsed})
+	return t
 }
 
 // enter counts a request as under way, if it can soon. It lets go of the lock meanwhile.
@@ -127,9 +138,6 @@ func (s *Scheduler) enter(ctx context.Context, l *limiter) bool {
 	l.waiting = remove(l.waiting, admitted)
 	return false
 }
-
-// GaveUp notes that the task's client has gone while it waited for another node, which so never said why it took so long.
-func (t *Task) GaveUp(waited time.Duration) { t.Include(Usage{Delay: waited / longSlack}) }
 
 // leaveLimiter tells the task's limiter, if it has one, how the task fared.
 func (t *Task) leaveLimiter() {

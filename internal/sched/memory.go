@@ -29,9 +29,10 @@ type budget struct {
 	limit     int64
 	used      int64
 	working   int64             // the part of used that tasks hold
+	parsed    int64             // the part of working that parameters hold, which a live tail does for ever
 	keepingUp int64             // the part of working that KeepUp holds
 	uses      map[string]*int64 // used, by what it is for
-	overdrawn *Task             // the scan that holds memory for which there was no room, or nil
+	overdrawn [stages]*Task     // the scan, and the query, that hold memory for which there was no room, or nil
 	waiting   []*Account        // that have waiters
 
 	caches    []func(maxBytes int64)
@@ -172,6 +173,9 @@ func (a *Account) record(bytes int64) {
 	if a.tasks != nil {
 		m.working += bytes
 	}
+	if a.tasks != nil && a.tasks.stage == parsed {
+		m.parsed += bytes
+	}
 	if a.keepsUp() {
 		m.keepingUp += bytes
 	}
@@ -188,15 +192,12 @@ func (m *budget) grant() {
 		m.waiting = slices.DeleteFunc(m.waiting, func(a *Account) bool { return a.waiters.Len() == 0 })
 		starved := m.starved()
 		i := slices.IndexFunc(m.waiting, func(a *Account) bool { return a.fits(a.firstWaiter().bytes, starved) })
-		// Queries hold memory while they wait for their scans. So that they cannot wait for ever, one scan at a time runs without room.
-		if i < 0 && m.overdrawn == nil {
-			i = slices.IndexFunc(m.waiting, func(a *Account) bool { return a.firstWaiter().task.scanning() })
-			if i >= 0 {
-				m.overdrawn = m.waiting[i].firstWaiter().task
-			}
-		}
 		if i < 0 {
-			return
+			i = slices.IndexFunc(m.waiting, (*Account).mayOverdraw)
+			if i < 0 {
+				return
+			}
+			m.overdrawn[m.waiting[i].tasks.stage] = m.waiting[i].firstWaiter().task
 		}
 		a := m.waiting[i]
 		c := a.firstWaiter()
@@ -209,16 +210,38 @@ func (m *budget) grant() {
 
 func (a *Account) firstWaiter() *waiter { return a.waiters.Front().Value.(*waiter) }
 
+// mayOverdraw reports whether the first waiter may run without room. The memory that it lacks may be held by those that wait for
+// it: by queries if it is a scan, and by requests and rules if it is a query. So one scan and one query at a time may.
+func (a *Account) mayOverdraw() bool {
+	t := a.firstWaiter().task
+	stage := a.tasks.stage
+	if !t.retried || t.group == nil || a.s.memory.overdrawn[stage] != nil {
+		return false
+	}
+	return stage == working || a.held == 0 // another query of the account will end, and make room
+}
+
+// reachable reports whether the account would have room for so many bytes once other tasks had ended.
+func (a *Account) reachable(bytes int64) bool {
+	m := &a.s.memory
+	return bytes <= a.room()+(m.working-m.parsed)/2
+}
+
 // starved reports whether an account that holds nothing waits for memory that other tasks hold.
 func (m *budget) starved() bool {
 	return slices.ContainsFunc(m.waiting, func(a *Account) bool {
-		return a.held == 0 && a.firstWaiter().bytes <= a.room()+m.working/2
+		return a.held == 0 && a.reachable(a.firstWaiter().bytes)
 	})
 }
 
 // fits keeps accounts that hold memory from reserving more while another is starved. Their
 // many small requests would otherwise take each byte that is freed, and its large one never fit.
+//
+// Tails and connections may keep their memory for ever. An account that they leave too small a share gets what the budget has.
 func (a *Account) fits(bytes int64, starved bool) bool {
+	if m := &a.s.memory; a.held == 0 && !a.reachable(bytes) {
+		return bytes <= m.limit-m.used
+	}
 	return bytes <= a.room() && (!starved || a.held == 0 || a.keepsUp())
 }
 
@@ -267,16 +290,13 @@ func (s *Scheduler) queryBytes() int64 { return s.TaskBytes() / 2 }
 
 func (t *Task) held() int64 { return max(t.charged, t.reserved) }
 
-// scanning reports whether the task is a scan that has found no room, and waits to start again.
-func (t *Task) scanning() bool { return t.retried && t.group != nil && !t.group.called }
-
 // release gives back all that the task holds.
 func (t *Task) release() {
 	m := &t.s.memory
 	t.hold(0, 0)
 	t.borrowed = 0
-	if m.overdrawn == t {
-		m.overdrawn = nil
+	if m.overdrawn[t.group.stage] == t {
+		m.overdrawn[t.group.stage] = nil
 		m.grant()
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 )
 
@@ -181,4 +182,91 @@ func TestScansThatBorrowMoreThanIsFreeWaitAndAreAllAnswered(t *testing.T) {
 		}
 		scans.Wait()
 	})
+}
+
+// Tails and idle connections hold what they may, and leave a tenant a little less than one query's limit. A query
+// that fits well in that meets another for a second. Once it is alone again, it must go on.
+func TestAQueryDoesNotWaitForMoreMemoryThanThereIs(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		process := b.memory.limit / 3 * 4
+		require.True(t, b.Account("connections").Take(process/5))
+		b.Account("tails").Add(process * 35 / 100)
+		need := b.queryBytes() * 55 / 100
+		query := func(hold time.Duration) error {
+			ctx, cancel := context.WithTimeout(b.ctx, 2*time.Minute)
+			defer cancel()
+			ctx, task, err := b.Admit(ctx, ShortRead, "a", Route{Keys: keys.All})
+			if err != nil {
+				return err
+			}
+			defer task.End()
+			return task.Retry(ctx, func() error {
+				err := task.Charge(need)
+				if err == nil {
+					time.Sleep(hold)
+				}
+				return err
+			})
+		}
+		require.NoError(t, query(0), "alone")
+
+		other := make(chan error, 1)
+		go func() { other <- query(time.Second) }()
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		err := query(0)
+		require.NoError(t, <-other)
+		require.NoError(t, err, "after %s", time.Since(began))
+	})
+}
+
+func TestAMergeRunsBesideTailsAndConnectionsThatStay(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		process := b.memory.limit / 3 * 4
+		b.Account("connections").Add(process / 5)
+		b.Account("tails").Add(process * 35 / 100)
+		ctx, cancel := context.WithTimeout(b.ctx, time.Minute)
+		defer cancel()
+		ctx, merge := b.Start(ctx, Merge, "")
+		defer merge.End()
+		require.NoError(t, merge.Reserve(ctx, b.TaskBytes()))
+		assert.LessOrEqual(t, b.memory.used, b.memory.limit)
+	})
+}
+
+// Requests of several tenants hold all the parameters that they may, and then each makes a query that has a scan.
+func TestRequestsQueriesAndScansAllEndHoweverFullTheMemoryIs(t *testing.T) {
+	for _, tails := range []int64{0, 300 * mib, 600 * mib, 800 * mib} {
+		withBench(t, 2, func(b *bench) {
+			b.Account("tails").Add(tails)
+			ctx, cancel := context.WithTimeout(b.ctx, time.Minute)
+			defer cancel()
+			hold := func(ctx context.Context, task *Task, then func() error) error {
+				defer task.End()
+				return task.Retry(ctx, func() error {
+					if err := task.Charge(b.queryBytes()); err != nil {
+						return err
+					}
+					time.Sleep(10 * time.Millisecond)
+					return then()
+				})
+			}
+			var requests sync.WaitGroup
+			for i := range 200 {
+				tenant := fmt.Sprint(i % 10)
+				parameters := b.Parameters(ctx, tenant)
+				_ = parameters.Charge(10 * mib) // those that are refused go on too
+				requests.Go(func() {
+					defer parameters.End()
+					ctx, query := b.Exempt(ctx, tenant)
+					assert.NoError(t, hold(ctx, query, func() error {
+						ctx, scan := b.Start(ctx, ShortRead, tenant)
+						return hold(ctx, scan, func() error { return nil })
+					}))
+				})
+			}
+			requests.Wait()
+			assert.Equal(t, tails, b.memory.used)
+		})
+	}
 }
