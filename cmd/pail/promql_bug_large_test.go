@@ -3,10 +3,7 @@
 package main
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
-	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -17,29 +14,6 @@ import (
 	"pail/lab/known"
 	"pail/lab/launch"
 )
-
-// SEC-12. Each body has 31 KB as it is sent.
-func TestBugSecurityOTLPMetricsStayWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-12") {
-		return
-	}
-	times := strings.Repeat
-	attribute := nest(nest("k", 1)+nest(times("\x01", 31_000_000), 2, 5, 1, 1), 7)
-	for name, body := range map[string]string{
-		"keys of an entity": nest(times(nest("", 3), 16_000_000), 1, 1, 3),
-		"an array as JSON":  nest(nest("m", 1)+nest(attribute+"\x21"+times("\x00", 8), 5, 1), 1, 2, 2),
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := secStart(newSite(t), launch.Both, 256)
-			var zipped bytes.Buffer
-			w := gzip.NewWriter(&zipped)
-			_, _ = w.Write([]byte(body)) // a Buffer takes everything
-			require.NoError(t, w.Close())
-			t.Log(n.try(time.Minute, http.MethodPost, "/v1/metrics", zipped.String(), "Content-Type", "application/x-protobuf", "Content-Encoding", "gzip"))
-			n.watch(0)
-		})
-	}
-}
 
 // SEC-10. The tenant's series have 2 MB of labels in all.
 func TestBugSecurityInfoStaysWithinTheMemory(t *testing.T) {

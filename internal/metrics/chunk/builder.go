@@ -149,9 +149,15 @@ func (b *Builder) symbol(name, value []byte) uint32 {
 }
 
 // Series makes set the current series. It need not have a name.
-func (b *Builder) Series(set labels.Labels) {
+func (b *Builder) Series(set labels.Labels) { b.seriesWith(set) }
+
+func (b *Builder) seriesWith(set labels.Labels, more ...labels.Label) {
 	b.labels = b.labels[:0]
-	set.Range(func(l labels.Label) { b.labels = append(b.labels, b.symbol([]byte(l.Name), []byte(l.Value))) })
+	add := func(l labels.Label) { b.labels = append(b.labels, b.symbol([]byte(l.Name), []byte(l.Value))) }
+	set.Range(add)
+	for _, l := range more {
+		add(l)
+	}
 	b.problem = b.identify()
 }
 

@@ -120,6 +120,7 @@ func otlpRequest() (pmetric.Metrics, pmetric.MetricSlice) {
 	request := pmetric.NewMetrics()
 	resource := request.ResourceMetrics().AppendEmpty()
 	resource.Resource().Attributes().PutStr("service.name", "cart")
+	resource.Resource().Attributes().PutStr("service.instance.id", "c1")
 	resource.Resource().Attributes().PutStr("host.name", "h1")
 	return request, resource.ScopeMetrics().AppendEmpty().Metrics()
 }
@@ -163,12 +164,12 @@ func TestOTLPIsNamedAsPrometheusNamesIt(t *testing.T) {
 	w, err := DecodeOTLP(source, marshalOTLP(t, everyKindOfOTLP()))
 	require.NoError(t, err)
 	require.ElementsMatch(t, []string{
-		`{__name__="cpu_time_seconds_total", cpu_id="0", job="cart"} 5 3`,
-		`{__name__="waited_seconds_total", cpu_id="0", job="cart"} 5 3`,
-		`{__name__="size", job="cart"} 5 {count:2, sum:3, (1,2]:2}`,
-		`{__name__="target_info", host_name="h1", job="cart"} 5 1`,
+		`{__name__="cpu_time_seconds_total", cpu_id="0", instance="c1", job="cart"} 5 3`,
+		`{__name__="waited_seconds_total", cpu_id="0", instance="c1", job="cart"} 5 3`,
+		`{__name__="size", instance="c1", job="cart"} 5 {count:2, sum:3, (1,2]:2}`,
+		`{__name__="target_info", host_name="h1", instance="c1", job="cart"} 5 1`,
 	}, rowsOf(t, w, series.Samples))
-	require.Equal(t, []string{`{__name__="size", job="cart"} 4 1.5 {trace_id="00000000000000000000000000000001"}`}, rowsOf(t, w, series.Exemplars))
+	require.Equal(t, []string{`{__name__="size", instance="c1", job="cart"} 4 1.5 {trace_id="00000000000000000000000000000001"}`}, rowsOf(t, w, series.Exemplars))
 	require.Contains(t, rowsOf(t, w, series.Metadata), `{__name__="size", help="How large.", job="cart", type="histogram"} 0 1`)
 }
 
@@ -185,10 +186,10 @@ func TestOTLPRejectsOnlyTheBadPoint(t *testing.T) {
 	w, err := DecodeOTLP(source, marshalOTLP(t, request))
 	require.NoError(t, err)
 	require.Equal(t, 1, w.Rejected)
-	require.Subset(t, rowsOf(t, w, series.Samples), []string{`{__name__="g", a="x", job="cart"} 0 0`, `{__name__="g", c="x", job="cart"} 0 2`})
+	require.Subset(t, rowsOf(t, w, series.Samples), []string{`{__name__="g", a="x", instance="c1", job="cart"} 0 0`, `{__name__="g", c="x", instance="c1", job="cart"} 0 2`})
 }
 
-// Prometheus's translator makes a target_info sample for every 150 s between a resource's points.
+// Prometheus's translator would make a target_info sample for every 150 s between a resource's points.
 func TestOTLPPointsCenturiesApartStaySmall(t *testing.T) {
 	request, metrics := otlpRequest()
 	m := metrics.AppendEmpty()

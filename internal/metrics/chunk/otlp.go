@@ -5,94 +5,131 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/model/exemplar"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"pail/internal/signal"
 )
 
-// translation is Prometheus's default, but for taking deltas.
+// translation is Prometheus's default, but for taking deltas and leaving target_info to Pail.
 var translation = translator.Settings{
 	AddMetricSuffixes:                    true,
 	AllowDeltaTemporality:                true,
+	DisableTargetInfo:                    true,
 	LabelNameUnderscoreSanitization:      true,
 	LabelNamePreserveMultipleUnderscores: true,
 }
+
+var errNoValue = errors.New("an exemplar has no value")
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.
 func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 	size := decodedSize{bytes: len(protobuf)}
 	if err := requestShape.checkSize(protobuf, 0, &size); err != nil {
 		return signal.Write{}, err
-	} else if err := src.Charge(size.bytes); err != nil {
+	}
+	if err := src.Charge(size.bytes); err != nil {
 		return signal.Write{}, err
 	}
 	request, err := new(pmetric.ProtoUnmarshaler).UnmarshalMetrics(protobuf)
 	if err != nil {
 		return signal.Write{}, notOTLP(err)
 	}
-	b := NewBuilder(src)
-	if err := translate(request, &appender{Builder: b}); err != nil && !b.full() {
-		// The translator gives up on a whole metric at its first bad point.
-		b = NewBuilder(src)
-		translateApart(request, b)
-	}
-	return b.Finish()
-}
-
-func translate(request pmetric.Metrics, to storage.AppenderV2) (err error) {
-	defer func() {
-		// The translator trusts its input: a label of 16 MiB, for one, panics.
-		if problem := recover(); problem != nil {
-			err = fmt.Errorf("it cannot be translated: %.200v", problem)
-		}
-	}()
-	_, err = translator.NewPrometheusConverter(to).FromMetrics(context.Background(), request, translation)
-	return err
-}
-
-// translateApart translates each data point by itself, and rejects those that fail.
-func translateApart(request pmetric.Metrics, b *Builder) {
+	d := newOTLPDecoder(src)
 	for _, resource := range request.ResourceMetrics().All() {
-		single := pmetric.NewMetrics()
-		holder := single.ResourceMetrics().AppendEmpty()
-		resource.Resource().CopyTo(holder.Resource())
-		metric := holder.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
-		size := new(pmetric.ProtoMarshaler).MetricsSize(single)
-		for _, scope := range resource.ScopeMetrics().All() {
-			for _, m := range scope.Metrics().All() {
-				eachPoint(m, metric, func() {
-					if b.expanded += size + len(metric.Name()); b.full() {
-						return
-					}
-					if err := translate(single, &appender{Builder: b}); err != nil {
-						if b.rejected++; b.rejected == 1 {
-							b.reason = fmt.Sprintf("metric %.100q: %.300v", metric.Name(), err)
-						}
-					}
-				})
-			}
+		d.addResource(resource)
+	}
+	return d.Finish()
+}
+
+// otlpDecoder shows Prometheus's translator one data point at a time. The translator gives up
+// on a whole metric at its first bad point, trusts sizes, and cannot be stopped in a large request.
+type otlpDecoder struct {
+	appender
+	converter *translator.PrometheusConverter
+	// single holds the current point, with its metric and what identifies its resource.
+	single single
+	// carrier is a sum, whose exemplars the translator reads. It skips those of a gauge.
+	carrier single
+	// identityBytes is the size of the attributes that identify the current resource.
+	identityBytes int
+	// work is about how many bytes have been translated since the request last gave way.
+	work int
+}
+
+// single is a request of one metric.
+type single struct {
+	request  pmetric.Metrics
+	resource pcommon.Map
+	metric   pmetric.Metric
+}
+
+func newSingle() single {
+	request := pmetric.NewMetrics()
+	holder := request.ResourceMetrics().AppendEmpty()
+	return single{request, holder.Resource().Attributes(), holder.ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()}
+}
+
+func newOTLPDecoder(src signal.Source) *otlpDecoder {
+	d := &otlpDecoder{single: newSingle(), carrier: newSingle()}
+	d.appender = appender{Builder: NewBuilder(src), seen: map[sampleKey]uint64{}}
+	d.converter = translator.NewPrometheusConverter(&d.appender)
+	d.carrier.metric.SetName("carrier")
+	sum := d.carrier.metric.SetEmptySum()
+	sum.SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+	sum.DataPoints().AppendEmpty()
+	return d
+}
+
+func (d *otlpDecoder) addResource(resource pmetric.ResourceMetrics) {
+	others := resource.Resource().Attributes()
+	moveIdentity(others, d.single.resource)
+	d.identityBytes = spelledBytes(d.single.resource)
+	d.resourceID = resourceID(d.single.resource, others)
+	d.times = d.times[:0]
+	for _, scope := range resource.ScopeMetrics().All() {
+		for _, m := range scope.Metrics().All() {
+			d.addMetric(m)
 		}
+	}
+	d.addTargetInfo(others)
+}
+
+// addMetric takes m apart.
+func (d *otlpDecoder) addMetric(from pmetric.Metric) {
+	m := d.single.metric
+	from.MoveTo(m)
+	if len(m.Description()) > maxLabelBytes { // it is left out however long it is
+		m.SetDescription(m.Description()[:maxLabelBytes])
+	}
+	d.describedJob = nil
+	d.delta = isDelta(m)
+	switch m.Type() {
+	case pmetric.MetricTypeGauge:
+		addEach(d, m.Gauge().DataPoints(), pmetric.NewNumberDataPointSlice(), d.prepareGauge)
+	case pmetric.MetricTypeSum:
+		addEach(d, m.Sum().DataPoints(), pmetric.NewNumberDataPointSlice(), func(p pmetric.NumberDataPoint) { d.mend(p.Exemplars()) })
+	case pmetric.MetricTypeHistogram:
+		addEach(d, m.Histogram().DataPoints(), pmetric.NewHistogramDataPointSlice(), func(p pmetric.HistogramDataPoint) { d.mend(p.Exemplars()) })
+	case pmetric.MetricTypeExponentialHistogram:
+		addEach(d, m.ExponentialHistogram().DataPoints(), pmetric.NewExponentialHistogramDataPointSlice(), d.prepareExponential)
+	case pmetric.MetricTypeSummary:
+		addEach(d, m.Summary().DataPoints(), pmetric.NewSummaryDataPointSlice(), func(pmetric.SummaryDataPoint) {})
 	}
 }
 
-// eachPoint moves m to single, and calls do with each of its data points alone there.
-func eachPoint(m, single pmetric.Metric, do func()) {
-	switch m.MoveTo(single); single.Type() {
-	case pmetric.MetricTypeGauge:
-		oneByOne(single.Gauge().DataPoints(), pmetric.NewNumberDataPointSlice(), do)
+func isDelta(m pmetric.Metric) bool {
+	switch m.Type() {
 	case pmetric.MetricTypeSum:
-		oneByOne(single.Sum().DataPoints(), pmetric.NewNumberDataPointSlice(), do)
+		return m.Sum().AggregationTemporality() == pmetric.AggregationTemporalityDelta
 	case pmetric.MetricTypeHistogram:
-		oneByOne(single.Histogram().DataPoints(), pmetric.NewHistogramDataPointSlice(), do)
+		return m.Histogram().AggregationTemporality() == pmetric.AggregationTemporalityDelta
 	case pmetric.MetricTypeExponentialHistogram:
-		oneByOne(single.ExponentialHistogram().DataPoints(), pmetric.NewExponentialHistogramDataPointSlice(), do)
-	case pmetric.MetricTypeSummary:
-		oneByOne(single.Summary().DataPoints(), pmetric.NewSummaryDataPointSlice(), do)
+		return m.ExponentialHistogram().AggregationTemporality() == pmetric.AggregationTemporalityDelta
 	}
+	return false
 }
 
 type pointSlice[Slice, Point any] interface {
@@ -102,53 +139,99 @@ type pointSlice[Slice, Point any] interface {
 	MoveAndAppendTo(Slice)
 }
 
-func oneByOne[Slice pointSlice[Slice, Point], Point interface{ MoveTo(Point) }](points, aside Slice, do func()) {
+type dataPoint[Point any] interface {
+	Attributes() pcommon.Map
+	MoveTo(Point)
+}
+
+// addEach adds the points of the current metric, each while it is alone there.
+// A point counts once as rejected, however many of its rows are left out.
+func addEach[Slice pointSlice[Slice, Point], Point dataPoint[Point]](d *otlpDecoder, points, aside Slice, prepare func(Point)) {
 	points.MoveAndAppendTo(aside)
 	only := points.AppendEmpty()
-	for i := range aside.Len() {
+	for i := 0; i < aside.Len() && !d.full(); i++ {
+		before := d.rejected
 		aside.At(i).MoveTo(only)
-		do()
+		d.point = skipped{}
+		prepare(only)
+		d.addPoint(only.Attributes())
+		d.rejected = min(d.rejected, before+1)
 	}
 }
 
-// appender lets the translator fill a Builder.
-type appender struct {
-	*Builder
-	targetInfos int // how many of the last samples were of target_info
+func (d *otlpDecoder) prepareGauge(p pmetric.NumberDataPoint) {
+	d.mend(p.Exemplars())
+	if p.Exemplars().Len() == 0 {
+		return
+	}
+	carried := d.carrier.metric.Sum().DataPoints().At(0).Exemplars()
+	carried.RemoveIf(func(pmetric.Exemplar) bool { return true })
+	p.Exemplars().MoveAndAppendTo(carried)
+	d.intercept = func(found []exemplar.Exemplar) { d.point.exemplars = found }
+	d.translate(d.carrier)
+	d.intercept = nil
 }
 
-// maxTargetInfos bounds the target_info samples of a resource. The translator
-// makes one for every 150 s between its first point and its last, which for a
-// point without a timestamp is millions.
-const maxTargetInfos = 1000
+func (d *otlpDecoder) prepareExponential(p pmetric.ExponentialHistogramDataPoint) {
+	d.mend(p.Exemplars())
+	d.point.zeroThreshold = p.ZeroThreshold()
+}
 
-func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, f float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AOptions) (storage.SeriesRef, error) {
-	if a.full() {
-		// The translator stops for no other error.
-		return 0, context.Canceled
-	}
-	if a.targetInfos++; opts.MetricFamilyName != "target_info" {
-		a.targetInfos = 0
-	} else if a.targetInfos > maxTargetInfos {
-		return 0, errors.New("the points of a resource are far apart")
-	}
-	switch a.Series(set); {
-	case h != nil:
-		a.intHistogram(t, h)
-	case fh != nil:
-		a.Histogram(t, fh)
-	default:
-		a.Float(t, f)
-	}
-	for _, e := range opts.Exemplars {
-		if e.Ts == 0 {
-			e.Ts = t
+// mend removes the exemplars for which the translator would give up on their point.
+func (d *otlpDecoder) mend(exemplars pmetric.ExemplarSlice) {
+	exemplars.RemoveIf(func(e pmetric.Exemplar) bool {
+		// The translator drops long attributes too, but only after it has spelled them.
+		if spelledBytes(e.FilteredAttributes()) > maxLabelBytes {
+			e.FilteredAttributes().Clear()
 		}
-		a.Exemplar(e)
-	}
-	a.Metadata(opts.MetricFamilyName, opts.Metadata)
-	return 0, nil
+		if e.ValueType() != pmetric.ExemplarValueTypeEmpty {
+			return false
+		}
+		d.rejectPoint(errNoValue)
+		return true
+	})
 }
 
-func (*appender) Commit() error   { return nil }
-func (*appender) Rollback() error { return nil }
+func (d *otlpDecoder) addPoint(attributes pcommon.Map) {
+	// The name and the job may each be as long as all the other labels.
+	const most = 3 * maxLabelBytes
+	m := d.single.metric
+	size := len(m.Name()) + len(m.Unit()) + d.identityBytes + spelledBytes(attributes)
+	if size > most || attributes.Len() > maxAttributes {
+		d.rejectPoint(errLabelsMax)
+		return
+	}
+	before := d.expanded
+	d.translate(d.single)
+	d.expanded = max(d.expanded, before+size)
+	d.giveWay(size)
+}
+
+func (d *otlpDecoder) translate(s single) {
+	defer func() {
+		if problem := recover(); problem != nil {
+			d.rejectPoint(fmt.Errorf("it cannot be translated: %.200v", problem))
+		}
+	}()
+	if _, err := d.converter.FromMetrics(context.Background(), s.request, translation); err != nil {
+		d.rejectPoint(err)
+	}
+}
+
+func (d *otlpDecoder) rejectPoint(why error) {
+	d.rejected++
+	if d.rejected == 1 {
+		d.reason = fmt.Sprintf("metric %.100q: %.300v", d.single.metric.Name(), why)
+	}
+}
+
+// giveWay lets the request be stopped, also while its points add nothing that is paid for.
+func (d *otlpDecoder) giveWay(bytes int) {
+	const pointWork, step = 64, 64 << 10
+	d.work += pointWork + bytes
+	if d.work > step && d.refused == nil {
+		d.work = 0
+		d.converter.Reset(&d.appender) // or it keeps the labels of every point that had a new name
+		d.refused = d.src.Charge(0)
+	}
+}

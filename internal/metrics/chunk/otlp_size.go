@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"go.opentelemetry.io/collector/pdata/pcommon"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/refusal"
@@ -21,12 +22,16 @@ type decodedSize struct{ messages, bytes int }
 // shape says which fields of an OTLP message are messages.
 type shape map[protowire.Number]*shape
 
+// keyShape marks a list of strings. Each has a header in memory, but is no message.
+var keyShape = &shape{}
+
 var attributeShape, bucketsShape, requestShape = otlpShapes()
 
 func otlpShapes() (attribute, buckets, request *shape) {
 	leaf, value := &shape{}, &shape{}
 	attribute, buckets = &shape{2: value}, &shape{}
 	*value = shape{5: {1: value}, 6: {1: attribute}}
+	entity := &shape{3: keyShape, 4: keyShape}
 	exemplar := &shape{7: attribute}
 	numbers := &shape{1: {7: attribute, 5: exemplar}}
 	metric := &shape{
@@ -36,7 +41,7 @@ func otlpShapes() (attribute, buckets, request *shape) {
 		11: {1: {7: attribute, 6: leaf}},
 	}
 	scope := &shape{1: {3: attribute}, 2: metric}
-	return attribute, buckets, &shape{1: {1: {1: attribute, 3: leaf}, 2: scope, 1000: scope}}
+	return attribute, buckets, &shape{1: {1: {1: attribute, 3: entity}, 2: scope, 1000: scope}}
 }
 
 // checkSize refuses a message that would cost too much to decode, and adds it to size.
@@ -45,6 +50,9 @@ func (s *shape) checkSize(message []byte, depth int, size *decodedSize) error {
 		return refusal.TooLarge.Errorf("the request passes the limit of %d protobuf messages, nested %d deep: send smaller batches", maxMessages, maxNesting)
 	}
 	switch s {
+	case keyShape:
+		size.bytes += 64
+		return nil
 	case bucketsShape: // a count may be one byte
 		size.bytes += 32 * len(message)
 	case attributeShape, (*attributeShape)[2]:
@@ -75,4 +83,31 @@ func notOTLP(err error) error {
 		return refusal.Invalid.Errorf("the body is not an OTLP metrics request: %w", err)
 	}
 	return nil
+}
+
+// spelledBytes returns at least how long some attributes are as labels. An array or a map
+// is spelled as JSON, which can be many times longer, so this is asked first.
+func spelledBytes(attributes pcommon.Map) (bytes int) {
+	for key, value := range attributes.All() {
+		bytes += len(key) + spelledValueBytes(value)
+	}
+	return bytes
+}
+
+func spelledValueBytes(v pcommon.Value) int {
+	switch v.Type() {
+	case pcommon.ValueTypeStr:
+		return len(v.Str())
+	case pcommon.ValueTypeBytes:
+		return v.Bytes().Len()
+	case pcommon.ValueTypeMap:
+		return v.Map().Len() + spelledBytes(v.Map())
+	case pcommon.ValueTypeSlice:
+		bytes := v.Slice().Len()
+		for _, item := range v.Slice().All() {
+			bytes += spelledValueBytes(item)
+		}
+		return bytes
+	}
+	return 0
 }

@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ func (b *Builder) encodeHistogram(h *histogram.FloatHistogram) error {
 			return err
 		}
 	}
-	if err := h.Validate(); err != nil {
+	if err := cmp.Or(h.Validate(), series.CheckHistogram(h)); err != nil {
 		return err
 	}
 	// That there was no reset is said of the sample that was sent before, which

@@ -141,7 +141,10 @@ func (it *iterator) nextHistogram() {
 		it.rest.Fail()
 		it.stop()
 		return
-	} else if it.refused = it.term.read(1, h.Size()); it.refused != nil {
+	}
+	series.MendHistogram(h)
+	it.refused = it.term.read(1, h.Size())
+	if it.refused != nil {
 		it.stop()
 		return
 	}

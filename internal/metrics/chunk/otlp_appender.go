@@ -1,0 +1,130 @@
+package chunk
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/exemplar"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/metrics/series"
+)
+
+var errClash = errors.New("another point of the request has the same labels and millisecond, and a series keeps one of them: give them different attributes, or their senders a different service.instance.id")
+
+// appender lets the translator fill a Builder.
+type appender struct {
+	*Builder
+	// seen holds a hash of the value of each sample of the request.
+	seen map[sampleKey]uint64
+
+	// resourceID stands in for the service.instance.id of the current resource, or is empty.
+	resourceID string
+	times      []int64 // of the current resource's samples
+
+	delta bool // whether the current metric's points are changes, of which none repeats another
+	// describedJob is the job for which the current metric's metadata was last added, or nil.
+	describedJob *uint32
+
+	point skipped
+	// intercept, unless it is nil, gets a sample's exemplars, and nothing is stored.
+	intercept func([]exemplar.Exemplar)
+}
+
+// skipped is what the translator does not read of a point.
+type skipped struct {
+	exemplars     []exemplar.Exemplar
+	zeroThreshold float64
+}
+
+type sampleKey struct {
+	labels uint64
+	t      int64
+}
+
+func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, f float64, h *histogram.Histogram, _ *histogram.FloatHistogram, opts storage.AOptions) (storage.SeriesRef, error) {
+	if a.full() {
+		// The translator stops for no other error.
+		return 0, context.Canceled
+	}
+	if a.intercept != nil {
+		a.intercept(opts.Exemplars)
+		return 0, nil
+	}
+	a.resourceSeries(set)
+	a.addSample(t, f, h)
+	for _, e := range slices.Concat(opts.Exemplars, a.point.exemplars) {
+		if e.Ts == 0 {
+			e.Ts = t
+		}
+		a.Exemplar(e)
+	}
+	if a.problem == nil && (a.describedJob == nil || *a.describedJob != a.place.job) {
+		a.describedJob = new(a.place.job)
+		a.Metadata(opts.MetricFamilyName, opts.Metadata)
+	}
+	return 0, nil
+}
+
+func (*appender) Commit() error   { return nil }
+func (*appender) Rollback() error { return nil }
+
+// resourceSeries is Series, with the label that tells the current resource from others.
+func (a *appender) resourceSeries(set labels.Labels) {
+	switch {
+	case a.resourceID == "":
+		a.Series(set)
+	case set.Has(model.InstanceLabel):
+		a.seriesWith(set, labels.Label{Name: resourceLabel, Value: a.resourceID})
+	default:
+		a.seriesWith(set, labels.Label{Name: model.InstanceLabel, Value: a.resourceID})
+	}
+}
+
+func (a *appender) addSample(t int64, f float64, h *histogram.Histogram) {
+	start := len(a.values)
+	if h == nil {
+		a.Float(t, f)
+	} else {
+		if a.point.zeroThreshold != 0 {
+			h.ZeroThreshold = a.point.zeroThreshold
+		}
+		a.intHistogram(t, h)
+	}
+	if len(a.values) == start { // it was rejected
+		return
+	}
+	a.noteSample(t, xxh3.Hash(a.values[start:]))
+	if len(a.times) == 0 || a.times[len(a.times)-1] != t {
+		a.times = append(a.times, t)
+		a.besides += 8
+	}
+}
+
+// noteSample reports a sample that becomes one with an earlier one. Both stay in the write,
+// so that which of them counts does not depend on how they were batched.
+func (a *appender) noteSample(t int64, value uint64) {
+	const entryBytes = 32
+	key := sampleKey{a.seriesHash(), t}
+	earlier, repeated := a.seen[key]
+	if !repeated {
+		a.seen[key] = value
+		a.besides += entryBytes
+	} else if a.delta || earlier != value {
+		a.reject(errClash)
+	}
+}
+
+// seriesHash tells the current series from the others of the request.
+func (a *appender) seriesHash() uint64 {
+	hash := series.IDOfSum(uint64(a.place.job)<<32|uint64(a.place.name), a.seed)
+	for _, pair := range a.pairsOf(&a.current) {
+		hash += a.all[pair].hash
+	}
+	return hash
+}

@@ -1,0 +1,108 @@
+package chunk
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+)
+
+const (
+	instanceKey = "service.instance.id"
+	// resourceLabel holds a resource's id in the series that have an instance of their own.
+	resourceLabel = "otel_resource_id"
+	// infoInterval is half of PromQL's usual lookback, in milliseconds.
+	infoInterval = 150_000
+)
+
+// identityKeys are the attributes of which the translator makes job and instance.
+var identityKeys = []string{"service.namespace", "service.name", instanceKey}
+
+// moveIdentity leaves in to only the identifying attributes of from, and in from only the others.
+func moveIdentity(from, to pcommon.Map) {
+	to.Clear()
+	for _, key := range identityKeys {
+		if value, found := from.Get(key); found {
+			value.MoveTo(to.PutEmpty(key))
+		}
+	}
+	from.RemoveIf(func(key string, _ pcommon.Value) bool { return slices.Contains(identityKeys, key) })
+}
+
+// resourceID returns an id for a resource that has none, but has other attributes that may tell it
+// from the rest of its service. It is part of stored series' labels, so it must never change.
+func resourceID(identity, others pcommon.Map) string {
+	instance, found := identity.Get(instanceKey)
+	named := found && instance.Type() != pcommon.ValueTypeEmpty && (instance.Type() != pcommon.ValueTypeStr || instance.Str() != "")
+	if named || others.Len() == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", hashAttributes(others))
+}
+
+// hashAttributes does not depend on their order.
+func hashAttributes(attributes pcommon.Map) (sum uint64) {
+	for key, value := range attributes.All() {
+		sum += xxh3.HashStringSeed(key, hashValue(value))
+	}
+	return sum
+}
+
+func hashValue(v pcommon.Value) uint64 {
+	hash := uint64(v.Type())
+	switch v.Type() {
+	case pcommon.ValueTypeMap:
+		return hash + hashAttributes(v.Map())
+	case pcommon.ValueTypeSlice:
+		for _, item := range v.Slice().All() {
+			hash = xxh3.HashStringSeed("item", hash) + hashValue(item)
+		}
+		return hash
+	case pcommon.ValueTypeBytes:
+		return xxh3.HashSeed(v.Bytes().AsRaw(), hash)
+	}
+	return xxh3.HashStringSeed(v.AsString(), hash)
+}
+
+// addTargetInfo describes the current resource by its attributes that do not identify it.
+func (d *otlpDecoder) addTargetInfo(attributes pcommon.Map) {
+	if attributes.Len() == 0 || d.full() {
+		return
+	}
+	m := d.single.metric
+	pmetric.NewMetric().MoveTo(m)
+	m.SetName("target_info")
+	m.SetDescription("Target metadata")
+	point := m.SetEmptyGauge().DataPoints().AppendEmpty()
+	point.SetIntValue(1)
+	attributes.MoveTo(point.Attributes())
+	d.describedJob = nil
+	d.delta = false
+	d.point = skipped{}
+	before := d.rejected
+	for _, t := range infoTimes(d.times) {
+		point.SetTimestamp(pcommon.Timestamp(t * time.Millisecond.Nanoseconds()))
+		d.addPoint(point.Attributes())
+		if d.rejected > before || d.full() {
+			return
+		}
+	}
+}
+
+// infoTimes picks from a resource's times so that each is at most infoInterval after one that is picked, and before another.
+func infoTimes(times []int64) (picked []int64) {
+	slices.Sort(times)
+	times = slices.Compact(times)
+	last := int64(math.MinInt64)
+	for i, t := range times {
+		if i == len(times)-1 || times[i+1] > last+infoInterval {
+			picked = append(picked, t)
+			last = t
+		}
+	}
+	return picked
+}

@@ -1,0 +1,23 @@
+# MET-4: OTLP points of two pods became one sample, and the reply said that all was stored
+
+Status: fixed
+
+**How it showed.** Two resources differed in `k8s.pod.name` and had no `service.instance.id`. They reported deltas of 3 and 4 in one millisecond, and the sum was 4.
+
+**Cause.** Prometheus's translation makes labels only of the service's name, namespace and instance id. Both points got the same labels, and a series keeps one sample for a timestamp.
+
+**Fix.** A resource without an id, but with other attributes, gets a hash of those as its `instance`. The hash depends on nothing but the attributes, in any order,
+so it holds across requests, nodes and restarts. A resource with an id keeps the labels that Prometheus gives it.
+Points of one request that still become one sample are counted as rejected, with a reason.
+
+**Tests.** `TestOTLPPointsOfTwoResourcesAreBothKeptOrReported`, `TestAResourceWithoutAnIDGetsTheSameOneInEveryRequest` and `TestOTLPPointsThatBecomeOneSampleAreReported`
+fail without the fix. The request in `TestOTLPIsNamedAsPrometheusNamesIt` had no id, and was given one.
+
+**Cost.** The series of senders without an id gain a label once, at the upgrade, and again begin anew whenever an attribute such as `process.pid` changes. That counts
+towards a tenant's series limit. A write of such a sender that an old node stored, and that is retried on a new one, is stored under both names.
+A delta that one request holds twice is reported as rejected, since nothing tells it from the equal delta of a second sender.
+
+**What was not used.** Setting `service.instance.id` before translating makes the translator overwrite a point's own `instance` attribute, which merges other points.
+
+**What no fix can do.** Two senders with the same id, or with equal resources, send in separate requests what looks like one sender's retry. The same holds for two scopes of one sender
+with the same metric. Only labels that Prometheus does not give could tell those apart.
