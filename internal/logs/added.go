@@ -42,7 +42,7 @@ func answerAdded(ctx context.Context, earlier *source, request []byte) ([]byte, 
 
 func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
 	retries := &counted{charge: a.Charge}
-	err := a.withVisible(sel, func(groups []*entry) error {
+	err := a.withVisible(ctx, sel, func(groups []*entry) error {
 		return a.earlier.findCopies(ctx, sel, groups, retries)
 	})
 	if err != nil {
@@ -70,7 +70,7 @@ func (s *source) findCopies(ctx context.Context, sel *logql.Selection, groups []
 		}
 		return err
 	}
-	if err := s.idsInTail(streamsAround(sel, times), note); err != nil {
+	if err := s.idsInTail(ctx, streamsAround(sel, times), note); err != nil {
 		return err
 	}
 	for len(times) > 0 {
@@ -93,8 +93,8 @@ func streamsAround(sel *logql.Selection, times []int64) *logql.Selection {
 	return around
 }
 
-func (s *source) idsInTail(sel *logql.Selection, note func(group.ID) error) error {
-	return s.withVisible(sel, func(groups []*entry) error {
+func (s *source) idsInTail(ctx context.Context, sel *logql.Selection, note func(group.ID) error) error {
+	return s.withVisible(ctx, sel, func(groups []*entry) error {
 		for _, g := range groups {
 			if err := note(g.ID); err != nil {
 				return err

@@ -15,6 +15,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/columns"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -64,7 +65,7 @@ func (s *store) requireOneBlockOf(t *testing.T, want []line) {
 	needle := always()
 	needle.Contains = []string{fmt.Sprintf("%012d done", 100_007)}
 	onePod := always()
-	onePod.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "k8s_pod_name", "pod2")}
+	onePod.Matchers = []*regex.Matcher{matcher(labels.MatchEqual, "k8s_pod_name", "pod2")}
 	onePod.Equals = []labels.Label{{Name: "name1", Value: "2"}}
 	for _, sel := range []*logql.Selection{needle, onePod} {
 		require.NotEmpty(t, wanted(want, sel))
@@ -142,7 +143,7 @@ func TestASearchRemembersItsFewHitsAndStillCountsARetryOnce(t *testing.T) {
 	require.Positive(t, search(always(), "9008 d"), "another text")
 
 	onePod := always()
-	onePod.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "k8s_pod_name", "pod2")}
+	onePod.Matchers = []*regex.Matcher{matcher(labels.MatchEqual, "k8s_pod_name", "pod2")}
 	search(onePod, "9006 d")
 	search(always(), "9006 d")
 	noMetadata := always()

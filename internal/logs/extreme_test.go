@@ -20,6 +20,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -190,7 +191,7 @@ func readAll(t *testing.T, tail *tail, blocks []signal.Block, tenant string) (fo
 		},
 	}}
 	src.view.Borrow = src.view.Charge
-	consume := func(b *logql.Batch) error {
+	consume := func(_ context.Context, b *logql.Batch) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i, time := range b.Times {
@@ -350,7 +351,7 @@ func TestSelectorsFindTheirStreamsInEverySection(t *testing.T) {
 		}
 		s.push("", lines...)
 		sel := always()
-		sel.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, name, "0.*")}
+		sel.Matchers = []*regex.Matcher{matcher(labels.MatchRegexp, name, "0.*")}
 		expected := s.read("t", sel)
 		require.Len(t, expected, len(wanted(lines, sel)))
 		s.requireEverywhere(sel, expected...)

@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -197,7 +198,7 @@ func TestPodsShareRowGroupsAndAreStillStreams(t *testing.T) {
 	}
 	ofPod := func(name string) *logql.Selection {
 		sel := always()
-		sel.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "k8s_pod_name", name)}
+		sel.Matchers = []*regex.Matcher{matcher(labels.MatchEqual, "k8s_pod_name", name)}
 		return sel
 	}
 	scan(always()) // reads the footer

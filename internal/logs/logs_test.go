@@ -47,7 +47,7 @@ func TestHazard18AWriteInOneBlockDoesNotHideItsOtherKey(t *testing.T) {
 
 func counter(rows *atomic.Int64) func() logql.Consumer {
 	return func() logql.Consumer {
-		return func(b *logql.Batch) error { rows.Add(int64(len(b.Times))); return nil }
+		return func(_ context.Context, b *logql.Batch) error { rows.Add(int64(len(b.Times))); return nil }
 	}
 }
 
@@ -198,7 +198,7 @@ func TestScansReadLittleOfALongBlock(t *testing.T) {
 	sel.Backward, sel.Limited = true, true
 	s.scan("t", keys.All, func(ctx context.Context, src *source) error {
 		return src.Scan(ctx, sel, func() logql.Consumer {
-			return func(b *logql.Batch) error {
+			return func(_ context.Context, b *logql.Batch) error {
 				sel.Window.Narrow(b.Times[0], newest)
 				return nil
 			}

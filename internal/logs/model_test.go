@@ -110,7 +110,7 @@ func drawSelection(t *rapid.T) *logql.Selection {
 	sel.AllMetadata, sel.Metadata = rapid.Bool().Draw(t, "all"), rapid.SliceOfN(names, 0, 1).Draw(t, "needed")
 	switch rapid.IntRange(0, 6).Draw(t, "kind") {
 	case 0:
-		sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(labels.MatchEqual, logql.ServiceLabel, serviceNames.Draw(t, "service")))
+		sel.Matchers = append(sel.Matchers, matcher(labels.MatchEqual, logql.ServiceLabel, serviceNames.Draw(t, "service")))
 	case 1:
 		sel.Contains = []string{texts.Filter(func(s string) bool { return s != "" }).Draw(t, "needle")}
 	case 2:
@@ -122,7 +122,7 @@ func drawSelection(t *rapid.T) *logql.Selection {
 		for range rapid.IntRange(1, 2).Draw(t, "matchers") {
 			kind := rapid.SampledFrom([]labels.MatchType{labels.MatchEqual, labels.MatchNotEqual}).Draw(t, "operator")
 			value := rapid.OneOf(values, rapid.Just("")).Draw(t, "value")
-			sel.Matchers = append(sel.Matchers, labels.MustNewMatcher(kind, instanceNames.Draw(t, "name"), value))
+			sel.Matchers = append(sel.Matchers, matcher(kind, instanceNames.Draw(t, "name"), value))
 		}
 	}
 	return sel
@@ -171,7 +171,7 @@ func (m *model) check(t *rapid.T) {
 
 	streams := map[string]bool{}
 	m.scan(tenant, keys.All, func(ctx context.Context, src *source) error {
-		return src.Streams(ctx, sel, func(l labels.Labels) error { streams[l.String()] = sel.Matches(l); return nil })
+		return src.Streams(ctx, sel, func(l labels.Labels) error { streams[l.String()] = selects(sel, l); return nil })
 	})
 	require.NotContains(t, slices.Collect(maps.Values(streams)), false, "a listed stream is not selected")
 	for _, l := range want {

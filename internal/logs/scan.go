@@ -54,7 +54,7 @@ func (w *worker) consume(ctx context.Context, b *logql.Batch) error {
 			return err
 		}
 	}
-	return w.consumer(b)
+	return w.consumer(ctx, b)
 }
 
 type decoders struct {
@@ -75,7 +75,7 @@ func (s *source) scanBut(ctx context.Context, already *counted, sel *logql.Selec
 	sc.needles = needlesOf(sel)
 	sc.counted = already
 	tasks := s.blockTasks(&block.Query{Selection: sel}, s.planBlock(sc.scanStretch))
-	err := s.withVisible(sel, func(groups []*entry) error {
+	err := s.withVisible(ctx, sel, func(groups []*entry) error {
 		return runTasks(ctx, sel, sc.appendTailTasks(tasks, groups))
 	})
 	for _, w := range sc.idle {

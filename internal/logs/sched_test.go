@@ -45,7 +45,7 @@ func slowScan(ctx context.Context, t *testing.T, flushed bool) error {
 	ctx, task := sched.Start(ctx, sched.LongRead, "t")
 	defer task.End()
 	return src.Scan(ctx, always(), func() logql.Consumer {
-		return func(b *logql.Batch) error {
+		return func(_ context.Context, b *logql.Batch) error {
 			time.Sleep(time.Duration(len(b.Times)) * time.Millisecond)
 			return nil
 		}

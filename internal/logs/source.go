@@ -35,8 +35,11 @@ func (s *source) borrowing(bytes int64, f func() error) error {
 }
 
 // withVisible calls use with the selected groups of the tail, and charges for their list.
-func (s *source) withVisible(sel *logql.Selection, use func([]*entry) error) error {
-	groups := s.tail.visible(&s.view, sel)
+func (s *source) withVisible(ctx context.Context, sel *logql.Selection, use func([]*entry) error) error {
+	groups, err := s.tail.visible(ctx, &s.view, sel)
+	if err != nil {
+		return err
+	}
 	bytes := int64(cap(groups)) * int64(unsafe.Sizeof(groups[0]))
 	if err := s.Charge(bytes); err != nil {
 		return err
@@ -45,7 +48,7 @@ func (s *source) withVisible(sel *logql.Selection, use func([]*entry) error) err
 }
 
 func (s *source) Streams(ctx context.Context, sel *logql.Selection, found func(labels.Labels) error) error {
-	err := s.withVisible(sel, func(groups []*entry) error {
+	err := s.withVisible(ctx, sel, func(groups []*entry) error {
 		// A stream may be listed again, so only so many are remembered.
 		const remembered = 1 << 14
 		listed := map[*stream]bool{}
@@ -66,15 +69,12 @@ func (s *source) Streams(ctx context.Context, sel *logql.Selection, found func(l
 		return err
 	}
 	var mu sync.Mutex
-	return runTasks(ctx, sel, s.blockTasks(&block.Query{Selection: sel}, func(_ context.Context, index block.Index, q *block.Query) ([]task, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		for stream := range index.Streams(q) {
-			if err := found(stream); err != nil {
-				return nil, err
-			}
-		}
-		return nil, nil
+	return runTasks(ctx, sel, s.blockTasks(&block.Query{Selection: sel}, func(ctx context.Context, index block.Index, q *block.Query) ([]task, error) {
+		return nil, index.Streams(ctx, q, func(stream labels.Labels) error {
+			mu.Lock()
+			defer mu.Unlock()
+			return found(stream)
+		})
 	}))
 }
 

@@ -17,6 +17,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs/derive"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -117,7 +118,7 @@ func always() *logql.Selection { return between(math.MinInt64, math.MaxInt64) }
 // level, which most tests' rows have.
 func (s *store) read(tenant string, sel *logql.Selection) (found []line) {
 	var mu sync.Mutex
-	consume := func(b *logql.Batch) error {
+	consume := func(_ context.Context, b *logql.Batch) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for i, time := range b.Times {
@@ -146,7 +147,7 @@ func wanted(lines []line, sel *logql.Selection) (kept []line) {
 	for _, l := range lines {
 		lacks := func(s string) bool { return !strings.Contains(l.text, s) }
 		differs := func(e labels.Label) bool { return l.stream[e.Name] != e.Value && l.metadata[e.Name] != e.Value }
-		if !sel.Matches(labels.FromMap(l.stream)) || !sel.Window.Overlaps(l.time, l.time) ||
+		if !selects(sel, labels.FromMap(l.stream)) || !sel.Window.Overlaps(l.time, l.time) ||
 			slices.ContainsFunc(sel.Contains, lacks) || slices.ContainsFunc(sel.Equals, differs) {
 			continue
 		}
@@ -177,4 +178,19 @@ func (s *store) requireEverywhere(sel *logql.Selection, want ...line) {
 		step()
 		requireLines(s.t, want, s.read("t", sel))
 	}
+}
+
+func matcher(kind labels.MatchType, name, value string) *regex.Matcher {
+	m, err := new(regex.Budget).Matcher(kind, name, value)
+	if err != nil {
+		panic(err)
+	}
+	return m
+}
+
+// selects uses Prometheus's matchers, so as to share no code with the scan.
+func selects(sel *logql.Selection, stream labels.Labels) bool {
+	return !slices.ContainsFunc(sel.Matchers, func(m *regex.Matcher) bool {
+		return !labels.MustNewMatcher(m.Type, m.Name, m.Value).Matches(stream.Get(m.Name))
+	})
 }

@@ -44,11 +44,12 @@ func TestATailThatIsSearchedAgainGetsFiltersWhichHideNothing(t *testing.T) {
 	var probe grams.Probe
 	probe.NeedSubstring([]byte("nowhere"))
 	skipped := 0
-	s.scan("t", keys.All, func(_ context.Context, src *source) error {
-		for _, g := range src.tail.visible(&src.view, always()) {
+	s.scan("t", keys.All, func(ctx context.Context, src *source) error {
+		groups, err := src.tail.visible(ctx, &src.view, always())
+		for _, g := range groups {
 			skipped += int(g.stripe.ruledOut(&probe) >> g.place & 1)
 		}
-		return nil
+		return err
 	})
 	require.Greater(t, skipped, writes*3/4)
 }

@@ -203,43 +203,62 @@ func (t *tail) replace(service *serviceGroups, kept []entry, dropped []*stream) 
 	}
 }
 
-// selected returns a service's entries, and a test of whether the selector matches one's stream.
-// It returns no entries if it matches none.
-func (t *tail) selected(service *serviceGroups, sel *logql.Selection) ([]entry, func(*stream) bool) {
+// selected returns a test of whether the selector matches a stream of a service, or nil if it matches none.
+// A stream that is added later has no entry that a scan which has begun can see, so its answer does not matter.
+func (t *tail) selected(ctx context.Context, service *serviceGroups, sel *logql.Selection) (func(*stream) bool, error) {
 	t.mu.Lock()
-	entries := service.entries
 	streams := slices.AppendSeq(make([]*stream, 0, len(service.streams.items)), maps.Values(service.streams.items))
 	t.mu.Unlock()
 
-	all := len(streams)
-	streams = slices.DeleteFunc(streams, func(s *stream) bool { return !sel.Matches(s.labels) })
-	switch len(streams) {
+	chosen := streams[:0]
+	for _, s := range streams {
+		matches, err := sel.Matches(ctx, s.labels)
+		if err != nil {
+			return nil, err
+		}
+		if matches {
+			chosen = append(chosen, s)
+		}
+	}
+	switch len(chosen) {
 	case 0:
 		return nil, nil
-	case all:
-		return entries, func(*stream) bool { return true }
+	case len(streams):
+		return func(*stream) bool { return true }, nil
 	}
-	matched := make(map[*stream]bool, len(streams))
-	for _, s := range streams {
+	matched := make(map[*stream]bool, len(chosen))
+	for _, s := range chosen {
 		matched[s] = true
 	}
-	return entries, func(s *stream) bool { return matched[s] }
+	return func(s *stream) bool { return matched[s] }, nil
 }
 
 // visible returns the view's groups of the selected streams that overlap the
 // selection's window, copies included. Those of a service lie together.
-func (t *tail) visible(v *signal.View, sel *logql.Selection) (found []*entry) {
+func (t *tail) visible(ctx context.Context, v *signal.View, sel *logql.Selection) (found []*entry, err error) {
+	for _, service := range t.servicesIn(v.Tenant, v.Keys) {
+		// A selector may take long, so it runs with no lock.
+		matches, err := t.selected(ctx, service, sel)
+		if err != nil {
+			return nil, err
+		}
+		if matches != nil {
+			found = t.appendVisible(found, service, v, sel, matches)
+		}
+	}
+	return found, nil
+}
+
+func (t *tail) appendVisible(found []*entry, service *serviceGroups, v *signal.View, sel *logql.Selection, matches func(*stream) bool) []*entry {
 	minTime, maxTime := sel.Window.Bounds()
 	t.trimming.RLock()
 	defer t.trimming.RUnlock()
-	for _, service := range t.servicesIn(v.Tenant, v.Keys) {
-		entries, matches := t.selected(service, sel)
-		for i := range entries {
-			e := &entries[i]
-			overlaps := e.MinTime <= maxTime && minTime <= e.MaxTime
-			if overlaps && matches(e.stream) && v.Keys.Contains(e.Key) && v.Visible(e.commit) {
-				found = append(found, e)
-			}
+	entries := t.entries(service)
+	for i := range entries {
+		e := &entries[i]
+		overlaps := e.MinTime <= maxTime && minTime <= e.MaxTime
+		if overlaps && matches(e.stream) && v.Keys.Contains(e.Key) && v.Visible(e.commit) {
+			found = append(found, e)
 		}
 	}
 	return found

@@ -88,6 +88,12 @@ type shard struct {
 var _ signal.Warmer = (*shard)(nil)
 
 func (s *shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
-	scan := func(ctx context.Context, f *series.Filter, visit series.Visit) error { return s.scan(ctx, v, f, visit) }
+	scan := func(ctx context.Context, selector series.Selector, visit series.Visit) error {
+		f, err := selector.Filter(ctx)
+		if err != nil {
+			return err
+		}
+		return s.scan(ctx, v, f, visit)
+	}
 	return query.Piece{Scan: scan, Charge: v.Charge}.Answer(ctx, request)
 }

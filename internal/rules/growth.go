@@ -5,7 +5,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 const (
@@ -38,8 +38,8 @@ func (g *growth) err() error {
 }
 
 // regexps returns the count for one expression.
-func (g *growth) regexps() *sched.Regexps {
-	return &sched.Regexps{Pay: func(bytes int64) error { return g.add(bytes / keptPart) }}
+func (g *growth) regexps() *regex.Budget {
+	return &regex.Budget{Pay: func(bytes int64) error { return g.add(bytes / keptPart) }}
 }
 
 // addAliases counts what the aliases under n name, and returns the size of n once they are expanded.

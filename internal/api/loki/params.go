@@ -13,7 +13,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 // params reads a request's parameters. It remembers the first that is wrong, so
@@ -21,12 +21,12 @@ import (
 type params struct {
 	request *http.Request
 	now     int64
-	regexps sched.Regexps
+	regexps regex.Budget
 	err     error
 }
 
 func newParams(r *http.Request) params {
-	return params{request: r, now: time.Now().UnixNano(), regexps: sched.Regexps{Pay: api.Payer(r)}}
+	return params{request: r, now: time.Now().UnixNano(), regexps: regex.Budget{Pay: api.Payer(r)}}
 }
 
 func (p *params) get(name string) string { return p.request.Form.Get(name) }

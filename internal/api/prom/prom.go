@@ -11,7 +11,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -30,7 +30,7 @@ func Register(s *api.Server) {
 		"status/buildinfo":    (*call).buildInfo,
 	} {
 		handler := func(w http.ResponseWriter, r *http.Request) {
-			c := &call{server: s, w: w, r: r, regexps: sched.Regexps{Pay: api.Payer(r)}}
+			c := &call{server: s, w: w, r: r, regexps: regex.Budget{Pay: api.Payer(r)}}
 			c.reply(c.run(serve))
 		}
 		s.HandleWith("GET /api/v1/"+path, api.Read, Refuse, handler)
@@ -48,7 +48,7 @@ type call struct {
 	r        *http.Request
 	snapshot signal.Query
 	notes    query.Notes
-	regexps  sched.Regexps
+	regexps  regex.Budget
 	// invalid is the first problem with a parameter.
 	invalid error
 }

@@ -1,7 +1,7 @@
 package block
 
 import (
-	"iter"
+	"context"
 	"math"
 	"slices"
 
@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 )
 
 // The pods of one workload have a stream each, and write the same statements at
@@ -164,58 +165,65 @@ func (w *writer) widenInstance(values []byte, minTime, maxTime int64) {
 // choice is the instances of a stream that a selector matches.
 type choice struct {
 	// matchers are those on instance labels. There are none if all instances match.
-	matchers []*labels.Matcher
+	matchers []*regex.Matcher
 	// No chosen instance has a row outside these times.
 	minTime, maxTime int64
 }
 
 // choose applies a selector to a stream, and reports whether any of it matches.
-func (s *indexedStream) choose(selector []*labels.Matcher) (c choice, found bool) {
+func (s *indexedStream) choose(ctx context.Context, selector []*regex.Matcher) (c choice, found bool, err error) {
 	for _, m := range selector {
 		if s.hasInstanceLabel(m.Name) {
 			c.matchers = append(c.matchers, m)
-		} else if !m.Matches(s.labels.Get(m.Name)) {
-			return choice{}, false
+		} else if ok, err := m.Matches(ctx, s.labels.Get(m.Name)); !ok {
+			return choice{}, false, err
 		}
 	}
 	if len(c.matchers) == 0 {
-		return choice{maxTime: math.MaxInt64}, true
+		return choice{maxTime: math.MaxInt64}, true, nil
 	}
 	c.minTime = math.MaxInt64
 	matched := 0
-	for in := range s.chosen(c.matchers) {
+	err = s.eachChosen(ctx, c.matchers, func(in instance, _ []logql.Pair) error {
 		c.minTime = min(c.minTime, in.minTime)
 		c.maxTime = max(c.maxTime, in.maxTime)
 		matched++
-	}
+		return nil
+	})
 	if matched == len(s.instances) {
 		c.matchers = nil
 	}
-	return c, matched > 0
+	return c, matched > 0, err
 }
 
-// chosen yields the instances that pass some matchers, with their labels.
-func (s *indexedStream) chosen(matchers []*labels.Matcher) iter.Seq2[instance, []logql.Pair] {
-	return func(yield func(instance, []logql.Pair) bool) {
-		var pairs []logql.Pair
-		for _, in := range s.instances {
-			pairs = in.pairs(pairs[:0], s)
-			if passes(pairs, matchers) && !yield(in, pairs) {
-				return
-			}
+// eachChosen visits the instances that pass some matchers, with their labels.
+func (s *indexedStream) eachChosen(ctx context.Context, matchers []*regex.Matcher, visit func(instance, []logql.Pair) error) error {
+	var pairs []logql.Pair
+	for _, in := range s.instances {
+		pairs = in.pairs(pairs[:0], s)
+		chosen, err := passes(ctx, pairs, matchers)
+		if chosen {
+			err = visit(in, pairs)
+		}
+		if err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
-func passes(instance []logql.Pair, matchers []*labels.Matcher) bool {
+func passes(ctx context.Context, instance []logql.Pair, matchers []*regex.Matcher) (bool, error) {
 	for _, m := range matchers {
 		for _, p := range instance {
-			if string(p.Name) == m.Name && !m.Matches(string(p.Value)) {
-				return false
+			if string(p.Name) != m.Name {
+				continue
+			}
+			if ok, err := m.Matches(ctx, string(p.Value)); !ok {
+				return false, err
 			}
 		}
 	}
-	return true
+	return true, nil
 }
 
 // needsInstance reports whether a query must be told the instance of a stream's rows.
@@ -224,7 +232,7 @@ func (q *Query) needsInstance(s *indexedStream) bool {
 }
 
 // keepChosen drops the rows of instances that the selector does not match.
-func (d *Decoder) keepChosen(rows []int32, r selected) ([]int32, error) {
+func (d *Decoder) keepChosen(ctx context.Context, rows []int32, r selected) ([]int32, error) {
 	const (
 		untried = iota
 		passed
@@ -247,8 +255,12 @@ func (d *Decoder) keepChosen(rows []int32, r selected) ([]int32, error) {
 			if err != nil {
 				return nil, err
 			}
+			chosen, err := passes(ctx, instance, r.matchers)
+			if err != nil {
+				return nil, err
+			}
 			*verdict = failed
-			if passes(instance, r.matchers) {
+			if chosen {
 				*verdict = passed
 			}
 		}

@@ -2,7 +2,6 @@ package block
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"sort"
 	"unsafe"
@@ -11,6 +10,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/logs/logql"
+	"pail/internal/sched/regex"
 )
 
 // maxStretchBytes bounds what one Stretch fetches, unless one row group has more.
@@ -40,7 +40,7 @@ type selected struct {
 type pick struct {
 	streamNumber, runNumber int32
 	// matchers are those that the instance of each row must still pass.
-	matchers []*labels.Matcher
+	matchers []*regex.Matcher
 }
 
 func (x Index) resolve(p pick) selected {
@@ -49,14 +49,17 @@ func (x Index) resolve(p pick) selected {
 }
 
 // runs returns, in order, the runs that the index cannot rule out.
-func (x Index) runs(q *Query) (found []selected) {
+func (x Index) runs(ctx context.Context, q *Query) (found []selected, err error) {
 	lo, hi := q.bounds()
 	for i := sort.Search(len(x.streams), func(i int) bool { return x.streams[i].Compare(&lo) >= 0 }); i < len(x.streams); i++ {
 		s := &x.streams[i]
 		if s.Tenant != q.Tenant || s.Service > hi.Service {
 			break
 		}
-		c, matches := s.choose(q.Matchers)
+		c, matches, err := s.choose(ctx, q.Matchers)
+		if err != nil {
+			return nil, err
+		}
 		if !matches {
 			continue
 		}
@@ -68,25 +71,34 @@ func (x Index) runs(q *Query) (found []selected) {
 			}
 		}
 	}
-	return found
+	return found, nil
 }
 
-// Streams yields the selected streams that have rows in the query's window, or
+// Streams calls found with the selected streams that have rows in the query's window, or
 // on both sides of it. It clips them by the high half of their keys alone.
-func (x Index) Streams(q *Query) iter.Seq[labels.Labels] {
-	return func(yield func(labels.Labels) bool) {
-		var builder labels.ScratchBuilder
-		for _, r := range slices.CompactFunc(x.runs(q), func(a, b selected) bool { return a.stream == b.stream }) {
-			if len(r.stream.instanceNames) == 0 && !yield(r.stream.labels) {
-				return
-			}
-			for in, pairs := range r.stream.chosen(r.matchers) {
-				if q.Window.Overlaps(in.minTime, in.maxTime) && !yield(r.stream.labelsWith(&builder, pairs)) {
-					return
-				}
+func (x Index) Streams(ctx context.Context, q *Query, found func(labels.Labels) error) error {
+	runs, err := x.runs(ctx, q)
+	if err != nil {
+		return err
+	}
+	var builder labels.ScratchBuilder
+	for _, r := range slices.CompactFunc(runs, func(a, b selected) bool { return a.stream == b.stream }) {
+		if len(r.stream.instanceNames) == 0 {
+			if err := found(r.stream.labels); err != nil {
+				return err
 			}
 		}
+		err := r.stream.eachChosen(ctx, r.matchers, func(in instance, pairs []logql.Pair) error {
+			if !q.Window.Overlaps(in.minTime, in.maxTime) {
+				return nil
+			}
+			return found(r.stream.labelsWith(&builder, pairs))
+		})
+		if err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // Stretch is some row groups of a block that are fetched together.
@@ -110,7 +122,10 @@ func (s *Stretch) PlanBytes() int64 { return int64(cap(s.picks)) * int64(unsafe.
 // Plan returns the stretches that hold all the rows of the section which q could want.
 func (x Index) Plan(ctx context.Context, q *Query, borrow func(int64) error) (stretches []*Stretch, err error) {
 	f := x.File
-	runs, err := f.filter(ctx, q, x.runs(q), borrow)
+	runs, err := x.runs(ctx, q)
+	if err == nil {
+		runs, err = f.filter(ctx, q, runs, borrow)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -60,7 +60,7 @@ type Receiver struct {
 	// Counts is asked about each group that has wanted rows, before they are
 	// handed over. They are left out unless it returns true.
 	Counts  func(group.ID) (bool, error)
-	Consume logql.Consumer
+	Consume func(*logql.Batch) error
 }
 
 // Scan hands over the rows that the query wants, and perhaps more of the same groups.
@@ -73,21 +73,21 @@ func (f Fetched) Scan(ctx context.Context, d *Decoder, to Receiver) error {
 		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
-		if err := f.scanRun(d, r, to); err != nil {
+		if err := f.scanRun(ctx, d, r, to); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f Fetched) scanRun(d *Decoder, r fetchedRun, to Receiver) error {
+func (f Fetched) scanRun(ctx context.Context, d *Decoder, r fetchedRun, to Receiver) error {
 	if r.known {
 		return handOverHits(f.query, r.hits, to)
 	}
 	if d.pages == nil || d.pages.Group != r.rowGroup {
 		d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == r.rowGroup })])
 	}
-	rows, err := d.candidates(f.query, r.selected)
+	rows, err := d.candidates(ctx, f.query, r.selected)
 	if err == nil && len(rows) > 0 {
 		err = d.prepare(f.columns)
 	}
@@ -102,11 +102,11 @@ func (f Fetched) scanRun(d *Decoder, r fetchedRun, to Receiver) error {
 
 // candidates returns the rows of a run that may pass the query's hints, and
 // decodes only the columns which the hints name.
-func (d *Decoder) candidates(q *Query, r selected) (rows []int32, err error) {
+func (d *Decoder) candidates(ctx context.Context, q *Query, r selected) (rows []int32, err error) {
 	d.rows = appendRange(d.rows[:0], r.first, r.end)
 	rows = d.rows
 	if len(r.matchers) > 0 {
-		if rows, err = d.keepChosen(rows, r); err != nil {
+		if rows, err = d.keepChosen(ctx, rows, r); err != nil {
 			return nil, err
 		}
 	}

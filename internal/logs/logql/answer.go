@@ -10,6 +10,8 @@ import (
 
 	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 // Answer serves at a shard one request of the front end. It is what a log
@@ -19,7 +21,7 @@ func Answer(ctx context.Context, source Source, request []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	query, err := syntax.ParseLogQuery(q.query)
+	query, err := syntax.ParseLogQueryWithin(q.query, regex.OfTask(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -46,25 +48,15 @@ type scan struct {
 
 // worker is what each goroutine of a scan has to itself.
 type worker struct {
-	ctx       context.Context
-	pipeline  *pipeline.Pipeline
-	row       pipeline.Row
-	unchecked int // bytes of rows
+	pipeline *pipeline.Pipeline
+	row      pipeline.Row
 }
 
 // run passes one row of the batch through the pipeline.
 func (w *worker) run(b *Batch, i int) (kept bool, err error) {
-	const rowBytes, bytesBetweenChecks = 128, 8 << 10
 	var line []byte
 	if len(b.Lines) > 0 {
 		line = b.Lines[i]
-	}
-	w.unchecked += rowBytes + len(line)
-	if w.unchecked > bytesBetweenChecks {
-		w.unchecked = 0
-		if err := w.ctx.Err(); err != nil {
-			return false, err
-		}
 	}
 	w.row.Reset(b.Times[i], line, b.Metadata(i))
 	kept = w.pipeline.Run(&w.row)
@@ -73,13 +65,16 @@ func (w *worker) run(b *Batch, i int) (kept bool, err error) {
 
 // collect scans the source, adding to the selection what the pipeline and the
 // names need, and returns the collector that each goroutine filled.
-func collect[C interface{ consume(*Batch) error }](ctx context.Context, s *scan, names []string, newCollector func(worker) C) ([]C, error) {
+func collect[C interface {
+	consume(context.Context, *Batch) error
+}](ctx context.Context, s *scan, names []string, newCollector func(worker) C) ([]C, error) {
 	compile := func() (*pipeline.Pipeline, error) {
 		p, err := pipeline.Compile(s.stages)
-		if err == nil {
-			p.Read(names...)
+		if err != nil {
+			return nil, err
 		}
-		return p, err
+		p.Read(names...)
+		return p, sched.TaskOf(ctx).Borrow(p.Bytes)
 	}
 	first, err := compile()
 	if err != nil {
@@ -98,10 +93,10 @@ func collect[C interface{ consume(*Batch) error }](ctx context.Context, s *scan,
 		if len(collectors) > 0 {
 			var err error
 			if p, err = compile(); err != nil {
-				return func(*Batch) error { return err }
+				return func(context.Context, *Batch) error { return err }
 			}
 		}
-		c := newCollector(worker{ctx: ctx, pipeline: p})
+		c := newCollector(worker{pipeline: p})
 		collectors = append(collectors, c)
 		return c.consume
 	})

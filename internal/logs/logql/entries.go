@@ -127,8 +127,8 @@ func (t *top) Pop() any {
 	return last
 }
 
-func (t *finder) consume(b *Batch) error {
-	t.row.Begin(b.Stream, b.Shared)
+func (t *finder) consume(ctx context.Context, b *Batch) error {
+	t.row.Begin(ctx, b.Stream, b.Shared)
 	n := len(b.Times)
 	reverse := n > 0 && t.backward == (b.Times[0] < b.Times[n-1])
 	for i := range n {

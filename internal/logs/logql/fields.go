@@ -38,7 +38,7 @@ func (r Reader) Fields(ctx context.Context, query *syntax.LogQuery, s Search) ([
 	}
 	found := fieldSet{byName: map[string]*fieldSeen{}, memory: signal.Tab{Charge: r.Scanner.Charge}}
 	for _, e := range entries {
-		if err := cmp.Or(sched.Yield(ctx), found.addEntry(e, parsers)); err != nil {
+		if err := cmp.Or(sched.Yield(ctx), found.addEntry(ctx, e, parsers)); err != nil {
 			return nil, err
 		}
 	}
@@ -54,7 +54,7 @@ type fieldSet struct {
 
 type fieldSeen struct{ values, parsers map[string]bool }
 
-func (s *fieldSet) addEntry(e Entry, parsers map[string]*pipeline.Pipeline) error {
+func (s *fieldSet) addEntry(ctx context.Context, e Entry, parsers map[string]*pipeline.Pipeline) error {
 	stored := labels.NewScratchBuilder(len(e.Labels))
 	for _, l := range e.Labels {
 		stored.Add(l.Name, l.Value)
@@ -69,9 +69,12 @@ func (s *fieldSet) addEntry(e Entry, parsers map[string]*pipeline.Pipeline) erro
 	if strings.HasPrefix(strings.TrimSpace(e.Line), "{") {
 		parser = "json"
 	}
-	s.row.Begin(stored.Labels(), nil)
+	s.row.Begin(ctx, stored.Labels(), nil)
 	s.row.Reset(e.Time, []byte(e.Line), nil)
 	parsers[parser].Run(&s.row)
+	if err := s.row.Err(); err != nil {
+		return err
+	}
 	for _, l := range s.row.Labels() {
 		if l.Origin != pipeline.Parsed {
 			continue

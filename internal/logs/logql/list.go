@@ -39,7 +39,7 @@ func (s *scan) list(ctx context.Context) ([]byte, error) {
 				items = append(items, value)
 			}
 		default:
-			row.Begin(stream, nil)
+			row.Begin(ctx, stream, nil)
 			row.Reset(0, nil, nil)
 			items = append(items, string(row.AppendSeries(nil, everyLabel)))
 		}

@@ -15,12 +15,14 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched/regex"
 )
 
 // engine applies the operators above the leaves, which LogQL shares with PromQL.
@@ -60,6 +62,9 @@ func (v evaluator) evaluate(ctx context.Context, e syntax.Expr) (promql.Matrix, 
 	matrix, err := v.execute(ctx, query, in)
 	if bug, ok := errors.AsType[runtime.Error](err); ok { // which the engine has recovered, and logged with its stack
 		return nil, round.Panicked(bug)
+	}
+	if stopped, ok := errors.AsType[regex.MatchError](err); ok {
+		return nil, stopped
 	}
 	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
 		return nil, overLimit(4*maxPoints, "points in one operator")
@@ -106,6 +111,8 @@ func (v evaluator) execute(ctx context.Context, query string, in operands) (prom
 	if err != nil {
 		return nil, err
 	}
+	done := regex.Adopt(ctx, q.Statement().(*parser.EvalStmt).Expr)
+	defer done()
 	result := q.Exec(ctx)
 	matrix, _ := result.Value.(promql.Matrix)
 	vector, _ := result.Value.(promql.Vector)

@@ -4,14 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/sched"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -23,10 +22,10 @@ type Reader struct {
 }
 
 // Parse parses a query, and checks all else that can be checked without rows.
-func Parse(query string) (syntax.Expr, error) { return ParseWithin(query, new(sched.Regexps)) }
+func Parse(query string) (syntax.Expr, error) { return ParseWithin(query, new(regex.Budget)) }
 
 // ParseWithin is Parse, and adds the query's regular expressions to a count.
-func ParseWithin(query string, regexps *sched.Regexps) (syntax.Expr, error) {
+func ParseWithin(query string, regexps *regex.Budget) (syntax.Expr, error) {
 	e, err := syntax.Parse(query, regexps)
 	if err != nil {
 		return nil, err
@@ -57,11 +56,8 @@ func selectorKeys(h *keys.Hasher, tenant string, q *syntax.LogQuery) keys.Range 
 		if m.Name != ServiceLabel {
 			continue
 		}
-		if m.Type == labels.MatchEqual && m.Value != "" {
-			return h.Service(tenant, m.Value)
-		}
 		// Dashboards write =~ for a variable that mostly has one value.
-		if values := m.SetMatches(); m.Type == labels.MatchRegexp && len(values) == 1 && values[0] != "" {
+		if values := m.Only(); len(values) == 1 && values[0] != "" {
 			return h.Service(tenant, values[0])
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/logs/logql/pipeline"
+	"pail/internal/sched/regex"
 )
 
 // ServiceLabel is the stream label that decides which keys a stream's rows
@@ -35,13 +36,13 @@ type Source interface {
 }
 
 // Consumer takes batches, one at a time. It changes nothing in a batch, and
-// keeps nothing of it but Stream.
-type Consumer func(*Batch) error
+// keeps nothing of it but Stream. The context is that of the goroutine which calls it.
+type Consumer func(context.Context, *Batch) error
 
 // Selection says which rows a scan wants, and which parts of them.
 type Selection struct {
 	// Matchers select streams by their labels. With none, all are selected.
-	Matchers []*labels.Matcher
+	Matchers []*regex.Matcher
 	Window   Window
 	// Backward says that the newest rows are the most useful, and Limited that
 	// the window is likely to narrow. Without Limited, order is of no use.
@@ -66,13 +67,13 @@ type Selection struct {
 }
 
 // Matches reports whether a stream is selected.
-func (s *Selection) Matches(stream labels.Labels) bool {
+func (s *Selection) Matches(ctx context.Context, stream labels.Labels) (bool, error) {
 	for _, m := range s.Matchers {
-		if !m.Matches(stream.Get(m.Name)) {
-			return false
+		if ok, err := m.Matches(ctx, stream.Get(m.Name)); !ok {
+			return false, err
 		}
 	}
-	return true
+	return true, nil
 }
 
 // Needs reports whether the structured metadata of this name is needed.

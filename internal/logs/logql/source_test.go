@@ -32,14 +32,14 @@ type source struct {
 	asked   *logql.Selection
 }
 
-func (s *source) Scan(_ context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
+func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
 	s.asked = sel
 	var group errgroup.Group
 	for w, workers := 0, max(s.workers, 1); w < workers; w++ {
 		group.Go(func() (err error) {
 			consume := newConsumer()
 			for i := w; i < len(s.batches) && err == nil; i += workers {
-				err = consume(s.batches[i])
+				err = consume(ctx, s.batches[i])
 			}
 			return err
 		})

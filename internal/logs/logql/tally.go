@@ -59,11 +59,11 @@ func (t *tally) seek(time int64) bool {
 	return !t.slice.empty()
 }
 
-func (t *tally) consume(b *Batch) error {
+func (t *tally) consume(ctx context.Context, b *Batch) error {
 	if t.streamsOnly {
 		b = &Batch{Stream: b.Stream, Times: b.Times, Lines: b.Lines}
 	}
-	t.row.Begin(b.Stream, b.Shared)
+	t.row.Begin(ctx, b.Stream, b.Shared)
 	// If no label that matters is a row's own, one row finds the series for all,
 	// and if lines do not matter either, it passes or fails for all.
 	oneSeries := !t.pipeline.ChangesLabels && (len(b.Pairs) == 0 || !t.grouping.Without && !t.pipeline.ReadsAny(b.Pairs))
@@ -108,6 +108,9 @@ func (t *tally) findSeries() (err error) {
 			t.row.Get(pipeline.ErrorLabel), t.row.Get(pipeline.DetailsLabel), pipeline.ErrorLabel)
 	}
 	t.nextKey = t.row.AppendSeries(t.nextKey[:0], t.grouping)
+	if err := t.row.Err(); err != nil {
+		return err
+	}
 	if t.series < 0 || !bytes.Equal(t.nextKey, t.key) {
 		t.key, t.nextKey = t.nextKey, t.key
 		t.series, err = t.table.series(t.key)

@@ -44,12 +44,14 @@ func scanBlock(ctx context.Context, h *keys.Hasher, b signal.Block, v signal.Vie
 	m := matcher{keyer: keyer{hasher: h}, filter: f, within: v.Keys, clip: !v.Keys.Covers(b.Contents().Keys)}
 	for familyMatches := false; r.advance(ctx); {
 		if r.newFamily {
-			familyMatches = r.Tenant == v.Tenant && r.Stream == f.Stream && f.Name.Matches(r.Name) && f.Job.Matches(r.Job)
+			if familyMatches, err = m.matchesFamily(ctx, v.Tenant, &r.Family); err != nil {
+				return err
+			}
 		}
 		if !familyMatches {
 			continue
 		}
-		matches, err := m.matches(&r.Row)
+		matches, err := m.matches(ctx, &r.Row)
 		if matches {
 			err = found(&r.Row)
 		}
@@ -69,15 +71,26 @@ type matcher struct {
 	pairs  []series.Pair
 }
 
-func (m *matcher) matches(r *Row) (bool, error) {
+func (m *matcher) matchesFamily(ctx context.Context, tenant string, family *series.Family) (bool, error) {
+	f := m.filter
+	if family.Tenant != tenant || family.Stream != f.Stream {
+		return false, nil
+	}
+	if ok, err := f.Name.Matches(ctx, family.Name); !ok {
+		return false, err
+	}
+	return f.Job.Matches(ctx, family.Job)
+}
+
+func (m *matcher) matches(ctx context.Context, r *Row) (bool, error) {
 	f := m.filter
 	if r.MaxTime < f.MinTime || f.MaxTime < r.MinTime || m.clip && !m.inside(m.within, &r.Family, r.Set) {
 		return false, nil
 	}
 	if f.JudgesPairs() {
 		m.pairs = series.SplitSet(m.pairs[:0], r.Set)
-		if !f.MatchesPairs(m.pairs) {
-			return false, nil
+		if ok, err := f.MatchesPairs(ctx, m.pairs); !ok {
+			return false, err
 		}
 	}
 	if !f.LabelsOnly || f.MinTime <= r.MinTime || r.MaxTime <= f.MaxTime {
@@ -107,7 +120,7 @@ func (e *extent) mayHold(tenant string, f *series.Filter) bool {
 			e.first.Compare(&series.Family{Tenant: tenant, Stream: f.Stream, Name: lastName, Job: lastJob}) <= 0
 	}
 	holdsName := func(name string) bool {
-		return overlaps(name, "", name, lastText) && f.Name.Matches(name) &&
+		return overlaps(name, "", name, lastText) && f.Name.MayMatch(name) &&
 			(f.Job.Only == nil || slices.ContainsFunc(f.Job.Only, func(job string) bool { return overlaps(name, job, name, job) }))
 	}
 	switch {

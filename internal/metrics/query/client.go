@@ -26,7 +26,7 @@ type Client struct {
 // Evaluate answers a query. The snapshot must cover the statement's Keys.
 func (c Client) Evaluate(ctx context.Context, s *Statement) (Result, error) {
 	all := s.Keys(c.Hasher, c.Tenant)
-	if len(s.filters) == 0 || len(c.Scanner.Pieces(all)) != 1 {
+	if len(s.selectors) == 0 || len(c.Scanner.Pieces(all)) != 1 {
 		return evaluate(ctx, s.query, c, &s.irregular)
 	}
 	w := wire.Writer{B: []byte{evaluateRequest}}
@@ -49,7 +49,7 @@ func (c Client) charge(bytes int64) error { return c.Scanner.Charge(bytes) }
 func (c Client) selectSeries(ctx context.Context, s series.Selector) (found []*selected, err error) {
 	w := wire.Writer{B: []byte{selectRequest}}
 	writeSelector(s, &w)
-	replies, err := c.Scanner.Scan(ctx, s.Filter().Keys(c.Hasher, c.Tenant), w.B)
+	replies, err := c.Scanner.Scan(ctx, s.Keys(c.Hasher, c.Tenant), w.B)
 	for i := 0; i < len(replies) && err == nil; i++ {
 		found, err = readSeries(found, replies[i])
 		err = cmp.Or(err, sched.Yield(ctx))
@@ -65,7 +65,7 @@ func (c Client) aggregate(ctx context.Context, a *aggregation) (*partial, error)
 	w := wire.Writer{B: []byte{aggregateRequest}}
 	alone.write(&w)
 	w.Count(0)
-	replies, err := c.Scanner.Scan(ctx, a.filter(0, 0).Keys(c.Hasher, c.Tenant), w.B)
+	replies, err := c.Scanner.Scan(ctx, a.between(0, 0).Keys(c.Hasher, c.Tenant), w.B)
 	whole := newPartial(a)
 	for i := 0; i < len(replies) && err == nil; i++ {
 		r := wire.NewReader(replies[i])

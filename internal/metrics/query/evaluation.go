@@ -19,6 +19,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -93,6 +94,8 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	if err := e.payForReplacements(); err != nil {
 		return Result{}, err
 	}
+	done := regex.Adopt(ctx, e.statement.Expr)
+	defer done()
 	e.forecast = newForecast(e.statement.Expr, e.query, e.from.charge)
 	if err := e.forecast.pay(); err != nil {
 		return Result{}, err
@@ -130,6 +133,9 @@ func classify(ctx context.Context, err error) error {
 	}
 	if bug, ok := errors.AsType[runtime.Error](err); ok { // which the engine has recovered, and logged with its stack
 		return round.Panicked(bug)
+	}
+	if stopped, ok := errors.AsType[regex.MatchError](err); ok {
+		return stopped
 	}
 	if _, ok := errors.AsType[promql.ErrQueryTimeout](err); ok {
 		return fmt.Errorf("%w (the limit is its timeout parameter, and at most %v): %w", err, Timeout, context.DeadlineExceeded)

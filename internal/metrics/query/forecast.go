@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"pail/internal/metrics/series"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -181,7 +182,7 @@ func (t *term) aggregated(n *parser.AggregateExpr, in extent) extent {
 
 func (t *term) called(function string, x extent, longest float64) extent {
 	switch function {
-	case "label_replace":
+	case regex.LabelReplace:
 		return x.withLabel(t.text(1), float64(len(t.text(2)))+float64(strings.Count(t.text(2), "$"))*longest)
 	case "label_join":
 		return x.withLabel(t.text(1), float64(len(t.inputs)-3)*(float64(len(t.text(2)))+longest))

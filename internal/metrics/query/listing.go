@@ -51,11 +51,7 @@ func (m Match) selectors(stream series.Stream) []series.Selector {
 
 // Keys returns the keys that the match scans.
 func (m Match) Keys(h *keys.Hasher, tenant string) keys.Range {
-	var filters []*series.Filter
-	for _, s := range m.selectors(series.Samples) {
-		filters = append(filters, s.Filter())
-	}
-	return hull(filters, h, tenant)
+	return hull(m.selectors(series.Samples), h, tenant)
 }
 
 // What a listing lists of each series.
@@ -108,7 +104,7 @@ func (p Piece) list(ctx context.Context, l listing) ([]byte, error) {
 	found := lister{listing: l, items: map[string]struct{}{}, memory: signal.Tab{Charge: p.Charge}}
 	for _, s := range l.selectors {
 		s.LabelsOnly = true
-		if err := p.Scan(ctx, s.Filter(), found.visit); err != nil {
+		if err := p.Scan(ctx, s, found.visit); err != nil {
 			return nil, err
 		}
 	}

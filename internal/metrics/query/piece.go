@@ -11,7 +11,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/metrics/series"
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -23,8 +23,8 @@ const parsedCost = 4
 
 // Piece answers requests from the series of one signal.View.
 type Piece struct {
-	// Scan visits each matching series once, with its normal points in the filter's span.
-	Scan func(context.Context, *series.Filter, series.Visit) error
+	// Scan visits each matching series once, with its normal points in the selector's span.
+	Scan func(context.Context, series.Selector, series.Visit) error
 	// Charge is signal.View's.
 	Charge func(bytes int64) error
 }
@@ -70,8 +70,8 @@ func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err er
 	return answer()
 }
 
-func regexpsOn(memory *signal.Tab) *sched.Regexps {
-	return &sched.Regexps{Pay: func(bytes int64) error { return memory.Add(int(bytes)) }}
+func regexpsOn(memory *signal.Tab) *regex.Budget {
+	return &regex.Budget{Pay: func(bytes int64) error { return memory.Add(int(bytes)) }}
 }
 
 func replyWith(body interface{ write(*wire.Writer) }, outcome error) ([]byte, error) {
@@ -87,7 +87,7 @@ func (p Piece) encodeSeries(ctx context.Context, s series.Selector) ([]byte, err
 	var list seriesWriter
 	var builder labels.ScratchBuilder
 	memory := signal.Tab{Charge: p.Charge}
-	err := p.Scan(ctx, s.Filter(), func(s *series.Series) error {
+	err := p.Scan(ctx, s, func(s *series.Series) error {
 		before := len(list.B)
 		if list.add(s.Labels(&builder), s.Points); len(list.B) > maxSelectedBytes {
 			return refusal.OverLimit.Errorf("a selector passes the limit of %d MiB of compressed series from one shard: choose fewer series or less time", maxSelectedBytes>>20)

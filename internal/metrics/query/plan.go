@@ -131,6 +131,6 @@ func (e *evaluation) delegate() {
 	}
 }
 
-func (a *aggregation) filter(minTime, maxTime int64) *series.Filter {
-	return series.Selector{MinTime: minTime, MaxTime: maxTime, Matchers: a.selector.LabelMatchers}.Filter()
+func (a *aggregation) between(minTime, maxTime int64) series.Selector {
+	return series.Selector{MinTime: minTime, MaxTime: maxTime, Matchers: a.selector.LabelMatchers}
 }

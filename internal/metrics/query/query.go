@@ -25,7 +25,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/series"
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 const (
@@ -76,7 +76,7 @@ func dwells(expr parser.Expr, q Query) (found bool) {
 // CheckText refuses expressions or selectors that are together too costly to parse.
 // The parser and the engine recurse as deep as an expression nests, and take
 // quadratic time in that depth, and the parser compiles every matcher.
-func CheckText(regexps *sched.Regexps, texts ...string) error {
+func CheckText(regexps *regex.Budget, texts ...string) error {
 	for _, text := range texts {
 		if err := checkTokens(regexps, text); err != nil {
 			return err
@@ -85,7 +85,7 @@ func CheckText(regexps *sched.Regexps, texts ...string) error {
 	return nil
 }
 
-func checkTokens(regexps *sched.Regexps, text string) error {
+func checkTokens(regexps *regex.Budget, text string) error {
 	tokens := 0
 	isRegexp := false
 	for item := range Tokens(text) {
@@ -163,8 +163,8 @@ func executionError(text string) error { return refusal.Invalid.Errorf("%w", Exe
 
 // Statement is a query that has been parsed.
 type Statement struct {
-	query   Query
-	filters []*series.Filter
+	query     Query
+	selectors []series.Selector
 	// open says that the query makes up selectors as it runs.
 	open bool
 	// irregular is set once the shortcuts have failed, so that a query which starts again needs only one round of scans.
@@ -172,10 +172,10 @@ type Statement struct {
 }
 
 // Parse checks a query.
-func Parse(q Query) (*Statement, error) { return ParseWithin(q, new(sched.Regexps)) }
+func Parse(q Query) (*Statement, error) { return ParseWithin(q, new(regex.Budget)) }
 
 // ParseWithin is Parse, and adds the query's regular expressions to a count.
-func ParseWithin(q Query, regexps *sched.Regexps) (*Statement, error) {
+func ParseWithin(q Query, regexps *regex.Budget) (*Statement, error) {
 	if err := CheckText(regexps, q.Text); err != nil {
 		return nil, err
 	}
@@ -188,13 +188,13 @@ func ParseWithin(q Query, regexps *sched.Regexps) (*Statement, error) {
 		depth = max(depth, len(path))
 		switch n := node.(type) {
 		case *parser.VectorSelector:
-			s.filters = append(s.filters, series.Selector{Matchers: n.LabelMatchers}.Filter())
+			s.selectors = append(s.selectors, series.Selector{Matchers: n.LabelMatchers})
 		case *parser.Call:
 			s.open = s.open || n.Func.Name == "info"
 		}
 		return nil
 	})
-	if len(s.filters) > maxSelectors || depth > maxDepth {
+	if len(s.selectors) > maxSelectors || depth > maxDepth {
 		return nil, refusal.OverLimit.Errorf("the query passes the limit of %d selectors, or of %d levels of nesting", maxSelectors, maxDepth)
 	}
 	if err := addReplacements(regexps, e.statement.Expr); err != nil {
@@ -204,10 +204,10 @@ func ParseWithin(q Query, regexps *sched.Regexps) (*Statement, error) {
 }
 
 // addReplacements counts the regular expressions of an expression's calls of label_replace.
-func addReplacements(regexps *sched.Regexps, expr parser.Expr) (err error) {
+func addReplacements(regexps *regex.Budget, expr parser.Expr) (err error) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		if call, ok := node.(*parser.Call); ok && call.Func.Name == "label_replace" {
-			err = regexps.Add(textOf(call.Args[4]))
+			err = regexps.AddWhole(textOf(call.Args[4]))
 		}
 		return err
 	})
@@ -219,16 +219,16 @@ func (s *Statement) Keys(h *keys.Hasher, tenant string) keys.Range {
 	if s.open {
 		return keys.All
 	}
-	return hull(s.filters, h, tenant)
+	return hull(s.selectors, h, tenant)
 }
 
-func hull(filters []*series.Filter, h *keys.Hasher, tenant string) keys.Range {
-	if len(filters) == 0 {
+func hull(selectors []series.Selector, h *keys.Hasher, tenant string) keys.Range {
+	if len(selectors) == 0 {
 		return keys.One(0)
 	}
-	all := filters[0].Keys(h, tenant)
-	for _, f := range filters[1:] {
-		all = all.Hull(f.Keys(h, tenant))
+	all := selectors[0].Keys(h, tenant)
+	for _, s := range selectors[1:] {
+		all = all.Hull(s.Keys(h, tenant))
 	}
 	return all
 }

@@ -50,7 +50,7 @@ type stream struct {
 func newStream(a *aggregation) *stream {
 	vs := a.selector
 	// With one name, no two series become equal when a function drops it.
-	if a.ranks() || vs.Timestamp != nil || vs.Anchored || vs.Smoothed || len(a.filter(0, 0).Name.Only) != 1 {
+	if a.ranks() || vs.Timestamp != nil || vs.Anchored || vs.Smoothed || len(a.between(0, 0).Only(model.MetricNameLabel)) != 1 {
 		return nil
 	}
 	s := &stream{partial: newPartial(a), window: a.lookback, offset: vs.OriginalOffset.Milliseconds()}
@@ -79,10 +79,10 @@ func (s *stream) run(ctx context.Context, p Piece) (*partial, error) {
 		s.wanted = append(s.wanted, pair[:len(pair)-1])
 	}
 	s.windows = windows{firstStop: s.query.Start - s.offset, step: s.query.Step, width: s.window, steps: s.steps}
-	filter := s.filter(s.query.Start-s.offset-s.window+1, s.query.End-s.offset)
-	name := filter.Name.Only[0]
+	selector := s.between(s.query.Start-s.offset-s.window+1, s.query.End-s.offset)
+	name := selector.Only(model.MetricNameLabel)[0]
 	s.input[0].Metric = labels.FromStrings(model.MetricNameLabel, name) // all that a function's annotations show
-	if err := p.Scan(ctx, filter, func(one *series.Series) error { return s.add(ctx, one) }); err != nil {
+	if err := p.Scan(ctx, selector, func(one *series.Series) error { return s.add(ctx, one) }); err != nil {
 		return nil, err
 	}
 	if s.answered && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") && !namedAsCounter(name) {

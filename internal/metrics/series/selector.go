@@ -1,12 +1,14 @@
 package series
 
 import (
+	"context"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/keys"
+	"pail/internal/sched/regex"
 )
 
 // Selector chooses series and a span of their points.
@@ -30,24 +32,30 @@ type Filter struct {
 // Condition is all the matchers on one label.
 type Condition struct {
 	label    string
-	matchers []*labels.Matcher
+	matchers []*regex.Matcher
 	required bool
 	// Only lists, in order, the values that can match, or is nil if they are too many to list.
 	Only []string
 }
 
 // Filter prepares s for a scan.
-func (s Selector) Filter() *Filter {
+func (s Selector) Filter(ctx context.Context) (*Filter, error) {
 	f := &Filter{Selector: s}
-	for _, m := range s.Matchers {
-		f.condition(m.Name).add(m)
+	for _, given := range s.Matchers {
+		m, err := regex.From(given)
+		if err == nil {
+			err = f.condition(m.Name).add(ctx, m)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	for _, c := range f.others {
 		if c.required {
 			f.required++
 		}
 	}
-	return f
+	return f, nil
 }
 
 func (f *Filter) condition(label string) *Condition {
@@ -64,33 +72,54 @@ func (f *Filter) condition(label string) *Condition {
 	return &f.others[i]
 }
 
-func (c *Condition) add(m *labels.Matcher) {
+func (c *Condition) add(ctx context.Context, m *regex.Matcher) error {
 	c.matchers = append(c.matchers, m)
-	c.required = c.required || !m.Matches("")
-	if m.Type == labels.MatchEqual {
-		c.Only = []string{m.Value}
-	} else if set := m.SetMatches(); m.Type == labels.MatchRegexp && len(set) > 0 && c.Only == nil {
-		c.Only = slices.Compact(slices.Sorted(slices.Values(set)))
+	if c.Only == nil || m.Type == labels.MatchEqual {
+		c.Only = m.Only()
 	}
+	mayBeAbsent, err := m.Matches(ctx, "")
+	c.required = c.required || !mayBeAbsent
+	return err
 }
 
-// Matches reports whether a label's value, empty if it is absent, passes.
-func (c *Condition) Matches(value string) bool {
+// Matches reports whether a label's value, empty if it is absent, passes. It may take long: see package regex.
+func (c *Condition) Matches(ctx context.Context, value string) (bool, error) {
 	for _, m := range c.matchers {
-		if !m.Matches(value) {
+		if ok, err := m.Matches(ctx, value); !ok {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// MayMatch is Matches for a caller that cannot wait, and for which a wrong yes only costs work.
+func (c *Condition) MayMatch(value string) bool {
+	for _, m := range c.matchers {
+		if !m.MayMatch(value) {
 			return false
 		}
 	}
 	return true
 }
 
+// Only is Condition.Only for a label.
+func (s Selector) Only(label string) (values []string) {
+	for _, m := range s.Matchers {
+		if m.Name == label && (values == nil || m.Type == labels.MatchEqual) {
+			values = regex.Only(m)
+		}
+	}
+	return values
+}
+
 // Keys returns the keys that matching series can have.
-func (f *Filter) Keys(h *keys.Hasher, tenant string) keys.Range {
-	if f.Job.Only == nil {
+func (s Selector) Keys(h *keys.Hasher, tenant string) keys.Range {
+	jobs := s.Only(model.JobLabel)
+	if jobs == nil {
 		return keys.All
 	}
-	hull := h.Service(tenant, f.Job.Only[0])
-	for _, job := range f.Job.Only[1:] {
+	hull := h.Service(tenant, jobs[0])
+	for _, job := range jobs[1:] {
 		hull = hull.Hull(h.Service(tenant, job))
 	}
 	return hull
@@ -111,36 +140,41 @@ func (f *Filter) JudgesPairs() bool { return len(f.others) > 0 }
 
 // Judge returns the verdict on a pair. A series matches if none of its pairs
 // refuses and Required of them satisfy.
-func (f *Filter) Judge(p Pair) Verdict {
+func (f *Filter) Judge(ctx context.Context, p Pair) (Verdict, error) {
 	name, value := p.borrow()
 	for i := range f.others {
-		switch c := &f.others[i]; {
-		case c.label != name:
-		case !c.Matches(value):
-			return Refuses
-		case c.required:
-			return Satisfies
+		c := &f.others[i]
+		if c.label != name {
+			continue
+		}
+		matches, err := c.Matches(ctx, value)
+		if !matches {
+			return Refuses, err
+		}
+		if c.required {
+			return Satisfies, nil
 		}
 	}
-	return Allows
+	return Allows, nil
 }
 
 // Required returns how many pairs of a matching series satisfy.
 func (f *Filter) Required() int { return f.required }
 
 // MatchesPairs reports whether a series' other labels pass.
-func (f *Filter) MatchesPairs(pairs []Pair) bool {
+func (f *Filter) MatchesPairs(ctx context.Context, pairs []Pair) (bool, error) {
 	if !f.JudgesPairs() {
-		return true
+		return true, nil
 	}
 	satisfied := 0
 	for _, p := range pairs {
-		switch f.Judge(p) {
+		verdict, err := f.Judge(ctx, p)
+		switch verdict {
 		case Refuses:
-			return false
+			return false, err
 		case Satisfies:
 			satisfied++
 		}
 	}
-	return satisfied == f.required
+	return satisfied == f.required, nil
 }

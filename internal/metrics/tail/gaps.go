@@ -74,7 +74,7 @@ func (g *gaps) after(tenant string, f *series.Filter) int64 {
 	defer g.mu.RUnlock()
 	from := int64(math.MinInt64)
 	for owner, gap := range g.byTenant[tenant] {
-		if gap.first <= f.MaxTime && (owner.all || f.Job.Matches(owner.job)) {
+		if gap.first <= f.MaxTime && (owner.all || f.Job.MayMatch(owner.job)) {
 			from = max(from, min(gap.last, math.MaxInt64-1)+1)
 		}
 	}

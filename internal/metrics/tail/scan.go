@@ -43,7 +43,12 @@ func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinne
 	t.mu.RUnlock()
 	var families []*family
 	for _, s := range services {
-		if !s.keys.Overlaps(v.Keys) || !f.Job.Matches(s.job) {
+		if !s.keys.Overlaps(v.Keys) {
+			continue
+		}
+		if matches, err := f.Job.Matches(ctx, s.job); err != nil {
+			return nil, err
+		} else if !matches {
 			continue
 		}
 		if err := sched.Yield(ctx); err != nil {
@@ -53,7 +58,11 @@ func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinne
 		families = candidates(families[:0], s.families[f.Stream], &f.Name)
 		s.mu.Unlock()
 		for _, family := range families {
-			if f.Name.Matches(family.name) {
+			matches, err := f.Name.Matches(ctx, family.name)
+			if err != nil {
+				return nil, err
+			}
+			if matches {
 				p.pinFamily(s, family, v.Visible)
 			}
 		}
@@ -136,7 +145,7 @@ func (p *Pinned) Each(ctx context.Context, visit series.Visit) error {
 		if g.family == skipped {
 			continue
 		}
-		if err := sc.scan(p, g, visit); errors.Is(err, series.ErrSkipFamily) {
+		if err := sc.scan(ctx, p, g, visit); errors.Is(err, series.ErrSkipFamily) {
 			skipped = g.family
 		} else if err != nil {
 			return err
@@ -148,14 +157,19 @@ func (p *Pinned) Each(ctx context.Context, visit series.Visit) error {
 	return nil
 }
 
-func (sc *scanner) scan(p *Pinned, g *pinnedGroup, visit series.Visit) error {
+func (sc *scanner) scan(ctx context.Context, p *Pinned, g *pinnedGroup, visit series.Visit) error {
 	f, s := p.filter, &sc.series
 	s.Name, s.Job = g.family.name, g.service.job
 	labels, ready := g.labels, false
 	for slot, id := range g.ids {
 		var numbers []byte
 		numbers, labels = nextBytes(labels)
-		if !p.keys.Contains(series.Key(g.service.keys, id)) || f.JudgesPairs() && !sc.matches(f, g, numbers) {
+		if !p.keys.Contains(series.Key(g.service.keys, id)) {
+			continue
+		}
+		if matches, err := sc.matches(ctx, f, g, numbers); err != nil {
+			return err
+		} else if !matches {
 			continue
 		}
 		if !ready {
@@ -186,7 +200,10 @@ func (sc *scanner) scan(p *Pinned, g *pinnedGroup, visit series.Visit) error {
 }
 
 // matches tests a series' pairs, running the matchers once for each distinct pair.
-func (sc *scanner) matches(f *series.Filter, g *pinnedGroup, numbers []byte) bool {
+func (sc *scanner) matches(ctx context.Context, f *series.Filter, g *pinnedGroup, numbers []byte) (bool, error) {
+	if !f.JudgesPairs() {
+		return true, nil
+	}
 	if sc.judged != g.symbols {
 		sc.judged, sc.verdicts = g.symbols, sc.verdicts[:0]
 	}
@@ -198,14 +215,18 @@ func (sc *scanner) matches(f *series.Filter, g *pinnedGroup, numbers []byte) boo
 	for n := 0; len(numbers) > 0; {
 		n, numbers = nextNumber(numbers)
 		if sc.verdicts[n] == 0 {
-			sc.verdicts[n] = f.Judge(g.pairs.pair(n))
+			verdict, err := f.Judge(ctx, g.pairs.pair(n))
+			if err != nil {
+				return false, err
+			}
+			sc.verdicts[n] = verdict
 		}
 		switch sc.verdicts[n] {
 		case series.Refuses:
-			return false
+			return false, nil
 		case series.Satisfies:
 			satisfied++
 		}
 	}
-	return satisfied == f.Required()
+	return satisfied == f.Required(), nil
 }

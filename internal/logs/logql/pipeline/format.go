@@ -2,12 +2,11 @@ package pipeline
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"text/template"
-	"text/template/parse"
 
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched/regex"
 )
 
 const (
@@ -20,97 +19,72 @@ const (
 	templateError = "TemplateFormatErr"
 )
 
-var errBudget = errors.New("the template does too much work")
-
-// formatter runs one template within the row's budget.
-type formatter struct {
-	template *template.Template
-	row      *Row
-	data     map[string]string
+// templates runs those of one pipeline, within each row's budget.
+type templates struct {
+	row     *Row
+	data    map[string]string
+	regexps map[string]*regex.Regexp
 }
 
-func (p *Pipeline) formatter(text string) (*formatter, error) {
+func (p *Pipeline) template(text string) (*template.Template, error) {
+	const emptyBytes, bytesPerByte = 4 << 10, 128
+	if p.templates == nil {
+		p.templates = &templates{data: map[string]string{}, regexps: map[string]*regex.Regexp{}}
+	}
 	p.ReadsAll = true
 	p.ReadsLine = p.ReadsLine || strings.Contains(text, "__line__")
-	f := &formatter{data: map[string]string{}}
-	t, err := template.New("format").Option("missingkey=zero").Funcs(f.functions(text)).Parse(text)
+	p.Bytes += int64(emptyBytes + bytesPerByte*len(text))
+	t, err := template.New("format").Option("missingkey=zero").Funcs(p.templates.functions(text)).Parse(text)
 	if err != nil {
 		return nil, err
 	}
-	if f.template = t; len(t.Templates()) > 1 {
+	if len(t.Templates()) > 1 {
 		return nil, errors.New("define and block are not supported in templates")
 	}
-	return f, meter(t.Root, 0)
-}
-
-// meter makes each loop write at every iteration, so that Write can stop it. The list is inside some loops.
-func meter(list *parse.ListNode, loops int) error {
-	if list == nil {
-		return nil
-	}
-	for _, node := range list.Nodes {
-		var branch *parse.BranchNode
-		inner := loops
-		switch n := node.(type) {
-		case *parse.TemplateNode:
-			return errors.New("the template action is not supported in templates")
-		case *parse.IfNode:
-			branch = &n.BranchNode
-		case *parse.WithNode:
-			branch = &n.BranchNode
-		case *parse.RangeNode:
-			branch = &n.BranchNode
-			inner++
-			if inner > maxLoops {
-				return fmt.Errorf("a template passes the limit of %d nested loops", maxLoops)
-			}
-			marks := make([]parse.Node, 1+len(n.List.String())/stepCost)
-			for i := range marks {
-				marks[i] = &parse.TextNode{NodeType: parse.NodeText}
-			}
-			n.List.Nodes = append(marks, n.List.Nodes...)
-		default:
-			continue
-		}
-		if err := errors.Join(meter(branch.List, inner), meter(branch.ElseList, loops)); err != nil {
-			return err
-		}
-	}
-	return nil
+	t.Funcs(template.FuncMap{payFunction: p.templates.payFor})
+	return t, meter(t.Root, 0)
 }
 
 // spend takes n from the row's budget.
-func (f *formatter) spend(n int) error {
-	if f.row.spent += min(max(n, 0), templateBudget) + stepCost; f.row.spent > templateBudget {
-		f.row.overLimit(templateBudget, "bytes of work in templates")
-		return errBudget
+func (f *templates) spend(n int) error {
+	r := f.row
+	n = min(max(n, 0), templateBudget) + stepCost
+	r.spent += n
+	if r.spent > templateBudget {
+		r.overLimit(templateBudget, "bytes of work in templates")
 	}
-	return nil
+	r.work(n + stepWork + nameWork*len(f.data))
+	r.pay(0)
+	return r.err
 }
 
 // Write adds to the output.
-func (f *formatter) Write(b []byte) (int, error) {
+func (f *templates) Write(b []byte) (int, error) {
 	if err := f.spend(len(b)); err != nil {
 		return 0, err
 	}
-	f.row.scratch = append(f.row.scratch, b...)
-	return len(b), nil
+	f.row.join(view(b))
+	return len(b), f.row.err
 }
 
-// see sets the labels that the template will see.
-func (f *formatter) see(r *Row) {
+// see sets the labels that templates will see.
+func (f *templates) see(r *Row) {
 	f.row = r
 	clear(f.data)
 	r.load()
 	for _, l := range r.labels {
 		f.data[l.Name] = l.Value
 	}
+	r.payForLabels() // which {{.}} prints before it writes them
 }
 
 // run marks the row if the template fails.
-func (f *formatter) run() (output string, ok bool) {
+func (f *templates) run(t *template.Template) (output string, ok bool) {
+	if !f.row.step() {
+		return "", false
+	}
 	start := len(f.row.scratch)
-	if err := f.template.Execute(f, f.data); err != nil {
+	if err := t.Execute(f, f.data); err != nil {
 		f.row.mark(templateError, err.Error())
 		return "", false
 	}
@@ -118,10 +92,10 @@ func (f *formatter) run() (output string, ok bool) {
 }
 
 func (p *Pipeline) lineFormat(s *syntax.LineFormat) (stage, error) {
-	f, err := p.formatter(s.Template)
+	t, err := p.template(s.Template)
 	return func(r *Row) bool {
-		f.see(r)
-		if line, ok := f.run(); ok {
+		p.templates.see(r)
+		if line, ok := p.templates.run(t); ok {
 			r.Line = line
 		}
 		return true
@@ -130,24 +104,29 @@ func (p *Pipeline) lineFormat(s *syntax.LineFormat) (stage, error) {
 
 // labelFormat's templates all see the labels from before the stage.
 func (p *Pipeline) labelFormat(s *syntax.LabelFormat) (_ stage, err error) {
-	formatters := make([]*formatter, len(s.Assignments))
+	parsed := make([]*template.Template, len(s.Assignments))
+	hasTemplates := false
 	for i, a := range s.Assignments {
 		if a.From != "" {
 			p.Read(a.From)
-		} else if formatters[i], err = p.formatter(a.Template); err != nil {
+			continue
+		}
+		hasTemplates = true
+		if parsed[i], err = p.template(a.Template); err != nil {
 			return nil, err
 		}
 	}
 	return func(r *Row) bool {
-		for _, f := range formatters {
-			if f != nil {
-				f.see(r)
-			}
+		if hasTemplates {
+			p.templates.see(r)
 		}
 		for i, a := range s.Assignments {
-			if formatters[i] == nil {
+			if !r.step() {
+				break
+			}
+			if parsed[i] == nil {
 				r.rename(a.From, a.Label)
-			} else if value, ok := formatters[i].run(); ok && value == "" {
+			} else if value, ok := p.templates.run(parsed[i]); ok && value == "" {
 				r.remove(a.Label)
 			} else if ok {
 				r.set(a.Label, value)

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"fmt"
 	"net/url"
 	"reflect"
@@ -16,6 +15,7 @@ import (
 	"github.com/Masterminds/sprig/v3"
 
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched/regex"
 )
 
 // fromSprig names the functions that LogQL's templates share with Sprig.
@@ -40,7 +40,7 @@ var library = sync.OnceValue(func() template.FuncMap {
 		"unixToTime": unixToTime, "toDateInZone": toDateInZone,
 		"now":             func() time.Time { return time.Now().UTC() },
 		"date":            func(layout string, t any) string { return dateInZone(layout, t, "UTC") },
-		"toDate":          time.Parse,
+		"toDate":          func(layout, text string) (time.Time, error) { return checkZone(time.Parse(layout, text)) },
 		"unixEpochMillis": func(t time.Time) string { return strconv.FormatInt(t.UnixMilli(), 10) },
 		"unixEpochNanos":  func(t time.Time) string { return strconv.FormatInt(t.UnixNano(), 10) },
 	}
@@ -51,18 +51,13 @@ var library = sync.OnceValue(func() template.FuncMap {
 })
 
 // functions returns those that text may call, each metered.
-func (f *formatter) functions(text string) template.FuncMap {
-	regexps := regexpCache{f, map[string]*regexp.Regexp{}}
+func (f *templates) functions(text string) template.FuncMap {
 	ofRow := template.FuncMap{
-		"__line__":      func() string { return f.row.Line },
-		"__timestamp__": func() time.Time { return time.Unix(0, f.row.Time).UTC() },
-		"count":         func(expr, s string) int { return len(regexps.get(expr).FindAllStringIndex(s, -1)) },
-		"regexReplaceAll": func(expr, s, replacement string) string {
-			return regexps.get(expr).ReplaceAllString(s, replacement)
-		},
-		"regexReplaceAllLiteral": func(expr, s, replacement string) string {
-			return regexps.get(expr).ReplaceAllLiteralString(s, replacement)
-		},
+		"__line__":               func() string { return f.row.Line },
+		"__timestamp__":          func() time.Time { return time.Unix(0, f.row.Time).UTC() },
+		"count":                  f.count,
+		"regexReplaceAll":        f.replaceAll,
+		"regexReplaceAllLiteral": f.replaceAllLiteral,
 	}
 	used := template.FuncMap{}
 	for _, functions := range []template.FuncMap{library(), ofRow} {
@@ -77,7 +72,7 @@ func (f *formatter) functions(text string) template.FuncMap {
 
 // metered wraps a function so that it is paid for before it runs.
 // text/template turns a function's panic into an error.
-func (f *formatter) metered(name string, function reflect.Value) any {
+func (f *templates) metered(name string, function reflect.Value) any {
 	return reflect.MakeFunc(function.Type(), func(args []reflect.Value) []reflect.Value {
 		if err := f.spend(cost(name, args)); err != nil {
 			panic(err)
@@ -112,6 +107,11 @@ func cost(name string, args []reflect.Value) int {
 		total += strings.Count(text(0), text(1)) * len(text(2))
 	case "regexReplaceAll", "regexReplaceAllLiteral":
 		total += (1 + len(text(1))) * len(text(2))
+	case "Trim", "TrimLeft", "TrimRight", "trimAll": // each character is looked for in the other string
+		total += len(text(0)) * len(text(1)) / stepCost
+	case "fromJson":
+		const valueBytes = 64
+		total += valueBytes * (strings.Count(text(0), ",") + strings.Count(text(0), "[") + strings.Count(text(0), "{"))
 	case "mulf", "divf": // exact in decimal, so each operand may add the digits of the largest float
 		const floatDigits = 330
 		total += floatDigits * args[1].Len() * args[1].Len()
@@ -128,7 +128,7 @@ func cost(name string, args []reflect.Value) int {
 	return total
 }
 
-// size estimates how long v is in print. Each element of a map or a nested list
+// size estimates how long v is in print. Each field, and each element of a map or a nested list,
 // counts as a step, as printf pads them one by one.
 func size(v reflect.Value) (n int) {
 	switch v.Kind() {
@@ -146,30 +146,71 @@ func size(v reflect.Value) (n int) {
 		for key, value := range v.Seq2() {
 			n += stepCost + size(key) + size(value)
 		}
+	case reflect.Pointer:
+		return size(v.Elem())
+	case reflect.Struct:
+		for i := range v.NumField() {
+			n += stepCost
+			if field := v.Field(i); field.Kind() != reflect.Pointer { // which is printed as a number
+				n += size(field)
+			}
+		}
 	}
 	return n
 }
 
-// regexpCache holds the expressions of one template.
-type regexpCache struct {
-	*formatter
-	compiled map[string]*regexp.Regexp
+// regexp compiles an expression, within the limits of a query's, and keeps it while there is room.
+func (f *templates) regexp(expr string) (*regex.Regexp, error) {
+	const maxKeptBytes, leastBytes, compileCost, copies = 4 << 20, 4 << 10, 64 << 10, 2
+	if re := f.regexps[expr]; re != nil {
+		return re, nil
+	}
+	r := f.row
+	if r.compiled > maxKeptBytes {
+		clear(f.regexps)
+		r.compiled = 0
+	}
+	r.compiled += leastBytes
+	budget := regex.Budget{Pay: func(bytes int64) error {
+		r.compiled += copies * int(bytes) // Each compiles it again
+		return f.spend(compileCost/2 + int(bytes)/8)
+	}}
+	expr = strings.Clone(expr)
+	re, err := budget.Compile(expr)
+	if err == nil {
+		f.regexps[expr] = re
+	}
+	return re, err
 }
 
-func (c regexpCache) get(expr string) *regexp.Regexp {
-	const maxCached, compileCost = 64, 64 << 10
-	if c.compiled[expr] == nil {
-		expr = strings.Clone(expr)
-		re, err := syntax.CompileRegexp(expr)
-		if err := cmp.Or(err, c.spend(compileCost)); err != nil {
-			panic(err)
-		}
-		if len(c.compiled) == maxCached {
-			clear(c.compiled)
-		}
-		c.compiled[expr] = re
+// eachMatch is Regexp.Each. An error of the match ends the query, and one of the expression only marks the row.
+func (f *templates) eachMatch(expr, text string, found func(re *regex.Regexp, places []int)) error {
+	re, err := f.regexp(expr)
+	if err != nil {
+		return err
 	}
-	return c.compiled[expr]
+	f.row.fail(re.Each(f.row.ctx, text, func(places []int) { found(re, places) }))
+	return f.row.err
+}
+
+func (f *templates) count(expr, text string) (n int, err error) {
+	err = f.eachMatch(expr, text, func(*regex.Regexp, []int) { n++ })
+	return n, err
+}
+
+func (f *templates) replaceAll(expr, text, replacement string) (string, error) {
+	var replaced []byte
+	end := 0
+	err := f.eachMatch(expr, text, func(re *regex.Regexp, places []int) {
+		replaced = append(replaced, text[end:places[0]]...)
+		replaced = re.Expand(replaced, replacement, text, places)
+		end = places[1]
+	})
+	return view(append(replaced, text[end:]...)), err
+}
+
+func (f *templates) replaceAllLiteral(expr, text, replacement string) (string, error) {
+	return f.replaceAll(expr, text, strings.ReplaceAll(replacement, "$", "$$"))
 }
 
 func alignLeft(n int, s string) string {
@@ -208,5 +249,14 @@ func toDateInZone(layout, zone, text string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	return time.ParseInLocation(layout, text, location)
+	return checkZone(time.ParseInLocation(layout, text, location))
+}
+
+// checkZone refuses a zone such as GMT+000...1, whose name a layout could repeat any number of times.
+func checkZone(t time.Time, err error) (time.Time, error) {
+	const longestName = 10
+	if name, _ := t.Zone(); err == nil && len(name) > longestName {
+		return time.Time{}, fmt.Errorf("%.40q is not a time zone", name)
+	}
+	return t, err
 }

@@ -42,13 +42,42 @@ func (r ipRange) occursIn(line string) bool {
 		if i < len(line) && inAddress(line[i], v4) {
 			continue
 		}
-		if i-start > 1 && r.isSpelledBy(strings.Trim(line[start:i], "."), v4) {
+		if i-start > 1 && r.isInRun(line, start, i) {
 			return true
 		}
 		start = i + 1
 	}
 	return false
 }
+
+// isInRun reports whether a run holds an address of the range. A run of IPv6 may also have taken in
+// a colon and the end of a word before the address, as in source:2001:db8::1.
+func (r ipRange) isInRun(line string, start, end int) bool {
+	run := strings.Trim(line[start:end], ".")
+	if r.first.Is4() {
+		return r.isSpelledBy(run, true)
+	}
+	wordFollows := end < len(line) && isLetter(line[end])
+	before, rest, _ := strings.Cut(run, ":")
+	wordPrecedes := before == "" || start > 0 && isLetter(line[start-1])
+	return r.beginsWithIPv6(run, wordFollows) || wordPrecedes && r.beginsWithIPv6(rest, wordFollows)
+}
+
+// beginsWithIPv6 allows a colon after the address, and then a port or the start of a word.
+func (r ipRange) beginsWithIPv6(run string, wordFollows bool) bool {
+	if r.isSpelledBy(run, false) {
+		return true
+	}
+	last := strings.LastIndexAny(run, ":.")
+	if last < 0 || !r.isSpelledBy(run[:last], false) {
+		return false
+	}
+	_, err := netip.ParseAddr(run)
+	isPort := err != nil && strings.Trim(run[last+1:], "0123456789") == ""
+	return wordFollows || isPort
+}
+
+func isLetter(c byte) bool { return c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z' }
 
 func inAddress(c byte, v4 bool) bool {
 	return '0' <= c && c <= '9' || c == '.' || !v4 && (c == ':' || 'a' <= c|0x20 && c|0x20 <= 'f')

@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"regexp"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/buger/jsonparser"
@@ -51,9 +48,13 @@ func flatten(r *Row, object []byte, prefix string, depth int) error {
 	if depth > maxJSONDepth {
 		return errTooDeep
 	}
+	r.work(len(object))
 	return jsonparser.ObjectEach(object, func(key, value []byte, kind jsonparser.ValueType, _ int) error {
 		if kind == jsonparser.Array || kind == jsonparser.Null {
 			return nil
+		}
+		if r.err != nil {
+			return r.err
 		}
 		if len(r.scratch) > maxJSONNames+len(r.Line) {
 			return errTooDeep
@@ -75,8 +76,11 @@ func (r *Row) jsonText(value []byte, kind jsonparser.ValueType) string {
 	if kind != jsonparser.String || bytes.IndexByte(value, '\\') < 0 {
 		return view(value)
 	}
+	if !r.makeRoom(len(value)) {
+		return ""
+	}
 	start := len(r.scratch)
-	r.scratch = slices.Grow(r.scratch, len(value))[:start+len(value)]
+	r.scratch = r.scratch[:start+len(value)]
 	text, err := jsonparser.Unescape(value, r.scratch[start:])
 	if err != nil {
 		return view(value)
@@ -85,7 +89,7 @@ func (r *Row) jsonText(value []byte, kind jsonparser.ValueType) string {
 }
 
 func jsonFields(fields []syntax.Field) (stage, error) {
-	paths := make([][]string, len(fields))
+	paths := make([][]pathStep, len(fields))
 	for i, field := range fields {
 		if paths[i] = jsonPath(field.Path); paths[i] == nil {
 			return nil, fmt.Errorf("the json expression %.60q is not supported: use only fields and indexes, as in a.b[0][\"c d\"]", field.Path)
@@ -96,37 +100,16 @@ func jsonFields(fields []syntax.Field) (stage, error) {
 			r.mark(jsonError, errNotObject.Error())
 			return true
 		}
-		for i, path := range paths {
-			value, kind, _, err := jsonparser.Get(readOnly(r.Line), path...)
+		for i := 0; i < len(paths) && r.step(); i++ {
+			value, kind, err := r.follow(paths[i])
 			if err == nil {
 				r.extract(fields[i].Label, r.jsonText(value, kind))
-			} else if !errors.Is(err, jsonparser.KeyPathNotFoundError) {
+			} else if !errors.Is(err, errNoValue) {
 				r.mark(jsonError, err.Error())
 			}
 		}
 		return true
 	}, nil
-}
-
-var pathStep = regexp.MustCompile(`^(?:\.?([^\s.\[\]"]+)|(\[\d{1,9}\])|\[("(?:[^"\\]|\\.)+")\])`)
-
-// jsonPath returns the keys that jsonparser.Get takes, or nil if expr is malformed.
-func jsonPath(expr string) (path []string) {
-	for expr != "" {
-		m := pathStep.FindStringSubmatch(expr)
-		if m == nil {
-			return nil
-		}
-		key := m[1] + m[2]
-		if m[3] != "" {
-			key, _ = strconv.Unquote(m[3])
-		}
-		if key == "" {
-			return nil
-		}
-		path, expr = append(path, key), expr[len(m[0]):]
-	}
-	return path
 }
 
 // unpack leaves alone an object that holds no packed line.

@@ -6,19 +6,20 @@ import (
 	"slices"
 
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched/regex"
 )
 
 func (p *Pipeline) predicate(predicate syntax.Predicate) (stage, error) {
 	switch t := predicate.(type) {
 	case syntax.And:
 		parts, err := p.predicates(t)
-		return func(r *Row) bool { return !slices.ContainsFunc(parts, func(s stage) bool { return !s(r) }) }, err
+		return allOf(parts), err
 	case syntax.Or:
 		parts, err := p.predicates(t)
 		return anyOf(parts), err
 	case syntax.Match:
 		p.Read(t.Name)
-		return func(r *Row) bool { return t.Matches(r.Get(t.Name)) }, nil
+		return func(r *Row) bool { return r.matches(t.Matcher, r.Get(t.Name)) }, nil
 	case syntax.Comparison:
 		return p.typed(t.Label, func(value string) (bool, error) {
 			v, err := t.Unit.Read(value)
@@ -32,6 +33,12 @@ func (p *Pipeline) predicate(predicate syntax.Predicate) (stage, error) {
 		}), err
 	}
 	return nil, fmt.Errorf("the label filter %T is not supported", predicate)
+}
+
+func (r *Row) matches(m *regex.Matcher, value string) bool {
+	ok, err := m.Matches(r.ctx, value)
+	r.fail(err)
+	return ok
 }
 
 func (p *Pipeline) predicates(predicates []syntax.Predicate) (parts []stage, err error) {
@@ -80,9 +87,9 @@ func unwrap(u *syntax.Unwrap) stage {
 }
 
 func drop(s *syntax.Drop) stage {
-	unwanted := func(l Label) bool {
+	unwanted := func(r *Row, l Label) bool {
 		for _, c := range s.Choices {
-			if c.Name == l.Name && (c.Matcher == nil || c.Matcher.Matches(l.Value)) {
+			if c.Name == l.Name && (c.Matcher == nil || r.matches(c.Matcher, l.Value)) {
 				return !s.Others
 			}
 		}
@@ -90,7 +97,7 @@ func drop(s *syntax.Drop) stage {
 	}
 	return func(r *Row) bool {
 		r.load()
-		r.labels = slices.DeleteFunc(r.labels, unwanted)
+		r.labels = slices.DeleteFunc(r.labels, func(l Label) bool { return r.work(nameWork*len(s.Choices)) && unwanted(r, l) })
 		return true
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 func logfmtParser(s *syntax.Logfmt) stage {
 	return func(r *Row) bool {
-		for rest := skipSpace(r.Line); rest != ""; rest = skipSpace(rest) {
+		for rest := skipSpace(r.Line); rest != "" && r.work(nameWork*len(s.Fields)); rest = skipSpace(rest) {
 			var key, value, problem string
 			key, value, rest, problem = r.logfmtPair(rest)
 			switch {

@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"pail/internal/sched/regex"
 )
 
 const unnamed = "_"
@@ -67,12 +69,14 @@ func patternParser(pattern string) (stage, error) {
 	}, err
 }
 
-func regexpParser(re *regexp.Regexp) (stage, error) {
-	names := re.SubexpNames()
+func regexpParser(re *regex.Regexp) (stage, error) {
+	names := re.Names()
 	return func(r *Row) bool {
-		for i, value := range re.FindStringSubmatch(r.Line) {
-			if names[i] != "" {
-				r.extract(r.labelName("", names[i]), value)
+		places, err := re.Find(r.ctx, r.Line)
+		r.fail(err)
+		for i := 0; i < len(places); i += 2 {
+			if name := names[i/2]; name != "" {
+				r.extract(r.labelName("", name), r.Line[max(places[i], 0):max(places[i+1], 0)])
 			}
 		}
 		return true

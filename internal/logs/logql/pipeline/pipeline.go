@@ -1,6 +1,8 @@
 // Package pipeline runs the stages of a LogQL query on one row at a time, and
 // says what they need from storage. Apart from templates, regular expressions
 // with groups, and rows that fail, it allocates nothing per row.
+//
+// Whatever the stages and the row, it pays for the memory that it takes, and looks at its context many times a second.
 package pipeline
 
 import (
@@ -12,6 +14,13 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql/syntax"
+)
+
+const (
+	// maxHints bounds Contains and Equals, each of which storage tries on many rows at a time.
+	maxHints = 32
+	// maxReads is how many labels are read by name. Past it, all are.
+	maxReads = 256
 )
 
 // stage changes a row, and reports whether to keep it.
@@ -28,10 +37,13 @@ type Pipeline struct {
 	Reads               []string
 	// ChangesLabels says whether a row may leave with other labels than it came with.
 	ChangesLabels bool
+	// Bytes is about the memory that its templates take.
+	Bytes int64
 
 	// early filters see the stored line, so they can run before all else.
 	early, stages []stage
 	changesLine   bool
+	templates     *templates // nil if there are none
 }
 
 // Compile checks and prepares stages. Its errors are refusals.
@@ -46,18 +58,21 @@ func Compile(stages []syntax.Stage) (*Pipeline, error) {
 	return p, nil
 }
 
-// Run passes a row through the stages, and reports whether it was kept.
+// Run passes a row through the stages, and reports whether it was kept. That means nothing once the row has an Err.
 func (p *Pipeline) Run(r *Row) bool {
 	for _, s := range p.stages {
-		if !s(r) {
+		if !r.step() || !s(r) {
 			return false
 		}
 	}
-	return true
+	return r.step() && (!p.ChangesLabels || r.payForLabels())
 }
 
 // ReadsAny reports whether any of the pairs is among Reads.
 func (p *Pipeline) ReadsAny(pairs []Pair) bool {
+	if len(p.Reads) == maxReads {
+		return true
+	}
 	for _, name := range p.Reads {
 		if lastValue(pairs, name) != "" {
 			return true
@@ -70,6 +85,10 @@ func (p *Pipeline) ReadsAny(pairs []Pair) bool {
 func (p *Pipeline) Read(names ...string) {
 	for _, name := range names {
 		for more := true; more; name, more = strings.CutSuffix(name, clashSuffix) {
+			if len(p.Reads) == maxReads {
+				p.ReadsAll = true
+				return
+			}
 			if !slices.Contains(p.Reads, name) {
 				p.Reads = append(p.Reads, name)
 			}
@@ -134,7 +153,7 @@ func (p *Pipeline) noteEquals(predicate syntax.Predicate) {
 		}
 	case syntax.Match:
 		stored := !p.ChangesLabels && !strings.HasSuffix(t.Name, clashSuffix) && t.Name != ErrorLabel && t.Name != DetailsLabel
-		if stored && t.Type == labels.MatchEqual && t.Value != "" {
+		if stored && t.Type == labels.MatchEqual && t.Value != "" && len(p.Equals) < maxHints {
 			p.Equals = append(p.Equals, labels.Label{Name: t.Name, Value: t.Value})
 		}
 	}
@@ -144,7 +163,13 @@ func anyOf(parts []stage) stage {
 	if len(parts) == 1 {
 		return parts[0]
 	}
-	return func(r *Row) bool { return slices.ContainsFunc(parts, func(s stage) bool { return s(r) }) }
+	return func(r *Row) bool { return slices.ContainsFunc(parts, func(s stage) bool { return r.step() && s(r) }) }
+}
+
+func allOf(parts []stage) stage {
+	return func(r *Row) bool {
+		return !slices.ContainsFunc(parts, func(s stage) bool { return !r.step() || !s(r) })
+	}
 }
 
 func not(s stage) stage { return func(r *Row) bool { return !s(r) } }

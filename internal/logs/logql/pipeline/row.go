@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -8,7 +9,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"pail/internal/base/refusal"
 	"pail/internal/logs/logql/syntax"
 )
 
@@ -60,21 +60,23 @@ type Row struct {
 	loaded      bool
 	labels      []Label // all of them, once loaded
 	scratch     []byte
-	spent       int   // by templates
-	err         error // ends the query
+	lower       []byte // for a search that folds case
+	usage
 }
 
 // Begin sets what the following rows have in common.
-func (r *Row) Begin(stream labels.Labels, shared []Pair) { r.stream, r.shared = stream, shared }
+// The context is that of the goroutine which will use the row.
+func (r *Row) Begin(ctx context.Context, stream labels.Labels, shared []Pair) {
+	r.ctx = ctx
+	r.stream = stream
+	r.shared = shared
+}
 
 // Reset starts a row.
 func (r *Row) Reset(time int64, line []byte, own []Pair) {
 	r.Time, r.Line, r.own = time, view(line), own
 	r.loaded, r.scratch, r.spent = false, r.scratch[:0], 0
 }
-
-// Err returns the first limit that a row has passed.
-func (r *Row) Err() error { return r.err }
 
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
@@ -85,7 +87,9 @@ func readOnly(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s
 func (r *Row) join(parts ...string) string {
 	start := len(r.scratch)
 	for _, part := range parts {
-		r.scratch = append(r.scratch, part...)
+		if r.makeRoom(len(part)) {
+			r.scratch = append(r.scratch, part...)
+		}
 	}
 	return view(r.scratch[start:])
 }
@@ -173,7 +177,7 @@ func (r *Row) placeOfMetadata(name string, places map[string]int) int {
 	if !known {
 		i = len(r.labels)
 		r.labels = append(r.labels, Label{Name: name, Origin: Metadata})
-	} else if r.labels[i].Origin == Stream {
+	} else if r.labels[i].Origin == Stream && r.err == nil {
 		i = r.placeOfMetadata(r.join(name, clashSuffix), places)
 	}
 	places[name] = i
@@ -182,7 +186,7 @@ func (r *Row) placeOfMetadata(name string, places map[string]int) int {
 
 func (r *Row) addMetadata(name, value string) {
 	i := r.index(name)
-	for i >= 0 && r.labels[i].Origin == Stream {
+	for i >= 0 && r.labels[i].Origin == Stream && r.err == nil {
 		name = r.join(name, clashSuffix)
 		i = r.index(name)
 	}
@@ -219,7 +223,11 @@ func (r *Row) remove(name string) {
 // extract adds what a parser found. Stored labels keep their names, and of two
 // extracted values the first is kept.
 func (r *Row) extract(name, value string) {
-	if r.load(); len(r.labels) >= maxLabels {
+	r.load()
+	if !r.work(nameWork*len(r.labels) + len(name)) {
+		return
+	}
+	if len(r.labels) >= maxLabels && r.countParsed() >= maxLabels {
 		r.mark("TooManyLabelsErr", "the line passes the limit of 1000 labels")
 		return
 	}
@@ -233,6 +241,16 @@ func (r *Row) extract(name, value string) {
 	}
 }
 
+// countParsed leaves out the stored labels, since storage may or may not give those that no stage reads.
+func (r *Row) countParsed() (n int) {
+	for _, l := range r.labels {
+		if l.Origin == Parsed {
+			n++
+		}
+	}
+	return n
+}
+
 // mark records the row's first error.
 func (r *Row) mark(kind, details string) {
 	if !r.Failed() {
@@ -241,16 +259,13 @@ func (r *Row) mark(kind, details string) {
 	}
 }
 
-func (r *Row) overLimit(limit int, what string) {
-	if r.err == nil {
-		r.err = refusal.OverLimit.Errorf("a line passes the limit of %d %s", limit, what)
-	}
-}
-
 // labelName turns a key into a label's name, under a prefix if it is nested.
 func (r *Row) labelName(prefix, key string) string {
 	if prefix == "" && syntax.IsLabelName(key) {
 		return key
+	}
+	if !r.makeRoom(len(prefix) + 1 + len(key)) {
+		return ""
 	}
 	start := len(r.scratch)
 	r.scratch = append(r.scratch, prefix...)
@@ -267,16 +282,18 @@ func (r *Row) labelName(prefix, key string) string {
 }
 
 // AppendSeries appends the labels that g keeps: each name and non-empty value
-// after its length, in the order of the names.
+// after its length, in the order of the names. Look at Err afterwards.
 func (r *Row) AppendSeries(key []byte, g syntax.Grouping) []byte {
 	if !g.Without {
 		for _, name := range g.Names {
-			key = appendLabel(key, name, r.Get(name))
+			if r.step() {
+				key = appendLabel(key, name, r.Get(name))
+			}
 		}
 		return key
 	}
 	for _, l := range r.Labels() {
-		if !slices.Contains(g.Names, l.Name) {
+		if _, leftOut := slices.BinarySearch(g.Names, l.Name); !leftOut {
 			key = appendLabel(key, l.Name, l.Value)
 		}
 	}

@@ -19,7 +19,7 @@ func TestARowWithManyPairsHasTheLabelsThatOneWithFewHas(t *testing.T) {
 	shared := []Pair{pairOf("a", "4"), pairOf("c", "5"), pairOf("b_extracted", "6"), pairOf("d", "7")}
 	own := []Pair{pairOf("a_extracted", "8"), pairOf("b", "9"), pairOf("c", "10"), pairOf("d", "")}
 	var row Row
-	row.Begin(stream, shared)
+	row.Begin(t.Context(), stream, shared)
 	row.Reset(0, nil, own)
 	want := slices.Clone(row.Labels())
 
@@ -27,7 +27,7 @@ func TestARowWithManyPairsHasTheLabelsThatOneWithFewHas(t *testing.T) {
 		own = append(own, pairOf(fmt.Sprint("z", i), "v"))
 	}
 	var large Row
-	large.Begin(stream, shared)
+	large.Begin(t.Context(), stream, shared)
 	large.Reset(0, nil, own)
 	got := large.Labels()
 	require.Len(t, got, len(want)+many)
@@ -43,7 +43,7 @@ func TestARowFollowsAChainOfClashesOnce(t *testing.T) {
 		own = append(own, pairOf(name, fmt.Sprint(i)))
 	}
 	var row Row
-	row.Begin(labels.FromStrings(names...), nil)
+	row.Begin(t.Context(), labels.FromStrings(names...), nil)
 	row.Reset(0, nil, own)
 	require.Equal(t, Label{"a" + strings.Repeat(clashSuffix, 300), "299", Metadata}, row.Labels()[300])
 	require.Less(t, len(row.scratch), 1<<20)

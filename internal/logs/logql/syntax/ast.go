@@ -4,10 +4,9 @@
 package syntax
 
 import (
-	"regexp"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
+	"pail/internal/sched/regex"
 )
 
 // Expr is a *LogQuery, or one of the metric expressions: Number, Vector,
@@ -16,7 +15,7 @@ type Expr interface{ expr() }
 
 // LogQuery selects streams and passes their rows through a pipeline.
 type LogQuery struct {
-	Matchers []*labels.Matcher
+	Matchers []*regex.Matcher
 	Stages   []Stage
 	// Text gives the same LogQuery when passed to ParseLogQuery.
 	Text           string
@@ -109,7 +108,7 @@ const (
 type Term struct {
 	Kind   TermKind
 	Text   string
-	Regexp *regexp.Regexp
+	Search *regex.Search // of a Regexp
 }
 
 // LineFilter keeps the lines that match any term or, if Not, none.
@@ -134,7 +133,7 @@ type Logfmt struct {
 }
 
 // RegexpParser extracts named groups.
-type RegexpParser struct{ Regexp *regexp.Regexp }
+type RegexpParser struct{ Regexp *regex.Regexp }
 
 // PatternParser extracts the named captures of a pattern.
 type PatternParser struct{ Pattern string }
@@ -157,7 +156,7 @@ type LabelFormat struct{ Assignments []Assignment }
 // Choice names a label: with any value, or one that a Matcher accepts.
 type Choice struct {
 	Name    string
-	Matcher *labels.Matcher
+	Matcher *regex.Matcher
 }
 
 // Drop removes the chosen labels or, if Others, the rest: that is "keep".
@@ -205,7 +204,7 @@ type And []Predicate
 type Or []Predicate
 
 // Match tests a label as a string.
-type Match struct{ *labels.Matcher }
+type Match struct{ *regex.Matcher }
 
 // Comparison tests a label as a number.
 type Comparison struct {

@@ -47,7 +47,8 @@ func (p *parser) labelReplace() Expr {
 		p.expect(",")
 		*arg = p.text()
 	}
-	if p.checkRegexp(r.Regexp) && !IsLabelName(r.Target) {
+	p.compiled(p.regexps.AddWhole(r.Regexp))
+	if !IsLabelName(r.Target) {
 		p.fail("label_replace cannot set a label named %.40q", r.Target)
 	}
 	p.expect(")")

@@ -123,6 +123,16 @@ func (p *parser) series(op string) Expr {
 	return e
 }
 
+// negatedPower parses -2 ^ x, which is -(2 ^ x) as it is in PromQL.
+func (p *parser) negatedPower() Expr {
+	p.expect("-")
+	power := p.expression(precedence["^"] - 1)
+	if n, ok := power.(Number); ok {
+		return -n
+	}
+	return &Binary{Op: "*", Left: Number(-1), Right: power}
+}
+
 func (p *parser) operand() Expr {
 	switch {
 	case p.at("{"):
@@ -131,6 +141,8 @@ func (p *parser) operand() Expr {
 		e := p.expression(0)
 		p.expect(")")
 		return e
+	case p.at("-") && p.peek().kind == tokenQuantity && p.after(p.peek()).text == "^":
+		return p.negatedPower()
 	case p.token.kind == tokenQuantity || p.at("-", "+"):
 		return Number(p.number())
 	case p.token.kind != tokenWord:

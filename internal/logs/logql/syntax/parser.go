@@ -2,7 +2,6 @@ package syntax
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/base/refusal"
-	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 // The limits on a query's text.
@@ -20,11 +19,12 @@ const (
 	maxDepth      = 64
 	maxOperators  = 256
 	maxStages     = 128
+	maxTemplates  = 1000
 	maxDuration   = 100 * 366 * 24 * time.Hour
 )
 
 // Parse parses a log query or a metric query, and adds its regular expressions to a count.
-func Parse(query string, regexps *sched.Regexps) (Expr, error) {
+func Parse(query string, regexps *regex.Budget) (Expr, error) {
 	return parse(query, regexps, func(p *parser) Expr {
 		e := p.expression(0)
 		if q, ok := e.(*LogQuery); ok && q.Unwrap() != nil {
@@ -36,12 +36,12 @@ func Parse(query string, regexps *sched.Regexps) (Expr, error) {
 
 // ParseLogQuery parses a selector and its pipeline, which may unwrap a label.
 func ParseLogQuery(query string) (*LogQuery, error) {
-	return parse(query, new(sched.Regexps), (*parser).logQuery)
+	return ParseLogQueryWithin(query, new(regex.Budget))
 }
 
-// CompileRegexp compiles a regular expression within the limit that a query has.
-func CompileRegexp(expr string) (*regexp.Regexp, error) {
-	return parse("", new(sched.Regexps), func(p *parser) *regexp.Regexp { return p.regexp(expr) })
+// ParseLogQueryWithin is ParseLogQuery, and adds the query's regular expressions to a count.
+func ParseLogQueryWithin(query string, regexps *regex.Budget) (*LogQuery, error) {
+	return parse(query, regexps, (*parser).logQuery)
 }
 
 // parser descends recursively. After the first error it sees only the end of
@@ -52,11 +52,11 @@ type parser struct {
 	lastEnd int // of the token before
 	err     error
 
-	depth, operators int
-	regexps          *sched.Regexps
+	depth, operators, templates int
+	regexps                     *regex.Budget
 }
 
-func parse[T any](query string, regexps *sched.Regexps, rule func(*parser) T) (none T, err error) {
+func parse[T any](query string, regexps *regex.Budget, rule func(*parser) T) (none T, err error) {
 	if len(query) > maxQueryBytes {
 		return none, refusal.OverLimit.Errorf("the query passes the limit of %d bytes of LogQL", maxQueryBytes)
 	}
@@ -113,7 +113,9 @@ func nested[T any](p *parser, rule func() T) (tree T) {
 	return tree
 }
 
-func (p *parser) peek() token { return lex(p.query, p.token.pos+len(p.token.text)) }
+func (p *parser) peek() token { return p.after(p.token) }
+
+func (p *parser) after(t token) token { return lex(p.query, t.pos+len(t.text)) }
 
 func (p *parser) next() string {
 	text := p.token.text
@@ -198,24 +200,32 @@ func (p *parser) duration() time.Duration {
 	return d
 }
 
-// checkRegexp counts an expression against the query's limit, before anything compiles it.
-func (p *parser) checkRegexp(expr string) bool {
-	err := p.regexps.Add(expr)
-	if err != nil {
+// compiled takes what came of counting or compiling a regular expression.
+func (p *parser) compiled(err error) {
+	if refusal.Of(err) == refusal.Invalid {
+		p.fail("%v", err)
+	} else if err != nil {
 		p.stop(err)
 	}
-	return err == nil
 }
 
-func (p *parser) regexp(expr string) *regexp.Regexp {
-	if !p.checkRegexp(expr) {
-		return nil
-	}
-	re, err := regexp.Compile(expr)
-	if err != nil {
-		p.fail("%v", err)
-	}
+func (p *parser) regexp(expr string) *regex.Regexp {
+	re, err := p.regexps.Compile(expr)
+	p.compiled(err)
 	return re
+}
+
+func (p *parser) search(expr string) *regex.Search {
+	s, err := p.regexps.Search(expr)
+	p.compiled(err)
+	return s
+}
+
+// template parses the text of one.
+func (p *parser) template() string {
+	p.templates++
+	p.within(p.templates, maxTemplates, "templates")
+	return p.text()
 }
 
 var matchTypes = map[string]labels.MatchType{
@@ -223,22 +233,13 @@ var matchTypes = map[string]labels.MatchType{
 }
 
 // matcher parses what follows a label's name.
-func (p *parser) matcher(name string) *labels.Matcher {
+func (p *parser) matcher(name string) *regex.Matcher {
 	kind, ok := matchTypes[p.token.text]
 	if !ok {
 		p.unexpected("one of = != =~ !~")
 	}
 	p.next()
-	return p.newMatcher(kind, name, p.text())
-}
-
-func (p *parser) newMatcher(kind labels.MatchType, name, value string) *labels.Matcher {
-	if (kind == labels.MatchRegexp || kind == labels.MatchNotRegexp) && !p.checkRegexp(value) {
-		return nil
-	}
-	m, err := labels.NewMatcher(kind, name, value)
-	if err != nil {
-		p.fail("%v", err)
-	}
+	m, err := p.regexps.Matcher(kind, name, p.text())
+	p.compiled(err)
 	return m
 }

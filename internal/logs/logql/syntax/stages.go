@@ -55,7 +55,7 @@ func (p *parser) lineFilter() Stage {
 		if term.Kind == Substring && p.at("ip") {
 			term.Kind, term.Text = IP, p.ipRange()
 		} else if term.Text = p.text(); term.Kind == Regexp {
-			term.Regexp = p.regexp(term.Text)
+			term.Search = p.search(term.Text)
 		}
 		f.Terms = append(f.Terms, term)
 	}
@@ -93,7 +93,7 @@ func (p *parser) stage() Stage {
 	case p.accept("pattern"):
 		return &PatternParser{p.text()}
 	case p.accept("line_format"):
-		return &LineFormat{p.text()}
+		return &LineFormat{p.template()}
 	case p.accept("label_format"):
 		return p.labelFormat()
 	case p.at("drop", "keep"):
@@ -144,7 +144,7 @@ func (p *parser) labelFormat() Stage {
 		}
 		set[a.Label] = true
 		if p.expect("="); p.token.kind == tokenString {
-			a.Template = p.text()
+			a.Template = p.template()
 		} else {
 			a.From = p.name()
 		}

@@ -17,15 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pail/lab/known"
 	"pail/lab/launch"
 )
 
-// SEC-2.
-func TestBugSecurityRegexpGroupsStayWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-2") {
-		return
-	}
+func TestRegexpGroupsStayWithinTheMemory(t *testing.T) {
 	for name, c := range map[string]struct{ path, query string }{
 		"label_replace": {secPromQL, `label_replace(vector(1), "a", "b", "c", "` + secGroups + `")`},
 		"regexp":        {secLogQL, secStream + " | regexp `(?P<a>.?)" + strings.Repeat("(.?)", 990) + strings.Repeat("(?:.?){1000}", 60) + "`"},
@@ -40,11 +35,8 @@ func TestBugSecurityRegexpGroupsStayWithinTheMemory(t *testing.T) {
 	}
 }
 
-// SEC-2. The query is sent once, to an ingester.
-func TestBugSecurityOneQueryDoesNotEndEveryQueryNode(t *testing.T) {
-	if known.Bug(t, "SEC-2") {
-		return
-	}
+// The query is sent once, to an ingester.
+func TestOneQueryDoesNotEndEveryQueryNode(t *testing.T) {
 	s := newSite(t)
 	owners := []*secNode{secStart(s, launch.Query, 512), secStart(s, launch.Query, 512)}
 	door := secStart(s, launch.Ingest, 512)
@@ -60,11 +52,8 @@ func TestBugSecurityOneQueryDoesNotEndEveryQueryNode(t *testing.T) {
 	}
 }
 
-// SEC-2. Nobody asks the second node anything.
-func TestBugSecurityAStoredRuleDoesNotEndEachNewNode(t *testing.T) {
-	if known.Bug(t, "SEC-2") {
-		return
-	}
+// Nobody asks the second node anything.
+func TestAStoredRuleDoesNotEndEachNewNode(t *testing.T) {
 	s := newSite(t)
 	first := secStart(s, launch.Both, 512)
 	t.Log(first.putRules("a", `groups: [{name: a, interval: 1s, rules: [{record: a, expr: 'label_replace(vector(1), "a", "b", "c", "`+secGroups+`")'}]}]`))
@@ -73,11 +62,8 @@ func TestBugSecurityAStoredRuleDoesNotEndEachNewNode(t *testing.T) {
 	secStart(s, launch.Both, 512).watch(20 * time.Second)
 }
 
-// SEC-6. The other tenant writes 8 MB a second, which the node otherwise takes for ever.
-func TestBugSecurityACancelledQueryDoesNotFillTheTail(t *testing.T) {
-	if known.Bug(t, "SEC-3") {
-		return
-	}
+// The other tenant writes 8 MB a second, which the node otherwise takes for ever.
+func TestACancelledQueryDoesNotFillTheTail(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 512, "--compact-interval", "2s")
 	n.mustPush("greedy", []string{"x"})
 	t.Log(n.query(time.Second, "greedy", secLogQL,
@@ -102,11 +88,7 @@ func TestBugSecurityACancelledQueryDoesNotFillTheTail(t *testing.T) {
 	assert.Equal(t, http.StatusOK, status, "another tenant's read, a minute after the costly query's client left: %s", text)
 }
 
-// SEC-7.
-func TestBugSecurityASlowSelectorDoesNotHangOtherTenants(t *testing.T) {
-	if known.Bug(t, "SEC-3") {
-		return
-	}
+func TestASlowSelectorDoesNotHangOtherTenants(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 1024, "--compact-interval", "2s")
 	n.mustPush("greedy", slices.Repeat([]string{"x"}, 20_000))
 	n.mustPush("greedy", []string{"x"}, "big", strings.Repeat("a", 900_000))
@@ -129,11 +111,8 @@ func TestBugSecurityASlowSelectorDoesNotHangOtherTenants(t *testing.T) {
 	assert.Equal(t, http.StatusOK, status, "another tenant's read of one line: %s", text)
 }
 
-// SEC-8. Each query has about 115 bytes, and meets one line of one byte.
-func TestBugSecurityTimesInTemplatesStayWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-8") {
-		return
-	}
+// Each query has about 115 bytes, and meets one line of one byte.
+func TestTimesInTemplatesStayWithinTheMemory(t *testing.T) {
 	for name, template := range map[string]string{
 		"Format":   `{{$t := toDate "2" "22"}}{{$a := "2"}}{{range 40}}{{$a = $t.Format $a}}{{end}}`,
 		"Location": `{{printf "%999999d%[1]999999d" (toDateInZone "2" "Europe/London" "22").Location}}`,
@@ -147,11 +126,8 @@ func TestBugSecurityTimesInTemplatesStayWithinTheMemory(t *testing.T) {
 	}
 }
 
-// SEC-9. Each query meets one line.
-func TestBugSecurityStagesOfOneLineStayWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-8") {
-		return
-	}
+// Each query meets one line.
+func TestStagesOfOneLineStayWithinTheMemory(t *testing.T) {
 	times := strings.Repeat
 	for name, c := range map[string]struct{ line, stages string }{
 		"json's fields":       {`{"a":"\n` + times("x", 20_000) + `"}`, " | json " + secList(60_000, "a")},
@@ -168,22 +144,15 @@ func TestBugSecurityStagesOfOneLineStayWithinTheMemory(t *testing.T) {
 	}
 }
 
-// SEC-16. The expression is malformed by itself, and valid once the engine has wrapped it in a group.
-func TestBugSecurityAnUnbalancedRegexpDoesNotLiftTheLimit(t *testing.T) {
-	if known.Bug(t, "SEC-2") {
-		return
-	}
+// The expression is malformed by itself, and valid once the engine has wrapped it in a group.
+func TestAnUnbalancedRegexpDoesNotLiftTheLimit(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 512)
 	status, text := n.query(time.Minute, "greedy", secPromQL, `label_replace(vector(1), "a", "b", "c", "a)(?:`+strings.Repeat(".{1000}", 3000)+`")`)
 	assert.Equal(t, 4, status/100, "3 million instructions, where the limit is 200,000: %d %s", status, text)
 	n.watch(0)
 }
 
-// SEC-3.
-func TestBugSecurityARegexpStopsWhenItsClientLeaves(t *testing.T) {
-	if known.Bug(t, "SEC-3") {
-		return
-	}
+func TestARegexpStopsWhenItsClientLeaves(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 512)
 	n.mustPush("greedy", []string{strings.Repeat("a", 900_000)})
 	t.Log(n.query(time.Second, "greedy", secLogQL, secStream+" |~ `"+strings.Repeat(secSlowRegexp, 10)+"[bc]`"))

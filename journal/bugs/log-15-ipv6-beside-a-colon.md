@@ -1,0 +1,14 @@
+# LOG-15: `|= ip(...)` missed an IPv6 address beside a colon
+
+Status: fixed
+
+**How it showed.** It missed `from 2001:db8::1: 11: Bye` and `peer:2001:db8::1`.
+
+**Cause.** Each whole run of hex digits and colons was parsed as one address.
+
+**Fix.** The run is also tried without a leading colon and the end of the word before it, and without a last colon and the port or the start of a word after it.
+A run that is itself an address, such as `add:2001:db8::1` or `2001:db8::1:80`, is taken as that: nothing tells the two readings apart.
+
+**Tests.** `TestAnIPFilterFindsAnAddressBesideAColon` and `TestAnIPv6AddressIsFoundAmongPunctuation`.
+
+**Cost.** Up to four tries for a run, in place of one.

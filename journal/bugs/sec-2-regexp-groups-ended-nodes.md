@@ -1,0 +1,21 @@
+# SEC-2, SEC-16: one regular expression ended every replica, and as a rule each new node
+
+Status: fixed
+
+**How it showed.** `(.?)` written 15,000 times, in `label_replace`, `| regexp` or a template, ended a node of 512 MiB, and then the next owner.
+`a)(?:` before 3 million instructions got 200, where the limit is 200,000.
+
+**Cause.** Only instructions were counted, but a match holds a thread for each instruction, with a place for every group. What could not be parsed
+was let through, and the group that `label_replace` puts around an expression can make it valid.
+
+**Fix.** Package `sched/regex` counts, compiles and matches every expression of a query. It counts the text as it will be compiled, and bounds groups by the
+program's size. Go keeps a match's threads for the next expression of a like size, so the bound is by those classes of size: otherwise one expression could bring the threads and another the groups.
+A filter or a matcher with too many groups is compiled without them. A shard pays for compiling LogQL, and a match that may hold over 256 KiB borrows that while it runs.
+
+Two relatives were found by measuring, and are counted too. Prometheus's parser takes 2 ms for each class such as `\S`, which allowed minutes that nothing could stop.
+And Go makes 7 MB of tables for `(?:\pL{30}){30}`.
+
+**Tests.** On real nodes `TestRegexpGroupsStayWithinTheMemory`, `TestOneQueryDoesNotEndEveryQueryNode`, `TestAStoredRuleDoesNotEndEachNewNode` and `TestAnUnbalancedRegexpDoesNotLiftTheLimit`.
+In the package `TestWhatWouldTakeMuchMemoryOrTimeIsRefusedFirst`, `TestAMatchHoldsNoMoreThanItBorrows` and `TestAVariableMayHaveThousandsOfValues`.
+
+**Cost.** New limits, which docs/security.md lists. Groups and alternatives count for a little more than they did. No change of format or protocol.

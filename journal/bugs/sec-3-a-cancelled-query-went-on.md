@@ -1,0 +1,25 @@
+# SEC-3, SEC-6, SEC-7, LOG-3, MET-5: a cancelled query went on, and stopped other tenants' reads
+
+Status: fixed
+
+**How it showed.** A query computed for minutes after its client had left, in one match or in the stages of one line. Meanwhile it kept the tail from being trimmed, or held its lock,
+and another tenant's reads got 503 or no answer.
+
+**Cause.** A match looked at no context, nor did anything between two rows. Selectors of logs were matched under the lock that `Trim` needs.
+
+**Fix.**
+
+- Go's `regexp` can take its text from a reader. A match that may take over a few milliseconds gets one that yields to the scheduler, and ends when the context does.
+  So no match is refused for its length. Selectors, filters, `| regexp` and templates all go through it. Finding all matches can take quadratic time, so Pail has its own loop for that.
+- `label_replace` is Pail's own function in both languages, since the engine's cannot be stopped.
+- A row counts the work of each stage, term, test, field and call in a template, and looks at its context every 64 KiB of it. Comparisons in templates are counted too.
+  Storage is given at most 32 hints of each kind, and 256 names.
+- No match runs under a lock that others need. Where a matcher is only a hint, it answers yes unless it is quick.
+
+**Tests.** On real nodes `TestARegexpStopsWhenItsClientLeaves`, `TestACancelledQueryDoesNotFillTheTail` and `TestASlowSelectorDoesNotHangOtherTenants`. In one process `TestAQueryStopsInTheMiddleOfALine`,
+`TestAQueryWithACostlyRegexpStopsAtItsTimeout`, `TestEveryKindOfMatchStopsWithItsContext`, `TestNoPipelineTakesLongOrMuchForOneRow` and `TestOrdinaryStagesTakeALongLine`.
+
+**Cost.** A match on a long text loses Go's search for a literal prefix. `label_replace` now works step by step, as `abs` does, where it worked once for a series: its matches are remembered,
+but it copies the points. Neither was timed.
+
+**A way not taken.** Refusing a match whose instructions times bytes pass a bound would refuse a large variable on a long line, and make the answer depend on the rows that a scan happens to meet.
