@@ -1,5 +1,7 @@
 # One time for the copies of a write without timestamps
 
+The hour of this design has since gone: a stamp is now [kept as long as its rows](bugs/wri-10-keyed-retry-after-an-hour.md).
+
 ## The problem
 
 A log record without a time is stamped on arrival. With an `Idempotency-Key`, each copy of such a write used to carry

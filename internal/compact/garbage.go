@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"pail/internal/store/block"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -30,9 +31,6 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 		return page.Generation <= cp.Generation && !slices.Contains(cp.Pages(), page)
 	}
 	folder := key[:strings.IndexByte(key, '/')+1]
-	if folder == stamp.Folder {
-		return stamp.Expired(key, cp.Stored)
-	}
 	id, n, ok := commit.ParseKey(folder, key)
 	if !ok || key != id.Key() && key != commit.ObjectKey(folder, id, n) {
 		return false
@@ -51,6 +49,17 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 		return lane.Kind == commit.Ingest && spent && !cp.KeepsSegment(segment.ID{Lane: id, Number: n})
 	case block.Folder:
 		return (lane.Closed || lane.Kind == commit.Compaction && n < lane.Done) && cp.Block(block.ID{Lane: uint64(id), N: n}) == nil
+	}
+	return false
+}
+
+// aged reports whether an object that no checkpoint speaks of has been kept for long enough.
+func aged(cp *catalog.Checkpoint, e bucket.Entry) bool {
+	switch {
+	case strings.HasPrefix(e.Key, ProbesFolder):
+		return cp.Steady().Sub(e.Modified) > probeLife
+	case strings.HasPrefix(e.Key, stamp.Folder):
+		return stamp.Expired(e, cp.Passed(), newExpiry(cp).longest)
 	}
 	return false
 }

@@ -15,7 +15,6 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
-	"pail/internal/store/stamp"
 )
 
 // ProbesFolder is where a starting node tests the store's conditional writes.
@@ -243,7 +242,7 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		}
 		var batch []string
 		for _, e := range page.Entries {
-			if Garbage(cp, e.Key) || folder == ProbesFolder && cp.Steady().Sub(e.Modified) > probeLife {
+			if Garbage(cp, e.Key) || aged(cp, e) {
 				batch = append(batch, e.Key)
 			}
 		}
@@ -251,9 +250,7 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		if err != nil {
 			return err
 		}
-		// Stamps lie in the order in which they expire, so none after a live one is garbage.
-		reachedLive := folder == stamp.Folder && len(batch) < len(page.Entries)
-		if !page.More || len(page.Entries) == 0 || reachedLive {
+		if !page.More || len(page.Entries) == 0 {
 			delete(b.cursors, folder)
 			break
 		}

@@ -73,12 +73,12 @@ func TestHazard20ARetryAfterAMergeAndARestart(t *testing.T) {
 
 func TestAWriteWithoutTimesIsAlwaysNew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, now, timed := newStore(t, nil), time.Now().UnixNano(), lineOf("cart", epoch, "timed")
+		s, now := newStore(t, nil), time.Now().UnixNano()
 		for range 2 {
-			s.push("", lineOf("cart", 0, "b"), lineOf("cart", 0, "a"), timed)
+			s.push("", lineOf("cart", 0, "b"), lineOf("cart", 0, "a"))
 		}
 		b, a := lineOf("cart", now, "b"), lineOf("cart", now+1, "a")
-		s.requireEverywhere(always(), b, a, timed, b, a, timed)
+		s.requireEverywhere(always(), b, a, b, a)
 	})
 }
 

@@ -44,7 +44,7 @@ type otlpDecoder struct {
 	// stream and resource hold the labels and the metadata of the current resource.
 	stream, resource []byte
 	// pairs gathers the attributes of a resource, a scope or a record.
-	pairs            []byte
+	pairs, sorted    []byte
 	name, line, text []byte
 	list             []logql.Pair
 }
@@ -87,6 +87,9 @@ func (d *otlpDecoder) scopeLogs(message []byte) error {
 	if err != nil {
 		return err
 	}
+	if err := d.sortPairs(); err != nil {
+		return err
+	}
 	if err := d.labeller.begin(d.stream, d.pairs); err != nil {
 		return err
 	}
@@ -98,6 +101,21 @@ func (d *otlpDecoder) scopeLogs(message []byte) error {
 		}
 		return err
 	})
+}
+
+// sortPairs puts d.pairs in the order of their names, and lists them in d.list.
+// OTLP gives attributes no order, so a retry may have them in another.
+func (d *otlpDecoder) sortPairs() error {
+	d.list = group.ReadPairs(d.list[:0], d.pairs)
+	if !slices.IsSortedFunc(d.list, byName) {
+		slices.SortStableFunc(d.list, byName)
+		d.sorted = d.sorted[:0]
+		for _, p := range d.list {
+			d.sorted = group.AppendPair(d.sorted, p.Name, p.Value)
+		}
+		d.pairs, d.sorted = d.sorted, d.pairs
+	}
+	return d.builder.Hold(cap(d.list)*group.PairBytes + cap(d.sorted))
 }
 
 // rejectLong rejects the records of a scope, because what they share is too long for any.
@@ -124,7 +142,6 @@ type record struct {
 
 func (d *otlpDecoder) record(message []byte) error {
 	var r record
-	d.labeller.own.Reset()
 	d.pairs = d.pairs[:0]
 	f := pack.Message(message)
 	for f.Next() {
@@ -135,9 +152,10 @@ func (d *otlpDecoder) record(message []byte) error {
 		}
 	}
 	body, err := readValue(r.body)
-	if err = cmp.Or(f.Err(), err); err != nil {
+	if err = cmp.Or(f.Err(), err, d.sortPairs()); err != nil {
 		return err
 	}
+	d.labeller.own.Set(d.list)
 	err = cmp.Or(
 		d.add("severity_text", r.severityText),
 		d.addNumber("severity_number", int64(int32(r.severity))),
@@ -231,7 +249,6 @@ func (d *otlpDecoder) flatten(message []byte, prefix, depth int) error {
 	}
 	text, err := v.text(&d.text)
 	if err == nil {
-		d.labeller.own.Note(d.name, text)
 		d.pairs, err = group.GatherPair(d.pairs, d.name, text)
 	}
 	return err

@@ -84,7 +84,7 @@ func (w *World) AtRest() error {
 	}
 	for _, key := range w.Keys("") {
 		if strings.HasPrefix(key, stamp.Folder) {
-			continue // it is kept for an hour or two by the bucket's clock, which cp does not show
+			continue // it is kept for as long as its rows
 		}
 		if compact.Garbage(cp, key) || w.isLeftOver(cp, key) {
 			return fmt.Errorf("%s has not been swept", key)

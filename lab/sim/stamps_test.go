@@ -74,9 +74,43 @@ func TestHazard27TheOriginalCommitsAfterItsRetry(t *testing.T) {
 				require.Equal(s.t, sent, s.follow(second)())
 
 				require.NotEmpty(s.t, s.Keys(stamp.Folder))
-				s.SetBucketClock(3 * time.Hour)
-				s.until("the stamps are swept", func() bool { return len(s.Keys(stamp.Folder)) == 0 })
 			})
 		})
 	}
+}
+
+func TestAKeyedRetryWithoutTimestampsCountsOnce(t *testing.T) {
+	for name, between := range map[string]func(*stage){
+		"62 minutes later":                    func(*stage) { time.Sleep(62 * time.Minute) },
+		"at once, across a jump of the clock": func(s *stage) { s.SetBucketClock(62 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				first := s.start(writeCalm())
+				exchange, _ := writePush(s, first, "untimed", "once", time.Time{}, "Idempotency-Key", "k")
+				require.True(t, exchange.OK(), exchange.Text)
+				first.Kill()
+				between(s)
+				second := s.start(writeCalm())
+				exchange, token := writePush(s, second, "untimed", "once", time.Time{}, "Idempotency-Key", "k")
+				require.True(t, exchange.OK(), exchange.Text)
+				require.Equal(t, []string{"once"}, writeLinesAround(s, second, "untimed", time.Now(), token))
+			})
+		})
+	}
+}
+
+func TestAStampIsSweptOnceItsRowsHaveExpired(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.True(t, s.sendUntimed(s.start(writeCalm())).OK())
+		stampsAfter := func(d time.Duration) []string {
+			s.killAll()
+			time.Sleep(d)
+			s.start(writeCalm())
+			time.Sleep(90 * time.Minute) // so long a gap in the checkpoints is doubted for an hour, and an idle sweeper rests
+			return s.Keys(stamp.Folder)
+		}
+		require.Len(t, stampsAfter(29*writeDay), 1)
+		require.Empty(t, stampsAfter(writeDay))
+	})
 }

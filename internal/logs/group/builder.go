@@ -68,12 +68,13 @@ type Builder struct {
 	held       int // by Hold
 	// content is the request in a form that does not depend on how it was
 	// encoded. The write's id is its hash.
-	content  wire.Writer
-	origins  []origin
-	byText   map[string]uint32
-	current  uint32
-	rows     []row
-	timeless bool
+	content wire.Writer
+	origins []origin
+	byText  map[string]uint32
+	current uint32
+	rows    []row
+	// Whether any row has no time, and whether any has one.
+	timeless, timed bool
 
 	encoder encoder
 	stream  Stream
@@ -89,6 +90,7 @@ func Build(src signal.Source, fill func(*Builder) error) (signal.Write, error) {
 	defer b.release()
 	b.src, b.write, b.size, b.paid, b.timeless = src, signal.Write{Kind: signal.Logs}, 0, 0, false
 	b.held = 0
+	b.timed = false
 	b.content.Byte(byte(signal.Logs))
 	b.content.Text(src.Tenant)
 	b.content.Text(src.IdempotencyKey)
@@ -189,6 +191,7 @@ func (b *Builder) Add(r Row) error {
 		b.content.Fixed(r.Observed)
 		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, pairs: b.keep(r.Pairs), line: b.keep(line)})
 		b.timeless = b.timeless || r.Time == 0
+		b.timed = b.timed || r.Time != 0
 	}
 	return nil
 }
@@ -202,14 +205,17 @@ func (b *Builder) Reject(reason string) {
 
 // hash returns the write's id.
 func (b *Builder) hash() [16]byte {
-	if b.timeless && b.src.IdempotencyKey == "" {
+	if b.timeless && !b.knowsRetries() {
 		b.content.Text(rand.Text())
 	}
 	return b.src.Hasher.ID(b.content.B)
 }
 
+// knowsRetries reports whether anything tells a copy of the write from a new one with the same lines.
+func (b *Builder) knowsRetries() bool { return b.timed || b.src.IdempotencyKey != "" }
+
 // needsStamp reports whether the write's copies have to agree on a time.
-func (b *Builder) needsStamp() bool { return b.timeless && b.src.IdempotencyKey != "" }
+func (b *Builder) needsStamp() bool { return b.timeless && b.knowsRetries() }
 
 func (b *Builder) finish() error {
 	b.held = 0 // from here on, the encoder's
