@@ -1,0 +1,64 @@
+package known
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const actVariable = "KNOWN_TEST_ACT"
+
+// TestAct does nothing by itself. The other tests run it as a marked test, and tell it how to behave.
+func TestAct(t *testing.T) {
+	act := os.Getenv(actVariable)
+	if act == "" || Bug(t, "an id") {
+		return
+	}
+	var held [][]byte
+	switch act {
+	case "fail":
+		t.Fatal("the bug")
+	case "panic":
+		panic("the bug")
+	case "hang":
+		time.Sleep(time.Hour)
+	case "grow":
+		for range 100 {
+			held = append(held, []byte(string(make([]byte, 10<<20))))
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(time.Hour)
+	}
+	runtime.KeepAlive(held)
+}
+
+func TestAMarkedTestIsRunAndBounded(t *testing.T) {
+	for act, want := range map[string]string{"fail": "exit status 1", "panic": "exit status 2", "hang": "too long", "grow": "too much memory"} {
+		within := bounds{time: time.Minute, bytes: 200 << 20}
+		if act == "hang" {
+			within.time = time.Second
+		} else if act == "grow" && runtime.GOOS != "linux" {
+			continue
+		}
+		t.Setenv(actVariable, act)
+		_, err := runAlone(t.Context(), "TestAct", within)
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestAMarkedTestPassesEitherWayAndItsOutcomeIsReported(t *testing.T) {
+	for act, want := range map[string]string{"fail": "failed, as expected", "pass": "PASSED"} {
+		report := filepath.Join(t.TempDir(), "report")
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestAct$")
+		cmd.Env = append(os.Environ(), actVariable+"="+act, reportVariable+"="+report, modeVariable+"=")
+		require.NoError(t, cmd.Run())
+		reported, err := os.ReadFile(report)
+		require.NoError(t, err)
+		require.Contains(t, string(reported), "known bug an id: TestAct "+want)
+	}
+}
