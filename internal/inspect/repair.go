@@ -76,11 +76,14 @@ func (r *repairer) giveUp(flaw commit.Flaw, advice string) {
 }
 
 // foreign reports whether any of the flaws is an intact object of another
-// version of Pail. Then this build must not judge the store.
+// version of Pail, or of another store. Then this build must not judge the store.
 func (r *repairer) foreign(flaws []commit.Flaw) bool {
 	for _, flaw := range flaws {
-		if wire.SaysOtherVersion(flaw.Why) {
+		switch {
+		case wire.SaysOtherVersion(flaw.Why):
 			r.giveUp(flaw, "Another version of Pail wrote it. Use that version.")
+		case flaw == catalog.ForeignWitness:
+			r.giveUp(flaw, "Stop all nodes, and keep a copy of both objects. If the bucket was emptied to start afresh, delete the witness. If store was overwritten, delete that. Then repair again.")
 		}
 	}
 	return len(r.plan.Unmendable) > 0

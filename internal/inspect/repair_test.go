@@ -287,11 +287,12 @@ func TestRepairKeepsTheRulesThatCanBeRead(t *testing.T) {
 
 func TestRepairSaysWhatItCannotMend(t *testing.T) {
 	for key, object := range map[string][]byte{
-		catalog.StoreKey:      []byte("and there is no witness yet"),
+		catalog.StoreKey:      []byte("and there is no witness"),
 		catalog.CheckpointKey: wire.Format{Magic: "PailCat", Version: 200}.Seal(func(*wire.Writer) {}),
 	} {
 		withNode(t, func(t *testing.T, n *compacttest.Node) {
 			n.Write(row(1))
+			erase(t, n, catalog.WitnessKey)
 			n.Plant(key, object)
 			puts := n.Client.Requests().Put
 			plan := tryRepair(t, n)

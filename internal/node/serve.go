@@ -28,6 +28,7 @@ import (
 	"pail/internal/metrics"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/traces"
 	"pail/web"
 )
@@ -104,6 +105,8 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serve HTTP: %w", err)
+	case <-n.catalog.Replaced():
+		return catalog.ErrReplaced
 	case <-ctx.Done():
 	}
 	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)

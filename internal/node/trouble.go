@@ -10,6 +10,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 )
 
 // reopenEvery is how often a node that is starting asks a store that has denied it.
@@ -28,6 +29,16 @@ func (n *Node) awaitStore() error {
 		if !round.Sleep(n.life, reopenEvery) {
 			return err
 		}
+	}
+}
+
+// stopIfReplaced ends the node once its bucket holds another store, which it could only harm.
+func (n *Node) stopIfReplaced(ctx context.Context) {
+	select {
+	case <-n.catalog.Replaced():
+		n.cfg.Log.Error("this node stops", "err", catalog.ErrReplaced)
+		n.kill()
+	case <-ctx.Done():
 	}
 }
 

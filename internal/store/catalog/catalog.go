@@ -36,6 +36,9 @@ type Catalog struct {
 	watch   watch
 	lastPut atomic.Uint64 // the nonce of the last candidate
 
+	replaced     chan struct{}
+	noteReplaced func()
+
 	registrations sync.Map // a *cachedRegistration for each open commit.LaneID
 }
 
@@ -51,7 +54,8 @@ func Open(life context.Context, client *bucket.Client) (*Catalog, error) {
 
 // OpenAs is Open for a store whose identity is known.
 func OpenAs(life context.Context, client *bucket.Client, store Store) (*Catalog, error) {
-	c := &Catalog{Store: store, client: client}
+	c := &Catalog{Store: store, client: client, replaced: make(chan struct{})}
+	c.noteReplaced = sync.OnceFunc(func() { close(c.replaced) })
 	c.refresh = round.New(life, refreshGap, refreshTimeout, c.load)
 	c.current.Store(new(Checkpoint))
 	c.roster.Store(new(Roster))
@@ -107,10 +111,15 @@ func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, er
 			return nil, fmt.Errorf("read the checkpoint: %w", err)
 		}
 		next, err := decodeCheckpoint(object.Data)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, commit.Damage(CheckpointKey, err)
-		case !next.Descends(known.Version()):
+		}
+		if known.Generation > 0 && !next.SurelyDescends(known.Version()) {
+			if _, err := c.findIdentity(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if !next.Descends(known.Version()) {
 			why := stale(CheckpointKey, "it is an old one: generation %d does not follow from %d, which this node has seen", next.Generation, known.Generation)
 			return nil, usurped{why, next}
 		}

@@ -43,6 +43,11 @@ func (c *Checkpoint) Descends(v Version) bool {
 	return true
 }
 
+// SurelyDescends is Descends for the versions whose terms c knows, and false for older ones.
+func (c *Checkpoint) SurelyDescends(v Version) bool {
+	return len(c.terms) > 0 && c.terms[0].first <= v.Generation && c.Descends(v)
+}
+
 // beginTerm makes a candidate the first checkpoint of a term.
 func (c *Checkpoint) beginTerm() {
 	kept := c.terms[max(0, len(c.terms)-keptTerms+1):]

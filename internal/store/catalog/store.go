@@ -49,8 +49,8 @@ func decodeStore(r *wire.Reader) Store { return Store{r.Fixed(), r.Bytes()} }
 // Create makes a store in the bucket, unless there is one. Any number of nodes
 // may race: all then take the identity that won, by calling Open.
 //
-// The first checkpoint is written first, so an identity without a checkpoint is
-// always damage and never a store that is being made.
+// The witness decides the race, since a node of an emptied store may be putting its own there. The first
+// checkpoint comes next, so an identity without a checkpoint is always damage and never a store that is being made.
 func Create(ctx context.Context, c *bucket.Client, random func() uint64) error {
 	if _, err := ReadStore(ctx, c); !errors.Is(err, ErrNoStore) {
 		return err
@@ -60,19 +60,31 @@ func Create(ctx context.Context, c *bucket.Client, random func() uint64) error {
 		return err
 	}
 	if used {
-		// Either a rival has been quick, or a new secret would orphan every row.
-		if _, err = ReadStore(ctx, c); errors.Is(err, ErrNoStore) {
-			return commit.Damage(StoreKey, errors.New("it is missing, though the bucket is in use"))
-		}
-		return err
+		return requireIdentity(ctx, c)
 	}
 	var secret wire.Writer
 	for range 4 {
 		secret.Fixed(random())
 	}
-	identity := storeFormat.Seal(Store{random(), secret.B}.encode)
-	if _, err = c.Create(ctx, 1, CheckpointKey, First(random()).Encode()); err == nil {
-		_, err = c.Create(ctx, 1, StoreKey, identity)
+	held, err := c.Create(ctx, 1, WitnessKey, encodeWitness(Store{random(), secret.B}, First(random())))
+	if err != nil {
+		return err
+	}
+	won := decodeWitness(held)
+	if !won.isFirst() {
+		return requireIdentity(ctx, c)
+	}
+	if _, err = c.Create(ctx, 1, CheckpointKey, won.checkpoint.Encode()); err == nil {
+		_, err = c.Create(ctx, 1, StoreKey, storeFormat.Seal(won.store.encode))
+	}
+	return err
+}
+
+// requireIdentity is for a bucket that is in use. Either a rival has been quick, or a new secret would orphan every row.
+func requireIdentity(ctx context.Context, c *bucket.Client) error {
+	_, err := ReadStore(ctx, c)
+	if errors.Is(err, ErrNoStore) {
+		return commit.Damage(StoreKey, errors.New("it is missing, though the bucket is in use"))
 	}
 	return err
 }
@@ -100,5 +112,9 @@ func InUse(ctx context.Context, c *bucket.Client) (bool, error) {
 			return true, nil
 		}
 	}
-	return false, nil
+	w, err := readWitness(ctx, c, new(witness))
+	if err != nil {
+		return false, err
+	}
+	return w.etag != "" && !w.isFirst(), nil
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -174,6 +175,10 @@ func (c *Catalog) corroborate(ctx context.Context, cp *Checkpoint, search slotSe
 	w, err := c.refreshWitness(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if w.foreignTo(c.Store) {
+		_, err := c.findIdentity(ctx)
+		return nil, cmp.Or(err, ForeignWitness.Err())
 	}
 	slots, err := search(ctx, cp)
 	if err != nil {

@@ -37,9 +37,22 @@ func readWitness(ctx context.Context, client *bucket.Client, known *witness) (*w
 	case err != nil:
 		return nil, fmt.Errorf("read the witness: %w", err)
 	}
-	w := &witness{etag: object.ETag}
+	w := decodeWitness(object.Data)
+	w.etag = object.ETag
+	return w, nil
+}
+
+func encodeWitness(store Store, cp *Checkpoint) []byte {
+	return witnessFormat.Seal(func(w *wire.Writer) {
+		store.encode(w)
+		w.Bytes(cp.Encode())
+	})
+}
+
+func decodeWitness(object []byte) *witness {
+	w := new(witness)
 	var encoded []byte
-	err = witnessFormat.Open(object.Data, func(r *wire.Reader) {
+	err := witnessFormat.Open(object, func(r *wire.Reader) {
 		w.store = decodeStore(r)
 		encoded = r.Bytes()
 	})
@@ -47,10 +60,13 @@ func readWitness(ctx context.Context, client *bucket.Client, known *witness) (*w
 		w.checkpoint, err = decodeCheckpoint(encoded)
 	}
 	if err != nil {
-		return &witness{etag: object.ETag, damage: commit.Damage(WitnessKey, err)}, nil
+		return &witness{damage: commit.Damage(WitnessKey, err)}
 	}
-	return w, nil
+	return w
 }
+
+// isFirst reports whether the witness is the one with which a store is made.
+func (w *witness) isFirst() bool { return w.checkpoint != nil && w.checkpoint.Generation == 1 }
 
 // contradicts reports whether cp does not descend from the witness.
 func (w *witness) contradicts(cp *Checkpoint) bool {
@@ -64,11 +80,7 @@ func (w *witness) covers(cp *Checkpoint) bool {
 
 // replace makes cp the witness, unless another has replaced w.
 func (w *witness) replace(ctx context.Context, client *bucket.Client, store Store, cp *Checkpoint) (*witness, error) {
-	object := witnessFormat.Seal(func(w *wire.Writer) {
-		store.encode(w)
-		w.Bytes(cp.Encode())
-	})
-	etag, err := client.Put(ctx, WitnessKey, object, replacing(w.etag))
+	etag, err := client.Put(ctx, WitnessKey, encodeWitness(store, cp), replacing(w.etag))
 	if err != nil {
 		return nil, fmt.Errorf("store the witness: %w", err)
 	}
@@ -99,10 +111,11 @@ func (c *Catalog) Witness(ctx context.Context, cp *Checkpoint) error {
 			return errors.New("the catalog has been rebuilt meanwhile")
 		}
 		w := c.witness.Load()
-		if w.covers(cp) {
+		ours := !w.foreignTo(c.Store)
+		if ours && w.covers(cp) && !w.isFirst() { // the first is stored before its checkpoint, and vouches for nothing
 			return nil
 		}
-		if !w.contradicts(cp) {
+		if ours && !w.contradicts(cp) {
 			stored, err := w.replace(ctx, c.client, c.Store, cp)
 			if err == nil {
 				c.witness.Store(stored)
@@ -126,8 +139,11 @@ func (c *Catalog) Testify(ctx context.Context) error {
 	if trouble == nil {
 		return nil
 	}
+	if _, err := c.findIdentity(ctx); err != nil {
+		return err
+	}
 	w, err := c.refreshWitness(ctx)
-	if err != nil {
+	if err != nil || w.foreignTo(c.Store) {
 		return err
 	}
 	own := c.Current()

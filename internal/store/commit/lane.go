@@ -28,6 +28,7 @@ type Lane struct {
 	Registration
 	life     context.Context
 	client   *bucket.Client
+	confirm  func(context.Context) error
 	observer Observer
 
 	mu       sync.Mutex
@@ -53,13 +54,15 @@ type Claim struct {
 	// Copies, if set before Commit, is how many attempts to put its record start at once.
 	Copies int
 
-	lane  *Lane
-	first uint64
-	entry []byte
-	note  any
-	done  chan struct{}
-	id    ID
-	err   error
+	lane *Lane
+	// confirmation runs beside the claim's uploads, so that it adds nothing to their time.
+	confirmation confirmation
+	first        uint64
+	entry        []byte
+	note         any
+	done         chan struct{}
+	id           ID
+	err          error
 }
 
 // Position holds every commit that any caller has been told of.
@@ -90,7 +93,7 @@ func (l *Lane) Backlog() (claims int, putting time.Duration) {
 func (l *Lane) Claim() *Claim {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c := &Claim{lane: l, first: l.numbers, done: make(chan struct{})}
+	c := &Claim{lane: l, confirmation: l.beginConfirmation(), first: l.numbers, done: make(chan struct{})}
 	l.claims = append(l.claims, c)
 	return c
 }
@@ -105,6 +108,7 @@ func (c *Claim) Number() uint64 {
 
 // Abandon gives up the claim, unless its entry is already in a record.
 func (c *Claim) Abandon() {
+	c.confirmation.cancel()
 	l := c.lane
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -117,6 +121,9 @@ func (c *Claim) Abandon() {
 // error the entry may or may not be committed, now or later.
 func (c *Claim) Commit(ctx context.Context, entry []byte, note any) (ID, error) {
 	defer c.Abandon()
+	if err := c.awaitConfirmation(ctx); err != nil {
+		return ID{}, err
+	}
 	l := c.lane
 	l.mu.Lock()
 	if l.err != nil {
@@ -224,6 +231,9 @@ func (l *Lane) End(why string) {
 // whether its writer is dead. It is never needed for safety.
 func (l *Lane) Close(ctx context.Context) error {
 	l.End("its writer closed it")
+	if err := l.confirm(ctx); err != nil {
+		return err
+	}
 	_, err := Fence(ctx, l.client, ID{l.Lane, l.Position().Next})
 	return err
 }

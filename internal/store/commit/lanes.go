@@ -12,6 +12,10 @@ import (
 
 // Lanes is the lanes that one process writes.
 type Lanes struct {
+	// Confirm, if set before the first Open, must pass before a registration, a record or a fence is put.
+	// It says whether the bucket still holds the store that the lanes belong to.
+	Confirm func(context.Context) error
+
 	life   context.Context
 	client *bucket.Client
 	writer Writer
@@ -23,20 +27,28 @@ type Lanes struct {
 
 // NewLanes returns a set of no lanes. Their records are put until life ends.
 func NewLanes(life context.Context, client *bucket.Client, writer Writer, random func() uint64) *Lanes {
-	return &Lanes{life: life, client: client, writer: writer, random: random}
+	return &Lanes{life: life, client: client, writer: writer, random: random, Confirm: func(context.Context) error { return nil }}
 }
 
 // Open registers a new lane. observer may be nil.
 func (ls *Lanes) Open(ctx context.Context, kind Kind, observer Observer) (*Lane, error) {
 	reg := Registration{LaneID(ls.random()), kind, ls.writer}
-	if err := Register(ctx, ls.client, reg); err != nil {
+	lane := &Lane{Registration: reg, life: ls.life, client: ls.client, confirm: ls.Confirm, observer: observer, position: Position{Lane: reg.Lane}}
+	if err := lane.Register(ctx); err != nil {
 		return nil, err
 	}
-	lane := &Lane{Registration: reg, life: ls.life, client: ls.client, observer: observer, position: Position{Lane: reg.Lane}}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.lanes = append(ls.lanes, lane)
 	return lane, nil
+}
+
+// Register stores the lane's registration, which may be there already.
+func (l *Lane) Register(ctx context.Context) error {
+	if err := l.confirm(ctx); err != nil {
+		return err
+	}
+	return Register(ctx, l.client, l.Registration)
 }
 
 // Register stores a lane's registration.

@@ -1,0 +1,52 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	"pail/internal/base/refusal"
+	"pail/internal/store/commit"
+)
+
+// ErrReplaced means that the bucket has come to hold another store than the one that this node opened.
+var ErrReplaced = errors.New("the bucket now holds another store than the one this node opened: start the node again to join that one")
+
+var errNoIdentity = errors.New("the bucket has lost the store's identity, so no other node could read a write: run pail repair, or if the bucket was emptied on purpose, stop this node")
+
+// Replaced returns a channel that is closed once the Catalog has found another store in its bucket. It is of no use from then on.
+func (c *Catalog) Replaced() <-chan struct{} { return c.replaced }
+
+// Confirm returns nil if the bucket still holds this store's identity, or the copy of it in the witness.
+// Nothing in a record says which store it is of, so none may be put without that.
+func (c *Catalog) Confirm(ctx context.Context) error {
+	found, err := c.findIdentity(ctx)
+	if found || err != nil {
+		return err
+	}
+	w, err := c.refreshWitness(ctx)
+	if err == nil && (w.checkpoint == nil || w.foreignTo(c.Store)) {
+		return errNoIdentity
+	}
+	return err
+}
+
+// findIdentity reports false if the stored identity is missing or corrupt. If it is another store's, the error is ErrReplaced.
+func (c *Catalog) findIdentity(ctx context.Context) (found bool, err error) {
+	stored, err := ReadStore(ctx, c.client)
+	switch {
+	case errors.Is(err, ErrNoStore), refusal.Of(err) == refusal.Damaged:
+		return false, nil
+	case err != nil:
+		return false, err
+	case stored.ID != c.ID:
+		c.noteReplaced()
+		return false, ErrReplaced
+	}
+	return true, nil
+}
+
+// foreignTo reports whether the witness is that of another store.
+func (w *witness) foreignTo(s Store) bool { return w.checkpoint != nil && w.store.ID != s.ID }
+
+// ForeignWitness is the damage that the witness and the identity are of two stores. Only the operator can know which is right.
+var ForeignWitness = commit.Flaw{Key: WitnessKey, Why: "it is of another store than the object " + StoreKey}

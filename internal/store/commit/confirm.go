@@ -1,0 +1,39 @@
+package commit
+
+import (
+	"context"
+	"time"
+)
+
+// confirmationLife is how long an upload may take before the store is confirmed anew.
+const confirmationLife = time.Second
+
+// confirmation is one call of Lanes.Confirm.
+type confirmation struct {
+	begun  time.Time
+	result chan error
+	cancel context.CancelFunc
+}
+
+func (l *Lane) beginConfirmation() confirmation {
+	ctx, cancel := context.WithCancel(l.life)
+	c := confirmation{begun: time.Now(), result: make(chan error, 1), cancel: cancel}
+	go func() {
+		defer cancel()
+		c.result <- l.confirm(ctx)
+	}()
+	return c
+}
+
+// awaitConfirmation returns the result of a confirmation that began after the claim was opened, and not long ago.
+func (c *Claim) awaitConfirmation(ctx context.Context) error {
+	if time.Since(c.confirmation.begun) > confirmationLife {
+		return c.lane.confirm(ctx)
+	}
+	select {
+	case err := <-c.confirmation.result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,22 @@
+# BUC-1: a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
+
+Status: fixed
+
+**How it showed.** The bucket was emptied and a new node started while an old one ran. The old node made its checkpoint the new store's witness, and went on acknowledging writes that were keyed with a secret which was gone.
+
+**Cause.** A node read `store` only at its start, and nothing else names its store.
+
+**Fix.**
+
+- No registration, record or fence is put until `Catalog.Confirm` has found the node's own identity in `store`, or failing that in the witness. For a record that read begins after the write has arrived, and runs beside the upload of the segment.
+  So a write that arrives after the emptying is refused, or is kept with its secret. No timer decides that.
+- A node also reads `store` when a checkpoint does not surely descend from its own, and before it testifies. If it finds another store, it exits with an error that says so.
+- A new store begins with a put of its witness if that is absent, so it and an old node cannot both win. (Only listing the witness first was tried, and the new test found the race.) A witness of another store is never believed or overwritten: nodes do not start, and repair says what to choose.
+
+**Tests.** lab/sim/replaced_test.go: the case above, steady writes with the new node starting 0 to 30 s after the emptying, and repair with a `store` from elsewhere.
+TestRepairSaysWhatItCannotMend now deletes the witness, which a new store used not to have.
+
+**Cost.** One more GET for each flush, proposal and lane, in parallel with the upload. Strict writes need that GET to succeed. They are refused while both `store` and the witness are gone. No format changed.
+
+**What is left.** A write that was under way while the bucket was emptied may be gone with the rest. If its record lands after a new store was made, that store needs a repair. Buffered writes are taken until the node notices.
+Putting the store's id into every record was not done: it would let readers refuse such a record, but the write would have been acknowledged all the same.
