@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
 )
 
@@ -73,4 +74,28 @@ func TestAClassOfBothCasesIsNotTakenForALetter(t *testing.T) {
 			require.Equal(t, 2.0, count, text, expr)
 		}
 	}
+}
+
+func TestInfoIsNeitherSlowNorWrongForARegexp(t *testing.T) {
+	b := newBench(t, nil)
+	for _, set := range []labels.Labels{
+		labels.FromStrings("__name__", "error", "job", "api", "instance", "a", "long", strings.Repeat("a", 1000)),
+		labels.FromStrings("__name__", "build_info", "job", "api", "instance", "a", "version", "1"),
+	} {
+		b.write([]row{{labels: set, t: epoch, f: 1}})
+	}
+	ask := func(text string) (float64, error) {
+		return evaluate(t.Context(), b.Scanner(tenant), "count("+text+")", epoch)
+	}
+	count, err := ask(`info(error, {__name__=~".+_info", version=~"1.*"})`)
+	require.NoError(t, err)
+	require.Equal(t, 1.0, count)
+
+	// The series is itself among those that info is to add, so it must be left as it is.
+	count, err = ask(`info(error, {__name__=~"E[0-9]|[Ee]rror", version="2"})`)
+	require.True(t, count == 1 || refusal.Of(err) == refusal.Invalid, "%v, %v", count, err)
+
+	longName := `label_replace(error, "__name__", "` + strings.Repeat("$1", 100) + `", "long", "(.*)")`
+	_, err = ask(`info(` + longName + `, {__name__=~"` + strings.Repeat("(?:a*){1000}", 5) + `[bc]"})`)
+	require.ErrorContains(t, err, "the regular expressions of info pass the limit")
 }

@@ -32,6 +32,7 @@ import (
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics/query"
+	"pail/internal/sched/regex"
 )
 
 const (
@@ -74,7 +75,7 @@ type Rule struct {
 	key  string
 	logs syntax.Expr // nil for PromQL
 	// reads has, for each PromQL selector, its matchers of the metric's name.
-	reads [][]*labels.Matcher
+	reads [][]*regex.Matcher
 }
 
 // Language returns "promql" or "logql".
@@ -87,12 +88,12 @@ func (r *Rule) Language() string {
 
 // mayRead reports whether the rule's answer may depend on one of some metrics.
 func (r *Rule) mayRead(names map[string]bool) bool {
-	return slices.ContainsFunc(r.reads, func(matchers []*labels.Matcher) bool { return maySelect(matchers, names) })
+	return slices.ContainsFunc(r.reads, func(matchers []*regex.Matcher) bool { return maySelect(matchers, names) })
 }
 
-func maySelect(matchers []*labels.Matcher, names map[string]bool) bool {
+func maySelect(matchers []*regex.Matcher, names map[string]bool) bool {
 	selects := func(name string) bool {
-		return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(name) })
+		return !slices.ContainsFunc(matchers, func(m *regex.Matcher) bool { return !m.MayMatch(name) })
 	}
 	for _, m := range matchers {
 		if m.Type == labels.MatchEqual {
@@ -233,7 +234,10 @@ func (r *Rule) compile(grown *growth) error {
 	}
 	nameless := false
 	for _, selector := range selectors {
-		names := slices.DeleteFunc(slices.Clone(selector), func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })
+		names, err := matchersOfNames(selector)
+		if err != nil {
+			return err
+		}
 		r.reads, nameless = append(r.reads, names), nameless || len(names) == 0
 	}
 	if err != nil || nameless {
@@ -254,6 +258,20 @@ func (r *Rule) compile(grown *growth) error {
 		return fmt.Errorf("it gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(t))
 	}
 	return nil
+}
+
+func matchersOfNames(selector []*labels.Matcher) (names []*regex.Matcher, err error) {
+	for _, given := range selector {
+		if given.Name != model.MetricNameLabel {
+			continue
+		}
+		m, err := regex.From(given)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, m)
+	}
+	return names, nil
 }
 
 // eitherLanguage leaves the checking of expressions to Rule.compile.

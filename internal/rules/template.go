@@ -18,6 +18,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/sched"
+	"pail/internal/sched/regex"
 )
 
 // Templates are limited in work, not in time, so that all nodes give an alert the
@@ -192,6 +193,9 @@ func (x *expansion) compile(pattern, text string, searches int) (*regexp.Regexp,
 		return nil, err
 	}
 	if err := x.spend(programSize(parsed), stepWork+len(text), searches); err != nil {
+		return nil, err
+	}
+	if err := regex.CheckGroups(parsed); err != nil {
 		return nil, err
 	}
 	return regexp.Compile(pattern)

@@ -68,6 +68,9 @@ type fakeTail struct {
 	warm  bool // the cache stands for all the blocks
 }
 
+// slowTenant's scans go on until they are cancelled.
+const slowTenant = "slow"
+
 // rowBytes is what a row costs a tail.
 const rowBytes = 1000
 
@@ -137,6 +140,10 @@ func rowsOf(ctx context.Context, blocks []signal.Block) (all []row, err error) {
 func (t *fakeTail) Scan(ctx context.Context, v signal.View, _ []byte) ([]byte, error) {
 	if err := t.meet("Scan"); err != nil {
 		return nil, err
+	}
+	if v.Tenant == slowTenant {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	t.mu.Lock()
 	rows := slices.Clone(t.cache)

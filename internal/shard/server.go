@@ -98,6 +98,7 @@ func (s *Server) Run(ctx context.Context) {
 		changed := s.Catalog.Changed()
 		s.arrange()
 		s.findOutrunning()
+		s.overtakeScans()
 		seen = s.forgetGoneBlocks(seen)
 		if !round.Wait(ctx, changed, reviewEvery) {
 			break

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
@@ -21,10 +22,15 @@ type version struct {
 	blocks    []*catalog.Block // the newest MaxTime first
 	holes     segment.Holes    // in the blocks
 	pins      int              // the scans that use it
+	replaced  time.Time        // when it ceased to be the current one
+	// life ends when the scans must give way to new commits.
+	life     context.Context
+	overtake context.CancelFunc
 }
 
 func newVersion(cp *catalog.Checkpoint, kind signal.Kind, span keys.Range, blocks []*catalog.Block) *version {
 	v := &version{cp: cp, blocks: blocks, holes: cp.Holes.Within(kind, span)}
+	v.life, v.overtake = context.WithCancel(context.Background())
 	v.low, v.high = cp.Watermarks(kind, span)
 	return v
 }
@@ -112,6 +118,9 @@ func (r *replica) adopt(cp *catalog.Checkpoint) adoption {
 
 // begin makes v the current version. r.mu must be held.
 func (r *replica) begin(v *version) {
+	if len(r.versions) > 0 {
+		r.current().replaced = time.Now()
+	}
 	// Only the oldest version, the pinned ones and the current one matter.
 	if n := len(r.versions); n > 1 && r.versions[n-1].pins == 0 {
 		r.versions = r.versions[:n-1]

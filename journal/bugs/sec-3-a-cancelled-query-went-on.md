@@ -12,14 +12,17 @@ and another tenant's reads got 503 or no answer.
 - Go's `regexp` can take its text from a reader. A match that may take over a few milliseconds gets one that yields to the scheduler, and ends when the context does.
   So no match is refused for its length. Selectors, filters, `| regexp` and templates all go through it. Finding all matches can take quadratic time, so Pail has its own loop for that.
 - `label_replace` is Pail's own function in both languages, since the engine's cannot be stopped.
+- The engine matches the selector of `info` itself. A function before it counts what that will take, and refuses over 2^27 steps.
 - A row counts the work of each stage, term, test, field and call in a template, and looks at its context every 64 KiB of it. Comparisons in templates are counted too.
   Storage is given at most 32 hints of each kind, and 256 names.
 - No match runs under a lock that others need. Where a matcher is only a hint, it answers yes unless it is quick.
+- A query that is not cancelled can keep a tail for two minutes too. Once the flushed commits that scans keep take more than the tails have left, the scans that have outlived a flush by a second are overtaken, and their queries start again.
 
-**Tests.** On real nodes `TestARegexpStopsWhenItsClientLeaves`, `TestACancelledQueryDoesNotFillTheTail` and `TestASlowSelectorDoesNotHangOtherTenants`. In one process `TestAQueryStopsInTheMiddleOfALine`,
-`TestAQueryWithACostlyRegexpStopsAtItsTimeout`, `TestEveryKindOfMatchStopsWithItsContext`, `TestNoPipelineTakesLongOrMuchForOneRow` and `TestOrdinaryStagesTakeALongLine`.
+**Tests.** On real nodes `TestARegexpStopsWhenItsClientLeaves`, `TestACancelledQueryDoesNotFillTheTail` and `TestASlowSelectorDoesNotHangOtherTenants`. In one process `TestASlowScanGivesWayOnlyWhenTheTailNeedsItsRoom`, `TestAQueryStopsInTheMiddleOfALine`,
+`TestAQueryWithACostlyRegexpStopsAtItsTimeout`, `TestInfoIsNeitherSlowNorWrongForARegexp`, `TestEveryKindOfMatchStopsWithItsContext`, `TestNoPipelineTakesLongOrMuchForOneRow` and `TestOrdinaryStagesTakeALongLine`.
 
 **Cost.** A match on a long text loses Go's search for a literal prefix. `label_replace` now works step by step, as `abs` does, where it worked once for a series: its matches are remembered,
 but it copies the points. Neither was timed.
+A query that is overtaken in that way at each of its starts gets 503, where it was the other tenants' reads that did.
 
 **A way not taken.** Refusing a match whose instructions times bytes pass a bound would refuse a large variable on a long line, and make the answer depend on the rows that a scan happens to meet.

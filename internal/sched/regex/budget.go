@@ -67,7 +67,7 @@ func (b *Budget) Add(expr string) error {
 		return err
 	}
 	if mayBeEmpty(tree) {
-		if err := checkGroups(tree); err != nil {
+		if err := CheckGroups(tree); err != nil {
 			return err
 		}
 	}
@@ -128,9 +128,9 @@ func (b *Budget) addNegated(tree *syntax.Regexp) error {
 	return nil
 }
 
-// checkGroups bounds what a match holds: a thread for each instruction, with a place for each group.
+// CheckGroups bounds what a match holds: a thread for each instruction, with a place for each group.
 // Go keeps the threads for the next expression of a like size, so the most that any of those has is what counts.
-func checkGroups(tree *syntax.Regexp) error {
+func CheckGroups(tree *syntax.Regexp) error {
 	size := instructions(tree)
 	threads := maxInstructions
 	for _, class := range []int{16384, 2048} {

@@ -46,8 +46,8 @@ func (b *Budget) Compile(expr string) (*Regexp, error) {
 
 // compile is given the tree of expr, or of the part of it that matters for its size.
 func compile(expr string, tree *syntax.Regexp) (*Regexp, error) {
-	const groupsInAStep, threadBytes = 16, 72
-	if err := checkGroups(tree); err != nil {
+	const threadBytes = 72
+	if err := CheckGroups(tree); err != nil {
 		return nil, err
 	}
 	program, err := regexp.Compile(expr)
@@ -56,7 +56,13 @@ func compile(expr string, tree *syntax.Regexp) (*Regexp, error) {
 	}
 	size := instructions(tree)
 	groups := 1 + program.NumSubexp()
-	return &Regexp{program: program, steps: size * (1 + groups/groupsInAStep), memory: int64(size * (threadBytes + placeBytes*groups))}, nil
+	return &Regexp{program: program, steps: stepsForByte(size, groups), memory: int64(size * (threadBytes + placeBytes*groups))}, nil
+}
+
+// stepsForByte allows for copying the places of the groups from thread to thread.
+func stepsForByte(instructions, groups int) int {
+	const groupsInAStep = 16
+	return instructions * (1 + groups/groupsInAStep)
 }
 
 // compileBetween compiles a valid expression inside some more text.
@@ -70,7 +76,7 @@ func compileBetween(before, expr, after string, tree *syntax.Regexp) (*Regexp, e
 
 // compileTest compiles an expression whose groups are not wanted. If they are too many it leaves them out of the tree.
 func (b *Budget) compileTest(before, expr, after string, tree *syntax.Regexp) (*Regexp, error) {
-	if checkGroups(tree) == nil {
+	if CheckGroups(tree) == nil {
 		return compileBetween(before, expr, after, tree)
 	}
 	if err := b.addNegated(tree); err != nil {
