@@ -143,6 +143,7 @@ type request struct {
 	body         []byte
 	timeout      time.Duration
 	signal       Signal
+	isWrite      bool
 }
 
 func (c *Client) do(ctx context.Context, r request) (body []byte, err error) {
@@ -160,13 +161,20 @@ func (c *Client) do(ctx context.Context, r request) (body []byte, err error) {
 		}
 		defer func() { _ = reply.Body.Close() }()
 		// A refusal has a token too if only some rows were invalid.
-		if token := reply.Header.Get("X-Commit-Token"); token != "" {
+		token := reply.Header.Get("X-Commit-Token")
+		if token != "" {
 			c.tokens[r.signal].add(token)
 		}
-		if body, err = io.ReadAll(reply.Body); err == nil && reply.StatusCode/100 != 2 {
+		body, err = io.ReadAll(reply.Body)
+		switch {
+		case err != nil:
+			return err
+		case reply.StatusCode/100 != 2:
 			return refusalOf(reply, body)
+		case r.isWrite && token == "":
+			return &Error{Status: reply.StatusCode, Message: "the reply has no commit token, so the write may not be stored: is a proxy answering in Pail's place?"}
 		}
-		return err
+		return nil
 	})
 	return body, err
 }

@@ -37,6 +37,7 @@ func TestRetriesMoveOnAndHonourRetryAfter(t *testing.T) {
 		c := clientOf(t, func(w *httptest.ResponseRecorder, r *http.Request) {
 			hosts[r.Host], keys[r.Header.Get("Idempotency-Key")] = true, true
 			w.Header().Set("Retry-After", "4")
+			w.Header().Set("X-Commit-Token", "t")
 			w.Code, at = []int{0, 429, 503, 204}[len(at)], append(at, time.Since(began))
 		})
 		require.NoError(t, c.WriteLogs(t.Context(), Line{Text: "x"}))
@@ -103,6 +104,7 @@ func TestReadsCarryTokensOrElseAreStrong(t *testing.T) {
 
 func TestPartialSuccessIsAnError(t *testing.T) {
 	c := clientOf(t, func(w *httptest.ResponseRecorder, _ *http.Request) {
+		w.Header().Set("X-Commit-Token", "t")
 		_, _ = w.WriteString("\x0a\x07\x08\x01\x12\x03bad")
 	})
 	assert.ErrorContains(t, c.WriteOTLP(t.Context(), Logs, nil), "stored: bad")
@@ -114,4 +116,24 @@ func FuzzMessage(f *testing.F) {
 		messageIn(protobufType, body)
 		messageIn(jsonType, body)
 	})
+}
+
+// A proxy whose session has ended redirects to its sign-in page. Go's client follows that with a GET.
+func TestAWriteWithoutATokenIsNotDurable(t *testing.T) {
+	c := clientOf(t, func(w *httptest.ResponseRecorder, r *http.Request) {
+		if r.URL.Path == "/sign-in" {
+			_, _ = w.WriteString("<html>Sign in</html>")
+		} else {
+			http.Redirect(w, r, "/sign-in", http.StatusFound)
+		}
+	})
+	assert.Error(t, c.WriteLogs(t.Context(), Line{Text: "order 42 is paid"}), "no node has seen the line")
+}
+
+func TestNoStatusMakesUpForAToken(t *testing.T) {
+	for _, status := range []int{200, 202, 204} {
+		c := clientOf(t, func(w *httptest.ResponseRecorder, _ *http.Request) { w.Code = status })
+		assert.ErrorContains(t, c.WriteLogs(t.Context(), Line{Text: "x"}), "no commit token")
+		assert.ErrorContains(t, c.WriteOTLP(t.Context(), Traces, nil), "no commit token")
+	}
 }

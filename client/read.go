@@ -14,7 +14,7 @@ import (
 
 // Get makes any read of the HTTP API, at a path that serves the signal s, and returns the reply's body.
 func (c *Client) Get(ctx context.Context, s Signal, path string, params url.Values) ([]byte, error) {
-	return c.do(ctx, request{http.MethodGet, path + "?" + params.Encode(), c.readHeader(s), nil, readTimeout, s})
+	return c.do(ctx, request{method: http.MethodGet, path: path + "?" + params.Encode(), header: c.readHeader(s), timeout: readTimeout, signal: s})
 }
 
 func (c *Client) readHeader(s Signal) http.Header {

@@ -44,7 +44,7 @@ func (c *Client) write(ctx context.Context, s Signal, path, contentType string, 
 	h := c.header()
 	h.Set("Content-Type", contentType)
 	h.Set("Idempotency-Key", rand.Text())
-	return c.do(ctx, request{http.MethodPost, path, h, body, writeTimeout, s})
+	return c.do(ctx, request{method: http.MethodPost, path: path, header: h, body: body, timeout: writeTimeout, signal: s, isWrite: true})
 }
 
 // WriteOTLP stores an OTLP export request, given as protobuf, and returns once it

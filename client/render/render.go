@@ -4,6 +4,7 @@ package render
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strconv"
@@ -23,8 +24,8 @@ const (
 	maxIndent  = 40
 )
 
-// plain escapes the control characters of s, except those in keep.
-func plain(s, keep string) string {
+// Plain escapes the control characters of s, except those in keep.
+func Plain(s, keep string) string {
 	var b strings.Builder
 	for _, r := range s {
 		if unicode.IsControl(r) && !strings.ContainsRune(keep, r) {
@@ -34,6 +35,24 @@ func plain(s, keep string) string {
 		}
 	}
 	return b.String()
+}
+
+// JSON encodes v as one line, or with an indent as many. It also escapes the control characters that JSON allows.
+func JSON(v any, indent string) (string, error) {
+	var encoded, b strings.Builder
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetIndent("", indent)
+	if err := encoder.Encode(v); err != nil {
+		return "", err
+	}
+	for _, r := range encoded.String() {
+		if r > ' ' && unicode.IsControl(r) {
+			fmt.Fprintf(&b, `\u%04x`, r)
+		} else {
+			b.WriteRune(r)
+		}
+	}
+	return b.String(), nil
 }
 
 // table aligns rows whose cells are divided by tabs.
@@ -55,11 +74,11 @@ func Value(value model.Value) string {
 			if s.Histogram != nil {
 				text = s.Histogram.String()
 			}
-			rows = append(rows, plain(s.Metric.String(), "")+"\t"+text)
+			rows = append(rows, Plain(s.Metric.String(), "")+"\t"+text)
 		}
 	case model.Matrix:
 		for _, s := range v {
-			rows = append(rows, plain(s.Metric.String(), ""))
+			rows = append(rows, Plain(s.Metric.String(), ""))
 			for _, p := range s.Values {
 				rows = append(rows, fmt.Sprintf("  %s  %s", p.Timestamp.Time().Format(timeLayout), p.Value))
 			}
@@ -70,7 +89,7 @@ func Value(value model.Value) string {
 	case *model.Scalar:
 		rows = []string{v.Value.String()}
 	case *model.String:
-		rows = []string{plain(v.Value, "")}
+		rows = []string{Plain(v.Value, "")}
 	}
 	if len(rows) == 0 {
 		return "(no series)\n"
@@ -89,8 +108,8 @@ func Line(l client.Line, allLabels bool) string {
 		}
 		source = set.String()
 	}
-	text := strings.ReplaceAll(plain(strings.TrimRight(l.Text, "\r\n"), "\n\t"), "\n", "\n    ")
-	return fmt.Sprintf("%s  %s  %s\n", l.Time.Format(timeLayout), plain(source, ""), text)
+	text := strings.ReplaceAll(Plain(strings.TrimRight(l.Text, "\r\n"), "\n\t"), "\n", "\n    ")
+	return fmt.Sprintf("%s  %s  %s\n", l.Time.Format(timeLayout), Plain(source, ""), text)
 }
 
 // Trace renders spans as a tree, each with a bar for its part of the trace's time.
@@ -106,10 +125,10 @@ func Trace(spans []client.Span) string {
 	rows := []string{fmt.Sprintf("%d spans in %s, from %s", len(spans), length, begin.Format(timeLayout)), "SPAN\tSERVICE\tSTART\tDURATION\t"}
 	walk(spans, func(s client.Span, depth int) {
 		offset := s.Start.Sub(begin)
-		row := fmt.Sprintf("%s%s\t%s\t+%s\t%s\t%s", strings.Repeat("  ", min(depth, maxIndent)), plain(s.Name, ""), plain(s.Service, ""), offset, s.Duration, bar(offset, s.Duration, length))
+		row := fmt.Sprintf("%s%s\t%s\t+%s\t%s\t%s", strings.Repeat("  ", min(depth, maxIndent)), Plain(s.Name, ""), Plain(s.Service, ""), offset, s.Duration, bar(offset, s.Duration, length))
 		if s.Attributes["error"] == true {
 			why, _ := s.Attributes["otel.status_description"].(string)
-			row += strings.TrimRight(" ERROR "+plain(why, ""), " ")
+			row += strings.TrimRight(" ERROR "+Plain(why, ""), " ")
 		}
 		rows = append(rows, row)
 	})

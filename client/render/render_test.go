@@ -31,3 +31,9 @@ func TestALineCannotSteerTheTerminal(t *testing.T) {
 	l := client.Line{Time: noon, Labels: map[string]string{"service_name": "a\nb"}, Text: "\x1b[2Jx\r\u009b\n\tat main\n"}
 	assert.Equal(t, "2026-01-02T12:00:00.000Z  a\\nb  \\x1b[2Jx\\r\\u009b\n    \tat main\n", Line(l, false))
 }
+
+func TestJSONHasNoControlCharacters(t *testing.T) {
+	text, err := JSON("a\x1b\x7f\u009b2J é", "")
+	assert.NoError(t, err)
+	assert.Equal(t, `"a\u001b\u007f\u009b2J é"`+"\n", text)
+}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -54,7 +53,5 @@ func (f *inspectFlags) showWith(ctx context.Context, needed need, find finder) e
 	if !f.JSON {
 		return found.WriteText(os.Stdout)
 	}
-	encoder := json.NewEncoder(os.Stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(found)
+	return printJSON(found, "  ")
 }

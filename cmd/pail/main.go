@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"pail/client/render"
 )
 
 // commands lists the subcommands. Each has a method Run(context.Context) error,
@@ -38,5 +40,14 @@ func main() {
 		kong.ShortUsageOnError(),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	cli.FatalIfErrorf(cli.Run())
+	if err := cli.Run(); err != nil {
+		cli.FatalIfErrorf(plainError{err})
+	}
 }
+
+// plainError is safe to print, though its message may quote what a tenant has stored.
+type plainError struct{ error }
+
+func (e plainError) Error() string { return render.Plain(e.error.Error(), "\n\t") }
+
+func (e plainError) Unwrap() error { return e.error }

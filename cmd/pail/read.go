@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -46,9 +45,17 @@ func (f *nodeFlags) client() (*client.Client, error) {
 // emit prints v as a line of JSON, or else as text.
 func emit[T any](f *nodeFlags, v T, text func(T) string) (err error) {
 	if f.JSON {
-		return json.NewEncoder(os.Stdout).Encode(v)
+		return printJSON(v, "")
 	}
 	_, err = fmt.Print(text(v))
+	return err
+}
+
+func printJSON(v any, indent string) error {
+	text, err := render.JSON(v, indent)
+	if err == nil {
+		_, err = fmt.Print(text)
+	}
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"pail/client/render"
 	"pail/internal/access"
 	"pail/internal/rules"
 	"pail/internal/store/bucket"
@@ -46,7 +47,7 @@ func describeGroups(file string, groups []*rules.Group) {
 		for _, r := range g.Rules {
 			languages[r.Language()]++
 		}
-		fmt.Printf("%s: %s: every %s, %d PromQL and %d LogQL rules\n", file, g.Name, g.Interval, languages["promql"], languages["logql"])
+		fmt.Printf("%s: %s: every %s, %d PromQL and %d LogQL rules\n", render.Plain(file, ""), render.Plain(g.Name, ""), g.Interval, languages["promql"], languages["logql"])
 	}
 }
 

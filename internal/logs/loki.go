@@ -3,6 +3,7 @@ package logs
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"pail/internal/logs/group"
@@ -19,6 +20,7 @@ type pushDecoder struct {
 	// pairs gathers a stream's labels or a row's metadata, as they come.
 	pairs, sorted, name, text, line []byte
 	list                            []logql.Pair
+	speller                         speller
 	// tooLong says that some were left out of pairs.
 	tooLong bool
 }
@@ -27,23 +29,24 @@ func (d *pushDecoder) addLabel(name, value []byte) {
 	if d.name = group.AppendName(d.name[:0], name); len(name) == 0 {
 		d.refused = "a stream has a label without a name"
 	}
-	d.gather(value)
+	d.gather(value, asSent)
 }
 
 func (d *pushDecoder) addMetadata(name, value []byte) {
 	d.name = group.AppendName(d.name[:0], name)
-	d.gather(value)
+	d.gather(value, spellingOf(asSent, name, d.name))
 }
 
 // gather adds a pair whose name is d.name.
-func (d *pushDecoder) gather(value []byte) {
+func (d *pushDecoder) gather(value []byte, sent spelling) {
 	var err error
-	d.pairs, err = group.GatherPair(d.pairs, d.name, value)
+	d.pairs, err = d.speller.gather(d.pairs, d.name, value, sent)
 	d.tooLong = d.tooLong || err != nil
 }
 
 func (d *pushDecoder) dropPairs() {
 	d.pairs = d.pairs[:0]
+	d.speller.reset()
 	d.tooLong = false
 }
 
@@ -81,6 +84,15 @@ func (d *pushDecoder) beginStream() error {
 
 // addRow adds a line with the gathered pairs as its metadata.
 func (d *pushDecoder) addRow(time int64, line []byte) error {
+	var err error
+	if !d.tooLong {
+		d.pairs, err = d.speller.keepApart(d.pairs, d.builder)
+	}
+	if errors.Is(err, group.ErrLongRow) {
+		d.tooLong = true
+	} else if err != nil {
+		return err
+	}
 	if d.refused != "" || d.tooLong {
 		d.builder.Reject(cmp.Or(d.refused, group.ErrLongRow.Error()))
 		d.dropPairs()

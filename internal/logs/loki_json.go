@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -22,18 +23,42 @@ func DecodeLokiJSON(src signal.Source, body []byte) (signal.Write, error) {
 			return errors.New("the body is not valid JSON")
 		}
 		d := pushDecoder{builder: b, labeller: labeller{builder: b}}
-		return eachElement(body, "streams", d.jsonStream)
+		stray, err := eachElement(body, "streams", "", d.jsonStream)
+		if err == nil && stray != "" {
+			return fmt.Errorf(`the body has %s, and its lines must be in "streams"`, stray)
+		}
+		return err
 	})
 }
 
-// eachElement calls visit for the elements of the array under a key, if any.
-func eachElement(object []byte, key string, visit func([]byte, jsonparser.ValueType) error) error {
-	return jsonparser.ObjectEach(object, func(k, array []byte, kind jsonparser.ValueType, _ int) error {
-		if string(k) != key || kind == jsonparser.Null {
-			return nil
+// eachElement calls visit for the elements of the array under a key, if any. Unknown keys are passed
+// over, so it returns, quoted, one that may have been meant for that array: one that differs from it only
+// in case, or any that has a value if there are no elements. The key known is not such a key.
+func eachElement(object []byte, key, known string, visit func([]byte, jsonparser.ValueType) error) (stray string, err error) {
+	var unknown string
+	found := false
+	err = jsonparser.ObjectEach(object, func(k, value []byte, kind jsonparser.ValueType, _ int) error {
+		switch {
+		case kind == jsonparser.Null:
+		case string(k) == key:
+			found = found || !isEmptyList(value, kind)
+			return walkArray(value, kind, visit)
+		case isEmptyList(value, kind), len(k) > 0 && string(k) == known:
+		case bytes.EqualFold(k, []byte(key)):
+			stray = fmt.Sprintf("%q", k)
+		case unknown == "":
+			unknown = fmt.Sprintf("%.50q", k)
 		}
-		return walkArray(array, kind, visit)
+		return nil
 	})
+	if !found {
+		stray = cmp.Or(stray, unknown)
+	}
+	return stray, err
+}
+
+func isEmptyList(value []byte, kind jsonparser.ValueType) bool {
+	return kind == jsonparser.Array && len(bytes.TrimSpace(value[1:])) == 1
 }
 
 func walkArray(array []byte, kind jsonparser.ValueType, visit func([]byte, jsonparser.ValueType) error) (err error) {
@@ -55,23 +80,21 @@ func (d *pushDecoder) jsonStream(stream []byte, kind jsonparser.ValueType) error
 	d.refused = ""
 	if labels, kind, _, _ := jsonparser.Get(stream, "stream"); kind != jsonparser.NotExist {
 		if err := d.jsonPairs(labels, kind, d.addLabel); err != nil {
-			return err
+			d.refused = "a stream's labels are malformed: " + err.Error()
 		}
 	}
 	if err := d.beginStream(); err != nil {
 		return err
 	}
-	entries := 0
-	err := eachElement(stream, "values", func(entry []byte, kind jsonparser.ValueType) error {
-		entries++
-		return d.jsonEntry(entry, kind)
-	})
-	if err == nil && entries == 0 {
-		if _, _, _, missing := jsonparser.Get(stream, "entries"); missing == nil {
-			return errors.New(`"entries" belongs to Loki's old push format: send "stream" and "values"`)
-		}
+	stray, err := eachElement(stream, "values", "stream", d.jsonEntry)
+	if err != nil || stray == "" {
+		return err
 	}
-	return err
+	if _, _, _, missing := jsonparser.Get(stream, "entries"); missing == nil {
+		return errors.New(`"entries" belongs to Loki's old push format: send "stream" and "values"`)
+	}
+	d.builder.Reject(fmt.Sprintf(`a stream has %s, and its lines must be in "values"`, stray))
+	return nil
 }
 
 func (d *pushDecoder) jsonPairs(object []byte, kind jsonparser.ValueType, add func(name, value []byte)) error {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"errors"
+	"math"
 	"slices"
 	"strconv"
 
@@ -47,22 +48,43 @@ type otlpDecoder struct {
 	pairs, sorted    []byte
 	name, line, text []byte
 	list             []logql.Pair
+	// speller is one of these three, for the pairs being gathered.
+	speller                       *speller
+	ofResource, ofScope, ofRecord speller
+}
+
+// gatherFor begins the pairs of a resource, a scope or a record.
+func (d *otlpDecoder) gatherFor(s, outer *speller) {
+	d.pairs = d.pairs[:0]
+	d.speller = s
+	s.outer = outer
+	s.reset()
+}
+
+// keepApart ends them, unless gathering has failed.
+func (d *otlpDecoder) keepApart(failure error) (err error) {
+	if failure != nil {
+		return failure
+	}
+	d.pairs, err = d.speller.keepApart(d.pairs, d.builder)
+	return err
 }
 
 func (d *otlpDecoder) resourceLogs(message []byte) error {
-	d.pairs = d.pairs[:0]
+	d.gatherFor(&d.ofResource, nil)
 	err := eachField(message, 1, func(resource []byte) error { return eachField(resource, 1, d.attribute) })
+	err = d.keepApart(err)
 	if errors.Is(err, group.ErrLongRow) {
 		return eachField(message, 2, d.rejectLong)
 	}
 	if err != nil {
 		return err
 	}
+	if err := d.ofResource.share(d.pairs, d.builder); err != nil {
+		return err
+	}
 	d.divideResource()
-	return eachField(message, 2, func(scopeLogs []byte) error {
-		d.pairs = append(d.pairs[:0], d.resource...)
-		return d.scopeLogs(scopeLogs)
-	})
+	return eachField(message, 2, d.scopeLogs)
 }
 
 // divideResource makes each of d.pairs a label of the stream or metadata of the resource.
@@ -80,14 +102,19 @@ func (d *otlpDecoder) divideResource() {
 }
 
 func (d *otlpDecoder) scopeLogs(message []byte) error {
-	err := eachField(message, 1, d.scope)
-	if errors.Is(err, group.ErrLongRow) {
+	d.gatherFor(&d.ofScope, &d.ofResource)
+	err := d.keepApart(eachField(message, 1, d.scope))
+	if err == nil {
+		err = d.ofScope.share(d.pairs, d.builder)
+	}
+	d.pairs = slices.Insert(d.pairs, 0, d.resource...)
+	if errors.Is(err, group.ErrLongRow) || err == nil && len(d.pairs) > group.MaxRowBytes {
 		return cmp.Or(d.builder.Spend(len(d.pairs)), d.rejectLong(message))
 	}
 	if err != nil {
 		return err
 	}
-	if err := d.sortPairs(); err != nil {
+	if err := d.sortPairs(math.MaxInt); err != nil {
 		return err
 	}
 	if err := d.labeller.begin(d.stream, d.pairs); err != nil {
@@ -103,12 +130,13 @@ func (d *otlpDecoder) scopeLogs(message []byte) error {
 	})
 }
 
-// sortPairs puts d.pairs in the order of their names, and lists them in d.list.
+// sortPairs puts the first n of d.pairs in the order of their names, and lists all in d.list.
 // OTLP gives attributes no order, so a retry may have them in another.
-func (d *otlpDecoder) sortPairs() error {
+func (d *otlpDecoder) sortPairs(n int) error {
 	d.list = group.ReadPairs(d.list[:0], d.pairs)
-	if !slices.IsSortedFunc(d.list, byName) {
-		slices.SortStableFunc(d.list, byName)
+	first := d.list[:min(n, len(d.list))]
+	if !slices.IsSortedFunc(first, byName) {
+		slices.SortStableFunc(first, byName)
 		d.sorted = d.sorted[:0]
 		for _, p := range d.list {
 			d.sorted = group.AppendPair(d.sorted, p.Name, p.Value)
@@ -142,7 +170,7 @@ type record struct {
 
 func (d *otlpDecoder) record(message []byte) error {
 	var r record
-	d.pairs = d.pairs[:0]
+	d.gatherFor(&d.ofRecord, &d.ofScope)
 	f := pack.Message(message)
 	for f.Next() {
 		if f.Num != 6 {
@@ -152,10 +180,10 @@ func (d *otlpDecoder) record(message []byte) error {
 		}
 	}
 	body, err := readValue(r.body)
-	if err = cmp.Or(f.Err(), err, d.sortPairs()); err != nil {
+	if err = cmp.Or(f.Err(), err); err != nil {
 		return err
 	}
-	d.labeller.own.Set(d.list)
+	attributes := len(d.speller.spellings)
 	err = cmp.Or(
 		d.add("severity_text", r.severityText),
 		d.addNumber("severity_number", int64(int32(r.severity))),
@@ -164,14 +192,17 @@ func (d *otlpDecoder) record(message []byte) error {
 		d.addNumber("flags", int64(r.flags)),
 		d.add("event_name", r.eventName),
 	)
-	if err != nil {
+	if err := d.keepApart(err); err != nil {
 		return err
 	}
+	if err := d.sortPairs(attributes); err != nil {
+		return err
+	}
+	d.labeller.own.Set(d.list)
 	line, err := body.text(&d.line)
 	if err != nil {
 		return err
 	}
-	d.labeller.own.Note([]byte("severity_text"), r.severityText)
 	row := group.Row{Time: cmp.Or(r.time, r.observed), Observed: r.observed, Line: line, Pairs: d.pairs}
 	return d.labeller.add(row, int32(r.severity))
 }
@@ -200,7 +231,7 @@ func (r *record) set(f *pack.Fields) {
 }
 
 func (d *otlpDecoder) add(name string, value []byte) (err error) {
-	d.pairs, err = group.GatherPair(d.pairs, []byte(name), value)
+	d.pairs, err = d.speller.gather(d.pairs, []byte(name), value, asSent)
 	return err
 }
 
@@ -221,11 +252,11 @@ func (d *otlpDecoder) addID(name string, id []byte, size int) error {
 	return d.add(name, d.text)
 }
 
-func (d *otlpDecoder) attribute(message []byte) error { return d.flatten(message, 0, 0) }
+func (d *otlpDecoder) attribute(message []byte) error { return d.flatten(message, 0, asSent, 0) }
 
 // flatten adds a KeyValue as one pair, or a map as a pair for each of its
-// leaves. The first prefix bytes of d.name are the name of the enclosing maps.
-func (d *otlpDecoder) flatten(message []byte, prefix, depth int) error {
+// leaves. The first prefix bytes of d.name are the name of the enclosing maps, and outer is its spelling.
+func (d *otlpDecoder) flatten(message []byte, prefix int, outer spelling, depth int) error {
 	key, v, err := readKeyValue(message)
 	if err != nil {
 		return err
@@ -240,16 +271,17 @@ func (d *otlpDecoder) flatten(message []byte, prefix, depth int) error {
 		}
 		d.name = append(d.name, '_')
 		prefix := len(d.name)
+		outer := spellingOf(outer, key, d.name)
 		return eachField(v.bytes, 1, func(entry []byte) error {
 			if err := d.builder.Spend(prefix); err != nil {
 				return err
 			}
-			return d.flatten(entry, prefix, depth+1)
+			return d.flatten(entry, prefix, outer, depth+1)
 		})
 	}
 	text, err := v.text(&d.text)
 	if err == nil {
-		d.pairs, err = group.GatherPair(d.pairs, d.name, text)
+		d.pairs, err = d.speller.gather(d.pairs, d.name, text, spellingOf(outer, key, d.name))
 	}
 	return err
 }

@@ -88,6 +88,14 @@ func (c *census) commonest() []attribute {
 	all := slices.SortedFunc(maps.Keys(c.uses), func(a, b attribute) int {
 		return cmp.Or(cmp.Compare(c.uses[b], c.uses[a]), cmp.Compare(a.key, b.key), cmp.Compare(a.kind, b.kind))
 	})
+	// SQL engines ignore the case of a column's name, so only the commonest spelling gets one.
+	named := map[string]bool{}
+	all = slices.DeleteFunc(all, func(a attribute) bool {
+		name := strings.ToLower(a.column().Name)
+		taken := named[name]
+		named[name] = true
+		return taken
+	})
 	return all[:min(len(all), maxAttributeColumns)]
 }
 

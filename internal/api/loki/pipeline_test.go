@@ -2,6 +2,7 @@ package loki_test
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -9,11 +10,13 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // Each query makes hundreds of megabytes of one line of one byte. A few more turns or names make it as much as one likes.
@@ -29,7 +32,7 @@ func TestAQueryCannotMakeGigabytesOfOneShortLine(t *testing.T) {
 		"unescape": "{app=\"a\"} | line_format `{\"a\":\"\\n{{repeat 3000000 \"x\"}}\"}` | json a" + strings.Repeat(",a", 170) + ` | keep app | line_format ""`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := logsBugFixture(t, "x")
+			f := fixtureWith(t, "x")
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			status, _ := f.ask(http.MethodPost, "query_range", "query="+query, "start=1700000000", "end=1700000004", "step=4")
@@ -50,7 +53,7 @@ func TestAQueryStopsInTheMiddleOfALine(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := logsBugFixture(t, c.line)
+			f := fixtureWith(t, c.line)
 			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 			defer cancel()
 			target := "/loki/api/v1/query_range?start=1700000000&end=1700000004&query=" + url.QueryEscape(`{app="a"} `+c.stages)
@@ -63,32 +66,68 @@ func TestAQueryStopsInTheMiddleOfALine(t *testing.T) {
 
 func TestARegexpFilterFindsEveryMatchingLine(t *testing.T) {
 	lines := []string{"E0105 failed", "Error: disk full", "W0105 slow", "all is well", "error: disk full", "warn: slow"}
-	f := logsBugFixture(t, lines...)
+	f := fixtureWith(t, lines...)
 	for _, expr := range []string{`E[0-9]|[Ee]rror`, `W[0-9]|[Ww]arn`, `E(RROR|RR)|[Ee]rror`} {
 		re := regexp.MustCompile(expr)
 		matching := slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return !re.MatchString(line) })
 		others := slices.DeleteFunc(slices.Clone(lines), re.MatchString)
-		assert.Equal(t, matching, logsBugLines(t, f, "|~ `"+expr+"`"), "|~ %s", expr)
-		assert.Equal(t, others, logsBugLines(t, f, "!~ `"+expr+"`"), "!~ %s", expr)
+		assert.Equal(t, matching, linesPassing(t, f, "|~ `"+expr+"`"), "|~ %s", expr)
+		assert.Equal(t, others, linesPassing(t, f, "!~ `"+expr+"`"), "!~ %s", expr)
 	}
 }
 
 func TestARegexpOnALabelMeansWhatItSays(t *testing.T) {
-	f := logsBugFixture(t, "code=E1", "code=e1", "code=error")
+	f := fixtureWith(t, "code=E1", "code=e1", "code=error")
 	for _, expr := range []string{`E[0-9]|[Ee]rror`, `[Ee]rror|E[0-9]`} {
-		assert.Equal(t, []string{"code=E1", "code=error"}, logsBugLines(t, f, "| logfmt | code=~`"+expr+"`"), expr)
+		assert.Equal(t, []string{"code=E1", "code=error"}, linesPassing(t, f, "| logfmt | code=~`"+expr+"`"), expr)
 	}
 }
 
 func TestAnIPFilterFindsAnAddressBesideAColon(t *testing.T) {
 	lines := []string{"Received disconnect from 2001:db8::1: 11: Bye", "peer:2001:db8::1 closed", "to [2001:db8::1]:80"}
-	assert.Equal(t, lines, logsBugLines(t, logsBugFixture(t, lines...), `|= ip("2001:db8::/32")`))
+	assert.Equal(t, lines, linesPassing(t, fixtureWith(t, lines...), `|= ip("2001:db8::/32")`))
 }
 
 func TestAJSONIndexDoesNotTakeAnotherFieldsValue(t *testing.T) {
-	f := logsBugFixture(t,
+	f := fixtureWith(t,
 		`{"errors":["timeout"],"tags":["prod"]}`,
 		`{"errors":null,"tags":["prod"]}`,
 		`{"errors":"none","user":"ann","tags":["dev"]}`)
-	assert.Equal(t, []string{"first=", "first=", "first=timeout"}, logsBugLines(t, f, `| json first="errors[0]" | line_format "first={{.first}}"`))
+	assert.Equal(t, []string{"first=", "first=", "first=timeout"}, linesPassing(t, f, `| json first="errors[0]" | line_format "first={{.first}}"`))
+}
+
+// fixtureWith holds some lines of the stream {app="a"}, a nanosecond apart.
+func fixtureWith(t *testing.T, lines ...string) readFixture {
+	var values [][]string
+	for i, line := range lines {
+		values = append(values, []string{strconv.Itoa(1700000001000000000 + i), line})
+	}
+	body, err := json.Marshal(map[string]any{"streams": []any{map[string]any{"stream": map[string]string{"app": "a"}, "values": values}}})
+	require.NoError(t, err)
+	f := newReadFixture()
+	f.load(t, string(body))
+	return f
+}
+
+func askThrough(f readFixture, pipeline string) (int, string) {
+	return f.ask(http.MethodPost, "query_range", `query={app="a"} `+pipeline, "start=1700000000", "end=1700000004")
+}
+
+// linesPassing returns the lines that pass a pipeline, sorted.
+func linesPassing(t *testing.T, f readFixture, pipeline string) (lines []string) {
+	status, body := askThrough(f, pipeline)
+	require.Equal(t, http.StatusOK, status, body)
+	var reply struct {
+		Data struct {
+			Result []struct{ Values [][2]string }
+		}
+	}
+	require.NoError(t, json.Unmarshal([]byte(body), &reply))
+	for _, stream := range reply.Data.Result {
+		for _, value := range stream.Values {
+			lines = append(lines, value[1])
+		}
+	}
+	slices.Sort(lines)
+	return lines
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 
+	"github.com/buger/jsonparser"
 	"go.opentelemetry.io/collector/pdata/plog/plogotlp"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 	"go.opentelemetry.io/collector/pdata/ptrace/ptraceotlp"
@@ -31,13 +32,79 @@ func protobufOf(src signal.Source, kind signal.Kind, body []byte) ([]byte, error
 	if err := checkShape(src, body); err != nil {
 		return nil, err
 	}
+	body = blankNulls(body)
 	protobuf, err := convert(kind, body)
 	if err != nil {
 		if mended := bytes.Clone(body); blankBadIDs(kind, mended, maxIDDepth) {
 			return convert(kind, mended)
 		}
 	}
+	if err == nil && len(protobuf) == 0 {
+		err = checkEmpty(kind, body)
+	}
 	return protobuf, err
+}
+
+// checkEmpty refuses a body in which nothing was found, if it has something under a key that is not its signal's.
+func checkEmpty(kind signal.Kind, body []byte) error {
+	var stray error
+	// What is not an object has no keys.
+	_ = jsonparser.ObjectEach(body, func(key, value []byte, is jsonparser.ValueType, _ int) error {
+		if is == jsonparser.Array && len(bytes.TrimSpace(value[1:])) == 1 {
+			return nil
+		}
+		stray = refusal.Invalid.Errorf("the body has %.50q and no OTLP %s: check its spelling, and the path", key, kind)
+		return stray
+	})
+	return stray
+}
+
+// blankNulls returns valid JSON with spaces for each member of an object that is null. Protobuf's JSON
+// takes such a field for one that is absent, but pdata refuses some, and takes others for a zero.
+func blankNulls(body []byte) []byte {
+	if !bytes.Contains(body, []byte("null")) {
+		return body
+	}
+	body = bytes.Clone(body)
+	lastString := 0
+	for i := 0; i < len(body); i++ {
+		if body[i] == '"' {
+			lastString = i
+			i = endOfString(body, i)
+		} else if body[i] == ':' {
+			value := len(body) - len(bytes.TrimLeft(body[i+1:], jsonSpace))
+			if body[value] == 'n' {
+				blankMember(body, lastString, value+len("null"))
+			}
+		}
+	}
+	return body
+}
+
+const jsonSpace = " \t\r\n"
+
+// endOfString returns the place of the quote that ends the string at start.
+func endOfString(body []byte, start int) int {
+	i := start + 1
+	for ; body[i] != '"'; i++ {
+		if body[i] == '\\' {
+			i++
+		}
+	}
+	return i
+}
+
+// blankMember overwrites a member of an object with spaces, and the comma after it, or else the one before.
+func blankMember(body []byte, start, end int) {
+	next := len(body) - len(bytes.TrimLeft(body[end:], jsonSpace))
+	if body[next] == ',' {
+		end = next + 1
+	} else if before := len(bytes.TrimRight(body[:start], jsonSpace)) - 1; body[before] == ',' {
+		start = before
+	}
+	for i := start; i < end; i++ {
+		body[i] = ' '
+	}
 }
 
 func convert(kind signal.Kind, body []byte) ([]byte, error) {

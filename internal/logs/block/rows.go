@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"pail/internal/columns"
 	"pail/internal/logs/group"
@@ -111,7 +112,17 @@ func (w *writer) addPair(column int, p *logql.Pair) {
 func (w *writer) hasRoomForColumn(name []byte) bool {
 	const chunkBytes = 64 // in the footer, besides the name
 	added := int64(w.rowGroups+1) * int64(chunkBytes+len(name))
-	return len(w.vectors) < maxColumns && w.file.FooterBytes()+added < signal.MaxFooterBytes
+	return len(w.vectors) < maxColumns && w.file.FooterBytes()+added < signal.MaxFooterBytes && !w.hasColumnInAnyCase(name)
+}
+
+// hasColumnInAnyCase is asked because SQL engines ignore the case of a column's name.
+func (w *writer) hasColumnInAnyCase(name []byte) bool {
+	for other := range w.columns {
+		if len(other) == len(name) && strings.EqualFold(other, string(name)) {
+			return true
+		}
+	}
+	return false
 }
 
 // roughHash is quick, and tells most names apart.

@@ -142,55 +142,72 @@ func (r *Row) load() {
 	}
 	r.loaded, r.labels = true, r.labels[:0]
 	r.stream.Range(func(l labels.Label) { r.labels = append(r.labels, Label{l.Name, l.Value, Stream}) })
-	if len(r.labels)+len(r.shared)+len(r.own) > maxSearched {
-		r.loadMany()
+	var places map[string]int // of the labels, if they are many. A valid row may have 200,000 pairs.
+	if most := len(r.labels) + len(r.shared) + len(r.own); most > maxSearched {
+		places = make(map[string]int, most)
+		for i, l := range r.labels {
+			places[l.Name] = i
+		}
+	}
+	var clashing []Label
+	for _, pairs := range [2][]Pair{r.shared, r.own} {
+		for _, p := range pairs {
+			l := Label{view(p.Name), view(p.Value), Metadata}
+			if l.Value != "" && !r.addMetadata(l, places) {
+				clashing = append(clashing, l)
+			}
+		}
+	}
+	r.addClashing(clashing, places)
+}
+
+// placeOf is index, with the help of places unless that is nil.
+func (r *Row) placeOf(name string, places map[string]int) int {
+	if places == nil {
+		return r.index(name)
+	}
+	if i, ok := places[name]; ok {
+		return i
+	}
+	return -1
+}
+
+// addMetadata reports false, and does nothing, if the stream has a label of that name.
+func (r *Row) addMetadata(l Label, places map[string]int) bool {
+	i := r.placeOf(l.Name, places)
+	if i >= 0 && r.labels[i].Origin == Stream {
+		return false
+	}
+	if i < 0 && places != nil {
+		places[l.Name] = len(r.labels)
+	}
+	r.put(i, l)
+	return true
+}
+
+// addClashing adds the metadata that is named like labels of the stream, each with clashSuffix as often as it
+// takes to hide nothing. Shorter names go first, so what a name holds does not depend on the order of the pairs, nor on longer names.
+func (r *Row) addClashing(clashing []Label, places map[string]int) {
+	if len(clashing) == 0 {
 		return
 	}
-	for _, pairs := range [2][]Pair{r.shared, r.own} {
-		for _, p := range pairs {
-			if len(p.Value) > 0 {
-				r.addMetadata(view(p.Name), view(p.Value))
-			}
+	slices.SortStableFunc(clashing, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
+	reached := map[string]string{} // from a name without suffixes to the last that was made of it
+	for i, l := range clashing {
+		if i+1 < len(clashing) && clashing[i+1].Name == l.Name {
+			continue // the later counts
 		}
-	}
-}
-
-// loadMany adds the metadata in linear time. A valid row may have 200,000 pairs.
-func (r *Row) loadMany() {
-	places := make(map[string]int, len(r.labels)+len(r.shared)+len(r.own))
-	for i, l := range r.labels {
-		places[l.Name] = i
-	}
-	for _, pairs := range [2][]Pair{r.shared, r.own} {
-		for _, p := range pairs {
-			if len(p.Value) > 0 {
-				i := r.placeOfMetadata(view(p.Name), places)
-				r.labels[i].Value = view(p.Value)
-			}
+		root := l.Name
+		for more := true; more; {
+			root, more = strings.CutSuffix(root, clashSuffix)
 		}
+		l.Name = max(l.Name, reached[root])
+		for r.placeOf(l.Name, places) >= 0 {
+			l.Name += clashSuffix
+		}
+		reached[root] = l.Name
+		r.addMetadata(l, places)
 	}
-}
-
-// placeOfMetadata returns the label for the metadata of some name, which it may add.
-func (r *Row) placeOfMetadata(name string, places map[string]int) int {
-	i, known := places[name]
-	if !known {
-		i = len(r.labels)
-		r.labels = append(r.labels, Label{Name: name, Origin: Metadata})
-	} else if r.labels[i].Origin == Stream && r.err == nil {
-		i = r.placeOfMetadata(r.join(name, clashSuffix), places)
-	}
-	places[name] = i
-	return i
-}
-
-func (r *Row) addMetadata(name, value string) {
-	i := r.index(name)
-	for i >= 0 && r.labels[i].Origin == Stream && r.err == nil {
-		name = r.join(name, clashSuffix)
-		i = r.index(name)
-	}
-	r.put(i, Label{name, value, Metadata})
 }
 
 func (r *Row) index(name string) int {

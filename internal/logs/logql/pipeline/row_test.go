@@ -45,6 +45,13 @@ func TestARowFollowsAChainOfClashesOnce(t *testing.T) {
 	var row Row
 	row.Begin(t.Context(), labels.FromStrings(names...), nil)
 	row.Reset(0, nil, own)
-	require.Equal(t, Label{"a" + strings.Repeat(clashSuffix, 300), "299", Metadata}, row.Labels()[300])
+	require.Len(t, row.Labels(), 600)
+	for i := range 300 {
+		require.Equal(t, Label{"a" + strings.Repeat(clashSuffix, 300+i), fmt.Sprint(i), Metadata}, row.Labels()[300+i])
+	}
+	require.Less(t, testing.AllocsPerRun(1, func() {
+		row.Reset(0, nil, own)
+		row.Labels()
+	}), 1000.0)
 	require.Less(t, len(row.scratch), 1<<20)
 }

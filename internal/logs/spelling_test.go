@@ -1,0 +1,84 @@
+package logs
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+	"pgregory.net/rapid"
+
+	"pail/internal/columns"
+)
+
+// Both names become "__". The record is acknowledged whole, so both values must be somewhere in its row.
+func TestAttributesWhoseNamesAreNotASCIIAreAllKept(t *testing.T) {
+	export := plog.NewLogs()
+	record := export.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+	record.SetTimestamp(pcommon.Timestamp(epoch))
+	record.Attributes().PutStr("用户", "ann")
+	record.Attributes().PutStr("订单", "order 7")
+	s := newStore(t, nil)
+	s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+	s.flush()
+	row := s.read("t", always())[0].String()
+	assert.Contains(t, row, "ann")
+	assert.Contains(t, row, "order 7")
+}
+
+// DuckDB, like most SQL engines, ignores the case of a column's name. Of two columns that differ only in case it
+// renames the later, so meta_userID gives the values of userId in one block, and those of userID in the next.
+func TestSQLCanTellABlocksColumnsApart(t *testing.T) {
+	s := newStore(t, nil)
+	s.push("", line{service("cart"), map[string]string{"userId": "1"}, epoch, "one"})
+	s.push("", line{service("shop"), map[string]string{"userID": "2"}, epoch, "two"})
+	s.flush()
+	for _, b := range s.Blocks() {
+		f, err := columns.Open(t.Context(), b, nil)
+		require.NoError(t, err)
+		names := map[string]string{}
+		for _, c := range f.Columns {
+			assert.Empty(t, names[strings.ToLower(c.Name)], "is the same column as %s to DuckDB", c.Name)
+			names[strings.ToLower(c.Name)] = c.Name
+		}
+	}
+}
+
+// A value is lost only to an inner attribute that was sent with the very same name.
+func TestNoAttributeHidesOneThatWasSentWithAnotherName(t *testing.T) {
+	names := []string{"x.y", "x_y", "x-y", "x_y_2", "x.y.2", "x_y_2_2", "用户", "订单", "__", "x{y}", "service.name", "service_name"}
+	rapid.Check(t, func(r *rapid.T) {
+		export := plog.NewLogs()
+		resource := export.ResourceLogs().AppendEmpty()
+		scope := resource.ScopeLogs().AppendEmpty()
+		record := scope.LogRecords().AppendEmpty()
+		record.SetTimestamp(pcommon.Timestamp(epoch))
+		want := map[string]string{}
+		for level, attributes := range []pcommon.Map{resource.Resource().Attributes(), scope.Scope().Attributes(), record.Attributes()} {
+			for i, name := range rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 8, rapid.ID).Draw(r, "names") {
+				want[name] = fmt.Sprintf("<%d.%d>", level, i)
+				if name == "x{y}" {
+					attributes.PutEmptyMap("x").PutStr("y", want[name])
+				} else {
+					attributes.PutStr(name, want[name])
+				}
+			}
+		}
+		s := newStore(t, nil)
+		s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+		for _, attributes := range []pcommon.Map{resource.Resource().Attributes(), scope.Scope().Attributes(), record.Attributes()} {
+			require.NoError(r, attributes.FromRaw(attributes.AsRaw())) // in a random order
+		}
+		s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+		s.flush()
+		rows := s.read("t", always())
+		require.Len(r, rows, 1, "a retry in another order counts once")
+		row := rows[0].String()
+		for name, value := range want {
+			require.Contains(r, row, value, name)
+		}
+	})
+}

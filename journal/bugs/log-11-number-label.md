@@ -1,0 +1,13 @@
+# LOG-11: one label that was a number cost a Loki push all its streams
+
+Status: fixed
+
+**How it showed.** With `"port": 8080` in one stream, the push got 400 and its good streams were not stored.
+
+**Cause.** `jsonStream` returned the error of `jsonPairs`.
+
+**Fix.** It rejects only that stream's lines, as the decoder of protobuf does.
+
+**Tests.** `TestOneMalformedLabelDoesNotCostItsPush`, `TestAPushSaysWhenLinesMayBeUnderAnUnknownKey`.
+
+**Cost.** None.

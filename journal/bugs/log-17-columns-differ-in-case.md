@@ -1,0 +1,14 @@
+# LOG-17: SQL could not find metadata whose names differed only in case
+
+Status: fixed
+
+**How it showed.** A block had `meta_userId` and `meta_userID`. DuckDB renamed the second, so a name gave the other's values.
+
+**Cause.** `writer.columnOf` gave each spelling a column, and `census.commonest` did the same for spans.
+
+**Fix.** A block gives a column to one spelling. The others go with the names that have none, where they keep their case.
+
+**Tests.** `TestSQLCanTellABlocksColumnsApart`, `TestKeysThatDifferOnlyInCaseGetOneColumn`. DuckDB was not run again.
+
+**Cost.** Filters on the other spellings are slower, and row groups that have them are rewritten by merges and not copied. Older blocks keep both columns until they are merged.
+Two blocks may choose different spellings, and an engine that joins blocks by name then shows both in one column.
