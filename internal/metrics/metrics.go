@@ -95,5 +95,15 @@ func (s *shard) Scan(ctx context.Context, v signal.View, request []byte) ([]byte
 		}
 		return s.scan(ctx, v, f, visit)
 	}
-	return query.Piece{Scan: scan, Charge: v.Charge}.Answer(ctx, request)
+	return query.Piece{Scan: scan, Charge: v.Charge, Borrow: upTo(memoryOf(ctx), v.Borrow)}.Answer(ctx, request)
+}
+
+// upTo borrows no more than so many bytes in all. A scan can always wait for those, so on
+// a small node the longest regular expressions are matched one after another, and not refused.
+func upTo(bytes int64, borrow func(int64) error) func(int64) error {
+	return func(wanted int64) error {
+		wanted = min(wanted, bytes)
+		bytes -= wanted
+		return borrow(wanted)
+	}
 }

@@ -15,8 +15,9 @@ regular expressions of its request: those of a selector, a listing, a query and 
 `TestAnAggregationIsCutOutOfItsQueryWithItsNotesInPlace` guards the cutting. On three real nodes, the query above now peaks at 138, 129 and 100 MiB, and is answered in 0.6 s.
 
 **Cost.** The form of the request is the same, so nodes of both builds understand each other. A scan lexes its text once more, and parses its regular
-expressions once more to count them. They now count towards a query's memory on each shard, at about 5 MB for 1,000 values of 25 bytes.
-So a node of 256 MiB refuses, with 422, an expression of over about 3,000 such values.
+expressions once more to count them. They now draw on the node's memory for each shard, at about 5 MB for 1,000 values of 25 bytes, so scans may wait for each other.
+
+**A try that failed.** Counting them towards the query's own limit made a node of 256 MiB refuse an expression that it had answered. They are borrowed instead, and for no more than a scan can always wait for. So below about 640 MiB, the longest expressions are paid for only in part.
 
 **What was not used.** Printing the aggregation from its syntax tree would lose the notes' positions. The parser's own end of an aggregation is
 found by looking back for a parenthesis, which may be in a comment, so the end is taken from the tokens.

@@ -111,10 +111,11 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 
 // payForReplacements charges a piece for the regular expressions that label_replace will compile.
 func (e *evaluation) payForReplacements() error {
-	if e.from.remote() {
+	p, isPiece := e.from.(Piece)
+	if !isPiece {
 		return nil // the query's own node paid as it parsed
 	}
-	return addReplacements(regexpsOn(&signal.Tab{Charge: e.from.charge}), e.statement.Expr)
+	return addReplacements(regexpsOn(&signal.Tab{Charge: p.Borrow}), e.statement.Expr)
 }
 
 func notesOf(a annotations.Annotations, q Query) (n Notes) {

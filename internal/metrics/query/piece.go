@@ -25,15 +25,16 @@ const parsedCost = 4
 type Piece struct {
 	// Scan visits each matching series once, with its normal points in the selector's span.
 	Scan func(context.Context, series.Selector, series.Visit) error
-	// Charge is signal.View's.
-	Charge func(bytes int64) error
+	// Charge and Borrow are signal.View's.
+	Charge, Borrow func(bytes int64) error
 }
 
 // Answer is signal.Tail's Scan.
 func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err error) {
 	r := wire.NewReader(request)
 	// Every piece compiles a request's regular expressions for itself, so every scan pays for them.
-	memory := signal.Tab{Charge: p.Charge}
+	// They have a limit of their own, and do not count towards the query's.
+	memory := signal.Tab{Charge: p.Borrow}
 	compiled := regexpsOn(&memory)
 	refused := memory.Add(parsedCost * len(request))
 	mayCompile := func(expr string) bool {
