@@ -130,7 +130,8 @@ groups:
       - alert: PailRulesLate
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(pail_rules_delay_seconds_bucket{job="pail"}[5m]))) > 30
-            or sum(increase(pail_rules_missed_evaluations_total{job="pail"}[30m])) > 0
+            or max(pail_rules_overdue_seconds{job="pail"}) > 30
+            or time() - max(max_over_time(pail_rules_last_missed_timestamp_seconds{job="pail"}[30m])) < 1800
         for: 10m
         labels: {severity: page}
         annotations:

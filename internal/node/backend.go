@@ -52,6 +52,9 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 	return n.mint.Sign(token), nil
 }
 
+// RoomToRecord implements rules.Throttle.
+func (n *Node) RoomToRecord(tenant string) error { return n.cluster.Room(tenant) }
+
 // Commit implements rules.Backend. What rules write is not charged to the tenant's limits.
 func (n *Node) Commit(ctx context.Context, writes ...signal.Write) error {
 	var slice segment.Slice

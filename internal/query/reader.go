@@ -3,6 +3,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,7 +64,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		return nil, err
 	}
 	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: catchUpTimeout}
-	request.Sched.Payer = q.Tenant
+	request.Sched.Payer = cmp.Or(q.Payer, q.Tenant)
 	if q.RulesOf != "" {
 		request.Sched.Payer = sched.RulesOf(q.RulesOf)
 	}
@@ -153,7 +154,7 @@ func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *s
 		if shards := r.Catalog.Current().ShardsIn(q.Kind, q.Keys); len(shards) == 1 {
 			route.Keys = shards[0].Keys
 		}
-		return r.Sched.Admit(ctx, sched.ShortRead, q.Tenant, route)
+		return r.Sched.Admit(ctx, sched.ShortRead, cmp.Or(q.Payer, q.Tenant), route)
 	}
 	ctx, task := r.Sched.Exempt(ctx, sched.RulesOf(q.RulesOf))
 	return ctx, task, nil

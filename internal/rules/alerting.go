@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,50 +12,34 @@ import (
 	"pail/internal/base/refusal"
 )
 
-var errMakingUp = refusal.OverLimit.Errorf("it is making the evaluations that were refused, and has not reached the present")
-
-// makeUp makes the evaluations that a rule owes. Their times already show the alerts as they
-// were before, and now gain the others, so that whatever is sent is in the history.
-func (p *pass) makeUp(ctx context.Context, r *Rule, result *Result, at int64) error {
-	if result.Owed == 0 {
-		return nil
-	}
-	result.Owed = max(result.Owed, p.group.after(at-max(maxBehind, p.group.Interval).Milliseconds()-1))
-	for began, spent := time.Now(), p.templates.spent; result.Owed < at; result.Owed = p.group.after(result.Owed) {
-		if time.Since(began) > passTime {
-			return errMakingUp
-		}
-		err := p.alert(ctx, r, result, result.Owed, func(active []Alert) error { return p.showAlerts(result.Alerts, active, result.Owed) })
-		if p.templates.spent = spent; err != nil && refusal.Of(err).Retryable() {
-			return err
-		}
-	}
-	result.Owed = 0
-	return nil
-}
-
-// alert evaluates an alerting rule, and keeps the outcome if show takes it.
-func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64, show func(active []Alert) error) error {
+// alert evaluates an alerting rule, and keeps the outcome if there is room for it.
+func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) error {
 	found, err := p.findAlerts(ctx, r, at)
 	if err != nil {
 		return err
 	}
 	active, resolved := r.advance(result.Alerts, found, at)
-	if alertBytes(active)+p.state.alertBytes() > maxAlertBytes {
+	size := alertBytes(active)
+	if growth := size - alertBytes(result.Alerts); growth > 0 && growth+p.state.alertBytes() > maxAlertBytes {
 		return errAlertBytes
-	} else if len(resolved) > 0 && alertBytes(p.state.Resolved) > maxEndBytes {
+	}
+	if len(resolved) > 0 && (alertBytes(p.state.Resolved) > maxEndBytes || !p.endRoom.hasRoom()) {
 		return errEndBytes
 	}
-	if err := p.alertRoom.hold(r.key, int64(alertBytes(active)), func() error { return show(active) }); err != nil {
+	if err := p.alertRoom.hold(r.key, int64(size), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
 		return err
 	}
-	result.Alerts, p.state.Resolved = active, append(p.state.Resolved, resolved...)
+	result.Alerts = active
+	if len(resolved) > 0 {
+		p.state.Resolved = append(p.state.Resolved, resolved...)
+		p.chargeEnds(p.state)
+	}
 	return nil
 }
 
 var (
 	errAlertBytes = refusal.OverLimit.Errorf("with its alerts, the group passes the limit of %d MiB of alerts: aggregate them", maxAlertBytes>>20)
-	errEndBytes   = refusal.Busy.Errorf("the group passes the limit of %d MiB of resolved alerts that wait to be sent: see that Alertmanager takes them", maxEndBytes>>20)
+	errEndBytes   = deferred{refusal.Busy.Errorf("it waits for room among the resolved alerts that are yet to be sent: see that Alertmanager takes them")}
 )
 
 func (s *state) alertBytes() (size int) {
@@ -69,8 +52,22 @@ func (s *state) alertBytes() (size int) {
 func alertBytes(alerts []Alert) (size int) {
 	for _, a := range alerts {
 		size += alertOverhead + int(a.Labels.ByteSize())
+		a.Labels.Range(func(l labels.Label) { size += escapeBytes(l.Name) + escapeBytes(l.Value) })
 		for name, text := range a.Annotations {
-			size += len(name) + len(text)
+			size += len(name) + escapeBytes(name) + len(text) + escapeBytes(text)
+		}
+	}
+	return size
+}
+
+// escapeBytes returns about how much longer a text is in JSON.
+func escapeBytes(text string) (size int) {
+	for i := range len(text) {
+		switch c := text[i]; {
+		case c == '"', c == '\\', c == '\n', c == '\t', c == '\r':
+			size++
+		case c < ' ', c == '<', c == '>', c == '&':
+			size += len(`u003c`)
 		}
 	}
 	return size
@@ -115,13 +112,17 @@ func (p *pass) newAlert(ctx context.Context, r *Rule, s promql.Sample, at int64)
 		b.Set(name, text)
 	}
 	annotations, err := p.templates.expand(ctx, r.Annotations, false, s, at)
-	return Alert{Labels: b.Set(model.AlertNameLabel, r.Name).Labels(), Annotations: annotations, Value: strconv.FormatFloat(s.F, 'e', -1, 64)}, err
+	set := storable(b.Set(model.AlertNameLabel, r.Name).Labels(), r.Labels, len(addedToAlerts))
+	return Alert{Labels: set, Annotations: annotations, Value: strconv.FormatFloat(s.F, 'e', -1, 64)}, err
 }
 
 // showAlerts writes the series that show a rule's alerts, and ends those of the alerts before.
 func (p *pass) showAlerts(before, active []Alert, at int64) error {
 	show := func(alerts []Alert) (samples promql.Vector) {
 		for _, a := range alerts {
+			if a.ActiveAt > at { // adopted from a node that is further on
+				continue
+			}
 			b := labels.NewBuilder(a.Labels)
 			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, forStateMetric).Labels(), F: float64(a.ActiveAt / 1000)})
 			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels(), F: 1})

@@ -9,6 +9,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,12 +21,16 @@ const (
 	TenantLabel = "pail_tenant"
 	sendTimeout = 10 * time.Second
 	maxSends    = 16
+	// maxTenantSends leaves connections for others while one tenant has many alerts to send.
+	maxTenantSends = maxSends / 2
+	maxRedirects   = 10
 )
 
 // Alertmanager is a receiver of alerts that speaks Alertmanager's API, version 2.
 type Alertmanager struct {
 	url    *url.URL
 	client http.Client
+	sends  sync.Map // by tenant, a channel with an item for each request under way
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.
@@ -34,11 +40,23 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 		return nil, errors.New("an Alertmanager's URL must be like http://host:9093")
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxSends, MaxIdleConnsPerHost: maxSends, IdleConnTimeout: 2 * resendEvery}
-	return &Alertmanager{u.JoinPath("api/v2/alerts"), http.Client{Transport: transport, Timeout: sendTimeout}}, nil
+	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), client: http.Client{Transport: transport, Timeout: sendTimeout, CheckRedirect: onlyAsPost}}, nil
 }
 
-// errSomeInvalid is Alertmanager's reply when it has kept all of a batch but the alerts that it can never take.
-var errSomeInvalid = errors.New("finds some alerts invalid")
+// onlyAsPost keeps a POST from being repeated as a GET, whose 200 would pass for a receipt.
+func onlyAsPost(request *http.Request, before []*http.Request) error {
+	if request.Method != http.MethodPost || len(before) > maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
+var (
+	// errSomeInvalid is Alertmanager's reply when it has kept all of a batch but the alerts that it can never take.
+	errSomeInvalid = errors.New("finds some alerts invalid")
+	errTooLarge    = errors.New("finds the request too large")
+	errUnreachable = errors.New("even an empty list is refused")
+)
 
 type notification struct {
 	Labels      labels.Labels     `json:"labels"`
@@ -47,22 +65,34 @@ type notification struct {
 	EndsAt      time.Time         `json:"endsAt"`
 }
 
-// notify sends alerts. A proxy may answer 400 too, and keep nothing, so that
-// reply is believed only of one that takes an empty list.
 func (m *Alertmanager) notify(ctx context.Context, tenant string, alerts []Alert) error {
-	err := m.post(ctx, tenant, alerts)
-	if errors.Is(err, errSomeInvalid) {
-		if err := m.post(ctx, tenant, nil); err != nil {
-			return fmt.Errorf("even an empty list is refused: %v", err)
+	return m.notifyAt(ctx, tenant, alerts, time.Now)
+}
+
+// notifyAt sends alerts, which expire by a clock. If they are refused, an empty list shows
+// whether that is because of them. A proxy may answer 400 too, and keep nothing.
+func (m *Alertmanager) notifyAt(ctx context.Context, tenant string, alerts []Alert, now func() time.Time) error {
+	found, _ := m.sends.LoadOrStore(tenant, make(chan struct{}, maxTenantSends))
+	sends := found.(chan struct{})
+	select {
+	case sends <- struct{}{}:
+		defer func() { <-sends }()
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", errUnreachable, ctx.Err())
+	}
+	err := m.post(ctx, tenant, alerts, now())
+	if err != nil {
+		if err := m.post(ctx, tenant, nil, now()); err != nil {
+			return fmt.Errorf("%w: %v", errUnreachable, err)
 		}
 	}
 	return err
 }
 
-func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert) error {
+func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, now time.Time) error {
 	list := make([]notification, len(alerts))
 	for i, a := range alerts {
-		list[i] = notification{labels.NewBuilder(a.Labels).Set(TenantLabel, tenant).Labels(), a.Annotations, time.UnixMilli(a.FiredAt).UTC(), time.Now().Add(validFor).UTC()}
+		list[i] = notification{labels.NewBuilder(a.Labels).Set(TenantLabel, tenant).Labels(), a.Annotations, time.UnixMilli(a.FiredAt).UTC(), now.Add(validFor).UTC()}
 		if a.ResolvedAt != 0 {
 			list[i].EndsAt = time.UnixMilli(a.ResolvedAt).UTC()
 		}
@@ -82,10 +112,16 @@ func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert) 
 		return err
 	}
 	defer func() { _ = response.Body.Close() }()
-	if said, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)); response.StatusCode == http.StatusBadRequest {
+	said, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	switch {
+	case response.StatusCode == http.StatusBadRequest:
 		return fmt.Errorf("%s %w: %s", m.url.Redacted(), errSomeInvalid, said)
-	} else if response.StatusCode/100 != 2 {
+	case response.StatusCode == http.StatusRequestEntityTooLarge:
+		return fmt.Errorf("%s %w", m.url.Redacted(), errTooLarge)
+	case response.StatusCode/100 != 2:
 		return fmt.Errorf("%s answered %s: %s", m.url.Redacted(), response.Status, said)
+	case len(said) > 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
+		return fmt.Errorf("%s answered with a web page, as Alertmanager never does", m.url.Redacted())
 	}
 	return nil
 }

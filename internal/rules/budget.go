@@ -12,10 +12,11 @@ import (
 // budget shares out the memory for one kind of result among all the groups of a node.
 //
 // A rule holds room for its latest result until the next one, so only a rule whose result grows can be refused.
-// A tenant may hold no more than it leaves free: one alone gets half, and there is always some for the next.
+// A tenant may hold no more than it leaves free: one alone gets half, and there is some for the next.
 type budget struct {
-	what string // names the results in an error
-	node *sched.Account
+	what  string // names the results in an error
+	node  *sched.Account
+	floor int64 // what a tenant may hold however little is free
 
 	mu      sync.Mutex
 	free    int64
@@ -30,19 +31,44 @@ func newBudget(what string, bytes int64, node *sched.Account) *budget {
 func (b *budget) change(tenant string, bytes int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	held := b.tenants[tenant] + bytes
-	if bytes > 0 && held > b.free-bytes {
-		limit := humanize.IBytes(uint64(b.tenants[tenant]+b.free) / 2)
+	if bytes > 0 && !b.fits(tenant, bytes) {
+		limit := humanize.IBytes(uint64(max((b.tenants[tenant]+b.free)/2, b.floor)))
 		return refusal.OverLimit.Errorf("with its result, the tenant passes the limit of %s of %s on one node: aggregate them, or raise --memory", limit, b.what)
 	}
-	b.free -= bytes
-	b.node.Add(bytes)
-	b.tenants[tenant] = held
-	if held == 0 {
-		delete(b.tenants, tenant)
-	}
+	b.add(tenant, bytes)
 	return nil
 }
+
+func (b *budget) fits(tenant string, bytes int64) bool {
+	return b.tenants[tenant]+bytes <= max(b.free-bytes, b.floor)
+}
+
+func (b *budget) add(tenant string, bytes int64) {
+	b.free -= bytes
+	b.node.Add(bytes)
+	b.tenants[tenant] += bytes
+	if b.tenants[tenant] == 0 {
+		delete(b.tenants, tenant)
+	}
+}
+
+// withFloor lets every tenant hold a little, whatever the others do.
+func (b *budget) withFloor() *budget {
+	b.floor = 64 << 10
+	return b
+}
+
+// rooms are the accounts that pay for a group's recorded series, active alerts and resolved alerts.
+type rooms struct{ seriesRoom, alertRoom, endRoom account }
+
+// keepRoomFor gives back the memory for the results of all other rules.
+func (r rooms) keepRoomFor(rules []*Rule) {
+	r.seriesRoom.keepOnly(rules)
+	r.alertRoom.keepOnly(rules)
+}
+
+// chargeEnds pays for a state's resolved alerts, room or not, since none may be dropped.
+func (r rooms) chargeEnds(s *state) { r.endRoom.set("", int64(alertBytes(s.Resolved))) }
 
 // account is what one group's rules hold of a budget. It is for one goroutine.
 type account struct {
@@ -69,6 +95,21 @@ func (a account) hold(rule string, bytes int64, keep func() error) error {
 	}
 	a.held[rule] = bytes
 	return nil
+}
+
+// hasRoom reports whether the tenant holds no more than it may.
+func (a account) hasRoom() bool {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	return a.budget.fits(a.tenant, 0)
+}
+
+// set notes what a rule holds already.
+func (a account) set(rule string, bytes int64) {
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	a.budget.add(a.tenant, bytes-a.held[rule])
+	a.held[rule] = bytes
 }
 
 // keepOnly gives back the room of all other rules.

@@ -5,28 +5,56 @@ import (
 	"time"
 )
 
-// maxAhead is how far evaluations may run ahead of the bucket's clock. A group
-// is never evaluated twice for one time, so it would be silent for all of the
-// future that a node with a fast clock had evaluated.
-const maxAhead = 30 * time.Second
+const (
+	// maxAhead is how far evaluations may run ahead of the bucket's clock, as far as the node can tell it. A group
+	// is never evaluated twice for one time, so it would be silent for all of the
+	// future that a node with a fast clock had evaluated.
+	maxAhead = 3 * time.Second
+	// A checkpoint that seems this much older than those before it shows that a clock was set.
+	clockStep = 30 * time.Second
+)
 
 // bucketClock follows the bucket's clock, from the times of its checkpoints. It is never ahead of it.
 type bucketClock struct {
-	mu           sync.Mutex
+	mu   sync.Mutex
+	last time.Time // of the latest checkpoint
+	// stored is the time of the checkpoint that was seen soonest after it was stored.
 	stored, seen time.Time
 }
 
-// now returns the time up to which groups are evaluated: this node's, unless that is too far ahead.
-func (r *Ruler) now() time.Time {
+// bucketTime returns the time by the bucket's clock, or by the node's if it cannot be told.
+func (r *Ruler) bucketTime() time.Time {
 	c := &r.bucketClock
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	if stored := r.Members.Current().Stored; !stored.Equal(c.stored) {
-		c.stored, c.seen = stored, now
+	stored := r.Members.Current().Stored
+	if stored.IsZero() {
+		return now
 	}
-	if limit := c.stored.Add(now.Sub(c.seen) + maxAhead); !c.stored.IsZero() && limit.Before(now) {
-		return limit
+	expected := c.stored.Add(now.Sub(c.seen))
+	if c.last.IsZero() || !stored.Equal(c.last) && (stored.After(expected) || expected.Sub(stored) > clockStep) {
+		c.stored = stored
+		c.seen = now
 	}
-	return now
+	c.last = stored
+	return c.stored.Add(now.Sub(c.seen))
+}
+
+// now returns the time up to which groups are evaluated: this node's, unless that is too far ahead.
+func (r *Ruler) now() time.Time {
+	limit := r.bucketTime().Add(maxAhead)
+	if now := time.Now(); now.Before(limit) {
+		return now
+	}
+	return limit
+}
+
+// latestNow returns the time by whichever clock is further on. An alert that expires by it does not arrive expired.
+func (r *Ruler) latestNow() time.Time {
+	stored := r.bucketTime()
+	if now := time.Now(); !now.Before(stored) {
+		return now
+	}
+	return stored
 }

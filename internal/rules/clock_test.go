@@ -1,11 +1,14 @@
 package rules
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/catalog"
 )
@@ -31,7 +34,7 @@ func TestAFastClockDoesNotEvaluateTheFuture(t *testing.T) {
 		until(t0, 3600+15) // by the bucket's clock, it is 15 s after t0
 		r.run(ruler)
 		until(t0, 3600+16)
-		assert.Equal(r.t, []float64{5}, r.values("count_over_time(ticks[2h])"), "those up to 40 s after t0")
+		assert.Equal(r.t, []float64{2}, r.values("count_over_time(ticks[2h])"), "those up to 10 s after t0")
 	})
 }
 
@@ -48,5 +51,71 @@ func TestAGroupDoesNotSleepThroughAClockBeingSet(t *testing.T) {
 		ahead.Store(0)
 		until(t0, 35)
 		assert.Equal(r.t, []float64{4}, r.values("count_over_time(ticks[1h])"))
+	})
+}
+
+// "pail rules load" runs on a machine whose clock is 8 hours ahead. The nodes' clocks are right.
+func TestAGroupLoadedFromAFastClockIsEvaluated(t *testing.T) {
+	withRig(t, func(r *rig) {
+		f, err := parseFile(tenant, "f", []byte(`groups: [{name: g, interval: 10s, rules: [{alert: Hot, expr: vector(1)}]}]`))
+		require.NoError(r.t, err)
+		shelf, _ := new(Shelf).with([]File{f}, time.Now().Add(8*time.Hour))
+		_, won, err := r.library.replace(r.t.Context(), index{}, tenant, shelf)
+		require.True(r.t, won, err)
+		r.start()
+		time.Sleep(time.Hour)
+		if r.results()[0].Error == "" {
+			assert.Equal(r.t, []string{"Hot true"}, slices.Compact(r.story()), "after an hour the rule must have fired, or show an error")
+		}
+	})
+}
+
+// startWithWrongClock starts a node whose clock is so far ahead of the right one, which the bucket has.
+func startWithWrongClock(r *rig, ahead time.Duration) {
+	node, by := r.newRuler(), new(atomic.Int64)
+	by.Store(int64(ahead))
+	node.Members = dated{node.Members, by}
+	r.run(node)
+}
+
+func TestASlowClockSendsNoAlertThatHasExpired(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const behind = 20 * time.Minute
+		t0 := r.load("alert: Hot, expr: vector(1)")
+		startWithWrongClock(r, -behind)
+		until(t0, 5)
+		got := r.take()
+		require.NotEmpty(r.t, got)
+		assert.Positive(r.t, got[0].EndsAt.Sub(got[0].at.Add(behind)), "how long it has left to fire when it arrives")
+	})
+}
+
+// The line is stamped and acknowledged at once, 15 s before an evaluation is due by the right clock.
+func TestAFastClockMissesNoLine(t *testing.T) {
+	for _, ahead := range []time.Duration{0, 25 * time.Second} {
+		t.Run(fmt.Sprint("ahead=", ahead), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [
+					{alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" [1m])'}]}]`)
+				startWithWrongClock(r, ahead)
+				until(t0.Add(ahead), 45)
+				r.log(plus(t0, 45), "oops")
+				until(t0, 300)
+				assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+			})
+		})
+	}
+}
+
+// The line is sent 2 s before an evaluation. Its ingester dies or the bucket stalls, and it is acknowledged 4 s later.
+func TestALineThatIsAcknowledgedSecondsLateTripsItsAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [
+			{alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" [1m])'}]}]`)
+		r.start()
+		until(t0, 62)
+		r.log(plus(t0, 58), "oops")
+		until(t0, 600)
+		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
 	})
 }

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 )
@@ -18,7 +20,9 @@ const shelvesFolder = "rules/shelves/"
 
 var (
 	indexFormat = wire.Format{Magic: "PAILRULX", Version: 1}
-	shelfFormat = wire.Format{Magic: "PAILRULS", Version: 1}
+	shelfFormat = wire.Format{Magic: "PAILRULS", Version: 2}
+	// A shelf of the first version has no deleted groups, and of a group's age only when it was created.
+	firstShelfFormat = wire.Format{Magic: shelfFormat.Magic, Version: 1}
 )
 
 type index struct {
@@ -50,14 +54,61 @@ func decodeIndex(object bucket.Object) (index, error) {
 	return in, err
 }
 
+func formatOfShelf(data []byte) wire.Format {
+	if at := len(shelfFormat.Magic); len(data) > at && data[at] == firstShelfFormat.Version {
+		return firstShelfFormat
+	}
+	return shelfFormat
+}
+
 // shelfTenant returns whose shelf an object is. Only a repair of the index asks.
 func shelfTenant(data []byte) (tenant string, ok bool) {
-	err := shelfFormat.Open(data, func(r *wire.Reader) {
+	err := formatOfShelf(data).Open(data, func(r *wire.Reader) {
 		tenant = r.Text()
 		r.Take(len(r.B))
 	})
 	return tenant, err == nil
 }
+
+// storedAge is what a shelf has of a group besides its text.
+type storedAge struct {
+	age
+	since []int64 // for each rule, or for none
+}
+
+func (f File) ages() []storedAge {
+	if f.unread != nil {
+		return f.unread
+	}
+	ages := make([]storedAge, len(f.Groups))
+	for i, g := range f.Groups {
+		ages[i].age = g.age
+		for _, r := range g.Rules {
+			ages[i].since = append(ages[i].since, r.since)
+		}
+	}
+	return ages
+}
+
+func (a storedAge) equal(b storedAge) bool { return a.age == b.age && slices.Equal(a.since, b.since) }
+
+func (a storedAge) write(w *wire.Writer) {
+	w.Int(a.created)
+	w.Int(a.changed)
+	w.Uint(uint64(a.before))
+	wire.WriteList(w, a.since, func(t int64, w *wire.Writer) { w.Int(t) })
+}
+
+func readAge(r *wire.Reader) storedAge {
+	a := storedAge{age: age{created: r.Int(), changed: r.Int(), before: time.Duration(r.Uint())}}
+	if a.before != 0 && a.before < time.Second {
+		r.Fail()
+	}
+	a.since = wire.ReadList(r, (*wire.Reader).Int)
+	return a
+}
+
+func readFirstAge(r *wire.Reader) storedAge { return storedAge{age: age{created: r.Int()}} }
 
 func (s *Shelf) encode(tenant string) []byte {
 	return shelfFormat.Seal(func(w *wire.Writer) {
@@ -65,43 +116,84 @@ func (s *Shelf) encode(tenant string) []byte {
 		wire.WriteList(w, s.Files, func(f File, w *wire.Writer) {
 			w.Text(f.Name)
 			w.Bytes(f.Text)
-			wire.WriteList(w, f.Groups, func(g *Group, w *wire.Writer) { w.Int(g.created) })
+			wire.WriteList(w, f.ages(), storedAge.write)
+		})
+		wire.WriteList(w, s.deleted, func(g *Group, w *wire.Writer) {
+			w.Text(g.File)
+			w.Text(g.Name)
+			w.Int(int64(g.QueryOffset))
+			w.Int(g.created)
+			w.Int(g.changed)
 		})
 	})
 }
 
-// decodeShelf parses only the files that differ from those of an earlier shelf.
-func decodeShelf(tenant, key string, data []byte, earlier *Shelf) (*Shelf, error) {
+// openShelf returns a shelf whose files are all unread.
+func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	shelf := &Shelf{key: key}
-	var created [][]int64
-	err := shelfFormat.Open(data, func(r *wire.Reader) {
+	format, ageReader := formatOfShelf(data), readAge
+	if format == firstShelfFormat {
+		ageReader = readFirstAge
+	}
+	err := format.Open(data, func(r *wire.Reader) {
 		if r.Text() != tenant {
 			r.Fail()
 		}
 		shelf.Files = wire.ReadList(r, func(r *wire.Reader) File {
-			f := File{Name: r.Text(), Text: r.Bytes()}
-			created = append(created, wire.ReadList(r, (*wire.Reader).Int))
-			return f
+			return File{Name: r.Text(), Text: r.Bytes(), unread: append([]storedAge{}, wire.ReadList(r, ageReader)...)}
 		})
+		if format != firstShelfFormat {
+			shelf.deleted = wire.ReadList(r, func(r *wire.Reader) *Group {
+				g := &Group{Tenant: tenant, File: r.Text(), Name: r.Text(), QueryOffset: time.Duration(r.Int())}
+				g.created = r.Int()
+				return g.remains(r.Int())
+			})
+		}
 	})
+	return shelf, err
+}
+
+// decodeShelf parses only the files that differ from those of an earlier shelf.
+func decodeShelf(tenant, key string, data []byte, earlier *Shelf) (*Shelf, error) {
+	shelf, err := openShelf(tenant, key, data)
 	if err != nil {
 		return nil, err
 	}
-	for i := range shelf.Files {
-		f := &shelf.Files[i]
-		old, _ := earlier.File(f.Name)
-		if bytes.Equal(old.Text, f.Text) && slices.EqualFunc(old.Groups, created[i], func(g *Group, t int64) bool { return g.created == t }) {
-			*f = old
-			continue
-		}
-		if *f, err = parseFile(tenant, f.Name, f.Text); err != nil {
-			return nil, err
-		} else if len(f.Groups) != len(created[i]) {
-			return nil, errors.New("a file does not have the groups that it had when it was loaded")
-		}
-		for j, g := range f.Groups {
-			g.created = created[i][j]
+	for i, f := range shelf.Files {
+		old, there := earlier.File(f.Name)
+		if there && bytes.Equal(old.Text, f.Text) && slices.EqualFunc(old.ages(), f.unread, storedAge.equal) {
+			shelf.Files[i] = old
+		} else if shelf.Files[i], err = f.parse(tenant); err != nil {
+			shelf.Files[i] = f.failing(tenant, err)
 		}
 	}
 	return shelf, nil
+}
+
+// parse reads a stored file. A limit may be newer than the file, so a rule that is refused fails alone.
+func (f File) parse(tenant string) (File, error) {
+	parsed, err := parseRules(tenant, f.Name, f.Text)
+	if err != nil {
+		return File{}, err
+	}
+	if len(parsed.Groups) != len(f.unread) {
+		return File{}, errors.New("it does not have the groups that it had when it was loaded")
+	}
+	for i, g := range parsed.Groups {
+		g.age = f.unread[i].age
+		for j, since := range f.unread[i].since[:min(len(g.Rules), len(f.unread[i].since))] {
+			g.Rules[j].since = since
+		}
+	}
+	return parsed, nil
+}
+
+// failing returns a file that cannot be read, with one rule that always fails and says why. No group of a file has an empty name.
+func (f File) failing(tenant string, why error) File {
+	g := namedGroup(tenant, f.Name, "")
+	g.Interval = defaultInterval
+	g.created = time.Now().Add(-defaultInterval).UnixMilli()
+	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("none of the file's rules is evaluated: %.*s", maxErrorBytes/2, why)}}
+	f.Groups = []*Group{g}
+	return f
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pail/internal/base/refusal"
 	"pail/internal/logs"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -30,9 +31,17 @@ const (
 	lineBytes    = 512 << 10
 	// fewLines is how many lines the first search for a state asks for.
 	fewLines = 2
+	// ownerLabel holds the group's key, since two groups can have one id.
+	ownerLabel = "owner"
 )
 
 func stateStream(g *Group) string { return fmt.Sprintf("%x", g.id) }
+
+// selectorOf selects a group's lines in a stream. Those without an owner were written
+// before groups had keys, and a group reads none from before it was created.
+func selectorOf(g *Group, stream string) string {
+	return fmt.Sprintf(`{%s=%q, %s=~"%x|"}`, logql.ServiceLabel, stream, ownerLabel, g.key)
+}
 
 // stateWrite returns the write that stores a group's state, and its news.
 func (s store) stateWrite(g *Group, st *state, all ...news) (signal.Write, error) {
@@ -48,9 +57,9 @@ func (s store) stateWrite(g *Group, st *state, all ...news) (signal.Write, error
 		}
 		values, rest = append(values, []string{at, fmt.Sprintf(lineHeader, hash, len(values)) + string(rest[:n])}), rest[n:]
 	}
-	streams := []any{stream(stateStream(g), values)}
+	streams := []any{stream(g, stateStream(g), values)}
 	for _, n := range all {
-		streams = append(streams, stream(newsStream(g), [][]string{{nanos(n.stamp), fmt.Sprintf(newsLine, n.id, n.firedAt, n.stateAt)}}))
+		streams = append(streams, stream(g, newsStream(g), [][]string{{nanos(n.stamp), fmt.Sprintf(newsLine, n.id, n.firedAt, n.stateAt)}}))
 	}
 	push, err := json.Marshal(map[string]any{"streams": streams})
 	if err != nil {
@@ -65,8 +74,8 @@ func (s store) stateWrite(g *Group, st *state, all ...news) (signal.Write, error
 
 func nanos(millis int64) string { return strconv.FormatInt(time.UnixMilli(millis).UnixNano(), 10) }
 
-func stream(name string, values [][]string) any {
-	return map[string]any{"stream": map[string]string{logql.ServiceLabel: name}, "values": values}
+func stream(g *Group, name string, values [][]string) any {
+	return map[string]any{"stream": map[string]string{logql.ServiceLabel: name, ownerLabel: fmt.Sprintf("%x", g.key)}, "values": values}
 }
 
 // latest returns a group's last committed state, or known if there is none as late as that.
@@ -86,7 +95,8 @@ func (s store) latest(ctx context.Context, g *Group, known *state) (*state, erro
 
 // lastSince returns a group's latest state, or nil if that is before since.
 func (s store) lastSince(ctx context.Context, g *Group, since int64) (*state, error) {
-	entries, err := s.lines(ctx, stateStream(g), logql.Search{Start: time.UnixMilli(since).UnixNano(), End: math.MaxInt64 / 2, Limit: fewLines, Backward: true})
+	search := logql.Search{Start: time.UnixMilli(since).UnixNano(), End: math.MaxInt64 / 2, Limit: fewLines, Backward: true}
+	entries, err := s.lines(ctx, selectorOf(g, stateStream(g)), search)
 	if err != nil || len(entries) == 0 {
 		return nil, err
 	}
@@ -100,15 +110,31 @@ func (s store) lastSince(ctx context.Context, g *Group, since int64) (*state, er
 // stateAt returns all that has been committed for one of a group's times.
 func (s store) stateAt(ctx context.Context, g *Group, millis int64) (*state, error) {
 	at := time.UnixMilli(millis).UnixNano()
-	entries, err := s.lines(ctx, stateStream(g), logql.Search{Start: at, End: at + 1, Limit: logql.MaxEntries})
+	selector := selectorOf(g, stateStream(g))
+	search := logql.Search{Start: at, End: at + 1, Limit: logql.MaxEntries}
+	entries, err := s.lines(ctx, selector, search)
+	if err != nil && refusal.Of(err) == refusal.OverLimit {
+		entries, err = s.linesByNumber(ctx, selector, search)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return joinStates(at, entries)
 }
 
-func (s store) lines(ctx context.Context, stream string, search logql.Search) (entries []logql.Entry, err error) {
-	selector, err := logql.Parse(fmt.Sprintf(`{%s=%q}`, logql.ServiceLabel, stream))
+// linesByNumber reads states that are too large for one query on this node.
+func (s store) linesByNumber(ctx context.Context, selector string, search logql.Search) (all []logql.Entry, err error) {
+	for number := 0; ; number++ {
+		entries, err := s.lines(ctx, fmt.Sprintf(`%s |~ "^[0-9a-f]{%d} %04x "`, selector, hashBytes, number), search)
+		if err != nil || len(entries) == 0 {
+			return all, err
+		}
+		all = append(all, entries...)
+	}
+}
+
+func (s store) lines(ctx context.Context, text string, search logql.Search) (entries []logql.Entry, err error) {
+	selector, err := logql.Parse(text)
 	if err != nil {
 		return nil, err
 	}

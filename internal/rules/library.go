@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -19,15 +20,17 @@ import (
 const (
 	refreshGap     = 200 * time.Millisecond
 	refreshTimeout = 15 * time.Second
+	trustEmptyFor  = time.Hour
 )
 
 // Library is the store's rule files. Each tenant's are one object that never
 // changes, and the index, which is replaced with If-Match, names those objects.
 // So one conditional GET tells a node that no tenant's rules have changed.
 type Library struct {
-	client  *bucket.Client
-	random  func() uint64
-	refresh *round.Shared[index]
+	client     *bucket.Client
+	random     func() uint64
+	refresh    *round.Shared[index]
+	emptyUntil atomic.Int64 // in Unix nanoseconds
 
 	mu      sync.Mutex
 	index   index
@@ -36,8 +39,9 @@ type Library struct {
 
 // Shelf is all of one tenant's rule files. It never changes.
 type Shelf struct {
-	Files []File // by name
-	key   string
+	Files   []File // by name
+	key     string
+	deleted []*Group // what is left of those that were deleted lately
 }
 
 // File is a rule file, as it was loaded.
@@ -46,6 +50,8 @@ type File struct {
 	Text   []byte
 	Groups []*Group
 	growth int64 // bytes that it stands for beyond its text
+	// unread, if it is not nil, has the ages of a file that could not be parsed. Groups then only says why.
+	unread []storedAge
 }
 
 // File returns the file with a name.
@@ -76,8 +82,14 @@ func (l *Library) readIndex(ctx context.Context) (index, error) {
 	known := l.index
 	l.mu.Unlock()
 	object, err := l.client.Get(ctx, IndexKey, bucket.GetOptions{IfNoneMatch: known.etag})
+	if errors.Is(err, bucket.ErrNotFound) && known.etag == "" {
+		if had, err := l.hadIndex(ctx); err != nil || !had {
+			return known, err
+		}
+		object, err = l.client.Get(ctx, IndexKey, bucket.GetOptions{}) // it may be new
+	}
 	switch {
-	case errors.Is(err, bucket.ErrNotModified), errors.Is(err, bucket.ErrNotFound) && known.etag == "":
+	case errors.Is(err, bucket.ErrNotModified):
 		return known, nil
 	case errors.Is(err, bucket.ErrNotFound):
 		return known, commit.Damage(IndexKey, errMissing)
@@ -94,6 +106,22 @@ func (l *Library) readIndex(ctx context.Context) (index, error) {
 		l.index = read
 	}
 	return read, nil
+}
+
+// hadIndex reports whether there are shelves, which are stored only after an index. It
+// trusts that there are none for a while, since a store without rules asks every few seconds.
+func (l *Library) hadIndex(ctx context.Context) (bool, error) {
+	if time.Now().UnixNano() < l.emptyUntil.Load() {
+		return false, nil
+	}
+	shelves, err := l.client.ListAll(ctx, shelvesFolder, "")
+	if err != nil {
+		return false, fmt.Errorf("list the rules: %w", err)
+	}
+	if len(shelves) == 0 {
+		l.emptyUntil.Store(time.Now().Add(trustEmptyFor).UnixNano())
+	}
+	return len(shelves) > 0, nil
 }
 
 var errMissing = errors.New("it is missing")
@@ -143,6 +171,7 @@ func (l *Library) readShelf(ctx context.Context, tenant, key string) (*Shelf, er
 	if err != nil {
 		return nil, commit.Damage(key, err)
 	}
+	shelf.storedAt(object.Modified)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shelves[tenant] = shelf
@@ -165,6 +194,7 @@ func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]
 		}
 		files = append(files, f)
 	}
+	l.emptyUntil.Store(0)
 	// After an unclear reply the change is made again, and then changes nothing.
 	for in, err := l.refresh.Join(ctx); ; {
 		var old *Shelf
@@ -187,43 +217,43 @@ func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]
 
 // with returns s with some files stored or deleted. A group that was there before keeps its age.
 func (s *Shelf) with(files []File, now time.Time) (next *Shelf, changed bool) {
-	created, byName := map[groupID]int64{}, map[string]File{}
-	for _, g := range s.Groups() {
-		created[g.id] = g.created
-	}
+	s.date(files, now.UnixMilli())
+	byName := map[string]File{}
 	for _, f := range s.Files {
 		byName[f.Name] = f
 	}
 	for _, f := range files {
 		old, there := byName[f.Name]
 		changed = changed || there != (f.Text != nil) || !slices.Equal(old.Text, f.Text)
-		if byName[f.Name] = f; f.Text == nil {
+		byName[f.Name] = f
+		if f.Text == nil {
 			delete(byName, f.Name)
-		}
-		for _, g := range f.Groups {
-			if g.created = created[g.id]; g.created == 0 {
-				g.created = now.UnixMilli()
-			}
 		}
 	}
 	next = &Shelf{}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		next.Files = append(next.Files, byName[name])
 	}
+	next.deleted = next.deletedSince(s, now.UnixMilli())
 	return next, changed
 }
 
 // replace tries to make shelf the tenant's. If base is no longer the index, it returns the one that is.
 func (l *Library) replace(ctx context.Context, base index, tenant string, shelf *Shelf) (now index, won bool, err error) {
+	if base.etag == "" {
+		if base, err = l.firstIndex(ctx); err != nil || len(base.shelves) > 0 {
+			return base, false, err
+		}
+	}
 	next, key := index{generation: base.generation + 1, shelves: map[string]string{}}, ""
 	maps.Copy(next.shelves, base.shelves)
-	if delete(next.shelves, tenant); len(shelf.Files) > 0 {
+	if delete(next.shelves, tenant); len(shelf.Files)+len(shelf.deleted) > 0 {
 		if key, err = l.putShelf(ctx, tenant, shelf); err != nil {
 			return base, false, err
 		}
 		next.shelves[tenant] = key
 	}
-	_, err = l.client.Put(ctx, IndexKey, next.encode(), bucket.Condition{IfAbsent: base.etag == "", IfMatch: base.etag})
+	_, err = l.client.Put(ctx, IndexKey, next.encode(), bucket.Condition{IfMatch: base.etag})
 	if now = next; errors.Is(err, bucket.ErrConflict) {
 		now, err = l.refresh.Join(ctx)
 	}
@@ -237,6 +267,19 @@ func (l *Library) replace(ctx context.Context, base index, tenant string, shelf 
 		_ = l.client.Delete(ctx, unnamed) // one that stays takes a little room, and does no harm
 	}
 	return now, now.generation > base.generation && now.shelves[tenant] == key, nil
+}
+
+// firstIndex stores an empty index unless there is one, so that a shelf without an index is always damage.
+func (l *Library) firstIndex(ctx context.Context) (index, error) {
+	_, err := l.client.Put(ctx, IndexKey, index{generation: 1}.encode(), bucket.Condition{IfAbsent: true})
+	if err != nil && !errors.Is(err, bucket.ErrConflict) {
+		return index{}, fmt.Errorf("store the rules: %w", err)
+	}
+	in, err := l.refresh.Join(ctx)
+	if err == nil && in.etag == "" {
+		err = commit.Damage(IndexKey, errMissing)
+	}
+	return in, err
 }
 
 func (l *Library) putShelf(ctx context.Context, tenant string, shelf *Shelf) (key string, err error) {

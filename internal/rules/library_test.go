@@ -119,3 +119,41 @@ func TestDamageIsNamedAndNeverTakenForNoRules(t *testing.T) {
 		}
 	})
 }
+
+func TestALostIndexIsNotTakenForNoRules(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.load(hot)
+		require.NoError(r.t, r.client.Delete(r.t.Context(), []string{IndexKey}))
+		assert.Error(r.t, Check(r.t.Context(), r.client), "pail fsck")
+		shelf, err := r.newLibrary().Shelf(r.t.Context(), tenant)
+		if err == nil {
+			assert.NotEmpty(r.t, shelf.Files, "a node that starts now has no rules, and no error")
+		}
+	})
+}
+
+func TestAnEmptyFileKeepsItsName(t *testing.T) {
+	withRig(t, func(r *rig) {
+		if r.library.Change(r.t.Context(), tenant, map[string][]byte{"f": {}}) != nil {
+			return // to refuse it is right too
+		}
+		shelf, err := r.newLibrary().Shelf(r.t.Context(), tenant)
+		require.NoError(r.t, err)
+		require.Len(r.t, shelf.Files, 1)
+		assert.Equal(r.t, "f", shelf.Files[0].Name)
+	})
+}
+
+func TestALostIndexIsRebuilt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ctx := r.t.Context()
+		r.load(hot)
+		require.NoError(r.t, r.client.Delete(ctx, []string{IndexKey}))
+		require.Error(r.t, r.newLibrary().Change(ctx, "blue", map[string][]byte{"f": fileWith("up")}), "a new index would hide the loss")
+		mending, err := PlanMending(ctx, r.client)
+		require.NoError(r.t, err)
+		require.NoError(r.t, mending.Apply(ctx, r.client))
+		assert.NoError(r.t, Check(ctx, r.client))
+		assert.Len(r.t, r.results(), 1)
+	})
+}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,5 +163,117 @@ func TestAPassThatCatchesUpIsFullByItsBytesToo(t *testing.T) {
 			require.NoError(r.t, p.write(promql.Vector{{Metric: series}}, nil, 0))
 		}
 		assert.True(r.t, p.full())
+	})
+}
+
+// Whoever can put 40 KB in one log line can keep the rule from firing for anybody.
+func TestOneSeriesThatCannotBeStoredSilencesNoOtherAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(`alert: Denied, expr: 'sum by (user) (count_over_time({service_name="shop"} |= "denied" | logfmt [1m]))'`)
+		r.log(plus(t0, 1), "denied user="+strings.Repeat("x", 40_000))
+		r.log(plus(t0, 1), "denied user=root")
+		r.start()
+		until(t0, 15)
+		failure := r.results()[0].Error
+		until(t0, 300)
+		assert.True(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Labels.Get("user") == "root" }),
+			"the alert for root was never sent: %.200s", failure)
+	})
+}
+
+// Alertmanager is down, and a label holds the value, so every evaluation ends each alert and starts another.
+func TestEndedAlertsAreChargedToTheNodesMemory(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const groups, memory = 12, 128 << 20 // of which alerts get an eighth
+		group := `{name: g#, interval: 10s, rules: [{alert: A#, expr: vector(time()), labels: {at: "{{ $value }}"}, annotations: {says: ` + strings.Repeat("x", 500_000) + `}}]},`
+		t0 := loadFile(r, "groups: ["+numbered(groups, group)+"]")
+		cfg := r.newRuler().Config
+		cfg.Memory = memory
+		r.noAlertmanager.Store(true)
+		r.run(NewRuler(cfg))
+		until(t0, 85)
+		shelf, err := r.library.Shelf(r.t.Context(), tenant)
+		require.NoError(r.t, err)
+		r.reveal()
+		held := 0
+		for _, g := range shelf.Groups() {
+			s, err := store{r}.latest(r.t.Context(), g, &state{})
+			require.NoError(r.t, err)
+			held += alertBytes(s.episodes())
+		}
+		assert.LessOrEqual(r.t, held, memory/8, fmt.Sprint("bytes of alerts in the states of ", groups, " groups"))
+	})
+}
+
+// Each tenant takes all the room for alerts that it is given. The next has one alert.
+func TestOtherTenantsLeaveRoomForOneAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const tenants = 17
+		config := r.newRuler().Config
+		config.Memory, config.Alertmanagers = 128<<20, nil // the least budget, which nodes of up to 1 GiB have
+		node := NewRuler(config)
+		r.run(node)
+		for i := range tenants {
+			node.alerts.mu.Lock()
+			share, text := node.alerts.free/2, "groups:\n" // a refusal tells a tenant this figure
+			node.alerts.mu.Unlock()
+			for ; share > 220; share -= min(share, 500_000) {
+				text += fmt.Sprintf("- {name: g%d, interval: 10s, rules: [{alert: A, expr: vector(1), annotations: {a: %s}}]}\n", share, strings.Repeat("x", int(min(share, 500_000)-220)))
+			}
+			require.NoError(r.t, r.library.Change(r.t.Context(), fmt.Sprint("t", i), map[string][]byte{"f": []byte(text)}))
+			time.Sleep(20 * time.Second)
+		}
+		t0 := r.load(hot)
+		r.write(t0, 9, "heat")
+		until(t0, 25)
+		assert.Len(r.t, r.results()[0].Alerts, 1, r.results()[0].Error)
+	})
+}
+
+// The last rule fires first, then the one before it, and so on. docs/rules.md: a group's active alerts may have 4 MiB.
+func TestAGroupsAlertsStayWithinTheirLimit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		var rules []string
+		for i := range 3 {
+			rules = append(rules, fmt.Sprintf("alert: A%d, expr: heat > %d, annotations: {says: %s}", i, 3-i, strings.Repeat("x", 10_000)))
+		}
+		t0 := r.load(append(rules, "alert: Fire, expr: smoke > 0")...)
+		for oven := range 250 {
+			for step := range 3 {
+				r.write(plus(t0, 10*step), float64(2+step), "heat", "oven", fmt.Sprint(oven))
+			}
+		}
+		r.write(t0, 1, "smoke")
+		r.write(plus(t0, 30), 0, "smoke")
+		r.start()
+		until(t0, 65)
+		results, size := r.results(), 0
+		for _, result := range results {
+			size += alertBytes(result.Alerts)
+		}
+		assert.LessOrEqual(r.t, size, maxAlertBytes, "bytes of active alerts")
+		assert.Empty(r.t, len(results[3].Alerts), "Fire still fires though its cause has ended: %s", results[3].Error)
+	})
+}
+
+func TestAnyLabelsCanBeMadeStorable(t *testing.T) {
+	withRig(t, func(r *rig) {
+		seen := map[uint64]bool{}
+		for _, count := range []int{1, 3, 126, 127, 500} {
+			for _, text := range []string{"x", `"`, "\xff", "€"} {
+				for _, sizes := range [][2]int{{1, 1}, {1, 250}, {1, 11_000}, {1, 40_000}, {1, 40_001}, {300, 1}, {40_000, 1}} {
+					b := labels.NewBuilder(labels.FromStrings("alertname", "A", "severity", "page"))
+					for i := range count {
+						b.Set(fmt.Sprint(i, strings.Repeat("n", sizes[0])), strings.Repeat(text, sizes[1]))
+					}
+					set := storable(b.Labels(), map[string]string{"severity": "page"}, len(addedToAlerts))
+					p := &pass{store: store{r}, group: &Group{Tenant: tenant}, unwritten: map[string]bool{}}
+					require.NoError(r.t, p.showAlerts(nil, []Alert{{Labels: set}}, 1), "%d %q %v", count, text, sizes)
+					require.Equal(r.t, "A page", set.Get("alertname")+" "+set.Get("severity"))
+					require.False(r.t, seen[set.Hash()])
+					seen[set.Hash()] = true
+				}
+			}
+		}
 	})
 }

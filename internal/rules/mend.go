@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"pail/internal/store/bucket"
 )
 
 // Mending is a new index that names only shelves which can be read.
 type Mending struct {
-	// Rebuilt means that the index itself is corrupt, so each tenant gets its newest shelf.
+	// Rebuilt means that the index itself is corrupt or missing, so each tenant gets its newest shelf.
 	Rebuilt bool
 	// Kept are the tenants that have rules afterwards, and Lost those that are known to lose theirs.
 	Kept, Lost []string
@@ -25,7 +26,9 @@ type Mending struct {
 // PlanMending finds how to mend the rules. It changes nothing.
 func PlanMending(ctx context.Context, client *bucket.Client) (*Mending, error) {
 	object, err := client.Get(ctx, IndexKey, bucket.GetOptions{})
-	if err != nil {
+	if errors.Is(err, bucket.ErrNotFound) {
+		object.Modified = time.Now()
+	} else if err != nil {
 		return nil, fmt.Errorf("read the rules: %w", err)
 	}
 	m := new(Mending)
@@ -44,10 +47,10 @@ func PlanMending(ctx context.Context, client *bucket.Client) (*Mending, error) {
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return nil, fmt.Errorf("read %s: %w", key, err)
 		}
-		if _, err := decodeShelf(tenant, key, object.Data, new(Shelf)); err != nil {
+		if shelf, err := decodeShelf(tenant, key, object.Data, new(Shelf)); err != nil {
 			m.Lost = append(m.Lost, tenant)
 			delete(m.next.shelves, tenant)
-		} else {
+		} else if len(shelf.Files) > 0 {
 			m.Kept = append(m.Kept, tenant)
 		}
 	}
@@ -76,6 +79,6 @@ func (m *Mending) findShelves(ctx context.Context, client *bucket.Client) error 
 
 // Apply stores the new index, unless the old one has changed. It deletes no shelf.
 func (m *Mending) Apply(ctx context.Context, client *bucket.Client) error {
-	_, err := client.Put(ctx, IndexKey, m.next.encode(), bucket.Condition{IfMatch: m.next.etag})
+	_, err := client.Put(ctx, IndexKey, m.next.encode(), bucket.Condition{IfAbsent: m.next.etag == "", IfMatch: m.next.etag})
 	return err
 }

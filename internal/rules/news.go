@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,8 +12,13 @@ import (
 	"pail/internal/logs/logql"
 )
 
-// maxInFlight is how long a commit may take to land, and its news still be heard.
-const maxInFlight = 15 * time.Minute
+const (
+	// maxInFlight is how long a commit may take to land, and its news still be heard by the next pass.
+	maxInFlight = 15 * time.Minute
+	// Older news is read once in reviewEvery, as far back as maxBehind, or as the latest maxOldNews go.
+	reviewEvery = 2 * time.Minute
+	maxOldNews  = 256
+)
 
 // news says that a committed state has alerts which began to fire at one time.
 //
@@ -54,6 +60,9 @@ func (s *state) adopt(o *state, firedAt int64) {
 	other := func(a Alert) bool { return a.FiredAt != firedAt }
 	for key, theirs := range o.Rules {
 		if alerts := slices.DeleteFunc(slices.Clone(theirs.Alerts), other); len(alerts) > 0 {
+			for i := range alerts {
+				alerts[i].Carried -= max(s.At-o.At, 0)
+			}
 			ours := s.Rules[key]
 			ours.Alerts = joinAlerts(ours.Alerts, alerts)
 			s.Rules[key] = ours
@@ -66,11 +75,17 @@ func (s *state) adopt(o *state, firedAt int64) {
 // listen returns known with the alerts of all the news that it has not heard.
 // The store must have caught up at the time caughtUp.
 func (s store) listen(ctx context.Context, g *Group, known *state, caughtUp time.Time) (*state, error) {
-	all, err := s.newsSince(ctx, g, time.UnixMilli(max(known.ListenedAt, g.created)).Add(-maxInFlight))
+	next, told := known.clone(), &state{}
+	next.HeardFrom = max(known.heardFrom(), g.created)
+	since := max(known.ListenedAt, g.created) - maxInFlight.Milliseconds()
+	if caughtUp.UnixMilli()-known.ReviewedAt >= reviewEvery.Milliseconds() {
+		since = next.HeardFrom
+		next.ReviewedAt = caughtUp.UnixMilli()
+	}
+	all, err := s.newsSince(ctx, g, time.UnixMilli(since))
 	if err != nil {
 		return nil, err
 	}
-	next, told := known.clone(), &state{}
 	for _, n := range all {
 		if _, heard := next.Heard[n.id]; !heard {
 			if told.At != n.stateAt {
@@ -83,13 +98,28 @@ func (s store) listen(ctx context.Context, g *Group, known *state, caughtUp time
 		next.Heard[n.id] = max(next.Heard[n.id], n.stamp)
 	}
 	next.ListenedAt = max(next.ListenedAt, caughtUp.UnixMilli())
-	maps.DeleteFunc(next.Heard, func(_ uint64, stamp int64) bool { return stamp < next.ListenedAt-maxInFlight.Milliseconds() })
+	next.forgetOldNews()
 	return next, nil
+}
+
+// heardFrom returns the stamp from which Heard is complete, also for a state that does not say.
+func (s *state) heardFrom() int64 {
+	return cmp.Or(s.HeardFrom, s.ListenedAt-maxInFlight.Milliseconds())
+}
+
+func (s *state) forgetOldNews() {
+	from := s.ListenedAt - maxBehind.Milliseconds()
+	if len(s.Heard) > maxOldNews {
+		stamps := slices.Sorted(maps.Values(s.Heard))
+		from = max(from, min(stamps[len(stamps)-maxOldNews], s.ListenedAt-maxInFlight.Milliseconds()))
+	}
+	s.HeardFrom = max(s.HeardFrom, from)
+	maps.DeleteFunc(s.Heard, func(_ uint64, stamp int64) bool { return stamp < s.HeardFrom })
 }
 
 func (s store) newsSince(ctx context.Context, g *Group, since time.Time) ([]news, error) {
 	start := max(since.UnixNano(), time.UnixMilli(g.created).UnixNano())
-	entries, err := s.lines(ctx, newsStream(g), logql.Search{Start: start, End: math.MaxInt64 / 2, Limit: logql.MaxEntries, Backward: true})
+	entries, err := s.lines(ctx, selectorOf(g, newsStream(g)), logql.Search{Start: start, End: math.MaxInt64 / 2, Limit: logql.MaxEntries, Backward: true})
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -21,17 +22,20 @@ const (
 	doubtAfter    = 10 * time.Second
 	resendInDoubt = validFor / 3
 	// maxHold is how long an end may be held back so that a late alert is noticed.
-	// It is longer than Alertmanager's usual group_wait.
-	maxHold = time.Minute
+	// Alertmanager looks at a group of alerts once in its group_interval, which is 5 minutes by default.
+	maxHold = 6 * time.Minute
 	// An end is repeated for this long, since a rival may send the alert later and die.
 	// Ends that every Alertmanager has are kept for that only while they are few.
 	repeatEndsFor  = 5 * time.Minute
 	repeatEndBytes = 256 << 10
-	// An end is given up this long after it, if some Alertmanager has it, or if none has.
-	giveUpOnSome = 15 * time.Minute
-	giveUpOnAll  = 24 * time.Hour
-	alertsAtOnce = 256
-	idle         = time.Hour
+	// An end is given up this long after it was due, if some Alertmanager has it, or if none has.
+	// One whose alert none has ever had is not given up.
+	giveUpOnSome   = 15 * time.Minute
+	giveUpOnAll    = 24 * time.Hour
+	alertsAtOnce   = 256
+	bytesAtOnce    = 512 << 10
+	shortTextBytes = 200
+	idle           = time.Hour
 )
 
 // outbox is what Alertmanagers should know of a group, and what each has accepted.
@@ -72,8 +76,9 @@ func (o *outbox) post(alerts []Alert, sureUntil time.Time) {
 	o.posted.Notify()
 }
 
-// note puts in s, which is not committed yet, what has been accepted, and drops the ends that need no more sending.
-func (o *outbox) note(s *state) {
+// note puts in s, which is not committed yet, what has been accepted, and drops the ends
+// that need no more sending. It keeps ends only to repeat them if there is room.
+func (o *outbox) note(s *state, now time.Time, room bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	told := func(alerts []Alert) {
@@ -91,7 +96,7 @@ func (o *outbox) note(s *state) {
 	told(s.Resolved)
 	kept := 0
 	s.Resolved = slices.DeleteFunc(s.Resolved, func(a Alert) bool {
-		know, age := 0, time.Since(time.UnixMilli(a.ResolvedAt))
+		know, age := 0, now.Sub(time.UnixMilli(a.ResolvedAt))
 		for _, receipts := range o.receipts {
 			if r := receipts[a.episode()]; r != nil && r.resolved {
 				know++
@@ -99,9 +104,11 @@ func (o *outbox) note(s *state) {
 		}
 		if know == len(o.receipts) {
 			kept += alertBytes([]Alert{a})
-			return know == 0 || len(s.Rules) == 0 || age > repeatEndsFor || kept > repeatEndBytes
+			repeated := know > 0 && room && !a.Removed && len(s.Rules) > 0
+			return !repeated || age > repeatEndsFor || kept > repeatEndBytes
 		}
-		return know > 0 && age > giveUpOnSome || age > giveUpOnAll
+		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-a.hold())
+		return a.ToldAt != 0 && (know > 0 && age > giveUpOnSome || age > giveUpOnAll)
 	})
 }
 
@@ -116,20 +123,17 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 	wait = idle
 	for _, a := range o.alerts {
 		r, at := o.receipts[to][a.episode()], now
-		hold := min(time.Duration(a.ResolvedAt-a.FiredAt)*time.Millisecond, maxHold)
 		switch {
 		case a.ResolvedAt != 0 && r != nil && r.resolved:
-			if at = r.last.Add(resendEvery); now.After(o.sureUntil) { // it may fire again on another node
+			if at = r.last.Add(resendEvery); a.Removed || now.After(o.sureUntil) { // it may fire again on another node
 				continue
 			}
 		case a.ResolvedAt == 0 && r != nil && !r.resolved:
 			if at = r.last.Add(resendEvery); now.After(o.sureUntil) {
 				at = r.last.Add(resendInDoubt)
 			}
-		case a.ResolvedAt != 0 && a.ToldAt != 0:
-			at = time.UnixMilli(a.ToldAt).Add(hold)
-		case a.ResolvedAt != 0 && r != nil:
-			at = r.first.Add(hold)
+		case a.ResolvedAt != 0 && (a.ToldAt != 0 || r != nil):
+			a, at = held(a, r, now)
 		default:
 			a.ResolvedAt = 0
 		}
@@ -142,10 +146,28 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 	return alerts, wait
 }
 
+// held returns what to send next of an alert that has ended and has been announced, and when. While its
+// end is held back it is repeated, since Alertmanager forgets its alerts when it restarts. r may be nil.
+func held(a Alert, r *receipt, now time.Time) (Alert, time.Time) {
+	told := time.UnixMilli(a.ToldAt)
+	if a.ToldAt == 0 {
+		told = r.first
+	}
+	end, repeat := told.Add(a.hold()), now
+	if r != nil {
+		repeat = r.last.Add(resendEvery)
+	}
+	if last := end.Add(-resendEvery / 2); repeat.Before(last) && now.Before(last) {
+		a.ResolvedAt = 0
+		return a, repeat
+	}
+	return a, end
+}
+
 // empty reports whether there is nothing to send, now or later.
-func (o *outbox) empty() bool {
+func (o *outbox) empty(now time.Time) bool {
 	for to := range o.receipts {
-		if alerts, wait := o.due(to, time.Now()); len(alerts) > 0 || wait < idle {
+		if alerts, wait := o.due(to, now); len(alerts) > 0 || wait < idle {
 			return false
 		}
 	}
@@ -169,7 +191,7 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 func (r *runner) deliver(ctx context.Context, to int) {
 	for retry := firstRetry; ctx.Err() == nil; {
 		posted := r.outbox.posted.Next()
-		alerts, wait := r.outbox.due(to, time.Now())
+		alerts, wait := r.outbox.due(to, r.latestNow())
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, wait)
 		} else if err := r.send(ctx, to, alerts); err == nil {
@@ -183,21 +205,66 @@ func (r *runner) deliver(ctx context.Context, to int) {
 	}
 }
 
+// send sends alerts in batches. It goes on past those that are refused while others would be taken.
 func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 	defer round.Catch(&err)
-	g := r.group.Load()
-	for batch := range slices.Chunk(alerts, alertsAtOnce) {
-		switch err := r.Alertmanagers[to].notify(ctx, g.Tenant, batch); {
-		case err == nil:
-			r.meters.notifications.Add(float64(len(batch)))
-		case errors.Is(err, errSomeInvalid): // to insist would keep the valid ones from ever ending
-			r.meters.notificationFailures.Inc()
-			r.Log.Error("an alert cannot be sent", "tenant", g.Tenant, "group", g.Name, "err", err)
-		default:
-			r.meters.notificationFailures.Inc()
+	for len(alerts) > 0 && !errors.Is(err, errUnreachable) {
+		n, size := 1, alertBytes(alerts[:1])
+		for ; n < min(len(alerts), alertsAtOnce); n++ {
+			if size += alertBytes(alerts[n : n+1]); size > bytesAtOnce {
+				break
+			}
+		}
+		err = worse(err, r.sendBatch(ctx, to, alerts[:n]))
+		alerts = alerts[n:]
+	}
+	return err
+}
+
+// worse returns the first of two errors, unless the second says that it is no use to go on.
+func worse(first, second error) error {
+	if first == nil || errors.Is(second, errUnreachable) {
+		return second
+	}
+	return first
+}
+
+// sendBatch halves a batch that is refused, down to single alerts, and then cuts their annotations if they are too large.
+func (r *runner) sendBatch(ctx context.Context, to int, batch []Alert) error {
+	err := r.offer(ctx, to, batch)
+	switch {
+	case err == nil || errors.Is(err, errUnreachable):
+		return err
+	case len(batch) > 1:
+		half := len(batch) / 2
+		if err = r.sendBatch(ctx, to, batch[:half]); errors.Is(err, errUnreachable) {
 			return err
 		}
-		r.outbox.accepted(to, batch, time.Now())
+		return worse(err, r.sendBatch(ctx, to, batch[half:]))
+	case errors.Is(err, errTooLarge):
+		short := batch[0]
+		short.Annotations = map[string]string{}
+		for name, text := range batch[0].Annotations {
+			short.Annotations[name] = fmt.Sprintf("%.*s", shortTextBytes, text)
+		}
+		return r.offer(ctx, to, []Alert{short})
 	}
+	return err
+}
+
+// offer sends one batch, and notes if it was accepted.
+func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
+	g := r.group.Load()
+	switch err := r.Alertmanagers[to].notifyAt(ctx, g.Tenant, batch, r.latestNow); {
+	case err == nil:
+		r.meters.notifications.Add(float64(len(batch)))
+	case errors.Is(err, errSomeInvalid): // to insist would keep the valid ones from ever ending
+		r.meters.notificationFailures.Inc()
+		r.Log.Error("an alert cannot be sent", "tenant", g.Tenant, "group", g.Name, "err", err)
+	default:
+		r.meters.notificationFailures.Inc()
+		return err
+	}
+	r.outbox.accepted(to, batch, r.latestNow())
 	return nil
 }

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,69 +41,144 @@ const (
 // fails, nothing of the pass is kept.
 type pass struct {
 	store
-	group *Group
-	state *state
+	throttle Throttle // may be nil
+	group    *Group
+	state    *state
 	// recorded holds, by rule, the series to mark stale if they do not come again.
 	recorded map[string][]labels.Labels
-	// lenient makes a query that might work later its rule's failure, and not the pass's.
+	// lenient makes a query that is refused its rule's failure, and not the pass's.
 	lenient   bool
-	templates *expander         // of the evaluation under way
-	before    map[string]Result // what the one before it left
+	templates *expander          // of the evaluation under way
+	barriers  map[string]barrier // by rule
+	paces     map[string]*pace   // the runner's, by rule
 	// until is the time up to which evaluations are due, and ahead has, by rule, the answers read for some of them.
 	until int64
 	ahead map[string]*stretch
 	reach map[string]int64 // the runner's
-	// The runner's accounts pay for recorded series and for active alerts.
-	seriesRoom, alertRoom account
+	// readAhead says that it has read such answers, and usesAhead that it was given time to use them.
+	readAhead, usesAhead bool
+	rooms
 
 	writes    []signal.Write
 	rows      int
 	bytes     int             // of all its writes
 	unwritten map[string]bool // the metrics that have samples in writes
-	failures  int
-	excused   bool // lenient has made a difference
+
+	made                    map[string]int  // evaluations, by rule
+	stuck                   map[string]bool // the rules that have met a failure which may pass
+	wasted                  time.Duration   // on those failures
+	turns, failures, missed int64
+	first                   int64 // the first time that it took the group to, or 0
+	excused                 bool  // a query was refused, and the pass went on
 }
 
 // fork returns a copy that further evaluations by p do not change.
 func (p *pass) fork() *pass {
 	c := *p
-	c.state, c.recorded, c.writes = p.state.clone(), maps.Clone(p.recorded), slices.Clip(p.writes)
+	c.state = p.state.clone()
+	c.recorded = maps.Clone(p.recorded)
+	c.writes = slices.Clip(p.writes)
 	return &c
 }
 
 func (p *pass) full() bool { return p.rows >= passRows || p.bytes >= passBytes }
 
-// errQuery marks a query that failed for a reason that may pass.
-var errQuery = errors.New("a query was refused")
+var (
+	// errQuery marks a query that was refused, and holds up its group.
+	errQuery = errors.New("a query was refused")
+	// errWaiting says that nothing can be evaluated until another rule has been, or a failure has passed.
+	errWaiting = errors.New("its rules are waiting")
+)
 
-// evaluate evaluates every rule at a time, in Unix milliseconds.
-func (p *pass) evaluate(ctx context.Context, at int64) error {
-	before := p.state.Rules
-	p.before, p.state.Rules = before, make(map[string]Result, len(p.group.Rules))
-	p.templates = &expander{store: p.store, tenant: p.group.Tenant, metered: map[string]string{}}
-	for _, r := range p.group.Rules {
-		if err := p.showEarlierResults(ctx, r); err != nil {
-			return err
-		}
-		began, result := time.Now(), Result{Alerts: before[r.key].Alerts, Owed: before[r.key].Owed}
-		err := p.evaluateRule(ctx, r, &result, at)
-		if retryable := err != nil && refusal.Of(err).Retryable(); ctx.Err() != nil || retryable && !p.lenient {
-			return fmt.Errorf("%w: rule %q: %w", errQuery, r.Name, errors.Join(err, ctx.Err()))
-		} else if err != nil {
-			result.Error, p.excused = err.Error()[:min(len(err.Error()), maxErrorBytes)], p.excused || retryable
-			p.failures++
-			if retryable && r.Alerting {
-				result.Owed = cmp.Or(result.Owed, at)
+func (p *pass) newExpander() *expander {
+	return &expander{store: p.store, tenant: p.group.Tenant, metered: map[string]string{}}
+}
+
+// goOn makes as many as it can of the evaluations that are due, from one time on. It
+// fails only if it can make none, or a busy node would never catch up.
+func (p *pass) goOn(ctx context.Context, first int64) error {
+	budget := p.newBudget()
+	for at := first; at <= p.until && budget.left(); at = p.group.after(at) {
+		sofar := p.fork()
+		if err := p.evaluate(ctx, at); err != nil {
+			*p = *sofar
+			if at == first {
+				return err
 			}
-			_ = p.showAlerts(before[r.key].Alerts, result.Alerts, at) // they could be written before
+			break
 		}
-		result.Micros = time.Since(began).Microseconds()
-		p.state.Rules[r.key] = result
+		budget.used()
 	}
-	p.endRemoved(before, at)
+	return nil
+}
+
+// evaluate takes the group to its next time, in Unix milliseconds. A rule that owes earlier evaluations owes this one too.
+func (p *pass) evaluate(ctx context.Context, at int64) error {
+	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(p.group.Rules, func(r *Rule) bool {
+		return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0
+	}) {
+		return errWaiting
+	}
+	p.templates = p.newExpander()
+	p.endRemoved(at)
+	for _, r := range p.group.Rules {
+		if p.state.Rules[r.key].Owed != 0 {
+			p.turns++
+			p.failures++
+		} else if at > r.since {
+			if err := p.turn(ctx, r, at); err != nil {
+				return err
+			}
+		}
+	}
 	p.state.At = at
+	p.state.Extra = 0
 	p.state.dropSuperseded()
 	return nil
+}
+
+// turn evaluates one rule for one time, and notes the outcome. Its error is the pass's.
+func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
+	if err := p.showEarlierResults(ctx, r); err != nil {
+		return err
+	}
+	began := time.Now()
+	result := p.state.Rules[r.key]
+	err := p.attempt(ctx, r, &result, at)
+	if ctx.Err() != nil || refused(err) && !p.lenient && result.Owed == 0 {
+		return fmt.Errorf("%w: rule %q: %w", errQuery, r.Name, errors.Join(err, ctx.Err()))
+	}
+	if mayPass(err) {
+		p.stuck[r.key] = true
+		p.wasted += time.Since(began)
+		p.excused = p.excused || refused(err)
+		if result.Owed == 0 {
+			p.count(err)
+		}
+		result.Owed = at
+	} else {
+		p.count(err)
+		result.Owed = p.owedAfter(at)
+		if err != nil {
+			_ = p.showAlerts(nil, result.Alerts, at) // they could be written before
+		} else if result.Owed != 0 {
+			err = errMakingUp
+		}
+	}
+	result.Error = ""
+	if err != nil {
+		result.Error = fmt.Sprintf("%.*s", maxErrorBytes, err)
+	}
+	result.Micros = time.Since(began).Microseconds()
+	p.state.Rules[r.key] = result
+	return nil
+}
+
+func (p *pass) count(err error) {
+	p.turns++
+	if err != nil {
+		p.failures++
+	}
 }
 
 // showEarlierResults commits the samples so far if a rule might read them.
@@ -122,6 +196,10 @@ func (p *pass) showEarlierResults(ctx context.Context, r *Rule) error {
 
 // commit stores together the samples, the state, and the news of what it has that before had not.
 func (p *pass) commit(ctx context.Context, before *state) error {
+	if p.state.At == before.At { // it has only made up for the past, and must still replace that state
+		p.state.At++
+		p.state.Extra++
+	}
 	w, err := p.stateWrite(p.group, p.state, p.state.announce(before, time.Now())...)
 	if err != nil {
 		return err
@@ -146,39 +224,58 @@ var errSameLabels = refusal.Invalid.Errorf("two of its series have the same labe
 func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int64) (err error) {
 	// A rule that ended its node would move on and end every other.
 	defer round.Catch(&err)
-	if !r.Alerting {
-		return p.record(ctx, r, at)
+	switch {
+	case r.broken != nil:
+		return r.broken
+	case r.Alerting:
+		return p.alert(ctx, r, result, at)
 	}
-	shown := result.Alerts
-	if err := p.makeUp(ctx, r, result, at); err != nil {
-		return err
+	if p.throttle != nil {
+		if err := p.throttle.RoomToRecord(p.group.Tenant); err != nil {
+			return deferred{err} // alerts are written all the same
+		}
 	}
-	return p.alert(ctx, r, result, at, func(active []Alert) error { return p.showAlerts(slices.Concat(shown, result.Alerts), active, at) })
+	return p.record(ctx, r, at)
 }
 
 // endRemoved ends the alerts and series of the rules that the group no longer has.
-func (p *pass) endRemoved(before map[string]Result, at int64) {
-	for key, result := range before {
-		if _, kept := p.state.Rules[key]; !kept {
-			_, resolved := new(Rule).advance(result.Alerts, nil, at)
-			p.state.Resolved = append(p.state.Resolved, resolved...)
-			_ = p.showAlerts(result.Alerts, nil, at) // they could be written before
-			_ = p.write(nil, p.recorded[key], at)
-			delete(p.recorded, key)
-			clear(p.ahead) // they may hold those series
+func (p *pass) endRemoved(at int64) {
+	kept := make(map[string]bool, len(p.group.Rules))
+	for _, r := range p.group.Rules {
+		kept[r.key] = true
+	}
+	for key, result := range p.state.Rules {
+		if kept[key] {
+			continue
 		}
+		_, resolved := new(Rule).advance(result.Alerts, nil, at)
+		for _, a := range resolved {
+			a.Removed = true
+			p.state.Resolved = append(p.state.Resolved, a)
+		}
+		_ = p.showAlerts(result.Alerts, nil, at) // they could be written before
+		_ = p.write(nil, p.recorded[key], at)
+		delete(p.state.Rules, key)
+		delete(p.recorded, key)
+		clear(p.ahead) // they may hold those series
 	}
 }
 
 func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 	before, known := p.recorded[r.key]
-	if !known && p.state.At != 0 {
+	if _, evaluated := p.state.Rules[r.key]; evaluated && !known {
 		// Another node made the last evaluation. Making it again finds its series.
-		// If that fails, at worst a series that has ended lingers.
-		_ = p.findSamples(ctx, r, p.state.At, func(samples promql.Vector) error {
+		last := p.state.evaluated()
+		if last >= at {
+			last = at - p.group.Interval.Milliseconds()
+		}
+		err := p.findSamples(ctx, r, last, func(samples promql.Vector) error {
 			before = seriesOf(samples)
 			return nil
 		})
+		if mayPass(err) {
+			return err
+		}
 	}
 	return p.findSamples(ctx, r, at, func(samples promql.Vector) error {
 		if err := p.write(samples, before, at); err != nil {
@@ -225,7 +322,7 @@ func (r *Rule) relabel(found promql.Vector) error {
 		for name, text := range r.Labels {
 			b.Set(name, text)
 		}
-		found[i].Metric = b.Labels()
+		found[i].Metric = storable(b.Labels(), r.Labels, 0)
 	}
 	if found.ContainsSameLabelset() {
 		return errSameLabels

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/logs"
 	"pail/internal/metrics"
 	"pail/internal/metrics/chunk"
@@ -259,3 +260,43 @@ func (r *rig) results() []Result {
 func until(t time.Time, seconds int) { time.Sleep(time.Until(plus(t, seconds))); synctest.Wait() }
 
 func plus(t time.Time, seconds int) time.Time { return t.Add(time.Duration(seconds) * time.Second) }
+
+// faulty is a Backend whose commits and whose reads of the tenant's rows take time, or are refused.
+type faulty struct {
+	Backend
+	commitTakes, readTakes time.Duration
+	noMetrics              *atomic.Bool
+}
+
+func (b faulty) Commit(ctx context.Context, writes ...signal.Write) error {
+	round.Sleep(ctx, b.commitTakes)
+	return b.Backend.Commit(ctx, writes...)
+}
+
+func (b faulty) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Tenant != tenant {
+		return b.Backend.Read(ctx, q, run)
+	} else if b.noMetrics != nil && b.noMetrics.Load() && q.Kind == signal.Metrics {
+		return nil, errDown
+	}
+	return b.Backend.Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) error {
+		round.Sleep(ctx, b.readTakes)
+		return run(ctx, scanner)
+	})
+}
+
+func startWith(r *rig, b faulty) (kill func()) {
+	node := r.newRuler()
+	b.Backend = r
+	node.store = store{b}
+	return r.run(node)
+}
+
+// loadFile stores a file, and returns the first evaluation time of its first group.
+func loadFile(r *rig, text string) time.Time {
+	require.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{"f": []byte(text)}))
+	shelf, err := r.library.Shelf(r.t.Context(), tenant)
+	require.NoError(r.t, err)
+	g := shelf.Groups()[0]
+	return time.UnixMilli(g.after(time.Now().UnixMilli())).UTC()
+}

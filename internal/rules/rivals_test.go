@@ -195,3 +195,42 @@ func TestAnAlertThatARivalRevivedBeforeItDiedIsEndedAgain(t *testing.T) {
 		})
 	}
 }
+
+// cutOff is a Backend that refuses all reads from some time on.
+type cutOff struct {
+	Backend
+	from time.Time
+}
+
+func (c cutOff) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if time.Now().After(c.from) {
+		return nil, errDown
+	}
+	return c.Backend.Read(ctx, q, run)
+}
+
+// TestAnAlertThatOnlyADeadRivalSawIsSent, with a commit that lands after 17 minutes.
+func TestAnAlertInAVeryLateCommitIsSent(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const lands = 1025
+		t0 := r.load(hot)
+		r.start()
+		rival := r.newRuler()
+		rival.store = store{committing{frozen{r, plus(t0, 5), plus(t0, 11)}, func(ctx context.Context, writes []signal.Write) error {
+			if time.Now().Before(plus(t0, 5)) {
+				return r.Commit(ctx, writes...)
+			}
+			time.Sleep(time.Until(plus(t0, lands)))
+			r.accept(writes...)
+			<-ctx.Done()
+			return ctx.Err()
+		}}}
+		r.run(rival)
+		until(t0, 10)
+		r.write(plus(t0, 9), 9, "heat")
+		r.write(plus(t0, 12), 0, "heat")
+		until(t0, lands+300)
+		require.Equal(r.t, []float64{1}, r.values(`count_over_time(ALERTS{alertstate="firing"}[1h])`))
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, r.story(), "it is in ALERTS")
+	})
+}

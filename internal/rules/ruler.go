@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/round"
 	"pail/internal/sched"
@@ -37,6 +38,7 @@ type Config struct {
 	Members       Members
 	Library       *Library
 	Backend       Backend
+	Throttle      Throttle // may be nil
 	Alertmanagers []*Alertmanager
 	Memory        int64          // for the results of rules
 	Account       *sched.Account // is told what they take
@@ -52,12 +54,32 @@ type Ruler struct {
 	shown       shownStates
 	bucketClock bucketClock
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
-	series, alerts *budget
+	series, alerts, ends *budget
 
 	mu      sync.Mutex
-	shelves map[string]*Shelf // by tenant; never changed, only replaced
+	shelves map[string]*loadedShelf // by tenant; never changed, only replaced
 	polled  round.Broadcast
 }
+
+// loadedShelf is a tenant's rules as this node evaluates them.
+type loadedShelf struct {
+	from   *Shelf
+	groups []*Group // the Ruler's own copies, deleted ones too
+	// generation is that of the last index which is known to name it, and unread says that the last poll could not tell.
+	generation atomic.Uint64
+	unread     atomic.Bool
+}
+
+// local is what a node has found out about a group since it loaded its shelf.
+type local struct {
+	shelf    *loadedShelf
+	progress atomic.Pointer[progress]
+	stalled  atomic.Pointer[look] // not nil if the node should stand in for the group's own
+	yielded  atomic.Bool          // a runner of this node has left it to another's
+}
+
+// leftToOthers reports whether the node's rules are out of date, and another that has the new ones has taken over.
+func (l *local) leftToOthers() bool { return l.yielded.Load() && l.shelf.unread.Load() }
 
 // NewRuler returns a Ruler.
 func NewRuler(cfg Config) *Ruler {
@@ -65,7 +87,8 @@ func NewRuler(cfg Config) *Ruler {
 	return &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
 		series: newBudget("recorded series", cfg.Memory/2, cfg.Account),
-		alerts: newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account),
+		alerts: newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
+		ends:   newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
 }
 
@@ -81,18 +104,14 @@ func (r *Ruler) Run(ctx context.Context) {
 			}
 		}
 	})
-	runners := map[groupID]*runner{}
+	running.Go(func() { r.standBy(ctx) })
+	runners := map[groupKey]*runner{}
 	for ctx.Err() == nil {
 		changed, polled := r.Members.Changed(), r.polled.Next()
-		for _, g := range r.assign(runners) {
-			n := &runner{Ruler: r, store: store{evaluating{r.store.Backend, g.Tenant}}, outbox: newOutbox(len(r.Alertmanagers))}
-			n.seriesRoom = r.series.account(g.Tenant)
-			n.alertRoom = r.alerts.account(g.Tenant)
-			n.edit(g)
-			runners[g.id] = n
+		for _, n := range r.assign(runners) {
 			running.Go(func() { n.run(ctx) })
 		}
-		r.meters.groups.Set(float64(len(runners)))
+		r.meters.watch(runners, r.now())
 		select {
 		case <-changed:
 		case <-polled:
@@ -101,79 +120,119 @@ func (r *Ruler) Run(ctx context.Context) {
 	}
 }
 
+func (r *Ruler) storeOf(g *Group) store { return store{evaluating{r.store.Backend, g.Tenant}} }
+
 // poll reads the rules that have changed. A tenant whose rules cannot be read keeps those it had.
 func (r *Ruler) poll(ctx context.Context) (err error) {
+	defer r.polled.Notify()
 	defer round.Catch(&err)
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	in, err := r.Library.refresh.Join(ctx)
 	if err != nil {
+		for _, loaded := range r.shelves {
+			loaded.unread.Store(true)
+		}
 		return err
 	}
-	shelves := map[string]*Shelf{}
+	shelves := map[string]*loadedShelf{}
 	for tenant := range in.shelves {
-		_, shelf, problem := r.Library.shelfIn(ctx, in, tenant)
-		if err = errors.Join(err, problem); problem != nil {
-			shelf = r.shelves[tenant]
+		loaded := r.shelves[tenant]
+		by, shelf, problem := r.Library.shelfIn(ctx, in, tenant)
+		err = errors.Join(err, problem)
+		if problem == nil {
+			loaded = r.load(tenant, shelf, loaded)
+			loaded.generation.Store(by.generation)
 		}
-		if shelf != nil {
-			shelves[tenant] = shelf
+		if loaded != nil {
+			loaded.unread.Store(problem != nil)
+			shelves[tenant] = loaded
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.shelves = shelves
-	r.polled.Notify()
 	return err
 }
 
-// assign dismisses and edits runners to match the rules and the members, and returns the groups that need one.
-func (r *Ruler) assign(runners map[groupID]*runner) (unstarted []*Group) {
-	r.mu.Lock()
-	shelves := r.shelves
-	r.mu.Unlock()
-	members, present := r.Members.Roster().Members, map[groupID]*Group{}
-	for _, shelf := range shelves {
-		for _, g := range shelf.Groups() {
-			present[g.id] = g
-		}
+// load makes a shelf ready to be evaluated, unless it is the one that was before.
+func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedShelf {
+	if before != nil && before.from.key == shelf.key {
+		return before
 	}
-	for id, n := range runners {
-		switch g, old := present[id], n.group.Load(); {
-		case n.finished.Load(), g != nil && evaluator(members, id) != r.Node:
-			n.moved.Store(true)
-			n.edited.Notify()
-			delete(runners, id)
-		case g != nil:
-			n.edit(g)
-		case !old.deleted:
-			gone := *old
-			gone.Rules, gone.deleted = nil, true
-			n.edit(&gone)
-		}
+	loaded := &loadedShelf{from: shelf}
+	for _, g := range slices.Concat(shelf.Groups(), shelf.deleted) {
+		own := *g
+		own.local = &local{shelf: loaded}
+		own.local.progress.Store(new(progress))
+		loaded.groups = append(loaded.groups, &own)
 	}
-	for id, g := range present {
-		if runners[id] == nil && evaluator(members, id) == r.Node {
-			unstarted = append(unstarted, g)
-		}
+	if !link(loaded.groups) {
+		r.Log.Error("too many rules read what other rules write, so some will not wait for those after a fault", "tenant", tenant)
 	}
-	return unstarted
+	return loaded
 }
 
-// evaluator chooses a group's node by rendezvous hashing, so that a change of
-// members moves only the groups of those that came or went.
-func evaluator(members []catalog.Member, id groupID) (node commit.NodeID) {
-	var best uint64
-	for _, m := range members {
-		if score := xxh3.HashSeed(id[:], uint64(m.Node)); m.Query && score >= best {
-			node, best = m.Node, score
+func (r *Ruler) allGroups() (groups []*Group) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, loaded := range r.shelves {
+		groups = append(groups, loaded.groups...)
+	}
+	return groups
+}
+
+// assign dismisses, edits and adds runners to match the rules and the members, and returns those that it added.
+func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
+	members, present := r.Members.Roster().Members, map[groupKey]*Group{}
+	for _, g := range r.allGroups() {
+		present[g.key] = g
+	}
+	for key, n := range runners {
+		if n.finished.Load() || n.moved.Load() || !n.follow(present[key], members) {
+			n.dismiss()
+			delete(runners, key)
 		}
 	}
-	return node
+	for key, g := range present {
+		stall := g.local.stalled.Swap(nil)
+		own := evaluator(members, g.id) == r.Node && !g.local.leftToOthers()
+		if runners[key] != nil || g.isOver(g.local.progress.Load()) || !own && stall == nil {
+			continue
+		}
+		n := r.newRunner(g)
+		if !own {
+			n.standsIn.Store(stall)
+			r.Log.Warn("taking up a rule group that its node does not evaluate", "tenant", g.Tenant, "file", g.File, "group", g.Name)
+		}
+		runners[key] = n
+		added = append(added, n)
+	}
+	return added
+}
+
+// follow gives a runner the latest copy of its group, which is nil if that is on no shelf, and reports whether it should go on.
+func (r *runner) follow(g *Group, members []catalog.Member) bool {
+	if g == nil {
+		if old := r.group.Load(); !old.deleted {
+			left := old.remains(r.now().UnixMilli())
+			left.local = old.local
+			r.edit(left)
+		}
+		return true
+	}
+	place := rank(members, g.id, r.Node)
+	if place == 0 && !g.local.leftToOthers() {
+		r.standsIn.Store(nil)
+	} else if place < 0 || r.standsIn.Load() == nil {
+		return false
+	}
+	r.edit(g)
+	return true
 }
 
 type meters struct {
-	groups                                    prometheus.Gauge
+	groups, overdue, lastMissed               prometheus.Gauge
 	evaluations, failures, missed, unreadable prometheus.Counter
 	notifications, notificationFailures       prometheus.Counter
 	delay                                     prometheus.Histogram
@@ -186,9 +245,11 @@ func newMeters(registerer prometheus.Registerer) meters {
 	}
 	return meters{
 		groups:               with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_groups", Help: "Rule groups that this node evaluates."}),
+		overdue:              with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_overdue_seconds", Help: "How long the latest of this node's groups has been due without a commit."}),
+		lastMissed:           with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_last_missed_timestamp_seconds", Help: "When this node last left an evaluation out, or 0."}),
 		evaluations:          counter("evaluations", "Committed evaluations of a rule, failed ones included."),
 		failures:             counter("failed_evaluations", "Committed evaluations of a rule that failed."),
-		missed:               counter("missed_evaluations", "Evaluations of a rule that were left out because they were hours late."),
+		missed:               counter("missed_evaluations", "Evaluations of a rule that were left out, and will never be made."),
 		unreadable:           counter("failed_polls", "Times that the rules could not be read from the bucket."),
 		notifications:        counter("notifications", "Alerts that an Alertmanager accepted, repeats included."),
 		notificationFailures: counter("failed_notifications", "Requests that an Alertmanager did not accept in full."),
@@ -197,10 +258,25 @@ func newMeters(registerer prometheus.Registerer) meters {
 	}
 }
 
-// count notes a committed pass, which made some evaluations of its group and left out others.
-func (m meters) count(p *pass, made int, leftOut int64, delay time.Duration) {
-	m.evaluations.Add(float64(made * len(p.group.Rules)))
-	m.missed.Add(float64(leftOut * int64(len(p.group.Rules))))
+// count notes a committed pass.
+func (m meters) count(p *pass) {
+	m.evaluations.Add(float64(p.turns))
 	m.failures.Add(float64(p.failures))
-	m.delay.Observe(delay.Seconds())
+	if p.missed > 0 {
+		m.missed.Add(float64(p.missed))
+		m.lastMissed.SetToCurrentTime()
+	}
+	if p.first != 0 {
+		m.delay.Observe((time.Since(time.UnixMilli(p.first)) - p.group.delay()).Seconds())
+	}
+}
+
+// watch notes how the node's groups stand, whether they commit or not.
+func (m meters) watch(runners map[groupKey]*runner, now time.Time) {
+	var overdue time.Duration
+	for _, n := range runners {
+		overdue = max(overdue, now.Sub(time.UnixMilli(n.dueAt.Load())))
+	}
+	m.groups.Set(float64(len(runners)))
+	m.overdue.Set(overdue.Seconds())
 }

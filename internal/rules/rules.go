@@ -12,6 +12,7 @@ package rules
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,7 @@ const (
 	maxInterval     = 7 * 24 * time.Hour
 	maxTenantRules  = 100_000
 	maxTenantBytes  = 64 << 20
+	maxComplaints   = 20
 	// maxTriedNames bounds the metrics that are tried, one by one, against a selector that does not spell out a name.
 	maxTriedNames = 256
 )
@@ -51,17 +53,32 @@ type Group struct {
 	Limit                 int
 	Rules                 []*Rule
 
-	// id is the same for as long as the tenant, the file and the name are.
-	id groupID
-	// created is when a group with this id was first loaded, in Unix milliseconds.
-	created int64
+	// id and key are the same for as long as the tenant, the file and the name are.
+	id  groupID
+	key groupKey
+	age
 	// deleted marks what is left of a group while its alerts are resolved.
 	deleted bool
 	// stretches says that its rules can be answered for many times at once.
 	stretches bool
+	readsLogs bool
+
+	// Only a Ruler's own copy of a group has these.
+	sources map[string][]source // by rule
+	local   *local
 }
 
+// groupID spreads groups over times, nodes and streams. A tenant can choose names that give another's id.
 type groupID [16]byte
+
+// groupKey tells a group from all others, whatever names a tenant chooses.
+type groupKey [16]byte
+
+func namedGroup(tenant, file, name string) *Group {
+	names := fmt.Appendf(nil, "%q%q%q", tenant, file, name)
+	sum := sha256.Sum256(names)
+	return &Group{Tenant: tenant, File: file, Name: name, id: xxh3.Hash128(names).Bytes(), key: groupKey(sum[:])}
+}
 
 // Rule is an alerting or a recording rule.
 type Rule struct {
@@ -72,10 +89,51 @@ type Rule struct {
 
 	// key tells the rule from the others of its group. It outlasts a change of
 	// the expression, the durations or the annotations, and so do the rule's alerts.
-	key  string
-	logs syntax.Expr // nil for PromQL
-	// reads has, for each PromQL selector, its matchers of the metric's name.
-	reads [][]*regex.Matcher
+	key   string
+	place int // in its group
+	// since is when a rule with this name was first loaded, in Unix milliseconds. It is evaluated for no earlier time.
+	since int64
+	logs  syntax.Expr // nil for PromQL
+	reads []selector
+	// queries says that its templates may make queries of their own.
+	queries bool
+	// broken says why a rule that is stored cannot be evaluated.
+	broken error
+}
+
+// selector is what is kept of one in PromQL: its matchers of the metric's name, and those of the others that are cheap to try.
+type selector struct{ names, others []*regex.Matcher }
+
+func newSelector(matchers []*labels.Matcher) (s selector, err error) {
+	for _, given := range matchers {
+		ofName := given.Name == model.MetricNameLabel || given.Name == model.AlertNameLabel
+		if !ofName && given.Type != labels.MatchEqual && given.Type != labels.MatchNotEqual {
+			continue
+		}
+		m, err := regex.From(given)
+		if err != nil {
+			return s, err
+		}
+		if m.Name == model.MetricNameLabel {
+			s.names = append(s.names, m)
+		} else {
+			s.others = append(s.others, m)
+		}
+	}
+	return s, nil
+}
+
+func (s selector) spelledName() (name string, ok bool) {
+	for _, m := range s.names {
+		if m.Type == labels.MatchEqual {
+			return m.Value, true
+		}
+	}
+	return "", false
+}
+
+func (s selector) selects(name string) bool {
+	return !slices.ContainsFunc(s.names, func(m *regex.Matcher) bool { return !m.MayMatch(name) })
 }
 
 // Language returns "promql" or "logql".
@@ -86,38 +144,27 @@ func (r *Rule) Language() string {
 	return "promql"
 }
 
-// mayRead reports whether the rule's answer may depend on one of some metrics.
+// mayRead reports whether the rule's outcome may depend on one of some metrics.
 func (r *Rule) mayRead(names map[string]bool) bool {
-	return slices.ContainsFunc(r.reads, func(matchers []*regex.Matcher) bool { return maySelect(matchers, names) })
+	if r.queries && len(names) > 0 {
+		return true
+	}
+	return slices.ContainsFunc(r.reads, func(s selector) bool { return s.maySelect(names) })
 }
 
-func maySelect(matchers []*regex.Matcher, names map[string]bool) bool {
-	selects := func(name string) bool {
-		return !slices.ContainsFunc(matchers, func(m *regex.Matcher) bool { return !m.MayMatch(name) })
-	}
-	for _, m := range matchers {
-		if m.Type == labels.MatchEqual {
-			return names[m.Value] && selects(m.Value)
-		}
+func (s selector) maySelect(names map[string]bool) bool {
+	if name, ok := s.spelledName(); ok {
+		return names[name] && s.selects(name)
 	}
 	if len(names) > maxTriedNames {
 		return true
 	}
 	for name := range names {
-		if selects(name) {
+		if s.selects(name) {
 			return true
 		}
 	}
 	return false
-}
-
-// after returns the group's first evaluation time after t, both in Unix milliseconds.
-// Groups are spread over their interval in whole seconds, so that those of one
-// second share a proof.
-func (g *Group) after(t int64) int64 {
-	interval := g.Interval.Milliseconds()
-	phase := int64(xxh3.Hash(g.id[:])%uint64(g.Interval/time.Second)) * 1000
-	return t + interval - ((t-phase)%interval+interval)%interval
 }
 
 // Parse checks a file in Prometheus's format, and returns its groups.
@@ -126,7 +173,23 @@ func Parse(tenant, file string, text []byte) ([]*Group, error) {
 	return f.Groups, err
 }
 
+// parseFile refuses a file with any fault.
 func parseFile(tenant, file string, text []byte) (File, error) {
+	f, err := parseRules(tenant, file, text)
+	var errs []error
+	for _, g := range f.Groups {
+		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil }); i >= 0 && len(errs) < maxComplaints {
+			errs = append(errs, fmt.Errorf("group %q: rule %q: %w", g.Name, g.Rules[i].Name, g.Rules[i].broken))
+		}
+	}
+	if len(errs) > 0 {
+		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs...))
+	}
+	return f, err
+}
+
+// parseRules takes a file even if some of its expressions are refused. Those rules are broken.
+func parseRules(tenant, file string, text []byte) (File, error) {
 	var grown growth
 	if err := checkShape(text, &grown); err != nil {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, err)
@@ -140,7 +203,7 @@ func parseFile(tenant, file string, text []byte) (File, error) {
 		}
 	}
 	if len(errs) > 0 {
-		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs[:min(len(errs), 20)]...))
+		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs[:min(len(errs), maxComplaints)]...))
 	}
 	return File{Name: file, Text: text, Groups: groups, growth: grown.bytes}, nil
 }
@@ -188,8 +251,9 @@ func checkNodes(n *yaml.Node) error {
 }
 
 func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Group, error) {
-	g := &Group{Tenant: tenant, File: file, Name: from.Name, Interval: cmp.Or(time.Duration(from.Interval), defaultInterval), Limit: from.Limit}
-	g.id = xxh3.HashString128(fmt.Sprintf("%q%q%q", tenant, file, g.Name)).Bytes()
+	g := namedGroup(tenant, file, from.Name)
+	g.Interval = cmp.Or(time.Duration(from.Interval), defaultInterval)
+	g.Limit = from.Limit
 	if from.QueryOffset != nil {
 		g.QueryOffset = time.Duration(*from.QueryOffset)
 	}
@@ -211,9 +275,13 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		hash := xxh3.HashString128(identity)
 		seen[hash]++
 		r.key = fmt.Sprintf("%x", xxh3.HashStringSeed(identity, uint64(seen[hash])))
+		r.place = len(g.Rules)
+		r.queries = r.Alerting && (mayQuery(r.Labels) || mayQuery(r.Annotations))
 		if err := r.compile(grown); err != nil {
-			return g, fmt.Errorf("rule %q: %w", r.Name, err)
+			r.broken = refusal.Invalid.Errorf("%.*s", maxErrorBytes/2, err)
+			r.reads = nil
 		}
+		g.readsLogs = g.readsLogs || r.logs != nil
 		g.Rules = append(g.Rules, r)
 	}
 	g.stretches = takesStretches(g.Rules)
@@ -233,12 +301,13 @@ func (r *Rule) compile(grown *growth) error {
 		selectors = parser.ExtractSelectors(expr)
 	}
 	nameless := false
-	for _, selector := range selectors {
-		names, err := matchersOfNames(selector)
+	for _, matchers := range selectors {
+		s, err := newSelector(matchers)
 		if err != nil {
 			return err
 		}
-		r.reads, nameless = append(r.reads, names), nameless || len(names) == 0
+		r.reads = append(r.reads, s)
+		nameless = nameless || len(s.names) == 0
 	}
 	if err != nil || nameless {
 		logs, logsErr := logql.ParseWithin(r.Expr, grown.regexps())
@@ -260,19 +329,6 @@ func (r *Rule) compile(grown *growth) error {
 	return nil
 }
 
-func matchersOfNames(selector []*labels.Matcher) (names []*regex.Matcher, err error) {
-	for _, given := range selector {
-		if given.Name != model.MetricNameLabel {
-			continue
-		}
-		m, err := regex.From(given)
-		if err != nil {
-			return nil, err
-		}
-		names = append(names, m)
-	}
-	return names, nil
-}
 
 // eitherLanguage leaves the checking of expressions to Rule.compile.
 type eitherLanguage struct{ parser.Parser }

@@ -14,11 +14,14 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/sched"
+	"pail/internal/store/commit"
 )
 
 const (
-	// maxBehind is the age past which a missed evaluation is left out, so that the present does not wait for it.
+	// Evaluations that are older than maxBehind get oldTime, the oldest first. The rest
+	// of them are left out, so that the present does not wait for them.
 	maxBehind = 6 * time.Hour
+	oldTime   = 5 * time.Minute
 	// A pass that is catching up commits once it has gone on this long, or has this many rows or bytes.
 	passTime  = 2 * time.Second
 	passRows  = 100_000
@@ -28,8 +31,10 @@ const (
 	// refusalTimeout is how long a query that is refused, while the store works,
 	// holds up its group. After that its rule fails and the others go on.
 	refusalTimeout = 30 * time.Second
-	firstRetry     = 250 * time.Millisecond
-	lastRetry      = 4 * time.Second
+	// sourceTimeout is the same for a rule that waits for another group.
+	sourceTimeout = 20 * time.Second
+	firstRetry    = 250 * time.Millisecond
+	lastRetry     = 4 * time.Second
 )
 
 // runner evaluates one group for as long as it is this node's.
@@ -38,16 +43,29 @@ type runner struct {
 	store    store // the Ruler's, in the class of rules
 	group    atomic.Pointer[Group]
 	edited   round.Broadcast
-	moved    atomic.Bool // the group is another node's
+	standsIn atomic.Pointer[look] // the stall that made it take up another node's group, or nil
+	moved    atomic.Bool          // the group is another node's
 	finished atomic.Bool
+	dueAt    atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
 	outbox   outbox
 
 	// Only run uses these.
-	state                 *state // the last one committed, with what others have since; nil until it has been read
-	recorded              map[string][]labels.Labels
-	refusedSince          time.Time
-	reach                 map[string]int64 // by rule, how long its next stretch may be
-	seriesRoom, alertRoom account
+	state        *state // the last one committed, with what others have since; nil until it has been read
+	recorded     map[string][]labels.Labels
+	inDoubt      bool // its last commit failed, and may have landed
+	refusedSince time.Time
+	oldSince     time.Time        // since when it has had evaluations to make that are older than maxBehind
+	reach        map[string]int64 // by rule, how long its next stretch may be
+	paces        map[string]*pace // by rule
+	rooms
+}
+
+func (r *Ruler) newRunner(g *Group) *runner {
+	n := &runner{Ruler: r, store: r.storeOf(g), outbox: newOutbox(len(r.Alertmanagers))}
+	n.rooms = rooms{r.series.account(g.Tenant), r.alerts.account(g.Tenant), r.ends.account(g.Tenant)}
+	n.dueAt.Store(r.now().UnixMilli())
+	n.edit(g)
+	return n
 }
 
 func (r *runner) edit(g *Group) {
@@ -56,10 +74,18 @@ func (r *runner) edit(g *Group) {
 	}
 }
 
+// dismiss leaves the group, and the repeating of its alerts, to another node.
+func (r *runner) dismiss() {
+	r.moved.Store(true)
+	r.outbox.post(nil, time.Time{})
+	r.edited.Notify()
+}
+
 // run returns when ctx ends, or when a group that is deleted or has moved has nothing left to say.
 func (r *runner) run(ctx context.Context) {
 	var couriers sync.WaitGroup
 	defer r.finished.Store(true)
+	defer r.chargeEnds(&state{})
 	defer r.keepRoomFor(nil)
 	defer couriers.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -69,39 +95,57 @@ func (r *runner) run(ctx context.Context) {
 	}
 	for retry := firstRetry; ctx.Err() == nil; {
 		edited, g := r.edited.Next(), r.group.Load()
-		if r.moved.Load() {
+		wait := r.untilDue(g)
+		if r.state != nil {
+			r.dueAt.Store(r.now().Add(wait).UnixMilli())
+		}
+		switch {
+		case r.moved.Load():
 			r.leave(ctx, g)
 			return
-		} else if r.state != nil && g.deleted && len(r.state.Rules)+len(r.state.Resolved) == 0 {
+		case r.state != nil && g.deleted && r.state.empty():
+			g.local.progress.Store(progressOf(r.state))
 			return
-		} else if wait := r.untilDue(g); wait > 0 {
+		case wait > 0 && !r.canMakeUp(g):
 			round.Wait(ctx, edited, min(wait, pollEvery)) // the clock may be set meanwhile
-		} else if err := r.step(ctx, g); err == nil {
-			retry = firstRetry
-		} else if round.Sleep(ctx, retry) {
-			if retry = min(2*retry, lastRetry); retry == lastRetry {
-				r.Log.Warn("cannot evaluate a rule group", "tenant", g.Tenant, "file", g.File, "group", g.Name, "err", err)
-			}
+		default:
+			retry = r.rest(ctx, g, r.step(ctx, g), retry)
 		}
 	}
 }
 
-// keepRoomFor gives back the memory for the results of all other rules.
-func (r *runner) keepRoomFor(rules []*Rule) {
-	r.seriesRoom.keepOnly(rules)
-	r.alertRoom.keepOnly(rules)
+// rest waits after a step that failed, and returns how long to wait after the next.
+func (r *runner) rest(ctx context.Context, g *Group, err error, retry time.Duration) time.Duration {
+	if err == nil {
+		return firstRetry
+	}
+	if !errors.Is(err, errWaiting) {
+		r.oldSince = time.Time{}
+		if retry == lastRetry && ctx.Err() == nil {
+			r.Log.Warn("cannot evaluate a rule group", "tenant", g.Tenant, "file", g.File, "group", g.Name, "err", err)
+		}
+	}
+	if due := r.untilDue(g); due > 0 {
+		round.Sleep(ctx, min(retry, due))
+	} else {
+		round.Sleep(ctx, retry)
+	}
+	return min(2*retry, lastRetry)
 }
-
-func (r *runner) next(g *Group) int64 { return g.after(max(r.state.At, g.created)) }
 
 func (r *runner) untilDue(g *Group) time.Duration {
 	if r.state == nil {
 		return 0
 	}
-	return time.UnixMilli(r.next(g)).Sub(r.now())
+	return time.UnixMilli(g.next(r.state.At)).Sub(r.now()) + g.delay()
 }
 
-// step makes the evaluations that are due, or as many as fit in a pass.
+// canMakeUp reports whether evaluations are owed, and one more state fits before the next that is due.
+func (r *runner) canMakeUp(g *Group) bool {
+	return r.state.firstOwed() != 0 && r.state.At+1 < g.next(r.state.At)
+}
+
+// step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
 func (r *runner) step(ctx context.Context, g *Group) (err error) {
 	defer round.Catch(&err)
 	// The pass has an account apart from those of its queries, which it would otherwise wait for while it holds their memory.
@@ -113,52 +157,143 @@ func (r *runner) step(ctx context.Context, g *Group) (err error) {
 	if r.moved.Load() || r.group.Load() != g { // while it waited
 		return nil
 	}
-	began, now := time.Now(), r.now()
-	// A node that is this late may have been thought dead, and another may have gone on.
-	if err := r.refresh(ctx, g, min(g.Interval, takeoverTime)); err != nil {
+	began, until := time.Now(), r.now().Add(-g.delay())
+	if err := r.refresh(ctx, g, r.tolerated(g)); err != nil {
 		r.refusedSince = time.Time{}
 		return err
 	}
-	if r.untilDue(g) > -g.Interval || r.reach == nil {
+	if r.isReplaced(g, r.state) {
+		g.local.yielded.Store(true)
+		r.dismiss()
+		return nil
+	}
+	sureUntil := r.latestNow().Add(g.Interval + doubtAfter - time.Since(began))
+	r.publish(g, sureUntil)
+	defer func() { r.chargeEnds(r.state) }()
+	if g.next(r.state.At) > until.UnixMilli() && !r.canMakeUp(g) {
+		return nil
+	}
+	p, err := r.newPass(ctx, g, until)
+	if err != nil {
+		return err
+	}
+	if err := r.work(ctx, p); err != nil {
+		return err
+	}
+	if err := p.commit(ctx, r.state); err != nil {
+		r.inDoubt = true
+		return err
+	}
+	r.keep(p, time.Since(began))
+	r.publish(g, sureUntil)
+	return nil
+}
+
+// tolerated returns how late the runner may be, and still take its own state for the latest. A
+// node that is late may have been thought dead, and another may have gone on.
+func (r *runner) tolerated(g *Group) time.Duration {
+	if r.inDoubt || r.standsIn.Load() != nil || g.local.shelf.unread.Load() {
+		return alwaysRestore
+	}
+	return min(g.Interval, takeoverTime)
+}
+
+// alwaysRestore is a tolerance that no runner is within.
+const alwaysRestore = -2 * maxInterval
+
+// publish tells Alertmanagers and this node's other groups of the committed state.
+func (r *runner) publish(g *Group, sureUntil time.Time) {
+	g.local.progress.Store(progressOf(r.state))
+	if !r.moved.Load() {
+		r.outbox.post(r.state.episodes(), sureUntil)
+	}
+}
+
+func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass, error) {
+	barriers, err := r.barriers(ctx, g, until)
+	if err != nil {
+		return nil, err
+	}
+	if r.untilDue(g) > -g.Interval && r.state.firstOwed() == 0 || r.reach == nil {
 		r.reach = map[string]int64{}
 	}
-	sureUntil := began.Add(g.Interval + doubtAfter)
-	r.outbox.post(r.state.episodes(), sureUntil)
 	r.keepRoomFor(g.Rules)
+	paces := make(map[string]*pace, len(g.Rules))
+	for _, rule := range g.Rules {
+		paces[rule.key] = cmp.Or(r.paces[rule.key], new(pace))
+	}
+	r.paces = paces
 	p := &pass{
-		store: r.store, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
-		until: now.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach,
-		seriesRoom: r.seriesRoom, alertRoom: r.alertRoom,
+		store: r.store, throttle: r.Throttle, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
+		until: until.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers,
+		paces: paces, made: map[string]int{}, stuck: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
-	r.outbox.note(p.state)
-	first, evaluations := max(r.next(g), g.after(now.Add(-max(maxBehind, g.Interval)).UnixMilli())), 0
-	for at, start := first, time.Now(); at <= now.UnixMilli() && time.Since(start) < passTime && !p.full(); at = g.after(at) {
-		sofar := p.fork()
-		if err := p.evaluate(ctx, at); err != nil && evaluations > 0 {
-			p = sofar // a busy node would otherwise never catch up
-			break
-		} else if err != nil {
-			if errors.Is(err, errQuery) && r.refusedSince.IsZero() {
-				r.refusedSince = time.Now()
-			}
-			return err
-		}
-		if evaluations++; evaluations == 1 && p.hasAnswersFor(g.after(at)) {
-			start = time.Now() // however long they took, they are used
-		}
-	}
-	if evaluations == 0 {
-		return nil
-	} else if err := p.commit(ctx, r.state); err != nil {
+	p.state.By = []commit.NodeID{r.Node}
+	p.state.Generation = g.local.shelf.generation.Load()
+	r.outbox.note(p.state, r.latestNow(), r.endRoom.hasRoom())
+	r.chargeEnds(p.state)
+	return p, nil
+}
+
+// work fills a pass, and returns an error if that has nothing to commit.
+func (r *runner) work(ctx context.Context, p *pass) error {
+	g := p.group
+	horizon := r.horizon(p)
+	p.forgive(horizon)
+	if err := p.makeUp(ctx); err != nil {
 		return err
 	}
-	r.meters.count(p, evaluations, (first-r.next(g))/g.Interval.Milliseconds(), time.Since(time.UnixMilli(first)))
-	if r.state, r.recorded = p.state, p.recorded; !p.excused {
+	madeUp := p.turns+p.missed > 0
+	next := g.next(r.state.At)
+	first := max(next, g.after(horizon))
+	err := p.goOn(ctx, first)
+	if errors.Is(err, errQuery) && r.refusedSince.IsZero() {
+		r.refusedSince = time.Now()
+	}
+	switch {
+	case p.state.At != r.state.At:
+		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))
+		p.first = first
+	case madeUp && r.canMakeUp(g):
+		p.excused = p.excused || errors.Is(err, errQuery)
+	default:
+		return cmp.Or(err, errWaiting)
+	}
+	return nil
+}
+
+// horizon returns the time up to which a pass leaves evaluations out, or 0.
+func (r *runner) horizon(p *pass) int64 {
+	horizon := p.until - max(maxBehind, p.group.Interval).Milliseconds()
+	if earlier(p.group.next(r.state.At), r.state.firstOwed()) > horizon {
+		r.oldSince = time.Time{}
+		return 0
+	}
+	if r.oldSince.IsZero() {
+		r.oldSince = time.Now()
+	}
+	// Without a state, it may be that the group was evaluated, and its states have expired.
+	if r.state.At != 0 && time.Since(r.oldSince) < oldTime {
+		return 0
+	}
+	return horizon
+}
+
+// keep takes over what a pass has committed.
+func (r *runner) keep(p *pass, took time.Duration) {
+	r.meters.count(p)
+	for key, made := range p.made {
+		if !p.stuck[key] {
+			r.paces[key].note(took-p.wasted, time.Duration(made)*p.group.Interval)
+		}
+	}
+	r.inDoubt = false
+	r.state = p.state
+	r.recorded = p.recorded
+	if !p.excused {
 		r.refusedSince = time.Time{}
 	}
-	r.outbox.post(r.state.episodes(), sureUntil)
-	return nil
 }
 
 // refresh catches up, and takes in what other nodes have committed: their new alerts
@@ -199,15 +334,16 @@ func (r *runner) leave(ctx context.Context, g *Group) {
 	if r.state == nil || len(r.state.episodes()) == 0 {
 		return
 	}
+	r.outbox.post(nil, time.Time{})
 	ctx, cancel := context.WithTimeout(ctx, validFor)
 	defer cancel()
 	ours := labelsOf(r.state.episodes())
-	for r.refresh(ctx, g, -maxInterval) != nil {
+	for r.refresh(ctx, g, alwaysRestore) != nil {
 		if !round.Sleep(ctx, lastRetry) {
 			return
 		}
 	}
 	r.outbox.post(slices.DeleteFunc(r.state.Resolved, func(a Alert) bool { return !ours[a.Labels.Hash()] }), time.Time{})
-	for !r.outbox.empty() && round.Sleep(ctx, time.Second) {
+	for !r.outbox.empty(r.latestNow()) && round.Sleep(ctx, time.Second) {
 	}
 }

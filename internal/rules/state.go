@@ -4,23 +4,46 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/store/commit"
 )
 
 // state is all that a node needs to go on evaluating a group. Once committed it
 // never changes. Times are in Unix milliseconds, and zero means not at all.
 type state struct {
 	Version int `json:"version"`
-	// At is the time of the last evaluation.
-	At    int64             `json:"at"`
-	Rules map[string]Result `json:"rules"` // by key
+	// At orders a group's states. It is the time of the last evaluation, and Extra: a
+	// millisecond for each commit since then that only made up for earlier ones.
+	At    int64 `json:"at"`
+	Extra int64 `json:"extra,omitempty"`
+	// By are the nodes that committed it, with the rules of this Generation of the index.
+	By         []commit.NodeID   `json:"by,omitempty"`
+	Generation uint64            `json:"generation,omitempty"`
+	Rules      map[string]Result `json:"rules"` // by key
 	// Resolved are the alerts whose end Alertmanager may not have been told of.
 	Resolved []Alert `json:"resolved,omitempty"`
 	// ListenedAt is when the group's news was last read, and Heard has the
 	// stamps, by id, of the news whose alerts this state or one before it has had.
 	ListenedAt int64            `json:"listened_at,omitempty"`
 	Heard      map[uint64]int64 `json:"heard,omitempty"`
+	// HeardFrom is the stamp from which Heard is complete, and ReviewedAt when all that news was last read.
+	HeardFrom  int64 `json:"heard_from,omitempty"`
+	ReviewedAt int64 `json:"reviewed_at,omitempty"`
+}
+
+func (s *state) evaluated() int64 { return s.At - s.Extra }
+
+func (s *state) empty() bool { return len(s.Rules)+len(s.Resolved) == 0 }
+
+// firstOwed returns the earliest evaluation that any rule owes, or 0.
+func (s *state) firstOwed() (at int64) {
+	for _, result := range s.Rules {
+		at = earlier(at, result.Owed)
+	}
+	return at
 }
 
 // Result is what a rule's last evaluation left.
@@ -29,7 +52,7 @@ type Result struct {
 	Error  string  `json:"error,omitempty"`
 	Micros int64   `json:"micros"`           // that it took
 	Alerts []Alert `json:"alerts,omitempty"` // pending or firing, in the order of their labels
-	// Owed is the first evaluation of an alerting rule that was refused, and is yet to be made.
+	// Owed is the rule's next evaluation, if its group has gone past that. Alerts are as the one before left them.
 	Owed int64 `json:"owed,omitempty"`
 }
 
@@ -45,6 +68,27 @@ type Alert struct {
 	ResolvedAt int64 `json:"resolved_at,omitempty"`
 	// ToldAt is when an Alertmanager first accepted that it fires, by the sender's clock.
 	ToldAt int64 `json:"told_at,omitempty"`
+	// Carried is added to how long it is shown as firing. It has what earlier episodes
+	// with its labels were not shown for, less any time for which no evaluation saw it.
+	Carried int64 `json:"carried,omitempty"`
+	// Removed says that it ended with its rule. Another group may have that rule now, so the end is not repeated.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// hold returns for how long Alertmanager must have had an alert that has ended, before it is told so.
+func (a Alert) hold() time.Duration {
+	return min(time.Duration(max(a.ResolvedAt-a.FiredAt+a.Carried, 0))*time.Millisecond, maxHold)
+}
+
+// replace makes up for what is left of the hold of an end with the same labels.
+func (a *Alert) replace(end Alert) {
+	left := end.hold().Milliseconds()
+	if end.ToldAt != 0 {
+		left = min(left, end.ToldAt+left-a.FiredAt)
+	}
+	if end.FiredAt != a.FiredAt && left > 0 {
+		a.Carried = max(a.Carried, left)
+	}
 }
 
 // State returns "pending" or "firing".
@@ -72,6 +116,7 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 		a.ActiveAt = at
 		if i, known := slices.BinarySearchFunc(before, a, byLabels); known {
 			a.ActiveAt, a.FiredAt, a.ToldAt = before[i].ActiveAt, before[i].FiredAt, before[i].ToldAt
+			a.Carried = max(before[i].Carried, 0)
 		}
 		if a.FiredAt == 0 && at-a.ActiveAt >= r.For.Milliseconds() {
 			a.FiredAt = at
@@ -112,13 +157,17 @@ func (s *state) episodes() []Alert { return append(s.firing(), s.Resolved...) }
 
 // clone returns a copy whose lists may be changed.
 func (s *state) clone() *state {
-	c := &state{Version: stateVersion, At: s.At, Rules: map[string]Result{}, Resolved: slices.Clone(s.Resolved), ListenedAt: s.ListenedAt, Heard: map[uint64]int64{}}
+	c := *s
+	c.Version = stateVersion
+	c.Rules = make(map[string]Result, len(s.Rules))
+	c.Resolved = slices.Clone(s.Resolved)
+	c.Heard = map[uint64]int64{}
 	maps.Copy(c.Heard, s.Heard)
 	for key, result := range s.Rules {
 		result.Alerts = slices.Clone(result.Alerts)
 		c.Rules[key] = result
 	}
-	return c
+	return &c
 }
 
 // join adds what another node committed for the same time. The two may have read
@@ -127,16 +176,40 @@ func (s *state) clone() *state {
 func (s *state) join(o *state) {
 	for key, theirs := range o.Rules {
 		ours, both := s.Rules[key]
-		if both {
-			theirs = Result{cmp.Or(ours.Error, theirs.Error), max(ours.Micros, theirs.Micros), joinAlerts(ours.Alerts, theirs.Alerts), cmp.Or(ours.Owed, theirs.Owed)}
+		if both && ours.Owed != theirs.Owed {
+			theirs = further(ours, theirs, slices.Concat(s.Resolved, o.Resolved))
+		} else if both {
+			theirs = Result{cmp.Or(ours.Error, theirs.Error), max(ours.Micros, theirs.Micros), joinAlerts(ours.Alerts, theirs.Alerts), ours.Owed}
 		}
 		s.Rules[key] = theirs
 	}
 	for id, stamp := range o.Heard {
 		s.Heard[id] = max(s.Heard[id], stamp)
 	}
-	s.Resolved, s.ListenedAt = slices.Concat(s.Resolved, o.Resolved), max(s.ListenedAt, o.ListenedAt)
+	if o.Generation > s.Generation {
+		s.Generation = o.Generation
+		s.By = nil
+	}
+	if o.Generation == s.Generation {
+		s.By = slices.Concat(s.By, o.By)
+	}
+	s.Extra = o.Extra
+	s.Resolved = slices.Concat(s.Resolved, o.Resolved)
+	s.ListenedAt = max(s.ListenedAt, o.ListenedAt)
+	s.HeardFrom = max(s.HeardFrom, o.heardFrom())
 	s.dropSuperseded()
+}
+
+// further returns, of two results that owe different evaluations, the one that has gone
+// further. It gains the other's alerts that fire, unless they are among some ends.
+func further(a, b Result, ends []Alert) Result {
+	if a.Owed == earlier(a.Owed, b.Owed) {
+		a, b = b, a
+	}
+	ended := labelsOf(ends)
+	firing := slices.DeleteFunc(slices.Clone(b.Alerts), func(alert Alert) bool { return alert.FiredAt == 0 || ended[alert.Labels.Hash()] })
+	a.Alerts = joinAlerts(a.Alerts, firing)
+	return a
 }
 
 // joinAlerts keeps, of two alerts with the same labels, one that fires, or else the older.
@@ -174,10 +247,24 @@ func (s *state) dropSuperseded() {
 	if len(s.Resolved) == 0 {
 		return
 	}
-	seen := labelsOf(s.firing())
+	latest := map[uint64]*Alert{}
+	for _, result := range s.Rules {
+		for i, a := range result.Alerts {
+			if a.FiredAt != 0 {
+				latest[a.Labels.Hash()] = &result.Alerts[i]
+			}
+		}
+	}
 	slices.SortStableFunc(s.Resolved, func(a, b Alert) int { return cmp.Compare(b.ResolvedAt, a.ResolvedAt) })
-	s.Resolved = slices.DeleteFunc(s.Resolved, func(a Alert) (superseded bool) {
-		superseded, seen[a.Labels.Hash()] = seen[a.Labels.Hash()], true
-		return superseded
-	})
+	kept := s.Resolved[:0]
+	for _, a := range s.Resolved {
+		if later := latest[a.Labels.Hash()]; later != nil {
+			later.replace(a)
+			continue
+		}
+		kept = append(kept, a)
+		latest[a.Labels.Hash()] = &kept[len(kept)-1]
+	}
+	clear(s.Resolved[len(kept):])
+	s.Resolved = kept
 }

@@ -25,14 +25,20 @@ type Status struct {
 // shownStates keeps the states that Status has read, which are the latest until their group is next due.
 type shownStates struct {
 	mu       sync.Mutex
-	byTenant map[string]map[groupID]*state
+	byTenant map[string]map[groupKey]shownState
+}
+
+type shownState struct {
+	*state
+	readAt int64
 }
 
 // Status returns those of a tenant's groups that pass a test. It reads what is
 // committed, so every node gives the same answer, whoever evaluates them.
 func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) bool) ([]Status, error) {
+	reader := store{showing{r.store.Backend, tenant}}
 	var caughtUp round.Group
-	caughtUp.Go(func() error { return r.store.catchUp(ctx) })
+	caughtUp.Go(func() error { return reader.catchUp(ctx) })
 	shelf, err := r.Library.Shelf(ctx, tenant)
 	if err != nil || len(shelf.Files) == 0 {
 		return nil, err
@@ -44,9 +50,12 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	lookups, ctx := round.NewGroup(ctx)
 	lookups.SetLimit(lookupsAtOnce)
 	for i, g := range groups {
-		if wanted(g) && g.after(max(states[i].At, g.created)) <= now.UnixMilli() {
-			lookups.Go(func() (err error) {
-				states[i], err = r.store.latest(ctx, g, states[i])
+		if wanted(g) && mayHaveChanged(g, states[i], now) {
+			lookups.Go(func() error {
+				found, err := reader.latest(ctx, g, states[i].state)
+				if err == nil {
+					states[i] = shownState{&state{At: found.At, Extra: found.Extra, Rules: found.Rules}, now.UnixMilli()}
+				}
 				return err
 			})
 		}
@@ -58,24 +67,33 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	var all []Status
 	for i, g := range groups {
 		if wanted(g) {
-			all = append(all, statusOf(g, states[i], now))
+			all = append(all, statusOf(g, states[i].state, now))
 		}
 	}
 	return all, nil
 }
 
+// mayHaveChanged reports whether a group may have committed since a state was read.
+func mayHaveChanged(g *Group, s shownState, now time.Time) bool {
+	// A node goes on with a group's old interval until it has read the new one.
+	retimed := g.changed != 0 && s.readAt < g.changed+overdueAfter.Milliseconds()
+	return retimed || s.firstOwed() != 0 || g.next(s.At) <= now.UnixMilli()
+}
+
 func statusOf(g *Group, s *state, now time.Time) Status {
 	status := Status{Group: g}
 	if s.At != 0 {
-		status.Evaluated = time.UnixMilli(s.At).UTC()
+		status.Evaluated = time.UnixMilli(s.evaluated()).UTC()
 	}
-	due := time.UnixMilli(g.after(max(s.At, g.created))).UTC()
+	due := time.UnixMilli(g.next(s.At)).UTC()
 	for _, rule := range g.Rules {
 		result, evaluated := s.Rules[rule.key]
 		if !evaluated {
 			result.Micros = -1
 		}
-		if now.Sub(due) > overdueAfter {
+		if rule.broken != nil {
+			result.Error = rule.broken.Error()
+		} else if now.Sub(due) > overdueAfter {
 			result.Error = fmt.Sprintf("the evaluation that was due at %s has not been committed: see that a query node is running, and its log", due.Format(time.RFC3339))
 		} else if status.Evaluated.Sub(now) > overdueAfter {
 			result.Error = "the last evaluation is in the future, and none is made until then: set the nodes' clocks right"
@@ -85,26 +103,26 @@ func statusOf(g *Group, s *state, now time.Time) Status {
 	return status
 }
 
-func (c *shownStates) get(tenant string, groups []*Group) []*state {
+func (c *shownStates) get(tenant string, groups []*Group) []shownState {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	states := make([]*state, len(groups))
+	states := make([]shownState, len(groups))
 	for i, g := range groups {
-		if states[i] = c.byTenant[tenant][g.id]; states[i] == nil || states[i].At < g.created {
-			states[i] = &state{}
+		if states[i] = c.byTenant[tenant][g.key]; states[i].state == nil || states[i].At < g.created {
+			states[i] = shownState{state: &state{}}
 		}
 	}
 	return states
 }
 
-func (c *shownStates) put(tenant string, groups []*Group, states []*state) {
+func (c *shownStates) put(tenant string, groups []*Group, states []shownState) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.byTenant == nil {
-		c.byTenant = map[string]map[groupID]*state{}
+		c.byTenant = map[string]map[groupKey]shownState{}
 	}
-	c.byTenant[tenant] = make(map[groupID]*state, len(groups))
+	c.byTenant[tenant] = make(map[groupKey]shownState, len(groups))
 	for i, g := range groups {
-		c.byTenant[tenant][g.id] = states[i]
+		c.byTenant[tenant][g.key] = states[i]
 	}
 }

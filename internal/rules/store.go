@@ -25,6 +25,12 @@ type Backend interface {
 	Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error)
 }
 
+// Throttle tells which tenants must write less.
+type Throttle interface {
+	// RoomToRecord returns an error while a tenant's recording rules must wait.
+	RoomToRecord(tenant string) error
+}
+
 // store is a Backend as rules use it.
 type store struct{ Backend }
 
@@ -51,6 +57,17 @@ type evaluating struct {
 func (e evaluating) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
 	q.RulesOf = e.tenant
 	return e.Backend.Read(ctx, q, run)
+}
+
+// showing is a Backend whose reads show a tenant the state of its rules, at its own cost.
+type showing struct {
+	Backend
+	tenant string
+}
+
+func (s showing) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	q.Payer = s.tenant
+	return s.Backend.Read(ctx, q, run)
 }
 
 // catchUp makes the reads that follow see every write acknowledged before the

@@ -43,15 +43,13 @@ var unlikeInRanges = []string{"start", "end", "step", "range", "topk", "bottomk"
 func takesStretches(rules []*Rule) bool {
 	written := map[string]bool{}
 	for _, r := range rules {
-		if r.Alerting {
-			written[alertsMetric] = true
-			written[forStateMetric] = true
-		} else {
-			written[r.Name] = true
+		for _, name := range r.writes() {
+			written[name] = true
 		}
 	}
 	return !slices.ContainsFunc(rules, func(r *Rule) bool {
-		return r.logs != nil || r.mayRead(written) || calls(r.Expr, unlikeInRanges)
+		readsWritten := slices.ContainsFunc(r.reads, func(s selector) bool { return s.maySelect(written) })
+		return r.logs != nil || r.broken != nil || readsWritten || calls(r.Expr, unlikeInRanges)
 	})
 }
 
@@ -70,9 +68,10 @@ func calls(text string, words []string) bool {
 // answer answers a rule's expression for an evaluation, and if it can for those that are due after it.
 func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, error) {
 	s := p.ahead[r.key]
-	if p.group.stretches && !s.has(at) && (s == nil || s.answers != nil) {
+	if p.group.stretches && at > p.group.changed && !s.has(at) && (s == nil || s.answers != nil) {
 		s = p.readStretch(ctx, r, at)
 		p.ahead[r.key] = s
+		p.readAhead = p.readAhead || s.has(at)
 	}
 	if s.has(at) {
 		return slices.Clone(s.answers[at]), nil
@@ -84,7 +83,7 @@ func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, er
 func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	step, room := p.group.Interval.Milliseconds(), passRows/len(p.group.Rules)
 	reach, began := cmp.Or(p.reach[r.key], firstReach), time.Now()
-	more := min(reach, (p.until-from)/step, maxStretch.Milliseconds()/step, int64(room/(2*p.width(r)+1)))
+	more := min(reach, (p.lastTime(r)-from)/step, maxStretch.Milliseconds()/step, int64(room/(2*p.width(r)+1)))
 	if more < 1 {
 		return nil
 	}
@@ -125,9 +124,8 @@ func matrixBytes(matrix promql.Matrix) (size int) {
 
 // width returns how many series a rule gave last.
 func (p *pass) width(r *Rule) int {
-	return len(p.recorded[r.key]) + len(p.before[r.key].Alerts)
-}
-
-func (p *pass) hasAnswersFor(at int64) bool {
-	return slices.ContainsFunc(p.group.Rules, func(r *Rule) bool { return p.ahead[r.key].has(at) })
+	if p.state == nil {
+		return 0
+	}
+	return len(p.recorded[r.key]) + len(p.state.Rules[r.key].Alerts)
 }

@@ -145,7 +145,7 @@ func (x *expansion) query(ctx context.Context, text string, at time.Time) (promq
 		return nil, err
 	}
 	found, err := x.store.promQL(ctx, x.tenant, text, at)
-	if err != nil && refusal.Of(err).Retryable() {
+	if mayPass(err) {
 		x.refused = err
 	}
 	for i := 0; i < len(found) && err == nil; i++ {
@@ -225,4 +225,16 @@ func (x *expansion) reReplaceAll(pattern, replacement, text string) (string, err
 		return "", err
 	}
 	return re.ReplaceAllString(text, replacement), nil
+}
+
+var queryCall = regexp.MustCompile(`\{\{([^}]|\}[^}])*\bquery\b`)
+
+// mayQuery reports whether any of some templates may call query.
+func mayQuery(templates map[string]string) bool {
+	for _, text := range templates {
+		if strings.Contains(text, "query") && queryCall.MatchString(text) {
+			return true
+		}
+	}
+	return false
 }

@@ -30,6 +30,8 @@ type Query struct {
 	OverRange bool
 	// RulesOf is the tenant whose rules make the read, if any do. Such a read is never refused for overload.
 	RulesOf string
+	// Payer, unless it is empty, is admitted and charged in place of Tenant.
+	Payer string
 }
 
 type restarted struct{}

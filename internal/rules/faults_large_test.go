@@ -1,0 +1,7 @@
+//go:build large
+
+package rules
+
+import "testing"
+
+func TestFaultsChangeNothingWithManyRuleFiles(t *testing.T) { sameWithFaults(t, 100, 200) }

@@ -1,0 +1,174 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/signal"
+)
+
+const (
+	// Ovens get hot and cold for playSeconds, and faults come and go for as long.
+	playSeconds   = 600
+	settleSeconds = 1100
+)
+
+func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+// randomFile returns groups, in any order, whose rules read the ovens, the shop's lines, or any rule made before them.
+func randomFile(random *rand.Rand) string {
+	inputs := []string{"heat", `count_over_time({service_name="shop"} |= "oops" [20s])`}
+	var groups []string
+	for g := range 2 + random.IntN(3) {
+		var rules []string
+		for i := range 1 + random.IntN(3) {
+			name, input := fmt.Sprintf("r%d_%d", g, i), inputs[max(random.IntN(len(inputs)), random.IntN(len(inputs)))]
+			if random.IntN(2) == 0 {
+				rules = append(rules, fmt.Sprintf("{record: %s, expr: '%s %s'}", name, input, oneOf(random, "* 2", "> 0")))
+				inputs = append(inputs, name)
+				continue
+			}
+			rules = append(rules, fmt.Sprintf("{alert: %s, expr: '%s > 0', for: %s, keep_firing_for: %s}", name, input, oneOf(random, "0s", "20s"), oneOf(random, "0s", "0s", "15s")))
+			if random.IntN(3) == 0 {
+				inputs = append(inputs, fmt.Sprintf(`sum by (oven) (ALERTS{alertname="%s"})`, name))
+			}
+		}
+		groups = append(groups, fmt.Sprintf("{name: g%d, interval: %s, rules: [%s]}", g, oneOf(random, "10s", "10s", "15s", "1m"), strings.Join(rules, ", ")))
+	}
+	random.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+	return "groups: [" + strings.Join(groups, ", ") + "]"
+}
+
+// unreliable is a Backend of which a share of the calls fail in one way, until it is told another.
+type unreliable struct {
+	Backend
+	way *atomic.Value
+}
+
+func (u unreliable) is(way string) bool { return u.way.Load() == way }
+
+func (u unreliable) Commit(ctx context.Context, writes ...signal.Write) error {
+	if u.is("slow commits") {
+		round.Sleep(ctx, rand.N(3*time.Second))
+	}
+	if !round.Sleep(ctx, 50*time.Millisecond) || u.is("no commits") {
+		return errDown
+	}
+	err := u.Backend.Commit(ctx, writes...)
+	if u.is("lost replies") && rand.N(2) == 0 {
+		return errDown
+	}
+	return err
+}
+
+func (u unreliable) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	switch own := q.Tenant == tenant; {
+	case u.is("no reads"), u.is("some reads") && rand.N(3) == 0:
+		return nil, errDown
+	case own && (u.is("no metrics") && q.Kind == signal.Metrics || u.is("no logs") && q.Kind == signal.Logs):
+		return nil, errDown
+	case own && u.is("damage") && rand.N(2) == 0:
+		return nil, refusal.Damaged.Errorf("a block is missing")
+	}
+	return u.Backend.Read(ctx, q, run)
+}
+
+// outcome is what a run leaves behind.
+type outcome struct {
+	history []string        // of every series that rules wrote
+	heard   map[string]bool // for each alert that Alertmanager had as firing, whether that was its last word
+}
+
+func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
+	withRig(t, func(r *rig) {
+		random, t0 := rand.New(rand.NewPCG(seed, 0)), time.Now()
+		file := randomFile(random)
+		t.Log(file)
+		loadFile(r, file)
+		for range 30 {
+			r.write(plus(t0, random.IntN(playSeconds)), float64(random.IntN(2)), "heat", "oven", fmt.Sprint(random.IntN(4)))
+		}
+		for range 6 {
+			r.log(plus(t0, random.IntN(playSeconds)), "oops")
+		}
+		way := new(atomic.Value)
+		start := func() func() {
+			node := r.newRuler()
+			node.store = store{unreliable{r, way}}
+			return r.run(node)
+		}
+		kill := start()
+		for withFaults && time.Since(t0) < playSeconds*time.Second {
+			fault := oneOf(random, "none", "dead", "no alertmanager", "slow commits", "no commits", "lost replies", "no reads", "some reads", "no metrics", "no logs", "damage")
+			way.Store(fault)
+			r.noAlertmanager.Store(fault == "no alertmanager")
+			replaced := fault == "dead" || random.IntN(4) == 0
+			if fault == "dead" {
+				kill()
+			}
+			time.Sleep(time.Duration(random.Int64N(int64(150 * time.Second))))
+			t.Log(fault, "until", time.Since(t0), "replaced:", replaced)
+			if replaced {
+				kill()
+				kill = start()
+			}
+		}
+		way.Store("none")
+		r.noAlertmanager.Store(false)
+		until(t0, playSeconds+settleSeconds)
+		o = r.outcome(plus(t0, playSeconds+settleSeconds-100))
+	})
+	return o
+}
+
+func (r *rig) outcome(at time.Time) outcome {
+	o := outcome{heard: map[string]bool{}}
+	for _, s := range r.take() {
+		if _, announced := o.heard[s.Labels.String()]; announced || s.firing() {
+			o.heard[s.Labels.String()] = s.firing()
+		}
+	}
+	r.reveal()
+	statuses, err := r.newRuler().Status(r.t.Context(), tenant, func(*Group) bool { return true })
+	require.NoError(r.t, err)
+	for _, status := range statuses {
+		for i, rule := range status.Rules {
+			assert.Empty(r.t, status.Results[i].Error, rule.Name)
+			series := rule.Name
+			if rule.Alerting {
+				series = fmt.Sprintf("ALERTS{alertname=%q}", rule.Name)
+			}
+			for _, function := range []string{"count_over_time", "sum_over_time"} {
+				found, err := store{r}.promQL(r.t.Context(), tenant, function+"("+series+"[1h])", at)
+				require.NoError(r.t, err)
+				for _, s := range found {
+					o.history = append(o.history, fmt.Sprint(function, rule.Name, s.Metric, s.F))
+				}
+			}
+		}
+	}
+	return o
+}
+
+func sameWithFaults(t *testing.T, firstSeed, seeds uint64) {
+	for seed := firstSeed; seed < firstSeed+seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			want, got := play(t, seed, false), play(t, seed, true)
+			assert.Equal(t, want.heard, got.heard)
+			assert.ElementsMatch(t, want.history, got.history)
+		})
+	}
+}
+
+func TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded(t *testing.T) { sameWithFaults(t, 0, 12) }

@@ -1,0 +1,275 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Alertmanager knows an alert by its labels, so an end from the old group ends the new group's alert.
+func TestAnAlertThatMovedToAnotherGroupIsNotEndedAgainAndAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const file = `groups: [{name: a, interval: 10s, rules: [{record: ticks, expr: vector(1)}%s]}, {name: b, interval: 10s, rules: [{record: tocks, expr: vector(1)}%s]}]`
+		const rule = ", {alert: Hot, expr: vector(1)}"
+		t0 := loadFile(r, fmt.Sprintf(file, rule, ""))
+		r.start()
+		until(t0, 25)
+		loadFile(r, fmt.Sprintf(file, "", rule))
+		until(t0, 50)
+		r.take()
+		until(t0, 600)
+		var ends []int
+		for _, s := range r.take() {
+			if !s.firing() {
+				ends = append(ends, int(s.at.Sub(t0).Seconds()))
+			}
+		}
+		require.Len(r.t, r.values(`ALERTS{alertstate="firing"}`), 1)
+		assert.Empty(r.t, ends, "the seconds at which Alertmanager was told that the firing alert had ended")
+	})
+}
+
+// A load balancer answers 301, to https for one. Go's client then repeats the POST as a GET, without the alerts.
+func TestARedirectIsNoReceipt(t *testing.T) {
+	var posted atomic.Int64
+	manager := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			posted.Add(1)
+		} else {
+			_, _ = w.Write([]byte("[]")) // GET /api/v2/alerts lists the alerts
+		}
+	}))
+	defer manager.Close()
+	balancer := httptest.NewServer(http.RedirectHandler(manager.URL+"/api/v2/alerts", http.StatusMovedPermanently))
+	defer balancer.Close()
+	m, err := NewAlertmanager(balancer.URL)
+	require.NoError(t, err)
+	if m.notify(t.Context(), tenant, []Alert{{Labels: labels.FromStrings("alertname", "Hot"), FiredAt: 1}}) == nil {
+		assert.NotZero(t, posted.Load(), "the alert counts as accepted, and Alertmanager never got it")
+	}
+}
+
+// An alert fires for an hour while Alertmanager is down, ends, and fires once more for one evaluation.
+func TestALongAlertIsHeldThoughAShortOneFollowed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		for s := 0; s < 3600; s += 60 {
+			r.write(plus(t0, s), 9, "heat")
+		}
+		r.write(plus(t0, 3600), 0, "heat")
+		r.write(plus(t0, 3620), 9, "heat")
+		r.write(plus(t0, 3630), 0, "heat")
+		r.noAlertmanager.Store(true)
+		r.start()
+		until(t0, 3635)
+		r.noAlertmanager.Store(false)
+		until(t0, 3800)
+		got := r.take()
+		require.NotEmpty(r.t, got)
+		assert.GreaterOrEqual(r.t, got[len(got)-1].at.Sub(got[0].at), time.Minute, "sent as firing since %s", got[0].StartsAt.Sub(t0))
+	})
+}
+
+// The node reaches Alertmanager and its peers but not the store, and has been told that the group is another's.
+func TestANodeThatLostItsGroupDoesNotReviveAnAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.write(t0, 9, "heat")
+		r.write(plus(t0, 30), 0, "heat")
+		node, view := r.newRuler(), &movable{}
+		view.evaluator.Store(uint64(node.Node))
+		node.Members, node.store = view, store{cutOff{r, plus(t0, 5)}}
+		r.run(node)
+		until(t0, 15)
+		view.evaluator.Add(1)
+		view.changed.Notify()
+		r.start()
+		until(t0, 50)
+		require.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+		until(t0, 3600)
+		var revived []int
+		for _, s := range r.take() {
+			if s.firing() {
+				revived = append(revived, int(s.at.Sub(t0).Seconds()))
+			}
+		}
+		assert.Empty(r.t, revived, "the seconds at which the alert that ended at 30 was sent as firing")
+	})
+}
+
+// Alertmanager looks at a group that already has an alert only once in its group_interval, which is 5 minutes by default.
+func TestALateAlertIsHeldUntilAlertmanagerHasLooked(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		for s := 0; s < 600; s += 60 {
+			r.write(plus(t0, s), 9, "heat")
+		}
+		r.write(plus(t0, 600), 0, "heat")
+		until(t0, 700)
+		r.start()
+		until(t0, 1500)
+		got := r.take()
+		require.NotEmpty(r.t, got)
+		assert.Greater(r.t, got[len(got)-1].at.Sub(got[0].at), 5*time.Minute, "how long Alertmanager had an alert that fired for 10 minutes")
+	})
+}
+
+// smallProxy stands before the Alertmanager, and takes bodies of up to 1 MiB, as nginx does by default.
+type smallProxy struct{ *rig }
+
+func (p smallProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > 1<<20 {
+		return &http.Response{StatusCode: http.StatusRequestEntityTooLarge, Status: "413", Body: http.NoBody}, nil
+	}
+	return p.rig.RoundTrip(request)
+}
+
+// 300 ovens get hot at once, and each alert has 5 KB of text. Any one of them would pass the proxy.
+func TestABatchThatIsTooLargeIsSentInParts(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: 'last_over_time(heat[2h]) > 5', annotations: {says: "+strings.Repeat("x", 5000)+"}",
+			"alert: Fire, expr: 'last_over_time(smoke[2h]) > 0'")
+		for i := range 300 {
+			r.write(t0, 9, "heat", "oven", fmt.Sprint(i))
+		}
+		r.write(plus(t0, 60), 1, "smoke")
+		node := r.newRuler()
+		node.Alertmanagers[0].client.Transport = smallProxy{r}
+		r.run(node)
+		until(t0, 600)
+		results, got := r.results(), map[string]map[uint64]bool{"Hot": {}, "Fire": {}}
+		require.Len(r.t, results[0].Alerts, 300)
+		for _, s := range r.take() {
+			got[s.Labels.Get("alertname")][s.Labels.Hash()] = true
+		}
+		assert.Equal(r.t, 300, len(got["Hot"]), "alerts of Hot that were sent in ten minutes. Its error is %q", results[0].Error)
+		assert.Equal(r.t, 1, len(got["Fire"]), "alerts of Fire")
+	})
+}
+
+// pipeListener is a listener whose connections work on a test's own clock.
+type pipeListener struct {
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (l pipeListener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+func (l pipeListener) Close() error   { close(l.closed); return nil }
+func (l pipeListener) Addr() net.Addr { return new(net.TCPAddr) }
+
+func (l pipeListener) dial(context.Context, string, string) (net.Conn, error) {
+	ours, theirs := net.Pipe()
+	select {
+	case l.conns <- theirs:
+		return ours, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+// Alertmanager takes 100 ms for a request, and any number at once. One tenant has many groups, each with an alert that fires.
+func TestOneTenantsGroupsDoNotHoldUpAnothersAlert(t *testing.T) {
+	for _, groups := range []int{500, 4000} {
+		t.Run(fmt.Sprint(groups), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				var mu sync.Mutex
+				first, theirs := time.Time{}, map[string]bool{}
+				pipes := pipeListener{make(chan net.Conn), make(chan struct{})}
+				server := http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+					var list []notification
+					body, _ := io.ReadAll(request.Body)
+					time.Sleep(100 * time.Millisecond) // it keeps the alerts even if the sender has given up
+					mu.Lock()
+					defer mu.Unlock()
+					if json.Unmarshal(body, &list) == nil && request.Header.Get("X-Scope-OrgID") != tenant {
+						theirs[list[0].Labels.Get("alertname")] = true
+					} else if len(list) > 0 && first.IsZero() {
+						first = time.Now()
+					}
+				})}
+				go func() { _ = server.Serve(pipes) }()
+				defer func() { _ = server.Close() }()
+				node := r.newRuler()
+				m, err := NewAlertmanager("http://alerts")
+				require.NoError(r.t, err)
+				m.client.Transport.(*http.Transport).DialContext, node.Alertmanagers[0] = pipes.dial, m
+				t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: 'last_over_time(heat[1h]) > 5'}]}]`)
+				many := "groups:\n" + numbered(groups, "- {name: g#, interval: 1m, rules: [{alert: A#, expr: vector(1)}]}\n")
+				require.NoError(r.t, r.library.Change(r.t.Context(), "blue", map[string][]byte{"f": []byte(many)}))
+				r.write(plus(t0, 60), 9, "heat")
+				until(t0, 59) // so the node finds all groups due at once, as it does after a takeover
+				kill := r.run(node)
+				until(t0, 180)
+				kill()
+				mu.Lock()
+				defer mu.Unlock()
+				require.False(r.t, first.IsZero(), "the alert was not sent in two minutes. %d of the other tenant's were", len(theirs))
+				assert.Less(r.t, first.Sub(plus(t0, 60)), 5*time.Second, "from the evaluation until Alertmanager had the alert")
+			})
+		})
+	}
+}
+
+// Nobody can send the alert while it fires, or for a day after it. docs/rules.md: it is still announced.
+func TestAnAlertThatWasNeverSentOutlastsADay(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, `groups: [{name: g, interval: 5m, rules: [{alert: Hot, expr: heat > 5}]}]`)
+		r.write(t0, 9, "heat")
+		r.noAlertmanager.Store(true)
+		r.start()
+		until(t0, 25*3600)
+		r.noAlertmanager.Store(false)
+		until(t0, 26*3600)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+// limitedProxy takes only small bodies, and refuses the others with some status.
+type limitedProxy struct {
+	*rig
+	status int
+}
+
+func (p limitedProxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.ContentLength > 4000 {
+		return &http.Response{StatusCode: p.status, Body: http.NoBody}, nil
+	}
+	return p.rig.RoundTrip(request)
+}
+
+func TestAlertsGetPastAProxyWithAnyLimit(t *testing.T) {
+	for status, want := range map[int]int{http.StatusRequestEntityTooLarge: 51, http.StatusForbidden: 50} {
+		withRig(t, func(r *rig) {
+			t0 := r.load("alert: Huge, expr: vector(1), annotations: {says: "+strings.Repeat("x", 5000)+"}", hot)
+			for i := range 50 {
+				r.write(t0, 9, "heat", "oven", fmt.Sprint(i))
+			}
+			node := r.newRuler()
+			node.Alertmanagers[0].client.Transport = limitedProxy{r, status}
+			r.run(node)
+			until(t0, 30)
+			assert.Len(r.t, r.take(), want)
+		})
+	}
+}

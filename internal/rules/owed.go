@@ -1,0 +1,178 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"pail/internal/base/refusal"
+)
+
+const (
+	// maxLag is how much ground a rule may lose by being slower than its interval, before it leaves evaluations out.
+	maxLag = 5 * time.Minute
+	// damageTimeout is how long the present waits for a damaged object that only the past needs.
+	damageTimeout = 15 * time.Minute
+)
+
+var (
+	errMakingUp = errors.New("it is making the evaluations that it owes, and has not reached the present")
+	errTooSlow  = refusal.OverLimit.Errorf("its group takes longer than its interval, so evaluations are left out: raise the interval, or divide the group")
+	errPastLost = refusal.OverLimit.Errorf("an evaluation was left out because it needs an object that stays damaged: run pail fsck")
+)
+
+// deferred is a failure that will pass, but not by holding up the group.
+type deferred struct{ error }
+
+func (d deferred) Unwrap() error { return d.error }
+
+// mayPass reports whether an evaluation failed through no fault of its rule, and so is owed.
+func mayPass(err error) bool {
+	return err != nil && (refusal.Of(err).Retryable() || refusal.Of(err) == refusal.Damaged)
+}
+
+// refused reports whether an evaluation may well work in a moment.
+func refused(err error) bool {
+	_, later := errors.AsType[deferred](err)
+	return err != nil && refusal.Of(err).Retryable() && !later
+}
+
+// makeUp makes, in order, as many as it can of the evaluations that rules owe.
+func (p *pass) makeUp(ctx context.Context) error {
+	for budget := p.newBudget(); budget.left(); budget.used() {
+		at := p.firstOwed()
+		if at == 0 {
+			break
+		}
+		p.templates = p.newExpander()
+		for _, r := range p.group.Rules {
+			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] {
+				continue
+			}
+			if err := p.turn(ctx, r, at); err != nil {
+				return err
+			}
+		}
+		p.state.dropSuperseded()
+	}
+	return nil
+}
+
+// firstOwed returns the earliest evaluation that is owed and has not failed in this pass, or 0.
+func (p *pass) firstOwed() (at int64) {
+	for _, r := range p.group.Rules {
+		if !p.stuck[r.key] {
+			at = earlier(at, p.state.Rules[r.key].Owed)
+		}
+	}
+	return at
+}
+
+// earlier returns the earlier of two times, of which zero is none.
+func earlier(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// owedAfter returns the first evaluation after a time that the group has gone past, or 0.
+func (p *pass) owedAfter(t int64) int64 {
+	if next := p.group.after(t); next <= p.state.At {
+		return next
+	}
+	return 0
+}
+
+// forgive leaves out the evaluations that are owed for times up to a horizon.
+func (p *pass) forgive(horizon int64) {
+	horizon = min(horizon, p.state.At)
+	for key, result := range p.state.Rules {
+		if result.Owed != 0 && result.Owed <= horizon {
+			p.missed += 1 + (horizon-result.Owed)/p.group.Interval.Milliseconds()
+			result.Owed = p.owedAfter(horizon)
+			p.state.Rules[key] = result
+		}
+	}
+}
+
+// pace is how a rule has kept up on this node.
+type pace struct {
+	// lost is how much longer its evaluations have taken than the time that they covered.
+	lost, lastLoss time.Duration
+	damagedSince   time.Time
+}
+
+// note adds a pass that took so long to cover some time. One stall alone does not make a rule slow.
+func (c *pace) note(took, covered time.Duration) {
+	loss := min(took-covered, max(time.Minute, 2*c.lastLoss))
+	c.lost = min(max(c.lost+loss, 0), maxLag+2*max(loss, covered))
+	c.lastLoss = loss
+}
+
+// leavesOut reports whether a rule that is so late must leave out an evaluation. It
+// leaves out twice as many as would stop it from losing ground, and so gains some.
+func (c *pace) leavesOut(late, interval time.Duration) bool {
+	if c.lost <= maxLag || late <= maxLag {
+		return false
+	}
+	c.lost -= interval / 2
+	return true
+}
+
+// attempt evaluates a rule, unless it must wait or leave the evaluation out.
+func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) error {
+	if err := p.waitsFor(r, at); err != nil {
+		return err
+	}
+	c := p.paces[r.key]
+	if c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
+		p.missed++
+		return errTooSlow
+	}
+	err := p.evaluateRule(ctx, r, result, at)
+	switch {
+	case !mayPass(err):
+		c.damagedSince = time.Time{}
+		p.made[r.key]++
+	case refusal.Of(err) != refusal.Damaged:
+	case c.damagedSince.IsZero():
+		c.damagedSince = time.Now()
+	case time.Since(c.damagedSince) > damageTimeout && p.worksNow(ctx, r):
+		p.missed++
+		return errPastLost
+	}
+	return err
+}
+
+func (p *pass) worksNow(ctx context.Context, r *Rule) bool {
+	_, err := p.store.evaluate(ctx, p.group.Tenant, r, p.dataTime(p.until))
+	return err == nil
+}
+
+// timeBudget ends a run of evaluations. Time that failed ones took is not counted,
+// or a rule whose queries hang would keep the others from catching up.
+type timeBudget struct {
+	pass   *pass
+	start  time.Time
+	wasted time.Duration // by the pass, at the start
+	times  int
+}
+
+func (p *pass) newBudget() *timeBudget {
+	return &timeBudget{pass: p, start: time.Now(), wasted: p.wasted}
+}
+
+func (b *timeBudget) left() bool {
+	return b.times == 0 || !b.pass.full() && time.Since(b.start)-(b.pass.wasted-b.wasted) < passTime
+}
+
+// used notes the end of one time's evaluations.
+func (b *timeBudget) used() {
+	b.times++
+	if b.pass.readAhead && !b.pass.usesAhead { // however long those answers took, they are used
+		b.start = time.Now()
+		b.wasted = b.pass.wasted
+		b.pass.usesAhead = true
+	}
+}

@@ -1,0 +1,143 @@
+package rules
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/base/round"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+const (
+	// lookEvery is how often a group's first standby looks at it. Each further one looks half as often.
+	lookEvery    = 20 * time.Second
+	maxLookShift = 6
+)
+
+func score(id groupID, node commit.NodeID) uint64 { return xxh3.HashSeed(id[:], uint64(node)) }
+
+// evaluator chooses a group's node by rendezvous hashing, so that a change of
+// members moves only the groups of those that came or went.
+func evaluator(members []catalog.Member, id groupID) (node commit.NodeID) {
+	var best uint64
+	for _, m := range members {
+		if s := score(id, m.Node); m.Query && s >= best {
+			node, best = m.Node, s
+		}
+	}
+	return node
+}
+
+// rank returns how many members come before a node for a group, or -1 if it is no member.
+func rank(members []catalog.Member, id groupID, node commit.NodeID) int {
+	before, member := 0, false
+	for _, m := range members {
+		member = member || m.Node == node
+		if m.Query && score(id, m.Node) > score(id, node) {
+			before++
+		}
+	}
+	if !member {
+		return -1
+	}
+	return before
+}
+
+// look is what a standby saw of a group.
+type look struct {
+	at         int64 // of the last state
+	due        bool
+	generation uint64 // of the standby's own rules
+}
+
+// showsStall reports whether, since the look, the group has not gone on, or has with older rules.
+func (l look) showsStall(now *progress) bool {
+	if now.at == l.at {
+		return l.due
+	}
+	return now.generation != 0 && now.generation < l.generation
+}
+
+// standBy finds the groups that their nodes do not evaluate, until ctx ends. A node
+// can be a member and still be unable to commit, or to read the latest rules.
+func (r *Ruler) standBy(ctx context.Context) {
+	looks := map[groupKey]look{}
+	for turn := 1; round.Sleep(ctx, lookEvery); turn++ {
+		kept := map[groupKey]look{}
+		var groups []*Group
+		members := r.Members.Roster().Members
+		for _, g := range r.allGroups() {
+			place := rank(members, g.id, r.Node)
+			if place < 0 || place == 0 && !g.local.leftToOthers() {
+				continue
+			}
+			if last, there := looks[g.key]; there {
+				kept[g.key] = last
+			}
+			if turn%(1<<min(max(place-1, 0), maxLookShift)) == 0 {
+				groups = append(groups, g)
+			}
+		}
+		looks = kept
+		if len(groups) > 0 && r.lookAt(ctx, groups, looks) != nil {
+			clear(looks) // this node is no better off
+		}
+	}
+}
+
+// lookAt marks the groups that have stalled since their last looks, and replaces those.
+func (r *Ruler) lookAt(ctx context.Context, groups []*Group, looks map[groupKey]look) error {
+	if err := r.store.catchUp(ctx); err != nil {
+		return err
+	}
+	defer r.polled.Notify()
+	var mu sync.Mutex
+	now := r.now()
+	return round.Each(ctx, groups, lookupsAtOnce, func(ctx context.Context, g *Group) error {
+		var err error
+		if g.isDue(now) {
+			err = r.storeOf(g).readProgress(ctx, g)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		last, there := looks[g.key]
+		delete(looks, g.key)
+		if err != nil {
+			return nil // the others may be readable
+		}
+		seen := g.local.progress.Load()
+		next := look{at: seen.at, due: g.isDue(now), generation: g.local.shelf.generation.Load()}
+		if there && last.showsStall(seen) {
+			g.local.stalled.Store(&next)
+		}
+		looks[g.key] = next
+		return nil
+	})
+}
+
+// isDue reports whether a group has an evaluation to make, for all that the node knows.
+func (g *Group) isDue(now time.Time) bool {
+	known := g.local.progress.Load()
+	return !g.isOver(known) && g.next(known.at) <= now.Add(-g.delay()).UnixMilli()
+}
+
+// isOver reports whether a group has been deleted, and has nothing left to say.
+func (g *Group) isOver(known *progress) bool { return g.deleted && known.empty }
+
+// isReplaced reports whether a state shows that a node with a better claim evaluates the group.
+func (r *runner) isReplaced(g *Group, s *state) bool {
+	stall := r.standsIn.Load()
+	if stall != nil && s.At <= stall.at {
+		return false
+	}
+	if shelf := g.local.shelf; shelf.unread.Load() && s.Generation > shelf.generation.Load() {
+		return true
+	}
+	outranks := func(node commit.NodeID) bool { return score(g.id, node) > score(g.id, r.Node) }
+	return stall != nil && s.Generation >= stall.generation && slices.ContainsFunc(s.By, outranks)
+}

@@ -1,0 +1,123 @@
+package rules
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/signal"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+)
+
+// together is the view of nodes that all stay members.
+type together struct {
+	alone
+	members []catalog.Member
+}
+
+func (v together) Roster() *catalog.Roster { return &catalog.Roster{Members: v.members} }
+
+// ranked returns nodes that know of each other, in the order of their claims to the first group.
+func (r *rig) ranked(count int) (nodes []*Ruler) {
+	shelf, err := r.library.Shelf(r.t.Context(), tenant)
+	require.NoError(r.t, err)
+	var view together
+	for range count {
+		node := r.newRuler()
+		nodes = append(nodes, node)
+		view.members = append(view.members, node.Members.Roster().Members...)
+	}
+	for _, node := range nodes {
+		node.Members = view
+	}
+	id := shelf.Groups()[0].id
+	slices.SortFunc(nodes, func(a, b *Ruler) int { return rank(view.members, id, a.Node) - rank(view.members, id, b.Node) })
+	return nodes
+}
+
+func groupsOf(nodes []*Ruler) (counts []float64) {
+	for _, node := range nodes {
+		counts = append(counts, testutil.ToFloat64(node.meters.groups))
+	}
+	return counts
+}
+
+func TestTheFirstNodeThatCanCommitStandsInUntilTheGroupsOwnCan(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot, "record: ticks, expr: vector(1)")
+		r.write(plus(t0, 110), 9, "heat")
+		r.write(plus(t0, 130), 0, "heat")
+		nodes := r.ranked(5)
+		var cut atomic.Bool
+		for _, node := range nodes[:2] {
+			node.store = store{committing{r, func(ctx context.Context, writes []signal.Write) error {
+				if cut.Load() {
+					return errDown
+				}
+				return r.Commit(ctx, writes...)
+			}}}
+		}
+		for _, node := range nodes {
+			r.run(node)
+		}
+		until(t0, 105)
+		assert.Equal(r.t, []float64{1, 0, 0, 0, 0}, groupsOf(nodes))
+		cut.Store(true)
+		until(t0, 400)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+		assert.Equal(r.t, []float64{1, 0, 0}, groupsOf(nodes[2:]))
+		cut.Store(false)
+		until(t0, 505)
+		assert.Equal(r.t, []float64{1, 0, 0, 0, 0}, groupsOf(nodes))
+		assert.Equal(r.t, []float64{51}, r.values("count_over_time(ticks[1h])"))
+		assert.NotContains(r.t, r.story(), "Hot true")
+	})
+}
+
+// unreadable is a bucket that answers no read while it is told so.
+type unreadable struct {
+	bucket.Bucket
+	now *atomic.Bool
+}
+
+func (u unreadable) Get(ctx context.Context, key string, options bucket.GetOptions) (bucket.Object, error) {
+	if u.now.Load() {
+		return bucket.Object{}, errDown
+	}
+	return u.Bucket.Get(ctx, key, options)
+}
+
+func TestAnEditIsFollowedThoughTheGroupsNodeCannotReadIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Old, expr: vector(1)")
+		nodes, cut := r.ranked(2), new(atomic.Bool)
+		client := bucket.NewClient(unreadable{r.bucket, cut}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		nodes[0].Library = NewLibrary(r.t.Context(), client, nil)
+		r.run(nodes[0])
+		r.run(nodes[1])
+		until(t0, 25)
+		cut.Store(true)
+		until(t0, 200)
+		require.Equal(r.t, []float64{1, 0}, groupsOf(nodes), "while nothing has changed")
+
+		r.load("alert: New, expr: vector(1)")
+		until(t0, 400)
+		assert.Equal(r.t, []float64{0, 1}, groupsOf(nodes))
+		assert.Subset(r.t, r.story(), []string{"New true", "Old false"})
+		time.Sleep(5 * time.Minute)
+		assert.Equal(r.t, []string{"New true"}, slices.Compact(r.story()))
+
+		cut.Store(false)
+		time.Sleep(2 * time.Minute)
+		assert.Equal(r.t, []float64{1, 0}, groupsOf(nodes))
+		assert.Equal(r.t, []string{"New true"}, slices.Compact(r.story()))
+	})
+}

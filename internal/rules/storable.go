@@ -1,0 +1,81 @@
+package rules
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/metrics/series"
+)
+
+const (
+	// A series may have maxLabels labels in maxLabelBytes.
+	maxLabels     = 128
+	maxLabelBytes = 32 << 10
+	// cutBytes is how much is kept of a value that is cut.
+	cutBytes = 100
+	// cutLabel holds a hash of the labels that a series had before any were cut.
+	cutLabel = "pail_cut"
+)
+
+// addedToAlerts are the labels that an alert gains in the series that show it.
+var addedToAlerts = []string{model.MetricNameLabel, stateLabel}
+
+// storable returns labels that can be stored with some more. They may come from any log line, and one
+// series must not fail its whole rule. So it cuts the longest values and, if that is not enough, drops
+// labels that the rule does not set. Series that differed still do.
+func storable(set labels.Labels, own map[string]string, more int) labels.Labels {
+	fits := func(count, bytes int) bool { return count+more <= maxLabels && bytes+more*cutBytes <= maxLabelBytes }
+	bytes, valid := 0, true
+	set.Range(func(l labels.Label) {
+		bytes += storedBytes(l)
+		valid = valid && l.Name != "" && utf8.ValidString(l.Name) && utf8.ValidString(l.Value)
+	})
+	if valid && fits(set.Len(), bytes) {
+		return set
+	}
+	sum := sha256.Sum256(set.Bytes(nil))
+	mark := fmt.Sprintf("%x", sum[:8])
+	b := labels.NewBuilder(labels.EmptyLabels()).Set(cutLabel, mark)
+	count := 1
+	bytes = storedBytes(labels.Label{Name: cutLabel, Value: mark})
+	for _, l := range byWorth(set, own) {
+		l.Value = strings.ToValidUTF8(l.Value, "\uFFFD")
+		if len(l.Value) > maxLabelBytes/maxLabels && bytes+storedBytes(l) > maxLabelBytes/2 {
+			l.Value = strings.ToValidUTF8(l.Value[:cutBytes], "") + "…"
+		}
+		size := storedBytes(l)
+		if l.Name != "" && l.Name != cutLabel && utf8.ValidString(l.Name) && fits(count+1, bytes+size) {
+			b.Set(l.Name, l.Value)
+			count++
+			bytes += size
+		}
+	}
+	return b.Labels()
+}
+
+func storedBytes(l labels.Label) int {
+	var room [128]byte
+	return len(series.AppendPair(room[:0], []byte(l.Name), []byte(l.Value))) + 1
+}
+
+// byWorth returns first the labels that name a series or come from its rule, and among equals the shorter.
+func byWorth(set labels.Labels, own map[string]string) (all []labels.Label) {
+	set.Range(func(l labels.Label) { all = append(all, l) })
+	class := func(l labels.Label) int {
+		if _, set := own[l.Name]; set || l.Name == model.MetricNameLabel || l.Name == model.AlertNameLabel {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(all, func(a, b labels.Label) int {
+		return cmp.Or(cmp.Compare(class(a), class(b)), cmp.Compare(len(a.Name)+len(a.Value), len(b.Name)+len(b.Value)))
+	})
+	return all
+}

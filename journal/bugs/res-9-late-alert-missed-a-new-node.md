@@ -1,0 +1,13 @@
+# RES-9: PailRulesLate did not fire when a new node left evaluations out
+
+Status: fixed
+
+**How it showed.** The counter had its last value by the first scrape, so `increase` was 0.
+
+**Cause.** A counter cannot show what happened before it was first scraped.
+
+**Fix.** The alert uses the new gauge `pail_rules_last_missed_timestamp_seconds`.
+
+**Tests.** `TestPailRulesLateSeesWhatANewNodeLeftOut`.
+
+**Cost.** One more series for each node.

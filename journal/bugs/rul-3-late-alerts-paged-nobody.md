@@ -1,0 +1,18 @@
+# RUL-3: an alert that fired and ended while Pail was down paged nobody
+
+Status: fixed
+
+**How it showed.** With Alertmanager's default settings, and another alert firing in the same group, the receiver heard only of
+the end.
+
+**Cause.** The end was held back for at most a minute, and Alertmanager looks at a group only every 5. An episode that was
+replaced by a shorter one lost its hold.
+
+**Fix.** The hold is as long as the alert fired, up to 6 minutes, and the alert is repeated meanwhile. An episode carries what is
+left of the holds of those that it replaces. An alert adopted from a late commit is held only for as long as some evaluation saw
+it, so the older test of that is unchanged.
+
+**Tests.** `TestALateAlertIsHeldUntilAlertmanagerHasLooked`, `TestALongAlertIsHeldThoughAShortOneFollowed`.
+
+**Cost.** The end of a late alert comes up to 5 minutes later than before. A `group_interval` of over 6 minutes can still miss
+such an alert.

@@ -1,0 +1,14 @@
+# RUL-8: one long value in a log line kept a rule from firing for anybody
+
+Status: fixed
+
+**How it showed.** With one user name of 40 KB, the alert for `root` was never sent.
+
+**Cause.** One series that could not be stored failed the whole rule.
+
+**Fix.** `storable` cuts the longest values of such a series, drops labels if it must, and adds `pail_cut` with a hash of the
+whole. It does so for recording rules too. A result that passes the 4 MiB of a group as a whole still fails its rule, which shows.
+
+**Tests.** `TestOneSeriesThatCannotBeStoredSilencesNoOtherAlert`, `TestAnyLabelsCanBeMadeStorable`.
+
+**Cost.** None for series that could be stored.
