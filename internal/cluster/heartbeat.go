@@ -218,7 +218,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		c.Discard(wire.ReadList(wire.NewReader(in.Losers), segment.DecodeID))
 	}
 
-	known := catalog.RosterVersion{Term: in.Term, Leader: commit.NodeID(in.Leader), Change: in.Change}
+	known := versionOf(&in)
 	var out calls.Lead
 	until := time.Now().Add(min(time.Duration(in.HoldNanoseconds), heartbeatEvery))
 	for {
@@ -238,6 +238,10 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 	out.Generation = c.Catalog.Current().Generation
 	out.Behind = known.After(c.Catalog.Roster().RosterVersion)
 	return reply(appendFrame(nil, &out, nil))
+}
+
+func versionOf(in *calls.Heartbeat) catalog.RosterVersion {
+	return catalog.RosterVersion{Term: in.Term, Leader: commit.NodeID(in.Leader), Change: in.Change}
 }
 
 func followerOf(in *calls.Heartbeat) (*follower, error) {

@@ -26,6 +26,8 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	}
 	acting, found := c.actingLeader()
 	switch {
+	case c.Proofs.Dear() && !c.reachesQueryNode(): // the read would be refused all the same
+		return query.Proof{}, fmt.Errorf("%w: %w", query.ErrLeaveIt, errNoQueryNode)
 	case !found || acting.Node == c.Self.Node:
 		return query.Proof{}, errNoLender
 	case !fresh:
@@ -42,6 +44,12 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 		err = fmt.Errorf("%w: %w", query.ErrLeaveIt, err)
 	}
 	return proof, err
+}
+
+func (c *Cluster) reachesQueryNode() bool {
+	return c.Self.Query || slices.ContainsFunc(c.side(c.Catalog.Roster()), func(m catalog.Member) bool {
+		return m.Query && c.Health.State(m.Node) != health.Dead
+	})
 }
 
 // borrowFrom dates the proof from before the request was sent, so the time on
@@ -78,7 +86,10 @@ func (c *Cluster) lend(ctx context.Context, which calls.Borrow_Which) (proof que
 		proof, ok = c.Proofs.Latest()
 	case calls.Borrow_SETTLED:
 		proof, ok = c.Proofs.Settled()
-	default: // begun after the request arrived, it is no older than the request
+	case calls.Borrow_FRESH: // begun after the request arrived, it is no older than the request
+		proof, err = c.makeOrRelay(ctx)
+		return proof, 0, err
+	default:
 		proof, err = c.Proofs.Make(ctx)
 		return proof, 0, err
 	}
@@ -86,6 +97,19 @@ func (c *Cluster) lend(ctx context.Context, which calls.Borrow_Which) (proof que
 		return proof, 0, errNoLender
 	}
 	return proof, proof.Age(), nil
+}
+
+// makeOrRelay makes a proof, unless that is dear and the leader can be asked. A leader that is slow because many
+// lanes are silent has all its standbys asked in its place. They would be no quicker, and would slow the bucket for it.
+func (c *Cluster) makeOrRelay(ctx context.Context) (query.Proof, error) {
+	acting, found := c.actingLeader()
+	if found && acting.Node != c.Self.Node && c.Proofs.Dear() {
+		proof, err := c.borrowFrom(ctx, acting, calls.Borrow_RELAYED)
+		if !errors.Is(err, health.ErrUnreachable) {
+			return proof, err
+		}
+	}
+	return c.Proofs.Make(ctx)
 }
 
 // Recent returns the newest commits that this node has heard of. A node that

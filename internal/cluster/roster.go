@@ -62,14 +62,14 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 	if err := k.reread(ctx); err != nil {
 		return err
 	}
-	if k.outnumbersStored() {
+	if k.outnumbers(k.stored.Roster) {
 		round.Sleep(ctx, lateAfter) // by then those that have turned to the rival are late here, and listed there
 		if err := k.reread(ctx); err != nil {
 			return err
 		}
 	}
 	own := k.Catalog.Roster()
-	if k.outnumbersStored() {
+	if k.outnumbers(k.stored.Roster) {
 		own = k.succeeding(own, k.stored.Term)
 		k.lead(own, "its rival has fewer followers")
 	}
@@ -81,13 +81,6 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 	k.stored, err = k.Catalog.ReplaceRoster(ctx, k.stored, own)
 	round.Sleep(ctx, revisionGap(own))
 	return err
-}
-
-// outnumbersStored reports whether the stored roster would depose this node, though more follow this one.
-func (k *rosterKeeper) outnumbersStored() bool {
-	own := k.Catalog.Roster()
-	deposed := own.Leader == k.Self.Node && k.stored.After(own.RosterVersion)
-	return deposed && !k.draining.Load() && k.followers.outnumber(k.stored.Roster, k.Self.Node)
 }
 
 func (k *rosterKeeper) searchIsDue() bool {

@@ -87,6 +87,8 @@ const (
 	Borrow_LATEST Borrow_Which = 1
 	// The latest whose commits have reached their owners.
 	Borrow_SETTLED Borrow_Which = 2
+	// FRESH, on behalf of another node. It is not passed on again.
+	Borrow_RELAYED Borrow_Which = 3
 )
 
 // Enum value maps for Borrow_Which.
@@ -95,11 +97,13 @@ var (
 		0: "FRESH",
 		1: "LATEST",
 		2: "SETTLED",
+		3: "RELAYED",
 	}
 	Borrow_Which_value = map[string]int32{
 		"FRESH":   0,
 		"LATEST":  1,
 		"SETTLED": 2,
+		"RELAYED": 3,
 	}
 )
 
@@ -1960,14 +1964,15 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06behind\x18\x03 \x01(\bR\x06behind\"!\n" +
 	"\tPositions\x12\x14\n" +
-	"\x05lanes\x18\x01 \x01(\fR\x05lanes\"e\n" +
+	"\x05lanes\x18\x01 \x01(\fR\x05lanes\"r\n" +
 	"\x06Borrow\x12.\n" +
-	"\x05which\x18\x01 \x01(\x0e2\x18.pail.calls.Borrow.WhichR\x05which\"+\n" +
+	"\x05which\x18\x01 \x01(\x0e2\x18.pail.calls.Borrow.WhichR\x05which\"8\n" +
 	"\x05Which\x12\t\n" +
 	"\x05FRESH\x10\x00\x12\n" +
 	"\n" +
 	"\x06LATEST\x10\x01\x12\v\n" +
-	"\aSETTLED\x10\x02\"L\n" +
+	"\aSETTLED\x10\x02\x12\v\n" +
+	"\aRELAYED\x10\x03\"L\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12'\n" +
 	"\x0fnanoseconds_old\x18\x02 \x01(\x03R\x0enanosecondsOld\"\xfa\x04\n" +

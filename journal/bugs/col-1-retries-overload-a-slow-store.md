@@ -1,0 +1,25 @@
+# COL-1: retries kept a slow store overloaded for good
+
+Status: fixed
+
+**How it showed.** 640 callers of a store that serves 400 requests a second ended 3,009 puts of a possible 48,000. Forty real nodes on three cores took no write in the minute after a cut of their links.
+
+**Cause.** A call that had no reply for 0.8 s was sent again every 0.8 s, outside any budget. Once the store was that far behind, every call multiplied. Nothing bounded the number of calls either.
+
+**Fix.** `window` in internal/store/bucket, one for each kind of call.
+
+- A call that hangs is sent again when a *later* one has been answered promptly, which shows that it is lost and not queued. Otherwise one call in 0.8 s probes.
+- The calls under way are bounded. The bound falls with the share of calls that were late in spite of their hedges, or were told to slow down, and grows by one with each prompt call.
+- A place goes to a call that has half of its time left. Served in order, each would get its place just as it gave up.
+- While the window is short, there are no hedges and no copies.
+
+**Tests.** internal/store/bucket/window_test.go. The three cases above now end 44,000, 36,000 and 36,000 calls. Callers that come at twice the store's rate and give up after 5 s get 21,000 of a possible 24,000.
+On a store that stalls 1% of requests, bursts of 64 reads have a 99.9th percentile of 124 ms, and single puts one of 266 ms with 8% more requests. Calls that are stuck on their keys do not shut out the rest.
+
+**Cost.** A store that takes over 0.8 s for every request, whatever its load, gets only 4 calls of each kind at once from a node. After an outage, the first few calls have no hedge.
+
+**Tries that failed.**
+
+- A window that closes with each overdue call. A single slow deletion would close it, and the next burst on a healthy store would have no hedges.
+- Sending again after any prompt reply. A third of the store's work was then wasted.
+- A window that opened as fast as the share of late calls fell. It flooded the store each time, and 7,000 of 24,000 calls ended.
