@@ -159,3 +159,22 @@ func TestARegexpStopsWhenItsClientLeaves(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	assert.Less(t, n.cpuIn(5*time.Second), time.Second, "CPU in the 5 s that began 5 s after the client left")
 }
+
+func TestASmallNodeAnswersAVariableWithThousandsOfValues(t *testing.T) {
+	n := secStart(newSite(t), launch.Both, 256)
+	n.mustPush("default", []string{strings.Repeat("some words ", 50_000) + "pod-1z.example.org"}, "pod", "pod-1z.example.org")
+	require.Equal(t, "{}", n.send(n.url+"/v1/metrics", n.metrics(point{"pod-1z.example.org", 0, 1})).body)
+	values := "`(" + strings.ReplaceAll(secList(5000, `pod-#\.example\.org`), ",", "|") + ")`"
+	for _, c := range []struct{ path, query string }{
+		{secLogQL, "{pod=~" + values + "}"},
+		{secLogQL, secStream + " | pod=~" + values},
+		{secLogQL, secStream + " |~ " + values},
+		{secPromQL, "queue_depth{queue=~" + values + "}"},
+		{secPromQL, "sum by (queue) (queue_depth{queue=~" + values + "})"},
+	} {
+		status, text := n.query(time.Minute, "default", c.path, c.query)
+		assert.Equal(t, http.StatusOK, status, "%.40s", c.query)
+		assert.Contains(t, text, "pod-1z.example.org", "%.40s", c.query)
+	}
+	n.watch(0)
+}

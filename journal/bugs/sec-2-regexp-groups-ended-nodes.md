@@ -12,8 +12,8 @@ was let through, and the group that `label_replace` puts around an expression ca
 program's size. Go keeps a match's threads for the next expression of a like size, so the bound is by those classes of size: otherwise one expression could bring the threads and another the groups.
 A filter or a matcher with too many groups is compiled without them. A shard pays for compiling LogQL, and a match that may hold over 256 KiB borrows that while it runs.
 
-Two relatives were found by measuring, and are counted too. Prometheus's parser takes 2 ms for each class such as `\S`, which allowed minutes that nothing could stop.
-And Go makes 7 MB of tables for `(?:\pL{30}){30}`.
+Relatives were found by timing odd and random expressions, and are counted too. Prometheus's parser takes 2 ms for each class such as `\S`, which allowed minutes that nothing could stop.
+It takes quadratic time to list the words of `[a-p][a-p](a)(a)...`, 2.8 s for 24 KB. Go's parser took 3.7 s for a class full of `[:`, and Go makes 7 MB of tables for `(?:\pL{30}){30}`.
 
 **Tests.** On real nodes `TestRegexpGroupsStayWithinTheMemory`, `TestOneQueryDoesNotEndEveryQueryNode`, `TestAStoredRuleDoesNotEndEachNewNode` and `TestAnUnbalancedRegexpDoesNotLiftTheLimit`.
 In the package `TestWhatWouldTakeMuchMemoryOrTimeIsRefusedFirst`, `TestAMatchHoldsNoMoreThanItBorrows` and `TestAVariableMayHaveThousandsOfValues`.

@@ -26,7 +26,7 @@ const (
 	// to hold, or a millisecond to fold.
 	classSize = 500
 	// maxNegated bounds the classes such as [^a] and \S in expressions that are printed. Each takes 2 ms.
-	maxNegated = 500
+	maxNegated = 250
 	// maxPlaces bounds a match's threads times its groups. A place takes placeBytes.
 	maxPlaces  = 2 << 20
 	placeBytes = 16
@@ -35,7 +35,7 @@ const (
 var (
 	errSize    = refusal.OverLimit.Errorf("the query passes the limit of %d instructions in regular expressions", maxInstructions)
 	errNegated = refusal.OverLimit.Errorf(`the query passes the limit of %d classes such as [^a] or \S in regular expressions`, maxNegated)
-	wideClass  = regexp.MustCompile(`\\[pP]|-\\x\{|-[^\x00-\x7f]`)
+	wideClass  = regexp.MustCompile(`\\[pP]|-\\x\{|-\\[3-7][0-7]{2}|-[^\x00-\x7f]`)
 )
 
 // Budget counts the instructions of one query's regular expressions, which can
@@ -44,11 +44,16 @@ type Budget struct {
 	// Pay, unless nil, is charged for the memory of compiling them.
 	Pay func(bytes int64) error
 
-	size, negated int
+	size, negated, copied int
 }
 
-// OfTask returns a Budget that the context's task pays for until it ends.
-func OfTask(ctx context.Context) *Budget { return &Budget{Pay: sched.TaskOf(ctx).Borrow} }
+// OfTask returns a Budget that the context's task pays for until it ends. Much of what compiling
+// takes is garbage at once, so no one expression asks for so much that a small node must refuse it.
+func OfTask(ctx context.Context) *Budget {
+	return &Budget{Pay: func(bytes int64) error {
+		return sched.TaskOf(ctx).Borrow(min(bytes, sched.From(ctx).TaskBytes()/2))
+	}}
+}
 
 // counted returns a Budget without a limit, for what has been counted before.
 func counted() *Budget { return &Budget{size: math.MinInt / 2, negated: math.MinInt / 2} }
@@ -71,6 +76,9 @@ func (b *Budget) Add(expr string) error {
 			return err
 		}
 	}
+	if err := b.addListing(tree); err != nil {
+		return err
+	}
 	return b.addNegated(tree)
 }
 
@@ -82,7 +90,7 @@ func (b *Budget) parse(expr string, flags syntax.Flags) (*syntax.Regexp, error) 
 	if strings.ContainsAny(expr, `\[`) {
 		classes = len(wideClass.FindAllStringIndex(expr, maxInstructions/classSize+1))
 	}
-	if err := b.add(least + classSize*classes); err != nil {
+	if err := b.add(least + classSize*classes + searchSize(expr)); err != nil {
 		return nil, err
 	}
 	tree, err := syntax.Parse(expr, syntax.Perl|flags)
@@ -91,6 +99,13 @@ func (b *Budget) parse(expr string, flags syntax.Flags) (*syntax.Regexp, error) 
 	}
 	size := instructions(tree)
 	return tree, b.add(max(size-least, 0) + tableBytes(tree, size)/instructionBytes)
+}
+
+// searchSize counts the parser's searches for the end of a class such as [:alpha:]. One that finds none reads all the rest.
+func searchSize(expr string) int {
+	const bytesAnInstruction = 10_000
+	rest := expr[max(strings.LastIndex(expr, ":]"), 0):]
+	return strings.Count(rest, "[:") * len(rest) / bytesAnInstruction
 }
 
 func isMalformed(err error) bool {
@@ -114,11 +129,7 @@ func (b *Budget) add(size int) error {
 func (b *Budget) addNegated(tree *syntax.Regexp) error {
 	const manyCharacters = 10_000
 	walk(tree, func(re *syntax.Regexp) {
-		characters := 0
-		for i := 0; re.Op == syntax.OpCharClass && i < len(re.Rune); i += 2 {
-			characters += int(re.Rune[i+1] - re.Rune[i])
-		}
-		if characters > manyCharacters {
+		if re.Op == syntax.OpCharClass && characters(re) > manyCharacters {
 			b.negated++
 		}
 	})

@@ -177,6 +177,8 @@ func TestWhatWouldTakeMuchMemoryOrTimeIsRefusedFirst(t *testing.T) {
 		"groups for another's threads":     {compile, times("(a)", 500) + times("b{1000}", 17), 1},
 		"what is valid only inside others": {(*Budget).AddWhole, "a)(?:" + times(".{1000}", 3000), 1},
 		"classes that are slow to print":   {(*Budget).Add, times(`\S`, 100), 100},
+		"words that are slow to list":      {(*Budget).Add, "[a-p][a-p]" + times("(a)", 8000), 1},
+		"classes that are slow to parse":   {compile, "[" + times("[:", 60_000) + "x]", 1},
 		"tables of wide classes":           {(*Budget).Add, `(?:\pL{30}){30}`, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -198,7 +200,7 @@ func TestAVariableMayHaveThousandsOfValues(t *testing.T) {
 		escaped = append(escaped, regexp.QuoteMeta(values[i]))
 	}
 	list := strings.Join(escaped, "|")
-	for _, expr := range []string{list, "(" + list + ")", "^(" + list + ")$", "(?i)(" + list + ")", "(" + list + `)(:\d+)?`, "(" + list + ").*", "(" + strings.Join(escaped, ")|(") + ")"} {
+	for _, expr := range []string{list, "(" + list + ")", "^(" + list + ")$", "(?i)(" + list + ")", "(" + list + `)(:\d+)?`, "(" + list + ").*", "(api|web|db)-[a-f]-(" + list + ")|" + escaped[0] + "|" + escaped[4321], "(" + strings.Join(escaped, ")|(") + ")"} {
 		require.NoError(t, new(Budget).Add(expr), "%.40s", expr)
 		m, err := new(Budget).Matcher(labels.MatchRegexp, "pod", expr)
 		require.NoError(t, err, "%.40s", expr)
