@@ -82,7 +82,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		return nil, err
 	}
 	if q.Consistency == signal.Any {
-		warnings = []string{fmt.Sprintf("consistency is any: the answer may lack writes acknowledged in the last %s", proof.Age().Round(time.Millisecond))}
+		warnings = []string{warningOf(proof)}
 		if len(owed) == 0 {
 			request.Timeout = anyTimeout
 		}
@@ -127,11 +127,12 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 				mayLag = false
 				request.Timeout = catchUpTimeout
 			}
-		case err != nil && canFallBack && behind.Has.Covers(owed) && r.recentEnough(behind.Has, snapshot.Floor):
+		case err != nil && canFallBack && behind.Has.Covers(owed) && r.holds(behind.Has, snapshot.Floor, r.Proofs.First()):
 			fallbacks++
 			// Every shard must leave out what one lacks, or a write would be half seen.
 			snapshot = catalog.Snapshot{Epoch: snapshot.Floor, Floor: snapshot.Floor, Frontier: snapshot.Frontier.Meet(behind.Has)}
-			warnings = append(warnings[:1], "a shard is further behind than that: "+behind.Reason)
+			held := r.Proofs.newestThat(func(s catalog.Snapshot) bool { return r.holds(snapshot.Frontier, snapshot.Floor, s) })
+			warnings = []string{warningOf(held) + " because a shard is behind: " + behind.Reason}
 			lagging = true
 		default:
 			return warnings, err
@@ -160,11 +161,15 @@ func (r *Reader) admit(ctx context.Context, q signal.Query) (context.Context, *s
 	return ctx, task, nil
 }
 
-// recentEnough reports whether f, on top of a floor, holds all that was acknowledged before this node started.
-func (r *Reader) recentEnough(f commit.Frontier, floor uint64) bool {
-	first := r.Proofs.First()
+// warningOf says how old an answer may be that holds all of a proof.
+func warningOf(proof Proof) string {
+	return fmt.Sprintf("consistency is any: the answer may lack writes acknowledged in the last %s", proof.Age().Round(time.Millisecond))
+}
+
+// holds reports whether f, on top of a floor, holds all the commits of a snapshot.
+func (r *Reader) holds(f commit.Frontier, floor uint64, s catalog.Snapshot) bool {
 	cp := r.Catalog.Current()
-	return first.Floor <= floor && !slices.ContainsFunc(first.Frontier, func(p commit.Position) bool {
+	return s.Floor <= floor && !slices.ContainsFunc(s.Frontier, func(p commit.Position) bool {
 		return f.At(p.Lane).Next < p.Next && (!cp.Retired(p.Lane) || cp.Floor > floor)
 	})
 }

@@ -145,16 +145,17 @@ func (c *Client) Ask(ctx context.Context, node Node, q Query) Read {
 
 var statedLag = regexp.MustCompile(`in the last ([0-9.hms]+)`)
 
-// lagOf returns the age that a reply's warning states. A further warning takes the bound back.
+// lagOf returns the first age that a reply's warnings state, which is the one that a client goes by.
 func lagOf(warnings []string) *time.Duration {
-	if len(warnings) != 1 {
+	found := statedLag.FindStringSubmatch(strings.Join(warnings, "\n"))
+	if found == nil {
 		return nil
-	} else if found := statedLag.FindStringSubmatch(warnings[0]); found != nil {
-		if lag, err := time.ParseDuration(found[1]); err == nil {
-			return &lag
-		}
 	}
-	return nil
+	lag, err := time.ParseDuration(found[1])
+	if err != nil {
+		return nil
+	}
+	return &lag
 }
 
 // Do makes any request, and does not record it.
