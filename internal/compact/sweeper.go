@@ -236,9 +236,16 @@ func (s *Sweeper) deleteSuspects(ctx context.Context, b *broom, last, cp *catalo
 
 func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *catalog.Checkpoint) error {
 	for range pagesAPass {
-		page, err := s.client.List(ctx, folder, b.cursors[folder])
+		page, err := s.client.ListStep(ctx, folder, b.cursors[folder])
+		if errors.Is(err, bucket.ErrDenied) {
+			delete(b.cursors, folder) // the store may have forgotten where it was to resume
+		}
 		if err != nil {
 			return fmt.Errorf("list %s: %w", folder, err)
+		}
+		if page.Resume != "" {
+			b.cursors[folder] = page.Resume
+			continue
 		}
 		var batch []string
 		for _, e := range page.Entries {

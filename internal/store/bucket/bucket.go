@@ -60,6 +60,9 @@ type Object struct {
 type Page struct {
 	Entries []Entry
 	More    bool
+	// Resume is set if there is More and there are no Entries, as where a bucket with versions has
+	// only delete markers. It takes the place of `after` in the next call.
+	Resume string
 }
 
 // Entry is one listed object.

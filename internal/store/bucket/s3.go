@@ -145,32 +145,36 @@ func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, cond Condit
 	return "", b.classify(err)
 }
 
+// tokenMark comes between the key and the continuation token in Page.Resume. No key has it.
+const tokenMark = "\x00"
+
 func (b *s3Bucket) List(ctx context.Context, prefix, after string) (Page, error) {
-	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + prefix)}
+	after, token, _ := strings.Cut(after, tokenMark)
+	in := s3.ListObjectsV2Input{Bucket: &b.name, Prefix: aws.String(b.prefix + prefix), ContinuationToken: optional(token)}
 	if after != "" {
 		in.StartAfter = aws.String(b.prefix + after)
 	}
-	for {
-		out, err := b.client.ListObjectsV2(ctx, &in)
-		if err != nil {
-			return Page{}, b.classify(err)
-		}
-		if out.IsTruncated == nil { // the SDK takes an empty body for an empty listing
-			return Page{}, fmt.Errorf("the listing of %s is incomplete", prefix)
-		}
-		page := Page{More: *out.IsTruncated}
-		for _, o := range out.Contents {
-			key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
-			page.Entries = append(page.Entries, Entry{key, aws.ToInt64(o.Size), aws.ToTime(o.LastModified)})
-		}
-		if len(page.Entries) > 0 || !page.More {
-			return page, nil
-		}
-		// A versioned bucket may return a page that held only delete markers.
-		if in.ContinuationToken = out.NextContinuationToken; in.ContinuationToken == nil {
-			return Page{}, fmt.Errorf("the listing of %s is truncated, and has no continuation", prefix)
-		}
+	out, err := b.client.ListObjectsV2(ctx, &in)
+	if err != nil {
+		return Page{}, b.classify(err)
 	}
+	if out.IsTruncated == nil { // the SDK takes an empty body for an empty listing
+		return Page{}, fmt.Errorf("the listing of %s is incomplete", prefix)
+	}
+	page := Page{More: *out.IsTruncated}
+	for _, o := range out.Contents {
+		key := strings.TrimPrefix(aws.ToString(o.Key), b.prefix)
+		page.Entries = append(page.Entries, Entry{key, aws.ToInt64(o.Size), aws.ToTime(o.LastModified)})
+	}
+	if len(page.Entries) > 0 || !page.More {
+		return page, nil
+	}
+	next := aws.ToString(out.NextContinuationToken)
+	if next == "" || next == token {
+		return Page{}, fmt.Errorf("the listing of %s is truncated, and has no continuation", prefix)
+	}
+	page.Resume = after + tokenMark + next
+	return page, nil
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, keys []string) error {
@@ -237,13 +241,51 @@ func (u *s3Upload) PutPart(ctx context.Context, n int, data []byte) error {
 	return nil
 }
 
+// Complete asks the store for the parts' ETags if it refuses those that it gave. All attempts at a part have the
+// same bytes, but under some encryption each has its own ETag, and the last to be answered need not be the last that was stored.
 func (u *s3Upload) Complete(ctx context.Context) error {
-	var parts []types.CompletedPart
 	u.mu.Lock()
-	for _, n := range slices.Sorted(maps.Keys(u.etags)) {
-		parts = append(parts, types.CompletedPart{PartNumber: &n, ETag: u.etags[n]})
-	}
+	etags := maps.Clone(u.etags)
 	u.mu.Unlock()
+	for {
+		refused := u.complete(ctx, etags)
+		if _, code := refusalOf(refused); code != "InvalidPart" {
+			return refused
+		}
+		changed, err := u.correct(ctx, etags)
+		if err != nil {
+			return fmt.Errorf("list the parts, since one was refused: %w", err)
+		}
+		if !changed {
+			return refused
+		}
+	}
+}
+
+// correct replaces the ETags with those that the store has for the same parts.
+func (u *s3Upload) correct(ctx context.Context, etags map[int32]*string) (changed bool, err error) {
+	pages := s3.NewListPartsPaginator(u.bucket.client, &s3.ListPartsInput{Bucket: &u.bucket.name, Key: &u.key, UploadId: u.id})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return false, u.bucket.classify(err)
+		}
+		for _, part := range page.Parts {
+			n := aws.ToInt32(part.PartNumber)
+			if known, ours := etags[n]; ours && aws.ToString(known) != aws.ToString(part.ETag) {
+				etags[n] = part.ETag
+				changed = true
+			}
+		}
+	}
+	return changed, nil
+}
+
+func (u *s3Upload) complete(ctx context.Context, etags map[int32]*string) error {
+	var parts []types.CompletedPart
+	for _, n := range slices.Sorted(maps.Keys(etags)) {
+		parts = append(parts, types.CompletedPart{PartNumber: &n, ETag: etags[n]})
+	}
 	out, err := u.bucket.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket: &u.bucket.name, Key: &u.key, UploadId: u.id, MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})

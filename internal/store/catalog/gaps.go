@@ -15,6 +15,8 @@ import (
 const (
 	samplePages   = 8
 	sampleRecords = 32
+	// sampleMarkers is how many further pages of nothing but delete markers are passed, in all.
+	sampleMarkers = 16
 )
 
 // slotSearch lists some slots, in order. What it lists of a lane begins at or before the checkpoint's position.
@@ -93,16 +95,21 @@ func (c *Catalog) basis(ctx context.Context, slot commit.ID) (Version, error) {
 }
 
 // sampleSlots lists all slots if they are few, and else skips from one open lane to the next.
+// So it also skips the delete markers that a bucket with versions has in every slot that was ever swept.
 func (c *Catalog) sampleSlots(ctx context.Context, cp *Checkpoint) (slots []bucket.Entry, err error) {
 	var starts []string
 	after := ""
+	markers := 0
 	for n := range samplePages {
-		page, err := c.client.List(ctx, commit.CommitsFolder, after)
+		page, err := c.client.ListStep(ctx, commit.CommitsFolder, after)
+		for ; err == nil && page.Resume != "" && n > 0 && markers < sampleMarkers; markers++ {
+			page, err = c.client.ListStep(ctx, commit.CommitsFolder, page.Resume)
+		}
 		if err != nil {
 			return nil, err
 		}
 		slots = append(slots, page.Entries...)
-		if !page.More || len(page.Entries) == 0 {
+		if !page.More {
 			break
 		}
 		if n == 0 {
@@ -110,11 +117,15 @@ func (c *Catalog) sampleSlots(ctx context.Context, cp *Checkpoint) (slots []buck
 				return nil, err
 			}
 		}
-		i, _ := slices.BinarySearch(starts, slots[len(slots)-1].Key)
-		if i == len(starts) {
+		if len(page.Entries) > 0 {
+			passed, _ := slices.BinarySearch(starts, slots[len(slots)-1].Key)
+			starts = starts[passed:]
+		}
+		if len(starts) == 0 {
 			break
 		}
-		after = starts[i]
+		after = starts[0]
+		starts = starts[1:]
 	}
 	return slots, nil
 }
