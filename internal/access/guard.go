@@ -22,6 +22,8 @@ const (
 	// the next read forward, to no sooner than minPoll after the last.
 	PollInterval = 10 * time.Second
 	minPoll      = time.Second
+	// doubtAfter is how long a node without authentication stays open against its peers' word, while the policy cannot be read.
+	doubtAfter = 2 * PollInterval
 	// trustFor is how long credentials are honoured while the policy cannot be read.
 	trustFor = 5 * time.Minute
 )
@@ -33,6 +35,7 @@ var (
 
 	errMissing = refusal.Unauthenticated.Errorf("this store needs a credential: send its secret as a bearer token, or its name and secret by basic authentication")
 	errUnknown = refusal.Unauthenticated.Errorf("the credential is not valid")
+	errBehind  = refusal.Unavailable.Errorf("other nodes ask for credentials, and this one cannot read them: try another")
 	errStale   = refusal.Unavailable.Errorf("this node has been unable to read the credentials for %s, and no longer trusts its copy: try another", trustFor)
 )
 
@@ -51,6 +54,8 @@ type Guard struct {
 	log     *slog.Logger
 	view    atomic.Pointer[view]
 	nudge   chan struct{}
+	// confirmed is when the policy was last read, and rumoured when a peer last said that it asks for credentials.
+	confirmed, rumoured atomic.Pointer[time.Time]
 }
 
 // view is one policy, made ready for lookups. It is never changed.
@@ -69,6 +74,7 @@ type view struct {
 func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
 	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1)}
 	g.view.Store(&view{})
+	g.confirmed.Store(new(time.Now()))
 	if err := g.refresh(ctx); err != nil {
 		return nil, err
 	} else if g.view.Load().etag == "" {
@@ -91,6 +97,14 @@ func (g *Guard) refresh(ctx context.Context) error {
 		return err
 	case etag == "" && old.Authentication:
 		return commit.Damage(Key, errLost)
+	case etag == "":
+		// It may have been put and lost since the last read. Then nobody gets in, as after a repair.
+		var lost bool
+		p, etag, lost, err = readMarked(ctx, g.client)
+		if err != nil {
+			return err
+		}
+		p.Authentication = p.Authentication || lost
 	}
 	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}}
 	for _, c := range p.Credentials {
@@ -107,20 +121,38 @@ func (g *Guard) refresh(ctx context.Context) error {
 
 // Run keeps the copy fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
-	for confirmed := time.Now(); round.Sleep(ctx, minPoll) && round.Wait(ctx, g.nudge, PollInterval-minPoll); {
+	for round.Sleep(ctx, minPoll) && round.Wait(ctx, g.nudge, PollInterval-minPoll) {
 		attempt, cancel := context.WithTimeout(ctx, PollInterval)
 		err := g.refresh(attempt)
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			confirmed = time.Now()
+			g.confirmed.Store(new(time.Now()))
 			continue
 		}
 		g.log.Warn("cannot read the access policy", "err", err)
-		if v := *g.view.Load(); v.Authentication && time.Since(confirmed) > trustFor {
+		if v := *g.view.Load(); v.Authentication && time.Since(*g.confirmed.Load()) > trustFor {
 			v.refusal = errStale
 			g.view.Store(&v)
 		}
 	}
+}
+
+// Authenticates reports whether this node's copy of the policy asks for credentials.
+func (g *Guard) Authenticates() bool { return g != nil && g.view.Load().Authentication }
+
+// PeerAuthenticates notes that another node's copy does.
+func (g *Guard) PeerAuthenticates() {
+	if g != nil {
+		g.rumoured.Store(new(time.Now()))
+	}
+}
+
+// behind reports whether authentication seems to have been turned on since this node lost sight of the policy.
+// The bucket has the last word, since the peer's copy may be the old one.
+func (g *Guard) behind() bool {
+	rumoured := g.rumoured.Load()
+	confirmed := g.confirmed.Load()
+	return rumoured != nil && rumoured.After(*confirmed) && time.Since(*confirmed) > doubtAfter
 }
 
 // Limits returns a tenant's limits.
@@ -138,6 +170,9 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 		return nil, nil
 	}
 	v := g.view.Load()
+	if !v.Authentication && g.behind() {
+		return nil, errBehind
+	}
 	if v.refusal != nil || !v.Authentication {
 		return nil, v.refusal
 	} else if authorization == "" {

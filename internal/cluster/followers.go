@@ -38,6 +38,8 @@ type follower struct {
 	leaving bool
 	lanes   commit.Frontier
 	reports []shard.Report
+	// scanning is the age of its oldest scan.
+	scanning time.Duration
 
 	joined time.Time // zero if it was a member before
 	heard  time.Time // zero if it has yet to turn to this node

@@ -151,6 +151,9 @@ func (c *Cluster) beat(ctx context.Context, to commit.Writer, in *calls.Heartbea
 	if err := c.adoptEncoded(out.Roster); err != nil {
 		return err
 	}
+	if out.Authentication {
+		c.Guard.PeerAuthenticates()
+	}
 	if out.Behind && len(in.Roster) == 0 {
 		return c.tell(ctx, to)
 	}
@@ -186,9 +189,10 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 	in := &calls.Heartbeat{
 		Node: nodeMessage(c.Self.Writer), Zone: c.Self.Zone, Ingest: c.Self.Ingest, Query: c.Self.Query,
 		Term: version.Term, Leader: uint64(version.Leader), Change: version.Change,
-		Generation: c.standing.newest(),
-		Leaving:    c.draining.Load(),
-		Lanes:      c.positions(),
+		Generation:      c.standing.newest(),
+		Leaving:         c.draining.Load(),
+		Lanes:           c.positions(),
+		ScanNanoseconds: int64(c.oldestScan.age()),
 	}
 	if c.Shards != nil {
 		for _, r := range c.Shards.Reports() {
@@ -236,6 +240,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		}
 	}
 	out.Generation = c.Catalog.Current().Generation
+	out.Authentication = c.Guard.Authenticates()
 	out.Behind = known.After(c.Catalog.Roster().RosterVersion)
 	return reply(appendFrame(nil, &out, nil))
 }
@@ -247,9 +252,10 @@ func versionOf(in *calls.Heartbeat) catalog.RosterVersion {
 func followerOf(in *calls.Heartbeat) (*follower, error) {
 	lanes := wire.NewReader(in.Lanes)
 	f := &follower{
-		Member:  catalog.Member{Writer: nodeOf(in.Node), Zone: in.Zone, Ingest: in.Ingest, Query: in.Query},
-		leaving: in.Leaving,
-		lanes:   commit.DecodeFrontier(lanes),
+		Member:   catalog.Member{Writer: nodeOf(in.Node), Zone: in.Zone, Ingest: in.Ingest, Query: in.Query},
+		leaving:  in.Leaving,
+		lanes:    commit.DecodeFrontier(lanes),
+		scanning: time.Duration(in.ScanNanoseconds),
 	}
 	for _, m := range in.Replicas {
 		if m.Keys == nil || m.Keys.Signal >= uint32(signal.Kinds) || m.Keys.Lo > m.Keys.Hi {

@@ -197,7 +197,7 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	defer c.balancer.served.Add(-1)
 	sign := newSign(reply)
 	defer sign.cancel()
-	progress := &scanProgress{client: c.Client}
+	progress := &scanProgress{client: c.Client, oldest: &c.oldestScan, began: time.Now()}
 	req.Started = func(task *sched.Task) {
 		if in.Progress {
 			sign.followWith(func() []byte { return progress.report(task) })
@@ -235,10 +235,13 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 // scanProgress makes the reports of a scan that lasts.
 type scanProgress struct {
 	client   *bucket.Client
+	oldest   *oldestScan
+	began    time.Time
 	reported time.Duration // of its CPU
 }
 
 func (p *scanProgress) report(task *sched.Task) []byte {
+	p.oldest.running(p.began)
 	usage := task.Usage()
 	used := usage.CPU - p.reported
 	p.reported += used

@@ -41,16 +41,27 @@ type SweepTimes struct {
 	BlockGrace time.Duration
 }
 
-// DefaultSweepTimes empty the bucket of garbage within two minutes of the last write.
+// DefaultSweepTimes empty the bucket of garbage within two minutes of the last write or long scan.
 var DefaultSweepTimes = SweepTimes{Every: 10 * time.Second, Grace: 20 * time.Second, BlockGrace: 45 * time.Second}
 
 // SweeperOptions configures a Sweeper.
 type SweeperOptions struct {
 	SweepTimes
 	// Mine says whether this node should sweep now. Any number may. Nil means always.
-	Mine       func(*catalog.Checkpoint) bool
-	Log        *slog.Logger
-	Registerer prometheus.Registerer
+	Mine func(*catalog.Checkpoint) bool
+	// LongestScan, which may be nil, returns the age of the oldest scan that is running anywhere.
+	LongestScan func() time.Duration
+	Log         *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// blockGrace spares the blocks that a running scan may have planned on. Half of
+// the usual grace is left for its node's checkpoint, and the news of it, to be late.
+func (opt SweeperOptions) blockGrace() time.Duration {
+	if opt.LongestScan == nil || opt.BlockGrace == 0 {
+		return opt.BlockGrace
+	}
+	return max(opt.BlockGrace, opt.LongestScan()+opt.BlockGrace/2)
 }
 
 // Sweeper deletes garbage. It finds it in two ways, and asks Garbage about
@@ -87,7 +98,7 @@ type reading struct {
 // broom sweeps the objects of one fate.
 type broom struct {
 	fate
-	grace   time.Duration
+	grace   func() time.Duration
 	last    *catalog.Checkpoint // what it last judged by
 	listed  time.Time
 	cursors map[string]string // by folder
@@ -100,8 +111,8 @@ func NewSweeper(client *bucket.Client, cat *catalog.Catalog, opt SweeperOptions)
 	return &Sweeper{
 		client: client, catalog: cat, opt: opt,
 		brooms: []*broom{
-			{fate: ofCommits, grace: opt.Grace, cursors: map[string]string{}},
-			{fate: ofBlocks, grace: opt.BlockGrace, cursors: map[string]string{}},
+			{fate: ofCommits, grace: func() time.Duration { return opt.Grace }, cursors: map[string]string{}},
+			{fate: ofBlocks, grace: opt.blockGrace, cursors: map[string]string{}},
 		},
 		deleted: promauto.With(opt.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "pail_swept_objects_total", Help: "Keys that this node's sweeper has deleted.",
@@ -148,7 +159,7 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	}
 	oldest := len(s.history)
 	for _, b := range s.brooms {
-		i := s.newestOlderThan(b.grace)
+		i := s.newestOlderThan(b.grace())
 		oldest = min(oldest, max(i, 0))
 		switch {
 		case i < 0:

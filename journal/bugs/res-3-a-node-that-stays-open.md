@@ -1,0 +1,17 @@
+# RES-3: a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
+
+Status: fixed
+
+**How it showed.** An ingester was cut from the bucket, and then a credential was added. 345 s later it still showed a tenant's new lines, and took its writes, without one.
+A node also stayed open if `access` was put and deleted between two of its reads.
+
+**Cause.** A node distrusted only a copy that had authentication on, and peers trust the node that passes a request on. `Guard.refresh` never looked at `guarded`.
+
+**Fix.** The reply to each heartbeat says whether the leader asks for credentials. An open node that hears so, and has not read the policy for 20 s, answers 503 until it has.
+A node that can read the bucket goes by that alone, so a leader with an old copy shuts nobody out. While `access` is absent, each read looks at `guarded` too.
+
+**Tests.** lab/sim/guard_test.go, and `TestAPolicyThatIsLostBeforeANodeHasReadItLeavesNoNodeOpen` in internal/access.
+
+**Cost.** A new field in the reply to a heartbeat. A node of a store that never had a policy makes three requests every 10 s instead of one.
+
+**Limit.** A node that reaches neither the bucket nor any leader or standby that has read the policy stays open.
