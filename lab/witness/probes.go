@@ -132,7 +132,7 @@ func probeLateLines(ctx context.Context, d dice) {
 		if inTime || times > 1 {
 			hold("P50", times == 1, "the tail of %s at node %d sent the line %q %d times", service, n.i, line, times)
 		} else {
-			hold("P113", times == 1, "the tail of %s at node %d stayed open, and never sent the line %q", service, n.i, line)
+			hold("P114", times == 1, "the tail of %s at node %d stayed open, and never sent the line %q", service, n.i, line)
 		}
 	}
 }
