@@ -73,6 +73,7 @@ type History struct {
 	Lives                          []*Life
 	Trips                          []*Trip
 	Notices                        []Notice
+	ClockMoved                     int64          // how far the machine's date was set during the run
 	Findings                       []Finding      // of the checks that are made on the spot
 	Counts                         map[string]int // of what was done, and of what the bucket saw
 }
@@ -347,6 +348,7 @@ func run() {
 	watching.Wait()
 	readLogs()
 	mu.Lock() // for good
+	history.ClockMoved = time.Now().UnixMilli() - now()
 	data, _ := json.Marshal(history)
 	os.WriteFile(filepath.Join(*dir, "history.json"), data, 0o644)
 }
@@ -366,7 +368,12 @@ func main() {
 		must("", os.MkdirAll(*dir, 0o755))
 		run()
 	}
-	if !check(&history) {
+	held := check(&history)
+	if moved := history.ClockMoved; moved > 1000 || moved < -1000 { // rules and retention went by it, and the record did not
+		fmt.Printf("the run is void: the machine's clock jumped by %d ms, as it does when a virtual machine is paused\n", moved)
+		os.Exit(2)
+	}
+	if !held {
 		os.Exit(1)
 	}
 }
