@@ -90,7 +90,17 @@ type Other struct {
 	What string
 }
 
-func now() int64 { return began.UnixMilli() + time.Since(began).Milliseconds() }
+var latest atomic.Int64
+
+// now goes by the wall clock, as the nodes' rules do, but never backwards.
+func now() int64 {
+	for {
+		last := latest.Load()
+		if t := max(last, time.Now().UnixMilli()); latest.CompareAndSwap(last, t) {
+			return t
+		}
+	}
+}
 
 func locked(f func()) { mu.Lock(); defer mu.Unlock(); f() }
 
@@ -348,7 +358,7 @@ func run() {
 	watching.Wait()
 	readLogs()
 	mu.Lock() // for good
-	history.ClockMoved = time.Now().UnixMilli() - now()
+	history.ClockMoved = time.Now().UnixMilli() - began.Add(time.Since(began)).UnixMilli()
 	data, _ := json.Marshal(history)
 	os.WriteFile(filepath.Join(*dir, "history.json"), data, 0o644)
 }
@@ -369,7 +379,7 @@ func main() {
 		run()
 	}
 	held := check(&history)
-	if moved := history.ClockMoved; moved > 1000 || moved < -1000 { // rules and retention went by it, and the record did not
+	if moved := history.ClockMoved; moved > 1000 || moved < -1000 { // the record has time in it that no process lived through
 		fmt.Printf("the run is void: the machine's clock jumped by %d ms, as it does when a virtual machine is paused\n", moved)
 		os.Exit(2)
 	}
