@@ -73,7 +73,7 @@ type History struct {
 	Lives                          []*Life
 	Trips                          []*Trip
 	Notices                        []Notice
-	ClockMoved                     int64          // how far the machine's date was set during the run
+	ClockMoved                     int64          // the largest jump of the machine's clock
 	Findings                       []Finding      // of the checks that are made on the spot
 	Counts                         map[string]int // of what was done, and of what the bucket saw
 }
@@ -99,6 +99,16 @@ func now() int64 {
 		if t := max(last, time.Now().UnixMilli()); latest.CompareAndSwap(last, t) {
 			return t
 		}
+	}
+}
+
+func watchClock() {
+	for {
+		before := time.Now()
+		time.Sleep(100 * time.Millisecond)
+		after := time.Now()
+		jump := (after.Round(0).Sub(before) - after.Sub(before)).Abs()
+		locked(func() { history.ClockMoved = max(history.ClockMoved, jump.Milliseconds()) })
 	}
 }
 
@@ -280,6 +290,7 @@ func run() {
 		must("", os.RemoveAll(filepath.Join(*dir, "bucket")))
 	}
 	history = History{Seed: *seed, Profile: *profile, Began: now(), Counts: map[string]int{}}
+	go watchClock()
 	startCluster()
 	must(pail("retention", "--tenant", "keep", "365d"))
 	must(pail("retention", "--tenant", "twin", "365d"))
@@ -358,7 +369,6 @@ func run() {
 	watching.Wait()
 	readLogs()
 	mu.Lock() // for good
-	history.ClockMoved = time.Now().UnixMilli() - began.Add(time.Since(began)).UnixMilli()
 	data, _ := json.Marshal(history)
 	os.WriteFile(filepath.Join(*dir, "history.json"), data, 0o644)
 }
@@ -379,7 +389,7 @@ func main() {
 		run()
 	}
 	held := check(&history)
-	if moved := history.ClockMoved; moved > 1000 || moved < -1000 { // the record has time in it that no process lived through
+	if moved := history.ClockMoved; moved > 1000 { // the record has time in it that no process lived through
 		fmt.Printf("the run is void: the machine's clock jumped by %d ms, as it does when a virtual machine is paused\n", moved)
 		os.Exit(2)
 	}
