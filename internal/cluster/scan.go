@@ -152,6 +152,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		TimeoutNanoseconds: int64(req.Timeout),
 		Body:               req.Body,
 		Payer:              []byte(req.Sched.Payer),
+		Read:               req.Sched.ID,
 		Long:               req.Sched.Long,
 		MaxBytes:           req.Sched.MaxBytes,
 		Progress:           true,
@@ -170,7 +171,7 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Snapshot: catalog.DecodeSnapshot(snapshot),
 		Timeout:  time.Duration(in.TimeoutNanoseconds),
 		Body:     in.Body,
-		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, MaxBytes: in.MaxBytes},
+		Sched:    sched.Read{Payer: string(in.Payer), ID: in.Read, Long: in.Long, MaxBytes: in.MaxBytes},
 	}
 	if len(snapshot.B) > 0 {
 		req.Step = shard.DecodeStep(snapshot)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/keys"
@@ -51,6 +52,10 @@ type Reader struct {
 	Sched  *sched.Scheduler
 	// MaxBytes, which may be nil, returns a tenant's limit on the memory of one query, or 0 for none.
 	MaxBytes func(tenant string) int64
+	// Node keeps the ids of its reads apart from those of other nodes.
+	Node commit.NodeID
+
+	reads atomic.Uint64
 }
 
 // Read calls run with a snapshot that satisfies q, and again, from the start,
@@ -65,6 +70,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	}
 	request := shard.Request{Tenant: q.Tenant, Kind: q.Kind, Keys: q.Keys, Timeout: catchUpTimeout}
 	request.Sched.Payer = cmp.Or(q.Payer, q.Tenant)
+	request.Sched.ID = uint64(r.Node) + r.reads.Add(1)
 	if q.RulesOf != "" {
 		request.Sched.Payer = sched.RulesOf(q.RulesOf)
 	}

@@ -14,6 +14,8 @@ import (
 type Read struct {
 	// Payer is the tenant whose share of the cores and memory they use.
 	Payer string
+	// ID, unless it is zero, is the same for all the scans of one query.
+	ID uint64
 	// Long means that the query is already a long one.
 	Long bool
 	// MaxBytes, unless it is zero, is the tenant's limit on a query's memory.

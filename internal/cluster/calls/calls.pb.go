@@ -1694,6 +1694,7 @@ type Scan struct {
 	Payer    []byte `protobuf:"bytes,6,opt,name=payer,proto3" json:"payer,omitempty"`
 	Long     bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
 	MaxBytes int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	Read     uint64 `protobuf:"fixed64,14,opt,name=read,proto3" json:"read,omitempty"`
 	// The caller takes a Scanned that is RUNNING or STUCK for each second that the scan lasts.
 	Progress      bool `protobuf:"varint,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1782,6 +1783,13 @@ func (x *Scan) GetLong() bool {
 func (x *Scan) GetMaxBytes() int64 {
 	if x != nil {
 		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Scan) GetRead() uint64 {
+	if x != nil {
+		return x.Read
 	}
 	return 0
 }
@@ -2019,7 +2027,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fBucketPutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x14\n" +
-	"\x12_proof_age_seconds\"\x89\x02\n" +
+	"\x12_proof_age_seconds\"\x9d\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2028,7 +2036,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x14\n" +
 	"\x05payer\x18\x06 \x01(\fR\x05payer\x12\x12\n" +
 	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
-	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x1a\n" +
+	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x12\n" +
+	"\x04read\x18\x0e \x01(\x06R\x04read\x12\x1a\n" +
 	"\bprogress\x18\x0f \x01(\bR\bprogress\"\xa2\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
