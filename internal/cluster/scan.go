@@ -26,6 +26,8 @@ const (
 	// signAfter is how long a scan runs before its node says so. From then on it is hedged only if that node becomes suspect,
 	// or says that the scan is stuck.
 	signAfter = 8 * time.Millisecond
+	// A reply of largeReply bytes or more is announced, so that the caller can pay for it before it takes it.
+	largeReply = 256 << 10
 )
 
 var errNoQueryNode = refusal.Unavailable.Errorf("no query node can be reached: try again, or start one")
@@ -53,6 +55,8 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			return c.scanAt(ctx, to, request, req)
 		})
 		switch {
+		case err == nil && answer.unpaid != nil:
+			return nil, answer.unpaid
 		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN:
 			return nil, shard.ErrOvertaken
 		case !errors.Is(err, health.ErrUnreachable):
@@ -93,6 +97,8 @@ func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []
 type scanned struct {
 	*calls.Scanned
 	reply []byte
+	// unpaid, unless it is nil, is why the caller would not take the reply. Another replica's would be as large.
+	unpaid error
 }
 
 // scanAt makes one attempt. A replica that is behind has failed, since another may not be.
@@ -118,11 +124,20 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 			health.Working(ctx)
 		case calls.Scanned_STUCK:
 			health.Stuck(ctx)
+		case calls.Scanned_LARGE:
+			if req.Expect != nil {
+				answer.unpaid = req.Expect(got.ReplyBytes)
+			}
+			return answer.unpaid
 		default:
-			answer = scanned{got, r.Take(len(r.B))}
+			answer = scanned{Scanned: got, reply: r.Take(len(r.B))}
 		}
 		return nil
 	})
+	if answer.unpaid != nil {
+		end(-1)
+		return answer, nil
+	}
 	if err == nil && answer.Scanned == nil {
 		err = fmt.Errorf("%s sent no answer to a scan", to.Addr)
 	}
@@ -229,6 +244,11 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		out.Reason = []byte(behind.Reason)
 	case err != nil:
 		return err
+	}
+	if in.Progress && len(answer) >= largeReply {
+		if err := reply(appendFrame(nil, &calls.Scanned{Outcome: calls.Scanned_LARGE, ReplyBytes: int64(len(answer))}, nil)); err != nil {
+			return err
+		}
 	}
 	return reply(append(appendFrame(nil, out, nil), answer...))
 }

@@ -10,6 +10,7 @@ import (
 	"pail/internal/access/quota"
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/chunk"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -47,16 +48,20 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	overSeries := n.refusals.rows.WithLabelValues(src.Tenant, "series")
 	newSeries := n.refusals.series.WithLabelValues(src.Tenant)
 
-	refused, err := n.cluster.CheckQuota(ctx, req)
+	verdict, err := n.cluster.CheckQuota(ctx, req)
 	if refusal.Of(err) == refusal.Busy {
 		overRate.Add(float64(w.Rows))
 	}
-	if err != nil || len(refused) == 0 {
+	if err != nil || len(verdict.Refused) == 0 {
 		return w, err
 	}
-	w, dropped, err := chunk.Without(src, w, refused)
+	w, dropped, err := chunk.Without(src, w, verdict.Refused)
 	if err != nil {
 		return w, err
+	}
+	if rows := req.Rows - int64(w.Rows+len(verdict.Refused)); rows > 0 && req.MaxRate > 0 {
+		sched.Pause(ctx)
+		n.cluster.GiveBack(ctx, verdict, src.Tenant, rows)
 	}
 	overSeries.Add(float64(dropped.Rows))
 	newSeries.Add(float64(dropped.Series))

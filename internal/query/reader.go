@@ -292,14 +292,49 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	req.Keys = piece
 	req.Body = body
 	req.Sched.Long = s.task.Priority() == sched.LongRead
+	bill := &replyBill{charge: s.charge}
+	req.Expect = bill.expect
 	s.watch.scanning(1)
 	reply, err := s.shards.Scan(ctx, req)
 	s.watch.scanning(-1)
+	unpaid := bill.settle(int64(len(reply)))
 	if err != nil {
 		s.note(err)
 		return nil, err
 	}
-	return reply, s.charge(replyCost * int64(len(reply)))
+	return reply, unpaid
+}
+
+// replyBill charges for one scan's reply once, and as soon as its size is known.
+type replyBill struct {
+	charge  func(bytes int64) error
+	mu      sync.Mutex
+	paid    int64
+	settled bool
+}
+
+func (b *replyBill) expect(bytes int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.settled {
+		return context.Canceled // another replica has answered
+	}
+	return b.pay(max(replyCost*bytes, b.paid))
+}
+
+func (b *replyBill) settle(bytes int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settled = true
+	return b.pay(replyCost * bytes)
+}
+
+func (b *replyBill) pay(total int64) error {
+	if err := b.charge(total - b.paid); err != nil {
+		return err
+	}
+	b.paid = total
+	return nil
 }
 
 func (s *session) Charge(bytes int64) error { return s.charge(bytes) }

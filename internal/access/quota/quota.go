@@ -83,7 +83,8 @@ func (l *Ledger) Wait() {
 }
 
 // Grant records c, and returns those of its series that must not be stored, as
-// often as c names them. After an error nothing may be stored.
+// often as c names them. After an error nothing may be stored. Each of them counts as one row
+// less. Only the caller knows how many more they have, and may GiveBack those.
 func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
 	var a *account
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
@@ -103,44 +104,66 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 	if a != nil {
 		refused = a.admit(req.Series, req.MaxSeries)
 		// A flood of refused series must not use up the rate of the others.
-		r.giveBack(req.Rows * int64(len(refused)) / int64(len(req.Series)))
+		r.giveBack(int64(len(refused)))
 	}
 	return refused, nil
 }
 
-// rate is one tenant's use of its rows a second.
+// GiveBack returns to a tenant's rate some rows that were granted and will not be stored.
+func (l *Ledger) GiveBack(tenant string, rows int64) {
+	if held, ok := l.rates.Load(tenant); ok {
+		held.(*rate).giveBack(rows)
+	}
+}
+
+// rate is one tenant's use of its rows a second. For some seconds after a change, nodes bring different
+// limits by turns. So a limit never forgives rows: a higher one only has them earned sooner.
 type rate struct {
-	mu sync.Mutex
-	// paidUp is when the rows granted so far will have been earned, at limit.
-	paidUp time.Time
-	limit  int64
+	mu      sync.Mutex
+	rows    float64 // granted, and not yet earned
+	seconds float64 // until they will have been
+	updated time.Time
+	limit   float64 // of the last write
 }
 
 // take reports whether rows may be written now. They may be more than the burst: later writes then wait for them.
 func (r *rate) take(rows, limit int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	now := time.Now()
-	if r.paidUp.Before(now) || limit > r.limit { // a raised limit forgives what was owed
-		r.paidUp = now
+	r.limit = float64(limit)
+	if limit <= 0 {
+		return true
 	}
-	r.limit = limit
-	if limit > 0 && r.paidUp.Sub(now) >= burst {
+	r.earn()
+	r.seconds = min(r.seconds, r.rows/r.limit)
+	if r.seconds >= burst.Seconds() {
 		return false
 	}
-	r.paidUp = r.paidUp.Add(r.timeFor(rows))
+	r.rows += float64(rows)
+	r.seconds += float64(rows) / r.limit
 	return true
+}
+
+func (r *rate) earn() {
+	now := time.Now()
+	left := max(r.seconds-now.Sub(r.updated).Seconds(), 0)
+	if r.seconds > 0 {
+		r.rows *= left / r.seconds
+	}
+	r.seconds = left
+	r.updated = now
 }
 
 func (r *rate) giveBack(rows int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.paidUp = r.paidUp.Add(-r.timeFor(rows))
-}
-
-func (r *rate) timeFor(rows int64) time.Duration {
 	if r.limit <= 0 {
-		return 0
+		return
 	}
-	return time.Duration(float64(rows) / float64(r.limit) * float64(time.Second))
+	r.rows -= float64(rows)
+	r.seconds -= float64(rows) / r.limit
+	if r.rows <= 0 || r.seconds <= 0 {
+		r.rows = 0
+		r.seconds = 0
+	}
 }

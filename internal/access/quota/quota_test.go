@@ -216,3 +216,32 @@ func FuzzRequest(f *testing.F) {
 		}
 	})
 }
+
+// The rate has been lowered from 1,000 to 500. For 5 s one node has read that, and another has not.
+func TestToLowerARateDoesNotLiftIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		keeper, taken := newJudge(t, bucket.NewMemory()), 0
+		for i := range 500 {
+			if _, err := keeper.Grant(t.Context(), Request{Tenant: "a", MaxRate: []int64{1000, 500}[i%2], Rows: 500}); err == nil {
+				taken += 500
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		assert.LessOrEqual(t, taken, 1000*(5+5)+500, "rows in 5 s, against the old rate, 5 s more of it, and one write")
+	})
+}
+
+func TestAChangeOfRateLeavesNoLongDebt(t *testing.T) {
+	for _, c := range []struct{ before, rows, after int64 }{{100, 1_000_000, 1_000_000}, {1_000_000, 5_000_000, 100}} {
+		synctest.Test(t, func(t *testing.T) {
+			keeper := newJudge(t, bucket.NewMemory())
+			_, err := keeper.Grant(t.Context(), Request{Tenant: "a", MaxRate: c.before, Rows: c.rows})
+			require.NoError(t, err)
+			for range 10 {
+				time.Sleep(time.Second)
+				_, err := keeper.Grant(t.Context(), Request{Tenant: "a", MaxRate: c.after, Rows: c.after})
+				require.NoError(t, err)
+			}
+		})
+	}
+}

@@ -76,7 +76,7 @@ func (x Answer_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Answer_State.Descriptor instead.
 func (Answer_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{9, 0}
 }
 
 type Borrow_Which int32
@@ -131,7 +131,7 @@ func (x Borrow_Which) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Borrow_Which.Descriptor instead.
 func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21, 0}
 }
 
 type Scanned_Outcome int32
@@ -140,7 +140,8 @@ const (
 	Scanned_ANSWERED  Scanned_Outcome = 0
 	Scanned_OVERTAKEN Scanned_Outcome = 1
 	Scanned_BEHIND    Scanned_Outcome = 2
-	// These two are no answers: more follows.
+	// These three are no answers: more follows. The answer that follows LARGE has reply_bytes.
+	Scanned_LARGE   Scanned_Outcome = 13
 	Scanned_RUNNING Scanned_Outcome = 14
 	// It has done nothing since the last report, and its node waits for the bucket.
 	Scanned_STUCK Scanned_Outcome = 15
@@ -152,6 +153,7 @@ var (
 		0:  "ANSWERED",
 		1:  "OVERTAKEN",
 		2:  "BEHIND",
+		13: "LARGE",
 		14: "RUNNING",
 		15: "STUCK",
 	}
@@ -159,6 +161,7 @@ var (
 		"ANSWERED":  0,
 		"OVERTAKEN": 1,
 		"BEHIND":    2,
+		"LARGE":     13,
 		"RUNNING":   14,
 		"STUCK":     15,
 	}
@@ -188,7 +191,7 @@ func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scanned_Outcome.Descriptor instead.
 func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Empty struct {
@@ -446,6 +449,59 @@ func (x *Write) GetBuffered() bool {
 	return false
 }
 
+// GiveBack returns to a tenant's rate the rows of refused series, beyond the first of each. It is answered with Empty.
+type GiveBack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveBack) Reset() {
+	*x = GiveBack{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveBack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveBack) ProtoMessage() {}
+
+func (x *GiveBack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveBack.ProtoReflect.Descriptor instead.
+func (*GiveBack) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GiveBack) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *GiveBack) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
 // Ask asks to be cued in the coming turns, and is answered with Asked.
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +512,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[5]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +524,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[5]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +537,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ask) GetFrom() uint64 {
@@ -500,7 +556,7 @@ type Asked struct {
 
 func (x *Asked) Reset() {
 	*x = Asked{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[6]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +568,7 @@ func (x *Asked) String() string {
 func (*Asked) ProtoMessage() {}
 
 func (x *Asked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[6]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +581,7 @@ func (x *Asked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asked.ProtoReflect.Descriptor instead.
 func (*Asked) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Asked) GetNanosecondsSinceTurn() int64 {
@@ -547,7 +603,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[7]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +615,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[7]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +628,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Turn) GetDispatcher() uint64 {
@@ -608,7 +664,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[8]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +676,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[8]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +689,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetState() Answer_State {
@@ -678,7 +734,7 @@ type Cue struct {
 
 func (x *Cue) Reset() {
 	*x = Cue{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[9]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +746,7 @@ func (x *Cue) String() string {
 func (*Cue) ProtoMessage() {}
 
 func (x *Cue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[9]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +759,7 @@ func (x *Cue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cue.ProtoReflect.Descriptor instead.
 func (*Cue) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cue) GetFlusher() *Node {
@@ -745,7 +801,7 @@ type Refused struct {
 
 func (x *Refused) Reset() {
 	*x = Refused{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +813,7 @@ func (x *Refused) String() string {
 func (*Refused) ProtoMessage() {}
 
 func (x *Refused) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[10]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +826,7 @@ func (x *Refused) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refused.ProtoReflect.Descriptor instead.
 func (*Refused) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Refused) GetTenant() string {
@@ -797,7 +853,7 @@ type Cued struct {
 
 func (x *Cued) Reset() {
 	*x = Cued{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +865,7 @@ func (x *Cued) String() string {
 func (*Cued) ProtoMessage() {}
 
 func (x *Cued) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[11]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +878,7 @@ func (x *Cued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cued.ProtoReflect.Descriptor instead.
 func (*Cued) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cued) GetSending() bool {
@@ -854,7 +910,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +922,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +935,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Announce) GetCommit() *Commit {
@@ -922,7 +978,7 @@ type Announced struct {
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +990,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1003,7 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Announced) GetLagging() []string {
@@ -974,7 +1030,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1042,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1055,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settle) GetCommit() *Commit {
@@ -1022,7 +1078,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1090,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1103,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetCommit() *Commit {
@@ -1101,7 +1157,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1169,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1182,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1250,7 +1306,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1318,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1331,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Replica) GetKeys() *Range {
@@ -1343,7 +1399,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1411,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1424,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lead) GetRoster() []byte {
@@ -1410,7 +1466,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1478,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1491,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Positions) GetLanes() []byte {
@@ -1455,7 +1511,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1523,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1536,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Borrow) GetWhich() Borrow_Which {
@@ -1501,7 +1557,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1569,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1582,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Proof) GetSnapshot() []byte {
@@ -1569,7 +1625,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1637,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1650,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Vitals) GetPuts() int64 {
@@ -1695,7 +1751,7 @@ type Scan struct {
 	Long     bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
 	MaxBytes int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Read     uint64 `protobuf:"fixed64,14,opt,name=read,proto3" json:"read,omitempty"`
-	// The caller takes a Scanned that is RUNNING or STUCK for each second that the scan lasts.
+	// The caller takes a Scanned that is RUNNING or STUCK for each second that the scan lasts, and one that is LARGE.
 	Progress      bool `protobuf:"varint,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1703,7 +1759,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1771,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1784,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Scan) GetTenant() []byte {
@@ -1813,13 +1869,14 @@ type Scanned struct {
 	// These are sched.Usage. The CPU is what has not been reported before.
 	CpuNanoseconds   int64 `protobuf:"varint,5,opt,name=cpu_nanoseconds,json=cpuNanoseconds,proto3" json:"cpu_nanoseconds,omitempty"`
 	DelayNanoseconds int64 `protobuf:"varint,6,opt,name=delay_nanoseconds,json=delayNanoseconds,proto3" json:"delay_nanoseconds,omitempty"`
+	ReplyBytes       int64 `protobuf:"varint,13,opt,name=reply_bytes,json=replyBytes,proto3" json:"reply_bytes,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Scanned) Reset() {
 	*x = Scanned{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1888,7 @@ func (x *Scanned) String() string {
 func (*Scanned) ProtoMessage() {}
 
 func (x *Scanned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1901,7 @@ func (x *Scanned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
 func (*Scanned) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Scanned) GetOutcome() Scanned_Outcome {
@@ -1889,6 +1946,13 @@ func (x *Scanned) GetDelayNanoseconds() int64 {
 	return 0
 }
 
+func (x *Scanned) GetReplyBytes() int64 {
+	if x != nil {
+		return x.ReplyBytes
+	}
+	return 0
+}
+
 var File_internal_cluster_calls_calls_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_calls_calls_proto_rawDesc = "" +
@@ -1908,7 +1972,10 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x02hi\x18\x03 \x01(\x06R\x02hi\"7\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x1a\n" +
-	"\bbuffered\x18\x02 \x01(\bR\bbuffered\"\x19\n" +
+	"\bbuffered\x18\x02 \x01(\bR\bbuffered\"6\n" +
+	"\bGiveBack\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\x03R\x04rows\"\x19\n" +
 	"\x03Ask\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\"=\n" +
 	"\x05Asked\x124\n" +
@@ -2038,19 +2105,22 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x12\n" +
 	"\x04read\x18\x0e \x01(\x06R\x04read\x12\x1a\n" +
-	"\bprogress\x18\x0f \x01(\bR\bprogress\"\xa2\x02\n" +
+	"\bprogress\x18\x0f \x01(\bR\bprogress\"\xce\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\fR\x06reason\x12\x14\n" +
 	"\x05scans\x18\x04 \x01(\x03R\x05scans\x12'\n" +
 	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12+\n" +
-	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\"J\n" +
+	"\x11delay_nanoseconds\x18\x06 \x01(\x03R\x10delayNanoseconds\x12\x1f\n" +
+	"\vreply_bytes\x18\r \x01(\x03R\n" +
+	"replyBytes\"U\n" +
 	"\aOutcome\x12\f\n" +
 	"\bANSWERED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\n" +
 	"\n" +
-	"\x06BEHIND\x10\x02\x12\v\n" +
+	"\x06BEHIND\x10\x02\x12\t\n" +
+	"\x05LARGE\x10\r\x12\v\n" +
 	"\aRUNNING\x10\x0e\x12\t\n" +
 	"\x05STUCK\x10\x0fB\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
 
@@ -2067,7 +2137,7 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(Answer_State)(0),    // 0: pail.calls.Answer.State
 	(Borrow_Which)(0),    // 1: pail.calls.Borrow.Which
@@ -2077,33 +2147,34 @@ var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(*Commit)(nil),       // 5: pail.calls.Commit
 	(*Range)(nil),        // 6: pail.calls.Range
 	(*Write)(nil),        // 7: pail.calls.Write
-	(*Ask)(nil),          // 8: pail.calls.Ask
-	(*Asked)(nil),        // 9: pail.calls.Asked
-	(*Turn)(nil),         // 10: pail.calls.Turn
-	(*Answer)(nil),       // 11: pail.calls.Answer
-	(*Cue)(nil),          // 12: pail.calls.Cue
-	(*Refused)(nil),      // 13: pail.calls.Refused
-	(*Cued)(nil),         // 14: pail.calls.Cued
-	(*Announce)(nil),     // 15: pail.calls.Announce
-	(*Announced)(nil),    // 16: pail.calls.Announced
-	(*Settle)(nil),       // 17: pail.calls.Settle
-	(*Fetch)(nil),        // 18: pail.calls.Fetch
-	(*Heartbeat)(nil),    // 19: pail.calls.Heartbeat
-	(*Replica)(nil),      // 20: pail.calls.Replica
-	(*Lead)(nil),         // 21: pail.calls.Lead
-	(*Positions)(nil),    // 22: pail.calls.Positions
-	(*Borrow)(nil),       // 23: pail.calls.Borrow
-	(*Proof)(nil),        // 24: pail.calls.Proof
-	(*Vitals)(nil),       // 25: pail.calls.Vitals
-	(*Scan)(nil),         // 26: pail.calls.Scan
-	(*Scanned)(nil),      // 27: pail.calls.Scanned
-	nil,                  // 28: pail.calls.Vitals.AcknowledgementsEntry
-	nil,                  // 29: pail.calls.Vitals.BucketPutsEntry
+	(*GiveBack)(nil),     // 8: pail.calls.GiveBack
+	(*Ask)(nil),          // 9: pail.calls.Ask
+	(*Asked)(nil),        // 10: pail.calls.Asked
+	(*Turn)(nil),         // 11: pail.calls.Turn
+	(*Answer)(nil),       // 12: pail.calls.Answer
+	(*Cue)(nil),          // 13: pail.calls.Cue
+	(*Refused)(nil),      // 14: pail.calls.Refused
+	(*Cued)(nil),         // 15: pail.calls.Cued
+	(*Announce)(nil),     // 16: pail.calls.Announce
+	(*Announced)(nil),    // 17: pail.calls.Announced
+	(*Settle)(nil),       // 18: pail.calls.Settle
+	(*Fetch)(nil),        // 19: pail.calls.Fetch
+	(*Heartbeat)(nil),    // 20: pail.calls.Heartbeat
+	(*Replica)(nil),      // 21: pail.calls.Replica
+	(*Lead)(nil),         // 22: pail.calls.Lead
+	(*Positions)(nil),    // 23: pail.calls.Positions
+	(*Borrow)(nil),       // 24: pail.calls.Borrow
+	(*Proof)(nil),        // 25: pail.calls.Proof
+	(*Vitals)(nil),       // 26: pail.calls.Vitals
+	(*Scan)(nil),         // 27: pail.calls.Scan
+	(*Scanned)(nil),      // 28: pail.calls.Scanned
+	nil,                  // 29: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                  // 30: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	0,  // 0: pail.calls.Answer.state:type_name -> pail.calls.Answer.State
 	4,  // 1: pail.calls.Cue.flusher:type_name -> pail.calls.Node
-	13, // 2: pail.calls.Cue.refused:type_name -> pail.calls.Refused
+	14, // 2: pail.calls.Cue.refused:type_name -> pail.calls.Refused
 	4,  // 3: pail.calls.Refused.by:type_name -> pail.calls.Node
 	5,  // 4: pail.calls.Announce.commit:type_name -> pail.calls.Commit
 	4,  // 5: pail.calls.Announce.flusher:type_name -> pail.calls.Node
@@ -2111,11 +2182,11 @@ var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	5,  // 7: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
 	6,  // 8: pail.calls.Fetch.want:type_name -> pail.calls.Range
 	4,  // 9: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
-	20, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	21, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
 	6,  // 11: pail.calls.Replica.keys:type_name -> pail.calls.Range
 	1,  // 12: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	28, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	29, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	29, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	30, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
 	6,  // 15: pail.calls.Scan.keys:type_name -> pail.calls.Range
 	2,  // 16: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
 	17, // [17:17] is the sub-list for method output_type
@@ -2130,14 +2201,14 @@ func file_internal_cluster_calls_calls_proto_init() {
 	if File_internal_cluster_calls_calls_proto != nil {
 		return
 	}
-	file_internal_cluster_calls_calls_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_cluster_calls_calls_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,14 @@
+# REA-5: a few searches took the node that they came in by far past its memory
+
+Status: fixed
+
+**How it showed.** 16 searches for 100 MB of lines each, through an ingester of 1 GiB to a query node of 8 GiB, took the ingester to 1,896 MiB. All got 422.
+
+**Cause.** A scan's reply was charged only once it had arrived whole, and the replica goes by its own limit.
+
+**Fix.** A replica names the size of a reply of 256 KiB or more before it sends it. The caller charges its query then, and if that is refused it ends the call without taking the reply.
+
+**Tests.** `TestLargeRepliesAreRefusedBeforeTheyAreTaken` (cmd/pail, large).
+
+**Cost.** One more small message for a large reply, with a new outcome that only a caller of this build is sent. A replica of an older build sends its reply unannounced, as before.
+Up to 8 MiB of a refused reply may be on its way already.
