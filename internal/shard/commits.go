@@ -20,7 +20,8 @@ type commits struct {
 	slots    []*lane // by lane.slot; nil where free
 	refs     []place // by Ref, less firstRef; only ever appended to or cut at the front
 	firstRef signal.Ref
-	bytes    int64
+	bytes    int64 // of whole commits
+	excerpts excerpts
 }
 
 type lane struct {
@@ -83,8 +84,9 @@ func (c *commits) reserve(l *lane) signal.Ref {
 // name says which commit the reserved Ref stands for.
 func (c *commits) name(l *lane, seq uint64) { c.refs = append(c.refs, place{l.slot, seq}) }
 
-// keep notes that the tail has a commit.
+// keep notes that the tail has a commit, and so no longer an excerpt of it.
 func (c *commits) keep(l *lane, seq uint64, chunks []signal.Chunk) {
+	c.excerpts.remove(commit.ID{Lane: l.id, Seq: seq})
 	l.chunks[seq] = chunks
 	c.bytes += sizeOf(chunks)
 	l.grow()
@@ -133,11 +135,18 @@ func (c *commits) compact(cp *catalog.Checkpoint, f commit.Frontier) {
 func (c *commits) forget(fate func(signal.Ref) signal.Fate) (gone []commit.ID) {
 	for i, at := range c.refs {
 		l := c.slots[at.slot]
-		chunks, ok := l.chunks[at.seq]
-		if ok && fate(c.firstRef+signal.Ref(i)) != signal.Live {
+		if fate(c.firstRef+signal.Ref(i)) == signal.Live {
+			continue
+		}
+		id := commit.ID{Lane: l.id, Seq: at.seq}
+		chunks, whole := l.chunks[at.seq]
+		if whole {
 			c.bytes -= sizeOf(chunks)
 			delete(l.chunks, at.seq)
-			gone = append(gone, commit.ID{Lane: l.id, Seq: at.seq})
+		}
+		excerpted := c.excerpts.remove(id)
+		if whole || excerpted {
+			gone = append(gone, id)
 		}
 	}
 	for len(c.refs) > 0 && fate(c.firstRef) != signal.Live {
@@ -159,15 +168,24 @@ func (c *commits) forgetRetired(cp *catalog.Checkpoint) {
 }
 
 // missing returns up to limit commits of f that are neither in the blocks nor in the tail.
-func (c *commits) missing(f commit.Frontier, limit int) (ids []commit.ID) {
+func (c *commits) missing(f commit.Frontier, limit int) []commit.ID {
+	return c.missingBut(f, limit, func(commit.ID) bool { return false })
+}
+
+// serves reports whether the blocks or the tail have a tenant's rows of a commit.
+func (c *commits) serves(id commit.ID, tenant string) bool {
+	return c.lane(id.Lane).has(id.Seq) || c.excerpts.serves(id, tenant)
+}
+
+func (c *commits) missingBut(f commit.Frontier, limit int, spared func(commit.ID) bool) (ids []commit.ID) {
 	for _, p := range f {
 		l := c.lane(p.Lane)
 		if l == nil {
 			continue
 		}
 		for seq := l.next; seq < p.Next && len(ids) < limit; seq++ {
-			if !l.has(seq) {
-				ids = append(ids, commit.ID{Lane: p.Lane, Seq: seq})
+			if id := (commit.ID{Lane: p.Lane, Seq: seq}); !l.has(seq) && !spared(id) {
+				ids = append(ids, id)
 			}
 		}
 	}

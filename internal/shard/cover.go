@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -19,7 +20,7 @@ func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *r
 	for s.life.Err() == nil {
 		r := s.hold(req.Kind, req.Keys)
 		changed := r.changed.Next()
-		v, visible, missing, err := r.pin(req.Snapshot)
+		v, visible, missing, err := r.pin(req.Snapshot, req.Tenant)
 		if v != nil || err != nil {
 			return r, v, visible, err
 		}
@@ -29,7 +30,7 @@ func (s *Server) cover(ctx context.Context, req Request) (*replica, *version, *r
 		if r.dropped() {
 			continue
 		}
-		err = s.catchUp(ctx, deadline, r, missing, changed)
+		err = s.catchUp(ctx, deadline, r, req.Tenant, missing, changed)
 		if err != nil && (ctx.Err() != nil || !refusal.Of(err).Retryable()) {
 			return nil, nil, nil, err
 		}
@@ -56,7 +57,7 @@ func (r *replica) behind(why error) error {
 //
 // It is woken only by their lanes. If hundreds of scans went through all lanes after every
 // commit, they would keep the locks and the CPU from the commits that they wait for.
-func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, missing []commit.ID, changed <-chan struct{}) error {
+func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, tenant string, missing []commit.ID, changed <-chan struct{}) error {
 	sched.Pause(ctx)
 	began := time.Now()
 	defer func() { sched.From(s.life).Waited("snapshot", time.Since(began)) }()
@@ -67,7 +68,7 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, mi
 		s.arrange()
 		return err
 	}
-	if !r.hasRoom() {
+	if slices.ContainsFunc(missing, func(id commit.ID) bool { return r.withholds(id, tenant) }) {
 		sched.From(s.life).Refused("tail_full")
 		return errNoRoom
 	}
@@ -77,11 +78,11 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, mi
 		s.hurry(fetches[i], id, r)
 	}
 	for i, id := range missing {
-		for grown := r.awaited(id); grown != nil; grown = r.awaited(id) {
+		for grown := r.awaited(id, tenant); grown != nil; grown = r.awaited(id, tenant) {
 			select {
 			case <-grown:
 			case <-fetches[i].done:
-				if r.lacks(id) {
+				if r.awaited(id, tenant) != nil {
 					return fetches[i].err
 				}
 			case <-changed:
@@ -94,19 +95,19 @@ func (s *Server) catchUp(ctx context.Context, deadline time.Time, r *replica, mi
 	return nil
 }
 
-// awaited returns a channel that is closed when a commit's lane has grown, or nil if the commit is here.
-func (r *replica) awaited(id commit.ID) <-chan struct{} {
+// awaited returns a channel that is closed when a commit's lane has grown, or nil if a tenant's rows of the commit are here.
+func (r *replica) awaited(id commit.ID, tenant string) <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if l := r.commits.lane(id.Lane); !l.has(id.Seq) {
-		return l.grown.Next()
+	if !r.commits.serves(id, tenant) {
+		return r.commits.lane(id.Lane).grown.Next()
 	}
 	return nil
 }
 
-// pin pins the current version if the replica covers the snapshot, and returns the
+// pin pins the current version if the replica covers the snapshot for a tenant, and returns the
 // tail's commits that are inside it. Otherwise it returns some of the commits that are missing.
-func (r *replica) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, missing []commit.ID, err error) {
+func (r *replica) pin(snapshot catalog.Snapshot, tenant string) (v *version, visible *refSet, missing []commit.ID, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.scanned = time.Now()
@@ -117,7 +118,7 @@ func (r *replica) pin(snapshot catalog.Snapshot) (v *version, visible *refSet, m
 	if v.low < snapshot.Floor {
 		return nil, nil, nil, nil
 	}
-	missing = r.commits.missing(snapshot.Frontier, fetchesAtOnce/4)
+	missing = r.commits.missingBut(snapshot.Frontier, fetchesAtOnce/4, func(id commit.ID) bool { return r.commits.excerpts.serves(id, tenant) })
 	if len(missing) > 0 {
 		return nil, nil, missing, nil
 	}

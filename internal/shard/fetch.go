@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -40,6 +41,9 @@ type fetcher struct {
 	fetches   map[commit.ID]*fetch
 	announced int // how many of them
 
+	arrived    atomic.Int64 // the bytes of announced rows that wait to be added
+	maxArrived int64
+
 	window  window // for those that fill gaps
 	account *sched.Account
 	filled  prometheus.Counter
@@ -47,11 +51,22 @@ type fetcher struct {
 
 func (f *fetcher) init(life context.Context, tailBytes int64, metrics promauto.Factory) {
 	f.fetches = map[commit.ID]*fetch{}
-	f.window.init(max(tailBytes/8, 16<<20))
+	f.maxArrived = max(tailBytes/8, 16<<20)
+	f.window.init(f.maxArrived)
 	f.account = sched.From(life).Account("tails")
 	f.filled = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "pail_tail_commits_fetched_total", Help: "Commits that a tail lacked, and fetched without having been told of them by their flusher.",
 	})
+}
+
+// hold charges for announced rows, until the function that it returns is called.
+func (f *fetcher) hold(bytes int64) (release func()) {
+	f.arrived.Add(bytes)
+	f.account.Add(bytes)
+	return func() {
+		f.arrived.Add(-bytes)
+		f.account.Add(-bytes)
+	}
 }
 
 // note takes a gap's commit that has come.
@@ -106,7 +121,7 @@ func (s *Server) Announced(id commit.ID, from Source) <-chan struct{} {
 	if f := s.fetcher.fetches[id]; f != nil {
 		return f.done
 	}
-	if s.fetcher.announced == fetchesAtOnce {
+	if s.fetcher.announced == fetchesAtOnce || s.fetcher.arrived.Load() > s.fetcher.maxArrived {
 		return nil
 	}
 	s.fetcher.announced++
@@ -144,17 +159,18 @@ func (s *Server) takeAnnounced(id commit.ID, want segment.Ranges, bring func(con
 	if err != nil {
 		return
 	}
+	defer s.fetcher.hold(int64(rows.EncodedSize()))()
 	for _, r := range s.all() {
-		if want.Covers(r.kind, r.keys) && r.hasRoom() {
+		if want.Covers(r.kind, r.keys) {
 			_ = r.add(sched.Fresh, id, rows[r.kind])
 		}
 	}
 }
 
-// wanting returns the keys of the replicas that lack a commit, and have room for it.
+// wanting returns the keys of the replicas that want a commit.
 func (s *Server) wanting(id commit.ID) (want segment.Ranges) {
 	for _, r := range s.all() {
-		if r.lacks(id) && r.hasRoom() {
+		if r.wants(id) {
 			want[r.kind] = append(want[r.kind], r.keys)
 		}
 	}
@@ -233,9 +249,7 @@ func (s *Server) deliver(want segment.Ranges, add func(*replica, sched.Priority)
 			p = sched.Fresh
 		}
 		r.queue.take()
-		if r.hasRoom() {
-			err = errors.Join(err, round.Try(func() error { return add(r, p) }))
-		}
+		err = errors.Join(err, round.Try(func() error { return add(r, p) }))
 		r.queue.release()
 	}
 	return err

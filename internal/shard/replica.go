@@ -66,6 +66,7 @@ type replica struct {
 	commits   commits
 	holes     segment.Holes // of the tail's commits; replaced, never changed
 	unflushed int64         // the bytes of the chunks, as last counted
+	excerpted int64         // the part of that in excerpts
 	scanned   time.Time
 	usage     usage
 }
@@ -136,14 +137,20 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 
 	r.mu.Lock()
 	l := r.commits.lane(id.Lane)
-	if l.has(id.Seq) {
+	full := !r.hasRoom() // others may have filled it while this waited
+	if l.has(id.Seq) || full && !r.mayExcerpt(id) {
 		r.mu.Unlock()
 		return nil
+	}
+	had, own := r.commits.excerpts.split(id, within(chunks, r.keys))
+	var part *excerpt
+	if full {
+		part = r.commits.excerpts.choose(own, r.memory.freeForExcerpts())
+		own = part.chunks
 	}
 	ref := r.commits.reserve(l)
 	r.mu.Unlock()
 
-	own := within(chunks, r.keys)
 	detach(own)
 	var err error
 	if len(own) > 0 {
@@ -152,8 +159,13 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 
 	r.mu.Lock()
 	r.commits.name(l, id.Seq) // even after an error, since the tail may have taken some rows
-	if err == nil {
-		r.commits.keep(l, id.Seq, own)
+	switch {
+	case err != nil:
+	case full:
+		r.commits.excerpts.keep(id, part)
+		l.grown.Notify()
+	default:
+		r.commits.keep(l, id.Seq, append(own, had...))
 	}
 	r.mu.Unlock()
 	r.recount()

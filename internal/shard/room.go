@@ -21,7 +21,7 @@ var errNoRoom = refusal.Unavailable.Errorf("this node has no memory for more of 
 //  1. Its flushes stop waiting (Server.Short).
 //  2. The tenants that write most of it get 429 (Server.Outrunning).
 //  3. Its cached rows are dropped (memory.mustShed).
-//  4. Its largest replicas take no more commits, and are flushed from the bucket (replica.hasRoom).
+//  4. Its largest replicas take only excerpts of commits, and are flushed from the bucket (replica.hasRoom).
 //
 // The scheduler is told what the tails hold, and gives other work the rest. What
 // that work holds does not count here, since no commit may be refused for a query's sake.
@@ -30,6 +30,7 @@ type memory struct {
 	accounts   [signal.Kinds]*sched.Account
 	used       [signal.Kinds]atomic.Int64
 	unflushed  [signal.Kinds]atomic.Int64 // the part of used that is chunks
+	excerpted  atomic.Int64               // the part of that in excerpts, of all signals
 	outrunning atomic.Pointer[[]string]
 }
 
@@ -84,9 +85,10 @@ func (r *replica) hasRoom() bool { return r.bytes.Load() < greed*r.memory.free(r
 func (r *replica) recount() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	var unflushed, bytes int64
+	var excerpted, unflushed, bytes int64
 	if !r.dropped() {
-		unflushed = r.commits.bytes
+		excerpted = r.commits.excerpts.bytes
+		unflushed = r.commits.bytes + excerpted
 		bytes = unflushed + unflushed/8 + r.tail.Bytes() // the allocator rounds sizes up
 	}
 	grown := bytes - r.bytes.Swap(bytes)
@@ -94,6 +96,8 @@ func (r *replica) recount() {
 	r.memory.accounts[r.kind].Add(grown)
 	r.memory.unflushed[r.kind].Add(unflushed - r.unflushed)
 	r.unflushed = unflushed
+	r.memory.excerpted.Add(excerpted - r.excerpted)
+	r.excerpted = excerpted
 }
 
 // Short reports whether a signal's unflushed rows have taken a quarter of their room, so that its flushes should not wait.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 	"weak"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/signal"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
@@ -211,5 +213,28 @@ func TestAReplicaDoesNotKeepAliveTheReplyThatBroughtItsChunks(t *testing.T) {
 		runtime.GC()
 		require.Nil(t, reply.Value())
 		require.False(t, g.all()[0].lacks(id))
+	})
+}
+
+// Commits are announced faster than the tail can index them. It must stop growing at about its limit.
+func TestAnnouncedCommitsKeepToTheRoomOfTheTails(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 10 * rowBytes
+		g.signal.meet = func(method string) error {
+			if method == "Add" {
+				time.Sleep(10 * time.Millisecond)
+			}
+			return nil
+		}
+		g.start()
+		var ids []commit.ID
+		for range 100 {
+			ids = append(ids, g.write())
+		}
+		for _, id := range ids {
+			g.Announced(id, source{g.bringing(id), silence})
+		}
+		time.Sleep(10 * time.Second)
+		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes+2*rowBytes, "the limit is %d bytes, and a commit takes about %d", g.config.TailBytes, rowBytes)
 	})
 }

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+)
+
+// Each commit has a row of a modest tenant, and 20 of a flood. Some are announced, and the others are gaps.
+func TestAFullTailAnswersTheTenantsThatWriteLittle(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		flood := string(make([]byte, rowBytes))
+		g.start()
+		var modest, flooded []int64
+		sees := func(tenant string, want []int64) {
+			t.Helper()
+			got, err := g.scanAt(g.snapshot(), tenant, keys.All)
+			require.NoError(t, err)
+			require.Equal(t, want, got)
+		}
+		for i := range 60 {
+			before := g.snapshot()
+			g.rows++
+			modest = append(modest, g.rows)
+			rows := []row{{Tenant: "a", Key: 1, Time: g.rows}}
+			for range 20 {
+				g.rows++
+				flooded = append(flooded, g.rows)
+				rows = append(rows, row{Tenant: flood, Key: 1, Time: g.rows})
+			}
+			id := g.writer.Write(rows...)
+			if i%2 == 0 {
+				<-g.Announced(id, source{g.bringing(id), silence})
+			}
+			sees("a", modest)
+			sees("silent", nil)
+			earlier, err := g.scanAt(before, "a", keys.All)
+			require.NoError(t, err)
+			require.Len(t, earlier, i, "an excerpt is outside an older snapshot")
+			if i%5 == 4 {
+				g.writer.Checkpoint()
+			}
+		}
+		_, err := g.scanAt(g.snapshot(), flood, keys.All)
+		require.ErrorContains(t, err, errNoRoom.Error())
+		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes)
+
+		// Flushes make room, so that commits of which there are excerpts are taken whole, and then flushed from the tail.
+		g.refresh()
+		for watermark := uint64(0); watermark < 12; {
+			to, parts, _ := g.finished(watermark, 1)
+			require.Equal(t, watermark+1, to)
+			require.Len(t, slices.Concat(parts...), 5*21)
+			g.flush(1)
+			require.Empty(t, g.writer.Checkpoint())
+			g.refresh()
+			watermark = to
+			sees("a", modest)
+		}
+		sees(flood, flooded)
+		require.Zero(t, g.memory.excerpted.Load())
+	})
+}
