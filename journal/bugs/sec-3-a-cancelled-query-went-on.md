@@ -15,14 +15,15 @@ and another tenant's reads got 503 or no answer.
 - The engine matches the selector of `info` itself. A function before it counts what that will take, and refuses over 2^27 steps.
 - A row counts the work of each stage, term, test, field and call in a template, and looks at its context every 64 KiB of it. Comparisons in templates are counted too.
   Storage is given at most 32 hints of each kind, and 256 names.
+- A selector of logs yields for each stream, since it may have thousands of plain matchers.
 - No match runs under a lock that others need. Where a matcher is only a hint, it answers yes unless it is quick.
 - A query that is not cancelled can keep a tail for two minutes too. Once the flushed commits that scans keep take more than the tails have left, the scans that have outlived a flush by a second are overtaken, and their queries start again.
 
 **Tests.** On real nodes `TestARegexpStopsWhenItsClientLeaves`, `TestACancelledQueryDoesNotFillTheTail` and `TestASlowSelectorDoesNotHangOtherTenants`. In one process `TestASlowScanGivesWayOnlyWhenTheTailNeedsItsRoom`, `TestAQueryStopsInTheMiddleOfALine`,
-`TestAQueryWithACostlyRegexpStopsAtItsTimeout`, `TestInfoIsNeitherSlowNorWrongForARegexp`, `TestEveryKindOfMatchStopsWithItsContext`, `TestNoPipelineTakesLongOrMuchForOneRow` and `TestOrdinaryStagesTakeALongLine`.
+`TestAQueryWithACostlyRegexpStopsAtItsTimeout`, `TestInfoIsNeitherSlowNorWrongForARegexp`, `TestASelectorOfManyMatchersStopsBetweenStreams`, `TestEveryKindOfMatchStopsWithItsContext`, `TestNoPipelineTakesLongOrMuchForOneRow` and `TestOrdinaryStagesTakeALongLine`.
 
 **Cost.** A match on a long text loses Go's search for a literal prefix. `label_replace` now works step by step, as `abs` does, where it worked once for a series: its matches are remembered,
-but it copies the points. Neither was timed.
+but it copies the points. A count of it over 3,000 series and 240 steps took 161 ms, where it took 28. Most cases of `BenchmarkRows` were within a tenth, and two were a quarter and a third slower, in one run on a busy machine.
 A query that is overtaken in that way at each of its starts gets 503, where it was the other tenants' reads that did.
 
 **A way not taken.** Refusing a match whose instructions times bytes pass a bound would refuse a large variable on a long line, and make the answer depend on the rows that a scan happens to meet.

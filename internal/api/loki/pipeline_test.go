@@ -131,3 +131,22 @@ func linesPassing(t *testing.T, f readFixture, pipeline string) (lines []string)
 	slices.Sort(lines)
 	return lines
 }
+
+func TestASelectorOfManyMatchersStopsBetweenStreams(t *testing.T) {
+	streams := make([]string, 30_000)
+	for i := range streams {
+		streams[i] = fmt.Sprintf(`{"stream": {"a": "1", "b": "1", "c": "1", "d": "1", "n": "%d"}, "values": [["1700000001000000000", "x"]]}`, i)
+	}
+	f := newReadFixture()
+	f.load(t, `{"streams": [`+strings.Join(streams, ",")+`]}`)
+	target := "/loki/api/v1/query_range?start=1700000000&end=1700000004&query=" + url.QueryEscape("{"+strings.Repeat(`z="",`, 25_000)+"}")
+	for _, where := range []string{"the tail", "blocks"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		began := time.Now()
+		f.server.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, target, nil))
+		cancel()
+		assert.Less(t, time.Since(began), 4*time.Second, where)
+		assert.NoError(t, f.store.Flush(t.Context()))
+		f.store.Trim()
+	}
+}

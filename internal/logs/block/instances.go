@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/sched"
 	"pail/internal/sched/regex"
 )
 
@@ -172,6 +173,9 @@ type choice struct {
 
 // choose applies a selector to a stream, and reports whether any of it matches.
 func (s *indexedStream) choose(ctx context.Context, selector []*regex.Matcher) (c choice, found bool, err error) {
+	if err := sched.Yield(ctx); err != nil { // a selector may have thousands of matchers
+		return choice{}, false, err
+	}
 	for _, m := range selector {
 		if s.hasInstanceLabel(m.Name) {
 			c.matchers = append(c.matchers, m)
@@ -213,6 +217,9 @@ func (s *indexedStream) eachChosen(ctx context.Context, matchers []*regex.Matche
 }
 
 func passes(ctx context.Context, instance []logql.Pair, matchers []*regex.Matcher) (bool, error) {
+	if err := sched.Yield(ctx); err != nil {
+		return false, err
+	}
 	for _, m := range matchers {
 		for _, p := range instance {
 			if string(p.Name) != m.Name {

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/logs/logql/pipeline"
+	"pail/internal/sched"
 	"pail/internal/sched/regex"
 )
 
@@ -68,6 +69,9 @@ type Selection struct {
 
 // Matches reports whether a stream is selected.
 func (s *Selection) Matches(ctx context.Context, stream labels.Labels) (bool, error) {
+	if err := sched.Yield(ctx); err != nil { // a selector may have thousands of matchers
+		return false, err
+	}
 	for _, m := range s.Matchers {
 		if ok, err := m.Matches(ctx, stream.Get(m.Name)); !ok {
 			return false, err
