@@ -96,7 +96,8 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	}
 	done := regex.Adopt(ctx, e.statement.Expr)
 	defer done()
-	e.forecast = newForecast(e.statement.Expr, e.query, e.from.charge)
+	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.from.charge)
+	defer e.forecast.unwatch()
 	if err := e.forecast.pay(); err != nil {
 		return Result{}, err
 	}

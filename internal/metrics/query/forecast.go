@@ -1,10 +1,12 @@
 package query
 
 import (
+	"context"
 	"math"
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -26,7 +28,7 @@ const (
 // An expression is evaluated only after its selectors have been read. So whenever
 // one is, the forecast is made again from all that is known, and the rise is paid.
 // It counts the largest result and those that wait beside it, and so is within a
-// small factor of the truth. It belongs to the engine's goroutine.
+// small factor of the truth. What selectors do not tell, it learns from hooks. It belongs to the engine's goroutine.
 type forecast struct {
 	memory    signal.Tab
 	paid      float64
@@ -34,6 +36,11 @@ type forecast struct {
 	selectors map[*labels.Matcher]*term // by their first matcher
 	// madeUp stands for the selectors that info makes up as it runs.
 	madeUp *term
+	info   infoExtent
+
+	ctx     context.Context
+	pace    pace
+	watched []*parser.Call
 }
 
 // term mirrors an expression, since the engine rewrites those as it goes.
@@ -42,7 +49,9 @@ type term struct {
 	expr   parser.Expr
 	steps  float64
 	inputs []*term
-	found  extent // of a selector
+	found  extent  // of a selector, or a function over time
+	spread *spread // of a selector's histograms
+	pairs  float64 // of a group_left or group_right
 	// raw marks a selector whose samples are themselves the answer.
 	raw bool
 	// counted marks the selector of a count_values, and changes is how often its series take a new value.
@@ -53,13 +62,24 @@ type term struct {
 // extent bounds a result. Floats, unlike integers, cannot overflow.
 type extent struct {
 	series  float64
-	point   float64 // bytes of one point
-	longest float64 // bytes of one label's value
+	longest float64 // bytes of one label's value, or of a stored series' labels
 	added   float64 // bytes of labels that the query has added to each series
+
+	// These are zero for floats.
+	histogram  float64 // bytes of one
+	histograms float64 // bytes of all at one step
+	allBuckets float64 // bytes of the buckets that any of them has
 }
 
 func (x extent) join(o extent) extent {
-	return extent{max(x.series, o.series), max(x.point, o.point), max(x.longest, o.longest), max(x.added, o.added)}
+	return extent{
+		max(x.series, o.series), max(x.longest, o.longest), max(x.added, o.added),
+		max(x.histogram, o.histogram), max(x.histograms, o.histograms), max(x.allBuckets, o.allBuckets),
+	}
+}
+
+func (x extent) asFloats() extent {
+	return extent{series: x.series, longest: x.longest, added: x.added}
 }
 
 func (x extent) withLabel(name string, value float64) extent {
@@ -67,8 +87,9 @@ func (x extent) withLabel(name string, value float64) extent {
 	return x
 }
 
-func newForecast(expr parser.Expr, q Query, charge func(int64) error) *forecast {
-	f := &forecast{memory: signal.Tab{Charge: charge}, selectors: map[*labels.Matcher]*term{}}
+// newForecast takes the context of the engine's goroutine. Call unwatch once the engine has returned.
+func newForecast(ctx context.Context, expr parser.Expr, q Query, charge func(int64) error) *forecast {
+	f := &forecast{ctx: ctx, memory: signal.Tab{Charge: charge}, selectors: map[*labels.Matcher]*term{}}
 	f.madeUp = &term{forecast: f}
 	f.root = f.mirror(expr, float64(q.End-q.Start), float64(q.steps()))
 	if expr.Type() == parser.ValueTypeMatrix {
@@ -108,10 +129,26 @@ func (f *forecast) mirror(expr parser.Expr, span, steps float64) *term {
 	for child := range parser.ChildrenIter(expr) {
 		t.inputs = append(t.inputs, f.mirror(child.(parser.Expr), span, steps))
 	}
-	if n, ok := expr.(*parser.AggregateExpr); ok && n.Op == parser.COUNT_VALUES && steps > 1 {
-		_, t.inputs[0].counted = n.Expr.(*parser.VectorSelector)
-	}
+	t.look()
 	return t
+}
+
+// look arranges to see those samples of a term's expression on which its forecast depends.
+func (t *term) look() {
+	switch n := t.expr.(type) {
+	case *parser.AggregateExpr:
+		if n.Op == parser.COUNT_VALUES && t.steps > 1 {
+			_, t.inputs[0].counted = n.Expr.(*parser.VectorSelector)
+		}
+	case *parser.BinaryExpr:
+		if groups(n.VectorMatching) && t.steps > 1 {
+			t.countPairs(n)
+		}
+	case *parser.Call:
+		if takesWindow(n.Func) {
+			t.watch(n, t.afterWindow)
+		}
+	}
 }
 
 // pay charges for what the forecast has risen by.
@@ -126,18 +163,21 @@ func (f *forecast) pay() error {
 	return f.memory.Add(int(rise))
 }
 
-func (t *term) bytes(x extent) float64 { return x.series * (t.steps*x.point + x.added) }
+func (t *term) bytes(x extent) float64 {
+	return x.series*(t.steps*floatBytes+x.added) + t.steps*min(x.histograms, x.series*x.histogram)
+}
 
 // measure returns the extent of a term's result, and the most memory on the way to it.
 func (t *term) measure() (x extent, peak float64) {
-	x = t.found.join(extent{point: floatBytes})
-	var waiting float64
+	x = t.found
+	var waiting, besides float64
 	var pair [2]extent
 	for i, input := range t.inputs {
 		in, inPeak := input.measure()
 		x, peak, waiting = x.join(in), max(peak, waiting+inPeak), waiting+input.bytes(in)
 		pair[min(i, 1)] = in
 	}
+	x.histograms = max(x.histograms, x.series*t.found.histogram)
 	switch n := t.expr.(type) {
 	case *parser.StringLiteral:
 		return extent{longest: float64(len(n.Val))}, 0
@@ -147,35 +187,40 @@ func (t *term) measure() (x extent, peak float64) {
 	case *parser.AggregateExpr:
 		x = t.aggregated(n, pair[0])
 	case *parser.BinaryExpr:
-		if m := n.VectorMatching; m != nil {
-			if n.Op == parser.LOR || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
-				x.series = pair[0].series + pair[1].series
-			}
-			x.added += float64(len(m.Include)) * x.longest
+		if n.VectorMatching != nil {
+			x, besides = t.matched(n, pair[0], pair[1])
 		}
 	case *parser.Call:
 		x = t.called(n.Func.Name, x, pair[0].longest)
 	}
 	if t.expr.Type() == parser.ValueTypeScalar {
-		x = extent{series: 1, point: floatBytes}
+		x = extent{series: 1}
 	}
-	return x, max(peak, t.bytes(x))
+	return x, max(peak, t.bytes(x)+besides)
 }
 
 func (t *term) aggregated(n *parser.AggregateExpr, in extent) extent {
+	grouped := len(n.Grouping) > 0 || n.Without
 	switch n.Op {
 	case parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO:
+		return in
 	case parser.COUNT_VALUES: // each value makes a series
 		if t.inputs[0].counted {
 			in.series = t.inputs[0].changes
 		} else {
 			in.series *= t.steps
 		}
-		return in.withLabel(t.text(1), max(numberBytes, 8*in.point))
-	default:
-		if len(n.Grouping) == 0 && !n.Without {
-			in.series = min(in.series, 1)
+		if grouped {
+			in.added += in.longest
 		}
+		return in.asFloats().withLabel(t.text(1), max(numberBytes, 8*in.histogram))
+	case parser.SUM, parser.AVG: // a sum has the buckets of all its histograms
+		in.histogram = min(in.histograms, in.histogram+in.allBuckets)
+	default:
+		in = in.asFloats()
+	}
+	if !grouped {
+		in.series = min(in.series, 1)
 	}
 	return in
 }
@@ -188,10 +233,12 @@ func (t *term) called(function string, x extent, longest float64) extent {
 		return x.withLabel(t.text(1), float64(len(t.inputs)-3)*(float64(len(t.text(2)))+longest))
 	case "histogram_quantiles":
 		x.series *= float64(len(t.inputs) - 2)
-		return x.withLabel(t.text(1), numberBytes)
+		x.added += x.longest
+		return x.asFloats().withLabel(t.text(1), numberBytes)
 	case "info":
-		x.series += t.madeUp.found.series
-		return x.withLabel("", t.madeUp.found.longest)
+		return t.withInfo(x)
+	case "histogram_avg", "histogram_count", "histogram_fraction", "histogram_quantile", "histogram_stddev", "histogram_stdvar", "histogram_sum":
+		x = x.asFloats()
 	}
 	x.series = max(x.series, 1)
 	return x
@@ -215,6 +262,8 @@ func (f *forecast) selected(matchers []*labels.Matcher, found []*selected) error
 	t := f.madeUp
 	if len(matchers) > 0 && f.selectors[matchers[0]] != nil {
 		t = f.selectors[matchers[0]]
+	} else {
+		f.info.note(found)
 	}
 	t.found.series += float64(len(found))
 	var codec series.Codec
@@ -241,14 +290,37 @@ func changes(p series.Points) int {
 	return n
 }
 
-// read takes note of some points of one size that the engine is about to read.
-func (t *term) read(points, size int) error {
-	switch {
-	case t.raw:
-		return t.memory.Add(points * size)
-	case size > floatBytes && float64(size) > t.found.point:
-		t.found.point = float64(size + size/8) // so that slow growth does not mean many forecasts
-		return t.pay()
+// readFloats takes note of some floats that the engine is about to read.
+func (t *term) readFloats(count int) error {
+	if t.raw {
+		return t.memory.Add(count * floatBytes)
 	}
 	return nil
+}
+
+// readHistogram takes note of a histogram that the engine is about to read.
+func (t *term) readHistogram(h *histogram.FloatHistogram) error {
+	const bucketBytes = 8
+	if t.raw {
+		return t.memory.Add(h.Size())
+	}
+	if t.spread == nil {
+		t.spread = new(spread)
+	}
+	t.spread.add(h)
+	if err := t.raise(&t.found.allBuckets, bucketBytes*t.spread.buckets); err != nil {
+		return err
+	}
+	return t.grow(h.Size())
+}
+
+// grow takes note that the term's result has a histogram of some size.
+func (t *term) grow(size int) error { return t.raise(&t.found.histogram, size) }
+
+func (t *term) raise(bound *float64, bytes int) error {
+	if float64(bytes) <= *bound {
+		return nil
+	}
+	*bound = float64(bytes + bytes/8) // so that slow growth does not mean many forecasts
+	return t.pay()
 }

@@ -18,8 +18,12 @@ import (
 // maxSelectedBytes limits the encoded series that one piece returns for one selector.
 const maxSelectedBytes = 256 << 20
 
-// parsedCost is about how much memory each byte of a request takes once it is parsed, besides regular expressions.
-const parsedCost = 4
+const (
+	// parsedCost is about how much memory each byte of a request takes once it is parsed, besides regular expressions.
+	parsedCost = 4
+	// listCost is the same for a regular expression that is a list of values.
+	listCost = 100
+)
 
 // Piece answers requests from the series of one signal.View.
 type Piece struct {
@@ -40,6 +44,10 @@ func (p Piece) Answer(ctx context.Context, request []byte) (reply []byte, err er
 	mayCompile := func(expr string) bool {
 		if refused == nil {
 			refused = compiled.Add(expr)
+		}
+		// A client's text was held to the limits when it was parsed. This is the list of instances that info has made.
+		if refused != nil && refusal.Of(refused) == refusal.OverLimit {
+			refused = memory.Add(listCost * len(expr))
 		}
 		return refused == nil
 	}

@@ -118,7 +118,7 @@ func (it *iterator) Next() chunkenc.ValueType {
 		it.buffer.Reset()
 		readPoints(&it.rest, &it.codec, &it.buffer)
 		*left = it.buffer
-		it.refused = it.term.read(len(left.Floats), floatBytes)
+		it.refused = it.term.readFloats(len(left.Floats))
 	}
 	switch {
 	case it.refused != nil:
@@ -143,7 +143,7 @@ func (it *iterator) nextHistogram() {
 		return
 	}
 	series.MendHistogram(h)
-	it.refused = it.term.read(1, h.Size())
+	it.refused = it.term.readHistogram(h)
 	if it.refused != nil {
 		it.stop()
 		return

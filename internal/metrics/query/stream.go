@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"pail/internal/metrics/series"
-	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -32,6 +31,7 @@ type stream struct {
 
 	windows     windows
 	results     [32]float64
+	pace        pace
 	helper      promql.EvalNodeHelper
 	input       promql.Matrix
 	fresh       []series.Float
@@ -163,17 +163,22 @@ func (s *stream) addLatest(cells []cell, floats []series.Float) {
 }
 
 func (s *stream) addWindows(ctx context.Context, cells []cell, floats []series.Float) error {
-	const longSeries = 1000 // samples
+	const together = 32_000 // samples
 	for rest := s.windows.in(floats); len(rest) > 0; {
-		if len(floats) > longSeries {
-			if err := sched.Yield(ctx); err != nil {
-				return err
-			}
+		// Windows are taken together only while they are short.
+		count := 0
+		samples := 0
+		for count < min(len(rest), len(s.results)) && samples < together {
+			samples += rest[count].end - rest[count].first
+			count++
 		}
-		some := rest[:min(len(rest), len(s.results))]
-		rest = rest[len(some):]
+		some := rest[:count]
+		rest = rest[count:]
 		s.formula(floats, some, s.results[:])
 		s.addResults(cells, floats, some)
+		if err := s.pace.after(ctx, samples); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,102 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"pail/internal/sched"
+)
+
+// observe names a function that returns its argument. No query can spell it.
+const observe = "observe "
+
+// hook sees what a call has returned at one step, and how many samples it was given in a window. An error ends the query.
+type hook func(t int64, result promql.Vector, window int) error
+
+// hooks holds the hook of each call that is being evaluated, by the address of its
+// first argument. The engine gives a function nothing else by which to know its query.
+var hooks sync.Map
+
+func init() {
+	for name, function := range parser.Functions {
+		if takesWindow(function) {
+			promql.FunctionCalls[name] = hooked(promql.FunctionCalls[name])
+		}
+	}
+	promql.FunctionCalls[observe] = hooked(identity)
+}
+
+func takesWindow(f *parser.Function) bool { return slices.Contains(f.ArgTypes, parser.ValueTypeMatrix) }
+
+func identity(vectors []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	return append(h.Out, vectors[0]...), nil
+}
+
+func hooked(function promql.FunctionCall) promql.FunctionCall {
+	return func(vectors []promql.Vector, matrix promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		result, notes := function(vectors, matrix, args, h)
+		found, ok := hooks.Load(&args[0])
+		if !ok {
+			return result, notes
+		}
+		window := 0
+		for i := range matrix {
+			window += len(matrix[i].Floats) + len(matrix[i].Histograms)
+		}
+		if err := found.(hook)(h.Ts, result, window); err != nil {
+			panic(storeError{err}) // which is how a function gives the engine an error
+		}
+		return result, notes
+	}
+}
+
+// watch gives a call its hook, until unwatch.
+func (f *forecast) watch(call *parser.Call, h hook) {
+	f.watched = append(f.watched, call)
+	hooks.Store(&call.Args[0], h)
+}
+
+func (f *forecast) unwatch() {
+	for _, call := range f.watched {
+		hooks.Delete(&call.Args[0])
+	}
+}
+
+// observed returns an expression with the same value, which shows it to a hook step by step.
+func (f *forecast) observed(expr parser.Expr, h hook) parser.Expr {
+	function := &parser.Function{Name: observe, ReturnType: parser.ValueTypeVector}
+	call := &parser.Call{Func: function, Args: parser.Expressions{expr}, PosRange: expr.PositionRange()}
+	f.watch(call, h)
+	return call
+}
+
+// afterWindow is the hook of a function over time. The engine does not look at its context
+// between the windows of a series. And a window's result may have the buckets of all its histograms.
+func (t *term) afterWindow(_ int64, result promql.Vector, window int) error {
+	if len(result) > 0 && result[0].H != nil {
+		size := result[0].H.Size()
+		window *= size / floatBytes
+		if err := t.grow(size); err != nil {
+			return err
+		}
+	}
+	return t.pace.after(t.ctx, window)
+}
+
+// pace counts the samples that have been worked on, and gives way after every so many.
+type pace struct{ samples int }
+
+func (p *pace) after(ctx context.Context, samples int) error {
+	const stride = 10_000
+	p.samples += samples
+	if p.samples < stride {
+		return nil
+	}
+	p.samples = 0
+	return sched.Yield(ctx)
+}

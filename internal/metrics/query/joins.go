@@ -1,0 +1,209 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// This file forecasts what is made by joining inputs, which can be far more than any one of them.
+
+// pairing counts the pairs of series that meet in a group_left or group_right. That is a series of the result
+// for each, if labels are copied. Sides of n and m series may have n pairs, or n times m, and only their samples tell.
+type pairing struct {
+	term     *term
+	matching *parser.VectorMatching
+	names    []string // of the labels that are matched on, or ignored
+
+	// The engine evaluates all of the left side, and then the right.
+	left        map[labels.Labels]*life
+	bySignature map[string][]*life // in the order of their first steps
+	// unmet holds, for each series on the right, those on the left that had not begun by its last step.
+	unmet map[labels.Labels]*[]*life
+	pairs float64
+}
+
+// life is the first and the last step at which a series has a sample.
+type life struct{ first, last int64 }
+
+func groups(m *parser.VectorMatching) bool {
+	return m != nil && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany)
+}
+
+// countPairs changes n so that its pairs are paid for before the engine makes them.
+func (t *term) countPairs(n *parser.BinaryExpr) {
+	p := &pairing{
+		term: t, matching: n.VectorMatching, names: slices.Clone(n.VectorMatching.MatchingLabels),
+		left: map[labels.Labels]*life{}, bySignature: map[string][]*life{}, unmet: map[labels.Labels]*[]*life{},
+	}
+	if !p.matching.On {
+		p.names = append(p.names, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)
+	}
+	slices.Sort(p.names)
+	n.LHS = t.observed(n.LHS, p.onLeft)
+	n.RHS = t.observed(n.RHS, p.onRight)
+}
+
+func (p *pairing) signature(set labels.Labels) string {
+	if p.matching.On {
+		return string(set.BytesWithLabels(nil, p.names...))
+	}
+	return string(set.BytesWithoutLabels(nil, p.names...))
+}
+
+func (p *pairing) onLeft(t int64, samples promql.Vector, _ int) error {
+	for _, s := range samples {
+		l := p.left[s.Metric]
+		if l == nil {
+			l = &life{first: t}
+			p.left[s.Metric] = l
+			signature := p.signature(s.Metric)
+			p.bySignature[signature] = append(p.bySignature[signature], l)
+		}
+		l.last = t
+	}
+	return p.term.pace.after(p.term.ctx, len(samples))
+}
+
+func (p *pairing) onRight(t int64, samples promql.Vector, _ int) error {
+	for _, s := range samples {
+		unmet := p.unmet[s.Metric]
+		if unmet == nil {
+			unmet = new(p.bySignature[p.signature(s.Metric)])
+			p.unmet[s.Metric] = unmet
+		}
+		begun := 0
+		for ; begun < len(*unmet) && (*unmet)[begun].first <= t; begun++ {
+			if (*unmet)[begun].last >= t {
+				p.pairs++
+			}
+		}
+		*unmet = (*unmet)[begun:]
+		if err := p.term.pace.after(p.term.ctx, 1+begun); err != nil {
+			return err
+		}
+	}
+	if p.pairs <= p.term.pairs {
+		return nil
+	}
+	p.term.pairs = p.pairs
+	return p.term.pay()
+}
+
+// matched returns the extent of an operation between two vectors, and the memory that it needs besides.
+func (t *term) matched(n *parser.BinaryExpr, left, right extent) (x extent, besides float64) {
+	m := n.VectorMatching
+	x = left.join(right)
+	adds := n.Op == parser.ADD || n.Op == parser.SUB
+	if adds {
+		x.allBuckets = left.allBuckets + right.allBuckets
+		x.histogram = left.histogram + right.histogram
+	}
+	if adds || n.Op == parser.LOR {
+		x.histograms = left.histograms + right.histograms
+	}
+	if n.Op == parser.LOR {
+		x.allBuckets = left.allBuckets + right.allBuckets
+	}
+	if n.Op == parser.LOR || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
+		x.series = left.series + right.series
+	}
+	if !groups(m) {
+		return x, 0
+	}
+	many, one := left, right
+	if m.Card == parser.CardOneToMany {
+		many, one = right, left
+	}
+	x.histograms = many.histograms + x.series*one.histogram
+	x.added += float64(len(m.Include)) * x.longest
+	// The engine remembers the labels of both sides for each pair.
+	besides = max(many.series, t.pairs)*(one.longest+one.added) + 2*max(t.pairs-many.series, 0)*(many.longest+many.added)
+	if len(m.Include) > 0 {
+		x.series = max(x.series, t.pairs)
+	}
+	return x, besides
+}
+
+// infoExtent bounds what info does to one series.
+type infoExtent struct {
+	variants float64 // how many series it becomes
+	added    float64 // bytes of labels that each of those gains
+	metrics  float64 // how many info metrics are looked up for it
+}
+
+// note takes in the series that a call of info has found.
+func (x *infoExtent) note(found []*selected) {
+	type target struct{ job, instance string }
+	type metric struct{ series, longest float64 }
+	targets := map[target]map[string]metric{}
+	names := map[string]bool{}
+	for _, s := range found {
+		key := target{s.labels.Get(model.JobLabel), s.labels.Get(model.InstanceLabel)}
+		if targets[key] == nil {
+			targets[key] = map[string]metric{}
+		}
+		name := s.labels.Get(model.MetricNameLabel)
+		known := targets[key][name]
+		targets[key][name] = metric{known.series + 1, max(known.longest, float64(s.labels.ByteSize()))}
+		names[name] = true
+	}
+	x.metrics = max(x.metrics, float64(len(names)))
+	for _, metrics := range targets {
+		// At any step, each info metric has one of its series, or none.
+		variants := 1.0
+		added := 0.0
+		for _, m := range metrics {
+			variants *= m.series + 1
+			added += m.longest
+		}
+		x.variants = max(x.variants, variants-1)
+		x.added = max(x.added, added)
+	}
+}
+
+func (t *term) withInfo(x extent) extent {
+	const lookupBytes = 64
+	info := t.madeUp.found
+	variants := min(max(t.info.variants, 1), t.steps)
+	x.added += t.info.added + t.info.metrics*(lookupBytes+x.longest+info.longest)/variants
+	if variants > 1 {
+		x.added += x.longest
+	}
+	x.series = x.series*variants + info.series
+	x.longest = max(x.longest, info.longest)
+	return x
+}
+
+// spread is the range of indexes of some histograms' buckets, for each schema and sign.
+type spread struct {
+	ranges  [histogram.ExponentialSchemaMax - histogram.ExponentialSchemaMin + 1][2]indexes
+	buckets int // in all the ranges
+}
+
+type indexes struct{ first, end int }
+
+func (s *spread) add(h *histogram.FloatHistogram) {
+	if !histogram.IsExponentialSchema(h.Schema) {
+		return
+	}
+	for sign, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
+		if len(spans) == 0 {
+			continue
+		}
+		own := indexes{first: int(spans[0].Offset)}
+		for _, span := range spans {
+			own.end += int(span.Offset) + int(span.Length)
+		}
+		known := &s.ranges[h.Schema-histogram.ExponentialSchemaMin][sign]
+		if known.first < known.end {
+			own = indexes{min(own.first, known.first), max(own.end, known.end)}
+		}
+		s.buckets += (own.end - own.first) - (known.end - known.first)
+		*known = own
+	}
+}
