@@ -32,11 +32,38 @@ func (b *budget) change(tenant string, bytes int64) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if bytes > 0 && !b.fits(tenant, bytes) {
-		limit := humanize.IBytes(uint64(max((b.tenants[tenant]+b.free)/2, b.floor)))
+		limit := humanize.IBytes(uint64(b.most(tenant)))
 		return refusal.OverLimit.Errorf("with its result, the tenant passes the limit of %s of %s on one node: aggregate them, or raise --memory", limit, b.what)
 	}
 	b.add(tenant, bytes)
 	return nil
+}
+
+func (b *budget) most(tenant string) int64 { return max((b.tenants[tenant]+b.free)/2, b.floor) }
+
+// share returns the most that a tenant may hold, which is never less than it does.
+func (b *budget) share(tenant string) int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return max(b.most(tenant), b.tenants[tenant])
+}
+
+// take adds to what a tenant holds, if there is room.
+func (b *budget) take(tenant string, bytes int64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	fits := b.fits(tenant, bytes)
+	if fits {
+		b.add(tenant, bytes)
+	}
+	return fits
+}
+
+// force adds to what a tenant holds, room or not.
+func (b *budget) force(tenant string, bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.add(tenant, bytes)
 }
 
 func (b *budget) fits(tenant string, bytes int64) bool {
@@ -106,9 +133,7 @@ func (a account) hasRoom() bool {
 
 // set notes what a rule holds already.
 func (a account) set(rule string, bytes int64) {
-	a.budget.mu.Lock()
-	defer a.budget.mu.Unlock()
-	a.budget.add(a.tenant, bytes-a.held[rule])
+	a.budget.force(a.tenant, bytes-a.held[rule])
 	a.held[rule] = bytes
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -153,26 +154,42 @@ func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	return shelf, err
 }
 
-// decodeShelf parses only the files that differ from those of an earlier shelf.
+// decodeShelf is decodeWithin for any amount of memory.
 func decodeShelf(tenant, key string, data []byte, earlier *Shelf) (*Shelf, error) {
+	return decodeWithin(tenant, key, data, earlier, math.MaxInt64, math.MaxInt64)
+}
+
+// decodeWithin parses only the files that differ from those of an earlier shelf. A file fails if the shelf would
+// take more than room with it, or if more than parseRoom is needed to parse it. Those that were there before come first.
+func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRoom int64) (*Shelf, error) {
 	shelf, err := openShelf(tenant, key, data)
 	if err != nil {
 		return nil, err
 	}
 	for i, f := range shelf.Files {
 		old, there := earlier.File(f.Name)
-		if there && bytes.Equal(old.Text, f.Text) && slices.EqualFunc(old.ages(), f.unread, storedAge.equal) {
+		if there && old.unread == nil && bytes.Equal(old.Text, f.Text) && slices.EqualFunc(old.ages(), f.unread, storedAge.equal) {
 			shelf.Files[i] = old
-		} else if shelf.Files[i], err = f.parse(tenant); err != nil {
+			room -= old.kept
+		}
+	}
+	for i, f := range shelf.Files {
+		if f.unread == nil {
+			continue
+		}
+		if ParseBytes(f.Text) > parseRoom {
+			shelf.Files[i] = f.failing(tenant, errors.New("it has too many entries for this node's memory: divide it, or raise --memory"))
+		} else if shelf.Files[i], err = f.parse(tenant, room); err != nil {
 			shelf.Files[i] = f.failing(tenant, err)
 		}
+		room -= shelf.Files[i].kept
 	}
 	return shelf, nil
 }
 
 // parse reads a stored file. A limit may be newer than the file, so a rule that is refused fails alone.
-func (f File) parse(tenant string) (File, error) {
-	parsed, err := parseRules(tenant, f.Name, f.Text)
+func (f File) parse(tenant string, room int64) (File, error) {
+	parsed, err := parseRules(tenant, f.Name, f.Text, room)
 	if err != nil {
 		return File{}, err
 	}
@@ -195,5 +212,6 @@ func (f File) failing(tenant string, why error) File {
 	g.created = time.Now().Add(-defaultInterval).UnixMilli()
 	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("none of the file's rules is evaluated: %.*s", maxErrorBytes/2, why)}}
 	f.Groups = []*Group{g}
+	f.kept = int64(len(f.Text)) + groupBytes
 	return f
 }

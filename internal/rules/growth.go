@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"errors"
 	"fmt"
 
 	"go.yaml.in/yaml/v3"
@@ -15,18 +16,42 @@ const (
 	entryBytes = 32
 	// keptPart says that a regular expression counts as one part in so many of what compiling it takes.
 	keptPart = 10
+	// A parsed group and a rule take about this much besides their text, and LogQL so much for each byte of its own.
+	groupBytes = 1 << 10
+	ruleBytes  = 600
+	logQLBytes = 40
 	// maxKeys bounds a YAML mapping, because the decoder compares each key with every other.
 	maxKeys = 1000
 )
 
 var errGrowth = fmt.Errorf("its aliases, group labels and regular expressions pass the limit of %d MiB once expanded: divide it", maxGrowth>>20)
 
+var errNoRoom = errors.New("the tenant's rules would take more than their share of this node's memory: remove some, or raise --memory")
+
 // growth counts the bytes that a file stands for without spelling them out: what its aliases name, a
 // group's labels once for each rule, and compiled regular expressions. Each is counted before it is made.
-type growth struct{ bytes int64 }
+type growth struct {
+	bytes int64
+	// kept is about all that the parsed file takes of a node's memory. It must not pass room.
+	kept, room int64
+}
+
+// keep counts what the parsed file will take.
+func (g *growth) keep(bytes int64) error {
+	g.kept += bytes
+	return g.errRoom()
+}
+
+func (g *growth) errRoom() error {
+	if g.kept > g.room {
+		return errNoRoom
+	}
+	return nil
+}
 
 func (g *growth) add(bytes int64) error {
 	g.bytes += bytes
+	g.kept += bytes
 	return g.err()
 }
 
@@ -34,7 +59,7 @@ func (g *growth) err() error {
 	if g.bytes > maxGrowth {
 		return errGrowth
 	}
-	return nil
+	return g.errRoom()
 }
 
 // regexps returns the count for one expression.

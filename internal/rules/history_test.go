@@ -81,7 +81,7 @@ func TestAnAlertOutlastsAnUpgradeAndAnotherTenantsGroupWithItsID(t *testing.T) {
 func TestAStoredRuleThatIsNowRefusedFailsAlone(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const text = "groups: [{name: g, interval: 10s, rules: [{alert: Bad, expr: 'up +'}, {alert: Hot, expr: vector(1)}]}]"
-		f, err := parseRules(tenant, "f", []byte(text))
+		f, err := parseRules(tenant, "f", []byte(text), 1<<20)
 		require.NoError(r.t, err)
 		whole := File{Name: "g", Text: []byte("groups: &g [*g]"), unread: []storedAge{}}
 		shelf, _ := new(Shelf).with([]File{f, whole}, time.Now())

@@ -1,10 +1,12 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"sync"
@@ -13,6 +15,7 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
@@ -31,6 +34,10 @@ type Library struct {
 	random     func() uint64
 	refresh    *round.Shared[index]
 	emptyUntil atomic.Int64 // in Unix nanoseconds
+	// reading has an item while a shelf is being read, so that each is parsed once, and one at a time.
+	reading   chan struct{}
+	memory    *budget // for the shelves
+	parseRoom int64
 
 	mu      sync.Mutex
 	index   index
@@ -50,6 +57,7 @@ type File struct {
 	Text   []byte
 	Groups []*Group
 	growth int64 // bytes that it stands for beyond its text
+	kept   int64 // bytes of memory that it takes
 	// unread, if it is not nil, has the ages of a file that could not be parsed. Groups then only says why.
 	unread []storedAge
 }
@@ -73,8 +81,16 @@ func (s *Shelf) Groups() (groups []*Group) {
 // NewLibrary returns a Library that works until life ends.
 func NewLibrary(life context.Context, client *bucket.Client, random func() uint64) *Library {
 	l := &Library{client: client, random: random, shelves: map[string]*Shelf{}}
+	l.reading = make(chan struct{}, 1)
+	l.within(math.MaxInt64/8, nil)
 	l.refresh = round.New(life, refreshGap, refreshTimeout, l.readIndex)
 	return l
+}
+
+// within keeps the shelves within about one and a half times some memory. It must be called before any is read.
+func (l *Library) within(memory int64, node *sched.Account) {
+	l.memory = newBudget("rule files", memory+memory/2, node).withFloor()
+	l.parseRoom = 2 * memory
 }
 
 func (l *Library) readIndex(ctx context.Context) (index, error) {
@@ -153,29 +169,48 @@ func (l *Library) shelfIn(ctx context.Context, in index, tenant string) (index, 
 }
 
 func (l *Library) readShelf(ctx context.Context, tenant, key string) (*Shelf, error) {
-	l.mu.Lock()
-	known := l.shelves[tenant]
-	l.mu.Unlock()
-	if key == "" {
-		return &Shelf{}, nil
-	} else if known == nil {
-		known = &Shelf{}
-	} else if known.key == key {
+	if known := l.known(tenant); known.key == key {
 		return known, nil
 	}
-	object, err := l.client.Get(ctx, key, bucket.GetOptions{})
-	if err != nil {
-		return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
+	select {
+	case l.reading <- struct{}{}:
+		defer func() { <-l.reading }()
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
 	}
-	shelf, err := decodeShelf(tenant, key, object.Data, known)
-	if err != nil {
-		return nil, commit.Damage(key, err)
+	shelf := l.known(tenant)
+	if key == "" {
+		shelf = &Shelf{}
+	} else if shelf.key != key {
+		object, err := l.client.Get(ctx, key, bucket.GetOptions{})
+		if err != nil {
+			return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
+		}
+		shelf, err = decodeWithin(tenant, key, object.Data, shelf, l.memory.share(tenant), l.parseRoom)
+		if err != nil {
+			return nil, commit.Damage(key, err)
+		}
+		shelf.storedAt(object.Modified)
 	}
-	shelf.storedAt(object.Modified)
+	l.memory.force(tenant, shelf.kept()-l.known(tenant).kept())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shelves[tenant] = shelf
 	return shelf, nil
+}
+
+// known returns the last shelf that was read of a tenant, or an empty one.
+func (l *Library) known(tenant string) *Shelf {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.shelves[tenant], &Shelf{})
+}
+
+func (s *Shelf) kept() (bytes int64) {
+	for _, f := range s.Files {
+		bytes += f.kept
+	}
+	return bytes + groupBytes*int64(len(s.deleted))
 }
 
 var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,199}$`)

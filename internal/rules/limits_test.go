@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/assert"
@@ -275,5 +276,29 @@ func TestAnyLabelsCanBeMadeStorable(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestFilesThatANodeHasNoMemoryForFailAndTheOthersGoOn(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: vector(1)")
+		cfg := r.newRuler().Config
+		cfg.Memory = minMemory
+		node := NewRuler(cfg)
+		r.run(node)
+		until(t0, 5)
+		require.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{
+			"entries": []byte("groups: []" + strings.Repeat("\n", 100_000)),
+			"rules":   []byte("groups: [{name: g, interval: 7d, rules: [" + numbered(20_000, "{record: r#, expr: up},") + "]}]"),
+		}))
+		until(t0, 125)
+		statuses, err := node.Status(r.t.Context(), tenant, func(*Group) bool { return true })
+		require.NoError(r.t, err)
+		require.Len(r.t, statuses, 3)
+		assert.Contains(r.t, statuses[0].Results[0].Error, "too many entries")
+		assert.Empty(r.t, statuses[1].Results[0].Error)
+		assert.Contains(r.t, statuses[2].Results[0].Error, "more than their share")
+		assert.Positive(r.t, testutil.ToFloat64(node.meters.failures))
+		assert.Equal(r.t, []string{"Hot true"}, slices.Compact(r.story()))
 	})
 }

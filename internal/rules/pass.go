@@ -17,6 +17,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/metrics/chunk"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -58,6 +59,9 @@ type pass struct {
 	// readAhead says that it has read such answers, and usesAhead that it was given time to use them.
 	readAhead, usesAhead bool
 	rooms
+	// task pays for the writes and the answers read ahead. If it cannot, the pass is crowded.
+	task    *sched.Task
+	crowded bool
 
 	writes    []signal.Write
 	rows      int
@@ -81,7 +85,7 @@ func (p *pass) fork() *pass {
 	return &c
 }
 
-func (p *pass) full() bool { return p.rows >= passRows || p.bytes >= passBytes }
+func (p *pass) full() bool { return p.crowded || p.rows >= passRows || p.bytes >= passBytes }
 
 var (
 	// errQuery marks a query that was refused, and holds up its group.
@@ -370,6 +374,7 @@ func (p *pass) write(samples promql.Vector, before []labels.Labels, at int64) er
 	p.writes, p.rows = append(p.writes, w), p.rows+w.Rows
 	for _, c := range w.Chunks {
 		p.bytes += len(c.Data)
+		p.crowded = p.crowded || p.task.Charge(int64(len(c.Data))) != nil
 	}
 	return nil
 }

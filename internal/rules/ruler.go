@@ -23,6 +23,10 @@ const (
 	pollEvery = 5 * time.Second
 	// takeoverTime is about the least that a node must be silent for its groups to move.
 	takeoverTime = 2 * time.Second
+	// A group that is being run takes about runnerBytes while it waits, and courierBytes for each Alertmanager.
+	runnerBytes  = 8 << 10
+	courierBytes = 2 << 10
+	minMemory    = 16 << 20
 )
 
 // Members tells who the store's nodes are.
@@ -55,6 +59,9 @@ type Ruler struct {
 	bucketClock bucketClock
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
 	series, alerts, ends *budget
+	runners              *budget
+	// crowdedSince is since when some group has found no room for its runner. Only Run uses it.
+	crowdedSince time.Time
 
 	mu      sync.Mutex
 	shelves map[string]*loadedShelf // by tenant; never changed, only replaced
@@ -83,12 +90,14 @@ func (l *local) leftToOthers() bool { return l.yielded.Load() && l.shelf.unread.
 
 // NewRuler returns a Ruler.
 func NewRuler(cfg Config) *Ruler {
+	cfg.Library.within(max(cfg.Memory, minMemory), cfg.Account)
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
 	return &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
-		series: newBudget("recorded series", cfg.Memory/2, cfg.Account),
-		alerts: newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
-		ends:   newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
+		series:  newBudget("recorded series", cfg.Memory/2, cfg.Account),
+		alerts:  newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
+		runners: newBudget("groups", max(cfg.Memory+cfg.Memory/2, minMemory), cfg.Account).withFloor(),
+		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
 }
 
@@ -109,9 +118,12 @@ func (r *Ruler) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed, polled := r.Members.Changed(), r.polled.Next()
 		for _, n := range r.assign(runners) {
-			running.Go(func() { n.run(ctx) })
+			running.Go(func() {
+				defer r.runners.force(n.group.Load().Tenant, -r.runnerBytes())
+				n.run(ctx)
+			})
 		}
-		r.meters.watch(runners, r.now())
+		r.meters.watch(runners, r.now(), r.crowdedSince)
 		select {
 		case <-changed:
 		case <-polled:
@@ -189,15 +201,20 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		present[g.key] = g
 	}
 	for key, n := range runners {
-		if n.finished.Load() || n.moved.Load() || !n.follow(present[key], members) {
+		if n.finished.Load() || n.moved.Load() || !n.follow(present, members) {
 			n.dismiss()
 			delete(runners, key)
 		}
 	}
+	var crowded *Group
 	for key, g := range present {
 		stall := g.local.stalled.Swap(nil)
 		own := evaluator(members, g.id) == r.Node && !g.local.leftToOthers()
 		if runners[key] != nil || g.isOver(g.local.progress.Load()) || !own && stall == nil {
+			continue
+		}
+		if !r.runners.take(g.Tenant, r.runnerBytes()) {
+			crowded = g
 			continue
 		}
 		n := r.newRunner(g)
@@ -208,13 +225,31 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		runners[key] = n
 		added = append(added, n)
 	}
+	r.noteCrowded(crowded)
 	return added
 }
 
-// follow gives a runner the latest copy of its group, which is nil if that is on no shelf, and reports whether it should go on.
-func (r *runner) follow(g *Group, members []catalog.Member) bool {
+func (r *Ruler) runnerBytes() int64 { return runnerBytes + courierBytes*int64(len(r.Alertmanagers)) }
+
+// noteCrowded notes a group that has found no room, or with nil that all have. A standby may have room for it.
+func (r *Ruler) noteCrowded(g *Group) {
 	if g == nil {
-		if old := r.group.Load(); !old.deleted {
+		r.crowdedSince = time.Time{}
+	} else if r.crowdedSince.IsZero() {
+		r.crowdedSince = time.Now()
+		r.Log.Error("a tenant has more rule groups than this node has memory for: join some, add query nodes, or raise --memory", "tenant", g.Tenant)
+	}
+}
+
+// follow gives a runner the latest copy of its group, and reports whether it should go on.
+func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) bool {
+	old := r.group.Load()
+	g := present[old.key]
+	if g == nil && present[namedGroup(old.Tenant, old.File, "").key] != nil {
+		return false // its file cannot be read here, which ends no alert
+	}
+	if g == nil {
+		if !old.deleted {
 			left := old.remains(r.now().UnixMilli())
 			left.local = old.local
 			r.edit(left)
@@ -272,8 +307,11 @@ func (m meters) count(p *pass) {
 }
 
 // watch notes how the node's groups stand, whether they commit or not.
-func (m meters) watch(runners map[groupKey]*runner, now time.Time) {
+func (m meters) watch(runners map[groupKey]*runner, now, crowdedSince time.Time) {
 	var overdue time.Duration
+	if !crowdedSince.IsZero() {
+		overdue = time.Since(crowdedSince)
+	}
 	for _, n := range runners {
 		overdue = max(overdue, now.Sub(time.UnixMilli(n.dueAt.Load())))
 	}

@@ -18,6 +18,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -175,7 +176,7 @@ func Parse(tenant, file string, text []byte) ([]*Group, error) {
 
 // parseFile refuses a file with any fault.
 func parseFile(tenant, file string, text []byte) (File, error) {
-	f, err := parseRules(tenant, file, text)
+	f, err := parseRules(tenant, file, text, math.MaxInt64)
 	var errs []error
 	for _, g := range f.Groups {
 		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil }); i >= 0 && len(errs) < maxComplaints {
@@ -189,8 +190,9 @@ func parseFile(tenant, file string, text []byte) (File, error) {
 }
 
 // parseRules takes a file even if some of its expressions are refused. Those rules are broken.
-func parseRules(tenant, file string, text []byte) (File, error) {
-	var grown growth
+// It refuses one that would take more than some room.
+func parseRules(tenant, file string, text []byte, room int64) (File, error) {
+	grown := growth{kept: 2 * int64(len(text)), room: room}
 	if err := checkShape(text, &grown); err != nil {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, err)
 	}
@@ -205,7 +207,7 @@ func parseRules(tenant, file string, text []byte) (File, error) {
 	if len(errs) > 0 {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs[:min(len(errs), maxComplaints)]...))
 	}
-	return File{Name: file, Text: text, Groups: groups, growth: grown.bytes}, nil
+	return File{Name: file, Text: text, Groups: groups, growth: grown.bytes, kept: grown.kept}, nil
 }
 
 // ParseBytes is about the most memory that Parse takes for the YAML nodes of a file. A node can be two bytes of it.
@@ -263,6 +265,9 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 	if err := grown.add(labelBytes(from.Labels) * int64(len(from.Rules))); err != nil {
 		return g, err
 	}
+	if err := grown.keep(groupBytes + ruleBytes*int64(len(from.Rules))); err != nil {
+		return g, err
+	}
 	seen := map[xxh3.Uint128]int{}
 	for _, f := range from.Rules {
 		r := &Rule{
@@ -280,6 +285,9 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		if err := r.compile(grown); err != nil {
 			r.broken = refusal.Invalid.Errorf("%.*s", maxErrorBytes/2, err)
 			r.reads = nil
+		}
+		if err := grown.errRoom(); err != nil {
+			return g, err
 		}
 		g.readsLogs = g.readsLogs || r.logs != nil
 		g.Rules = append(g.Rules, r)
@@ -310,6 +318,9 @@ func (r *Rule) compile(grown *growth) error {
 		nameless = nameless || len(s.names) == 0
 	}
 	if err != nil || nameless {
+		if err := grown.keep(logQLBytes * int64(len(r.Expr))); err != nil {
+			return err
+		}
 		logs, logsErr := logql.ParseWithin(r.Expr, grown.regexps())
 		if err := grown.err(); err != nil {
 			return err
@@ -328,7 +339,6 @@ func (r *Rule) compile(grown *growth) error {
 	}
 	return nil
 }
-
 
 // eitherLanguage leaves the checking of expressions to Rule.compile.
 type eitherLanguage struct{ parser.Parser }

@@ -50,13 +50,14 @@ type runner struct {
 	outbox   outbox
 
 	// Only run uses these.
-	state        *state // the last one committed, with what others have since; nil until it has been read
-	recorded     map[string][]labels.Labels
-	inDoubt      bool // its last commit failed, and may have landed
-	refusedSince time.Time
-	oldSince     time.Time        // since when it has had evaluations to make that are older than maxBehind
-	reach        map[string]int64 // by rule, how long its next stretch may be
-	paces        map[string]*pace // by rule
+	state         *state // the last one committed, with what others have since; nil until it has been read
+	recorded      map[string][]labels.Labels
+	inDoubt       bool // its last commit failed, and may have landed
+	refusedSince  time.Time
+	oldSince      time.Time        // since when it has had evaluations to make that are older than maxBehind
+	reach         map[string]int64 // by rule, how long its next stretch may be
+	paces         map[string]*pace // by rule
+	startCouriers func()           // most groups never have anything to send
 	rooms
 }
 
@@ -90,9 +91,11 @@ func (r *runner) run(ctx context.Context) {
 	defer couriers.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	for i := range r.Alertmanagers {
-		couriers.Go(func() { r.deliver(ctx, i) })
-	}
+	r.startCouriers = sync.OnceFunc(func() {
+		for i := range r.Alertmanagers {
+			couriers.Go(func() { r.deliver(ctx, i) })
+		}
+	})
 	for retry := firstRetry; ctx.Err() == nil; {
 		edited, g := r.edited.Next(), r.group.Load()
 		wait := r.untilDue(g)
@@ -109,7 +112,9 @@ func (r *runner) run(ctx context.Context) {
 		case wait > 0 && !r.canMakeUp(g):
 			round.Wait(ctx, edited, min(wait, pollEvery)) // the clock may be set meanwhile
 		default:
-			retry = r.rest(ctx, g, r.step(ctx, g), retry)
+			var step round.Group // so that the stack which queries need is not kept while the group waits
+			step.Go(func() error { return r.step(ctx, g) })
+			retry = r.rest(ctx, g, step.Wait(), retry)
 		}
 	}
 }
@@ -146,8 +151,7 @@ func (r *runner) canMakeUp(g *Group) bool {
 }
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
-func (r *runner) step(ctx context.Context, g *Group) (err error) {
-	defer round.Catch(&err)
+func (r *runner) step(ctx context.Context, g *Group) error {
 	// The pass has an account apart from those of its queries, which it would otherwise wait for while it holds their memory.
 	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
 	defer task.End()
@@ -204,8 +208,12 @@ const alwaysRestore = -2 * maxInterval
 // publish tells Alertmanagers and this node's other groups of the committed state.
 func (r *runner) publish(g *Group, sureUntil time.Time) {
 	g.local.progress.Store(progressOf(r.state))
+	episodes := r.state.episodes()
+	if len(episodes) > 0 {
+		r.startCouriers()
+	}
 	if !r.moved.Load() {
-		r.outbox.post(r.state.episodes(), sureUntil)
+		r.outbox.post(episodes, sureUntil)
 	}
 }
 
@@ -229,6 +237,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		paces: paces, made: map[string]int{}, stuck: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
+	p.task = sched.TaskOf(ctx)
 	p.state.By = []commit.NodeID{r.Node}
 	p.state.Generation = g.local.shelf.generation.Load()
 	r.outbox.note(p.state, r.latestNow(), r.endRoom.hasRoom())
@@ -338,6 +347,7 @@ func (r *runner) leave(ctx context.Context, g *Group) {
 	ctx, cancel := context.WithTimeout(ctx, validFor)
 	defer cancel()
 	ours := labelsOf(r.state.episodes())
+	r.startCouriers()
 	for r.refresh(ctx, g, alwaysRestore) != nil {
 		if !round.Sleep(ctx, lastRetry) {
 			return

@@ -22,6 +22,7 @@ const (
 	quickStretch = 10 * time.Second
 	// stretchBytes bounds the labels and histograms in all the stretches of a pass.
 	stretchBytes = 32 << 20
+	sampleBytes  = 64
 )
 
 // stretch is a rule's answers for several evaluations, from one range query. With
@@ -90,7 +91,8 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	s, start := &stretch{from: from, to: from + more*step, step: step}, p.dataTime(from).UnixMilli()
 	result, err := p.readMetrics(ctx, p.group.Tenant, query.Query{Text: r.Expr, Start: start, End: start + more*step, Step: step})
 	matrix, ok := result.Value.(promql.Matrix)
-	if err != nil || !ok || matrix.TotalSamples() > 2*room || matrixBytes(matrix) > stretchBytes/len(p.group.Rules) {
+	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
+	if err != nil || !ok || samples > 2*room || bytes > stretchBytes/len(p.group.Rules) || p.task.Charge(int64(bytes+samples*sampleBytes)) != nil {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {
