@@ -81,6 +81,8 @@ type Write struct {
 	// tenant's limit, and Reason explains the first.
 	Rejected int
 	Reason   string
+	// Sent is what the decoder wants the reply to know, and the chunks do not say. It is not stored.
+	Sent any
 	// Stamp is nil unless the write has an idempotency key and rows without a time.
 	Stamp *Stamp
 }

@@ -92,21 +92,10 @@ func (c *call) labelValues() (any, error) {
 	})
 }
 
-// expression returns the query as it was written, if it is within the limits of one that is run.
-func (c *call) expression() parser.Expr {
-	text := c.r.Form.Get("query")
-	if _, c.invalid = query.ParseWithin(query.Query{Text: text}, &c.regexps); c.invalid != nil {
-		return nil
-	}
-	expr, err := query.Parser.ParseExpr(text)
-	c.refuse("query", err)
-	return expr
-}
-
 func (c *call) formatQuery() (any, error) {
-	expr := c.expression()
-	if c.invalid != nil {
-		return nil, c.invalid
+	expr, err := query.ParseText(c.r.Form.Get("query"), &c.regexps)
+	if err != nil {
+		return nil, err
 	}
 	if formatWork(expr) > maxFormatWork {
 		return nil, refusal.OverLimit.Errorf("the query passes the limit of %d MiB of work to format: it is too long for how deeply it nests", maxFormatWork>>20)
@@ -130,9 +119,9 @@ func formatWork(expr parser.Expr) (bytes int64) {
 }
 
 func (c *call) exemplars() (any, error) {
-	expr := c.expression()
-	if c.invalid != nil {
-		return nil, c.invalid
+	expr, err := query.ParseText(c.r.Form.Get("query"), &c.regexps)
+	if err != nil {
+		return nil, err
 	}
 	m := c.match(parser.ExtractSelectors(expr))
 	if len(m.Selectors) == 0 {

@@ -1,6 +1,8 @@
 package prom
 
 import (
+	"math"
+
 	jsoniter "github.com/json-iterator/go"
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -101,9 +103,17 @@ func (e encoder) labels(set labels.Labels) {
 	e.WriteObjectEnd()
 }
 
+func (e encoder) timestamp(t int64) {
+	if t == math.MinInt64 { // which jsonutil would negate
+		e.WriteRaw("-9223372036854775.808")
+		return
+	}
+	jsonutil.MarshalTimestamp(t, e.Stream)
+}
+
 func (e encoder) point(t int64, f float64, h *histogram.FloatHistogram) {
 	e.WriteArrayStart()
-	jsonutil.MarshalTimestamp(t, e.Stream)
+	e.timestamp(t)
 	if e.WriteMore(); h != nil {
 		jsonutil.MarshalHistogram(h, e.Stream)
 	} else {
@@ -146,7 +156,7 @@ func (e encoder) exemplars(r exemplar.QueryResult) {
 		e.WriteRaw(`,"value":`)
 		jsonutil.MarshalFloat(x.Value, e.Stream)
 		e.WriteRaw(`,"timestamp":`)
-		jsonutil.MarshalTimestamp(x.Ts, e.Stream)
+		e.timestamp(x.Ts)
 		e.WriteObjectEnd()
 	})
 	e.WriteObjectEnd()

@@ -53,7 +53,7 @@ func replyToWrite(w http.ResponseWriter, r *http.Request, stored signal.Write, e
 	if version(r.Header) == 2 {
 		var written chunk.Counts
 		if err == nil {
-			written, err = chunk.Count(stored.Chunks...)
+			written, err = chunk.CountAsSent(stored)
 		}
 		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.Samples))
 		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.Histograms))

@@ -56,12 +56,13 @@ type Builder struct {
 	seed uint64
 	symbols
 
-	labels  []uint32   // of the current series, as given
-	current entry      // the current series
-	place   sectionKey // and where it goes
-	problem error      // why the current series is invalid
-	service keys.Range
-	blob    []byte
+	labels    []uint32   // of the current series, as given
+	current   entry      // the current series
+	currentID uint64     // and its series.ID
+	place     sectionKey // and where it goes
+	problem   error      // why the current series is invalid
+	service   keys.Range
+	blob      []byte
 
 	sections []section
 	byKey    map[sectionKey]int // of sections
@@ -72,6 +73,7 @@ type Builder struct {
 	values   []byte
 	// described holds the metadata already added: job, name, help, type and unit.
 	described map[[5]uint32]struct{}
+	stale     staleHistograms
 
 	expanded int // bytes of labels read
 	stored   int // and those of every series, which is what a flush writes
@@ -202,7 +204,8 @@ func (b *Builder) identify() error {
 		b.service = b.src.Hasher.Service(b.src.Tenant, string(b.valueOf(place.job)))
 	}
 	e.pairs.end = uint32(len(b.pairs))
-	e.key = series.Key(b.service, series.IDOfSum(sum, b.seed))
+	b.currentID = series.IDOfSum(sum, b.seed)
+	e.key = series.Key(b.service, b.currentID)
 	place.piece = uint32(b.src.Cuts.Piece(e.key))
 	b.current, b.place = e, place
 	return nil

@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"fmt"
+	"slices"
 
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
@@ -22,6 +23,25 @@ func Count(chunks ...signal.Chunk) (counts Counts, err error) {
 		}
 	}
 	return c.Counts, nil
+}
+
+// staleHistograms counts, by their series' identities, the staleness markers that were sent as histograms.
+type staleHistograms map[uint64]int
+
+// CountAsSent is Count for a write that this package decoded. A staleness marker is of the kind that it was sent as.
+func CountAsSent(w signal.Write) (Counts, error) {
+	counts, err := Count(w.Chunks...)
+	stale, _ := w.Sent.(staleHistograms)
+	if err != nil || len(stale) == 0 {
+		return counts, err
+	}
+	stored, err := Identities(w.Chunks) // a limit may have taken series out
+	slices.Sort(stored)
+	for _, identity := range slices.Compact(stored) {
+		counts.Samples -= stale[identity]
+		counts.Histograms += stale[identity]
+	}
+	return counts, err
 }
 
 type counter struct {

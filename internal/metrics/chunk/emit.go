@@ -30,7 +30,7 @@ func (b *Builder) Finish() (signal.Write, error) {
 	if b.full() {
 		return signal.Write{}, cmp.Or(b.refused, errTooLarge)
 	}
-	w := signal.Write{Kind: signal.Metrics, Rows: len(b.points), Rejected: b.rejected, Reason: b.reason}
+	w := signal.Write{Kind: signal.Metrics, Rows: len(b.points), Rejected: b.rejected, Reason: b.reason, Sent: b.stale}
 	b.scratch.labels.symbols = &b.symbols
 	b.scratch.labels.chunk = 0
 	slices.SortFunc(b.sections, func(x, y section) int {

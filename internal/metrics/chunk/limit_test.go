@@ -82,3 +82,23 @@ func BenchmarkWithout(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*w.Rows), "ns/sample")
 }
+
+func TestStaleHistogramsAreCountedAsSentAlsoAfterALimit(t *testing.T) {
+	marker := math.Float64frombits(value.StaleNaN)
+	b := NewBuilder(source)
+	for _, name := range []string{"refused", "kept"} {
+		b.Series(labels.FromStrings("__name__", name, "job", "api", "a", "b"))
+		b.Histogram(1, &histogram.FloatHistogram{Sum: marker})
+		b.Float(2, marker)
+		b.Float(3, 1)
+	}
+	w, err := b.Finish()
+	require.NoError(t, err)
+	identities, err := Identities(w.Chunks)
+	require.NoError(t, err)
+	w, _, err = Without(source, w, identities[:1])
+	require.NoError(t, err)
+	counts, err := CountAsSent(w)
+	require.NoError(t, err)
+	require.Equal(t, Counts{Samples: 2, Histograms: 1}, counts)
+}

@@ -122,9 +122,5 @@ func (a *appender) noteSample(t int64, value uint64) {
 
 // seriesHash tells the current series from the others of the request.
 func (a *appender) seriesHash() uint64 {
-	hash := series.IDOfSum(uint64(a.place.job)<<32|uint64(a.place.name), a.seed)
-	for _, pair := range a.pairsOf(&a.current) {
-		hash += a.all[pair].hash
-	}
-	return hash
+	return series.IDOfSum(uint64(a.place.job)<<32|uint64(a.place.name), a.currentID)
 }

@@ -25,14 +25,34 @@ func (b *Builder) Float(t int64, f float64) {
 
 // Histogram adds a native histogram to the current series, and may change h.
 func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
-	start := len(b.values)
 	if value.IsStaleNaN(h.Sum) {
-		b.values = series.AppendFloat(b.values, h.Sum)
-	} else if err := b.encodeHistogram(h); err != nil {
+		b.staleHistogram(t, h.Sum)
+		return
+	}
+	start := len(b.values)
+	if err := b.encodeHistogram(h); err != nil {
 		b.reject(err)
 		return
 	}
 	b.add(series.Samples, t, start)
+}
+
+func (b *Builder) staleHistogram(t int64, marker float64) {
+	const entryBytes = 24
+	before := len(b.points)
+	b.Float(t, marker)
+	if len(b.points) == before { // it was rejected
+		return
+	}
+	if b.stale == nil {
+		b.stale = staleHistograms{}
+	}
+	name := b.valueOf(b.place.name)
+	b.expanded += len(name) + len(b.valueOf(b.place.job))
+	b.besides += entryBytes
+	if !b.full() {
+		b.stale[familyHash(b.valueOf(b.place.job), name)^b.currentID]++
+	}
 }
 
 func (b *Builder) encodeHistogram(h *histogram.FloatHistogram) error {

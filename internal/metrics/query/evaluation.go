@@ -47,6 +47,9 @@ type evaluation struct {
 	// selector that stands in for each one's input.
 	delegated map[*labels.Matcher]*aggregation
 
+	// kinds, unless it is nil, gathers those of the selected series.
+	kinds map[kind]bool
+
 	forecast *forecast
 	fetches  round.Group
 	notes    Notes
@@ -196,6 +199,12 @@ func (e *evaluation) fetchAggregate(ctx context.Context, a *aggregation) fetched
 	return fetched{found, p.notes, err}
 }
 
+func (e *evaluation) noteKinds(found []*selected) {
+	for i := 0; i < len(found) && e.kinds != nil; i++ {
+		e.kinds[kindOf(found[i].labels)] = true
+	}
+}
+
 type fetched struct {
 	series []*selected
 	notes  Notes
@@ -217,6 +226,7 @@ func (s *seriesSet) Next() bool {
 	if s.at == 1 {
 		s.fetched = s.fetch()
 		s.of.notes.add(s.notes)
+		s.of.noteKinds(s.series)
 		if s.err == nil {
 			s.err = s.of.forecast.selected(s.matchers, s.series)
 		}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -25,7 +26,8 @@ type partial struct {
 	steps  int
 	groups map[string]*group
 	// passed holds what is left to the engine's last aggregation: histograms,
-	// and the series that are among the top or bottom k so far.
+	// and the series that are among the top or bottom k so far. A series without
+	// points there is a kind: see addKind.
 	passed seriesWriter
 	notes  Notes
 }
@@ -119,12 +121,43 @@ func (p *partial) addSeries(s promql.Series) error {
 	return nil
 }
 
+// kind is the __type__ and __unit__ of a series, which mostly has neither.
+type kind struct{ metricType, unit string }
+
+func kindOf(set labels.Labels) kind {
+	return kind{set.Get(model.MetricTypeLabel), set.Get(model.MetricUnitLabel)}
+}
+
+// addKind notes that some of the selected series are of one kind. Functions drop the kind as they drop the name,
+// and series that become equal by that are an error. Those of two kinds may be in two pieces, where neither sees it.
+func (p *partial) addKind(k kind) {
+	p.passed.add(labels.FromStrings(model.MetricTypeLabel, k.metricType, model.MetricUnitLabel, k.unit).WithoutEmpty(), series.Points{})
+}
+
+// withoutKinds takes out what addKind added, and fails if there is more than one kind.
+func withoutKinds(found []*selected) ([]*selected, error) {
+	kinds := map[kind]bool{}
+	found = slices.DeleteFunc(found, func(s *selected) bool {
+		if len(s.points) == 0 {
+			kinds[kindOf(s.labels)] = true
+		}
+		return len(s.points) == 0
+	})
+	if len(kinds) > 1 {
+		return nil, errIrregular
+	}
+	return found, nil
+}
+
 func (p *partial) stepAt(t int64) int { return int((t - p.query.Start) / max(p.query.Step, 1)) }
 
 // pass adds a series to p.passed, with a staleness marker after each stretch of
 // points, so that the engine does not look back from the steps between.
 func (p *partial) pass(s promql.Series) {
 	points := pointsOf(s)
+	if points.Len() == 0 {
+		return
+	}
 	if step := p.query.Step; step > 0 {
 		markers := make([]series.Float, 0, points.Len())
 		for _, f := range points.Floats {
@@ -160,13 +193,18 @@ func (p *partial) finish() ([]*selected, error) {
 				points.Floats = append(points.Floats, staleAt(t))
 			}
 		}
-		p.passed.add(g.labels, points)
+		if points.Len() > 0 {
+			p.passed.add(g.labels, points)
+		}
 	}
 	found, err := readSeries(nil, p.passed.B)
+	if err != nil {
+		return nil, err
+	}
 	for _, s := range found {
 		s.computed = true
 	}
-	return found, err
+	return withoutKinds(found)
 }
 
 func (c cell) result(op parser.ItemType) (float64, error) {

@@ -143,12 +143,21 @@ func (p Piece) aggregateNumber(ctx context.Context, q Query, number uint64) (*pa
 	if e.statement.Expr = a.expr.Expr; a.ranks() {
 		e.statement.Expr = a.node
 	}
+	if a.expr.Expr != a.selector {
+		e.kinds = map[kind]bool{}
+	}
 	result, err := e.run(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer e.prepared.Close()
 	part := newPartial(a)
+	if len(e.kinds) > 1 {
+		return nil, errIrregular
+	}
+	for k := range e.kinds {
+		part.addKind(k)
+	}
 	part.notes = result.Notes
 	for _, s := range asMatrix(result.Value) {
 		if err := part.addSeries(s); err != nil {

@@ -183,24 +183,52 @@ func ParseWithin(q Query, regexps *regex.Budget) (*Statement, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, depth := &Statement{query: q}, 0
-	parser.Inspect(e.statement.Expr, func(node parser.Node, path []parser.Node) error {
-		depth = max(depth, len(path))
+	if err := checkExpr(regexps, e.statement.Expr); err != nil {
+		return nil, err
+	}
+	s := &Statement{query: q}
+	parser.Inspect(e.statement.Expr, func(node parser.Node, _ []parser.Node) error {
 		switch n := node.(type) {
 		case *parser.VectorSelector:
 			s.selectors = append(s.selectors, series.Selector{Matchers: n.LabelMatchers})
 		case *parser.Call:
 			s.open = s.open || n.Func.Name == "info"
+		case *parser.SubqueryExpr:
+			if n.Step != 0 && n.Step < time.Millisecond {
+				err = refusal.Invalid.Errorf("invalid parameter \"query\": a subquery's step must be at least a millisecond")
+			}
 		}
-		return nil
+		return err
 	})
-	if len(s.selectors) > maxSelectors || depth > maxDepth {
-		return nil, refusal.OverLimit.Errorf("the query passes the limit of %d selectors, or of %d levels of nesting", maxSelectors, maxDepth)
-	}
-	if err := addReplacements(regexps, e.statement.Expr); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// ParseText returns an expression as it was written, if it is within the limits of one that is run.
+func ParseText(text string, regexps *regex.Budget) (parser.Expr, error) {
+	if err := CheckText(regexps, text); err != nil {
+		return nil, err
+	}
+	expr, err := Parser.ParseExpr(text)
+	if err != nil {
+		return nil, refusal.Invalid.Errorf("invalid parameter \"query\": %w", err)
+	}
+	return expr, checkExpr(regexps, expr)
+}
+
+// checkExpr holds an expression to the limits that its text does not show.
+func checkExpr(regexps *regex.Budget, expr parser.Expr) error {
+	depth := 0
+	parser.Inspect(expr, func(_ parser.Node, path []parser.Node) error {
+		depth = max(depth, len(path))
+		return nil
+	})
+	if len(parser.ExtractSelectors(expr)) > maxSelectors || depth > maxDepth {
+		return refusal.OverLimit.Errorf("the query passes the limit of %d selectors, or of %d levels of nesting", maxSelectors, maxDepth)
+	}
+	return addReplacements(regexps, expr)
 }
 
 // addReplacements counts the regular expressions of an expression's calls of label_replace.

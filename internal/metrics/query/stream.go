@@ -88,6 +88,9 @@ func (s *stream) run(ctx context.Context, p Piece) (*partial, error) {
 	if s.answered && (s.call.Func.Name == "rate" || s.call.Func.Name == "increase") && !namedAsCounter(name) {
 		s.annotations.Add(annotations.NewPossibleNonCounterInfo(name, s.call.Args[0].PositionRange()))
 	}
+	if s.call != nil && len(s.groups) > 0 {
+		s.addKind(kind{}) // it gives up at any other
+	}
 	s.notes = notesOf(s.annotations, s.query)
 	return s.partial, nil
 }
