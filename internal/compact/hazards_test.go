@@ -188,7 +188,7 @@ func TestHazard12MissingCheckpointIsNotAnEmptyStore(t *testing.T) {
 	twoNodes(t, func(t *testing.T, a, b *node) {
 		a.Write(aged(1, 0))
 		a.Compact()
-		require.NoError(t, b.Client.Delete(t.Context(), []string{catalog.CheckpointKey}))
+		require.NoError(t, b.Client.Delete(t.Context(), []string{catalog.CheckpointKey, catalog.WitnessKey}))
 		before := b.Keys("")
 
 		err := compacttest.Connect(t, b.Bucket, 3).Join()

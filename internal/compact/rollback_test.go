@@ -95,3 +95,25 @@ func TestHazard26AProposalShowsAnOldCatalog(t *testing.T) {
 		assert.ErrorIs(t, compacttest.Connect(t, a.Bucket, 5).Join(), catalog.ErrStale)
 	})
 }
+
+// This is TestHazard26AFlushOfAnotherBranchIsRejected, with two authors who take turns before the flush is judged.
+func TestAFlushOfAnotherBranchIsRejectedAfterManyTerms(t *testing.T) {
+	for _, terms := range []int{30, 40} {
+		t.Run(fmt.Sprint(terms, " terms"), func(t *testing.T) {
+			twoNodes(t, func(t *testing.T, a, _ *node) {
+				old := a.Object(catalog.CheckpointKey)
+				a.Write(aged(1, 0))
+				a.Checkpoint() // epoch 1 has one row
+				a.Write(aged(2, 0))
+				a.Plant(catalog.CheckpointKey, old)
+				authors := []*node{compacttest.Start(t, a.Bucket, 3), compacttest.Start(t, a.Bucket, 4)}
+				for term := range terms {
+					authors[term%2].Checkpoint() // and now two
+				}
+				a.Flush()
+				authors[0].Checkpoint()
+				require.Len(t, authors[0].Rows(), 2)
+			})
+		})
+	}
+}

@@ -258,6 +258,9 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 			b.cursors[folder] = page.Resume
 			continue
 		}
+		if err := s.catalog.RegisterStrays(ctx, page.Entries); err != nil {
+			return err
+		}
 		var batch []string
 		for _, e := range page.Entries {
 			if Garbage(cp, e.Key) || aged(cp, e) {

@@ -43,6 +43,8 @@ type inventory struct {
 	// base, which may be nil, is a whole checkpoint after which nothing was swept.
 	// What it needs and the bucket lacks was lost, and not merged away.
 	base *catalog.Remnant
+	// complete means that there is a base, and that the bucket has all its live blocks.
+	complete bool
 
 	mu         sync.Mutex
 	found      catalog.Inventory
@@ -66,7 +68,8 @@ func (v *inventory) take(ctx context.Context) error {
 	})
 	if i := slices.IndexFunc(current, func(c *catalog.Remnant) bool { return c.Whole }); i >= 0 {
 		v.base = current[i]
-		v.found.Holes = v.base.Holes
+		v.found.Holes = slices.Clone(v.base.Holes)
+		v.takeMissingBlocks()
 	}
 	v.chooseRetention(current)
 	if err := v.takeLanes(ctx); err != nil {
@@ -141,7 +144,7 @@ func (v *inventory) objectsOf(id commit.LaneID) *laneObjects {
 func (v *inventory) chooseRetention(current []*catalog.Remnant) {
 	all := v.remains.All()
 	disputed := v.remains.Forked() && describeRetention(all[0].Retention) != describeRetention(all[1].Retention)
-	if len(current) > 0 && !disputed {
+	if len(current) > 0 && !disputed && current[0].Retention.Version >= v.remains.RetentionVersion {
 		v.found.Retention = current[0].Retention
 		return
 	}
@@ -161,22 +164,24 @@ func describeRetention(r catalog.Retention) string {
 	return strings.Join(parts, ", ")
 }
 
+// takeMissingBlocks takes the live blocks of the base that the bucket lacks, for the next pass to give up.
+func (v *inventory) takeMissingBlocks() {
+	v.complete = true
+	for b := range v.base.Blocks() {
+		if _, there := v.blocks[b.ID]; !there {
+			v.complete = false
+			v.found.Blocks = append(v.found.Blocks, *b)
+		}
+	}
+}
+
 // takeBlocks takes every block but those that the base shows to be garbage, which
 // a sweeper may be deleting. If a live block is missing it takes those too, since
 // they may be the ones that it was merged from.
 func (v *inventory) takeBlocks(ctx context.Context) error {
-	complete := v.base != nil
-	if v.base != nil {
-		for b := range v.base.Blocks() {
-			if _, there := v.blocks[b.ID]; !there {
-				complete = false
-				v.found.Blocks = append(v.found.Blocks, *b) // for the next pass to give up
-			}
-		}
-	}
 	var unknown []block.ID
 	for id, e := range v.blocks {
-		if complete && compact.Garbage(v.base.Checkpoint, e.Key) {
+		if v.complete && compact.Garbage(v.base.Checkpoint, e.Key) {
 			continue
 		}
 		var known *catalog.Block
@@ -196,9 +201,9 @@ func (v *inventory) takeBlocks(ctx context.Context) error {
 // takeBlock describes a block by its own label.
 func (v *inventory) takeBlock(ctx context.Context, id block.ID) error {
 	e := v.blocks[id]
-	m, err := block.Describe(ctx, v.client, id, e.Size)
+	m, err := agreed(func() (block.Meta, error) { return block.Describe(ctx, v.client, id, e.Size) })
 	if err == nil {
-		m.Weight, err = v.signals[m.Kind].Weigh(ctx, block.OpenUncached(v.client, m))
+		m.Weight, err = agreed(func() (signal.Weight, error) { return v.signals[m.Kind].Weigh(ctx, block.OpenUncached(v.client, m)) })
 		if refusal.Of(err) == refusal.Damaged {
 			err = nil // the next pass gives it up, and can say what it held
 		}

@@ -61,7 +61,7 @@ func (v *inventory) remembered(id commit.LaneID) (furthest catalog.Lane, known b
 
 // readSlot returns false for a slot that is missing or corrupt.
 func readSlot(ctx context.Context, client *bucket.Client, slot commit.ID) (rec commit.Record, ok bool, err error) {
-	rec, err = commit.ReadSlot(ctx, client, slot)
+	rec, err = agreed(func() (commit.Record, error) { return commit.ReadSlot(ctx, client, slot) })
 	if errors.Is(err, bucket.ErrNotFound) || refusal.Of(err) == refusal.Damaged {
 		return commit.Record{}, false, nil
 	}
@@ -93,7 +93,7 @@ func (v *inventory) findKind(ctx context.Context, lane *catalog.Lane, objects *l
 		return nil
 	}
 	if v.registered[lane.Lane] {
-		reg, err := commit.ReadRegistration(ctx, v.client, lane.Lane)
+		reg, err := agreed(func() (commit.Registration, error) { return commit.ReadRegistration(ctx, v.client, lane.Lane) })
 		if err == nil {
 			lane.Kind = reg.Kind
 			lane.Writer = reg.Node
@@ -132,12 +132,25 @@ func guessKind(ctx context.Context, client *bucket.Client, id commit.LaneID, obj
 }
 
 // findCompacted returns the position below which an ingest lane's rows are taken
-// to be in blocks. With a base, that is what it says. Without, the sweeper has
-// worked from the oldest on, and has left a record that is needed with its segments.
+// to be in blocks. With a base, that is what it says. But if any of its blocks is
+// missing, as after a restore of the bucket, the commits that are still there may be the only copy.
 func (v *inventory) findCompacted(ctx context.Context, lane catalog.Lane, objects *laneObjects) (commit.Position, error) {
-	if v.base != nil {
-		return compact.Spent(v.base.Checkpoint, lane.Lane), nil
+	if v.base == nil {
+		return v.findUnswept(ctx, lane, objects)
 	}
+	spent := compact.Spent(v.base.Checkpoint, lane.Lane)
+	if v.complete {
+		return spent, nil
+	}
+	unswept, err := v.findUnswept(ctx, lane, objects)
+	spent.Next = min(spent.Next, unswept.Next)
+	spent.Done = min(spent.Done, unswept.Done)
+	return spent, err
+}
+
+// findUnswept returns the position from which a lane's commits are still in the bucket. The sweeper
+// has worked from the oldest on, and has left a record that is needed with its segments.
+func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects *laneObjects) (commit.Position, error) {
 	records, _ := slices.BinarySearch(objects.slots, lane.Next)
 	slots := objects.slots[:records]
 	compacted := lane.Position
@@ -172,7 +185,9 @@ func (v *inventory) takeStray(slot commit.ID, rec commit.Record) {
 	holes := segment.HolesOf(rec, "a repair found that its rows may be in no block")
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.found.Holes = append(v.found.Holes, holes...)
+	for _, h := range holes {
+		v.found.Holes.Add(h)
+	}
 	if len(holes) == 0 {
 		v.step.Losses = append(v.step.Losses, Loss{What: "the writes of commit " + slot.String() + ", unless they are in blocks", OtherTenants: true})
 	}

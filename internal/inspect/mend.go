@@ -202,7 +202,7 @@ func (m *mender) mendRules(ctx context.Context, step Step) error {
 
 // get returns an object, which is empty if it is missing.
 func (m *mender) get(ctx context.Context, key string) (bucket.Object, error) {
-	object, err := m.client.Get(ctx, key, bucket.GetOptions{})
+	object, err := agreed(func() (bucket.Object, error) { return m.client.Get(ctx, key, bucket.GetOptions{}) })
 	if errors.Is(err, bucket.ErrNotFound) {
 		return bucket.Object{}, nil
 	}

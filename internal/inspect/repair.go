@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
@@ -14,8 +16,12 @@ import (
 	"pail/internal/store/commit"
 )
 
-// maxPasses bounds a repair, in case something goes on damaging the store.
-const maxPasses = 10
+const (
+	// maxPasses bounds a repair, in case something goes on damaging the store.
+	maxPasses = 10
+	// longestRequest is how late a request may land after its sender has given up.
+	longestRequest = time.Minute
+)
 
 // RepairOptions configures Repair.
 type RepairOptions struct {
@@ -95,16 +101,12 @@ func (r *repairer) pass(ctx context.Context) error {
 	if err != nil || !ok {
 		return err
 	}
-	c := newChecker(r.client, r.Signals(keys.NewHasher(store.Secret)))
-	c.sound = r.sound
-	cat, err := catalog.OpenAs(ctx, r.client, store)
-	if err == nil {
-		err = c.checkStore(ctx, cat)
-	}
-	flaws := flawsIn(err)
-	if err != nil && len(flaws) == 0 {
+	found, err := examineTwice(func() (findings, error) { return r.examine(ctx, store) })
+	if err != nil {
 		return err
 	}
+	c := found.checker
+	flaws := found.catalogFlaws
 	if r.foreign(slices.Concat(flaws, c.report.Damaged)) {
 		return nil
 	}
@@ -115,13 +117,58 @@ func (r *repairer) pass(ctx context.Context) error {
 	if len(flaws) > 0 {
 		return r.rebuild(ctx, store, c.signals, flaws[0])
 	}
-	m := &mender{repairer: r, checker: c, catalog: cat, cp: cat.Current()}
+	m := &mender{repairer: r, checker: c, catalog: found.catalog, cp: found.catalog.Current()}
 	return m.mendAll(ctx)
+}
+
+// findings is what one check of the store showed. If the catalog has flaws, the check did not get further.
+type findings struct {
+	*checker
+	catalog      *catalog.Catalog
+	catalogFlaws []commit.Flaw
+}
+
+func (r *repairer) examine(ctx context.Context, store catalog.Store) (found findings, err error) {
+	found.checker = newChecker(r.client, r.Signals(keys.NewHasher(store.Secret)))
+	found.sound = r.sound
+	found.catalog, err = catalog.OpenAs(ctx, r.client, store)
+	if err == nil {
+		err = found.checkStore(ctx, found.catalog)
+	}
+	found.catalogFlaws = flawsIn(err)
+	return found, ignoreFlaws(err)
+}
+
+// examineTwice returns only damage that two checks in a row have found, so that nothing is given up on one reply.
+func examineTwice(examine func() (findings, error)) (findings, error) {
+	var last findings
+	for range maxPasses {
+		found, err := examine()
+		if err != nil || found.allIn(last) {
+			return found, err
+		}
+		last = found
+	}
+	return last, errors.New("each check finds other damage: find what keeps changing the store, or its replies")
+}
+
+// allIn reports whether an earlier check has blamed all that f does.
+func (f findings) allIn(earlier findings) bool {
+	if len(f.catalogFlaws) > 0 {
+		return len(earlier.catalogFlaws) > 0
+	}
+	blamed := map[string]bool{}
+	if earlier.checker != nil {
+		for _, flaw := range earlier.report.Damaged {
+			blamed[flaw.Key] = true
+		}
+	}
+	return !slices.ContainsFunc(f.report.Damaged, func(flaw commit.Flaw) bool { return !blamed[flaw.Key] })
 }
 
 // identity returns the store's identity, unless it is lost for good.
 func (r *repairer) identity(ctx context.Context) (store catalog.Store, ok bool, err error) {
-	store, err = readIdentity(ctx, r.client)
+	store, err = agreed(func() (catalog.Store, error) { return readIdentity(ctx, r.client) })
 	flaws := flawsIn(err)
 	if len(flaws) == 0 || r.foreign(flaws) {
 		return store, err == nil, ignoreFlaws(err)
@@ -153,14 +200,16 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 			return err
 		}
 	}
-	remains, err := catalog.ReadRemains(ctx, r.client)
+	inv, err := r.takeInventory(ctx, signals, flaw)
+	if err == nil && r.Apply && !inv.complete {
+		// It may have taken in garbage that a sweeper has already asked to delete.
+		round.Sleep(ctx, longestRequest)
+		inv, err = r.takeInventory(ctx, signals, flaw)
+	}
 	if err != nil {
 		return err
 	}
-	inv := &inventory{client: r.client, signals: signals, remains: remains, step: Step{Key: flaw.Key, Why: flaw.Why}}
-	if err := inv.take(ctx); err != nil {
-		return err
-	}
+	remains := inv.remains
 	if r.foreign(inv.unreadable) {
 		return nil
 	}
@@ -178,10 +227,23 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	if err != nil || r.Apply {
 		return err
 	}
-	c := newChecker(r.client, signals)
-	if err := c.checkContents(ctx, next, func(context.Context) (*catalog.Checkpoint, error) { return next, nil }); err != nil {
+	found, err := examineTwice(func() (findings, error) {
+		c := newChecker(r.client, signals)
+		c.sound = r.sound
+		return findings{checker: c}, c.checkContents(ctx, next, func(context.Context) (*catalog.Checkpoint, error) { return next, nil })
+	})
+	if err != nil {
 		return err
 	}
-	m := &mender{repairer: r, checker: c, cp: next}
+	m := &mender{repairer: r, checker: found.checker, cp: next}
 	return m.mendAll(ctx)
+}
+
+func (r *repairer) takeInventory(ctx context.Context, signals signal.Set, flaw commit.Flaw) (*inventory, error) {
+	remains, err := agreed(func() (*catalog.Remains, error) { return catalog.ReadRemains(ctx, r.client) })
+	if err != nil {
+		return nil, err
+	}
+	inv := &inventory{client: r.client, signals: signals, remains: remains, step: Step{Key: flaw.Key, Why: flaw.Why}}
+	return inv, inv.take(ctx)
 }

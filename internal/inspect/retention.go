@@ -49,7 +49,10 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 	for base := cat.Current(); ; {
 		r := base.Retention
 		if tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep {
-			return rulesOf(r), cat.Witness(ctx, base) // where a repair finds the rules
+			if err := cat.Witness(ctx, base); err != nil { // where a repair finds the rules
+				return Rules{}, err
+			}
+			return rulesOf(r), cat.MarkRetention(ctx, base)
 		}
 		r.Version++
 		r.Changed = base.Steady().Unix()

@@ -118,6 +118,9 @@ func (r *replica) pin(snapshot catalog.Snapshot, tenant string) (v *version, vis
 	if v.low < snapshot.Floor {
 		return nil, nil, nil, nil
 	}
+	if err := r.commits.cp.CheckEnds(snapshot.Frontier); err != nil {
+		return nil, nil, nil, err
+	}
 	missing = r.commits.missingBut(snapshot.Frontier, fetchesAtOnce/4, func(id commit.ID) bool { return r.commits.excerpts.serves(id, tenant) })
 	if len(missing) > 0 {
 		return nil, nil, missing, nil

@@ -102,6 +102,8 @@ func (r *replica) adopt(cp *catalog.Checkpoint) adoption {
 		return obsolete
 	case cp.Floor > old.low: // a lane has retired, and with it the record of which commits it had
 		return obsolete
+	case caches && cp.Retention.Lengthens(old.cp.Retention): // the cache may have rows that the blocks have lost
+		return obsolete
 	case r.mendedBy(next):
 		return obsolete
 	case r.broken() != nil && next.low > old.low: // what broke it may be flushed

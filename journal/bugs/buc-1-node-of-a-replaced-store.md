@@ -14,7 +14,7 @@ Status: fixed
 - A new store begins with a put of its witness if that is absent, so it and an old node cannot both win. (Only listing the witness first was tried, and the new test found the race.) A witness of another store is never believed or overwritten: nodes do not start, and repair says what to choose.
 
 **Tests.** lab/sim/replaced_test.go: the case above, steady writes with the new node starting 0 to 30 s after the emptying, and repair with a `store` from elsewhere.
-TestRepairSaysWhatItCannotMend now deletes the witness, which a new store used not to have.
+TestRepairSaysWhatItCannotMend and TestHazard12MissingCheckpointIsNotAnEmptyStore now delete the witness, which a new store used not to have.
 
 **Cost.** One more GET for each flush, proposal and lane, in parallel with the upload. Strict writes need that GET to succeed. They are refused while both `store` and the witness are gone. No format changed.
 

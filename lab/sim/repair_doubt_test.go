@@ -3,9 +3,13 @@ package sim
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +22,7 @@ import (
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
+	"pail/lab/check"
 )
 
 // laterSink writes blocks of spans as a later build would: intact, but with the next version in their manifest.
@@ -88,5 +93,131 @@ func TestRepairLeavesTheSpansOfAnotherVersionAlone(t *testing.T) {
 				require.Zero(t, len(plan.Steps), text.String())
 			})
 		})
+	}
+}
+
+// The sweeper asked for the deletion before the catalog was lost, and it lands 20 s late, as under the profile hostile.
+func TestALateDeletionDoesNotDamageARebuiltCatalog(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		tokens := s.write(h, 0)
+		s.rest()
+		late := s.Obstruct(Hold, requests(h, "delete", block.Folder))
+		tokens = append(tokens, s.write(h, 1)...)
+		s.until("the inputs of a merge are being deleted", func() bool { return late.Met() > 0 })
+		time.AfterFunc(20*time.Second, late.Lift)
+		s.killAll()
+
+		s.erase(append(s.Keys("catalog/"), catalog.WitnessKey)...)
+		s.repair()
+		time.Sleep(time.Minute)
+		s.sees(s.start(querier), 2, check.Strong, tokens...)
+	})
+}
+
+// garbledOnce flips a bit in the first reply that holds the end of a block. The object itself is intact.
+type garbledOnce struct {
+	bucket.Bucket
+	done *atomic.Bool
+}
+
+func (g garbledOnce) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := g.Bucket.Get(ctx, key, opt)
+	if strings.HasPrefix(key, block.Folder) && bytes.HasSuffix(object.Data, []byte("PAR1")) && !g.done.Swap(true) {
+		object.Data = slices.Clone(object.Data)
+		object.Data[len(object.Data)-20] ^= 1
+	}
+	return object, err
+}
+
+// Every other reader of blocks and segments reads a second time before it blames the object.
+func TestARebuildKeepsABlockWhoseBytesWereDamagedOnTheirWay(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		tokens := s.write(s.start(both), 0)
+		s.rest()
+		s.killAll()
+		s.erase(append(s.Keys("catalog/"), catalog.WitnessKey)...)
+
+		_, err := s.repairThrough(garbledOnce{s.Store, new(atomic.Bool)}, true, 1)
+		require.NoError(t, err)
+		s.sees(s.start(querier), 1, check.Strong, tokens...)
+	})
+}
+
+// The whole bucket is put back from a snapshot. That has the record and the segment of a line which was not in a block yet.
+func TestRepairKeepsTheCommitsOfARestoredBucket(t *testing.T) {
+	for _, nodes := range []string{"stopped", "running"} {
+		t.Run(nodes, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.ExpectDamage()
+				h := s.start(both)
+				require.True(t, bucketPush(s, h, "is in a block"))
+				s.rest() // so the snapshot has all of the node's lanes, and repair believes the node's checkpoint
+				require.True(t, bucketPush(s, h, "is in a segment"))
+				snapshot := s.backUp("")
+				s.rest()
+				if nodes == "stopped" {
+					s.killAll()
+				}
+				s.erase(s.Keys("")...)
+				s.putBack(snapshot)
+				time.Sleep(time.Minute)
+				s.repair()
+				time.Sleep(time.Minute)
+
+				lines, exchange := bucketLines(s, s.start(querier))
+				require.True(t, exchange.OK(), "%d %s", exchange.Status, exchange.Text)
+				require.Equal(t, []string{"is in a block", "is in a segment"}, lines, "segments that are left: %d", len(s.Keys("segments/")))
+			})
+		})
+	}
+}
+
+// wrongOnce spoils the nth reply to a get: it says that the object is missing, or flips a bit.
+type wrongOnce struct {
+	bucket.Bucket
+	left    *atomic.Int64
+	missing bool
+}
+
+func (w wrongOnce) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := w.Bucket.Get(ctx, key, opt)
+	if err != nil || len(object.Data) == 0 || w.left.Add(-1) != 0 {
+		return object, err
+	}
+	if w.missing {
+		return bucket.Object{}, bucket.ErrNotFound
+	}
+	object.Data = slices.Clone(object.Data)
+	object.Data[len(object.Data)/2] ^= 1
+	return object, nil
+}
+
+func TestRepairGivesUpNothingOnOneWrongReply(t *testing.T) {
+	for name, lost := range map[string][]string{"sound": nil, "without a catalog": {"catalog/", catalog.WitnessKey}} {
+		for _, missing := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", missing), func(t *testing.T) {
+				playDamaged(t, func(s *stage) {
+					s.write(s.start(both), 0)
+					s.rest()
+					s.killAll()
+					s.write(s.start(ingester), 1)
+					s.killAll()
+					for _, prefix := range lost {
+						s.erase(s.Keys(prefix)...)
+					}
+					right, err := s.repairThrough(s.Store, false, 1)
+					require.NoError(t, err)
+
+					var left atomic.Int64
+					for n := int64(1); left.Load() <= 0; n++ {
+						left.Store(n)
+						plan, err := s.repairThrough(wrongOnce{s.Store, &left, missing}, false, 1)
+						require.NoError(t, err, "reply %d", n)
+						require.Equal(t, right, plan, "reply %d", n)
+					}
+				})
+			})
+		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"slices"
 	"testing"
 	"time"
@@ -115,5 +116,63 @@ func TestLinesThatAreSentAgainAfterTheRetentionWasAppliedAreKept(t *testing.T) {
 		time.Sleep(5 * time.Minute)
 		both := []string{"older", "newer"}
 		require.Equal(t, [][]string{both, both}, [][]string{atOnce, writeLinesAround(s, h, "shop", at, token)}, "at once, and after a merge")
+	})
+}
+
+// No block holds the samples any more, so a node that started later would not show them.
+func TestSamplesThatTheRetentionRemovedDoNotComeBack(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		operator := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer operator.Close()
+		keep := func(d time.Duration) {
+			_, err := inspect.SetRetention(s.life, operator, "", d, rand.Uint64)
+			require.NoError(t, err)
+			time.Sleep(time.Minute)
+		}
+		count := func(h *Host) string {
+			query := url.Values{"query": {"count(count_over_time(check_rows[3h]))"}, "time": {"946688400"}}
+			exchange, _, body := s.Client.Do(s.life, h.Door(), http.MethodGet, check.Request{Path: "/api/v1/query?" + query.Encode()})
+			require.True(t, exchange.OK(), exchange.Text)
+			return string(body)
+		}
+		nothing := count(h)
+		s.send(h, s.batch(0, s.books[0]))
+		s.rest()
+		require.NotEqual(t, nothing, count(h))
+
+		keep(time.Second)
+		require.Empty(t, slices.Collect(s.checkpoint().Blocks()))
+		require.Equal(t, nothing, count(h))
+		keep(30 * writeDay)
+		require.Equal(t, nothing, count(h))
+	})
+}
+
+// The store must refuse the old checkpoint, or else keep the rows that the lost one kept.
+func TestARollbackWithTheWitnessDoesNotShortenTheRetention(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(writeCalm())
+		at := time.Now().Add(-29 * writeDay)
+		exchange, token := writePush(s, h, "kept", "29 days old", at)
+		require.True(t, exchange.OK(), exchange.Text)
+		s.rest()
+		s.killAll()
+
+		old := s.backUp("catalog/", catalog.WitnessKey)
+		operator := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer operator.Close()
+		_, err := inspect.SetRetention(s.life, operator, "", 365*writeDay, rand.Uint64)
+		require.NoError(t, err)
+		s.putBack(old)
+		if s.Fsck() != nil {
+			s.repair()
+		}
+
+		time.Sleep(2 * writeDay)
+		h = s.start(writeCalm())
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"29 days old"}, writeLinesAround(s, h, "kept", at, token))
+		require.GreaterOrEqual(t, s.checkpoint().Retention.Default, 365*writeDay, "or the line would go once the two days are believed")
 	})
 }

@@ -86,7 +86,7 @@ func (c *Catalog) load(ctx context.Context) (*Checkpoint, error) {
 	trouble := c.trouble.Load()
 	next, err := c.fetch(ctx, c.Current())
 	if err == nil && trouble != nil {
-		next, err = c.corroborate(ctx, next, c.sampleSlots)
+		next, err = c.corroborate(ctx, next, c.withRetention(c.sampleSlots))
 	}
 	if err != nil {
 		return nil, c.noteTrouble(err)
@@ -114,7 +114,7 @@ func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, er
 		if err != nil {
 			return nil, commit.Damage(CheckpointKey, err)
 		}
-		if known.Generation > 0 && !next.SurelyDescends(known.Version()) {
+		if !next.SurelyDescends(known.Version()) {
 			if _, err := c.findIdentity(ctx); err != nil {
 				return nil, err
 			}
@@ -212,16 +212,4 @@ func put(ctx context.Context, client *bucket.Client, next *Checkpoint, cond buck
 	}
 	_, err = client.Put(ctx, CheckpointKey, next.Encode(), cond)
 	return err
-}
-
-// EndClosed ends each lane as soon as a checkpoint shows it closed, until ctx
-// ends, so that no write has to find the fence.
-func (c *Catalog) EndClosed(ctx context.Context, lanes *commit.Lanes) {
-	for round.Wait(ctx, c.Changed(), time.Minute) {
-		for _, lane := range lanes.Live() {
-			if state, _ := c.Current().Lane(lane.Lane); state.Closed {
-				lane.End("the checkpoint closed it")
-			}
-		}
-	}
 }

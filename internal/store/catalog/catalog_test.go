@@ -225,7 +225,7 @@ func TestALaneIsNotFencedBeforeItsEnd(t *testing.T) {
 		assert.ErrorContains(t, err, first.Key())
 
 		restore()
-		go r.catalog.EndClosed(r.ctx, r.lanes)
+		go r.catalog.Tend(r.ctx, r.lanes)
 		won, err = r.catalog.Fence(r.ctx, commit.ID{Lane: lane.Lane, Seq: 3})
 		require.NoError(t, err)
 		assert.True(t, won)

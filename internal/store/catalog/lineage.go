@@ -43,9 +43,9 @@ func (c *Checkpoint) Descends(v Version) bool {
 	return true
 }
 
-// SurelyDescends is Descends for the versions whose terms c knows, and false for older ones.
+// SurelyDescends is Descends for the versions whose terms c knows, and false for older ones. The zero Version precedes all.
 func (c *Checkpoint) SurelyDescends(v Version) bool {
-	return len(c.terms) > 0 && c.terms[0].first <= v.Generation && c.Descends(v)
+	return v == Version{} || len(c.terms) > 0 && c.terms[0].first <= v.Generation && c.Descends(v)
 }
 
 // beginTerm makes a candidate the first checkpoint of a term.

@@ -48,9 +48,19 @@ func (sighting *Sighting) advance(next slot) (bool, error) {
 func (s *Survey) probe(ctx context.Context, sighting *Sighting) error {
 	for range stepsBeforeListing {
 		more, err := sighting.advance(s.read(ctx, sighting.Lane, sighting.Position.Next))
-		if !more {
+		if err != nil || sighting.Fenced {
 			return err
 		}
+		if more {
+			continue
+		}
+		// An empty slot is the lane's end only if no later one is taken. Otherwise its record may be lost.
+		taken, err := s.Catalog.takenAfter(ctx, commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next})
+		if err != nil || !taken {
+			return err
+		}
+		sighting.Position.Next++
+		break
 	}
 	// Whatever is in a slot, records won all the slots before it. A listing may
 	// miss slots only where they were swept, which the caller checks for.

@@ -82,7 +82,7 @@ func DecodeProposal(entry []byte) (Proposal, error) {
 // accept applies a proposal from a lane to the candidate c, or says why not.
 // at is the lane's position before the record, and now the bucket's clock in Unix seconds.
 func (c *Checkpoint) accept(at commit.Position, p Proposal, now int64) error {
-	if p.Basis.Generation == c.Generation || !c.Descends(p.Basis) {
+	if p.Basis.Generation == c.Generation || !c.SurelyDescends(p.Basis) {
 		return errors.New("it was made from a checkpoint that this one does not follow from")
 	}
 	for i, out := range p.Outputs {

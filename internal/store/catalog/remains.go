@@ -47,7 +47,9 @@ func Halt(ctx context.Context, client *bucket.Client) error {
 type Remains struct {
 	// Stored is from CheckpointKey and Witness from WitnessKey. Either may be nil.
 	Stored, Witness *Remnant
-	etag            string
+	// RetentionVersion is one that the store is known to have had, or 0.
+	RetentionVersion uint64
+	etag             string
 }
 
 // Remnant is a checkpoint that may be an old one, and may lack pages.
@@ -68,6 +70,9 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 		return nil, fmt.Errorf("read the checkpoint: %w", err)
 	}
 	r := &Remains{etag: object.ETag}
+	if r.RetentionVersion, _, err = readRetentionMark(ctx, client); err != nil {
+		return nil, err
+	}
 	if inner, halted := unhalt(object.Data); halted {
 		object.Data = inner
 	}

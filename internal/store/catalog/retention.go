@@ -42,6 +42,21 @@ func (r Retention) Shortest(tenants signal.TenantSet) time.Duration {
 	return shortest
 }
 
+// Lengthens reports whether r may keep some tenant's rows for longer than a retention that it follows did.
+// If there were versions between the two, they may have been shorter.
+func (r Retention) Lengthens(old Retention) bool {
+	if r.Version == old.Version {
+		return false
+	}
+	longer := r.Version != old.Version+1 || r.Default > old.Default
+	for _, tenants := range []map[string]time.Duration{r.Tenants, old.Tenants} {
+		for tenant := range tenants {
+			longer = longer || r.Of(tenant) > old.Of(tenant)
+		}
+	}
+	return longer
+}
+
 func (r Retention) encode(w *wire.Writer) {
 	w.Uint(r.Version)
 	w.Int(r.Changed)

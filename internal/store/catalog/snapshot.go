@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/store/commit"
 )
@@ -42,6 +43,17 @@ func (c *Checkpoint) Tidy(s Snapshot) Snapshot {
 // Inside reports whether all commits up to the end of an epoch are in s.
 func (c *Checkpoint) Inside(epoch uint64, s Snapshot) bool {
 	return epoch <= s.Epoch || c.Floor <= s.Epoch && s.Frontier.Covers(c.Frontier(epoch))
+}
+
+// CheckEnds fails if f, whose commits really happened, goes past the end of a retired lane.
+// Then a record vanished before any checkpoint had counted it, and its rows are in no block.
+func (c *Checkpoint) CheckEnds(f commit.Frontier) error {
+	for _, p := range f {
+		if r := c.retired.find(sortKey{uint64(p.Lane)}); r != nil && p.Next > r.end {
+			return refusal.Damaged.Errorf("commit %s was acknowledged, but something deleted its record: its writes are lost, so send them again", commit.ID{Lane: p.Lane, Seq: p.Next - 1})
+		}
+	}
+	return nil
 }
 
 // Encode appends s.

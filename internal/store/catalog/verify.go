@@ -109,7 +109,7 @@ func (c *Catalog) Check(ctx context.Context) error {
 	due, passed := c.watch.lapsed()
 	search := noSlots
 	if due {
-		search = c.sampleSlots
+		search = c.withRetention(c.sampleSlots)
 	}
 	if err := c.check(ctx, search); err != nil {
 		return err
@@ -129,14 +129,23 @@ func (c *Catalog) Audit(ctx context.Context) (witnessDamage, err error) {
 // Fence tries to end another node's lane at a slot, unless a later one is taken. Then
 // the writer is alive, or the slot's record was lost and a fence would cut off the rest.
 func (c *Catalog) Fence(ctx context.Context, slot commit.ID) (won bool, err error) {
+	taken, err := c.takenAfter(ctx, slot)
+	if err != nil || taken {
+		return false, err
+	}
+	return commit.Fence(ctx, c.client, slot)
+}
+
+// takenAfter reports whether a later slot of the lane is taken. It fails if that contradicts the checkpoint.
+func (c *Catalog) takenAfter(ctx context.Context, slot commit.ID) (bool, error) {
 	later, err := c.client.List(ctx, commit.CommitsFolder+slot.Lane.String()+"/", slot.Key())
 	if err != nil {
 		return false, fmt.Errorf("list lane %s: %w", slot.Lane, err)
 	}
-	if len(later.Entries) > 0 {
-		return false, c.check(ctx, func(context.Context, *Checkpoint) ([]bucket.Entry, error) { return later.Entries, nil })
+	if len(later.Entries) == 0 {
+		return false, nil
 	}
-	return commit.Fence(ctx, c.client, slot)
+	return true, c.check(ctx, func(context.Context, *Checkpoint) ([]bucket.Entry, error) { return later.Entries, nil })
 }
 
 func (c *Catalog) check(ctx context.Context, search slotSearch) error {

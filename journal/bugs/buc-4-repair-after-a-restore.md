@@ -1,0 +1,13 @@
+# BUC-4: after a restore under running nodes, repair threw away commits that the snapshot held
+
+Status: fixed
+
+**How it showed.** Of a line in a block and a line in a segment, only the first was left after the restore and a repair.
+
+**Cause.** A running node's newer checkpoint became the base, and said that the restored commits were in blocks which the bucket no longer had.
+
+**Fix.** If any live block of the base is missing, a lane counts as compacted only as far as both the base and the slots say. Rows that are taken twice count once.
+
+**Test.** lab/sim: TestRepairKeepsTheCommitsOfARestoredBucket.
+
+**Cost.** None, but for some rows that are flushed again.
