@@ -1,0 +1,55 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// oldStore is what the build of 6aee70d answered about the store that it wrote, which testdata/old-store/make.py describes.
+// Each signal has rows in blocks and in segments. The store's retention is 100 years, and its secret guards nothing.
+type oldStore struct {
+	Tokens  []string
+	Answers map[string]json.RawMessage // by path
+}
+
+func (old oldStore) isAnsweredBy(s *site, node string) {
+	for path, want := range old.Answers {
+		got := s.send(node+path, "", "X-Commit-Token", strings.Join(old.Tokens, ","))
+		require.Equal(s, http.StatusOK, got.status, got.body)
+		var reply struct{ Data json.RawMessage }
+		require.NoError(s, json.Unmarshal([]byte(got.body), &reply))
+		if !strings.HasPrefix(path, "/api/traces/") {
+			var data struct{ Result json.RawMessage }
+			require.NoError(s, json.Unmarshal(reply.Data, &data))
+			reply.Data = data.Result
+		}
+		assert.JSONEq(s, string(want), string(reply.Data), path)
+	}
+}
+
+func TestAStoreOfAnOlderBuildIsReadWhole(t *testing.T) {
+	s := newSite(t)
+	require.NoError(t, os.CopyFS(strings.TrimPrefix(s.bucket, "file://"), os.DirFS("testdata/old-store/bucket")))
+	text, err := os.ReadFile("testdata/old-store/answers.json")
+	require.NoError(t, err)
+	var old oldStore
+	require.NoError(t, json.Unmarshal(text, &old))
+
+	assert.Contains(t, s.pail("fsck"), "No damage found")
+	assert.Contains(t, s.pail("repair"), "No damage found")
+	assert.Contains(t, s.pail("rules", "show", "shop.yml"), "QueueIsDeep")
+	node := s.serve("--compact-interval", "1s")
+	old.isAnsweredBy(s, node)
+
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		assert.Contains(t, s.pail("fsck"), " 0 segments")
+	}, time.Minute, 500*time.Millisecond, "the old segments become blocks")
+	old.isAnsweredBy(s, node)
+}
