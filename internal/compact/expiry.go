@@ -11,10 +11,6 @@ import (
 	"pail/internal/store/catalog"
 )
 
-// spareFor is how long after its arrival a block is spared, unless its retention
-// is shorter. It lets whoever wrote old rows read them back.
-const spareFor = time.Hour
-
 // expiry applies a checkpoint's retention as of a time that has surely passed.
 type expiry struct {
 	now, changed int64  // Unix milliseconds
@@ -83,8 +79,16 @@ func (e expiry) worthThinning(b *catalog.Block, keep, slack int64) bool {
 	return rowsWereLeft && e.now-applied > max(slack, ageThen/4)
 }
 
+// spared reports whether a block has rows that arrived within the retention. They are kept for it, however old their timestamps.
 func spared(b *catalog.Block, keep, now int64) bool {
-	return now-b.Arrived*1000 < min(keep, spareFor.Milliseconds())
+	return now-b.Arrived*1000 < keep
+}
+
+// waits reports whether a block would be due if it had not arrived late.
+func (e expiry) waits(b *catalog.Block) bool {
+	timely := *b
+	timely.Arrived = 0
+	return e.due(&timely) != ""
 }
 
 // horizon returns, for a merge planned from cp, the time before which a tenant's rows are dropped.

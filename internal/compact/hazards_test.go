@@ -257,7 +257,7 @@ func TestHazard14ExpiryLeavesTheWatermark(t *testing.T) {
 		a.Write(aged(1, 40*day))
 		b.Checkpoint() // and b knows no later one
 		a.Compact()
-		time.Sleep(2 * time.Hour)
+		time.Sleep(31 * day)
 		a.Checkpoint()
 		require.Equal(t, 1, a.Merge())
 		require.Empty(t, a.Checkpoint())

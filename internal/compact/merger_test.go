@@ -140,7 +140,7 @@ func TestRetention(t *testing.T) {
 func TestNewArrivalIsSpared(t *testing.T) {
 	twoNodes(t, func(t *testing.T, a, _ *node) {
 		flushed(a, aged(1, 50*day), aged(2, 50*day))
-		after(a, 58*time.Minute)
+		after(a, 30*day-2*time.Minute)
 		a.Merge()
 		require.Empty(t, a.Checkpoint())
 		require.Len(t, a.Rows(), 2)
@@ -148,6 +148,29 @@ func TestNewArrivalIsSpared(t *testing.T) {
 		a.Merge()
 		require.Empty(t, a.Checkpoint())
 		assert.Empty(t, a.Rows())
+	})
+}
+
+func TestASteadyTrickleDoesNotKeepOldRowsForLong(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		retain(a, 30*day, map[string]time.Duration{"short": 6 * time.Hour})
+		var oldest time.Duration
+		for range 4 * 48 {
+			a.Write(aged(1, 0), row{Tenant: "short", Time: time.Now().UnixMilli()})
+			a.Compact()
+			for range 3 {
+				after(a, 10*time.Minute)
+				a.Merge()
+			}
+			a.Checkpoint()
+			for _, r := range a.Rows() {
+				if r.Tenant == "short" {
+					oldest = max(oldest, time.Since(time.UnixMilli(r.Time)))
+				}
+			}
+		}
+		t.Logf("the oldest row was %s old, and %d blocks are left", oldest, len(a.Blocks()))
+		assert.Less(t, oldest, 18*time.Hour)
 	})
 }
 

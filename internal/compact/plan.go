@@ -78,10 +78,12 @@ type Planner struct {
 type group struct {
 	kind        signal.Kind
 	first, last int // shards
+	// waiting is 1 for blocks that only their late arrival keeps from expiring. If new rows joined them, they would wait anew.
+	waiting int
 }
 
 func (g group) compare(o group) int {
-	return cmp.Or(cmp.Compare(g.kind, o.kind), cmp.Compare(g.first, o.first), cmp.Compare(g.last, o.last))
+	return cmp.Or(cmp.Compare(g.kind, o.kind), cmp.Compare(g.first, o.first), cmp.Compare(g.last, o.last), cmp.Compare(g.waiting, o.waiting))
 }
 
 // Plan returns the merges that are due: expiries, which cost nothing, and then
@@ -106,6 +108,9 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 		case reason == Thin:
 			plan = append(plan, Merge{b.Kind, []*catalog.Block{b}, Thin})
 		default:
+			if rules.waits(b) {
+				g.waiting = 1
+			}
 			if groups[g] == nil {
 				order = append(order, g)
 			}
@@ -156,7 +161,7 @@ func (p Planner) grouping(cp *catalog.Checkpoint) func(*catalog.Block) (group, b
 	}
 	return func(b *catalog.Block) (group, bool) {
 		first := cuts[b.Kind].Piece(b.Keys.Lo)
-		return group{b.Kind, first, cuts[b.Kind].Piece(b.Keys.Hi)}, mine[b.Kind][first]
+		return group{kind: b.Kind, first: first, last: cuts[b.Kind].Piece(b.Keys.Hi)}, mine[b.Kind][first]
 	}
 }
 

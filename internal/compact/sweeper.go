@@ -290,6 +290,10 @@ func (s *Sweeper) delete(ctx context.Context, batch []string) (deleted int, err 
 		return 0, nil
 	}
 	s.lastGarbage = time.Now()
+	// The bucket may have been restored since the pass began, and then what looks like garbage is the only copy.
+	if _, err := s.catalog.Refresh(ctx); err != nil {
+		return 0, err
+	}
 	if err := s.catalog.Witness(ctx, s.newest); err != nil {
 		return 0, err
 	}

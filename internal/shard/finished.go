@@ -18,8 +18,6 @@ const (
 	flushCost = 6
 	// encoderBytes is what it needs besides for each core on which it encodes, however few the chunks are.
 	encoderBytes = 18 << 20
-	// maxPoisoned is how many chunks one flush may leave out because they make it panic. If more do, the bug is not about them.
-	maxPoisoned = 8
 )
 
 // held is one commit's chunks for some keys of one signal.
@@ -126,7 +124,6 @@ type flush struct {
 	commits      []commit.ID // of each of the chunks
 	bytes, total int64
 	holes        segment.Holes
-	poisoned     int
 }
 
 func (f *flush) add(ctx context.Context, commits []held) error {
@@ -199,7 +196,7 @@ func (f *flush) writeAround(ctx context.Context, chunks []signal.Chunk, commits 
 		return err
 	}
 	failure := f.write(ctx, slices.Clone(chunks)) // which may sort them
-	if refusal.Of(failure) != refusal.Bug || f.poisoned == maxPoisoned {
+	if refusal.Of(failure) != refusal.Bug {
 		return failure
 	}
 	if half := len(chunks) / 2; half > 0 {
@@ -212,7 +209,6 @@ func (f *flush) writeAround(ctx context.Context, chunks []signal.Chunk, commits 
 	if err != nil {
 		return err
 	}
-	f.poisoned++
 	f.holes = append(f.holes, segment.Holes{segment.HoleFor(rec, f.kind, chunks, failure)}.Within(f.kind, f.keys)...)
 	f.Log.Error("a chunk cannot be flushed, and the queries that need it will fail", "signal", f.kind, "commit", rec.ID, "err", failure)
 	return nil

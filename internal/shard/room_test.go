@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
-	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
@@ -190,9 +189,13 @@ func TestAChunkThatMakesAFlushPanicBecomesAHole(t *testing.T) {
 		require.Equal(t, 2, holes)
 		require.ElementsMatch(t, slices.DeleteFunc(upTo(40), panics), written)
 
-		_, holes, err = g.poisoned(func(int64) bool { return true })
-		require.Equal(t, refusal.Bug, refusal.Of(err), "the rows are better left in the tail, where they can be read")
-		require.Zero(t, holes)
+		for _, spared := range []int64{0, 1, 20, 40} {
+			panics := func(time int64) bool { return time != spared }
+			written, holes, err := g.poisoned(panics)
+			require.NoError(t, err)
+			require.ElementsMatch(t, slices.DeleteFunc(upTo(40), panics), written)
+			require.Equal(t, 40-len(written), holes)
+		}
 	})
 }
 

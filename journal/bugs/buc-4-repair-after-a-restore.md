@@ -7,7 +7,10 @@ Status: fixed
 **Cause.** A running node's newer checkpoint became the base, and said that the restored commits were in blocks which the bucket no longer had.
 
 **Fix.** If any live block of the base is missing, a lane counts as compacted only as far as both the base and the slots say. Rows that are taken twice count once.
+With that alone the test still failed now and then: a sweep that had begun before the restore deleted the restored segments. The sweeper now reads the checkpoint again before each deletion.
 
 **Test.** lab/sim: TestRepairKeepsTheCommitsOfARestoredBucket.
 
-**Cost.** None, but for some rows that are flushed again.
+**Cost.** One conditional GET for each batch of deletions, and some rows that are flushed again.
+
+**What is left.** A restore that is not made in one moment must put `catalog/current` back first, or stop the nodes. Until then the sweeper rightly takes old objects for garbage.

@@ -176,3 +176,19 @@ func TestARollbackWithTheWitnessDoesNotShortenTheRetention(t *testing.T) {
 		require.GreaterOrEqual(t, s.checkpoint().Retention.Default, 365*writeDay, "or the line would go once the two days are believed")
 	})
 }
+
+// A write may be refused, or its rows reported as rejected. One that gets a token must be seen with it.
+func TestRowsThatArriveExpiredAreRefusedOrKept(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(writeCalm())
+		at := time.Now().Add(-40 * writeDay)
+		exchange, token := writePush(s, h, "backfill", "forty days old", at)
+		if exchange.Status == http.StatusBadRequest {
+			return
+		}
+		require.True(t, exchange.OK(), exchange.Text)
+		require.Len(t, writeLinesAround(s, h, "backfill", at, token), 1)
+		time.Sleep(65 * time.Minute)
+		require.Equal(t, []string{"forty days old"}, writeLinesAround(s, h, "backfill", at, token))
+	})
+}

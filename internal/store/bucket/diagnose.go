@@ -41,7 +41,7 @@ func Diagnose(err error) Diagnosis {
 	case err == nil, errors.Is(err, context.DeadlineExceeded):
 		return Diagnosis{Problem: "the store does not answer", Advice: "check that it is running, the endpoint, and any firewall or proxy on the way"}
 	case errors.Is(err, syscall.ENOSPC):
-		return Diagnosis{Problem: "the directory's disk is full", Advice: "make room on it"}
+		return Diagnosis{Problem: "the directory's disk is full", Advice: "make room on it, or shorten the retention"}
 	case local:
 		return Diagnosis{Problem: "the directory cannot be used", Advice: "check its path, and that this user may read and write it", Restart: errors.Is(err, ErrDenied)}
 	case errors.Is(err, ErrDenied):

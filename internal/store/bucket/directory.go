@@ -32,12 +32,13 @@ const (
 // are synced, so a reader that finds a file with two names syncs them itself:
 // nothing is ever seen that a power cut could take back.
 type directory struct {
-	root string
-	made atomic.Bool // by the first write
+	root  string
+	made  atomic.Bool // by the first write
+	space func(folder string) (free, total int64, err error)
 }
 
 func openDirectory(root string) (*directory, error) {
-	d := &directory{root: filepath.Clean(root)}
+	d := &directory{root: filepath.Clean(root), space: space}
 	drafts := filepath.Join(d.root, incoming)
 	leftovers, err := os.ReadDir(drafts)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -39,6 +39,9 @@ func writing(data []byte) func(*os.File) error {
 }
 
 func (d *directory) Put(ctx context.Context, key string, data []byte, cond Condition) (string, error) {
+	if err := d.checkRoom(key, int64(len(data))); err != nil {
+		return "", err
+	}
 	if err := d.store(ctx, key, cond, writing(data)); err != nil {
 		return "", err
 	}
@@ -205,6 +208,9 @@ type directoryUpload struct {
 }
 
 func (u *directoryUpload) PutPart(_ context.Context, n int, data []byte) error {
+	if err := u.bucket.checkRoom(u.key, int64(len(data))); err != nil {
+		return err
+	}
 	draft, err := u.bucket.draft(writing(data))
 	if err != nil {
 		return denied(err)

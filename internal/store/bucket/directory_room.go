@@ -1,0 +1,39 @@
+package bucket
+
+import (
+	"fmt"
+	"strings"
+	"syscall"
+)
+
+// mostReserved bounds the part of a disk that new rows must leave free.
+const mostReserved = 64 << 20
+
+// space returns how many bytes of the disk under a folder this user may still take, and how many it has.
+func space(folder string) (free, total int64, err error) {
+	var disk syscall.Statfs_t
+	err = syscall.Statfs(folder, &disk)
+	return int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize), err
+}
+
+// reserve returns how many bytes the object at key must leave free. Every way to free space begins with a put:
+// of a block, so that segments can go, and of a record, a checkpoint and a witness, so that anything can.
+func reserve(key string, total int64) int64 {
+	whole := min(total/4, mostReserved)
+	switch folder, _, _ := strings.Cut(key, "/"); folder {
+	case "segments", "stamps":
+		return whole
+	case "blocks":
+		return whole / 8
+	}
+	return 0
+}
+
+// checkRoom fails as a full disk does if so many more bytes for key would use up its reserve.
+func (d *directory) checkRoom(key string, bytes int64) error {
+	free, total, unknown := d.space(d.root)
+	if kept := reserve(key, total); unknown == nil && kept > 0 && free-bytes < kept {
+		return fmt.Errorf("%w, but for %d bytes that are kept so that rows can expire", syscall.ENOSPC, kept)
+	}
+	return nil
+}
