@@ -48,6 +48,7 @@ func TestAStoreOfAnOlderBuildIsReadWhole(t *testing.T) {
 	node := s.serve("--compact-interval", "1s")
 	old.isAnsweredBy(s, node)
 
+	s.pail("rules", "delete", "shop.yml") // or it would go on writing
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		assert.Contains(t, s.pail("fsck"), " 0 segments")
 	}, time.Minute, 500*time.Millisecond, "the old segments become blocks")
