@@ -24,6 +24,7 @@ and another tenant's reads got 503 or no answer.
 
 **Cost.** A match on a long text loses Go's search for a literal prefix. `label_replace` now works step by step, as `abs` does, where it worked once for a series: its matches are remembered,
 but it copies the points. A count of it over 3,000 series and 240 steps took 161 ms, where it took 28. Most cases of `BenchmarkRows` were within a tenth, and two were a quarter and a third slower, in one run on a busy machine.
+Like `abs`, it hands on a range query's series in no fixed order, which decides ties in a `topk` above it.
 A query that is overtaken in that way at each of its starts gets 503, where it was the other tenants' reads that did.
 
 **A way not taken.** Refusing a match whose instructions times bytes pass a bound would refuse a large variable on a long line, and make the answer depend on the rows that a scan happens to meet.
