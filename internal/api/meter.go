@@ -69,6 +69,7 @@ type recorder struct {
 	ctx    context.Context
 	status int
 	begun  bool // some of the reply has been written
+	cutOff bool // the rest of it cannot be
 	unsent sched.Unsent
 }
 
@@ -91,3 +92,7 @@ func (r *recorder) Write(p []byte) (int, error) {
 }
 
 func (r *recorder) Unwrap() http.ResponseWriter { return r.ResponseWriter }
+
+// CutOff ends a reply that has begun and cannot be finished, in a way that no client takes for its end.
+// The handler must then return.
+func CutOff(w http.ResponseWriter) { w.(*recorder).cutOff = true }

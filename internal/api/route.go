@@ -56,8 +56,8 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 			return nil
 		})
 		switch {
-		case bug == nil:
-		case w.begun:
+		case bug == nil && !w.cutOff:
+		case w.begun, w.cutOff:
 			panic(http.ErrAbortHandler) // net/http's way to cut a reply off, so that a part is not taken for the whole
 		default:
 			refuse(w, bug)

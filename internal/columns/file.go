@@ -89,7 +89,18 @@ func (g *Group) Bounds(column int) (least, greatest int64) {
 // Open reads the footer of b, or takes it from b's memo. The file's first
 // columns must be those of want, in name, type and shape.
 func Open(ctx context.Context, b signal.Block, want []Column) (File, error) {
-	memo, err := b.Memo(ctx, "parquet footer", func(ctx context.Context) (any, int64, error) { return readFooter(ctx, b) })
+	return OpenWithin(ctx, b, want, func(context.Context, int64) (func(), error) { return func() {}, nil })
+}
+
+// Room waits until some memory may be taken, and returns a function that gives it back.
+type Room func(ctx context.Context, bytes int64) (leave func(), err error)
+
+// footerCost is about how many times its length a footer takes while it is read and decoded.
+const footerCost = 3
+
+// OpenWithin is Open, and asks for room if it has to read the footer.
+func OpenWithin(ctx context.Context, b signal.Block, want []Column, room Room) (File, error) {
+	memo, err := b.Memo(ctx, "parquet footer", func(ctx context.Context) (any, int64, error) { return readFooter(ctx, b, room) })
 	if err != nil {
 		return File{}, err
 	}
@@ -101,7 +112,7 @@ func Open(ctx context.Context, b signal.Block, want []Column) (File, error) {
 	return f, nil
 }
 
-func readFooter(ctx context.Context, b signal.Block) (*Footer, int64, error) {
+func readFooter(ctx context.Context, b signal.Block, room Room) (*Footer, int64, error) {
 	const trailer = int64(4 + len(magic))
 	end := b.Size() - trailer
 	if end < 0 {
@@ -115,6 +126,11 @@ func readFooter(ctx context.Context, b signal.Block) (*Footer, int64, error) {
 	if string(parts[0][4:]) != magic || length > end {
 		return nil, 0, refusal.Damaged.Errorf("a block does not end as Parquet does")
 	}
+	leave, err := room(ctx, footerCost*length)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer leave()
 	if parts, err = b.Read(ctx, signal.Span{Offset: end - length, Length: length}); err != nil {
 		return nil, 0, fmt.Errorf("read a block's footer: %w", err)
 	}

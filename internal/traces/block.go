@@ -100,7 +100,11 @@ func openBlock(ctx context.Context, b signal.Block) (*block, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout, err := b.Memo(ctx, "layout", func(context.Context) (any, int64, error) {
+	return blockOf(ctx, file)
+}
+
+func blockOf(ctx context.Context, file columns.File) (*block, error) {
+	layout, err := file.Block.Memo(ctx, "layout", func(context.Context) (any, int64, error) {
 		l, err := readLayout(file)
 		return l, int64(64 * len(file.Columns)), err
 	})

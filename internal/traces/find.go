@@ -18,13 +18,40 @@ const (
 
 var errAnswerTooLarge = refusal.OverLimit.Errorf("the traces found pass the limit of %d MiB for one answer: ask for fewer, or for part of a trace's time", maxAnswerBytes>>20)
 
-// gathering collects the spans of some traces from the tail and the blocks.
-type gathering struct {
+// seeking finds the spans of some traces in the tail and the blocks.
+type seeking struct {
 	*scan
 	window Window
 	keys   []uint64   // sorted
-	places map[ID]int // of each trace, in spans; read-only while gathering
-	spans  [][]*Span  // with the few repeats that last misses
+	places map[ID]int // of each trace, among those asked for
+	// take is lent each span, with its trace's place, perhaps many times. The scan's lock is held.
+	take func(place int, s *Span) error
+}
+
+func (s *scan) seek(ctx context.Context, hits []hit, w Window, take func(place int, s *Span) error) error {
+	g := seeking{scan: s, window: w, places: map[ID]int{}, take: take}
+	for i, h := range hits {
+		if s.inView(&h.id) {
+			g.places[h.id] = i
+			g.keys = append(g.keys, h.id.key(s.seed))
+		}
+	}
+	if len(g.keys) == 0 {
+		return nil
+	}
+	slices.Sort(g.keys)
+	if err := g.fromTail(ctx); err != nil {
+		return err
+	}
+	return g.locate(ctx, g.view.Blocks(w.millis()), g.keys, g.fromGroup)
+}
+
+// gathering collects the spans that are found.
+type gathering struct {
+	*scan
+	only     []uint64 // sorted
+	outliner outliner
+	spans    [][]*Span // with the few repeats that last misses
 	// last has the span that was kept last under each key, so that a retry takes no memory.
 	last   map[spanKey]*Span
 	copies map[int32]Origin
@@ -39,21 +66,11 @@ type spanKey struct {
 }
 
 // find returns those of the traces that have spans in the view and the window, in the order given.
-func (s *scan) find(ctx context.Context, hits []hit, w Window) (whole []found, err error) {
-	g := gathering{scan: s, window: w, places: map[ID]int{}, spans: make([][]*Span, len(hits)), copies: map[int32]Origin{}, last: map[spanKey]*Span{}}
-	for i, h := range hits {
-		if s.inView(&h.id) {
-			g.places[h.id], g.keys = i, append(g.keys, h.id.key(s.seed))
-		}
-	}
-	if len(g.keys) == 0 {
-		return nil, nil
-	}
-	slices.Sort(g.keys)
-	if err := g.fromTail(ctx); err != nil {
-		return nil, err
-	}
-	if err := g.locate(ctx, g.view.Blocks(w.millis()), g.keys, g.fromGroup); err != nil {
+// If there are hashes, it returns only the spans that have them.
+func (s *scan) find(ctx context.Context, hits []hit, w Window, hashes ...uint64) (whole []found, err error) {
+	slices.Sort(hashes)
+	g := gathering{scan: s, only: hashes, spans: make([][]*Span, len(hits)), copies: map[int32]Origin{}, last: map[spanKey]*Span{}}
+	if err := s.seek(ctx, hits, w, g.keep); err != nil {
 		return nil, err
 	}
 	var e chunkEncoder
@@ -71,7 +88,7 @@ func (s *scan) find(ctx context.Context, hits []hit, w Window) (whole []found, e
 	return whole, nil
 }
 
-func (g *gathering) fromTail(ctx context.Context) error {
+func (g *seeking) fromTail(ctx context.Context) error {
 	var sieve [64]uint64 // of the keys' low bits, which spares nearly every entry a search
 	for _, key := range g.keys {
 		sieve[key/64%64] |= 1 << (key % 64)
@@ -87,7 +104,7 @@ func (g *gathering) fromTail(ctx context.Context) error {
 		var failure error
 		err := c.eachSpanOf(from.data, g.wants, func(s *Span) {
 			if failure == nil {
-				failure = g.keep(s)
+				failure = g.offer(s)
 			}
 		})
 		if err := cmp.Or(err, failure, sched.Yield(ctx)); err != nil {
@@ -97,36 +114,45 @@ func (g *gathering) fromTail(ctx context.Context) error {
 	return nil
 }
 
-func (g *gathering) wants(n *run) bool {
+func (g *seeking) wants(n *run) bool {
 	_, wanted := g.places[n.trace]
 	return wanted
 }
 
-func (g *gathering) fromGroup(_ context.Context, r *groupReader) error {
+func (g *seeking) fromGroup(_ context.Context, r *groupReader) error {
 	var s Span
 	for row := range r.Rows {
 		r.readHead(row, &s)
-		if _, wanted := g.places[s.Trace]; !wanted || string(r.tenant(row)) != g.view.Tenant {
+		if _, wanted := g.places[s.Trace]; !wanted || !g.window.has(s.Start) || string(r.tenant(row)) != g.view.Tenant {
 			continue
 		}
 		if err := r.readRest(row, &s); err != nil {
 			return err
 		}
-		if err := g.keep(&s); err != nil {
+		if err := g.offer(&s); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keep takes a copy of s, if it is wanted.
-func (g *gathering) keep(s *Span) error {
+func (g *seeking) offer(s *Span) error {
 	place, wanted := g.places[s.Trace]
-	if !wanted || s.Start < g.window.Start || s.Start > g.window.End {
+	if !wanted || !g.window.has(s.Start) {
 		return nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.take(place, s)
+}
+
+// keep takes a copy of s, if it is wanted.
+func (g *gathering) keep(place int, s *Span) error {
+	if len(g.only) > 0 {
+		if _, wanted := slices.BinarySearch(g.only, g.outliner.outline(g.seed, s).hash); !wanted {
+			return nil
+		}
+	}
 	key := spanKey{place, s.ID, s.Start}
 	if last := g.last[key]; last != nil && compareSpans(last, s) == 0 {
 		return nil

@@ -189,7 +189,7 @@ func (l *locating) probe(ctx context.Context, b signal.Block, d *deck, hashes []
 
 func (l *locating) inGroups(ctx context.Context, n *noted, groups []int) error {
 	return round.Each(ctx, groups, groupsAtOnce, func(ctx context.Context, group int) error {
-		b, err := openBlock(ctx, n.Block)
+		b, err := l.open(ctx, n.Block)
 		if err != nil {
 			return err
 		}

@@ -295,7 +295,7 @@ func (s sent) matches(f Filter) bool {
 
 func (m *model) checkSearch(t *rapid.T, tenant string) {
 	f := Filter{drawWindow(t), pick(t, "", "cart", "unknown_service"), pick(t, "", "", "GET"), pick[time.Duration](t, 0, 0, 1000),
-		pick[time.Duration](t, 0, 0, 10), pick(t, nil, nil, map[string]string{"x": "1"}, map[string]string{"error": "true"})}
+		pick[time.Duration](t, 0, 0, 10), pick(t, nil, nil, map[string]string{"x": "1"}, map[string]string{"error": "true"}), nil}
 	newest := map[ID]uint64{}
 	for _, s := range m.visible(tenant) {
 		if id := ID(s.span().TraceID()); s.matches(f) {
@@ -326,6 +326,33 @@ func (m *model) checkNames(t *rapid.T, tenant string) {
 	gotOperations, err := Operations(m.ctx, m.store.Scanner(tenant), "cart", AllTime)
 	require.NoError(t, err)
 	require.ElementsMatch(t, slices.Collect(maps.Keys(wantOperations)), gotOperations)
+	m.checkNamesInAWindow(t, tenant)
+}
+
+// A list has every name of its window, and none that is over a minute outside.
+func (m *model) checkNamesInAWindow(t *rapid.T, tenant string) {
+	const minute = millisPerMinute * nanosPerMilli
+	w := drawWindow(t)
+	services, err := Services(m.ctx, m.store.Scanner(tenant), w)
+	require.NoError(t, err)
+	operations, err := Operations(m.ctx, m.store.Scanner(tenant), "cart", w)
+	require.NoError(t, err)
+	var nearServices []string
+	var nearOperations []Operation
+	for _, s := range m.visible(tenant) {
+		start := uint64(s.span().StartTimestamp())
+		op := Operation{s.span().Name(), map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}
+		if w.has(start) {
+			require.Contains(t, services, s.service())
+			require.True(t, s.service() != "cart" || slices.Contains(operations, op), op)
+		}
+		if w.has(start) || w.Start-start <= minute+nanosPerMilli || start-w.End <= minute+nanosPerMilli {
+			nearServices = append(nearServices, s.service())
+			nearOperations = append(nearOperations, op)
+		}
+	}
+	require.Subset(t, nearServices, services)
+	require.Subset(t, nearOperations, operations)
 }
 
 func TestAgainstModel(t *testing.T) {

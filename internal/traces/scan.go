@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/columns"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -69,11 +70,11 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 		return s.names(ctx, q.Verb, &q.Filter)
 	case estimateVerb:
 		return s.estimate(ctx, &q.Filter, limit)
-	case findVerb:
+	case findVerb, outlineVerb:
 		for _, id := range q.IDs {
 			hits = append(hits, hit{id: id})
 		}
-	case searchVerb:
+	case searchVerb, searchOutlineVerb:
 		if hits, err = s.search(ctx, &q.Filter, limit); err != nil {
 			return nil, err
 		}
@@ -81,7 +82,12 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	default:
 		return nil, refusal.Invalid.Errorf("a scan of traces has the unknown verb %q", q.Verb)
 	}
-	whole, err := s.find(ctx, hits, q.Filter.Window)
+	var whole []found
+	if q.Verb == outlineVerb || q.Verb == searchOutlineVerb {
+		whole, err = s.outline(ctx, hits, q.Filter.Window)
+	} else {
+		whole, err = s.find(ctx, hits, q.Filter.Window, q.Only...)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +124,33 @@ func (s *scan) candidates(w Window, wanted func(*entry) bool) (chunks []candidat
 
 func (s *scan) inView(id *ID) bool { return s.view.Keys.Contains(id.key(s.seed)) }
 
+// open is openBlock, and pays for the footer while that is read.
+func (s *scan) open(ctx context.Context, b signal.Block) (*block, error) {
+	file, err := columns.OpenWithin(ctx, b, schema, func(ctx context.Context, bytes int64) (func(), error) {
+		return s.borrow(ctx, bytes, blocksAtOnce)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return blockOf(ctx, file)
+}
+
+// borrow waits for room among the reads in flight, and borrows their memory.
+func (s *scan) borrow(ctx context.Context, bytes, atOnce int64) (giveBack func(), err error) {
+	leave, err := s.inFlight.enter(ctx, bytes, atOnce)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.view.Borrow(bytes); err != nil {
+		leave()
+		return nil, err
+	}
+	return func() {
+		_ = s.view.Borrow(-bytes) // giving back cannot fail
+		leave()
+	}, nil
+}
+
 // groupRef is a row group that a scan means to read.
 type groupRef struct {
 	block          *block
@@ -129,7 +162,7 @@ type groupRef struct {
 func (s *scan) chooseGroups(ctx context.Context, blocks []signal.Block, w Window, wanted func(*groupFilter) bool) (chosen []groupRef, err error) {
 	first, last := w.millis()
 	err = round.Each(ctx, blocks, blocksAtOnce, func(ctx context.Context, from signal.Block) error {
-		b, err := openBlock(ctx, from)
+		b, err := s.open(ctx, from)
 		if err != nil || !b.mayHold(s.view.Tenant, 0, len(b.Groups)) {
 			return err
 		}

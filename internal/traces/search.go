@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -28,6 +29,23 @@ type Filter struct {
 	MinDuration, MaxDuration time.Duration
 	// Tags must each be among the tags of the span, its resource or its events.
 	Tags map[string]string `json:",omitempty"`
+	// MoreTags are like Tags, and have the further values of their keys.
+	MoreTags []WantedTag `json:",omitempty"`
+}
+
+// WantedTag is a tag that a search asks for.
+type WantedTag struct{ Key, Text string }
+
+// Want adds a tag to those that a span must have.
+func (f *Filter) Want(key, text string) {
+	if f.Tags == nil {
+		f.Tags = map[string]string{}
+	}
+	if _, repeated := f.Tags[key]; repeated {
+		f.MoreTags = append(f.MoreTags, WantedTag{key, text})
+	} else {
+		f.Tags[key] = text
+	}
 }
 
 // matchesHead tests all but the tags.
@@ -45,25 +63,38 @@ func (f *Filter) matchesTimes(start, end uint64) bool {
 }
 
 // tagMatcher tests the tags of one span after another.
-type tagMatcher struct {
-	want map[string]string
-	tags []Tag
+type tagMatcher struct{ want, missing []WantedTag }
+
+func newTagMatcher(f *Filter) *tagMatcher {
+	m := &tagMatcher{want: slices.Clone(f.MoreTags)}
+	for key, text := range f.Tags {
+		m.want = append(m.want, WantedTag{key, text})
+	}
+	return m
 }
 
 func (m *tagMatcher) matches(s *Span) bool {
-	if len(m.want) == 0 {
+	m.missing = append(m.missing[:0], m.want...)
+	if len(m.missing) == 0 || m.completedBy(s.Tags()) || m.completedBy(s.ResourceTags()) {
 		return true
 	}
-	m.tags = s.AppendResourceTags(s.AppendTags(m.tags[:0]))
-	for _, tags := range s.Events() {
-		m.tags = append(m.tags, tags...)
-	}
-	for key, text := range m.want {
-		if !slices.ContainsFunc(m.tags, func(t Tag) bool { return t.is(key, text) }) {
-			return false
+	for e := range s.Events() {
+		if m.completedBy(e.Tags()) {
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+// completedBy takes some tags off those that are missing, and reports whether none is left.
+func (m *tagMatcher) completedBy(tags iter.Seq[Tag]) bool {
+	tags(m.strike)
+	return len(m.missing) == 0
+}
+
+func (m *tagMatcher) strike(t Tag) (more bool) {
+	m.missing = slices.DeleteFunc(m.missing, func(w WantedTag) bool { return t.is(w.Key, w.Text) })
+	return len(m.missing) > 0
 }
 
 // hit is a trace, and the start of its newest matching span.
@@ -185,7 +216,7 @@ func (q *searching) inTail(ctx context.Context, confirm bool) error {
 		}
 		return ok && confirm
 	}
-	tags := tagMatcher{want: q.filter.Tags}
+	tags := newTagMatcher(q.filter)
 	offer := func(s *Span) {
 		if h := (hit{s.Trace, s.Start}); q.filter.matchesHead(s) && q.best.admits(h) && tags.matches(s) {
 			q.best.offer(h)
@@ -247,7 +278,7 @@ func (q *searching) inGroup(ctx context.Context, r *groupReader) error {
 	best := ranking{q.best.limit, slices.Clone(q.best.hits)}
 	q.mu.Unlock()
 	var s Span
-	tags := tagMatcher{want: q.filter.Tags}
+	tags := newTagMatcher(q.filter)
 	for row := r.Rows - 1; row >= 0; row-- {
 		if row%pieceRows == 0 {
 			if err := sched.Yield(ctx); err != nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"iter"
 	"math"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -23,21 +24,20 @@ type Tag struct {
 // Value returns a string, bool, int64, float64 or []byte. An array or a map is
 // a string of JSON, and a tag without a value has the empty string.
 func (t Tag) Value() any {
-	switch v := plainValue(t.value, 0).(type) {
-	case nil:
-		return ""
-	case []any, map[string]any:
-		var text bytes.Buffer
-		encoder := json.NewEncoder(&text)
-		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(v) // plainValue leaves nothing in them that JSON lacks
-		return string(bytes.TrimSuffix(text.Bytes(), []byte("\n")))
-	default:
+	if t.value.kind == valueArray || t.value.kind == valueMap {
+		var text valueText
+		text.encoder = json.NewEncoder(&text.Buffer)
+		text.encoder.SetEscapeHTML(false)
+		text.write(t.value, 0)
+		return text.String()
+	}
+	if v := scalarOf(t.value); v != nil {
 		return v
 	}
+	return ""
 }
 
-func plainValue(v value, depth int) any {
+func scalarOf(v value) any {
 	switch v.kind {
 	case valueString:
 		return string(v.bytes)
@@ -53,29 +53,67 @@ func plainValue(v value, depth int) any {
 			return strconv.FormatFloat(f, 'g', -1, 64)
 		}
 		return f
-	case valueArray, valueMap:
-		if depth < maxDepth {
-			return plainList(v, depth+1)
-		}
 	}
 	return nil
 }
 
-func plainList(v value, depth int) any {
-	if v.kind == valueMap {
-		values := map[string]any{}
-		for t := range tagsOf(v.bytes, listValues) {
-			values[string(t.Key)] = plainValue(t.value, depth)
+// valueText makes JSON of a value without building it first, which would take many times its bytes.
+type valueText struct {
+	bytes.Buffer
+	encoder *json.Encoder
+}
+
+func (t *valueText) write(v value, depth int) {
+	switch {
+	case v.kind == valueArray && depth < maxDepth:
+		t.writeArray(v.bytes, depth+1)
+	case v.kind == valueMap && depth < maxDepth:
+		t.writeMap(v.bytes, depth+1)
+	default:
+		t.writeScalar(scalarOf(v))
+	}
+}
+
+func (t *valueText) writeScalar(v any) {
+	_ = t.encoder.Encode(v) // scalarOf returns nothing that JSON lacks
+	t.Truncate(t.Len() - len("\n"))
+}
+
+func (t *valueText) writeArray(list []byte, depth int) {
+	t.WriteByte('[')
+	start := t.Len()
+	for item := range each(list, listValues) {
+		if t.Len() > start {
+			t.WriteByte(',')
 		}
-		return values
+		var v value
+		v.read(item)
+		t.write(v, depth)
 	}
-	values := []any{}
-	for item := range each(v.bytes, listValues) {
-		var inner value
-		inner.read(item)
-		values = append(values, plainValue(inner, depth))
+	t.WriteByte(']')
+}
+
+// writeMap sorts the keys. Of two that are equal the later counts.
+func (t *valueText) writeMap(list []byte, depth int) {
+	byKey := func(a, b []byte) int {
+		aKey, _ := cutField(a)
+		bKey, _ := cutField(b)
+		return bytes.Compare(aKey, bKey)
 	}
-	return values
+	pairs := slices.AppendSeq(make([][]byte, 0, countFields(list, listValues)), each(list, listValues))
+	slices.Reverse(pairs)
+	slices.SortStableFunc(pairs, byKey)
+	t.WriteByte('{')
+	for i, pair := range slices.CompactFunc(pairs, func(a, b []byte) bool { return byKey(a, b) == 0 }) {
+		if i > 0 {
+			t.WriteByte(',')
+		}
+		var v value
+		t.writeScalar(string(v.readPair(pair)))
+		t.WriteByte(':')
+		t.write(v, depth)
+	}
+	t.WriteByte('}')
 }
 
 // is reports whether the tag has this key, and a value that reads as text.
@@ -112,18 +150,18 @@ func tagsOf(message []byte, num protowire.Number) iter.Seq[Tag] {
 	}
 }
 
-func appendTags(tags []Tag, message []byte, num protowire.Number) []Tag {
-	for t := range tagsOf(message, num) {
-		tags = append(tags, t)
-	}
-	return tags
+// yieldText yields a tag unless its text is empty.
+func yieldText(yield func(Tag) bool, key string, text []byte) bool {
+	return len(text) == 0 || yield(Tag{[]byte(key), value{kind: valueString, bytes: text}})
 }
 
-func appendTextTag(tags []Tag, key string, text []byte) []Tag {
-	if len(text) == 0 {
-		return tags
+func yieldAll(yield func(Tag) bool, tags iter.Seq[Tag]) bool {
+	for t := range tags {
+		if !yield(t) {
+			return false
+		}
 	}
-	return append(tags, Tag{[]byte(key), value{kind: valueString, bytes: text}})
+	return true
 }
 
 const statusOK, statusError = 1, 2
@@ -137,46 +175,62 @@ func kindName(kind int32) []byte {
 	return kindNames[kind]
 }
 
-// AppendTags appends the span's attributes, then its scope, kind, status and trace state.
-func (s *Span) AppendTags(tags []Tag) []Tag {
-	scope := bytesOf(s.scope, headField)
-	for r := (pairReader{rest: s.attributes}); r.next(); {
-		tags = append(tags, r.tag())
+var statusNames = map[int32][]byte{statusOK: []byte("OK"), statusError: []byte("ERROR")}
+
+// Tags yields the span's attributes, then its scope, kind, status and trace state.
+func (s *Span) Tags() iter.Seq[Tag] {
+	return func(yield func(Tag) bool) {
+		for r := (pairReader{rest: s.attributes}); r.next(); {
+			if !yield(r.tag()) {
+				return
+			}
+		}
+		scope := bytesOf(s.scope, headField)
+		_ = yieldText(yield, "otel.scope.name", bytesOf(scope, scopeName)) &&
+			yieldText(yield, "otel.scope.version", bytesOf(scope, scopeVersion)) &&
+			yieldAll(yield, tagsOf(scope, scopeAttributes)) &&
+			yieldText(yield, "span.kind", kindName(s.Kind)) &&
+			yieldText(yield, "otel.status_code", statusNames[s.Status]) &&
+			(s.Status != statusError || yield(Tag{[]byte("error"), value{kind: valueBool, number: 1}})) &&
+			yieldText(yield, "otel.status_description", s.statusMessage) &&
+			yieldText(yield, "w3c.tracestate", bytesOf(s.rest, spanTraceState))
 	}
-	tags = appendTextTag(tags, "otel.scope.name", bytesOf(scope, scopeName))
-	tags = appendTextTag(tags, "otel.scope.version", bytesOf(scope, scopeVersion))
-	tags = appendTags(tags, scope, scopeAttributes)
-	tags = appendTextTag(tags, "span.kind", kindName(s.Kind))
-	switch s.Status {
-	case statusOK:
-		tags = appendTextTag(tags, "otel.status_code", []byte("OK"))
-	case statusError:
-		tags = appendTextTag(tags, "otel.status_code", []byte("ERROR"))
-		tags = append(tags, Tag{[]byte("error"), value{kind: valueBool, number: 1}})
-	}
-	tags = appendTextTag(tags, "otel.status_description", s.statusMessage)
-	return appendTextTag(tags, "w3c.tracestate", bytesOf(s.rest, spanTraceState))
 }
 
-// AppendResourceTags appends the attributes of the resource.
-func (o *Origin) AppendResourceTags(tags []Tag) []Tag {
-	return appendTags(tags, bytesOf(o.resource, headField), resourceAttributes)
+// ResourceTags yields the attributes of the resource.
+func (o *Origin) ResourceTags() iter.Seq[Tag] {
+	return tagsOf(bytesOf(o.resource, headField), resourceAttributes)
 }
 
 // Resource returns bytes that are equal only for equal resources.
 func (o *Origin) Resource() []byte { return o.resource }
 
-// Events yields the time of each event, in Unix nanoseconds, and its tags: its name as "event", then its attributes.
-func (s *Span) Events() iter.Seq2[uint64, []Tag] {
-	return func(yield func(uint64, []Tag) bool) {
-		for event := range each(s.rest, spanEvents) {
-			var at uint64
-			if f := pack.Message(event); f.Next() && f.Num == eventTime {
-				at = f.Fixed64()
+// Event is an event of a span.
+type Event struct {
+	Time    uint64 // in Unix nanoseconds
+	message []byte
+}
+
+// Events yields the span's events.
+func (s *Span) Events() iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for message := range each(s.rest, spanEvents) {
+			e := Event{message: message}
+			if f := pack.Message(message); f.Next() && f.Num == eventTime {
+				e.Time = f.Fixed64()
 			}
-			if !yield(at, appendTags(appendTextTag(nil, "event", bytesOf(event, eventName)), event, eventAttributes)) {
+			if !yield(e) {
 				return
 			}
+		}
+	}
+}
+
+// Tags yields the event's name as "event", then its attributes.
+func (e Event) Tags() iter.Seq[Tag] {
+	return func(yield func(Tag) bool) {
+		if yieldText(yield, "event", bytesOf(e.message, eventName)) {
+			yieldAll(yield, tagsOf(e.message, eventAttributes))
 		}
 	}
 }
@@ -189,15 +243,18 @@ type Link struct {
 	ChildOf bool
 }
 
-// Links returns the span's links.
-func (s *Span) Links() (links []Link) {
-	for message := range each(s.rest, spanLinks) {
-		link := Link{Span: spanNumber(bytesOf(message, linkSpanID))}
-		copy(link.Trace[:], bytesOf(message, linkTraceID))
-		for t := range tagsOf(message, linkAttributes) {
-			link.ChildOf = link.ChildOf || t.is("opentracing.ref_type", "child_of")
+// Links yields the span's links.
+func (s *Span) Links() iter.Seq[Link] {
+	return func(yield func(Link) bool) {
+		for message := range each(s.rest, spanLinks) {
+			link := Link{Span: spanNumber(bytesOf(message, linkSpanID))}
+			copy(link.Trace[:], bytesOf(message, linkTraceID))
+			for t := range tagsOf(message, linkAttributes) {
+				link.ChildOf = link.ChildOf || t.is("opentracing.ref_type", "child_of")
+			}
+			if !yield(link) {
+				return
+			}
 		}
-		links = append(links, link)
 	}
-	return links
 }

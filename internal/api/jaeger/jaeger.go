@@ -3,18 +3,14 @@
 package jaeger
 
 import (
+	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
-	"go.opentelemetry.io/collector/pdata/ptrace"
-
 	"pail/internal/api"
-	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/traces"
@@ -24,7 +20,7 @@ var errNotFound = errors.New("trace not found")
 
 // Register adds Jaeger's routes to s.
 func Register(s *api.Server) {
-	for pattern, answer := range map[string]func(*call) (envelope, error){
+	for pattern, serve := range map[string]func(*call) error{
 		"GET /api/traces":                        (*call).search,
 		"GET /api/traces/{id}":                   (*call).trace,
 		"GET /api/services":                      (*call).services,
@@ -32,16 +28,13 @@ func Register(s *api.Server) {
 		"GET /api/operations":                    (*call).operations,
 	} {
 		s.HandleWith(pattern, api.Read, refuse, func(w http.ResponseWriter, r *http.Request) {
-			var reply envelope
 			c, err := newCall(s, w, r)
 			if err == nil {
-				reply, err = answer(c)
+				err = serve(c)
 			}
 			if err != nil {
 				refuse(w, err)
-				return
 			}
-			api.WriteJSON(w, http.StatusOK, reply)
 		})
 	}
 	s.HandleWith("GET /api/v3/traces/{id}", api.Read, refuseV3, func(w http.ResponseWriter, r *http.Request) {
@@ -57,7 +50,11 @@ func Register(s *api.Server) {
 
 func refuse(w http.ResponseWriter, err error) {
 	status := statusOf(w, err)
-	api.WriteJSON(w, status, envelope{Errors: []failure{{Code: status, Message: err.Error()}}})
+	w.Header().Set("Content-Type", api.JSON)
+	w.WriteHeader(status)
+	out := api.NewJSONWriter(w)
+	writeEnvelope(out, func() { out.Raw("null") }, 0, []failure{{Code: status, Message: err.Error()}})
+	_ = out.Flush() // the client has gone
 }
 
 func refuseV3(w http.ResponseWriter, err error) {
@@ -97,88 +94,151 @@ func read[T any](c *call, run func(context.Context, signal.Scanner) (T, error)) 
 	return result, err
 }
 
+// reply answers with what write writes. If that fails it is too late to say so, and the reply is cut off.
+func (c *call) reply(write func(*api.JSONWriter) error) {
+	c.w.Header().Set("Content-Type", api.JSON)
+	w := api.NewJSONWriter(c.w)
+	if write(w) != nil || w.Flush() != nil {
+		api.CutOff(c.w)
+	}
+}
+
 // find asks only the shards from the least of the traces' keys to the greatest.
-func (c *call) find(texts ...string) (found []traces.Trace, missing []traces.ID, err error) {
+func (c *call) find(texts ...string) (a *answer, missing []traces.ID, err error) {
 	ids := make([]traces.ID, len(texts))
 	for i, text := range texts {
 		if ids[i], err = parseID(text); err != nil {
 			return nil, nil, err
 		}
-		key := keys.One(traces.Key(c.server.Backend.Hasher(), c.query.Tenant, ids[i]))
-		if i == 0 {
-			c.query.Keys = key
-		}
-		c.query.Keys = c.query.Keys.Hull(key)
 	}
-	found, err = read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
+	c.query.Keys = c.keysOf(ids)
+	a, err = c.answer(func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
 		return traces.Find(ctx, sc, c.query.Keys, ids, c.window)
+	}, func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
+		return traces.FindOutlines(ctx, sc, c.query.Keys, ids, c.window)
 	})
-	return found, slices.DeleteFunc(ids, func(id traces.ID) bool {
-		return slices.ContainsFunc(found, func(t traces.Trace) bool { return t.ID == id })
-	}), err
-}
-
-func (c *call) findOne() ([]traces.Trace, error) {
-	found, _, err := c.find(c.r.PathValue("id"))
-	if err == nil && len(found) == 0 {
-		err = errNotFound
+	if err != nil {
+		return nil, nil, err
 	}
-	return found, err
+	return a, slices.DeleteFunc(ids, func(id traces.ID) bool { return slices.Contains(a.ids, id) }), nil
 }
 
-func (c *call) trace() (envelope, error) {
-	found, err := c.findOne()
-	return envelope{Data: convert(found)}, err
+func (c *call) findOne() (*answer, error) {
+	a, missing, err := c.find(c.r.PathValue("id"))
+	if len(missing) > 0 {
+		return nil, errNotFound
+	}
+	return a, err
+}
+
+func (c *call) trace() error {
+	a, err := c.findOne()
+	if err == nil {
+		c.replyWithTraces(a, nil)
+	}
+	return err
+}
+
+func (c *call) replyWithTraces(a *answer, missing []traces.ID) {
+	defer a.free()
+	var failures []failure
+	for _, id := range missing {
+		failures = append(failures, failure{Message: errNotFound.Error(), TraceID: formatID(id)})
+	}
+	c.reply(func(w *api.JSONWriter) (err error) {
+		writeEnvelope(w, func() {
+			var commas api.Commas
+			w.Raw("[")
+			for i := 0; i < len(a.ids) && err == nil; i++ {
+				commas.Next(w)
+				err = writeTrace(w, a.ids[i], a.pages(i))
+			}
+			w.Raw("]")
+		}, 0, failures)
+		return err
+	})
 }
 
 func (c *call) writeOTLP() error {
-	found, err := c.findOne()
+	a, err := c.findOne()
 	if err != nil {
 		return err
 	}
-	protobuf := found[0].OTLP()
+	defer a.free()
 	if strings.Contains(c.r.Header.Get("Accept"), "protobuf") {
-		c.w.Header().Set("Content-Type", api.Protobuf)
-		_, _ = c.w.Write(protobuf) // the client has gone
+		c.writeProtobuf(a)
 		return nil
 	}
-	data, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(protobuf)
-	if err != nil {
-		return refusal.Damaged.Errorf("decode trace %s: %w", found[0].ID, err)
-	}
-	text, err := new(ptrace.JSONMarshaler).MarshalTraces(data)
-	if err != nil {
-		return fmt.Errorf("encode trace %s: %w", found[0].ID, err)
-	}
-	api.WriteJSON(c.w, http.StatusOK, map[string]json.RawMessage{"result": text})
+	c.reply(func(w *api.JSONWriter) error {
+		var commas api.Commas
+		w.Raw(`{"result":{"resourceSpans":[`)
+		for page, err := range a.pages(0) {
+			if err := cmp.Or(err, w.Err()); err != nil {
+				return err
+			}
+			writeResources(w, &commas, page.OTLP())
+		}
+		w.Raw("]}}\n")
+		return nil
+	})
 	return nil
 }
 
-func (c *call) search() (envelope, error) {
+// writeProtobuf writes a TracesData for each page. One after another they are one TracesData.
+func (c *call) writeProtobuf(a *answer) {
+	c.w.Header().Set("Content-Type", api.Protobuf)
+	for page, err := range a.pages(0) {
+		if err == nil {
+			_, err = c.w.Write(page.OTLP())
+		}
+		if err != nil {
+			api.CutOff(c.w)
+			return
+		}
+	}
+}
+
+func (c *call) search() error {
 	if ids := c.r.Form["traceID"]; len(ids) > 0 {
 		c.window = traces.AllTime // the UI sends its search's times along
-		found, missing, err := c.find(ids...)
-		reply := envelope{Data: convert(found)}
-		for _, id := range missing {
-			reply.Errors = append(reply.Errors, failure{Message: errNotFound.Error(), TraceID: formatID(id)})
+		a, missing, err := c.find(ids...)
+		if err == nil {
+			c.replyWithTraces(a, missing)
 		}
-		return reply, err
+		return err
 	}
 	filter, limit, err := parseSearch(c.r.Form, c.window)
 	if err != nil {
-		return envelope{}, err
+		return err
 	}
-	found, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
+	a, err := c.answer(func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
 		return traces.Search(ctx, sc, filter, limit)
+	}, func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
+		return traces.SearchOutlines(ctx, sc, filter, limit)
 	})
-	return envelope{Data: convert(found)}, err
+	if err == nil {
+		c.replyWithTraces(a, nil)
+	}
+	return err
 }
 
-func (c *call) services() (envelope, error) {
+func replyWithList[T any](c *call, items []T, write func(*api.JSONWriter, T)) {
+	c.reply(func(w *api.JSONWriter) error {
+		writeEnvelope(w, func() {
+			api.WriteList(w, slices.Values(items), func(item T) { write(w, item) })
+		}, len(items), nil)
+		return nil
+	})
+}
+
+func (c *call) services() error {
 	services, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]string, error) {
 		return traces.Services(ctx, sc, c.window)
 	})
-	return envelope{Data: services, Total: len(services)}, err
+	if err == nil {
+		replyWithList(c, services, (*api.JSONWriter).String)
+	}
+	return err
 }
 
 func (c *call) operationsOf(service string) ([]traces.Operation, error) {
@@ -190,23 +250,29 @@ func (c *call) operationsOf(service string) ([]traces.Operation, error) {
 	})
 }
 
-func (c *call) operationNames() (envelope, error) {
+func (c *call) operationNames() error {
 	all, err := c.operationsOf(c.r.PathValue("service"))
-	names := make([]string, len(all))
-	for i, op := range all {
-		names[i] = op.Name
+	if err != nil {
+		return err
 	}
-	names = slices.Compact(names)
-	return envelope{Data: names, Total: len(names)}, err
+	all = slices.CompactFunc(all, func(a, b traces.Operation) bool { return a.Name == b.Name })
+	replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) { w.String(op.Name) })
+	return nil
 }
 
-func (c *call) operations() (envelope, error) {
+func (c *call) operations() error {
 	all, err := c.operationsOf(c.r.Form.Get("service"))
-	kind, chosen := c.r.Form.Get("spanKind"), []operation{}
-	for _, op := range all {
-		if kind == "" || kind == op.Kind {
-			chosen = append(chosen, operation(op))
-		}
+	if err != nil {
+		return err
 	}
-	return envelope{Data: chosen, Total: len(chosen)}, err
+	kind := c.r.Form.Get("spanKind")
+	all = slices.DeleteFunc(all, func(op traces.Operation) bool { return kind != "" && kind != op.Kind })
+	replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) {
+		w.Raw(`{"name":`)
+		w.String(op.Name)
+		w.Raw(`,"spanKind":`)
+		w.String(op.Kind)
+		w.Raw("}")
+	})
+	return nil
 }

@@ -2,72 +2,20 @@ package jaeger
 
 import (
 	"fmt"
+	"iter"
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/api"
 	"pail/internal/traces"
 )
-
-type envelope struct {
-	Data   any       `json:"data"`
-	Total  int       `json:"total"`
-	Limit  int       `json:"limit"`
-	Offset int       `json:"offset"`
-	Errors []failure `json:"errors"`
-}
 
 type failure struct {
 	Code    int    `json:"code,omitempty"`
 	Message string `json:"msg"`
 	TraceID string `json:"traceID,omitempty"`
-}
-
-type operation struct {
-	Name string `json:"name"`
-	Kind string `json:"spanKind"`
-}
-
-type trace struct {
-	TraceID   string             `json:"traceID"`
-	Spans     []span             `json:"spans"`
-	Processes map[string]process `json:"processes"`
-	Warnings  []string           `json:"warnings"`
-}
-
-type process struct {
-	ServiceName string `json:"serviceName"`
-	Tags        []tag  `json:"tags"`
-}
-
-type span struct {
-	TraceID       string      `json:"traceID"`
-	SpanID        string      `json:"spanID"`
-	Flags         uint32      `json:"flags,omitempty"`
-	OperationName string      `json:"operationName"`
-	References    []reference `json:"references"`
-	StartTime     uint64      `json:"startTime"`
-	Duration      int64       `json:"duration"`
-	Tags          []tag       `json:"tags"`
-	Logs          []event     `json:"logs"`
-	ProcessID     string      `json:"processID"`
-	Warnings      []string    `json:"warnings"`
-}
-
-type reference struct {
-	RefType string `json:"refType"`
-	TraceID string `json:"traceID"`
-	SpanID  string `json:"spanID"`
-}
-
-type event struct {
-	Timestamp uint64 `json:"timestamp"`
-	Fields    []tag  `json:"fields"`
-}
-
-type tag struct {
-	Key   string `json:"key"`
-	Type  string `json:"type"`
-	Value any    `json:"value"`
 }
 
 const (
@@ -82,74 +30,160 @@ func formatID(id traces.ID) string { return strings.TrimPrefix(id.String(), "000
 
 func formatSpanID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-func convert(all []traces.Trace) []trace {
-	converted := make([]trace, len(all))
-	for i, from := range all {
-		t := trace{TraceID: formatID(from.ID), Spans: make([]span, len(from.Spans)), Processes: map[string]process{}}
-		processIDs := map[string]string{}
-		for j := range from.Spans {
-			s := &from.Spans[j]
-			id, ok := processIDs[string(s.Resource())]
-			if !ok {
-				id = "p" + strconv.Itoa(len(processIDs)+1)
-				processIDs[string(s.Resource())], t.Processes[id] = id, convertProcess(&s.Origin)
+// writeEnvelope writes a reply around its data.
+func writeEnvelope(w *api.JSONWriter, data func(), total int, failures []failure) {
+	w.Raw(`{"data":`)
+	data()
+	w.Raw(`,"total":`)
+	w.Int(int64(total))
+	w.Raw(`,"limit":0,"offset":0,"errors":`)
+	w.Value(failures)
+	w.Raw("}\n")
+}
+
+// processes numbers the resources of a trace from 1, by their hashes.
+type processes map[xxh3.Uint128]int
+
+func (p processes) number(s *traces.Span) int {
+	hash := xxh3.Hash128(s.Resource())
+	if p[hash] == 0 {
+		p[hash] = len(p) + 1
+	}
+	return p[hash]
+}
+
+// writeTrace goes through the trace's pages once for its spans, and again for as long as it has processes to write.
+func writeTrace(w *api.JSONWriter, id traces.ID, pages iter.Seq2[*traces.Trace, error]) error {
+	traceID := formatID(id)
+	w.Raw(`{"traceID":"` + traceID + `","spans":[`)
+	numbers := processes{}
+	var commas api.Commas
+	for page, err := range pages {
+		if err != nil {
+			return err
+		}
+		for i := range page.Spans {
+			commas.Next(w)
+			writeSpan(w, &page.Spans[i], traceID, numbers.number(&page.Spans[i]))
+			if w.Err() != nil {
+				return w.Err()
 			}
-			t.Spans[j] = convertSpan(s, t.TraceID, id)
-		}
-		converted[i] = t
-	}
-	return converted
-}
-
-func convertProcess(o *traces.Origin) process {
-	p := process{ServiceName: string(o.Service), Tags: []tag{}}
-	for _, t := range convertTags(o.AppendResourceTags(nil)) {
-		if t.Key != "service.name" {
-			p.Tags = append(p.Tags, t)
 		}
 	}
-	return p
+	w.Raw(`],"processes":{`)
+	err := writeProcesses(w, numbers, pages)
+	w.Raw(`},"warnings":null}`)
+	return err
 }
 
-func convertSpan(from *traces.Span, traceID, processID string) span {
-	s := span{
-		TraceID: traceID, SpanID: formatSpanID(from.ID), Flags: from.Flags & sampledFlag, OperationName: string(from.Name),
-		StartTime: from.Start / 1000, Duration: from.Duration().Microseconds(), ProcessID: processID,
-		Tags: convertTags(from.AppendTags(make([]traces.Tag, 0, 16))), References: []reference{}, Logs: []event{},
+func writeProcesses(w *api.JSONWriter, numbers processes, pages iter.Seq2[*traces.Trace, error]) error {
+	var commas api.Commas
+	for page, err := range pages {
+		if err != nil {
+			return err
+		}
+		for i := range page.Spans {
+			s := &page.Spans[i]
+			hash := xxh3.Hash128(s.Resource())
+			if number := numbers[hash]; number > 0 {
+				delete(numbers, hash)
+				commas.Next(w)
+				writeProcess(w, &s.Origin, number)
+			}
+			if len(numbers) == 0 || w.Err() != nil {
+				return w.Err()
+			}
+		}
 	}
-	if from.Parent != 0 {
-		s.References = append(s.References, reference{"CHILD_OF", traceID, formatSpanID(from.Parent)})
+	return nil
+}
+
+func writeProcess(w *api.JSONWriter, o *traces.Origin, number int) {
+	w.Raw(`"p` + strconv.Itoa(number) + `":{"serviceName":`)
+	w.Text(o.Service)
+	w.Raw(`,"tags":[`)
+	var commas api.Commas
+	for t := range o.ResourceTags() {
+		if string(t.Key) != "service.name" {
+			commas.Next(w)
+			writeTag(w, t)
+		}
 	}
-	for _, link := range from.Links() {
-		ref := reference{"FOLLOWS_FROM", formatID(link.Trace), formatSpanID(link.Span)}
+	w.Raw("]}")
+}
+
+func writeSpan(w *api.JSONWriter, s *traces.Span, traceID string, process int) {
+	w.Raw(`{"traceID":"` + traceID + `","spanID":"` + formatSpanID(s.ID) + `",`)
+	if s.Flags&sampledFlag != 0 {
+		w.Raw(`"flags":1,`)
+	}
+	w.Raw(`"operationName":`)
+	w.Text(s.Name)
+	w.Raw(`,"references":`)
+	writeReferences(w, s)
+	w.Raw(`,"startTime":`)
+	w.Uint(s.Start / 1000)
+	w.Raw(`,"duration":`)
+	w.Int(s.Duration().Microseconds())
+	w.Raw(`,"tags":`)
+	writeTags(w, s.Tags())
+	w.Raw(`,"logs":`)
+	api.WriteList(w, s.Events(), func(e traces.Event) {
+		w.Raw(`{"timestamp":`)
+		w.Uint(e.Time / 1000)
+		w.Raw(`,"fields":`)
+		writeTags(w, e.Tags())
+		w.Raw("}")
+	})
+	w.Raw(`,"processID":"p` + strconv.Itoa(process) + `","warnings":null}`)
+}
+
+func writeReferences(w *api.JSONWriter, s *traces.Span) {
+	var commas api.Commas
+	write := func(link traces.Link) {
+		kind := "FOLLOWS_FROM"
 		if link.ChildOf {
-			ref.RefType = "CHILD_OF"
+			kind = "CHILD_OF"
 		}
-		s.References = append(s.References, ref)
+		commas.Next(w)
+		w.Raw(`{"refType":"` + kind + `","traceID":"` + formatID(link.Trace) + `","spanID":"` + formatSpanID(link.Span) + `"}`)
 	}
-	for at, tags := range from.Events() {
-		s.Logs = append(s.Logs, event{at / 1000, convertTags(tags)})
+	w.Raw("[")
+	if s.Parent != 0 {
+		write(traces.Link{Trace: s.Trace, Span: s.Parent, ChildOf: true})
 	}
-	return s
+	for link := range s.Links() {
+		write(link)
+	}
+	w.Raw("]")
 }
 
-func convertTags(all []traces.Tag) []tag {
-	converted := make([]tag, len(all))
-	for i, from := range all {
-		t := tag{string(from.Key), "string", from.Value()}
-		switch v := t.Value.(type) {
-		case bool:
-			t.Type = "bool"
-		case float64:
-			t.Type = "float64"
-		case []byte:
-			t.Type = "binary"
-		case int64:
-			if t.Type = "int64"; v > maxSafeInteger || v < -maxSafeInteger {
-				t.Value = strconv.FormatInt(v, 10)
-			}
+func writeTags(w *api.JSONWriter, tags iter.Seq[traces.Tag]) {
+	api.WriteList(w, tags, func(t traces.Tag) { writeTag(w, t) })
+}
+
+func writeTag(w *api.JSONWriter, t traces.Tag) {
+	w.Raw(`{"key":`)
+	w.Text(t.Key)
+	switch v := t.Value().(type) {
+	case string:
+		w.Raw(`,"type":"string","value":`)
+		w.String(v)
+	case bool:
+		w.Raw(`,"type":"bool","value":` + strconv.FormatBool(v))
+	case float64:
+		w.Raw(`,"type":"float64","value":`)
+		w.Value(v)
+	case []byte:
+		w.Raw(`,"type":"binary","value":`)
+		writeBase64(w, v)
+	case int64:
+		w.Raw(`,"type":"int64","value":`)
+		if v > maxSafeInteger || v < -maxSafeInteger {
+			w.String(strconv.FormatInt(v, 10))
+		} else {
+			w.Int(v)
 		}
-		converted[i] = t
 	}
-	return converted
+	w.Raw("}")
 }

@@ -16,7 +16,11 @@ import (
 	"pail/internal/traces"
 )
 
-const defaultLimit = 100
+const (
+	defaultLimit = 100
+	// maxTags bounds the work of matching one tag of a span.
+	maxTags = 1000
+)
 
 // parseID accepts an id without its leading zeros.
 func parseID(text string) (id traces.ID, err error) {
@@ -81,37 +85,50 @@ func parseSearch(form url.Values, w traces.Window) (traces.Filter, int, error) {
 	limit, limitErr := parseNumber(form, "limit", 0)
 	least, leastErr := parseDuration(form, "minDuration")
 	most, mostErr := parseDuration(form, "maxDuration")
-	tags, tagsErr := parseTags(form)
-	err := cmp.Or(limitErr, leastErr, mostErr, tagsErr)
+	filter := traces.Filter{Window: w, Service: form.Get("service"), Operation: form.Get("operation"), MinDuration: least, MaxDuration: most}
+	err := cmp.Or(limitErr, leastErr, mostErr, parseTags(form, &filter))
 	if err == nil && most != 0 && most < least {
 		err = refusal.Invalid.Errorf("parameter maxDuration is less than minDuration")
 	}
-	filter := traces.Filter{Window: w, Service: form.Get("service"), Operation: form.Get("operation"), MinDuration: least, MaxDuration: most, Tags: tags}
 	return filter, cmp.Or(int(min(limit, math.MaxInt32)), defaultLimit), err
 }
 
 // parseTags reads each tag, as key:value, and each tags, as a JSON object.
-func parseTags(form url.Values) (map[string]string, error) {
-	tags := map[string]string{}
+func parseTags(form url.Values, f *traces.Filter) error {
 	for _, text := range form["tag"] {
 		key, value, ok := strings.Cut(text, ":")
 		if !ok {
-			return nil, refusal.Invalid.Errorf("parameter tag is %q, and must be key:value", text)
+			return refusal.Invalid.Errorf("parameter tag is %q, and must be key:value", text)
 		}
-		tags[key] = value
+		f.Want(key, value)
 	}
 	for _, text := range form["tags"] {
-		var values map[string]json.RawMessage
-		if err := json.Unmarshal([]byte(cmp.Or(text, "{}")), &values); err != nil {
-			return nil, refusal.Invalid.Errorf("parameter tags must be a JSON object: %w", err)
-		}
-		for key, raw := range values {
-			var value string
-			if json.Unmarshal(raw, &value) != nil {
-				value = string(raw) // a number or a bool
-			}
-			tags[key] = value
+		if err := parseTagObject(cmp.Or(text, "{}"), f); err != nil {
+			return refusal.Invalid.Errorf("parameter tags must be a JSON object: %w", err)
 		}
 	}
-	return tags, nil
+	if len(f.Tags)+len(f.MoreTags) > maxTags {
+		return refusal.OverLimit.Errorf("the search passes the limit of %d tags", maxTags)
+	}
+	return nil
+}
+
+// parseTagObject goes member by member, since a key may come twice.
+func parseTagObject(text string, f *traces.Filter) error {
+	if err := json.Unmarshal([]byte(text), new(struct{})); err != nil {
+		return err
+	}
+	members := json.NewDecoder(strings.NewReader(text))
+	_, _ = members.Token() // the text is an object or null, so nothing here fails
+	for members.More() {
+		key, _ := members.Token()
+		var raw json.RawMessage
+		_ = members.Decode(&raw)
+		var value string
+		if json.Unmarshal(raw, &value) != nil {
+			value = string(raw) // a number or a bool
+		}
+		f.Want(key.(string), value)
+	}
+	return nil
 }

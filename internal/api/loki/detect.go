@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/api"
 	"pail/internal/logs/logql"
 )
 
@@ -63,5 +64,11 @@ func detectedFieldValues(c *call) (any, error) {
 	if i := slices.IndexFunc(fields, func(f logql.Field) bool { return f.Name == c.request.PathValue("name") }); i >= 0 {
 		values = fields[i].Values
 	}
-	return map[string]any{"values": list(values[:min(len(values), limit)]), "limit": limit}, err
+	return body(func(w *api.JSONWriter) {
+		w.Raw(`{"limit":`)
+		w.Int(int64(limit))
+		w.Raw(`,"values":`)
+		textList(values[:min(len(values), limit)])(w)
+		w.Raw("}")
+	}), err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -27,7 +28,7 @@ func labelNames(c *call) (any, error) {
 	names, err := read(c, q, func(ctx context.Context, r logql.Reader) ([]string, error) {
 		return r.Names(ctx, []*syntax.LogQuery{q}, start, end)
 	})
-	return c.success(list(names)), err
+	return c.success(textList(names)), err
 }
 
 func labelValues(c *call) (any, error) {
@@ -36,7 +37,7 @@ func labelValues(c *call) (any, error) {
 	values, err := read(c, q, func(ctx context.Context, r logql.Reader) ([]string, error) {
 		return r.Values(ctx, c.request.PathValue("name"), []*syntax.LogQuery{q}, start, end)
 	})
-	return c.success(list(values)), err
+	return c.success(textList(values)), err
 }
 
 func series(c *call) (any, error) {
@@ -49,7 +50,9 @@ func series(c *call) (any, error) {
 		selectors = append(selectors, c.selector(text))
 	}
 	found, err := c.streams(selectors...)
-	return c.success(list(found)), err
+	return c.success(func(w *api.JSONWriter) {
+		api.WriteList(w, slices.Values(found), func(set labels.Labels) { writeLabels(w, set) })
+	}), err
 }
 
 func (c *call) streams(selectors ...*syntax.LogQuery) ([]labels.Labels, error) {
@@ -125,7 +128,7 @@ func volumes(c *call, resultType string, start, end, step int64) (any, error) {
 	for _, v := range ranked[:min(len(ranked), limit)] {
 		matrix = append(matrix, v.series())
 	}
-	return c.samples(resultType, matrix)
+	return c.samples(resultType, matrix), nil
 }
 
 func (v *volumeOf) series() promql.Series {

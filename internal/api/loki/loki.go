@@ -4,7 +4,6 @@ package loki
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 
 	"pail/internal/api"
@@ -62,20 +61,25 @@ func newCall(s *api.Server, w http.ResponseWriter, r *http.Request) *call {
 	return c
 }
 
-// serve answers with what handler returns: JSON as bytes, or a value to encode.
+// body writes an answer that may be large.
+type body func(*api.JSONWriter)
+
+// serve answers with what handler returns: a body, or a small value to encode.
 func serve(s *api.Server, handler func(*call) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := handler(newCall(s, w, r))
-		body, encoded := reply.([]byte)
-		if err == nil && !encoded {
-			body, err = json.Marshal(reply)
-		}
 		if err != nil {
 			api.Fail(w, err)
 			return
 		}
 		w.Header().Set("Content-Type", api.JSON)
-		_, _ = w.Write(body) // a client that has left cannot be told
+		out := api.NewJSONWriter(w)
+		if write, ok := reply.(body); ok {
+			write(out)
+		} else {
+			out.Value(reply)
+		}
+		_ = out.Flush() // a client that has left cannot be told
 	}
 }
 
@@ -101,20 +105,4 @@ func (c *call) narrow(e syntax.Expr) {
 
 func (c *call) reader(s signal.Scanner) logql.Reader {
 	return logql.Reader{Scanner: s, Hasher: c.server.Backend.Hasher(), Tenant: c.snapshot.Tenant}
-}
-
-type envelope struct {
-	Status   string   `json:"status"`
-	Warnings []string `json:"warnings,omitempty"`
-	Data     any      `json:"data"`
-}
-
-func (c *call) success(data any) envelope { return envelope{"success", c.warnings, data} }
-
-// list makes an empty list encode as [] and not as null.
-func list[T any](items []T) []T {
-	if items == nil {
-		return []T{}
-	}
-	return items
 }

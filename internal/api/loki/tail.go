@@ -50,14 +50,6 @@ type polled struct {
 	unsent  sched.Unsent
 }
 
-type tailMessage struct {
-	EncodingFlags []string  `json:"encodingFlags,omitempty"`
-	Streams       []*stream `json:"streams"`
-	// Cursor is set if the tail can be resumed from the end of this message. Otherwise More is.
-	Cursor signal.Cursor `json:"cursor,omitempty"`
-	More   bool          `json:"more,omitempty"`
-}
-
 func newTailer(c *call) *tailer {
 	q := c.logQuery(c.get("query"))
 	c.narrow(q)
@@ -188,10 +180,8 @@ func (t *tailer) sendDue(ctx context.Context, conn *websocket.Conn) error {
 func (t *tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
 	defer cancel()
-	flags := encodingFlags(t.request)
 	for some := range slices.Chunk(entries, entriesAtOnce) {
-		message := tailMessage{EncodingFlags: flags, Streams: streams(some, flags != nil, t.resumable), More: t.resumable}
-		if err := wsjson.Write(ctx, conn, message); err != nil {
+		if err := t.sendLines(ctx, conn, some); err != nil {
 			return err
 		}
 	}
@@ -200,5 +190,26 @@ func (t *tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql
 		return nil
 	}
 	t.told = cursor
-	return wsjson.Write(ctx, conn, tailMessage{Streams: []*stream{}, Cursor: cursor})
+	return wsjson.Write(ctx, conn, map[string]any{"streams": []any{}, "cursor": cursor})
+}
+
+func (t *tailer) sendLines(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) error {
+	message, err := conn.Writer(ctx, websocket.MessageText)
+	if err != nil {
+		return err
+	}
+	flags := encodingFlags(t.request)
+	w := api.NewJSONWriter(message)
+	w.Raw("{")
+	writeFlags(w, flags)
+	w.Raw(`"streams":`)
+	streams{entries: entries, categorize: flags != nil, groups: t.resumable}.write(w)
+	if t.resumable {
+		w.Raw(`,"more":true`) // until the cursor
+	}
+	w.Raw("}")
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	return message.Close()
 }

@@ -8,15 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"pail/lab/known"
 	"pail/lab/launch"
 )
 
-// SEC-11. The store is empty.
-func TestBugSecurityALogQLMatrixStaysWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-11") {
-		return
-	}
+// The store is empty.
+func TestALogQLMatrixStaysWithinTheMemory(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 512)
 	series := make([]string, 200)
 	for i := range series {

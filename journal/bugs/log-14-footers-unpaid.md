@@ -1,0 +1,13 @@
+# LOG-14: a trace query read 64 footers at once, and paid for none
+
+Status: fixed
+
+**How it showed.** A list of services held 207 MiB of footers, uncharged, with the shares of a node of 128 MiB.
+
+**Cause.** Scans opened blocks outside `inFlight` and `Borrow`.
+
+**Fix.** `columns.OpenWithin` asks for room once it knows a footer's length. A scan of spans waits in `inFlight`, and borrows three times that length while it reads and decodes.
+
+**Test.** `TestATraceQueryPaysForTheFootersThatItOpens`.
+
+**Cost.** Large footers that are not cached are read fewer at a time.
