@@ -16,8 +16,9 @@ const (
 	// maxInFlight is how long a commit may take to land, and its news still be heard by the next pass.
 	maxInFlight = 15 * time.Minute
 	// Older news is read once in reviewEvery, as far back as maxBehind, or as the latest maxOldNews go.
-	reviewEvery = 2 * time.Minute
-	maxOldNews  = 256
+	reviewEvery   = 2 * time.Minute
+	maxOldNews    = 256
+	reviewTimeout = 3 * time.Second
 )
 
 // news says that a committed state has alerts which began to fire at one time.
@@ -75,31 +76,41 @@ func (s *state) adopt(o *state, firedAt int64) {
 // listen returns known with the alerts of all the news that it has not heard.
 // The store must have caught up at the time caughtUp.
 func (s store) listen(ctx context.Context, g *Group, known *state, caughtUp time.Time) (*state, error) {
-	next, told := known.clone(), &state{}
+	next := known.clone()
 	next.HeardFrom = max(known.heardFrom(), g.created)
-	since := max(known.ListenedAt, g.created) - maxInFlight.Milliseconds()
-	if caughtUp.UnixMilli()-known.ReviewedAt >= reviewEvery.Milliseconds() {
-		since = next.HeardFrom
-		next.ReviewedAt = caughtUp.UnixMilli()
-	}
-	all, err := s.newsSince(ctx, g, time.UnixMilli(since))
-	if err != nil {
+	if err := s.hear(ctx, g, next, max(known.ListenedAt, g.created)-maxInFlight.Milliseconds()); err != nil {
 		return nil, err
 	}
+	if caughtUp.UnixMilli()-known.ReviewedAt >= reviewEvery.Milliseconds() {
+		ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
+		defer cancel()
+		_ = s.hear(ctx, g, next, next.HeardFrom) // the present must not wait for old blocks, and the next review tries again
+		next.ReviewedAt = caughtUp.UnixMilli()
+	}
+	next.ListenedAt = max(next.ListenedAt, caughtUp.UnixMilli())
+	next.forgetOldNews()
+	return next, nil
+}
+
+// hear gives a state the alerts of the news since some stamp that it has not heard.
+func (s store) hear(ctx context.Context, g *Group, next *state, since int64) error {
+	all, err := s.newsSince(ctx, g, time.UnixMilli(since))
+	if err != nil {
+		return err
+	}
+	told := &state{}
 	for _, n := range all {
 		if _, heard := next.Heard[n.id]; !heard {
 			if told.At != n.stateAt {
 				if told, err = s.stateAt(ctx, g, n.stateAt); err != nil {
-					return nil, err
+					return err
 				}
 			}
 			next.adopt(told, n.firedAt)
 		}
 		next.Heard[n.id] = max(next.Heard[n.id], n.stamp)
 	}
-	next.ListenedAt = max(next.ListenedAt, caughtUp.UnixMilli())
-	next.forgetOldNews()
-	return next, nil
+	return nil
 }
 
 // heardFrom returns the stamp from which Heard is complete, also for a state that does not say.

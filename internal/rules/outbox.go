@@ -24,6 +24,8 @@ const (
 	// maxHold is how long an end may be held back so that a late alert is noticed.
 	// Alertmanager looks at a group of alerts once in its group_interval, which is 5 minutes by default.
 	maxHold = 6 * time.Minute
+	// maxHoldsAgain keeps an Alertmanager that is often unreachable from never hearing of an end.
+	maxHoldsAgain = 3
 	// An end is repeated for this long, since a rival may send the alert later and die.
 	// Ends that every Alertmanager has are kept for that only while they are few.
 	repeatEndsFor  = 5 * time.Minute
@@ -52,6 +54,21 @@ type outbox struct {
 type receipt struct {
 	first, last time.Time
 	resolved    bool
+	// lost says that the Alertmanager has been unreachable since last, and again when it next took the alert.
+	lost  bool
+	again time.Time
+	holds int // that have begun again
+}
+
+// since returns from when the Alertmanager is known to have had an alert without a break. r may be nil.
+func (r *receipt) since(a Alert) time.Time {
+	switch {
+	case r != nil && !r.again.IsZero():
+		return r.again
+	case a.ToldAt != 0:
+		return time.UnixMilli(a.ToldAt)
+	}
+	return r.first
 }
 
 func newOutbox(alertmanagers int) outbox {
@@ -149,12 +166,11 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 // held returns what to send next of an alert that has ended and has been announced, and when. While its
 // end is held back it is repeated, since Alertmanager forgets its alerts when it restarts. r may be nil.
 func held(a Alert, r *receipt, now time.Time) (Alert, time.Time) {
-	told := time.UnixMilli(a.ToldAt)
-	if a.ToldAt == 0 {
-		told = r.first
-	}
-	end, repeat := told.Add(a.hold()), now
-	if r != nil {
+	end, repeat := r.since(a).Add(a.hold()), now
+	if r != nil && r.lost && r.last.Before(end) {
+		a.ResolvedAt = 0
+		return a, now
+	} else if r != nil {
 		repeat = r.last.Add(resendEvery)
 	}
 	if last := end.Add(-resendEvery / 2); repeat.Before(last) && now.Before(last) {
@@ -183,7 +199,24 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 			r = &receipt{first: now}
 			o.receipts[by][a.episode()] = r
 		}
-		r.last, r.resolved = now, a.ResolvedAt != 0
+		if r.lost {
+			r.again = now
+			r.holds++
+		}
+		r.lost = false
+		r.last = now
+		r.resolved = a.ResolvedAt != 0
+	}
+}
+
+// unreachable notes that an Alertmanager may have restarted, and forgotten the alerts that it had not yet announced.
+func (o *outbox) unreachable(to int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range o.alerts {
+		if r := o.receipts[to][a.episode()]; r != nil && !r.resolved && r.holds < maxHoldsAgain && r.last.Sub(r.since(a)) < maxHold {
+			r.lost = true
+		}
 	}
 }
 
@@ -217,6 +250,9 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 		}
 		err = worse(err, r.sendBatch(ctx, to, alerts[:n]))
 		alerts = alerts[n:]
+	}
+	if errors.Is(err, errUnreachable) {
+		r.outbox.unreachable(to)
 	}
 	return err
 }

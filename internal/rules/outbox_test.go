@@ -273,3 +273,22 @@ func TestAlertsGetPastAProxyWithAnyLimit(t *testing.T) {
 		})
 	}
 }
+
+// Alertmanager takes the alert, and dies before its group_wait is over. It comes back with no alerts, once this one has ended.
+func TestAnAlertIsAnnouncedAgainIfAlertmanagerMayHaveForgottenIt(t *testing.T) {
+	for dies, want := range map[int][]string{5: {"Hot true", "Hot false"}, 400: {"Hot false"}} {
+		withRig(t, func(r *rig) {
+			t0 := r.load("alert: Hot, expr: 'last_over_time(heat[1h]) > 5'")
+			r.write(t0, 9, "heat")
+			r.write(plus(t0, 500), 0, "heat")
+			r.start()
+			until(t0, dies)
+			r.noAlertmanager.Store(true)
+			require.NotEmpty(r.t, r.story())
+			until(t0, 600)
+			r.noAlertmanager.Store(false)
+			until(t0, 1200)
+			assert.Equal(r.t, want, slices.Compact(r.story()))
+		})
+	}
+}

@@ -208,6 +208,7 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 	}
 	var crowded *Group
 	for key, g := range present {
+		g.local.yielded.Store(g.local.leftToOthers())
 		stall := g.local.stalled.Swap(nil)
 		own := evaluator(members, g.id) == r.Node && !g.local.leftToOthers()
 		if runners[key] != nil || g.isOver(g.local.progress.Load()) || !own && stall == nil {

@@ -147,10 +147,19 @@ func (r *Rule) Language() string {
 
 // mayRead reports whether the rule's outcome may depend on one of some metrics.
 func (r *Rule) mayRead(names map[string]bool) bool {
-	if r.queries && len(names) > 0 {
+	if r.queries && anyRecorded(names) {
 		return true
 	}
 	return slices.ContainsFunc(r.reads, func(s selector) bool { return s.maySelect(names) })
+}
+
+func anyRecorded(names map[string]bool) bool {
+	for name := range names {
+		if name != alertsMetric && name != forStateMetric {
+			return true
+		}
+	}
+	return false
 }
 
 func (s selector) maySelect(names map[string]bool) bool {

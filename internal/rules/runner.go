@@ -32,7 +32,7 @@ const (
 	// holds up its group. After that its rule fails and the others go on.
 	refusalTimeout = 30 * time.Second
 	// sourceTimeout is the same for a rule that waits for another group.
-	sourceTimeout = 20 * time.Second
+	sourceTimeout = 25 * time.Second
 	firstRetry    = 250 * time.Millisecond
 	lastRetry     = 4 * time.Second
 )

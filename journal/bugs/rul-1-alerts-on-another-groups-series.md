@@ -9,7 +9,7 @@ looked again.
 
 **Fix.** Each rule knows its sources: the rules of its tenant whose series or `ALERTS` it may read (`sources.go`). It is evaluated
 for a time only once they have committed all earlier times. All evaluations are in one order, by time and then by depth, so cycles
-cannot deadlock and need no timeout. After 20 s the rule owes its evaluations and shows as failing, and the rest of its group goes
+cannot deadlock and need no timeout. After 25 s the rule owes its evaluations and shows as failing, and the rest of its group goes
 on.
 
 **Tests.** `TestAShortOutageLosesNoAlertOnAnotherGroupsSeries`, and `TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded`, which

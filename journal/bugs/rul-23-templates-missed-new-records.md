@@ -10,4 +10,4 @@ Status: fixed
 
 **Tests.** `TestATemplateSeesWhatItsGroupHasJustRecorded`.
 
-**Cost.** One more commit before such a rule, if an earlier one wrote anything.
+**Cost.** One more commit before such a rule, if an earlier one recorded anything.
