@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** `call.samples` spelt each point, in up to 330 bytes, into one slice. Streams, lists and traces were encoded whole too, from maps and structs made for the purpose.
 
 **Fix.** They are written through `api.JSONWriter`, in pieces of 64 KiB, straight from what the query is charged for until the reply is sent. So are the messages of a live tail.
+The points that LogQL's operators make of nothing, as `vector` does, are now charged too.
 
-**Tests.** `TestALogQLMatrixStaysWithinTheMemory` (large), `TestJSONWriterSpellsTextAsGoDoesAndInPieces`.
+**Tests.** `TestALogQLMatrixStaysWithinTheMemory` (large), `TestPointsThatNoScanBroughtAreChargedFor`, `TestJSONWriterSpellsTextAsGoDoesAndInPieces`.
 
-**Cost.** None to the format. Long replies have no `Content-Length`, as before.
+**Cost.** None to the format. The query that showed the bug gets 422 on that node, since its points alone pass 32 MiB.

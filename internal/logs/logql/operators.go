@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -71,7 +72,19 @@ func (v evaluator) evaluate(ctx context.Context, e syntax.Expr) (promql.Matrix, 
 	} else if err != nil && ctx.Err() == nil {
 		return nil, refusal.Invalid.Errorf("%w", err)
 	}
-	return matrix, err
+	if err != nil {
+		return nil, err
+	}
+	return matrix, v.chargeForNewPoints(matrix, in)
+}
+
+// chargeForNewPoints pays for what an operator's result has beyond its operands, which it replaces.
+func (v evaluator) chargeForNewPoints(result promql.Matrix, in operands) error {
+	added := result.TotalSamples()
+	for _, operand := range in {
+		added -= operand.TotalSamples()
+	}
+	return v.memory.charge(int64(max(added, 0)) * int64(unsafe.Sizeof(promql.FPoint{})))
 }
 
 // chargeForNewLabels pays in advance for the most that an operator can add to
