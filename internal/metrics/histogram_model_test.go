@@ -198,3 +198,45 @@ func TestSumsOfHistogramsAreThoseOfAPlainModel(t *testing.T) {
 		}
 	}
 }
+
+// The thresholds here lie inside the buckets of coarser schemas, so where a count ends up is open. But it must be in one place.
+func TestAddingHistogramsCountsNothingTwice(t *testing.T) {
+	texts := []string{
+		`sum(h)`, `avg by (job) (h)`, `sum without (i) (sum_over_time(h[1m]))`, `avg_over_time(h[1m])`, `sum(rate(h[1m]))`, `irate(h[1m])`, `delta(h[1m])`, `idelta(h[1m])`,
+		`h{i="0"} + ignoring (i) h{i="1"}`, `h - on () group_left h{i="2"}`, `h{i="0"} + on () group_right h`, `sum_over_time(sum(h)[3ms:1ms])`,
+	}
+	var places [][2]int64
+	for i := range int64(9) {
+		places = append(places, [2]int64{i / 3, epoch - i%3})
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		b := chunk.NewBuilder(signal.Source{Tenant: tenant, Hasher: hasher})
+		for _, place := range places {
+			p := newPlainHistogram(rapid.Int32Range(-2, 2).Draw(t, "schema"), rapid.SampledFrom([]float64{0, 0, 0.3, 2, 3}).Draw(t, "threshold"), 1)
+			var counts [2][]float64
+			for i := range int32(16) {
+				counts[i%2] = append(counts[i%2], p.drawCount(t, int(i%2), i/2-3))
+			}
+			b.Series(labels.FromStrings("__name__", "h", "job", "api", "i", strconv.FormatInt(place[0], 10)))
+			b.Histogram(place[1], &histogram.FloatHistogram{
+				Schema: p.schema, ZeroThreshold: p.threshold, ZeroCount: p.zero, Count: p.count(), PositiveBuckets: counts[0], NegativeBuckets: counts[1],
+				PositiveSpans: []histogram.Span{{Offset: -3, Length: 8}}, NegativeSpans: []histogram.Span{{Offset: -3, Length: 8}},
+			})
+		}
+		w, err := b.Finish()
+		require.NoError(t, err)
+		store := signaltest.New(atEpoch(), rapid.SampledFrom([]keys.Cuts{nil, cutsWithin(3, "api")}).Draw(t, "cuts"))
+		_, err = store.Commit(w)
+		require.NoError(t, err)
+		for _, text := range texts {
+			statement, err := query.Parse(query.Instant(text, time.UnixMilli(epoch)))
+			require.NoError(t, err)
+			result, err := clientOf(store, tenant).Evaluate(t.Context(), statement)
+			require.NoError(t, err, text)
+			require.NotEmpty(t, result.Value, text)
+			for _, s := range result.Value.(promql.Vector) {
+				require.InDelta(t, s.H.Count, plainOf(s.H).count(), 1e-6, text)
+			}
+		}
+	})
+}

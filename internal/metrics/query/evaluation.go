@@ -47,6 +47,8 @@ type evaluation struct {
 	// selector that stands in for each one's input.
 	delegated map[*labels.Matcher]*aggregation
 
+	// inFull says that no shortcut is taken, so that errIrregular cannot happen.
+	inFull bool
 	// kinds, unless it is nil, gathers those of the selected series.
 	kinds map[kind]bool
 
@@ -99,7 +101,7 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	}
 	done := regex.Adopt(ctx, e.statement.Expr)
 	defer done()
-	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.from.charge)
+	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.inFull, e.from.charge)
 	defer e.forecast.unwatch()
 	if err := e.forecast.pay(); err != nil {
 		return Result{}, err

@@ -10,13 +10,17 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"pail/internal/base/refusal"
 	"pail/internal/metrics/series"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
 const (
-	floatBytes = 16
+	floatBytes  = 16
+	bucketBytes = 8
+	// maxAdded bounds the buckets of a sum. At the finest schema, they span 47 powers of ten.
+	maxAdded = 40_000
 	// numberBytes is the longest that count_values spells a float.
 	numberBytes = 330
 )
@@ -37,6 +41,14 @@ type forecast struct {
 	// madeUp stands for the selectors that info makes up as it runs.
 	madeUp *term
 	info   infoExtent
+
+	// addition is the most work of adding two histograms, as the product of their bytes.
+	addition float64
+	allRead  spread
+	// aligns says that histograms are aligned before they are added. Otherwise, if the query
+	// adds series, zeros is of all that it has read, and the query gives up when they need aligning.
+	aligns bool
+	zeros  *zeros
 
 	ctx     context.Context
 	pace    pace
@@ -88,8 +100,8 @@ func (x extent) withLabel(name string, value float64) extent {
 }
 
 // newForecast takes the context of the engine's goroutine. Call unwatch once the engine has returned.
-func newForecast(ctx context.Context, expr parser.Expr, q Query, charge func(int64) error) *forecast {
-	f := &forecast{ctx: ctx, memory: signal.Tab{Charge: charge}, selectors: map[*labels.Matcher]*term{}}
+func newForecast(ctx context.Context, expr parser.Expr, q Query, aligns bool, charge func(int64) error) *forecast {
+	f := &forecast{ctx: ctx, aligns: aligns, memory: signal.Tab{Charge: charge}, selectors: map[*labels.Matcher]*term{}}
 	f.madeUp = &term{forecast: f}
 	f.root = f.mirror(expr, float64(q.End-q.Start), float64(q.steps()))
 	if expr.Type() == parser.ValueTypeMatrix {
@@ -140,9 +152,15 @@ func (t *term) look() {
 		if n.Op == parser.COUNT_VALUES && t.steps > 1 {
 			_, t.inputs[0].counted = n.Expr.(*parser.VectorSelector)
 		}
+		if n.Op == parser.SUM || n.Op == parser.AVG {
+			t.addsSeries(func() { t.alignGroups(n) })
+		}
 	case *parser.BinaryExpr:
 		if groups(n.VectorMatching) && t.steps > 1 {
 			t.countPairs(n)
+		}
+		if adds(n) {
+			t.addsSeries(func() { t.alignSides(n) })
 		}
 	case *parser.Call:
 		if takesWindow(n.Func) {
@@ -151,10 +169,28 @@ func (t *term) look() {
 	}
 }
 
+func (f *forecast) addsSeries(align func()) {
+	if f.aligns {
+		align()
+	} else {
+		f.zeros = new(zeros)
+	}
+}
+
+// adding takes note that histograms of two sizes are added. The engine inserts
+// buckets one at a time, moving all that follow, and cannot be stopped meanwhile.
+func (f *forecast) adding(bytes, others float64) {
+	all := float64(bucketBytes * f.allRead.buckets) // selectors mostly have the same buckets
+	f.addition = max(f.addition, min(bytes, all)*min(others, all))
+}
+
 // pay charges for what the forecast has risen by.
 func (f *forecast) pay() error {
 	const beyondAnyLimit = 1 << 60
 	_, peak := f.root.measure()
+	if math.Sqrt(f.addition) > maxAdded*bucketBytes {
+		return refusal.OverLimit.Errorf("the query passes the limit of %d buckets in a sum of histograms: choose fewer series, or send a coarser schema", maxAdded)
+	}
 	if !(peak < beyondAnyLimit) { // or NaN
 		peak = beyondAnyLimit
 	}
@@ -216,6 +252,7 @@ func (t *term) aggregated(n *parser.AggregateExpr, in extent) extent {
 		return in.asFloats().withLabel(t.text(1), max(numberBytes, 8*in.histogram))
 	case parser.SUM, parser.AVG: // a sum has the buckets of all its histograms
 		in.histogram = min(in.histograms, in.histogram+in.allBuckets)
+		t.adding(in.histogram, in.histogram)
 	default:
 		in = in.asFloats()
 	}
@@ -226,6 +263,9 @@ func (t *term) aggregated(n *parser.AggregateExpr, in extent) extent {
 }
 
 func (t *term) called(function string, x extent, longest float64) extent {
+	if _, adds := addsWindow[function]; adds {
+		t.adding(x.allBuckets, x.allBuckets)
+	}
 	switch function {
 	case regex.LabelReplace:
 		return x.withLabel(t.text(1), float64(len(t.text(2)))+float64(strings.Count(t.text(2), "$"))*longest)
@@ -300,15 +340,21 @@ func (t *term) readFloats(count int) error {
 
 // readHistogram takes note of a histogram that the engine is about to read.
 func (t *term) readHistogram(h *histogram.FloatHistogram) error {
-	const bucketBytes = 8
 	if t.raw {
 		return t.memory.Add(h.Size())
 	}
 	if t.spread == nil {
 		t.spread = new(spread)
 	}
+	if t.zeros != nil {
+		t.zeros.add(h)
+		if t.zeros.overlap() {
+			return errIrregular
+		}
+	}
 	t.spread.add(h)
-	if err := t.raise(&t.found.allBuckets, bucketBytes*t.spread.buckets); err != nil {
+	t.allRead.add(h)
+	if err := t.raise(&t.found.allBuckets, bucketBytes*min(t.spread.buckets, t.spread.read)); err != nil {
 		return err
 	}
 	return t.grow(h.Size())

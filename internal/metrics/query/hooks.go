@@ -15,7 +15,7 @@ import (
 // observe names a function that returns its argument. No query can spell it.
 const observe = "observe "
 
-// hook sees what a call has returned at one step, and how many samples it was given in a window. An error ends the query.
+// hook sees what a call has returned at one step, and how many samples it was given in a window. It may replace the histograms, and an error ends the query.
 type hook func(t int64, result promql.Vector, window int) error
 
 // hooks holds the hook of each call that is being evaluated, by the address of its
@@ -25,7 +25,7 @@ var hooks sync.Map
 func init() {
 	for name, function := range parser.Functions {
 		if takesWindow(function) {
-			promql.FunctionCalls[name] = hooked(promql.FunctionCalls[name])
+			promql.FunctionCalls[name] = hooked(aligning(name, promql.FunctionCalls[name]))
 		}
 	}
 	promql.FunctionCalls[observe] = hooked(identity)
@@ -35,6 +35,19 @@ func takesWindow(f *parser.Function) bool { return slices.Contains(f.ArgTypes, p
 
 func identity(vectors []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 	return append(h.Out, vectors[0]...), nil
+}
+
+// aligning returns a function over time whose histograms are aligned before it adds them.
+func aligning(name string, function promql.FunctionCall) promql.FunctionCall {
+	if _, adds := addsWindow[name]; !adds {
+		return function
+	}
+	return func(vectors []promql.Vector, matrix promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+		if len(matrix) == 1 && len(matrix[0].Histograms) > 1 {
+			matrix = promql.Matrix{{Metric: matrix[0].Metric, Floats: matrix[0].Floats, Histograms: alignedWindow(name, matrix[0].Histograms)}}
+		}
+		return function(vectors, matrix, args, h)
+	}
 }
 
 func hooked(function promql.FunctionCall) promql.FunctionCall {

@@ -1,8 +1,6 @@
 package query
 
 import (
-	"slices"
-
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -15,9 +13,8 @@ import (
 // pairing counts the pairs of series that meet in a group_left or group_right. That is a series of the result
 // for each, if labels are copied. Sides of n and m series may have n pairs, or n times m, and only their samples tell.
 type pairing struct {
-	term     *term
-	matching *parser.VectorMatching
-	names    []string // of the labels that are matched on, or ignored
+	term      *term
+	signature func(labels.Labels) string
 
 	// The engine evaluates all of the left side, and then the right.
 	left        map[labels.Labels]*life
@@ -34,25 +31,18 @@ func groups(m *parser.VectorMatching) bool {
 	return m != nil && (m.Card == parser.CardManyToOne || m.Card == parser.CardOneToMany)
 }
 
+func adds(n *parser.BinaryExpr) bool {
+	return n.VectorMatching != nil && (n.Op == parser.ADD || n.Op == parser.SUB)
+}
+
 // countPairs changes n so that its pairs are paid for before the engine makes them.
 func (t *term) countPairs(n *parser.BinaryExpr) {
 	p := &pairing{
-		term: t, matching: n.VectorMatching, names: slices.Clone(n.VectorMatching.MatchingLabels),
+		term: t, signature: signatureOf(n.VectorMatching.On, n.VectorMatching.MatchingLabels),
 		left: map[labels.Labels]*life{}, bySignature: map[string][]*life{}, unmet: map[labels.Labels]*[]*life{},
 	}
-	if !p.matching.On {
-		p.names = append(p.names, model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel)
-	}
-	slices.Sort(p.names)
 	n.LHS = t.observed(n.LHS, p.onLeft)
 	n.RHS = t.observed(n.RHS, p.onRight)
-}
-
-func (p *pairing) signature(set labels.Labels) string {
-	if p.matching.On {
-		return string(set.BytesWithLabels(nil, p.names...))
-	}
-	return string(set.BytesWithoutLabels(nil, p.names...))
 }
 
 func (p *pairing) onLeft(t int64, samples promql.Vector, _ int) error {
@@ -98,15 +88,12 @@ func (p *pairing) onRight(t int64, samples promql.Vector, _ int) error {
 func (t *term) matched(n *parser.BinaryExpr, left, right extent) (x extent, besides float64) {
 	m := n.VectorMatching
 	x = left.join(right)
-	adds := n.Op == parser.ADD || n.Op == parser.SUB
-	if adds {
-		x.allBuckets = left.allBuckets + right.allBuckets
+	if adds(n) {
+		t.adding(left.histogram, right.histogram)
 		x.histogram = left.histogram + right.histogram
 	}
-	if adds || n.Op == parser.LOR {
+	if adds(n) || n.Op == parser.LOR {
 		x.histograms = left.histograms + right.histograms
-	}
-	if n.Op == parser.LOR {
 		x.allBuckets = left.allBuckets + right.allBuckets
 	}
 	if n.Op == parser.LOR || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
@@ -183,6 +170,7 @@ func (t *term) withInfo(x extent) extent {
 type spread struct {
 	ranges  [histogram.ExponentialSchemaMax - histogram.ExponentialSchemaMin + 1][2]indexes
 	buckets int // in all the ranges
+	read    int // buckets of all the histograms
 }
 
 type indexes struct{ first, end int }
@@ -191,6 +179,7 @@ func (s *spread) add(h *histogram.FloatHistogram) {
 	if !histogram.IsExponentialSchema(h.Schema) {
 		return
 	}
+	s.read += len(h.PositiveBuckets) + len(h.NegativeBuckets)
 	for sign, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
 		if len(spans) == 0 {
 			continue

@@ -281,6 +281,7 @@ func evaluateOnce(ctx context.Context, q Query, from store, shortcuts bool) (Res
 		return Result{}, err
 	}
 	ordered := setsOrder(e.statement.Expr)
+	e.inFull = !shortcuts
 	if shortcuts {
 		e.delegate()
 	}
