@@ -15,4 +15,4 @@ Status: partly fixed
 **Cost.** A query that adds histograms whose values span over 20 powers of ten, at the finest schemas, may be refused.
 
 **What was not used.** A bound on all buckets times those of the widest sum would, by the forecast's figures, refuse a plain sum over ten thousand OTLP histograms. It was not tried.
-The way out is to give the first histogram of each group all of the group's buckets before the engine adds, which costs every sum a pass.
+What is left to try is for Pail to add each group's histograms itself, by merging their spans, and to hand the engine the result.
