@@ -120,8 +120,11 @@ func (p *pass) newAlert(ctx context.Context, r *Rule, s promql.Sample, at int64)
 func (p *pass) showAlerts(before, active []Alert, at int64) error {
 	show := func(alerts []Alert) (samples promql.Vector) {
 		for _, a := range alerts {
-			if a.ActiveAt > at { // adopted from a node that is further on
+			// It may have been adopted from a node that is further on.
+			if a.ActiveAt > at {
 				continue
+			} else if a.FiredAt > at {
+				a.FiredAt = 0
 			}
 			b := labels.NewBuilder(a.Labels)
 			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, forStateMetric).Labels(), F: float64(a.ActiveAt / 1000)})

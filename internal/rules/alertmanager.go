@@ -30,7 +30,7 @@ const (
 type Alertmanager struct {
 	url    *url.URL
 	client http.Client
-	sends  sync.Map // by tenant, a channel with an item for each request under way
+	sends  sync.Map // a lock for each tenant
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.
@@ -72,15 +72,13 @@ func (m *Alertmanager) notify(ctx context.Context, tenant string, alerts []Alert
 // notifyAt sends alerts, which expire by a clock. If they are refused, an empty list shows
 // whether that is because of them. A proxy may answer 400 too, and keep nothing.
 func (m *Alertmanager) notifyAt(ctx context.Context, tenant string, alerts []Alert, now func() time.Time) error {
-	found, _ := m.sends.LoadOrStore(tenant, make(chan struct{}, maxTenantSends))
-	sends := found.(chan struct{})
-	select {
-	case sends <- struct{}{}:
-		defer func() { <-sends }()
-	case <-ctx.Done():
-		return fmt.Errorf("%w: %w", errUnreachable, ctx.Err())
+	found, _ := m.sends.LoadOrStore(tenant, newLock(maxTenantSends))
+	release, err := found.(lock).take(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
-	err := m.post(ctx, tenant, alerts, now())
+	defer release()
+	err = m.post(ctx, tenant, alerts, now())
 	if err != nil {
 		if err := m.post(ctx, tenant, nil, now()); err != nil {
 			return fmt.Errorf("%w: %v", errUnreachable, err)

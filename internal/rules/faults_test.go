@@ -49,7 +49,7 @@ func randomFile(random *rand.Rand) string {
 	return "groups: [" + strings.Join(groups, ", ") + "]"
 }
 
-// unreliable is a Backend of which a share of the calls fail in one way, until it is told another.
+// unreliable is a Backend whose calls fail in one way, until it is told another.
 type unreliable struct {
 	Backend
 	way *atomic.Value
@@ -93,7 +93,6 @@ func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
 	withRig(t, func(r *rig) {
 		random, t0 := rand.New(rand.NewPCG(seed, 0)), time.Now()
 		file := randomFile(random)
-		t.Log(file)
 		loadFile(r, file)
 		for range 30 {
 			r.write(plus(t0, random.IntN(playSeconds)), float64(random.IntN(2)), "heat", "oven", fmt.Sprint(random.IntN(4)))
@@ -108,16 +107,26 @@ func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
 			return r.run(node)
 		}
 		kill := start()
+		t.Log(file)
 		for withFaults && time.Since(t0) < playSeconds*time.Second {
-			fault := oneOf(random, "none", "dead", "no alertmanager", "slow commits", "no commits", "lost replies", "no reads", "some reads", "no metrics", "no logs", "damage")
+			fault := oneOf(random, "none", "dead", "rival", "edit", "no alertmanager", "slow commits", "no commits", "lost replies", "no reads", "some reads", "no metrics", "no logs", "damage")
 			way.Store(fault)
 			r.noAlertmanager.Store(fault == "no alertmanager")
 			replaced := fault == "dead" || random.IntN(4) == 0
-			if fault == "dead" {
+			killRival := func() {}
+			switch fault {
+			case "dead":
 				kill()
+			case "rival":
+				way.Store(oneOf(random, "none", "slow commits", "some reads", "damage"))
+				killRival = start()
+			case "edit":
+				file += "\n# nothing changes"
+				loadFile(r, file)
 			}
 			time.Sleep(time.Duration(random.Int64N(int64(150 * time.Second))))
-			t.Log(fault, "until", time.Since(t0), "replaced:", replaced)
+			killRival()
+			t.Log(fault, way.Load(), "until", time.Since(t0), "replaced:", replaced)
 			if replaced {
 				kill()
 				kill = start()

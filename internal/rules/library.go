@@ -23,7 +23,9 @@ import (
 const (
 	refreshGap     = 200 * time.Millisecond
 	refreshTimeout = 15 * time.Second
-	trustEmptyFor  = time.Hour
+	// A shelf is large if parsing it takes one part in so many of what the node allows.
+	largePart     = 32
+	trustEmptyFor = time.Hour
 )
 
 // Library is the store's rule files. Each tenant's are one object that never
@@ -34,8 +36,9 @@ type Library struct {
 	random     func() uint64
 	refresh    *round.Shared[index]
 	emptyUntil atomic.Int64 // in Unix nanoseconds
-	// reading has an item while a shelf is being read, so that each is parsed once, and one at a time.
-	reading   chan struct{}
+	// A tenant's shelf is parsed once, and only one large shelf at a time.
+	reading   sync.Map // a lock for each tenant that has rules
+	parsing   lock
 	memory    *budget // for the shelves
 	parseRoom int64
 
@@ -81,7 +84,7 @@ func (s *Shelf) Groups() (groups []*Group) {
 // NewLibrary returns a Library that works until life ends.
 func NewLibrary(life context.Context, client *bucket.Client, random func() uint64) *Library {
 	l := &Library{client: client, random: random, shelves: map[string]*Shelf{}}
-	l.reading = make(chan struct{}, 1)
+	l.parsing = newLock(1)
 	l.within(math.MaxInt64/8, nil)
 	l.refresh = round.New(life, refreshGap, refreshTimeout, l.readIndex)
 	return l
@@ -172,30 +175,47 @@ func (l *Library) readShelf(ctx context.Context, tenant, key string) (*Shelf, er
 	if known := l.known(tenant); known.key == key {
 		return known, nil
 	}
-	select {
-	case l.reading <- struct{}{}:
-		defer func() { <-l.reading }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+	found, _ := l.reading.LoadOrStore(tenant, newLock(1))
+	release, err := found.(lock).take(ctx)
+	if err != nil {
+		return nil, err
 	}
-	shelf := l.known(tenant)
-	if key == "" {
-		shelf = &Shelf{}
-	} else if shelf.key != key {
-		object, err := l.client.Get(ctx, key, bucket.GetOptions{})
-		if err != nil {
-			return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
-		}
-		shelf, err = decodeWithin(tenant, key, object.Data, shelf, l.memory.share(tenant), l.parseRoom)
-		if err != nil {
-			return nil, commit.Damage(key, err)
-		}
-		shelf.storedAt(object.Modified)
+	defer release()
+	known := l.known(tenant)
+	if known.key == key {
+		return known, nil
 	}
-	l.memory.force(tenant, shelf.kept()-l.known(tenant).kept())
+	shelf, err := l.fetchShelf(ctx, tenant, key, known)
+	if err != nil {
+		return nil, err
+	}
+	l.memory.force(tenant, shelf.kept()-known.kept())
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shelves[tenant] = shelf
+	return shelf, nil
+}
+
+func (l *Library) fetchShelf(ctx context.Context, tenant, key string, earlier *Shelf) (*Shelf, error) {
+	if key == "" {
+		return &Shelf{}, nil
+	}
+	object, err := l.client.Get(ctx, key, bucket.GetOptions{})
+	if err != nil {
+		return nil, fmt.Errorf("read the rules of tenant %s: %w", tenant, err)
+	}
+	if ParseBytes(object.Data) > l.parseRoom/largePart {
+		release, err := l.parsing.take(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	shelf, err := decodeWithin(tenant, key, object.Data, earlier, l.memory.share(tenant), l.parseRoom)
+	if err != nil {
+		return nil, commit.Damage(key, err)
+	}
+	shelf.storedAt(object.Modified)
 	return shelf, nil
 }
 

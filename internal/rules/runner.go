@@ -196,7 +196,8 @@ func (r *runner) step(ctx context.Context, g *Group) error {
 // tolerated returns how late the runner may be, and still take its own state for the latest. A
 // node that is late may have been thought dead, and another may have gone on.
 func (r *runner) tolerated(g *Group) time.Duration {
-	if r.inDoubt || r.standsIn.Load() != nil || g.local.shelf.unread.Load() {
+	owes := r.state != nil && r.state.firstOwed() != 0
+	if owes || r.inDoubt || r.standsIn.Load() != nil || g.local.shelf.unread.Load() {
 		return alwaysRestore
 	}
 	return min(g.Interval, takeoverTime)

@@ -7,7 +7,7 @@ that were catching up each did it.
 
 **Cause.** Parsing, parsed files, runners, and the answers that a pass reads ahead were not charged.
 
-**Fix.** A node parses one shelf at a time, and only files whose entries it has memory for. Parsed files and runners each have a
+**Fix.** A node parses one large shelf at a time, and only files whose entries it has memory for. Parsed files and runners each have a
 budget that tenants share. A file that does not fit shows as one failing rule, and a group that does not fit is left to its
 standbys and shows as late. A pass pays for its writes and for what it reads ahead. A runner starts its couriers only when it has
 something to send, and evaluates on a goroutine that ends. A stored rule that a newer limit refuses fails alone, and its shelf is
