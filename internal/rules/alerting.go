@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -82,6 +83,14 @@ func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Aler
 	if err != nil {
 		return nil, err
 	}
+	alerts, err = p.newAlerts(ctx, r, found, at)
+	if errors.Is(err, errAlertBytes) && shortenAll(found) { // a few long lines must not silence the rule
+		return p.newAlerts(ctx, r, found, at)
+	}
+	return alerts, err
+}
+
+func (p *pass) newAlerts(ctx context.Context, r *Rule, found promql.Vector, at int64) (alerts []Alert, err error) {
 	size := 0
 	for i, s := range found {
 		a, err := p.newAlert(ctx, r, s, at)

@@ -111,14 +111,15 @@ func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, 
 	}
 	defer func() { _ = response.Body.Close() }()
 	said, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	page := len(said) > 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") // which only a proxy sends
 	switch {
-	case response.StatusCode == http.StatusBadRequest:
+	case response.StatusCode == http.StatusBadRequest && !page:
 		return fmt.Errorf("%s %w: %s", m.url.Redacted(), errSomeInvalid, said)
 	case response.StatusCode == http.StatusRequestEntityTooLarge:
 		return fmt.Errorf("%s %w", m.url.Redacted(), errTooLarge)
 	case response.StatusCode/100 != 2:
 		return fmt.Errorf("%s answered %s: %s", m.url.Redacted(), response.Status, said)
-	case len(said) > 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html"):
+	case page:
 		return fmt.Errorf("%s answered with a web page, as Alertmanager never does", m.url.Redacted())
 	}
 	return nil

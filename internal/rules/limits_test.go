@@ -302,3 +302,18 @@ func TestFilesThatANodeHasNoMemoryForFailAndTheOthersGoOn(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true"}, slices.Compact(r.story()))
 	})
 }
+
+func TestManyLongValuesSilenceNoOtherAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(`alert: Denied, expr: 'sum by (user) (count_over_time({service_name="shop"} | logfmt [1m]))', annotations: {who: "{{ $labels.user }}"}`)
+		for i := range 150 {
+			r.log(plus(t0, 1), fmt.Sprint("user=", strings.Repeat("x", 20_000), i))
+		}
+		r.log(plus(t0, 1), "user=root")
+		r.start()
+		until(t0, 16)
+		got := r.take()
+		assert.Len(r.t, got, 151)
+		assert.True(r.t, slices.ContainsFunc(got, func(s sent) bool { return s.Labels.Get("user") == "root" }))
+	})
+}

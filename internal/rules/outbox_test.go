@@ -253,13 +253,14 @@ type limitedProxy struct {
 
 func (p limitedProxy) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.ContentLength > 4000 {
-		return &http.Response{StatusCode: p.status, Body: http.NoBody}, nil
+		page := io.NopCloser(strings.NewReader("<html>"))
+		return &http.Response{StatusCode: p.status, Header: http.Header{"Content-Type": {"text/html"}}, Body: page}, nil
 	}
 	return p.rig.RoundTrip(request)
 }
 
 func TestAlertsGetPastAProxyWithAnyLimit(t *testing.T) {
-	for status, want := range map[int]int{http.StatusRequestEntityTooLarge: 51, http.StatusForbidden: 50} {
+	for status, want := range map[int]int{http.StatusRequestEntityTooLarge: 51, http.StatusForbidden: 50, http.StatusBadRequest: 50, http.StatusOK: 50} {
 		withRig(t, func(r *rig) {
 			t0 := r.load("alert: Huge, expr: vector(1), annotations: {says: "+strings.Repeat("x", 5000)+"}", hot)
 			for i := range 50 {

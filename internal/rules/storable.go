@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/metrics/series"
 )
@@ -18,8 +19,9 @@ const (
 	// A series may have maxLabels labels in maxLabelBytes.
 	maxLabels     = 128
 	maxLabelBytes = 32 << 10
-	// cutBytes is how much is kept of a value that is cut.
-	cutBytes = 100
+	// Only a value of over longBytes is cut, and cutBytes of it are kept.
+	longBytes = maxLabelBytes / maxLabels
+	cutBytes  = 100
 	// cutLabel holds a hash of the labels that a series had before any were cut.
 	cutLabel = "pail_cut"
 )
@@ -40,15 +42,14 @@ func storable(set labels.Labels, own map[string]string, more int) labels.Labels 
 	if valid && fits(set.Len(), bytes) {
 		return set
 	}
-	sum := sha256.Sum256(set.Bytes(nil))
-	mark := fmt.Sprintf("%x", sum[:8])
+	mark := markOf(set)
 	b := labels.NewBuilder(labels.EmptyLabels()).Set(cutLabel, mark)
 	count := 1
 	bytes = storedBytes(labels.Label{Name: cutLabel, Value: mark})
 	for _, l := range byWorth(set, own) {
 		l.Value = strings.ToValidUTF8(l.Value, "\uFFFD")
-		if len(l.Value) > maxLabelBytes/maxLabels && bytes+storedBytes(l) > maxLabelBytes/2 {
-			l.Value = strings.ToValidUTF8(l.Value[:cutBytes], "") + "…"
+		if len(l.Value) > longBytes && bytes+storedBytes(l) > maxLabelBytes/2 {
+			l.Value = cut(l.Value)
 		}
 		size := storedBytes(l)
 		if l.Name != "" && l.Name != cutLabel && utf8.ValidString(l.Name) && fits(count+1, bytes+size) {
@@ -58,6 +59,32 @@ func storable(set labels.Labels, own map[string]string, more int) labels.Labels 
 		}
 	}
 	return b.Labels()
+}
+
+// shortenAll cuts every long value, and reports whether there was any.
+func shortenAll(found promql.Vector) (changed bool) {
+	for i, s := range found {
+		b := labels.NewBuilder(s.Metric)
+		long := false
+		s.Metric.Range(func(l labels.Label) {
+			if len(l.Value) > longBytes {
+				b.Set(l.Name, cut(l.Value))
+				long = true
+			}
+		})
+		if long {
+			found[i].Metric = b.Set(cutLabel, markOf(s.Metric)).Labels()
+			changed = true
+		}
+	}
+	return changed
+}
+
+func cut(value string) string { return strings.ToValidUTF8(value[:cutBytes], "") + "…" }
+
+func markOf(set labels.Labels) string {
+	sum := sha256.Sum256(set.Bytes(nil))
+	return fmt.Sprintf("%x", sum[:8])
 }
 
 func storedBytes(l labels.Label) int {

@@ -7,8 +7,10 @@ Status: fixed
 **Cause.** One series that could not be stored failed the whole rule.
 
 **Fix.** `storable` cuts the longest values of such a series, drops labels if it must, and adds `pail_cut` with a hash of the
-whole. It does so for recording rules too. A result that passes the 4 MiB of a group as a whole still fails its rule, which shows.
+whole. It does so for recording rules too. If a rule's alerts pass 4 MiB, all long values are cut.
+Whoever can write about 10,000 distinct values can still make the rule fail, which shows.
 
-**Tests.** `TestOneSeriesThatCannotBeStoredSilencesNoOtherAlert`, `TestAnyLabelsCanBeMadeStorable`.
+**Tests.** `TestOneSeriesThatCannotBeStoredSilencesNoOtherAlert`, `TestManyLongValuesSilenceNoOtherAlert`,
+`TestAnyLabelsCanBeMadeStorable`.
 
 **Cost.** None for series that could be stored.
