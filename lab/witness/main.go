@@ -50,7 +50,7 @@ var (
 	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
 	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert")
 	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
-	probing      = flag.Bool("probes", false, "also send late lines under a live tail, OTLP points without an instance id, and random regular expressions")
+	probing      = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions and revoked credentials")
 	again        = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}

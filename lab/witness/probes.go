@@ -16,7 +16,7 @@ import (
 const probeTenant = "probe"
 
 var (
-	probes = []func(context.Context, dice){probeLateLines, probeTwoPods, probeRegexps}
+	probes = []func(context.Context, dice){probeLateLines, probeTwoPods, probeRegexps, probeFollow, probeRevocation}
 	// atAudit are the checks that new nodes must pass again.
 	atAudit []func(d dice) (answered bool)
 )
@@ -38,8 +38,10 @@ func answered(e Exchange, what string) bool {
 
 // aboutDamage says that an error names an object that a fault has hidden or spoilt.
 func aboutDamage(e Exchange) bool {
-	return strings.Contains(e.Text, "pail repair") || strings.Contains(e.Text, "blocks/")
+	return strings.Contains(e.Text, "pail repair") || namesObject.MatchString(e.Text)
 }
+
+var namesObject = regexp.MustCompile(`(blocks|segments|commits)/`)
 
 // push returns the token of some lines, which are a nanosecond apart, or nothing.
 func push(n *node, tenant string, stream m, at int64, lines ...string) (token string) {

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+)
+
+var followedLine = regexp.MustCompile(`followed \d+ `)
+
+// probeFollow runs `pail logs --follow` on all nodes while lines are written, late and twice too. It may end
+// with an error. But once it has printed a line, it must have printed each that was acknowledged 11 s before that was sent, once.
+func probeFollow(ctx context.Context, d dice) {
+	ctx, cancel := context.WithTimeout(ctx, 90*time.Second)
+	defer cancel()
+	service := fmt.Sprint("followed", d.Uint64())
+	var urls []string
+	for _, i := range d.Perm(len(members())) {
+		urls = append(urls, "http://"+members()[i].addr())
+	}
+	cmd := command(ctx, "pail", "logs", fmt.Sprintf(`{service_name=%q}`, service), "--follow", "--url", strings.Join(urls, ","), "--tenant", probeTenant)
+	if *auth {
+		cmd.Env = append(cmd.Env, "PAIL_SECRET="+secret(probeTenant))
+	}
+	var complaints bytes.Buffer
+	cmd.Stderr = &complaints
+	out, err := cmd.StdoutPipe()
+	must("", err)
+	if cmd.Start() != nil { // the load has ended
+		return
+	}
+
+	type write struct{ sent, acked int64 }
+	writes, printed, printedAt := map[string]*write{}, map[string]int{}, map[string]int64{}
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for i := 0; sleep(ctx, 300*time.Millisecond); i++ {
+			d, line, w := d.fork(), fmt.Sprintf("followed %d ", i), &write{sent: now()}
+			at := now() - pick[int64](d, 0, 0, 3000, 300_000)
+			locked(func() { writes[line] = w })
+			writing.Go(func() {
+				send := func() string { return push(anyNode(d), probeTenant, m{"service_name": service}, at, line+"end") }
+				if retried(ctx, send) == "" {
+					return
+				}
+				locked(func() { w.acked = now() })
+				if d.oneIn(4) && sleep(ctx, d.between(0, 30*time.Second)) {
+					send()
+				}
+			})
+		}
+	})
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		line := followedLine.FindString(lines.Text())
+		printed[line]++
+		printedAt[line] = now()
+	}
+	ended, gaveUp := now(), ctx.Err() == nil
+	cmd.Wait()
+	cancel()
+	writing.Wait()
+	if gaveUp {
+		count(fmt.Sprintf("follows that ended with %.90q", complaints.String()))
+	}
+
+	// The first batch has only the newest lines, so those from before the first that was printed are not owed.
+	first, readPast := ended, int64(0)
+	for line, at := range printedAt {
+		first = min(first, at)
+		if w := writes[line]; w != nil && at < ended-2000 {
+			readPast = max(readPast, w.sent-11_000)
+		}
+	}
+	for line, w := range writes {
+		owed := w.sent > first && w.acked != 0 && w.acked < readPast
+		if owed || printed[line] > 0 {
+			hold("P55", printed[line] == 1, "pail logs --follow of %s printed %q %d times. It was sent %.1fs into the run, and acknowledged %d ms later",
+				service, line, printed[line], float64(w.sent-began.UnixMilli())/1000, w.acked-w.sent)
+		}
+	}
+}
+
+// probeRevocation wants a new credential to be taken, and a revoked one to be refused, by every node within 15 s.
+func probeRevocation(ctx context.Context, d dice) {
+	name := fmt.Sprint("visitor", d.Uint32())
+	everyNode := func(want int) {
+		for _, n := range members() {
+			since := now() - 15_000
+			e, _, _ := call(n, 20*time.Second, "GET", "/api/v1/labels", nil, "X-Scope-OrgID", probeTenant, "Authorization", bearer(name))
+			e.Sent = since
+			holdIfCalm("P93", e, e.Status == want || want == 200 && e.refused(), "15 s after a change of credentials, node %d gave %+v and not %d", n.i, e, want)
+		}
+	}
+	if !*auth || addCredential(name, probeTenant) != nil || !sleep(ctx, 15*time.Second) {
+		sleep(ctx, time.Minute)
+		return
+	}
+	everyNode(200)
+	if _, err := pail("access", "remove", name); err == nil && sleep(ctx, 15*time.Second) {
+		everyNode(401)
+	}
+}
