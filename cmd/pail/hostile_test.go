@@ -135,8 +135,11 @@ func TestShortQueriesCannotMakeMuchFromLittle(t *testing.T) {
 
 	events := strings.Replace(s.spans("a"), `"name"`, `"events":[`+times("{},", 200_000)+`{}],"name"`, 1)
 	require.Equal(t, "{}", s.send(node+"/v1/traces", events).body)
-	for _, path := range []string{"/api/traces/", "/api/v3/traces/"} {
-		assert.Equal(t, http.StatusUnprocessableEntity, s.send(node+path+traceID, "").status)
+	// These replies are written an event at a time, so they can be whole.
+	for path, event := range map[string]string{"/api/traces/": `,{"timestamp":0,"fields":[]}`, "/api/v3/traces/": `,{}`} {
+		got := s.send(node+path+traceID, "")
+		assert.Equal(t, http.StatusOK, got.status)
+		assert.Equal(t, 200_000, strings.Count(got.body, event), "%s: events after the first", path)
 	}
 }
 

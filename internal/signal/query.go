@@ -2,6 +2,7 @@ package signal
 
 import (
 	"context"
+	"strings"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -67,3 +68,8 @@ type Step struct {
 
 // ErrGap means that some commits after a cursor can no longer be told from those before it.
 var ErrGap = refusal.Invalid.Errorf("the tail fell too far behind to go on without a gap: query for the lines since its last, and start a new one")
+
+// IsGap reports whether err is ErrGap, of which only the class and the text come from another node.
+func IsGap(err error) bool {
+	return refusal.Of(err) == refusal.Invalid && strings.Contains(err.Error(), ErrGap.Error())
+}

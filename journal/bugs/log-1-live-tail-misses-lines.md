@@ -8,7 +8,8 @@ After a restart `Follow` missed the lines that were not newer than its newest, a
 **Cause.** Both followed rows by their own times, and the tail knew a line by a hash of what the pipeline made of it.
 
 **Fix.** The tail follows commits. Its cursor is a snapshot, and a poll scans up to 256 commits beyond it (`signal.History`, `shard.Step`).
-A replica has them in its tail, or reads them from their segments if they are flushed. If they are swept, or a lane has retired since the cursor, the tail ends with `signal.ErrGap`.
+A replica has them in its tail, or reads them from their segments if they are flushed. If they are swept, or a lane has retired since the cursor, a tail that has sent and remembers every earlier line of its query reads the query again and sends the rest. Any other ends with `signal.ErrGap`.
+The first try always ended, and failed `TestHazard27TheOriginalCommitsAfterItsRetry`, whose tail rests while a retry is swept.
 A step that is too large for a query is halved, and a single commit is read in pages by time.
 The shard drops retries by looking for each group's id in the earlier commits and in the blocks. It cannot use blocks that may hold the step itself, so the tail and the client also remember their last 131,072 groups.
 `Follow` asks for cursors, passes lines on only when their cursor has come, and resumes from it on any node.
@@ -16,11 +17,11 @@ The shard drops retries by looking for each group's id in the earlier commits an
 **Tests.** `TestATailSends...` in internal/api/loki, `TestFollower...` in internal/logs/logql (random writes, retries, flushes, merges and new cuts),
 `TestALiveTail...` in lab/sim, and `TestFollow...` in client.
 
-**Cost.** A tail whose own node is paused or cut off for longer than commits are kept (20 s after every shard has flushed them) now ends with a reason. It used to go on by time, and miss late lines in silence.
+**Cost.** A tail whose own node is paused or cut off for longer than commits are kept (20 s after every shard has flushed them) now mostly ends with a reason. It used to go on by time, and miss late lines in silence.
 Catching up on flushed commits costs two or more requests to the bucket for each commit and shard. `start` now bounds only the first batch, and a line of the future is sent when it is committed.
 The protocol between nodes has a new question for logs and an optional step after a scan's snapshot. An older node refuses both, so a tail may end with an error during an upgrade, and `Follow` refuses an older node.
 The websocket's messages are unchanged unless the client sends `cursor`. No stored format changed.
 
 **What is left.** A retry is sent again if it is flushed before the tail reads it and its first copy is more than 131,072 groups back.
 
-**Not taken.** Catching up from blocks: they do not say which commit brought a row, so a tail would have to remember every group that it could have been sent.
+**Not taken.** Catching up from blocks in general: they do not say which commit brought a row, so a tail would have to remember every group that it could have been sent.

@@ -11,7 +11,7 @@ The spans are then fetched by hash, a page to a query, as the reply is written. 
 exactly the outline's spans, and a write is never half seen. The largest span is tried first, so a node that is too small for it still says 422. A later failure cuts the connection.
 The encoders go through tags and events one at a time, so those are no longer charged for each.
 
-**Tests.** `TestAnAcknowledgedTraceCanBeRead`, `TestASearchIsNotRefusedForATraceOutsideItsAnswer`, `TestAnAnswerInPages...`, and with a real node of 512 MiB `TestLargeTracesAreReadBackFromASmallNode`.
+**Tests.** `TestAnAcknowledgedTraceCanBeRead`, `TestASearchIsNotRefusedForATraceOutsideItsAnswer`, `TestAnAnswerInPages...`, and with a real node of 512 MiB `TestLargeTracesAreReadBackFromASmallNode`. `TestShortQueriesCannotMakeMuchFromLittle` expected 422 for a span of 200,001 events, and now expects all of them from the same node of 256 MiB.
 
 **Cost.** Answers that fitted before take the same path. A paged one reads a trace's row groups again for each page that overlaps them in time. Nodes have two new verbs, which an older node refuses.
 

@@ -127,7 +127,7 @@ func TestALiveTailCatchesUpInSteps(t *testing.T) {
 	})
 }
 
-func TestALiveTailSaysThatItsCommitsAreSwept(t *testing.T) {
+func TestALiveTailWhoseCommitsAreSweptCatchesUpOrSaysSo(t *testing.T) {
 	for _, retired := range []bool{false, true} {
 		t.Run(fmt.Sprint("retired=", retired), func(t *testing.T) {
 			play(t, func(s *stage) {
@@ -141,6 +141,11 @@ func TestALiveTailSaysThatItsCommitsAreSwept(t *testing.T) {
 				}
 				s.rest()
 				time.Sleep(15 * time.Second)
+				resumed := logql.Resume(tail.query, tail.follower.Cursor())
+				require.NoError(t, tail.poll(reader, signal.Strong))
+				require.Equal(t, []string{"0", "1"}, tail.lines)
+
+				tail.follower = resumed // which does not know what was sent before
 				err := tail.poll(reader, signal.Strong)
 				require.ErrorContains(t, err, "without a gap")
 				require.False(t, refusal.Of(err).Retryable())

@@ -30,6 +30,7 @@ var errOneTime = refusal.OverLimit.Errorf("one commit has more lines of one time
 //
 // The shards leave out the retries of rows from before the step, but they cannot once the step's
 // own rows are in blocks. So the Follower also remembers the last groups that it has returned.
+// If that is all the groups of its query, it can even go on when its commits are gone.
 type Follower struct {
 	query   *syntax.LogQuery
 	backlog Search // of the first poll, unless there is a cursor
@@ -39,7 +40,9 @@ type Follower struct {
 	paging  *page // the next of a step that is partly read
 
 	returned recent.Set // the groups of the finished steps
-	pending  []uint64   // and those of the present one
+	// skipped means that it has never seen some entries since the backlog's start.
+	skipped bool
+	pending []uint64 // and those of the present one
 }
 
 // page is the first entries of a step from some time on.
@@ -56,7 +59,7 @@ func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
 
 // Resume returns a Follower that goes on from the Cursor of another.
 func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
-	return &Follower{query: query, cursor: cursor, commits: stepCommits}
+	return &Follower{query: query, cursor: cursor, commits: stepCommits, skipped: true}
 }
 
 // Cursor names the commits whose entries have been returned. It is
@@ -80,6 +83,9 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 		return f.begin(ctx, read, now)
 	}
 	p, entries, err := f.readPage(ctx, read)
+	if signal.IsGap(err) {
+		return f.bridgeGap(ctx, read)
+	}
 	if err == nil && len(entries) == p.limit {
 		entries, err = f.turnPage(p, entries)
 	} else if err == nil {
@@ -88,7 +94,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	if err != nil {
 		return nil, f.askForLess(p, err)
 	}
-	entries = slices.DeleteFunc(entries, func(e Entry) bool { return f.returned.Has(e.Group) })
+	entries = slices.DeleteFunc(entries, f.hasReturned)
 	f.note(entries)
 	f.behind = f.paging != nil || !p.step.Last
 	if f.paging == nil {
@@ -97,22 +103,51 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	return entries, nil
 }
 
-func (f *Follower) begin(ctx context.Context, read Read, now int64) (entries []Entry, err error) {
+func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, error) {
 	f.backlog.End = now + backlogLead
-	var cursor signal.Cursor
-	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
-		cursor = r.Scanner.(signal.History).Now()
-		entries, err = r.entries(ctx, askFollowed, f.query, f.backlog)
-		return err
-	})
+	entries, cursor, err := f.search(ctx, read, f.backlog)
 	if err != nil {
 		return nil, err
 	}
-	slices.Reverse(entries)
+	f.skipped = len(entries) == f.backlog.Limit
 	f.note(entries)
 	f.finish(cursor)
 	return entries, nil
 }
+
+// search returns, oldest first, the entries of a backward search, and the cursor of its snapshot.
+func (f *Follower) search(ctx context.Context, read Read, s Search) (entries []Entry, cursor signal.Cursor, err error) {
+	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
+		cursor = r.Scanner.(signal.History).Now()
+		entries, err = r.entries(ctx, askFollowed, f.query, s)
+		return err
+	})
+	slices.Reverse(entries)
+	return entries, cursor, err
+}
+
+// bridgeGap reads all of the query's entries, and returns those that it does not remember. That is right
+// only if it has seen and remembers all the earlier ones. It has not seen those before the backlog's start.
+func (f *Follower) bridgeGap(ctx context.Context, read Read) ([]Entry, error) {
+	if f.skipped || f.returned.Forgot() || len(f.pending) > 0 {
+		return nil, signal.ErrGap
+	}
+	entries, cursor, err := f.search(ctx, read, Search{End: math.MaxInt64, Limit: MaxEntries, Backward: true})
+	if err != nil || len(entries) == MaxEntries {
+		return nil, signal.ErrGap
+	}
+	entries = slices.DeleteFunc(entries, f.hasReturned)
+	if len(entries) > 0 && entries[0].Time < f.backlog.Start {
+		return nil, signal.ErrGap
+	}
+	f.paging = nil
+	f.behind = false
+	f.note(entries)
+	f.finish(cursor)
+	return entries, nil
+}
+
+func (f *Follower) hasReturned(e Entry) bool { return f.returned.Has(e.Group) }
 
 // readPage reads the next page of the present step, or the first of a new one.
 func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []Entry, err error) {

@@ -62,7 +62,7 @@ func TestFollowerReturnsEachLineOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		cuts := func(pieces uint64) keys.Cuts { return cutsThrough([]row{followedRow(0, "")}, pieces) }
 		s := newStore(cuts(3))
-		follower := followAll(t, 1000)
+		follower := logql.Follow(mustParse(t, `{service_name="api"} | json`).(*syntax.LogQuery), 0, 1000)
 		got := drain(t, follower, s.read)
 		var want []string
 		var written []row
@@ -83,6 +83,7 @@ func TestFollowerReturnsEachLineOnce(t *testing.T) {
 				}
 			},
 			"flush": func(t *rapid.T) { require.NoError(t, s.Flush(t.Context())) },
+			"sweep": func(*rapid.T) { s.Sweep() },
 			"trim":  func(*rapid.T) { s.Trim() },
 			"merge": func(t *rapid.T) { require.NoError(t, s.Merge(t.Context(), func(string) int64 { return 0 })) },
 			"new owners": func(t *rapid.T) {
@@ -188,11 +189,27 @@ func TestAResumedFollowerKnowsTheRetriesOfLinesThatItNeverSaw(t *testing.T) {
 }
 
 func TestFollowerSaysWhenItCannotGoOnWithoutAGap(t *testing.T) {
-	s, follower := newStore(nil), followAll(t, 1)
-	drain(t, follower, s.read)
-	s.write(t, followedRow(epoch, "a"))
-	require.NoError(t, s.Flush(t.Context()))
-	s.Sweep()
-	_, err := follower.Poll(t.Context(), s.read, epoch)
-	require.ErrorIs(t, err, signal.ErrGap)
+	const old = epoch - int64(2*time.Hour)
+	for name, c := range map[string]struct {
+		before []row
+		missed int64
+		resume bool
+	}{
+		"its first batch was full":   {before: []row{followedRow(epoch-2, "a"), followedRow(epoch-1, "b"), followedRow(epoch, "c")}, missed: epoch},
+		"a line is before its start": {before: []row{followedRow(old, "a")}, missed: epoch},
+		"and that one is new":        {missed: old},
+		"it was resumed":             {missed: epoch, resume: true},
+	} {
+		s, follower := newStore(nil), followAll(t, 2)
+		s.write(t, c.before...)
+		drain(t, follower, s.read)
+		if c.resume {
+			follower = logql.Resume(mustParse(t, `{service_name="api"}`).(*syntax.LogQuery), follower.Cursor())
+		}
+		s.write(t, followedRow(c.missed, "missed"))
+		require.NoError(t, s.Flush(t.Context()))
+		s.Sweep()
+		_, err := follower.Poll(t.Context(), s.read, epoch)
+		require.ErrorIs(t, err, signal.ErrGap, name)
+	}
 }
