@@ -109,6 +109,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Ingest:          slices.Contains(c.Roles, "ingest"),
 		Query:           slices.Contains(c.Roles, "query"),
 		Memory:          memory,
+		Program:         programBytes,
 		FlushInterval:   c.FlushInterval,
 		NoHedging:       c.NoHedging,
 		FlushAlone:      c.FlushAlone,

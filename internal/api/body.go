@@ -71,14 +71,19 @@ func (b *buffer) release() {
 	}
 }
 
-func (b *buffer) readFrom(r io.Reader) error {
+// readFrom reads r to its end. declared is how long it is said to be, or negative.
+func (b *buffer) readFrom(r io.Reader, declared int64) error {
 	for {
 		size := len(*b.data)
 		if size > MaxBodyBytes {
 			return errTooLarge
 		}
 		if int64(size) == b.charged {
-			if err := b.reserve(min(max(2*size, minBuffer), MaxBodyBytes+1)); err != nil {
+			next := min(2*size, MaxBodyBytes+1)
+			if int64(size) <= declared {
+				next = min(next, int(declared)+1) // one more, in which to find the end
+			}
+			if err := b.reserve(max(next, minBuffer)); err != nil {
 				return err
 			}
 		}
@@ -101,7 +106,7 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, a *ac
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout)) // not every transport has deadlines
 	buf := newBuffer(a)
-	err = buf.readFrom(r.Body)
+	err = buf.readFrom(r.Body, r.ContentLength)
 	if err == nil {
 		_ = control.SetReadDeadline(time.Time{})
 	} else if errors.Is(err, io.ErrUnexpectedEOF) {
@@ -146,7 +151,7 @@ func (b *buffer) decompress(encoding string) (out *buffer, err error) {
 		zr := zstdReaders.Get().(*zstd.Decoder)
 		defer zstdReaders.Put(zr)
 		if err = zr.Reset(bytes.NewReader(*b.data)); err == nil {
-			err = out.readFrom(zr)
+			err = out.readFrom(zr, -1)
 		}
 	case "snappy":
 		err = out.unsnappy(*b.data)

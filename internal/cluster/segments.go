@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -30,6 +31,7 @@ type segments struct {
 	// maxBytes bounds what is being read, and again what is kept.
 	maxBytes int64
 	reading  *semaphore.Weighted
+	account  *sched.Account
 
 	mu    sync.Mutex
 	reads map[commit.ID]*read
@@ -51,7 +53,10 @@ type read struct {
 
 func newSegments(life context.Context, client *bucket.Client, maxBytes int64) *segments {
 	maxBytes = max(maxBytes, 16<<20)
-	return &segments{life: life, client: client, maxBytes: maxBytes, reading: semaphore.NewWeighted(maxBytes), reads: map[commit.ID]*read{}}
+	return &segments{
+		life: life, client: client, maxBytes: maxBytes, reading: semaphore.NewWeighted(maxBytes),
+		account: sched.From(life).Account("segments"), reads: map[commit.ID]*read{},
+	}
 }
 
 // keep takes the rows of a commit that this node is making.
@@ -129,6 +134,8 @@ func (s *segments) fill(r *read, record commit.Record) (rows segment.Slice, err 
 		return rows, err
 	}
 	defer s.reading.Release(bytes)
+	s.account.Add(bytes)
+	defer s.account.Add(-bytes)
 	return segment.Read(ctx, s.client, record, r.want)
 }
 
@@ -143,8 +150,13 @@ func (s *segments) end(r *read, rows segment.Slice, err error) {
 		return
 	}
 	s.kept = append(s.kept, r)
-	s.bytes += int64(rows.EncodedSize())
+	s.count(int64(rows.EncodedSize()))
 	s.evict()
+}
+
+func (s *segments) count(bytes int64) {
+	s.bytes += bytes
+	s.account.Add(bytes)
 }
 
 func (s *segments) forget(r *read) {
@@ -155,13 +167,16 @@ func (s *segments) forget(r *read) {
 
 // evict drops what is old, and the oldest of what does not fit. s.mu must be held.
 func (s *segments) evict() {
-	for len(s.kept) > 0 && (time.Since(s.kept[0].ended) > keepSegments || s.bytes > s.maxBytes && len(s.kept) > 1) {
-		s.bytes -= int64(s.kept[0].rows.EncodedSize())
+	for len(s.kept) > 0 && (time.Since(s.kept[0].ended) > keepSegments || len(s.kept) > 1 && s.tooMany()) {
+		s.count(-int64(s.kept[0].rows.EncodedSize()))
 		s.forget(s.kept[0])
 		s.kept[0] = nil
 		s.kept = s.kept[1:]
 	}
 }
+
+// tooMany also gives way when the node is short of memory, since the rows can be read again.
+func (s *segments) tooMany() bool { return s.bytes > s.maxBytes || s.account.Room() < 0 }
 
 // run lets go of the last commits when no more come.
 func (s *segments) run(ctx context.Context) {

@@ -186,9 +186,9 @@ func (c *Conn) settle() {
 
 // room returns how much the known connections may hold in all. It is never less than a task may, so that
 // a node whose memory is full of other things still lets its operator in, nor more than a third of the memory.
-func (l *ConnLimiter) room() load {
+func (l *ConnLimiter) room(extra int64) load {
 	s := l.knownMemory.s
-	bytes := max(l.knownMemory.Held()+l.knownMemory.Room(), s.TaskBytes())
+	bytes := max(l.knownMemory.Held()+l.knownMemory.Room(), s.TaskBytes()) + extra
 	return load{min(bytes, s.memory.limit/9*4), l.maxConns}
 }
 
@@ -203,7 +203,7 @@ func (l *ConnLimiter) unlock() {
 		}
 	}
 	evict(&l.strangers, l.pool)
-	room := l.room()
+	room := l.room(0)
 	spare := room.minus(l.busy)
 	evict(&l.idle, load{max(spare.bytes, room.bytes/8), max(spare.conns, 0)}) // the room may have shrunk since the requests began
 	l.strangersMemory.set(l.strangers.bytes)
@@ -216,7 +216,8 @@ func (l *ConnLimiter) unlock() {
 
 // allows reports whether a tenant's share has room for more.
 func (l *ConnLimiter) allows(tenant string, more load) bool {
-	room := l.room()
+	// A small node has little besides its program. Idle connections give way for that, and requests do not.
+	room := l.room(l.knownMemory.s.program)
 	free := room.minus(l.busy).minus(more)
 	wanted := l.tenants[tenant].plus(more)
 	fits := func() bool { return wanted.within(load{tenantShare * free.bytes, tenantShare * free.conns}) }

@@ -19,6 +19,8 @@ const (
 	taskPart = 6
 	// A read that holds one part in largePart of that is a long one.
 	largePart = 32
+	// Parameters of up to smallParameters always have room. The limits on connections bound how many there are.
+	smallParameters = 32 << 10
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -377,7 +379,8 @@ func (t *Task) charge(kept, borrowed, limit int64) (within bool, err error) {
 	}
 	// A write cannot be read again, so one that is alone goes on. Otherwise a large one might be refused for ever.
 	alone := t.group.priority == Fresh && *t.group.account.use == t.held()
-	if !alone && charged > t.held() && charged-t.held() > t.group.account.room() {
+	small := t.group.stage == parsed && charged <= smallParameters
+	if !alone && !small && charged > t.held() && charged-t.held() > t.group.account.room() {
 		t.lacked = max(t.lacked, charged)
 		return true, ErrNoMemory
 	}

@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** One more small message for a large reply, with a new outcome that only a caller of this build is sent. A replica of an older build sends its reply unannounced, as before.
 Up to 8 MiB of a refused reply may be on its way already.
+
+**Rerun.** In six runs of the first case the ingester's peak was 49 to 56 MiB. In one of them 13 searches got 503 in place of 422. Their text was not kept, and it did not happen again.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -238,4 +240,18 @@ func TestCompleteSurvivesALostReply(t *testing.T) {
 	}
 	assert.Equal(t, bucket.Counts{Put: 7, Get: 2, Delete: 1}, c.Requests())
 	assert.Equal(t, 4, testutil.CollectAndCount(registry, "pail_bucket_requests_total"))
+}
+
+// Losers may run on for a while, but most end at once. A node must not hold all that it has uploaded in that while.
+func TestABodyIsNotKeptOnceAllItsAttemptsHaveEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := scripted(t, func(ctx context.Context, _ int64) error { return sleep(ctx, time.Second) })
+		body := make([]byte, 1000)
+		kept := weak.Make(&body[0])
+		_, err := c.PutAny(t.Context(), 2, func() string { return "key" }, body)
+		require.NoError(t, err)
+		time.Sleep(bucket.Linger / 2)
+		runtime.GC()
+		assert.Nil(t, kept.Value())
+	})
 }

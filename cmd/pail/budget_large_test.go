@@ -13,15 +13,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pail/lab/known"
 	"pail/lab/launch"
 )
 
-// SEC-18. Every request is within its limits. The bound is that of boundedNode.
-func TestBugSecurityOrdinaryRequestsTogetherStayWithinTheMemory(t *testing.T) {
-	if known.Bug(t, "SEC-18") {
-		return
-	}
+// Every request is within its limits. The bound is that of boundedNode.
+func TestOrdinaryRequestsTogetherStayWithinTheMemory(t *testing.T) {
 	n := secStart(newSite(t), launch.Both, 256, "--compact-interval", "2s")
 	for range 2048 {
 		n.open("GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n")
