@@ -377,16 +377,25 @@ func (t *Task) charge(kept, borrowed, limit int64) (within bool, err error) {
 		t.lengthen()
 		t.s.dispatch()
 	}
-	// A write cannot be read again, so one that is alone goes on. Otherwise a large one might be refused for ever.
-	alone := t.group.priority == Fresh && *t.group.account.use == t.held()
-	small := t.group.stage == parsed && charged <= smallParameters
-	if !alone && !small && charged > t.held() && charged-t.held() > t.group.account.room() {
+	if charged > t.held() && charged-t.held() > t.group.account.room() && !t.needsNoRoom(charged) {
 		t.lacked = max(t.lacked, charged)
 		return true, ErrNoMemory
 	}
 	t.hold(charged, t.reserved)
 	t.borrowed += borrowed
 	return true, nil
+}
+
+// needsNoRoom reports whether a task that cannot wait may hold so much without room.
+func (t *Task) needsNoRoom(charged int64) bool {
+	if t.group.stage == parsed {
+		return charged <= smallParameters
+	}
+	// A write cannot be read again, so one that is alone goes on. Otherwise a large one might be refused for ever.
+	// But beside a flush, which needs no room either, a large one must at least fit in the budget.
+	m := &t.s.memory
+	alone := t.group.priority == Fresh && *t.group.account.use == t.held()
+	return alone && (m.keepingUp == 0 || charged <= t.s.TaskBytes() || charged-t.held() <= m.limit-m.used)
 }
 
 // Retry gives back the task's memory and calls work, which must be able to start again. If that fails

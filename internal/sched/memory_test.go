@@ -270,3 +270,27 @@ func TestRequestsQueriesAndScansAllEndHoweverFullTheMemoryIs(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeWriteAndAFlushDoNotBothPassTheBudget(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.Account("tails").Add(b.memory.limit * 2 / 3)
+		ctx, flush := b.Start(b.ctx, KeepUp, "")
+		require.NoError(t, flush.Reserve(ctx, b.TaskBytes()))
+		_, write := b.Start(b.ctx, Fresh, "a")
+		defer write.End()
+		require.NoError(t, write.Charge(b.TaskBytes()))
+		require.ErrorIs(t, write.Charge(2*b.TaskBytes()), ErrNoMemory)
+		flush.End()
+		require.NoError(t, write.Charge(2*b.TaskBytes()))
+	})
+}
+
+func TestSmallParametersAreNotRefusedOnAFullNode(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.Account("tails").Add(b.memory.limit)
+		parameters := b.Parameters(b.ctx, "a")
+		defer parameters.End()
+		require.NoError(t, parameters.Charge(smallParameters))
+		require.ErrorIs(t, parameters.Charge(1), ErrNoMemory)
+	})
+}

@@ -1,0 +1,13 @@
+# MEM-1: the largest writes, one after another, took a small node past its memory
+
+Status: fixed
+
+**How it showed.** One sender's pushes of 30 MB took a node of 256 MiB to 300, from the second push on.
+
+**Cause.** A write that is alone needs no room, and nor does a flush that is alone. The flush of one push ran beside the decoding of the next.
+
+**Fix.** Beside a flush, a write of more than an eighth of the memory must fit in the budget, or it gets 429. In two runs the peak was then 234 and 248 MiB, which is little margin.
+
+**Tests.** `TestALargeWriteAndAFlushDoNotBothPassTheBudget` (internal/sched).
+
+**Cost.** Three of the eight pushes got 429. A node that is full and always flushing takes no write that large until that passes.
