@@ -101,7 +101,9 @@ func (e *excerpts) count(x *excerpt, sign int64) {
 }
 
 // freeForExcerpts returns how many bytes of chunks a new excerpt may have.
-func (m *memory) freeForExcerpts() int64 { return m.limit/excerptsPart - m.excerpted.Load() - overhead }
+func (m *memory) freeForExcerpts() int64 {
+	return min(m.limit/excerptsPart-m.excerpted.Load(), m.limit-m.total()) - overhead
+}
 
 // mayExcerpt reports whether the replica has room for an excerpt of a commit, and has none yet. r.mu must be held.
 func (r *replica) mayExcerpt(id commit.ID) bool {

@@ -11,7 +11,7 @@ To flushes and to everything else the commit is still missing, and the rest of i
 
 **Tests.** `TestAFullTailAnswersTheTenantsThatWriteLittle` (internal/shard).
 
-**Cost.** Excerpts take up to a thirty-second of the tails' memory, and 4,096 commits in a shard. Beyond that, reads are refused as before, and so are those of a tenant that
+**Cost.** Excerpts take up to a thirty-second of the tails' memory, within their limit, and 4,096 commits in a shard. Beyond that, reads are refused as before, and so are those of a tenant that
 has more in excerpts than it leaves free. A full node goes on fetching commits, of which it keeps little.
 
 **Not taken.** To blame the flood sooner. What it has in flight through a larger ingester can fill the tail by itself.
