@@ -14,5 +14,7 @@ Status: partly fixed
 
 **Cost.** A query that adds histograms whose values span over 20 powers of ten, at the finest schemas, may be refused.
 
+**A try that failed.** The forecast at first took the result of any function of histograms for histograms, and so refused `sum(count_over_time(h[1m]))`.
+
 **What was not used.** A bound on all buckets times those of the widest sum would, by the forecast's figures, refuse a plain sum over ten thousand OTLP histograms. It was not tried.
 What is left to try is for Pail to add each group's histograms itself, by merging their spans, and to hand the engine the result.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -228,6 +229,10 @@ func (t *term) measure() (x extent, peak float64) {
 		}
 	case *parser.Call:
 		x = t.called(n.Func.Name, x, pair[0].longest)
+		// A function over time has told of each histogram that it has returned.
+		if takesWindow(n.Func) && t.found.histogram == 0 || slices.Contains(pointwise, n.Func.Name) {
+			x = x.asFloats()
+		}
 	}
 	if t.expr.Type() == parser.ValueTypeScalar {
 		x = extent{series: 1}
@@ -277,7 +282,7 @@ func (t *term) called(function string, x extent, longest float64) extent {
 		return x.asFloats().withLabel(t.text(1), numberBytes)
 	case "info":
 		return t.withInfo(x)
-	case "histogram_avg", "histogram_count", "histogram_fraction", "histogram_quantile", "histogram_stddev", "histogram_stdvar", "histogram_sum":
+	case "histogram_fraction", "histogram_quantile":
 		x = x.asFloats()
 	}
 	x.series = max(x.series, 1)
