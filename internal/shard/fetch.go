@@ -208,7 +208,7 @@ func (s *Server) fillGap(ctx context.Context, id commit.ID) error {
 	}
 	rec, err := s.readRecord(ctx, id)
 	if err != nil {
-		return s.explain(ctx, id, err)
+		return s.fillWithHoles(ctx, id, want, s.explain(ctx, id, err))
 	}
 	rows, holes, err := segment.Salvage(ctx, s.Client, rec, want)
 	if err != nil {
@@ -221,6 +221,18 @@ func (s *Server) fillGap(ctx context.Context, id commit.ID) error {
 	}
 	s.fetcher.note(rows, asked)
 	return s.deliver(want, func(r *replica, p sched.Priority) error { return s.salvage(r, p, rec, rows[r.kind], holes) })
+}
+
+// fillWithHoles is for a commit whose record cannot be read.
+func (s *Server) fillWithHoles(ctx context.Context, id commit.ID, want segment.Ranges, failure error) error {
+	holes, err := s.holesOfLost(ctx, id, failure)
+	if len(holes) == 0 {
+		return err
+	}
+	return s.deliver(want, func(r *replica, p sched.Priority) error {
+		s.noteHoles(r, holes)
+		return r.add(p, id, nil)
+	})
 }
 
 // fromReader reports whether the zone's readers have brought a commit that the tails could take.

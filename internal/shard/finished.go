@@ -150,19 +150,19 @@ func (f *flush) add(ctx context.Context, commits []held) error {
 func (f *flush) read(ctx context.Context, ids []commit.ID) error {
 	var want segment.Ranges
 	want[f.kind] = []keys.Range{f.keys}
-	salvage := func(ctx context.Context, rec commit.Record) (held, error) {
-		rows, holes, err := segment.Salvage(ctx, f.Client, rec, want)
-		return held{rec.ID, rows[f.kind], holes}, err
+	salvage := func(ctx context.Context, rec recordOrHoles) (held, error) {
+		rows, holes, err := segment.Salvage(ctx, f.Client, rec.Record, want)
+		return held{rec.ID, rows[f.kind], append(holes, rec.holes...)}, err
 	}
 	for some := range slices.Chunk(ids, fetchesAtOnce) {
-		records, err := round.Map(ctx, some, f.readRecord)
+		records, err := round.Map(ctx, some, f.readRecordOrHoles)
 		if err != nil {
 			return err
 		}
 		for len(records) > 0 {
 			n := 0
 			for bytes := int64(0); n < len(records) && bytes <= f.maxBytes; n++ {
-				bytes += segment.Size(records[n], want)
+				bytes += segment.Size(records[n].Record, want)
 			}
 			commits, err := round.Map(ctx, records[:n], salvage)
 			if err != nil {

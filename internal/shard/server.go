@@ -61,6 +61,7 @@ type Server struct {
 	work    sync.WaitGroup
 	memory  memory
 	fetcher fetcher
+	damaged damagedRecords
 
 	arranging sync.Mutex // held while replicas are made, replaced or dropped
 	replicas  atomic.Pointer[[]*replica]
