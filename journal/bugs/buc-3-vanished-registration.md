@@ -13,4 +13,4 @@ Status: partly fixed
 **Cost.** A GET when the sweeper meets a new lane.
 
 **What is left.** Until the lane is registered again, a strong read without a token can lack its writes: for some seconds with a live writer, and with a dead one until the sweeper's next listing, which on an idle store is up to ten minutes away.
-To close that, every survey would have to list all of `commits/`.
+To close that, every survey would have to list all of `commits/`. TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationVanished shows it.

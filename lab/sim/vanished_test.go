@@ -98,23 +98,27 @@ func TestALaneWhoseRegistrationVanishedIsNotLeftOutOfReads(t *testing.T) {
 	})
 }
 
+// loseRegistrations has an ingester commit a line and die. Its registrations vanish before any node has seen them.
+func loseRegistrations(s *stage, line string) {
+	s.ExpectDamage()
+	reader := s.start(querier)
+	time.Sleep(5 * time.Second)
+	others := s.Keys(commit.LanesFolder)
+	unseen := s.Obstruct(Refuse, func(hop Hop) bool { return calls(nil)(hop) || requests(nil, "list", commit.LanesFolder)(hop) })
+	time.Sleep(500 * time.Millisecond)
+	writer := s.Start(ingester)
+	s.until("a write is acknowledged", func() bool { return bucketPush(s, writer, line) })
+	writer.Kill()
+	reader.Kill()
+	time.Sleep(time.Second)
+	s.erase(slices.DeleteFunc(s.Keys(commit.LanesFolder), func(key string) bool { return slices.Contains(others, key) })...)
+	unseen.Lift()
+}
+
 func TestALaneWhoseRegistrationVanishedIsFoundAfterItsWriterDied(t *testing.T) {
 	playDamaged(t, func(s *stage) {
-		s.ExpectDamage()
+		loseRegistrations(s, "kept")
 		reader := s.start(querier)
-		time.Sleep(5 * time.Second)
-		others := s.Keys(commit.LanesFolder)
-		unseen := s.Obstruct(Refuse, func(hop Hop) bool { return calls(nil)(hop) || requests(nil, "list", commit.LanesFolder)(hop) })
-		time.Sleep(500 * time.Millisecond)
-		writer := s.Start(ingester)
-		s.until("a write is acknowledged", func() bool { return bucketPush(s, writer, "kept") })
-		writer.Kill()
-		reader.Kill()
-		time.Sleep(time.Second)
-		s.erase(slices.DeleteFunc(s.Keys(commit.LanesFolder), func(key string) bool { return slices.Contains(others, key) })...)
-		unseen.Lift()
-
-		reader = s.start(querier)
 		time.Sleep(time.Minute)
 		lines, exchange := bucketLines(s, reader)
 		require.Equal(t, []string{"kept"}, lines, exchange.Text)
