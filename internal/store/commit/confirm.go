@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// confirmationLife is how long an upload may take before the store is confirmed anew.
-const confirmationLife = time.Second
+// confirmationLife is how long an upload may take before the store is confirmed anew. A write that takes so long has timed out,
+// so a slow bucket gets no more requests for writes than a quick one.
+const confirmationLife = 15 * time.Second
 
 // confirmation is one call of Lanes.Confirm.
 type confirmation struct {
@@ -25,7 +26,7 @@ func (l *Lane) beginConfirmation() confirmation {
 	return c
 }
 
-// awaitConfirmation returns the result of a confirmation that began after the claim was opened, and not long ago.
+// awaitConfirmation returns the result of a confirmation that began after the claim was opened.
 func (c *Claim) awaitConfirmation(ctx context.Context) error {
 	if time.Since(c.confirmation.begun) > confirmationLife {
 		return c.lane.confirm(ctx)
