@@ -243,3 +243,44 @@ func TestATenantThatMustWriteLessRecordsLaterAndStillAlerts(t *testing.T) {
 		assert.Equal(r.t, []float64{11}, r.values("count_over_time(ticks[1h])"))
 	})
 }
+
+// After a day without nodes, the evaluations that are over 6 hours late would take 18 minutes.
+func TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Oops, expr: 'count_over_time({service_name="shop"} [1m])'}]}]`)
+		kill := r.start()
+		until(t0, 20)
+		r.log(plus(t0, 20), "oops")
+		kill()
+		const day = 24 * 3600
+		until(t0, day)
+		node := r.newRuler()
+		node.store = store{faulty{Backend: r, readTakes: time.Second}}
+		r.run(node)
+		until(t0, day+900)
+		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+		assert.Empty(r.t, r.results()[0].Error)
+		assert.InDelta(r.t, 18*60-300, testutil.ToFloat64(node.meters.missed), 10)
+		assert.InDelta(r.t, plus(t0, day+300).Unix(), testutil.ToFloat64(node.meters.lastMissed), 10)
+	})
+}
+
+func TestOnlyAGroupThatStaysTooSlowLeavesEvaluationsOut(t *testing.T) {
+	for slowFor, leavesOut := range map[int]bool{600: false, 3600: true} {
+		withRig(t, func(r *rig) {
+			t0, node := r.load("record: a, expr: vector(1)", "record: b, expr: a"), r.newRuler()
+			node.store = store{reading{r, func(q signal.Query) {
+				if q.Tenant == tenant && time.Now().Before(plus(t0, slowFor)) {
+					time.Sleep(8 * time.Second)
+				}
+			}}}
+			r.run(node)
+			until(t0, slowFor)
+			assert.Less(r.t, r.values("time() - max_over_time(timestamp(b)[1h:10s])")[0], 400.0)
+			until(t0, slowFor+105)
+			missed := testutil.ToFloat64(node.meters.missed)
+			assert.Equal(r.t, leavesOut, missed > 0)
+			assert.EqualValues(r.t, 2*(slowFor/10+11), r.values("count_over_time(a[2h]) + count_over_time(b[2h])")[0]+missed)
+		})
+	}
+}

@@ -10,4 +10,6 @@ Status: fixed
 
 **Tests.** `TestPailRulesLateSeesWhatANewNodeLeftOut`.
 
+In that test nothing is left out any more (RUL-20). `TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen` checks the gauge when something is.
+
 **Cost.** One more series for each node.

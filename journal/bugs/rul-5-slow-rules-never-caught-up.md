@@ -13,4 +13,6 @@ counted as missed. One stall adds at most a minute to what it has lost.
 
 **Tests.** `TestARefusedRuleWithASlowQueryCatchesUp`, `TestAGroupThatIsSlowerThanItsIntervalStaysNearThePresent`.
 
+`TestOnlyAGroupThatStaysTooSlowLeavesEvaluationsOut` accounts for every evaluation.
+
 **Cost.** A group that stays slower than its interval can miss an alert that holds for only a few evaluations.
