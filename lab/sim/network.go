@@ -178,10 +178,26 @@ func (f front) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	h.cpu.spend(h.Costs.Request)
 	recorder := httptest.NewRecorder()
-	api.ServeHTTP(recorder, served)
+	if err := serveHTTP(api, recorder, served); err != nil {
+		return nil, err
+	}
 	hop.Reply, hop.Key = true, hop.Key+" "+strconv.Itoa(recorder.Code)
 	if err := errors.Join(w.pass(ctx, hop), ctx.Err()); err != nil {
 		return nil, err
 	}
 	return recorder.Result(), nil
+}
+
+// serveHTTP takes a handler that cuts its reply off as net/http's server does: the client loses the connection.
+func serveHTTP(h http.Handler, w http.ResponseWriter, r *http.Request) (err error) {
+	defer func() {
+		cause := recover()
+		if failure, ok := cause.(error); ok && errors.Is(failure, http.ErrAbortHandler) {
+			err = io.ErrUnexpectedEOF
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	h.ServeHTTP(w, r)
+	return nil
 }
