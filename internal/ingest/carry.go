@@ -24,16 +24,30 @@ const (
 // carrier commits a batch. If that takes long, it calls received once the flusher has the rows.
 type carrier func(ctx context.Context, received func()) (commit.ID, error)
 
-// handTo sends the queue to another ingester, and reports whether there was anything in it. w.mu must be held.
-func (w *Writer) handTo(to commit.Writer, maxBytes int64) bool {
-	b := w.dequeue(maxBytes, true)
-	if len(b.writes) == 0 {
-		return false
+// handTo sends the queue to another ingester, and reports whether there was anything in it. Large writes go
+// beside the others and one by one, and the first goes whatever its size. w.mu must be held.
+func (w *Writer) handTo(to commit.Writer, maxBytes int64) (sending bool) {
+	sending = len(w.queue) > 0
+	w.hand(to, w.dequeue(maxBytes))
+	for maxBytes >= 0 {
+		large := w.dequeueLarge()
+		if large.empty() {
+			break
+		}
+		w.hand(to, large)
+		maxBytes -= large.size
+	}
+	return sending
+}
+
+// hand has another ingester commit a batch, unless it is empty. w.mu must be held.
+func (w *Writer) hand(to commit.Writer, b batch) {
+	if b.empty() {
+		return
 	}
 	w.carry(b, to, func(ctx context.Context, received func()) (commit.ID, error) {
 		return w.Zone.Hand(ctx, to, b.rows, received)
 	})
-	return true
 }
 
 // trip is one batch on its way to being committed by one flusher.

@@ -18,7 +18,7 @@ const (
 	// firstBatch is the bound until the link's speed is known, and leastBatch is enough to go on measuring it.
 	firstBatch = 1 << 20
 	leastBatch = 128 << 10
-	// maxFlights is how many segments one ingester may have on their way.
+	// maxFlights is how many segments one ingester may have on their way. A large write may make it one more.
 	maxFlights = 4
 	// A collection ends when nothing has come for collectTimeout, or after longestCollection.
 	collectTimeout    = 20 * time.Millisecond
@@ -60,11 +60,14 @@ func (w *Writer) Turn(turn Turn, answered func(Answer)) Collected {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.collecting = nil
-	b := w.dequeue(2*w.fullBatch(), !w.largeUpload) // two on one link would both be late
-	if len(b.writes) > 0 {
-		w.fly(b)
+	b := w.dequeue(2 * w.fullBatch())
+	w.fly(b)
+	var large batch
+	if !w.largeUpload { // two on one link would both be late
+		large = w.dequeueLarge()
+		w.fly(large)
 	}
-	return Collected{w.uploadTime(b.size), slices.Clone(c.left)}
+	return Collected{w.uploadTime(b.size + large.size), slices.Clone(c.left)}
 }
 
 // uploadTime returns how long some bytes take on this node's link.
@@ -88,7 +91,7 @@ func (w *Writer) isLarge(bytes int64) bool { return bytes > 2*max(w.fullBatch(),
 // state decides about a turn. w.mu must be held.
 func (w *Writer) state(turn Turn) State {
 	switch {
-	case w.flights == maxFlights || w.collecting != nil:
+	case w.flights >= maxFlights || w.collecting != nil:
 		return Full
 	case w.draining && turn.Dispatcher != w.Self:
 		return Full
@@ -168,8 +171,11 @@ func (w *Writer) cue(ctx context.Context, to commit.Writer, cue Cue, c *collecti
 	}
 }
 
-// fly commits a batch on this node's lanes. w.mu must be held.
+// fly commits a batch on this node's lanes, unless it is empty. w.mu must be held.
 func (w *Writer) fly(b batch) {
+	if b.empty() {
+		return
+	}
 	w.flights++
 	w.uploads++
 	w.largeUpload = w.largeUpload || b.large

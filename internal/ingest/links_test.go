@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -144,6 +145,28 @@ func TestManyLargeWritesGoOneAtATimeAndHoldUpNoSmallOne(t *testing.T) {
 				}
 				require.EqualValues(t, 8, stored.Load())
 			})
+		})
+	}
+}
+
+// An ingester that has never flushed has not measured its link, and takes these writes for large.
+func TestASenderPassesOnWritesOfSomeMegabytesAsFastAsTheyCome(t *testing.T) {
+	for _, perSecond := range []time.Duration{8, 20} {
+		onLinks(t, 6, 500e6, func(t *testing.T, life context.Context, m *member) {
+			var writing sync.WaitGroup
+			requests := []segment.Slice{rowsOf("collector", 2500e3), rowsOf("small", 100)}
+			for range 10 * perSecond {
+				for _, rows := range requests {
+					time.Sleep(time.Second / perSecond / 2)
+					writing.Go(func() {
+						began := time.Now()
+						_, err := m.Write(life, rows, false)
+						assert.NoError(t, err)
+						assert.Less(t, time.Since(began), 2*time.Second)
+					})
+				}
+			}
+			writing.Wait()
 		})
 	}
 }

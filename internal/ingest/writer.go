@@ -274,24 +274,26 @@ func (w *Writer) enqueue(wr *write) {
 	}
 }
 
-// dequeue takes writes from the front of the queue until they have maxBytes. A large
-// write goes by itself, or is passed over unless takeLarge. w.mu must be held.
-func (w *Writer) dequeue(maxBytes int64, takeLarge bool) (b batch) {
-	for _, wr := range w.queue {
-		if wr.large && !takeLarge {
-			continue
+// dequeue takes writes from the front of the queue until they have
+// maxBytes, and passes over the large ones. w.mu must be held.
+func (w *Writer) dequeue(maxBytes int64) (b batch) {
+	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool {
+		if wr.large || b.size > maxBytes {
+			return false
 		}
-		if b.size > maxBytes || len(b.writes) > 0 && (b.large || wr.large) {
-			break
-		}
-		wr.queuedAt = time.Time{}
-		wr.holders++
-		b.writes = append(b.writes, wr)
-		b.rows.Append(wr.rows, segment.Everything)
-		b.size += wr.size
-		b.large = wr.large
+		b.add(wr)
+		return true
+	})
+	return b
+}
+
+// dequeueLarge takes the first large write from the queue, if there is one. w.mu must be held.
+func (w *Writer) dequeueLarge() (b batch) {
+	i := slices.IndexFunc(w.queue, func(wr *write) bool { return wr.large })
+	if i >= 0 {
+		b.add(w.queue[i])
+		w.queue = slices.Delete(w.queue, i, i+1)
 	}
-	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool { return wr.queuedAt.IsZero() })
 	return b
 }
 
@@ -302,6 +304,18 @@ type batch struct {
 	size   int64
 	large  bool // it is one large write
 }
+
+// add takes in a write that is leaving the queue.
+func (b *batch) add(wr *write) {
+	wr.queuedAt = time.Time{}
+	wr.holders++
+	b.writes = append(b.writes, wr)
+	b.rows.Append(wr.rows, segment.Everything)
+	b.size += wr.size
+	b.large = wr.large
+}
+
+func (b *batch) empty() bool { return len(b.writes) == 0 }
 
 // Drain refuses new writes, and returns when the others are committed or have failed. It counts on no
 // peer, since they may have forgotten this node already. It fails only if it leaves an acknowledged write.

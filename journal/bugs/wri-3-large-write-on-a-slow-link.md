@@ -14,3 +14,8 @@ would have gone at 2 MB/s. Its age refuses only its own tenant. It is never ackn
 
 **Cost.** A large buffered write is answered only once it is committed. An ingester that has not measured its link takes 2 MiB for large. A large write whose flusher
 is alive and cannot reach the store goes to another only after a second for each 2 MB. A write that the link cannot carry in 15 s gets 503 each time, with advice to send smaller batches.
+
+**What the first fix broke.** A cue took either one large write or the small ones before it. Most ingesters never flush, so they never measure their link, and 2 MiB is large to them.
+Eight writes of 2.5 MB a second between small ones, on links of 500 MB/s, then got 69 of 240 of each kind refused, where none had been before. Now a cue takes the small writes and, beside them,
+as many large ones as it asks bytes for, and one at least. A turn likewise starts a segment of small writes and a large write together.
+`TestASenderPassesOnWritesOfSomeMegabytesAsFastAsTheyCome` fails without that.
