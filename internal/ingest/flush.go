@@ -85,6 +85,10 @@ func (w *Writer) fullBatch() int64 {
 	return max(int64(speed*longestUpload.Seconds()), leastBatch)
 }
 
+// drainable returns how many bytes this node can count on committing if it has to shut down: those that it
+// can have on their way at once. More would take too long on a link that is not measured, or to a slow store.
+func (w *Writer) drainable() int64 { return maxFlights * w.fullBatch() }
+
 // isLarge reports whether a write is more than a segment should hold.
 func (w *Writer) isLarge(bytes int64) bool { return bytes > 2*max(w.fullBatch(), firstBatch) }
 
@@ -93,7 +97,7 @@ func (w *Writer) state(turn Turn) State {
 	switch {
 	case w.flights >= maxFlights || w.collecting != nil:
 		return Full
-	case w.draining && turn.Dispatcher != w.Self:
+	case w.draining && (turn.Dispatcher != w.Self || w.measuring()):
 		return Full
 	case w.lanes.choose(nil) == nil:
 		return Opening
@@ -101,6 +105,16 @@ func (w *Writer) state(turn Turn) State {
 		return Busy
 	}
 	return Taken
+}
+
+// measuring reports whether a segment is going up a link whose speed is not known. If that
+// link is narrow, more segments and their hedges would keep all from arriving. w.mu must be held.
+func (w *Writer) measuring() bool {
+	_, measured := w.Client.UploadSpeed()
+	if w.largeUpload { // it may take too long to wait for
+		return !measured && w.uploads > 1
+	}
+	return !measured && w.uploads > 0
 }
 
 // whomToCue returns the senders that this node can call, and those next in line. It notes the

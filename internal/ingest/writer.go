@@ -107,6 +107,8 @@ type Writer struct {
 	memory   *sched.Account
 	freed    round.Broadcast
 	draining bool
+	// pendingBytes is the size of the writes that are unfinished.
+	pendingBytes int64
 
 	sender      sender
 	schedule    schedule
@@ -179,7 +181,7 @@ func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (
 	wr.tenant = tenantOf(rows)
 	w.mu.Lock()
 	err := w.add(wr)
-	wr.acknowledged = buffered && !wr.large && w.uploadTime(w.used/2) < refuseAfter
+	wr.acknowledged = buffered && !wr.large && w.pendingBytes <= w.drainable()
 	w.mu.Unlock()
 	if err != nil || wr.acknowledged {
 		return commit.ID{}, err
@@ -215,6 +217,7 @@ func (w *Writer) add(wr *write) error {
 	wr.large = w.isLarge(wr.size)
 	w.hold(wr.tenant, wr.held())
 	w.pending = append(w.pending, wr)
+	w.pendingBytes += wr.size
 	w.enqueue(wr)
 	return nil
 }
@@ -242,6 +245,7 @@ func (w *Writer) finish(wr *write, id commit.ID, err error) {
 	wr.id = id
 	wr.err = err
 	close(wr.done)
+	w.pendingBytes -= wr.size
 	if !wr.queuedAt.IsZero() {
 		i := slices.Index(w.queue, wr)
 		w.queue = slices.Delete(w.queue, i, i+1)

@@ -1,0 +1,86 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/round"
+	"pail/internal/store/bucket"
+	"pail/lab/faults"
+)
+
+// slowPuts is a store whose every put can be made to take longer.
+type slowPuts struct {
+	bucket.Bucket
+	delay *atomic.Int64
+}
+
+func (s slowPuts) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if !round.Sleep(ctx, time.Duration(s.delay.Load())) {
+		return "", ctx.Err()
+	}
+	return s.Bucket.Put(ctx, key, data, cond)
+}
+
+// drainCase is a zone whose last ingester gets a burst of buffered writes, and is then told to stop.
+type drainCase struct {
+	ingesters int
+	speed     float64
+	delay     time.Duration // of each put, from the burst on
+	warm      bool          // the zone has had writes before, so its flusher has measured its link
+}
+
+func (c drainCase) run(t *testing.T) {
+	life, stop := context.WithCancel(t.Context())
+	defer time.Sleep(time.Minute)
+	defer stop()
+	store := bucket.NewMemory()
+	zone := new(testZone)
+	var delay, uploaded atomic.Int64
+	for range c.ingesters {
+		link := uplink{store, network{speed: c.speed}, new(faults.Uplinks), nil, &uploaded}
+		client := bucket.NewClient(slowPuts{link, &delay}, bucket.ClientOptions{})
+		defer client.Close()
+		zone.add(life, client, 100*time.Millisecond, 1<<30)
+	}
+	for _, m := range zone.members {
+		go m.Run(life)
+	}
+	last := zone.members[c.ingesters-1]
+	rows := rowsOf("burst", 500e3)
+	for range 20 {
+		time.Sleep(time.Second)
+		if c.warm {
+			_, err := last.Write(life, rows, false)
+			require.NoError(t, err)
+		}
+	}
+
+	delay.Store(int64(c.delay))
+	for range 200 {
+		go func() { _, _ = last.Write(life, rows, true) }()
+	}
+	synctest.Wait()
+	ctx, cancel := context.WithTimeout(life, 24*time.Second)
+	defer cancel()
+	require.NoError(t, last.Drain(ctx))
+}
+
+func TestABurstOfBufferedWritesIsDrainedOnAnUnknownLinkOrToASlowStore(t *testing.T) {
+	for _, ingesters := range []int{1, 3} {
+		for _, speed := range []float64{1e6, faults.DefaultUplink} {
+			for _, delay := range []time.Duration{0, 3 * time.Second} {
+				for _, warm := range []bool{false, true} {
+					c := drainCase{ingesters, speed, delay, warm}
+					t.Run(fmt.Sprint(c.ingesters, c.speed, c.delay, c.warm), func(t *testing.T) { synctest.Test(t, c.run) })
+				}
+			}
+		}
+	}
+}
