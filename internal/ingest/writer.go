@@ -9,7 +9,6 @@ package ingest
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -320,35 +319,3 @@ func (b *batch) add(wr *write) {
 }
 
 func (b *batch) empty() bool { return len(b.writes) == 0 }
-
-// Drain refuses new writes, and returns when the others are committed or have failed. It counts on no
-// peer, since they may have forgotten this node already. It fails only if it leaves an acknowledged write.
-func (w *Writer) Drain(ctx context.Context) error {
-	for ctx.Err() == nil {
-		w.mu.Lock()
-		w.draining = true
-		freed := w.freed.Next()
-		drained := len(w.pending) == 0
-		waiting := len(w.queue) > 0
-		w.mu.Unlock()
-		if drained {
-			return nil
-		}
-		if waiting {
-			w.takeOwnTurn()
-		}
-		round.Wait(ctx, freed, longestCollection)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	left := 0
-	for _, wr := range w.pending {
-		if wr.acknowledged && !wr.finished() {
-			left++
-		}
-	}
-	if left > 0 {
-		return fmt.Errorf("%d buffered writes were acknowledged and may be lost, since the bucket did not take them: %w", left, context.Cause(ctx))
-	}
-	return nil
-}

@@ -20,6 +20,10 @@ On a link of 3.45 MB/s it acknowledged a burst of 100 MB and lost a quarter of i
 The bound is now those four segments: 0.8 s of the link, or 4 MiB until that is measured. That alone still lost writes at 1 MB/s, where four uploads and their hedges kept each other from arriving,
 so a draining node also sends one segment at a time until it knows its link. Twice the bound failed with puts of 3 s. The test is `TestABurstOfBufferedWritesIsDrainedOnAnUnknownLinkOrToASlowStore`.
 
+Then 150 random drains were tried, in zones of two to six with several faults at once. Six lost writes, each time of a zone's flusher that had just lost the bucket, at an interval of 1 or 5 s.
+Its own turns took the writes again and again, and it asked its healthy peers only once an interval. Now a draining node hands all its buffered writes that are left to one more peer every 3 s.
+The test is `TestADrainedFlusherThatHasLostTheBucketHandsItsWritesOn`.
+
 **Cost.** A node that is stopped with writes in its queue opens two lanes and closes them, which is about six puts. A burst of buffered writes of over four segments is answered later, and so are those that pile up that far while the store stalls.
 
 **What no fix can reach.** If neither the bucket nor a peer answers for the whole 25 s, buffered writes are lost, as in a crash. The node says how many, and exits with 1.

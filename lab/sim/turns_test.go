@@ -180,6 +180,25 @@ func TestADrainedIngesterLosesNothingWhicheverIngesterHasAFault(t *testing.T) {
 	}
 }
 
+// Its lanes still seem open, so its own turns take the writes, and no other turn comes for long.
+func TestADrainedFlusherThatHasLostTheBucketHandsItsWritesOn(t *testing.T) {
+	for _, interval := range []time.Duration{time.Second, 5 * time.Second} {
+		for seed := range 6 {
+			t.Run(fmt.Sprint(interval, " seed ", seed), func(t *testing.T) {
+				playDamaged(t, func(s *stage) {
+					z := s.zonesAt(interval, 1, 2+seed%3, 1)[0]
+					obstacle := s.Obstruct(Lose, requests(z.ingesters[0], "", ""))
+					want := pushBuffered(s, z.ingesters[0], rand.New(rand.NewPCG(uint64(seed), 0)))
+					took := timed(z.ingesters[0].Drain)
+					obstacle.Lift()
+					time.Sleep(20 * time.Second)
+					require.Equal(t, want, writeLinesAround(s, z.queriers[0], "buffered", time.Now()), "draining took %s", took)
+				})
+			})
+		}
+	}
+}
+
 // pushBuffered sends lines at random moments, the last of them just now, and returns those that were acknowledged.
 func pushBuffered(s *stage, h *Host, random *rand.Rand) (acknowledged []string) {
 	for i := range 5 + random.IntN(40) {
