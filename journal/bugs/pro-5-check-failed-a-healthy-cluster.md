@@ -12,3 +12,6 @@ A shard that cannot flush falls behind by an epoch with each checkpoint, so it c
 
 `TestOnlyASmallBacklogThatShrinksOrIsSteadyKeepsUp` has the two cases that showed the bug. It adds the ways in which a stuck cluster could look steady: slow checkpoints,
 rare ones and none. A check may take 20 s longer.
+
+A review found that rule laxer than the old one. A shard that had just got stuck was hidden for those 20 s behind healthy ones at a steady 15 epochs.
+So the backlog must now stay as it is for 20 s and one more gap between checkpoints for each of its epochs. The test has three more cases, two of which passed wrongly before.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"pail/internal/compact"
 )
 
 const (
@@ -12,7 +14,7 @@ const (
 	compactWithin = 3 * time.Minute
 	// smallBacklog is in epochs: three times what the default --compact-interval leaves.
 	smallBacklog = 45
-	// steadyFor is how long a backlog must not grow. No checkpoint may be half as old meanwhile, so at least two are written.
+	// steadyFor is the least time that a backlog must not grow. No checkpoint may be half as old meanwhile, so at least two are written.
 	steadyFor = 20 * time.Second
 )
 
@@ -22,6 +24,7 @@ func (c *Client) awaitCompaction(ctx context.Context, node Node) error {
 	ctx, cancel := context.WithTimeout(ctx, compactWithin)
 	defer cancel()
 	var largest float64
+	gap := compact.CheckpointInterval.Seconds() // the longest between two checkpoints
 	steadySince := time.Now()
 	for sleep(ctx, 500*time.Millisecond) {
 		e, _, body := c.Do(ctx, node, http.MethodGet, Request{Path: "/metrics"})
@@ -30,10 +33,15 @@ func (c *Client) awaitCompaction(ctx context.Context, node Node) error {
 			continue
 		}
 		backlog := Metric(body, "pail_compaction_backlog_epochs")
-		if backlog > largest || Metric(body, "pail_checkpoint_age_seconds") >= steadyFor.Seconds()/2 {
+		age := Metric(body, "pail_checkpoint_age_seconds")
+		if backlog > largest || age >= steadyFor.Seconds()/2 {
 			steadySince = time.Now()
+		} else {
+			gap = max(gap, age)
 		}
-		keepsUp := backlog <= 1 || backlog < largest || time.Since(steadySince) >= steadyFor
+		// A shard that has only just got stuck does not show until it has fallen behind all the others.
+		steady := time.Since(steadySince).Seconds() >= steadyFor.Seconds()+backlog*gap
+		keepsUp := backlog <= 1 || backlog < largest || steady
 		if keepsUp && backlog < smallBacklog {
 			return nil
 		}

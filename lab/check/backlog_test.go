@@ -27,14 +27,17 @@ func TestOnlyASmallBacklogThatShrinksOrIsSteadyKeepsUp(t *testing.T) {
 		keepsUp bool
 	}{
 		// Shards are flushed evenly apart, so the one furthest behind is always about as far behind.
-		"small and steady":              {func(int) (int, int) { return 3, 0 }, true},
-		"shrinking":                     {func(s int) (int, int) { return 100 - s, 0 }, true},
-		"growing with each checkpoint":  {func(s int) (int, int) { return 3 + s/2, 0 }, false},
-		"growing with slow checkpoints": {func(s int) (int, int) { return 3 + s/9, s % 9 }, false},
-		"growing with rare checkpoints": {func(s int) (int, int) { return 3 + s/25, s % 25 }, false},
-		"steady without checkpoints":    {func(s int) (int, int) { return 3, s }, false},
-		"large and steady":              {func(int) (int, int) { return smallBacklog, 0 }, false},
-		"shrinking, but large":          {func(s int) (int, int) { return 400 - s, 0 }, false},
+		"small and steady":                {func(int) (int, int) { return 3, 0 }, true},
+		"shrinking":                       {func(s int) (int, int) { return 100 - s, 0 }, true},
+		"growing with each checkpoint":    {func(s int) (int, int) { return 3 + s/2, 0 }, false},
+		"growing with slow checkpoints":   {func(s int) (int, int) { return 3 + s/9, s % 9 }, false},
+		"growing with rare checkpoints":   {func(s int) (int, int) { return 3 + s/25, s % 25 }, false},
+		"steady without checkpoints":      {func(s int) (int, int) { return 3, s }, false},
+		"steady at the default interval":  {func(s int) (int, int) { return 15, s % 3 }, true},
+		"one stuck behind the steady":     {func(s int) (int, int) { return max(15, s/2), s % 2 }, false},
+		"the same, with slow checkpoints": {func(s int) (int, int) { return max(5, s/9), s % 9 }, false},
+		"large and steady":                {func(int) (int, int) { return smallBacklog, 0 }, false},
+		"shrinking, but large":            {func(s int) (int, int) { return 400 - s, 0 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
