@@ -198,6 +198,9 @@ func (s *speller) share(pairs []byte, b *group.Builder) error {
 	}
 	s.shared = make(map[uint64]spelt, len(s.hashes))
 	for i, p := range s.read(bytes.Clone(pairs)) {
+		if rival, ok := s.shared[s.hashes[i]]; ok && rival.spelling < p.spelling {
+			continue // as in divide, so that their order makes no difference
+		}
 		if s.outer != nil || !derive.IsStreamLabel(p.Name) {
 			s.shared[s.hashes[i]] = p
 		}

@@ -12,3 +12,6 @@ Status: fixed
 
 **Cost.** A write that mixes rows with and without times waits for one more put. The ids of OTLP writes with unsorted attributes changed, so one that is sent to the
 build before this one, and again to this one, counts twice. Of two attributes that each state a level, the first by name now counts, and not the first sent.
+
+**What got past the first fix.** Of 5,000 random records, 4 changed with the order of their attributes. Two names of a resource or a scope were one once cleaned and had one value,
+and the one that came last decided whether a record's attribute of that name hid it. Now it is the one that would keep the name. The test is `TestTheOrderOfAttributesWhoseNamesClashMakesNoDifference`.
