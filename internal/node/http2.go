@@ -32,12 +32,13 @@ const (
 )
 
 // serveHTTP2 has a server speak HTTP/2 through an http2Conn.
+//
+//nolint:staticcheck // only this way can HTTP/2 have a connection of ours, and a lower limit on headers than HTTP/1
 func serveHTTP2(server *http.Server) error {
 	h2 := &http2.Server{
 		MaxReadFrameSize: http2Frame, MaxUploadBufferPerConnection: http2Window, MaxUploadBufferPerStream: http2Window,
 		WriteByteTimeout: requestTimeout,
 	}
-	//nolint:staticcheck // only this way can HTTP/2 have a lower limit on headers than HTTP/1
 	if err := http2.ConfigureServer(server, h2); err != nil {
 		return fmt.Errorf("set up HTTP/2: %w", err)
 	}
@@ -59,12 +60,12 @@ func serveHTTP2(server *http.Server) error {
 			if plain, ok := conn.NetConn().(interface{ UnencryptedNetConn() net.Conn }); ok {
 				c.Conn = plain.UnencryptedNetConn()
 				options.SawClientPreface = true
-				h2.ServeConn(c, options) //nolint:staticcheck // as above
+				h2.ServeConn(c, options)
 				return
 			}
 			c.Conn = conn
 			c.payload = len(http2.ClientPreface)
-			h2.ServeConn(secureHTTP2Conn{c, conn}, options) //nolint:staticcheck // as above
+			h2.ServeConn(secureHTTP2Conn{c, conn}, options)
 		}
 	}
 	return nil
