@@ -83,7 +83,7 @@ type Write struct {
 	Reason   string
 	// Sent is what the decoder wants the reply to know, and the chunks do not say. It is not stored.
 	Sent any
-	// Stamp is nil unless the write has an idempotency key and rows without a time.
+	// Stamp is nil unless the write has rows without a time, and an idempotency key or a row with one.
 	Stamp *Stamp
 }
 

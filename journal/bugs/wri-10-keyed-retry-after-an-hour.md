@@ -16,3 +16,5 @@ The stamper's clock, its periods and its second put are gone. A tenant may also 
 Both cannot hold. The brief's wins, and P113 takes the place of P23's hour: a sender that used one key for equal writes hours apart must now use a new key for each.
 
 **Cost.** One small object for each such write, for the whole retention, and one put where there were two. The format changed: a retry whose first copy went to the build before this one counts twice.
+
+The sweeper can no longer stop at the first live stamp, so each pass lists up to 100 pages of them.
