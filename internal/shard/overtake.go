@@ -6,46 +6,67 @@ import (
 	"pail/internal/signal"
 )
 
-// overtakeScans ends the scans that keep flushed commits in a signal's tails, once those take more memory
+// keeper is a version that scans still use a while after a flush.
+type keeper struct {
+	*version
+	bytes int64 // of the commits that have been flushed since
+}
+
+// overtakeScans ends the scans that keep the most flushed commits in a signal's tails, once those take more memory
 // than it has left. Their queries start again. Otherwise one slow query could have every tenant's reads refused.
 func (s *Server) overtakeScans() {
 	var kept [signal.Kinds]int64
-	outlived := map[*replica][]*version{}
+	var all [signal.Kinds][]keeper
 	for _, r := range s.all() {
-		versions, bytes := r.outlived()
-		outlived[r] = versions
-		kept[r.kind] += bytes
-	}
-	for r, versions := range outlived {
-		if kept[r.kind] <= s.memory.free(r.kind) && r.hasRoom() {
-			continue
+		keepers := r.keepers()
+		if !r.hasRoom() {
+			overtakeLargest(keepers)
 		}
-		for _, v := range versions {
-			v.overtake()
+		kept[r.kind] += mostKept(keepers)
+		all[r.kind] = append(all[r.kind], keepers...)
+	}
+	for kind := range signal.Kinds {
+		if kept[kind] > s.memory.free(kind) {
+			overtakeLargest(all[kind])
 		}
 	}
 }
 
-// outlived returns the versions that scans still use a while after a flush, and the bytes of the commits that only they need.
-func (r *replica) outlived() (versions []*version, bytes int64) {
+// overtakeLargest ends the scans that keep at least half as much as any. The others are not to blame.
+func overtakeLargest(keepers []keeper) {
+	most := mostKept(keepers)
+	for _, k := range keepers {
+		if k.bytes > 0 && 2*k.bytes >= most {
+			k.overtake()
+		}
+	}
+}
+
+func mostKept(keepers []keeper) (bytes int64) {
+	for _, k := range keepers {
+		bytes = max(bytes, k.bytes)
+	}
+	return bytes
+}
+
+func (r *replica) keepers() (keepers []keeper) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, v := range r.versions {
 		if v.pins > 0 && v.low < r.current().low && time.Since(v.replaced) >= reviewEvery {
-			versions = append(versions, v)
+			keepers = append(keepers, keeper{v, r.commits.flushedSince(v)})
 		}
 	}
-	if len(versions) == 0 {
-		return nil, 0
-	}
-	return versions, r.commits.flushedBytes()
+	return keepers
 }
 
-// flushedBytes returns the size of the commits that are both in the tail and in blocks.
-func (c *commits) flushedBytes() (bytes int64) {
+// flushedSince returns the size of the commits in the tail that are in the current blocks, but not in those of v.
+func (c *commits) flushedSince(v *version) (bytes int64) {
+	base := v.cp.Frontier(v.low)
 	for _, l := range c.lanes {
+		first := base.At(l.id).Next
 		for seq, chunks := range l.chunks {
-			if seq < l.base {
+			if first <= seq && seq < l.base {
 				bytes += sizeOf(chunks)
 			}
 		}

@@ -33,3 +33,50 @@ func TestASlowScanGivesWayOnlyWhenTheTailNeedsItsRoom(t *testing.T) {
 		require.ErrorIs(t, <-ended, ErrOvertaken)
 	})
 }
+
+// scanSlowly starts a scan that ends only if it is overtaken.
+func (g *rig) scanSlowly() <-chan error {
+	ended := make(chan error, 1)
+	snapshot := g.snapshot()
+	go func() {
+		_, err := g.scanAt(snapshot, slowTenant, keys.All)
+		ended <- err
+	}()
+	synctest.Wait()
+	return ended
+}
+
+func (g *rig) flushOneRow() {
+	g.write()
+	g.sees(upTo(g.rows)...)
+	g.writer.Compact()
+	g.refresh()
+}
+
+func TestAScanIsNotOvertakenWhileAThirdOfTheTailIsFree(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 30 * rowBytes
+		g.start()
+		ended := g.scanSlowly()
+		for g.memory.fullness() < 2.0/3 {
+			require.Empty(t, ended)
+			g.flushOneRow()
+		}
+	})
+}
+
+func TestAScanThatKeepsLittleIsNotOvertakenWithOneThatKeepsMuch(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 30 * rowBytes
+		g.start()
+		old := g.scanSlowly()
+		var young []<-chan error
+		for len(old) == 0 {
+			young = append(young, g.scanSlowly())
+			g.flushOneRow()
+		}
+		for _, ended := range young[len(young)-3:] {
+			require.Empty(t, ended)
+		}
+	})
+}
