@@ -28,3 +28,12 @@ Like `abs`, it hands on a range query's series in no fixed order, which decides 
 A query that is overtaken in that way at each of its starts gets 503, where it was the other tenants' reads that did.
 
 **A way not taken.** Refusing a match whose instructions times bytes pass a bound would refuse a large variable on a long line, and make the answer depend on the rows that a scan happens to meet.
+
+**Tried against the fix.** Two things broke.
+
+- Over several steps, `topk`, `bottomk` and `limitk` above `label_replace` picked other series at each request. Below those three, the engine's own `label_replace` is now used where that is safe:
+  the expression has at most 256 instructions, the engine's fork of `regexp` compiles it to the same program as Go does, and the forecast of all such matches is within 2^26 steps, which cannot be stopped.
+  If the forecast is over that, the query starts again with Pail's own, and ties have no fixed order. LogQL sorts each operand, and is not affected.
+  Tests: `TestLabelReplaceLeavesRanksAsTheyWere`, `TestLabelReplaceUnderARankIsNeitherWrongNorRefused` and `TestLabelReplaceUnderARankStopsAtItsTimeout`.
+- When one slow scan filled the tails, every scan that had outlived a flush was overtaken with it, whoever's it was and however little it kept. Now only those that keep at least half as much as any are.
+  Test: `TestAScanThatKeepsLittleIsNotOvertakenWithOneThatKeepsMuch`. `TestAScanIsNotOvertakenWhileAThirdOfTheTailIsFree` held before too.

@@ -49,6 +49,8 @@ type evaluation struct {
 
 	// inFull says that no shortcut is taken, so that errIrregular cannot happen.
 	inFull bool
+	// leftToEngine has the calls of label_replace that are not made Pail's own.
+	leftToEngine []*parser.Call
 	// kinds, unless it is nil, gathers those of the selected series.
 	kinds map[kind]bool
 
@@ -99,7 +101,7 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	if err := e.payForReplacements(); err != nil {
 		return Result{}, err
 	}
-	done := regex.Adopt(ctx, e.statement.Expr)
+	done := regex.Adopt(ctx, e.statement.Expr, e.leftToEngine...)
 	defer done()
 	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.inFull, e.from.charge)
 	defer e.forecast.unwatch()

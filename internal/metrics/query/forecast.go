@@ -46,6 +46,8 @@ type forecast struct {
 	// addition is the most work of adding two histograms, as the product of their bytes.
 	addition float64
 	allRead  spread
+	// matching is the steps of all the calls of label_replace that are left to the engine.
+	matching float64
 	// aligns says that histograms are aligned before they are added. Otherwise, if the query
 	// adds series, zeros is of all that it has read, and the query gives up when they need aligning.
 	aligns bool
@@ -65,6 +67,8 @@ type term struct {
 	found  extent  // of a selector, or a function over time
 	spread *spread // of a selector's histograms
 	pairs  float64 // of a group_left or group_right
+	// stepsForByte is set for a label_replace that is left to the engine.
+	stepsForByte float64
 	// raw marks a selector whose samples are themselves the answer.
 	raw bool
 	// counted marks the selector of a count_values, and changes is how often its series take a new value.
@@ -167,6 +171,9 @@ func (t *term) look() {
 		if takesWindow(n.Func) {
 			t.watch(n, t.afterWindow)
 		}
+		if n.Func.Name == "label_replace" {
+			t.stepsForByte = float64(regex.EngineSteps(t.text(4)))
+		}
 	}
 }
 
@@ -188,7 +195,11 @@ func (f *forecast) adding(bytes, others float64) {
 // pay charges for what the forecast has risen by.
 func (f *forecast) pay() error {
 	const beyondAnyLimit = 1 << 60
+	f.matching = 0
 	_, peak := f.root.measure()
+	if f.matching > maxEngineSteps {
+		return errSlowReplacement
+	}
 	if math.Sqrt(f.addition) > maxAdded*bucketBytes {
 		return refusal.OverLimit.Errorf("the query passes the limit of %d buckets in a sum of histograms: choose fewer series, or send a coarser schema", maxAdded)
 	}
@@ -228,6 +239,9 @@ func (t *term) measure() (x extent, peak float64) {
 			x, besides = t.matched(n, pair[0], pair[1])
 		}
 	case *parser.Call:
+		if t.stepsForByte > 0 {
+			t.matching += t.stepsForByte * pair[0].series * (1 + pair[0].longest)
+		}
 		x = t.called(n.Func.Name, x, pair[0].longest)
 		// A function over time has told of each histogram that it has returned.
 		if takesWindow(n.Func) && t.found.histogram == 0 || slices.Contains(pointwise, n.Func.Name) {
@@ -272,7 +286,7 @@ func (t *term) called(function string, x extent, longest float64) extent {
 		t.adding(x.allBuckets, x.allBuckets)
 	}
 	switch function {
-	case regex.LabelReplace:
+	case regex.LabelReplace, "label_replace":
 		return x.withLabel(t.text(1), float64(len(t.text(2)))+float64(strings.Count(t.text(2), "$"))*longest)
 	case "label_join":
 		return x.withLabel(t.text(1), float64(len(t.inputs)-3)*(float64(len(t.text(2)))+longest))

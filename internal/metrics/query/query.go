@@ -276,14 +276,28 @@ func evaluate(ctx context.Context, q Query, from store, irregular *atomic.Bool) 
 }
 
 func evaluateOnce(ctx context.Context, q Query, from store, shortcuts bool) (Result, error) {
+	result, err := evaluateAs(ctx, q, from, manner{shortcuts: shortcuts, keepsRanks: true})
+	if errors.Is(err, errSlowReplacement) {
+		return evaluateAs(ctx, q, from, manner{shortcuts: shortcuts})
+	}
+	return result, err
+}
+
+// manner is what an evaluation tries, and may have to give up.
+type manner struct{ shortcuts, keepsRanks bool }
+
+func evaluateAs(ctx context.Context, q Query, from store, m manner) (Result, error) {
 	e, err := prepare(q, from)
 	if err != nil {
 		return Result{}, err
 	}
 	ordered := setsOrder(e.statement.Expr)
-	e.inFull = !shortcuts
-	if shortcuts {
+	e.inFull = !m.shortcuts
+	if m.shortcuts {
 		e.delegate()
+	}
+	if m.keepsRanks {
+		e.leftToEngine = rankedReplacements(e.statement.Expr, q)
 	}
 	result, err := e.run(ctx)
 	if vector, ok := result.Value.(promql.Vector); ok && !ordered {
