@@ -61,12 +61,16 @@ type form struct {
 
 func (f *form) Read(p []byte) (int, error) {
 	n, err := f.ReadCloser.Read(p)
-	if refused := f.charge(formCost * int64(n)); refused != nil {
-		// Or net/http would wait for more of the body before it sends the refusal. Not every transport has deadlines.
-		_ = http.NewResponseController(f.reply).SetReadDeadline(time.Now())
-		return 0, refused
+	refused := f.charge(formCost * int64(n))
+	if refused == nil {
+		return n, err
 	}
-	return n, err
+	// Without a deadline, net/http would wait for more of the body before it sends the refusal. But once
+	// the body has ended, it takes one for the client's leaving, and cancels all later requests on the connection.
+	if err == nil {
+		_ = http.NewResponseController(f.reply).SetReadDeadline(time.Now()) // not every transport has deadlines
+	}
+	return 0, refused
 }
 
 // Payer returns a function that charges for what is made of a request's
