@@ -80,3 +80,16 @@ func TestLongReadsThatAreNoLastingOverloadAreNotRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestATenantsShortReadsGoOnBesideItsFloodOfLongOnes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		refused := b.scans(1500, 20*time.Millisecond, func(i uint64) error {
+			if i%2 == 0 {
+				return b.scan(Read{Payer: "a", ID: i}, quantum, 0)
+			}
+			_ = b.scan(Read{Payer: "a", ID: i}, 200*time.Millisecond, 0)
+			return nil
+		})
+		assert.Zero(t, refused)
+	})
+}

@@ -11,8 +11,12 @@ The tenant with fewest goes first, and of its reads the newest. In the same test
 
 **Tests.** `TestReadsThroughManyNodesAreServedAtCapacity` (lab/sim, large), and internal/sched/scans_test.go.
 
-**Cost.** A scan carries the id of its read, in a new field that older nodes ignore. While a tenant keeps that many long reads on one node, its further reads of that signal may get 429,
+**Cost.** A scan carries the id of its read, in a new field that older nodes ignore. While a tenant keeps that many long reads on one node, its further long reads may get 429,
 where they would have shared the cores.
+
+**Tried, and failed.** To hold back every new scan of a tenant and signal while others of them wait. Short reads then waited behind long ones, and a cluster of 48 that lost a third
+took 30 s to recover, where 20 are allowed. Now scans are held back before they begin only if none of their kind has lately been short.
+Without holding any back, a third of the capacity goes to the beginnings of scans that are then refused. That is still so for a mix of short and long ones.
 
 **Not taken.** A plain bound on long scans passes the test too. But it would refuse most panels of a dashboard, a read of many shards for its own number, and reads that only wait for the bucket.
 So the scans of a read count as one, a burst is let in whole, and only reads that want a core count.
