@@ -19,3 +19,6 @@ It takes quadratic time to list the words of `[a-p][a-p](a)(a)...`, 2.8 s for 24
 In the package `TestWhatWouldTakeMuchMemoryOrTimeIsRefusedFirst`, `TestAMatchHoldsNoMoreThanItBorrows` and `TestAVariableMayHaveThousandsOfValues`.
 
 **Cost.** New limits, which docs/security.md lists. Groups and alternatives count for a little more than they did. No change of format or protocol.
+
+**Tried against the fix.** A node of 6aee70d and a fixed one, of 512 MiB each, were asked the same 243 queries: variables of 200 to 5,000 values in both languages, with suffixes, gaps and folded case, `label_replace`, `info`, parsers and templates.
+They differed only for PAT-1, and where one matcher had over 250 classes such as `[^-]`, which took 1 to 20 s and now gets 422. A list of 5,000 values that folds case took 1.0 s, where it took 0.12.
