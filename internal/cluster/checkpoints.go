@@ -22,10 +22,15 @@ func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer)
 		changed := c.Catalog.Changed()
 		roster := c.Catalog.Roster()
 		begun := time.Now()
+		interval := compact.CheckpointInterval
 		var err error
 		switch {
 		case roster.Leader == c.Self.Node:
-			_, err = w.Step(ctx, c.approveAsLeader)
+			var won bool
+			won, err = w.Step(ctx, c.approveAsLeader)
+			if !won && err == nil {
+				interval /= 2 // or it would stay in step with its rival, and lose every time
+			}
 		case !c.leaderIsDead(roster) && c.standing.known() && c.mayStepIn(roster):
 			err = c.stepIn(ctx, w)
 		default:
@@ -35,7 +40,7 @@ func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer)
 		if err != nil && ctx.Err() == nil {
 			c.Log.Warn("cannot write a checkpoint", "err", err)
 		}
-		round.Sleep(ctx, compact.CheckpointInterval-time.Since(begun))
+		round.Sleep(ctx, interval-time.Since(begun))
 	}
 }
 

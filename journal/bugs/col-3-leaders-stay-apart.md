@@ -13,3 +13,6 @@ begins a later term instead, so a node that is cut off one way cannot depose it.
 
 **Cost.** A new call between nodes, which an older node refuses without harm. A node is listed as absent for 3 minutes, so after a longer partition the sides still join through the bucket.
 By then they call each other's writers again, and do not read their lanes from the store.
+
+**Also.** `TestHazard33TwoLeadersWriteByTurns` had begun to fail about once in five runs, with too few turns. Two leaders that happen to be in step would have the same one lose every checkpoint,
+so a leader that loses one now tries the next half an interval sooner.
