@@ -1,6 +1,6 @@
 export CGO_ENABLED = 0
 
-.PHONY: build dev test test-large test-web spec interop interop-s3 lint fuzz generate
+.PHONY: build dev test test-large scenarios test-web spec interop interop-s3 lint fuzz generate
 
 PAGE := web/static/built/index.html
 PACKAGES := web/node_modules/.package-lock.json
@@ -35,6 +35,10 @@ test:
 test-large:
 	go vet -tags large ./...
 	lab/test-large
+
+# Loses a third of 260 and of 1,000 simulated nodes, and overloads them. It takes over an hour, and 7 GB.
+scenarios:
+	go test -count=1 -v -timeout 0 -tags long -run '^TestLongScenarios$$' ./lab/sim
 
 # Drives the page in Chromium, against a running node.
 test-web: $(PAGE) build

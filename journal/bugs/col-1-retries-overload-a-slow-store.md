@@ -23,3 +23,5 @@ On a store that stalls 1% of requests, bursts of 64 reads have a 99.9th percenti
 - A window that closes with each overdue call. A single slow deletion would close it, and the next burst on a healthy store would have no hedges.
 - Sending again after any prompt reply. A third of the store's work was then wasted.
 - A window that opened as fast as the share of late calls fell. It flooded the store each time, and 7,000 of 24,000 calls ended.
+
+**On real nodes.** The script of forty nodes on three cores passed twice with COL-1 to COL-4 fixed: all 34 ingesters took a write as soon as the last cut had ended.

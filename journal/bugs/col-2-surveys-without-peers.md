@@ -10,6 +10,7 @@ Status: fixed
 While surveys are that dear, a standby passes a request for a proof on to the leader if it can reach that, and a node that reaches no query node makes none.
 
 **Tests.** `TestLargeServiceReturnsAfterLinksAreMended` in lab/sim, and `TestANodeWithoutPeersSpacesItsSurveys` in internal/query.
+The simulation serves again 20 to 30 s after the links are mended. [OVE-1](ove-1-forty-nodes-on-three-cores.md) has the runs on real nodes.
 
 **Cost.** While many lanes are silent, a strong read waits up to 3 s longer. `Borrow` has a new value, which an older node takes for `FRESH`.
 

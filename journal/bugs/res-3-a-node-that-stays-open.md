@@ -10,7 +10,7 @@ A node also stayed open if `access` was put and deleted between two of its reads
 **Fix.** The reply to each heartbeat says whether the leader asks for credentials. An open node that hears so, and has not read the policy for 20 s, answers 503 until it has.
 A node that can read the bucket goes by that alone, so a leader with an old copy shuts nobody out. While `access` is absent, each read looks at `guarded` too.
 
-**Tests.** lab/sim/guard_test.go, and `TestAPolicyThatIsLostBeforeANodeHasReadItLeavesNoNodeOpen` in internal/access.
+**Tests.** lab/sim/guard_test.go, and `TestAPolicyThatIsLostBeforeANodeHasReadItLeavesNoNodeOpen` in internal/access. On real nodes, the one that was cut off answered 503 after 30 s and after 345 s.
 
 **Cost.** A new field in the reply to a heartbeat. A node of a store that never had a policy makes three requests every 10 s instead of one.
 

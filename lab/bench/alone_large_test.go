@@ -11,15 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/lab/fleet"
+	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
 
-// The run of "Every ingester flushes alone" in docs/benchmark.md, at a small scale. With so few
+// The run of "Every ingester flushes alone" in docs/benchmark.md, at a scale that two cores can carry. With so few
 // writes, most of an ingester's turns are empty. The simulation has the same test with a commit in every turn.
-//
-// It needs the whole machine.
 func TestLargeCompactionHoldsWhile200IngestersFlushAlone(t *testing.T) {
+	if known.Bug(t, "TES-1") {
+		return
+	}
 	const ingesters = 200
 	c := launchtest.Start(t, launch.Config{
 		Ingesters: ingesters, Queriers: 3, Zones: 3, Profile: "stalls", Memory: 256 << 20,

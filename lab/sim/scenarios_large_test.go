@@ -2,11 +2,22 @@
 
 package sim
 
-import "testing"
+import (
+	"testing"
 
-// Larger clusters take many minutes each, so they are played only with -scenario and -nodes.
-// So is queriers, whose target is not yet met.
+	"pail/lab/known"
+)
+
+// Those that take many minutes each are in TestLongScenarios.
 func TestLargeScenarios(t *testing.T) {
 	playScenarios(t, 12, "zone", "overload")
 	playScenarios(t, 48, "third", "zone")
+}
+
+func TestLargeReplacingEveryQueryNodeMeetsItsTarget(t *testing.T) {
+	if known.Bug(t, "TES-2") {
+		return
+	}
+	playScenarios(t, 12, "queriers")
+	playScenarios(t, 48, "queriers")
 }

@@ -39,7 +39,9 @@ func playScenarios(t *testing.T, nodes int, names ...string) {
 			}
 			s := Scenario{Name: name, Nodes: nodes, Silent: silent, Seed: *firstSeed}
 			t.Run(s.String(), func(t *testing.T) {
-				t.Parallel()
+				if nodes < 100 {
+					t.Parallel()
+				}
 				playScenario(t, s)
 			})
 		}
@@ -48,7 +50,7 @@ func playScenarios(t *testing.T, nodes int, names ...string) {
 
 // playScenario runs a scenario in a process of its own, with the runtime of the seeds.
 func playScenario(t *testing.T, s Scenario) {
-	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=2h", "-worker", "-scenario="+s.Name,
+	worker := exec.Command(workerBinary(t), "-test.run=^TestScenarioWorker$", "-test.timeout=25m", "-worker", "-scenario="+s.Name,
 		fmt.Sprint("-nodes=", s.Nodes), fmt.Sprint("-silent=", s.Silent), fmt.Sprint("-seed=", s.Seed),
 		"-tracefile="+*traceFile, "-test.cpuprofile="+*cpuProfile)
 	worker.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=200", "GODEBUG=adaptivestackstart=0", "GOMEMLIMIT=6GiB")
