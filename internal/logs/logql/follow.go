@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"pail/internal/base/recent"
@@ -14,13 +16,15 @@ import (
 )
 
 const (
-	// backlogLead is how far ahead of the present a line of the first poll may be.
+	// backlogLead is how far ahead of the present a line may be, and count towards the backlog's limit.
 	backlogLead = int64(time.Minute)
 	// stepCommits is the most commits that one poll reads.
 	stepCommits = 256
 )
 
 var errOneTime = refusal.OverLimit.Errorf("one commit has more lines of one time than a query may return: add a filter to the tail")
+
+var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the tail could send as it opened, and now they are due: start a new one")
 
 // Follower returns each entry of a log query once, as it is committed, whatever its time.
 //
@@ -38,6 +42,8 @@ type Follower struct {
 	behind  bool
 	commits int   // that the next step may have
 	paging  *page // the next of a step that is partly read
+	// unsentFrom, unless it is zero, is the time from which entries that were stamped ahead did not fit in the first poll.
+	unsentFrom int64
 
 	returned recent.Set // the groups of the finished steps
 	// skipped means that it has never seen some entries since the backlog's start.
@@ -52,14 +58,20 @@ type page struct {
 	limit int
 }
 
-// Follow returns a Follower whose first poll has the last backlog entries since start.
+// Follow returns a Follower whose first poll has the last backlog entries since start, and those that are stamped ahead.
 func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
 	return &Follower{query: query, backlog: Search{Start: start, Limit: backlog, Backward: true}, commits: stepCommits}
 }
 
 // Resume returns a Follower that goes on from the Cursor of another.
 func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
-	return &Follower{query: query, cursor: cursor, commits: stepCommits, skipped: true}
+	f := &Follower{query: query, cursor: cursor, commits: stepCommits, skipped: true}
+	commits, suffix, _ := strings.Cut(string(cursor), ".")
+	if unsentFrom, err := strconv.ParseInt(suffix, 10, 64); err == nil {
+		f.cursor = signal.Cursor(commits)
+		f.unsentFrom = unsentFrom
+	}
+	return f
 }
 
 // Cursor names the commits whose entries have been returned. It is
@@ -67,6 +79,9 @@ func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
 func (f *Follower) Cursor() signal.Cursor {
 	if f.paging != nil {
 		return ""
+	}
+	if f.unsentFrom != 0 {
+		return f.cursor + signal.Cursor("."+strconv.FormatInt(f.unsentFrom, 10))
 	}
 	return f.cursor
 }
@@ -81,6 +96,9 @@ type Read func(ctx context.Context, run func(context.Context, Reader) error) err
 func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, error) {
 	if f.cursor == "" {
 		return f.begin(ctx, read, now)
+	}
+	if f.unsentFrom != 0 && now >= f.unsentFrom {
+		return nil, errAhead
 	}
 	p, entries, err := f.readPage(ctx, read)
 	if signal.IsGap(err) {
@@ -103,27 +121,48 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	return entries, nil
 }
 
+// begin returns the backlog, and the entries beyond its end, which no later commit will bring.
 func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, error) {
 	f.backlog.End = now + backlogLead
-	entries, cursor, err := f.search(ctx, read, f.backlog)
+	ahead := Search{Start: max(f.backlog.Start, f.backlog.End), End: math.MaxInt64, Limit: MaxEntries}
+	found, cursor, err := f.search(ctx, read, f.backlog, ahead)
+	for refusal.Of(err) == refusal.OverLimit && len(found) > 0 && ahead.Limit > 1 {
+		ahead.Limit = max(ahead.Limit/10, 1)
+		found, cursor, err = f.search(ctx, read, f.backlog, ahead)
+	}
 	if err != nil {
 		return nil, err
 	}
-	f.skipped = len(entries) == f.backlog.Limit
+	backlog, later := found[0], found[1]
+	if len(later) == ahead.Limit {
+		f.unsentFrom = later[len(later)-1].Time
+	}
+	f.skipped = len(backlog) == f.backlog.Limit || f.unsentFrom != 0
+	entries := append(backlog, later...)
 	f.note(entries)
 	f.finish(cursor)
 	return entries, nil
 }
 
-// search returns, oldest first, the entries of a backward search, and the cursor of its snapshot.
-func (f *Follower) search(ctx context.Context, read Read, s Search) (entries []Entry, cursor signal.Cursor, err error) {
-	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
+// search returns the entries of some searches, oldest first, and the cursor of their one snapshot.
+// With an error it returns those of the searches before the one that failed.
+func (f *Follower) search(ctx context.Context, read Read, searches ...Search) (found [][]Entry, cursor signal.Cursor, err error) {
+	err = read(ctx, func(ctx context.Context, r Reader) error {
 		cursor = r.Scanner.(signal.History).Now()
-		entries, err = r.entries(ctx, askFollowed, f.query, s)
-		return err
+		found = nil
+		for _, s := range searches {
+			entries, err := r.entries(ctx, askFollowed, f.query, s)
+			if err != nil {
+				return err
+			}
+			if s.Backward {
+				slices.Reverse(entries)
+			}
+			found = append(found, entries)
+		}
+		return nil
 	})
-	slices.Reverse(entries)
-	return entries, cursor, err
+	return found, cursor, err
 }
 
 // bridgeGap reads all of the query's entries, and returns those that it does not remember. That is right
@@ -132,11 +171,14 @@ func (f *Follower) bridgeGap(ctx context.Context, read Read) ([]Entry, error) {
 	if f.skipped || f.returned.Forgot() || len(f.pending) > 0 {
 		return nil, signal.ErrGap
 	}
-	entries, cursor, err := f.search(ctx, read, Search{End: math.MaxInt64, Limit: MaxEntries, Backward: true})
-	if err != nil || len(entries) == MaxEntries {
+	found, cursor, err := f.search(ctx, read, Search{End: math.MaxInt64, Limit: MaxEntries, Backward: true})
+	if err != nil && refusal.Of(err).Retryable() && ctx.Err() == nil { // one that ran out of time would do so again
+		return nil, err
+	}
+	if err != nil || len(found[0]) == MaxEntries {
 		return nil, signal.ErrGap
 	}
-	entries = slices.DeleteFunc(entries, f.hasReturned)
+	entries := slices.DeleteFunc(found[0], f.hasReturned)
 	if len(entries) > 0 && entries[0].Time < f.backlog.Start {
 		return nil, signal.ErrGap
 	}

@@ -1,6 +1,7 @@
 package logql_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,9 +132,10 @@ func TestFollowerSkipsWhatIsBeforeItsBacklogAndThenScansOnlyForNewCommits(t *tes
 	s.write(t, followedRow(epoch-3, "a"), followedRow(epoch-2, "b"), followedRow(epoch-1, "c"))
 	read := s.watchedRead(&scans, 1<<20)
 	require.Equal(t, []string{fmt.Sprint(epoch-2, "b"), fmt.Sprint(epoch-1, "c")}, drain(t, follower, read))
+	require.Equal(t, 2, scans, "the backlog, and what is stamped ahead")
 	require.Empty(t, drain(t, follower, read))
 	require.Empty(t, drain(t, follower, read))
-	require.Equal(t, 1, scans)
+	require.Equal(t, 2, scans)
 }
 
 func TestFollowerCatchesUpWithAnHourOfSeconds(t *testing.T) {
@@ -212,4 +214,50 @@ func TestFollowerSaysWhenItCannotGoOnWithoutAGap(t *testing.T) {
 		_, err := follower.Poll(t.Context(), s.read, epoch)
 		require.ErrorIs(t, err, signal.ErrGap, name)
 	}
+}
+
+func TestFollowerReturnsStoredLinesThatAreStampedAheadBesideItsBacklog(t *testing.T) {
+	s, follower := newStore(nil), followAll(t, 4)
+	var want []string
+	for _, lead := range []time.Duration{-1, 0, time.Minute - 1, time.Minute, time.Minute + 1, time.Hour, 8 * time.Hour} {
+		r := followedRow(epoch+int64(lead), "a")
+		s.write(t, r)
+		want = append(want, fmt.Sprint(r.time, r.line))
+	}
+	require.Equal(t, want, drain(t, follower, s.read))
+}
+
+func TestFollowerGoesOnUntilALineAheadThatDidNotFitIsDue(t *testing.T) {
+	s, follower, scans := newStore(nil), followAll(t, 1), 0
+	read := s.watchedRead(&scans, 10_000)
+	var rows []row
+	for i := range 1000 {
+		rows = append(rows, followedRow(epoch+int64(time.Hour)+int64(i), "ahead"))
+	}
+	s.write(t, rows...)
+	sent := len(drain(t, follower, read))
+	require.Less(t, sent, len(rows))
+
+	resumed := logql.Resume(mustParse(t, `{service_name="api"}`).(*syntax.LogQuery), follower.Cursor())
+	s.write(t, followedRow(epoch, "new"))
+	for _, f := range []*logql.Follower{follower, resumed} {
+		require.Equal(t, []string{fmt.Sprint(epoch, "new")}, drain(t, f, read))
+		_, err := f.Poll(t.Context(), read, rows[sent].time)
+		require.ErrorContains(t, err, "stamped ahead")
+		require.False(t, refusal.Of(err).Retryable())
+	}
+}
+
+func TestFollowerWaitsOutAnErrorWhileItBridgesAGap(t *testing.T) {
+	s, follower := newStore(nil), followAll(t, 2)
+	drain(t, follower, s.read)
+	s.write(t, followedRow(epoch, "missed"))
+	require.NoError(t, s.Flush(t.Context()))
+	s.Sweep()
+	stalled := errors.New("the bucket stalls")
+	_, err := follower.Poll(t.Context(), func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
+		return cmp.Or(s.read(ctx, run), stalled)
+	}, epoch)
+	require.ErrorIs(t, err, stalled)
+	require.Equal(t, []string{fmt.Sprint(epoch, "missed")}, drain(t, follower, s.read))
 }
