@@ -75,6 +75,25 @@ pageTest("the live tail shows the tenant's new lines, and holds still while one 
   await page.getByText('The request is not valid').waitFor();
 });
 
+pageTest('the live tail says that it may have missed lines after a break', async (page, open) => {
+  await open('logs', { token: await writeLogs('valve', [{ line: 'first' }]), q: '{service_name="valve"}' });
+  await page.evaluate(() => {
+    window.WebSocket = class extends WebSocket {
+      constructor(...args) {
+        super(...args);
+        window.lastSocket = this;
+      }
+    };
+  });
+  await page.getByRole('button', { name: 'Live' }).click();
+  await page.getByText('Following').waitFor();
+  assert.equal(await page.getByText('may have missed').count(), 0);
+  await page.evaluate(() => window.lastSocket.close());
+  await writeLogs('valve', [{ line: 'second' }]);
+  await page.getByText('may have missed').waitFor();
+  await texts(lines(page), ['second', 'first']);
+});
+
 pageTest('"Show older lines" gets past 300 lines of one second', async (page, open) => {
   const at = Date.now() - 5000;
   const burst = Array.from({ length: 300 }, (_, i) => ({ at, line: `burst ${i}` }));

@@ -174,6 +174,12 @@ function Live({ query, limit }: Props) {
   return (
     <Columns query={query} entries={entries}>
       <Card title={title} aside={pause}>
+        {tail.restarted && (
+          <p class="note">
+            The tail broke off, and began again from the newest lines at {new Date(tail.restarted).toLocaleTimeString()}
+            . It may have missed some before then: turn Live off to search for them.
+          </p>
+        )}
         <Lines query={query} entries={entries} onOpen={() => hold(entries)} />
         {!entries.length && <Empty title="Waiting for lines">They will show here as they are committed.</Empty>}
       </Card>

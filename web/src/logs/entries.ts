@@ -58,6 +58,8 @@ export interface Tail {
   open: boolean;
   /** Why the socket closed, while waiting to open another. */
   trouble?: string;
+  /** When it last began again after a break, in Unix milliseconds. */
+  restarted?: number;
 }
 
 const backlog = 5 * 60_000;
@@ -72,9 +74,14 @@ export function useTail(query: string, limit: number): Tail {
     let [entries, changed] = [[] as Entry[], false];
     let connection: WebSocket;
     let reopening: number | undefined;
+    let wasOpen = false;
     const open = () => {
       connection = socket('loki/api/v1/tail', { query, limit, start: iso(Date.now() - backlog) });
-      connection.onopen = () => setTail({ entries: (entries = []), open: true });
+      connection.onopen = () => {
+        entries = [];
+        setTail({ entries, open: true, restarted: wasOpen ? Date.now() : undefined });
+        wasOpen = true;
+      };
       connection.onmessage = (message) => {
         entries = newestFirst([...entriesOf(JSON.parse(message.data).streams), ...entries]).slice(0, limit);
         changed = true;
