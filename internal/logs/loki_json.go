@@ -33,7 +33,7 @@ func DecodeLokiJSON(src signal.Source, body []byte) (signal.Write, error) {
 
 // eachElement calls visit for the elements of the array under a key, if any. Unknown keys are passed
 // over, so it returns, quoted, one that may have been meant for that array: one that differs from it only
-// in case, or any that has a value if there are no elements. The key known is not such a key.
+// in case, the old format's "entries", or any that has a value if there are no elements. The key known is not such a key.
 func eachElement(object []byte, key, known string, visit func([]byte, jsonparser.ValueType) error) (stray string, err error) {
 	var unknown string
 	found := false
@@ -44,7 +44,7 @@ func eachElement(object []byte, key, known string, visit func([]byte, jsonparser
 			found = found || !isEmptyList(value, kind)
 			return walkArray(value, kind, visit)
 		case isEmptyList(value, kind), len(k) > 0 && string(k) == known:
-		case bytes.EqualFold(k, []byte(key)):
+		case bytes.EqualFold(k, []byte(key)), string(k) == "entries":
 			stray = fmt.Sprintf("%q", k)
 		case unknown == "":
 			unknown = fmt.Sprintf("%.50q", k)

@@ -69,6 +69,8 @@ func TestAPushSaysWhenLinesMayBeUnderAnUnknownKey(t *testing.T) {
 		{`{"streams": [], "logs": [` + good + `]}`, 400, 0},
 		{`{"message": "a line"}`, 400, 0},
 		{`{"streams": [` + good + `], "STREAMS": [` + good + `]}`, 400, 0},
+		{`{"streams": [{"stream": {"app": "a"}, "values": ` + values + `, "entries": [{"line": "other"}]}]}`, 400, 0},
+		{`{"streams": [{"stream": {"app": "a"}, "values": ` + values + `, "entries": []}]}`, 204, 1},
 		{`{"streams": [` + good + `, {"stream": {"app": "b"}, "values": null, "lines": ` + values + `}]}`, 400, 1},
 		{`{"streams": [{"stream": "app=b", "values": ` + values + `}, ` + good + `]}`, 400, 1},
 		{`{"streams": [{"stream": {"app": "a", "up": true}, "values": ` + values + `}, ` + good + `]}`, 400, 1},
