@@ -22,6 +22,11 @@ Catching up on flushed commits costs two or more requests to the bucket for each
 The protocol between nodes has a new question for logs and an optional step after a scan's snapshot. An older node refuses both, so a tail may end with an error during an upgrade, and `Follow` refuses an older node.
 The websocket's messages are unchanged unless the client sends `cursor`. No stored format changed.
 
-**What is left.** A retry is sent again if it is flushed before the tail reads it and its first copy is more than 131,072 groups back.
+**What is left.** TAI-2 (a tail that is away for long closes) and TAI-3 (a retry may be sent again).
+
+**Tried against the fix.** 90 simulated runs of late lines and retries, at three levels of consistency, through outages of one to three minutes of the bucket, of peers and of all nodes, and through kills, pauses and splits.
+No line came twice, and none was missed in silence. Only a pause of the tail's own node closed it. `TestALiveTailWaitsOutOutages` keeps six of those faults, and `TestALiveTailMissesNothingInSilenceAcrossARepair` adds a repair.
+Three things broke, and are mended: CHK-1; an error that would have passed ended a tail while it bridged a gap (`TestFollowerWaitsOutAnErrorWhileItBridgesAGap`);
+and the web page began again after a break without saying that it may have missed lines.
 
 **Not taken.** Catching up from blocks in general: they do not say which commit brought a row, so a tail would have to remember every group that it could have been sent.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,9 +13,12 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/compact"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/signal"
+	"pail/internal/store/catalog"
 	"pail/lab/check"
 )
 
@@ -152,4 +156,127 @@ func TestALiveTailWhoseCommitsAreSweptCatchesUpOrSaysSo(t *testing.T) {
 			})
 		})
 	}
+}
+
+// tailedCluster is nodes that flush and sweep as real ones do, and a tail that polls the first reader.
+// The tail was resumed, so like any of a busy service it cannot bridge a gap from memory.
+type tailedCluster struct {
+	*stage
+	chance           *rand.Rand
+	writers, readers [2]*Host
+	door             atomic.Pointer[Host]
+	times            []time.Time // of the lines, by number
+}
+
+func (c *tailedCluster) startReal(spec Spec) *Host {
+	spec.Sweep = compact.DefaultSweepTimes
+	spec.CompactInterval = 10 * time.Second
+	return c.start(spec)
+}
+
+func (c *tailedCluster) startPair(i int) {
+	c.writers[i] = c.startReal(ingester)
+	c.readers[i] = c.startReal(querier)
+	c.door.Store(c.readers[0])
+}
+
+// writeFor sends lines that are up to an hour late, and retries of earlier ones.
+func (c *tailedCluster) writeFor(span time.Duration) {
+	for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Second) {
+		c.times = append(c.times, time.Now().Add(-time.Duration(c.chance.Int64N(int64(time.Hour)))))
+		for _, number := range []int{len(c.times) - 1, c.chance.IntN(len(c.times))} {
+			c.sendTailed(c.writers[c.chance.IntN(2)], number, c.times[number])
+		}
+	}
+}
+
+// tailThrough returns the error that ended a tail during a fault. If there was none, it requires each line once.
+func tailThrough(s *stage, fault func(*tailedCluster)) error {
+	c := &tailedCluster{stage: s, chance: rand.New(rand.NewPCG(1, 7))}
+	c.startPair(0)
+	c.startPair(1)
+	tail := s.openTail(c.readers[0])
+	tail.follower = logql.Resume(tail.query, tail.follower.Cursor())
+	ctx, stop := context.WithCancel(s.life)
+	defer stop()
+	ended := meanwhile(func() error {
+		for round.Sleep(ctx, 500*time.Millisecond) {
+			door := c.door.Load()
+			if door.life.Err() != nil {
+				continue
+			}
+			if err := tail.poll(door, signal.Bounded); !refusal.Of(err).Retryable() {
+				return err
+			}
+		}
+		return nil
+	})
+	c.writeFor(25 * time.Second)
+	fault(c)
+	c.writeFor(25 * time.Second)
+	time.Sleep(10 * time.Second)
+	stop()
+	if err := ended(); err != nil {
+		return err
+	}
+	var want []string
+	for number := range c.times {
+		want = append(want, fmt.Sprint(number))
+	}
+	require.ElementsMatch(s.t, want, tail.lines)
+	return nil
+}
+
+const tailOutage = 90 * time.Second
+
+func TestALiveTailWaitsOutOutages(t *testing.T) {
+	for name, fault := range map[string]func(*tailedCluster){
+		"the bucket stalls": func(c *tailedCluster) {
+			defer c.Obstruct(Hold, requests(nil, "", "")).Lift()
+			time.Sleep(tailOutage)
+		},
+		"its node has no bucket": func(c *tailedCluster) {
+			defer c.Obstruct(Refuse, requests(c.readers[0], "", "")).Lift()
+			c.writeFor(tailOutage)
+		},
+		"its node has no peers": func(c *tailedCluster) {
+			defer c.Obstruct(Hold, calls(c.readers[0])).Lift()
+			c.writeFor(tailOutage)
+		},
+		"another node is paused": func(c *tailedCluster) {
+			defer c.readers[1].Pause().Lift()
+			c.writeFor(tailOutage)
+		},
+		"every node is killed": func(c *tailedCluster) {
+			c.killAll()
+			time.Sleep(tailOutage)
+			c.startPair(0)
+			c.startPair(1)
+		},
+		"nodes are replaced in turn": func(c *tailedCluster) {
+			for i := range 6 {
+				c.writers[i%2].Kill()
+				c.readers[i%2].Kill()
+				c.startPair(i % 2)
+				c.writeFor(10 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { require.NoError(s.t, tailThrough(s, fault)) })
+		})
+	}
+}
+
+func TestALiveTailMissesNothingInSilenceAcrossARepair(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		err := tailThrough(s, func(c *tailedCluster) {
+			c.killAll()
+			c.erase(catalog.CheckpointKey)
+			c.repair()
+			c.startPair(0)
+			c.startPair(1)
+		})
+		require.True(s.t, err == nil || signal.IsGap(err), "%v", err)
+	})
 }
