@@ -21,3 +21,8 @@ expressions once more to count them. They now draw on the node's memory for each
 
 **What was not used.** Printing the aggregation from its syntax tree would lose the notes' positions. The parser's own end of an aggregation is
 found by looking back for a parenthesis, which may be in a comment, so the end is taken from the tokens.
+
+**Tried against the fix.** About 30,000 random queries, with comments, line breaks, quotes, dotted names and keywords as names, agreed with the engine on four shards.
+One form did not: an aggregation inside another's parameter, as in `quantile(scalar(max(m @ end() + time())), m)`. The engine does not prepare parameters, and so
+takes no notice of `@ end()` there, but it did once the aggregation stood alone. The answer then depended on the shards. Such an aggregation is no longer cut out, and so moves samples.
+`TestOddlySpelledQueriesAreAnsweredAsByTheEngine` shows both.

@@ -20,6 +20,9 @@ type aggregation struct {
 	alone excerpt
 
 	node *parser.AggregateExpr // where it is in the statement
+	// inParameter says that it is part of another's parameter. The engine does not
+	// prepare those as it does the rest, so alone it could have another value.
+	inParameter bool
 }
 
 // aggregations lists the aggregations of per-series expressions that are
@@ -33,11 +36,23 @@ func (e *evaluation) aggregations() (found []*aggregation) {
 		if selector := perSeries(n.Expr); selector != nil {
 			expr := *n
 			expr.Grouping = slices.Clone(n.Grouping) // the engine sorts its own while replies are joined
-			found = append(found, &aggregation{query: e.query, expr: expr, selector: selector, lookback: e.statement.LookbackDelta.Milliseconds(), node: n})
+			found = append(found, &aggregation{
+				query: e.query, expr: expr, selector: selector, lookback: e.statement.LookbackDelta.Milliseconds(),
+				node: n, inParameter: entersParameter(path),
+			})
 		}
 		return nil
 	})
 	return found
+}
+
+func entersParameter(path []parser.Node) bool {
+	for i := 1; i < len(path); i++ {
+		if outer, ok := path[i-1].(*parser.AggregateExpr); ok && path[i] == parser.Node(outer.Param) {
+			return true
+		}
+	}
+	return false
 }
 
 func changesSteps(node parser.Node) bool {
@@ -116,7 +131,7 @@ func (e *evaluation) delegate() {
 	e.delegated = map[*labels.Matcher]*aggregation{}
 	tokens := sync.OnceValue(func() []parser.Item { return slices.Collect(Tokens(e.query.Text)) })
 	for _, a := range e.aggregations() {
-		if !e.from.takes(a) {
+		if a.inParameter || !e.from.takes(a) {
 			continue
 		}
 		if e.from.remote() {
