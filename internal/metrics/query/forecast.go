@@ -371,9 +371,10 @@ func (t *term) readHistogram(h *histogram.FloatHistogram) error {
 			return errIrregular
 		}
 	}
-	t.spread.add(h)
-	t.allRead.add(h)
-	if err := t.raise(&t.found.allBuckets, bucketBytes*min(t.spread.buckets, t.spread.read)); err != nil {
+	if err := t.memory.Add(t.spread.add(h) + t.allRead.add(h)); err != nil {
+		return err
+	}
+	if err := t.raise(&t.found.allBuckets, bucketBytes*t.spread.buckets); err != nil {
 		return err
 	}
 	return t.grow(h.Size())

@@ -1,6 +1,9 @@
 package query
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -166,33 +169,49 @@ func (t *term) withInfo(x extent) extent {
 	return x
 }
 
-// spread is the range of indexes of some histograms' buckets, for each schema and sign.
+// spread is the set of buckets that some histograms have.
 type spread struct {
-	ranges  [histogram.ExponentialSchemaMax - histogram.ExponentialSchemaMin + 1][2]indexes
-	buckets int // in all the ranges
-	read    int // buckets of all the histograms
+	words   map[wordKey]uint64 // a bit for each bucket
+	buckets int
+	// last is the layout that was added last. The next is mostly the same.
+	last struct {
+		schema int32
+		spans  [2][]histogram.Span
+	}
 }
 
-type indexes struct{ first, end int }
+type wordKey struct{ schema, sign, word int32 }
 
-func (s *spread) add(h *histogram.FloatHistogram) {
-	if !histogram.IsExponentialSchema(h.Schema) {
-		return
+// add returns how many bytes the set has grown by.
+func (s *spread) add(h *histogram.FloatHistogram) int {
+	const wordBytes = 48
+	if s.words == nil {
+		s.words = map[wordKey]uint64{}
 	}
-	s.read += len(h.PositiveBuckets) + len(h.NegativeBuckets)
+	before := len(s.words)
 	for sign, spans := range [...][]histogram.Span{h.PositiveSpans, h.NegativeSpans} {
-		if len(spans) == 0 {
+		if h.Schema == s.last.schema && slices.Equal(spans, s.last.spans[sign]) {
 			continue
 		}
-		own := indexes{first: int(spans[0].Offset)}
+		s.last.spans[sign] = append(s.last.spans[sign][:0], spans...)
+		var end int32
 		for _, span := range spans {
-			own.end += int(span.Offset) + int(span.Length)
+			first := end + span.Offset
+			end = first + int32(span.Length)
+			s.addRange(wordKey{schema: h.Schema, sign: int32(sign)}, first, end)
 		}
-		known := &s.ranges[h.Schema-histogram.ExponentialSchemaMin][sign]
-		if known.first < known.end {
-			own = indexes{min(own.first, known.first), max(own.end, known.end)}
-		}
-		s.buckets += (own.end - own.first) - (known.end - known.first)
-		*known = own
+	}
+	s.last.schema = h.Schema
+	return wordBytes * (len(s.words) - before)
+}
+
+func (s *spread) addRange(key wordKey, first, end int32) {
+	for first < end {
+		key.word = first >> 6
+		count := min(end-first, 64-first&63)
+		mask := (uint64(1)<<count - 1) << (first & 63)
+		s.buckets += bits.OnesCount64(mask &^ s.words[key])
+		s.words[key] |= mask
+		first += count
 	}
 }
