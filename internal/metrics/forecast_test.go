@@ -201,3 +201,23 @@ func TestInfoMayLookUpMoreInstancesThanAQueryMayName(t *testing.T) {
 	b.write(rows)
 	b.check("count(info(m))")
 }
+
+func TestOneTargetThatKeepsRestartingDoesNotMakeInfoCostly(t *testing.T) {
+	const steps = 60
+	b := newBench(t, cutsWithin(2, "api"))
+	_, err := b.Commit(build(t, func(b *chunk.Builder) {
+		for pod := range 2000 {
+			b.Series(labels.FromStrings("__name__", "m", "job", "api", "instance", strconv.Itoa(pod)))
+			b.Float(epoch, 1)
+			b.Series(labels.FromStrings("__name__", "target_info", "job", "api", "instance", strconv.Itoa(pod), "pid", "0"))
+			b.Float(epoch, 1)
+		}
+		for pid := range 30 {
+			b.Series(labels.FromStrings("__name__", "target_info", "job", "api", "instance", "0", "pid", strconv.Itoa(pid+1)))
+			b.Float(epoch+int64(pid+1)*2000, 1)
+		}
+	}))
+	require.NoError(t, err)
+	q := query.Query{Text: "sum by (pid) (info(m))", Start: epoch, End: epoch + steps*1000, Step: 1000}
+	require.NoError(t, b.run(t.Context(), &frontEnd{Scanner: b.Scanner(tenant)}, q))
+}

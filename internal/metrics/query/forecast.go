@@ -174,6 +174,9 @@ func (t *term) look() {
 		if n.Func.Name == "label_replace" {
 			t.stepsForByte = float64(regex.EngineSteps(t.text(4)))
 		}
+		if n.Func.Name == "info" && t.steps > 1 {
+			t.countTargets(n)
+		}
 	}
 }
 

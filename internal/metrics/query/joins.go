@@ -124,16 +124,42 @@ type infoExtent struct {
 	variants float64 // how many series it becomes
 	added    float64 // bytes of labels that each of those gains
 	metrics  float64 // how many info metrics are looked up for it
+
+	// given counts the series that info is given over several steps, and extra is how many more they all become.
+	given map[target]float64
+	extra float64
+}
+
+type target struct{ job, instance string }
+
+func targetOf(set labels.Labels) target {
+	return target{set.Get(model.JobLabel), set.Get(model.InstanceLabel)}
+}
+
+// countTargets changes a call of info so that a target whose labels often change is charged only for its own series.
+func (t *term) countTargets(n *parser.Call) {
+	if t.info.given == nil {
+		t.info.given = map[target]float64{}
+	}
+	seen := map[labels.Labels]bool{}
+	n.Args[0] = t.observed(n.Args[0], func(_ int64, samples promql.Vector, _ int) error {
+		for _, s := range samples {
+			if !seen[s.Metric] {
+				seen[s.Metric] = true
+				t.info.given[targetOf(s.Metric)]++
+			}
+		}
+		return t.pace.after(t.ctx, len(samples))
+	})
 }
 
 // note takes in the series that a call of info has found.
 func (x *infoExtent) note(found []*selected) {
-	type target struct{ job, instance string }
 	type metric struct{ series, longest float64 }
 	targets := map[target]map[string]metric{}
 	names := map[string]bool{}
 	for _, s := range found {
-		key := target{s.labels.Get(model.JobLabel), s.labels.Get(model.InstanceLabel)}
+		key := targetOf(s.labels)
 		if targets[key] == nil {
 			targets[key] = map[string]metric{}
 		}
@@ -143,7 +169,7 @@ func (x *infoExtent) note(found []*selected) {
 		names[name] = true
 	}
 	x.metrics = max(x.metrics, float64(len(names)))
-	for _, metrics := range targets {
+	for key, metrics := range targets {
 		// At any step, each info metric has one of its series, or none.
 		variants := 1.0
 		added := 0.0
@@ -153,13 +179,16 @@ func (x *infoExtent) note(found []*selected) {
 		}
 		x.variants = max(x.variants, variants-1)
 		x.added = max(x.added, added)
+		if x.given[key] > 0 {
+			x.extra += x.given[key] * (variants - 2)
+		}
 	}
 }
 
 func (t *term) withInfo(x extent) extent {
 	const lookupBytes = 64
 	info := t.madeUp.found
-	variants := min(max(t.info.variants, 1), t.steps)
+	variants := min(max(t.info.variants, 1), 1+t.info.extra/max(x.series, 1), t.steps)
 	x.added += t.info.added + t.info.metrics*(lookupBytes+x.longest+info.longest)/variants
 	if variants > 1 {
 		x.added += x.longest
