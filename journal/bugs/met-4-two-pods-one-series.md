@@ -21,3 +21,6 @@ A delta that one request holds twice is reported as rejected, since nothing tell
 
 **What no fix can do.** Two senders with the same id, or with equal resources, send in separate requests what looks like one sender's retry. The same holds for two scopes of one sender
 with the same metric. Only labels that Prometheus does not give could tell those apart.
+
+**Tried against the fix.** 30,000 random requests of senders with an id gave the same samples, exemplars and metadata as Prometheus's translation of the whole request.
+The one exception was a sender's own metric named `target_info` that clashed with its resource's, which the reply reports.

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"pail/internal/base/refusal"
 	"pail/internal/metrics/series"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
@@ -20,8 +19,6 @@ import (
 const (
 	floatBytes  = 16
 	bucketBytes = 8
-	// maxAdded bounds the buckets of a sum. At the finest schema, they span 47 powers of ten.
-	maxAdded = 40_000
 	// numberBytes is the longest that count_values spells a float.
 	numberBytes = 330
 )
@@ -43,9 +40,8 @@ type forecast struct {
 	madeUp *term
 	info   infoExtent
 
-	// addition is the most work of adding two histograms, as the product of their bytes.
-	addition float64
-	allRead  spread
+	additions additions
+	allRead   spread
 	// matching is the steps of all the calls of label_replace that are left to the engine.
 	matching float64
 	// aligns says that histograms are aligned before they are added. Otherwise, if the query
@@ -188,13 +184,6 @@ func (f *forecast) addsSeries(align func()) {
 	}
 }
 
-// adding takes note that histograms of two sizes are added. The engine inserts
-// buckets one at a time, moving all that follow, and cannot be stopped meanwhile.
-func (f *forecast) adding(bytes, others float64) {
-	all := float64(bucketBytes * f.allRead.buckets) // selectors mostly have the same buckets
-	f.addition = max(f.addition, min(bytes, all)*min(others, all))
-}
-
 // pay charges for what the forecast has risen by.
 func (f *forecast) pay() error {
 	const beyondAnyLimit = 1 << 60
@@ -203,8 +192,8 @@ func (f *forecast) pay() error {
 	if f.matching > maxEngineSteps {
 		return errSlowReplacement
 	}
-	if math.Sqrt(f.addition) > maxAdded*bucketBytes {
-		return refusal.OverLimit.Errorf("the query passes the limit of %d buckets in a sum of histograms: choose fewer series, or send a coarser schema", maxAdded)
+	if err := f.checkAdditions(); err != nil {
+		return err
 	}
 	if !(peak < beyondAnyLimit) { // or NaN
 		peak = beyondAnyLimit
@@ -274,7 +263,7 @@ func (t *term) aggregated(n *parser.AggregateExpr, in extent) extent {
 		return in.asFloats().withLabel(t.text(1), max(numberBytes, 8*in.histogram))
 	case parser.SUM, parser.AVG: // a sum has the buckets of all its histograms
 		in.histogram = min(in.histograms, in.histogram+in.allBuckets)
-		t.adding(in.histogram, in.histogram)
+		t.summing(n.Op, grouped, in)
 	default:
 		in = in.asFloats()
 	}

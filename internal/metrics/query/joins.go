@@ -93,6 +93,8 @@ func (t *term) matched(n *parser.BinaryExpr, left, right extent) (x extent, besi
 	x = left.join(right)
 	if adds(n) {
 		t.adding(left.histogram, right.histogram)
+		t.addingAll(left.histograms, right.histogram)
+		t.addingAll(right.histograms, left.histogram)
 		x.histogram = left.histogram + right.histogram
 	}
 	if adds(n) || n.Op == parser.LOR {

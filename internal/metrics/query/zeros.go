@@ -116,8 +116,9 @@ func alignedWindow(function string, window []promql.HPoint) []promql.HPoint {
 	return aligned
 }
 
-// alignGroups has the histograms of each group of a sum or an average aligned.
+// alignGroups has the histograms of each group of a sum or an average aligned, and summed ahead if a step could be long.
 func (f *forecast) alignGroups(n *parser.AggregateExpr) {
+	op := n.Op
 	signature := signatureOf(!n.Without, n.Grouping)
 	n.Expr = f.observed(n.Expr, func(_ int64, samples promql.Vector, _ int) error {
 		byGroup := map[string][]**histogram.FloatHistogram{}
@@ -129,33 +130,50 @@ func (f *forecast) alignGroups(n *parser.AggregateExpr) {
 		}
 		for _, group := range byGroup {
 			align(group)
+			if !f.longSteps() {
+				continue
+			}
+			if err := f.sumAhead(op, group); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
 }
 
+// leftSide sums up the histograms on the left of a + or - that have one signature at one step.
+type leftSide struct{ widest, buckets float64 }
+
 // alignSides has each histogram on the right of a + or - widened to those that it may meet on the left.
+// It refuses a step whose pairs are too long to add.
 func (f *forecast) alignSides(n *parser.BinaryExpr) {
 	signature := signatureOf(n.VectorMatching.On, n.VectorMatching.MatchingLabels)
-	widest := map[string]map[int64]float64{} // by signature and step
+	lefts := map[string]map[int64]leftSide{} // by signature and step
 	n.LHS = f.observed(n.LHS, func(t int64, samples promql.Vector, _ int) error {
 		for _, s := range samples {
 			if s.H == nil {
 				continue
 			}
 			key := signature(s.Metric)
-			if widest[key] == nil {
-				widest[key] = map[int64]float64{}
+			if lefts[key] == nil {
+				lefts[key] = map[int64]leftSide{}
 			}
-			widest[key][t] = max(widest[key][t], s.H.ZeroThreshold)
+			left := lefts[key][t]
+			lefts[key][t] = leftSide{max(left.widest, s.H.ZeroThreshold), left.buckets + float64(bucketsOf(s.H))}
 		}
 		return nil
 	})
 	n.RHS = f.observed(n.RHS, func(t int64, samples promql.Vector, _ int) error {
+		work := 0.0
 		for i, s := range samples {
 			if s.H != nil {
-				samples[i].H = widened(s.H, widest[signature(s.Metric)][t])
+				left := lefts[signature(s.Metric)][t]
+				samples[i].H = widened(s.H, left.widest)
+				work += left.buckets * float64(bucketsOf(s.H))
 			}
+		}
+		if work > maxStepWork/2 { // every one of these may be moved
+			return errLongStep
 		}
 		return nil
 	})
