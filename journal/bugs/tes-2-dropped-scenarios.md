@@ -16,7 +16,7 @@ Each was played once, with seed 1, on a build that had the fixes of COL-1 to COL
 | `overload`, 260 | stopped after 16 minutes, unfinished |
 | `overload`, 1,000; `third` with silent deaths, 260 and 1,000 | not played |
 
-**Still open.** On a later build `queriers` recovers after 30 to 40 s instead of 20, with many more reads refused for want of CPU. No answer is wrong. The fix of COL-5 is the likely cause, but that was not shown.
+**Still open.** On a later build `queriers` recovers after 30 to 40 s instead of 20, with many more reads refused for want of CPU. No answer is wrong. At 12 nodes it passes just before e03b18d, the fix of COL-5, and fails with it.
 So `TestLargeReplacingEveryQueryNodeMeetsItsTarget` is marked as expected to fail. `overload` at 260 and 1,000 nodes may well need more than 25 minutes.
 
 **Cost.** None to the product.
