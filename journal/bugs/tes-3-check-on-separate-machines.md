@@ -1,6 +1,6 @@
 # TES-3: the check on separate machines failed, and was not repeated
 
-Status: partly fixed
+Status: unexplained
 
 At 1cbfa37 two of four nodes were not listening a minute after the last fault. The script of faults was blamed, without proof.
 

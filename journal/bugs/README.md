@@ -1,0 +1,153 @@
+# Bugs
+
+One file for each: how it showed, its cause, its fix, its test and what the fix cost.
+`go test ./lab/known -update` writes this page.
+
+## Open
+
+- [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
+- [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
+- [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
+
+## Partly fixed
+
+- [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
+- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
+- [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
+- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
+
+## Unexplained
+
+- [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
+- [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
+
+## Fixed
+
+- [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
+- [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
+- [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
+- [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
+- [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
+- [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
+- [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
+- [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
+- [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
+- [COL-3](col-3-leaders-stay-apart.md): after a partition, several leaders stayed apart while the store was busy, and kept it busy
+- [COL-4](col-4-proofs-after-an-outage.md): after an outage, a node that made its own proofs refused every read for as long as reads kept coming
+- [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
+- [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
+- [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [DOC-1](doc-1-client-cannot-be-fetched.md): `go get pail/client` fails
+- [DOC-2](doc-2-example-is-no-whole-program.md): the client's example was not a whole program
+- [DOC-3](doc-3-runbook-names-no-pod.md): the runbook named a pod that does not exist
+- [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
+- [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
+- [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
+- [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice
+- [LOG-11](log-11-number-label.md): one label that was a number cost a Loki push all its streams
+- [LOG-12](log-12-two-tags-of-one-key.md): a trace search with two tags of one key obeyed only the last
+- [LOG-13](log-13-nested-attribute-as-otlp.md): a deeply nested attribute made its trace 500 as OTLP JSON
+- [LOG-14](log-14-footers-unpaid.md): a trace query read 64 footers at once, and paid for none
+- [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
+- [LOG-16](log-16-names-of-other-hours.md): a list of services for the last hour had those of five hours ago
+- [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
+- [LOG-5, MET-10](log-5-regexps-missed-matches.md): regular expressions missed what they match, or matched too much
+- [LOG-6](log-6-json-index-took-another-value.md): `| json first="errors[0]"` returned another field's value
+- [LOG-8](log-8-misspelt-push.md): a Loki push with misspelt keys got 204, and nothing was stored
+- [LOG-9](log-9-names-cleaned-alike.md): of two attributes whose names were cleaned alike, one was dropped
+- [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
+- [MET-1](met-1-histogram-sums-in-wrong-buckets.md): a sum of native histograms moved counts into the wrong bucket, or got 500
+- [MET-11](met-11-typed-series-clash-depended-on-shards.md): series that differ only in `__type__` gave an error on one shard and a number on many
+- [MET-12](met-12-odd-inputs-panicked.md): two odd inputs made a query panic, and get 500
+- [MET-13](met-13-three-faults-of-the-api.md): three small faults of the Prometheus API
+- [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
+- [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
+- [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
+- [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
+- [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
+- [MET-9](met-9-gauge-exemplars-dropped.md): the exemplars of an OTLP gauge were acknowledged and dropped
+- [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
+- [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
+- [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
+- [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
+- [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
+- [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout
+- [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
+- [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
+- [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
+- [REA-1, REA-8, WRI-16](rea-1-requests-waited-for-each-other.md): a query waited for memory that would never be free
+- [REA-2, PRO-3](rea-2-a-replica-without-the-bucket.md): one query node that lost the bucket hung half of all reads of blocks, which then got 422
+- [REA-3](rea-3-query-sent-whole-for-each-sum.md): one PromQL query took every query node to three times its memory
+- [REA-4](rea-4-a-long-search-loses-its-blocks.md): a long search failed because compaction deleted its blocks
+- [REA-5](rea-5-replies-were-charged-too-late.md): a few searches took the node that they came in by far past its memory
+- [REA-6](rea-6-a-flood-filled-the-tail-for-all.md): one tenant's flood through an ingest-only node got other tenants' reads refused
+- [REA-7](rea-7-impatient-clients-were-an-overload.md): a slow bucket and clients that gave up got a tenant's other reads refused for want of CPU
+- [REA-9](rea-9-announced-commits-passed-the-limit.md): announced commits grew a tail past its limit
+- [RES-1](res-1-evaluations-lost-to-the-bucket.md): an alert was lost if its query waited 2 minutes for the bucket, or met a block that was later put back
+- [RES-10](res-10-no-room-for-one-alert.md): other tenants left no room for one alert, or held it up
+- [RES-11](res-11-terminal-escapes.md): a rule group's name steered the terminal of whoever ran `pail rules list`
+- [RES-2](res-2-rules-outran-compaction.md): one tenant's recording rules got the other tenants' reads refused
+- [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
+- [RES-4](res-4-a-large-batch-blocked-all.md): if a proxy refused a large batch of alerts, none was ever sent
+- [RES-6](res-6-a-lowered-rate-was-lifted.md): to lower a tenant's rate lifted it altogether for up to 10 s
+- [RES-7](res-7-more-alerts-than-the-limit.md): a group held more than its 4 MiB of alerts, and then an alert could not end
+- [RES-8](res-8-dropped-after-a-long-fault.md): after a long fault an alert was dropped, and nothing counted it
+- [RES-9](res-9-late-alert-missed-a-new-node.md): PailRulesLate did not fire when a new node left evaluations out
+- [RUL-1, PRO-2](rul-1-alerts-on-another-groups-series.md): after an outage, an alert on a series that another group records was never raised
+- [RUL-10](rul-10-a-redirect-counted-as-delivery.md): a redirect in front of Alertmanager counted as delivery
+- [RUL-11](rul-11-a-lost-index.md): a missing `rules/index` was taken for a store without rules
+- [RUL-12](rul-12-a-stuck-group-moved-no-metric.md): a group that was stuck moved no metric
+- [RUL-14](rul-14-a-moved-rule-was-ended-again.md): a rule that moved to another group had its alert ended each minute
+- [RUL-15](rul-15-a-node-that-lost-its-group.md): a node that was cut off sent an alert as firing long after its end
+- [RUL-16](rul-16-wrong-clocks.md): a wrong clock silenced alerts
+- [RUL-17](rul-17-empty-tenant-retention.md): `pail retention --tenant "" 1d` shortened everybody's retention
+- [RUL-19](rul-19-the-end-of-a-long-range.md): the page left out the newest part of a long range
+- [RUL-2, DOC-5](rul-2-refused-recording-rules.md): queries that were refused for over 30 s lost or falsely ended alerts on recorded series
+- [RUL-20](rul-20-hours-without-nodes.md): an alert was dropped after 6 hours without nodes, or in a commit that was over 15 minutes late
+- [RUL-21](rul-21-deleted-groups.md): a deleted group's alerts were not resolved, or only at its next evaluation
+- [RUL-22](rul-22-a-change-of-interval.md): a change of interval fired a new rule for the past, or hid a firing alert
+- [RUL-23](rul-23-templates-missed-new-records.md): a template's `query` did not see what its group had just recorded
+- [RUL-24](rul-24-an-empty-file.md): an empty rule file lost its name
+- [RUL-25](rul-25-write-without-token.md): the Go client reported a write as durable that no node had seen
+- [RUL-26](rul-26-older-lines.md): "Show older lines" never got past a millisecond with more lines than the page
+- [RUL-3](rul-3-late-alerts-paged-nobody.md): an alert that fired and ended while Pail was down paged nobody
+- [RUL-4](rul-4-groups-of-a-node-without-the-bucket.md): nobody evaluated the groups of a node that had lost the bucket
+- [RUL-5](rul-5-slow-rules-never-caught-up.md): a rule with a slow query never got back to the present
+- [RUL-6](rul-6-a-state-that-could-not-be-read.md): a group committed a state that no node could read back, and stopped for good
+- [RUL-7](rul-7-ended-alerts-and-memory.md): while Alertmanager was down, one tenant's ended alerts took a node past its memory
+- [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
+- [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [SEC-1](sec-1-dotted-names-lifted-limits.md): a name with a dot turned off the limits of PromQL, and made a late rule record wrong values
+- [SEC-10, MET-3](sec-10-promql-made-more-than-its-forecast.md): PromQL made far more than its forecast
+- [SEC-11](sec-11-replies-built-whole.md): a reply of the Loki or Jaeger API was built whole in memory, and nobody paid for it
+- [SEC-12](sec-12-small-otlp-write-ended-a-node.md): an OTLP write of 31 KB ended a node
+- [SEC-13](sec-13-refused-series-lifted-the-rate.md): refused series lifted a tenant's rate limit
+- [SEC-15, RUL-13, RES-5](sec-15-stored-rules-and-memory.md): rules that had been accepted took every query node past its memory
+- [SEC-17](sec-17-one-tenant-passed-for-another.md): one tenant could see and silence another's alerts
+- [SEC-18](sec-18-the-limits-came-to-more-than-the-memory.md): requests within their limits together took a small node past its memory
+- [SEC-19](sec-19-one-tenants-lists-of-alerts.md): one tenant's lists of alerts got another's refused
+- [SEC-2, SEC-16](sec-2-regexp-groups-ended-nodes.md): one regular expression ended every replica, and as a rule each new node
+- [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
+- [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
+- [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
+- [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
+- [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
+- [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
+- [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
+- [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
+- [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
+- [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows
+- [WRI-12](wri-12-many-panicking-chunks.md): nine writes that made a flush panic stopped their shard's compaction
+- [WRI-13](wri-13-late-deletion-after-a-rebuild.md): after a rebuild without a witness, a late deletion made queries fail until a second repair
+- [WRI-14](wri-14-expired-samples-come-back.md): samples that the retention had removed came back when it was lengthened
+- [WRI-15](wri-15-long-intervals.md): a long flush or compact interval got writes refused on an idle store
+- [WRI-17](wri-17-repair-on-one-reply.md): repair gave up an intact object on one wrong reply
+- [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
+- [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
+- [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
+- [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote
+- [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
+- [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later
+- [WRI-8](wri-8-vanished-record.md): after a record vanished, reads answered 200 without acknowledged writes
