@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -11,14 +12,9 @@ import (
 	"pail/internal/store/commit"
 )
 
-const (
-	// stepsBeforeListing is how many slots are read one by one before a listing
-	// is used to skip to a lane's end.
-	stepsBeforeListing = 2
-	// recordsPerSurvey bounds what one survey reads of a compaction lane. The
-	// checkpoint keeps that progress, and the next survey goes on from there.
-	recordsPerSurvey = 64
-)
+// recordsPerSurvey bounds what one survey reads of a compaction lane. The
+// checkpoint keeps that progress, and the next survey goes on from there.
+const recordsPerSurvey = 64
 
 // slot is what reading one slot gave.
 type slot struct {
@@ -44,24 +40,51 @@ func (sighting *Sighting) advance(next slot) (bool, error) {
 	return true, nil
 }
 
+// readAndList reads a slot and lists those after it. It does both at once, since reads wait for a survey.
+func (s *Survey) readAndList(ctx context.Context, id commit.ID) (found slot, later []bucket.Entry, err error) {
+	g, ctx := round.NewGroup(ctx)
+	g.Go(func() error {
+		found = s.read(ctx, id.Lane, id.Seq)
+		return nil
+	})
+	g.Go(func() (err error) {
+		later, err = s.Catalog.slotsAfter(ctx, id)
+		return err
+	})
+	err = g.Wait()
+	return found, later, err
+}
+
 // probe finds the end of an ingest lane.
 func (s *Survey) probe(ctx context.Context, sighting *Sighting) error {
-	for range stepsBeforeListing {
-		more, err := sighting.advance(s.read(ctx, sighting.Lane, sighting.Position.Next))
-		if err != nil || sighting.Fenced {
-			return err
-		}
-		if more {
-			continue
-		}
+	next, later, err := s.readAndList(ctx, commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next})
+	if err != nil {
+		return err
+	}
+	more, err := sighting.advance(next)
+	if more {
+		more, err = sighting.advance(s.read(ctx, sighting.Lane, sighting.Position.Next))
+	}
+	if err != nil || sighting.Fenced {
+		return err
+	}
+	if !more {
 		// An empty slot is the lane's end only if no later one is taken. Otherwise its record may be lost.
-		taken, err := s.Catalog.takenAfter(ctx, commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next})
-		if err != nil || !taken {
+		empty := commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next}.Key()
+		later = slices.DeleteFunc(later, func(e bucket.Entry) bool { return e.Key <= empty })
+		if len(later) == 0 {
+			return nil
+		}
+		if err := s.Catalog.checkSlots(ctx, later); err != nil {
 			return err
 		}
 		sighting.Position.Next++
-		break
 	}
+	return s.skipToEnd(ctx, sighting)
+}
+
+// skipToEnd finds the end of a lane by listing it.
+func (s *Survey) skipToEnd(ctx context.Context, sighting *Sighting) error {
 	// Whatever is in a slot, records won all the slots before it. A listing may
 	// miss slots only where they were swept, which the caller checks for.
 	last, err := s.lastSlot(ctx, sighting.Lane, sighting.Position.Next-1)

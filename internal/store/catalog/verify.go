@@ -129,23 +129,28 @@ func (c *Catalog) Audit(ctx context.Context) (witnessDamage, err error) {
 // Fence tries to end another node's lane at a slot, unless a later one is taken. Then
 // the writer is alive, or the slot's record was lost and a fence would cut off the rest.
 func (c *Catalog) Fence(ctx context.Context, slot commit.ID) (won bool, err error) {
-	taken, err := c.takenAfter(ctx, slot)
-	if err != nil || taken {
+	later, err := c.slotsAfter(ctx, slot)
+	if err != nil {
 		return false, err
+	}
+	if len(later) > 0 {
+		return false, c.checkSlots(ctx, later)
 	}
 	return commit.Fence(ctx, c.client, slot)
 }
 
-// takenAfter reports whether a later slot of the lane is taken. It fails if that contradicts the checkpoint.
-func (c *Catalog) takenAfter(ctx context.Context, slot commit.ID) (bool, error) {
+// slotsAfter lists the first of a lane's later slots that are taken.
+func (c *Catalog) slotsAfter(ctx context.Context, slot commit.ID) ([]bucket.Entry, error) {
 	later, err := c.client.List(ctx, commit.CommitsFolder+slot.Lane.String()+"/", slot.Key())
 	if err != nil {
-		return false, fmt.Errorf("list lane %s: %w", slot.Lane, err)
+		return nil, fmt.Errorf("list lane %s: %w", slot.Lane, err)
 	}
-	if len(later.Entries) == 0 {
-		return false, nil
-	}
-	return true, c.check(ctx, func(context.Context, *Checkpoint) ([]bucket.Entry, error) { return later.Entries, nil })
+	return later.Entries, nil
+}
+
+// checkSlots fails if some slots that are taken contradict the checkpoint.
+func (c *Catalog) checkSlots(ctx context.Context, taken []bucket.Entry) error {
+	return c.check(ctx, func(context.Context, *Checkpoint) ([]bucket.Entry, error) { return taken, nil })
 }
 
 func (c *Catalog) check(ctx context.Context, search slotSearch) error {
