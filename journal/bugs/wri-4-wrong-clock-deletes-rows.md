@@ -8,10 +8,10 @@ Status: fixed
 
 **Fix.** Expiry goes by `Checkpoint.Passed`: the earlier of the node's wall clock and a steady clock. The steady clock follows the bucket's, but over a jump ahead of more than a minute it goes on
 by the monotonic clock, until the jump has lasted as long as it was large, or an hour. That covers `file://`, where bucket and node have one clock. While it is in doubt the checkpoint carries it, so that a restart does not
-end the doubt. Times of arrival, the date of a change of retention and the age of probes go by the steady clock too. A change that is dated ahead waits for its time.
+end the doubt. The date of a change of retention and the age of probes go by the steady clock too. A change that is dated ahead waits for its time.
 
 **Tests.** lab/sim: TestABriefJumpOfTheBucketsClockDeletesNothing, TestABucketsClockThatStaysAheadDeletesNothing, TestARetentionThatWasSetByAFastClockRewritesABlockOnce.
-internal/store/catalog/clock_test.go sets the node's wall clock, the bucket's and both apart from the monotonic one. No real machine's date was set.
+internal/store/catalog/clock_test.go sets the node's wall clock, the bucket's and both apart from the monotonic one. TestExpiredRowsGoThoughNodesRunOnlyNowAndThen has nodes run for 20 minutes at a time. No real machine's date was set.
 
 **Cost.** After a time in which no node ran, expiry lags by that time, for up to an hour. A node whose clock is behind expires late. A checkpoint has format version 4 while it carries the clock, which is while in doubt or while its
 writer's clock is over a minute ahead of the bucket's. Older builds cannot read those. All other checkpoints keep version 3.

@@ -192,3 +192,50 @@ func TestRowsThatArriveExpiredAreRefusedOrKept(t *testing.T) {
 		require.Equal(t, []string{"forty days old"}, writeLinesAround(s, h, "backfill", at, token))
 	})
 }
+
+// A backlog is sent just after an outage, while the time in which no node ran is still doubted.
+func TestLateRowsAreKeptFromTheirArrivalWhateverTheClockDid(t *testing.T) {
+	for name, upset := range map[string]func(s *stage) *Host{
+		"no node ran for longer than the retention": func(s *stage) *Host {
+			s.killAll()
+			time.Sleep(35 * writeDay)
+			return s.start(writeCalm())
+		},
+		"the bucket's clock is behind": func(s *stage) *Host {
+			s.SetBucketClock(-35 * writeDay)
+			return s.Hosts()[0]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.start(writeCalm())
+				time.Sleep(time.Minute)
+				h := upset(s)
+				at := time.Now().Add(-33 * writeDay)
+				exchange, token := writePush(s, h, "backlog", "33 days old", at)
+				require.True(t, exchange.OK(), exchange.Text)
+				s.rest()
+				s.SetBucketClock(0)
+				time.Sleep(75 * time.Minute)
+				require.Equal(t, []string{"33 days old"}, writeLinesAround(s, h, "backlog", at, token))
+			})
+		})
+	}
+}
+
+// Nodes that never run for an hour at a time must still come to believe that the time has passed.
+func TestExpiredRowsGoThoughNodesRunOnlyNowAndThen(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(writeCalm()), "expires"))
+		s.rest()
+		s.killAll()
+		time.Sleep(31 * writeDay)
+		for range 5 {
+			s.start(writeCalm())
+			time.Sleep(20 * time.Minute)
+			s.killAll()
+			time.Sleep(3 * time.Hour)
+		}
+		require.Empty(t, s.Keys(block.Folder))
+	})
+}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"pail/internal/base/wire"
@@ -112,4 +113,14 @@ func (c *Checkpoint) Passed() time.Time {
 		return c.read
 	}
 	return c.Steady()
+}
+
+// arrival returns the time from which rows that are flushed now are kept. Too early a time would cut that short,
+// so it takes in a jump ahead that both clocks show, and no jump back of the bucket's alone.
+func (c *Checkpoint) arrival() time.Time {
+	agreed := c.Stored
+	if !c.read.IsZero() && c.read.Before(agreed) {
+		agreed = c.read
+	}
+	return slices.MaxFunc([]time.Time{c.Steady(), c.clock.shows, agreed}, time.Time.Compare)
 }
