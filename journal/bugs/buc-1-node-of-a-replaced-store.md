@@ -16,7 +16,9 @@ Status: fixed
 **Tests.** lab/sim/replaced_test.go: the case above, steady writes with the new node starting 0 to 30 s after the emptying, and repair with a `store` from elsewhere.
 TestRepairSaysWhatItCannotMend and TestHazard12MissingCheckpointIsNotAnEmptyStore now delete the witness, which a new store used not to have.
 
-**Cost.** One more GET for each flush, proposal and lane, in parallel with the upload. Strict writes need that GET to succeed. They are refused while both `store` and the witness are gone. No format changed.
+**Cost.** Two copies of one GET for each flush, proposal and lane, in parallel with the upload, and one copy while the store is slow.
+With a single copy, a fifth of the records of the simulated zone scenario waited for it: 4 ms on average over all records, and 49 ms at the 99th percentile.
+Putting the record without waiting would let it land in another store. Strict writes need that GET to succeed. They are refused while both `store` and the witness are gone. No format changed.
 
 **What is left.** A write that was under way while the bucket was emptied may be gone with the rest. If its record lands after a new store was made, that store needs a repair. Buffered writes are taken until the node notices.
 Putting the store's id into every record was not done: it would let readers refuse such a record, but the write would have been acknowledged all the same.

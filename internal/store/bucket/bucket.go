@@ -41,6 +41,7 @@ type GetOptions struct {
 	Offset, Length int64  // Length 0 reads all; an object that ends early gives fewer bytes
 	IfNoneMatch    string // ErrNotModified if this is still the ETag
 	Load           Load
+	Copies         int // how many attempts a Client starts at once, unless the store is slow; at least one
 }
 
 // Condition guards a Put. The zero value always holds.

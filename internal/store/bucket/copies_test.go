@@ -42,3 +42,18 @@ func TestCopiesCutTheTailWhetherOrNotTheStoreDelaysThemTogether(t *testing.T) {
 		})
 	}
 }
+
+func TestCopiesOfAGetCutItsTail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t, faults.Wrap(bucket.NewMemory(), faults.NewModel(faults.Stalls, 1)), bucket.ClientOptions{})
+		var times []time.Duration
+		for range 5000 {
+			times = append(times, timed(func() {
+				_, err := client.Get(t.Context(), "key", bucket.GetOptions{Copies: 2})
+				require.ErrorIs(t, err, bucket.ErrNotFound)
+			}))
+		}
+		require.Less(t, quantile(times, 0.99), 65*time.Millisecond)
+		time.Sleep(time.Minute)
+	})
+}

@@ -8,6 +8,9 @@ import (
 	"pail/internal/store/commit"
 )
 
+// identityCopies is how many gets of the identity start at once. A record waits for it, and one get alone is often slower than the upload beside it.
+const identityCopies = 2
+
 // ErrReplaced means that the bucket has come to hold another store than the one that this node opened.
 var ErrReplaced = errors.New("the bucket now holds another store than the one this node opened: start the node again to join that one")
 
@@ -32,7 +35,7 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 
 // findIdentity reports false if the stored identity is missing or corrupt. If it is another store's, the error is ErrReplaced.
 func (c *Catalog) findIdentity(ctx context.Context) (found bool, err error) {
-	stored, err := ReadStore(ctx, c.client)
+	stored, err := readStore(ctx, c.client, identityCopies)
 	switch {
 	case errors.Is(err, ErrNoStore), refusal.Of(err) == refusal.Damaged:
 		return false, nil

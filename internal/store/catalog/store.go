@@ -29,8 +29,10 @@ type Store struct {
 }
 
 // ReadStore returns the identity of the store in a bucket, or ErrNoStore.
-func ReadStore(ctx context.Context, c *bucket.Client) (s Store, err error) {
-	object, err := c.Get(ctx, StoreKey, bucket.GetOptions{})
+func ReadStore(ctx context.Context, c *bucket.Client) (Store, error) { return readStore(ctx, c, 1) }
+
+func readStore(ctx context.Context, c *bucket.Client, copies int) (s Store, err error) {
+	object, err := c.Get(ctx, StoreKey, bucket.GetOptions{Copies: copies})
 	if errors.Is(err, bucket.ErrNotFound) {
 		return s, ErrNoStore
 	} else if err != nil {
