@@ -22,3 +22,6 @@ Putting the record without waiting would let it land in another store. Strict wr
 
 **What is left.** A write that was under way while the bucket was emptied may be gone with the rest. If its record lands after a new store was made, that store needs a repair. Buffered writes are taken until the node notices.
 Putting the store's id into every record was not done: it would let readers refuse such a record, but the write would have been acknowledged all the same.
+
+**Tried against the fix.** One reply that held another store's identity ended a healthy node, with its buffered writes. Now a second read must agree: TestOneReplyWithAnotherIdentityStopsNoNode.
+Writes go on while either `store` or the witness is left, with or without the checkpoint: TestEitherCopyOfTheIdentityConfirmsTheStore.

@@ -36,6 +36,9 @@ func (c *Catalog) Confirm(ctx context.Context) error {
 // findIdentity reports false if the stored identity is missing or corrupt. If it is another store's, the error is ErrReplaced.
 func (c *Catalog) findIdentity(ctx context.Context) (found bool, err error) {
 	stored, err := readStore(ctx, c.client, identityCopies)
+	if err == nil && stored.ID != c.ID { // a node does not end on one reply
+		stored, err = ReadStore(ctx, c.client)
+	}
 	switch {
 	case errors.Is(err, ErrNoStore), refusal.Of(err) == refusal.Damaged:
 		return false, nil
