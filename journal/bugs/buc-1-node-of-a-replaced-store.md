@@ -20,6 +20,8 @@ TestRepairSaysWhatItCannotMend and TestHazard12MissingCheckpointIsNotAnEmptyStor
 With a single copy, a fifth of the records of the simulated zone scenario waited for it: 4 ms on average over all records, and 49 ms at the 99th percentile.
 Putting the record without waiting would let it land in another store. Strict writes need that GET to succeed. They are refused while both `store` and the witness are gone. No format changed.
 
+With real processes on `file://`, the directory was removed under a node, and a second node started at once or 4 s later. The old node exited, or all that it acknowledged was read after a repair.
+
 **What is left.** A write that was under way while the bucket was emptied may be gone with the rest. If its record lands after a new store was made, that store needs a repair. Buffered writes are taken until the node notices.
 Putting the store's id into every record was not done: it would let readers refuse such a record, but the write would have been acknowledged all the same.
 
