@@ -82,14 +82,15 @@ func (hs *Holes) addChunks(h Hole, object []byte, mayBe func(signal.Kind, signal
 // unnamed returns a number below which the commit has no segment, and the stored segments that may be its own.
 // It returns none if they are too many, or if all could as well be others, so that its own may be lost too.
 func unnamed(ctx context.Context, c *bucket.Client, id commit.ID, sizes map[uint64]int64) (first uint64, suspects []uint64, err error) {
-	records, all, err := neighbours(ctx, c, id)
+	near, err := readNeighbours(ctx, c, id)
 	if err != nil {
 		return 0, nil, err
 	}
 	uploading := uint64(Salvaged) // from this number on, segments may still wait for their records
+	var highest uint64
 	named := map[uint64]bool{}
 	namedSizes := map[int64]bool{}
-	for _, rec := range records {
+	for _, rec := range near.records {
 		if rec.Seq < id.Seq {
 			first = max(first, rec.Done)
 		} else if !rec.Fence {
@@ -99,31 +100,56 @@ func unnamed(ctx context.Context, c *bucket.Client, id commit.ID, sizes map[uint
 		for _, x := range indexes {
 			named[x.Number] = true
 			namedSizes[sizes[x.Number]] = true
+			highest = max(highest, Original(x.Number))
 		}
 	}
-	suspects = slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(n uint64) bool { return named[n] || Original(n) < first })
-	isNoOthers := func(n uint64) bool { return n < uploading && !namedSizes[sizes[n]] } // a losing copy has its winner's size
-	if !all || len(suspects) > mostSuspects || !slices.ContainsFunc(suspects, isNoOthers) {
+	// A writer has only a few segments on their way at once. So of many later records, one names a segment that was begun after all of the commit's.
+	bounded := len(named) >= mostSuspects/2
+	suspects = slices.DeleteFunc(slices.Sorted(maps.Keys(sizes)), func(n uint64) bool {
+		return named[n] || Original(n) < first || !near.all && Original(n) > highest
+	})
+	orphans := map[int64]bool{} // by size, since a losing copy has its winner's
+	for _, n := range suspects {
+		if n < uploading && !namedSizes[sizes[n]] {
+			orphans[sizes[n]] = true
+		}
+	}
+	if !near.all && !bounded || len(suspects) > mostSuspects || len(orphans) < near.lost {
 		return first, nil, nil
 	}
 	return first, suspects, nil
 }
 
-// neighbours returns the intact records of a lane from the one before a slot on, and whether those are all.
-func neighbours(ctx context.Context, c *bucket.Client, id commit.ID) (records []commit.Record, all bool, err error) {
+// neighbours is the slots around one whose record is lost.
+type neighbours struct {
+	records []commit.Record // that are intact
+	lost    int             // how many of the slots have none
+	all     bool            // no later slot is taken
+}
+
+// readNeighbours reads some of a lane's slots, from the last taken one before id on.
+func readNeighbours(ctx context.Context, c *bucket.Client, id commit.ID) (neighbours, error) {
 	taken, err := sizesIn(ctx, c, commit.CommitsFolder, id.Lane)
 	if err != nil {
-		return nil, false, err
+		return neighbours{}, err
 	}
-	slots := slices.DeleteFunc(slices.Sorted(maps.Keys(taken)), func(seq uint64) bool { return seq+1 < id.Seq || seq == id.Seq })
-	records, err = round.Map(ctx, slots[:min(len(slots), mostSuspects)], func(ctx context.Context, seq uint64) (commit.Record, error) {
+	delete(taken, id.Seq)
+	slots := slices.Sorted(maps.Keys(taken))
+	after, _ := slices.BinarySearch(slots, id.Seq)
+	slots = slots[max(after-1, 0):]
+	all := len(slots) <= mostSuspects
+	slots = slots[:min(len(slots), mostSuspects)]
+	records, err := round.Map(ctx, slots, func(ctx context.Context, seq uint64) (commit.Record, error) {
 		rec, err := commit.ReadSlot(ctx, c, commit.ID{Lane: id.Lane, Seq: seq})
 		if errors.Is(err, bucket.ErrNotFound) || refusal.Of(err) == refusal.Damaged {
 			return commit.Record{}, nil
 		}
 		return rec, err
 	})
-	return records, len(slots) <= mostSuspects, err
+	records = slices.DeleteFunc(records, func(rec commit.Record) bool { return rec.ID == commit.ID{} })
+	slots = append(slots, id.Seq)
+	span := int(slices.Max(slots)-slices.Min(slots)) + 1
+	return neighbours{records: records, lost: span - len(records), all: all}, err
 }
 
 // sizesIn lists a lane's objects in a folder, by their numbers.
