@@ -90,9 +90,7 @@ func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.R
 	case conn.Begin(request): // strangers behind a proxy share its connection with tenants, and count as one more
 		end = func() { conn.End(request) }
 	default:
-		conn.streams.addStray(request.Bytes)
-		conn.streams.handled()
-		refuse(w)
+		conn.streams.refuse(w)
 		return
 	}
 	conn.streams.handled()
@@ -116,6 +114,7 @@ type http2Conn struct {
 	reached chan struct{} // a stream has reached its handler
 	strays  atomic.Int64  // what they are charged
 	writing atomic.Bool
+	ending  atomic.Bool // the client has been told to go elsewhere, so the server ignores new streams
 
 	// The rest belongs to the reader.
 	header   []byte // of the next frame, so far
@@ -193,6 +192,9 @@ func (c *http2Conn) countAnswer() {
 
 // awaitHandler waits only for the first of a run of strays, since the other streams wait too.
 func (c *http2Conn) awaitHandler() {
+	if c.ending.Load() {
+		return
+	}
 	timeout := handlerTimeout
 	if c.straying && len(c.reached) == 0 {
 		timeout = time.Millisecond
@@ -203,6 +205,16 @@ func (c *http2Conn) awaitHandler() {
 	case <-time.After(timeout):
 		c.straying = true
 		c.addStray(strayBytes)
+	}
+}
+
+// refuse turns a stream away, and all later ones. Those under way go on, since they may be other
+// tenants'. The stream becomes a stray only if the client does not take its refusal.
+func (c *http2Conn) refuse(w http.ResponseWriter) {
+	refuse(w)
+	if http.NewResponseController(w).Flush() == nil {
+		c.ending.Store(true)
+		c.handled()
 	}
 }
 

@@ -21,7 +21,7 @@ and a peer's handshake not at all. All requests drew on one pool, before their c
 
 **The flood test that failed on crowded cores.** `TestFloodsOfConnectionsLeaveRoomForPeers/streams` failed again on the old build, on two cores beside six busy loops:
 `pail status` could not read the node's meter in its 2 s. By reading, the node started a goroutine for each of 50,000 streams before it refused any, and a peer's
-unfinished handshake counted as an idle connection, which each admitted stream could close. Now a connection's first refusal ends its streams, and no request closes a stranger.
+unfinished handshake counted as an idle connection, which each admitted stream could close. Now a connection takes no stream after its first refusal, and no request closes a stranger.
 Under the same crowding it then passed six runs of six.
 
 **Tests.** cmd/pail/strangers_large_test.go, and internal/sched/conns_test.go. The two older tests in the latter now give each connection a credential first,
@@ -32,3 +32,9 @@ health check dials each time. A credential is hashed twice. An HTTP/2 request ta
 that show no credential, and larger nodes more. The metric of memory has a new `use`, `strangers`.
 
 **Tried, and failed.** To close the oldest of the heaviest size, and no more. A flood of long headers spreads over many sizes, so new connections were the heaviest.
+
+**Tried against the fix.** 2,000 clients with TLS came at once to a node of 1 GiB, over HTTP/1 and HTTP/2, some with 150 ms amid their handshake. All were served, where the old build dropped a fifth of those with HTTP/2.
+
+One thing broke. A refused HTTP/2 stream was charged to the share that had just refused it, which closed its connection. So the client got no 503, and every request under way
+on that connection failed: behind a proxy, other tenants' too. Now the refusal is sent, the connection takes no new stream, and those under way end as usual.
+The test is `TestARefusedStreamLeavesTheOthersOfItsConnectionAlone` (internal/node).

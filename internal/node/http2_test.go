@@ -1,0 +1,98 @@
+package node
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/sched"
+)
+
+// heldRequests is a server that answers nothing until it is released, and a client that shares its connections among tenants.
+type heldRequests struct {
+	url     string
+	client  *http.Client
+	arrived chan struct{}
+	release chan struct{}
+}
+
+func holdRequests(t *testing.T, memory int64) *heldRequests {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	h := &heldRequests{
+		url: "http://" + listener.Addr().String(), client: &http.Client{Transport: &http.Transport{Protocols: protocols}},
+		arrived: make(chan struct{}, 1000), release: make(chan struct{}),
+	}
+	server := &http.Server{Protocols: protocols, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		h.arrived <- struct{}{}
+		<-h.release
+		_, _ = io.WriteString(w, "answer")
+	})}
+	require.NoError(t, chargeRequests(server, func(r *http.Request) (string, bool) { return r.Header.Get("Tenant"), true }))
+	go func() { _ = server.Serve(limitConns(sched.New(sched.Config{Memory: memory}), listener)) }()
+	t.Cleanup(func() { assert.NoError(t, server.Close()) })
+	return h
+}
+
+// ask returns the status of a request, which must be answered whole.
+func (h *heldRequests) ask(t *testing.T, tenant string) int {
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodGet, h.url, nil)
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	r.Header.Set("Tenant", tenant)
+	reply, err := h.client.Do(r)
+	if !assert.NoError(t, err, tenant) {
+		return 0
+	}
+	defer reply.Body.Close()
+	_, err = io.ReadAll(reply.Body)
+	assert.NoError(t, err, tenant)
+	return reply.StatusCode
+}
+
+func TestARefusedStreamLeavesTheOthersOfItsConnectionAlone(t *testing.T) {
+	for name, atOnce := range map[string]int{"one more": 1, "many more": 40} {
+		t.Run(name, func(t *testing.T) {
+			h := holdRequests(t, 4<<20)
+			var asking sync.WaitGroup
+			refused := make(chan struct{}, 1000)
+			ask := func(tenant string) {
+				asking.Go(func() {
+					if status := h.ask(t, tenant); status != http.StatusOK {
+						assert.Equal(t, "greedy", tenant)
+						assert.Equal(t, http.StatusServiceUnavailable, status)
+						refused <- struct{}{}
+					}
+				})
+			}
+			for _, tenant := range []string{"greedy", "quiet"} {
+				ask(tenant)
+				<-h.arrived
+			}
+			for full := false; !full; {
+				for range atOnce {
+					ask("greedy")
+				}
+				for range atOnce {
+					select {
+					case <-h.arrived:
+					case <-refused:
+						full = true
+					}
+				}
+			}
+			time.Sleep(2 * handlerTimeout) // the streams that the server has ignored must not count as strays
+			close(h.release)
+			asking.Wait()
+		})
+	}
+}
