@@ -56,9 +56,13 @@ func (s *state) announce(before *state, now time.Time) (all []news) {
 	return all
 }
 
-// adopt takes from another state the alerts that began to fire at one time.
+// adopt takes from another state the alerts that began to fire at one time, unless s has seen them end.
 func (s *state) adopt(o *state, firedAt int64) {
-	other := func(a Alert) bool { return a.FiredAt != firedAt }
+	ended := map[episode]bool{}
+	for _, a := range s.Resolved {
+		ended[a.episode()] = true
+	}
+	other := func(a Alert) bool { return a.FiredAt != firedAt || ended[a.episode()] }
 	for key, theirs := range o.Rules {
 		if alerts := slices.DeleteFunc(slices.Clone(theirs.Alerts), other); len(alerts) > 0 {
 			for i := range alerts {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -233,4 +234,44 @@ func TestAnAlertInAVeryLateCommitIsSent(t *testing.T) {
 		require.Equal(r.t, []float64{1}, r.values(`count_over_time(ALERTS{alertstate="firing"}[1h])`))
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, r.story(), "it is in ALERTS")
 	})
+}
+
+// Both nodes owe evaluations, and commit for the same time. Only the rival has seen the series.
+func TestASeriesThatOnlyARivalRecordedIsMarkedStale(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0, refused := r.load("record: hot, expr: heat > 5"), new(atomic.Bool)
+		r.write(plus(t0, 35), 9, "heat")
+		r.write(plus(t0, 45), 0, "heat")
+		node := r.newRuler()
+		node.store = store{faulty{Backend: r, noMetrics: refused}}
+		r.run(node)
+		until(t0, 5)
+		refused.Store(true)
+		until(t0, 61)
+
+		r.reveal()
+		g := node.allGroups()[0]
+		rivals, err := store{r}.latest(r.t.Context(), g, &state{})
+		require.NoError(r.t, err)
+		rivals.Rules[g.Rules[0].key] = Result{Owed: plus(t0, 50).UnixMilli()}
+		w, err := store{r}.stateWrite(g, rivals)
+		require.NoError(r.t, err)
+		r.accept(w)
+		r.write(plus(t0, 40), 9, "hot")
+		refused.Store(false)
+
+		until(t0, 100)
+		require.Empty(r.t, r.results()[0].Error)
+		assert.Empty(r.t, r.values("hot"))
+	})
+}
+
+// Rivals that owe different evaluations start the same alerts in different commits, so their news differ.
+func TestARivalsNewsRevivesNoAlertThatHasEnded(t *testing.T) {
+	fired := Alert{Labels: labels.FromStrings("alertname", "Hot"), ActiveAt: 10_000, FiredAt: 10_000}
+	ended := fired
+	ended.ResolvedAt = 20_000
+	ours := (&state{At: 60_000, Resolved: []Alert{ended}}).clone()
+	ours.adopt(&state{At: 60_001, Rules: map[string]Result{"rule": {Alerts: []Alert{fired}}}}, fired.FiredAt)
+	assert.Equal(t, []Alert{ended}, ours.episodes())
 }

@@ -334,6 +334,10 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 	if r.state == nil || found.At != known.At {
 		r.recorded, r.refusedSince = map[string][]labels.Labels{}, time.Time{}
 	}
+	// A rival that committed for the same time may have gone further with what a rule owes.
+	maps.DeleteFunc(r.recorded, func(key string, _ []labels.Labels) bool {
+		return heard.Rules[key].Owed != known.Rules[key].Owed
+	})
 	heard.endAgain(known)
 	r.state = heard
 	return nil
