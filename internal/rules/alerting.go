@@ -19,6 +19,7 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if err != nil {
 		return err
 	}
+	found, recheck := p.addLateAlerts(ctx, r, result.Recheck, found, at)
 	active, resolved := r.advance(result.Alerts, found, at)
 	size := alertBytes(active)
 	if growth := size - alertBytes(result.Alerts); growth > 0 && growth+p.state.alertBytes() > maxAlertBytes {
@@ -27,10 +28,11 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if len(resolved) > 0 && (alertBytes(p.state.Resolved) > maxEndBytes || !p.endRoom.hasRoom()) {
 		return errEndBytes
 	}
-	if err := p.alertRoom.hold(r.key, int64(size), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
+	if err := p.alertRoom.hold(r.key, int64(size+recheck.bytes()), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
 		return err
 	}
 	result.Alerts = active
+	result.Recheck = recheck
 	if len(resolved) > 0 {
 		p.state.Resolved = append(p.state.Resolved, resolved...)
 		p.chargeEnds(p.state)

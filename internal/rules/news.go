@@ -70,6 +70,7 @@ func (s *state) adopt(o *state, firedAt int64) {
 			}
 			ours := s.Rules[key]
 			ours.Alerts = joinAlerts(ours.Alerts, alerts)
+			ours.Recheck = ours.Recheck.join(theirs.Recheck)
 			s.Rules[key] = ours
 		}
 	}

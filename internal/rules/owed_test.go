@@ -154,10 +154,7 @@ func TestPailRulesLateSeesWhatANewNodeLeftOut(t *testing.T) {
 	}
 	withRig(t, func(r *rig) {
 		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: heat > 5}]}]`)
-		kill := r.start()
-		until(t0, 5)
-		kill()
-		until(t0, 7*3600)
+		until(t0, 7*3600) // a group with no state, as when that has expired, leaves out at once what is too old
 		config, registry := r.newRuler().Config, prometheus.NewRegistry()
 		config.Registerer = registry
 		node, holds := NewRuler(config), time.Duration(0)
@@ -182,7 +179,8 @@ func TestPailRulesLateSeesWhatANewNodeLeftOut(t *testing.T) {
 			}
 		}
 		missed := testutil.ToFloat64(node.meters.missed)
-		assert.False(r.t, missed > 0 && holds < late.For, "%v evaluations were left out, and its expression held for %s of the %s that it needs", missed, holds, late.For)
+		require.Positive(r.t, missed)
+		assert.GreaterOrEqual(r.t, holds, late.For, "%v evaluations were left out, and its expression held for %s of the %s that it needs", missed, holds, late.For)
 	})
 }
 
@@ -283,4 +281,19 @@ func TestOnlyAGroupThatStaysTooSlowLeavesEvaluationsOut(t *testing.T) {
 			assert.EqualValues(r.t, 2*(slowFor/10+11), r.values("count_over_time(a[2h]) + count_over_time(b[2h])")[0]+missed)
 		})
 	}
+}
+
+func TestWhatARemovedRuleOwedIsCountedAsMissed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0, refused := r.load(hot), new(atomic.Bool)
+		node := r.newRuler()
+		node.store = store{faulty{Backend: r, noMetrics: refused}}
+		r.run(node)
+		until(t0, 5)
+		refused.Store(true)
+		until(t0, 201)
+		r.load("alert: Other, expr: vector(1)")
+		until(t0, 260)
+		assert.EqualValues(r.t, 20, testutil.ToFloat64(node.meters.missed))
+	})
 }

@@ -58,6 +58,8 @@ type pass struct {
 	reach map[string]int64 // the runner's
 	// readAhead says that it has read such answers, and usesAhead that it was given time to use them.
 	readAhead, usesAhead bool
+	// recheckTime is what is left of its time to look for late lines.
+	recheckTime time.Duration
 	rooms
 	// task pays for the writes and the answers read ahead. If it cannot, the pass is crowded.
 	task    *sched.Task
@@ -251,6 +253,9 @@ func (p *pass) endRemoved(at int64) {
 	for key, result := range p.state.Rules {
 		if kept[key] {
 			continue
+		}
+		if result.Owed != 0 {
+			p.missed += max(at-result.Owed, 0) / p.group.Interval.Milliseconds()
 		}
 		_, resolved := new(Rule).advance(result.Alerts, nil, at)
 		for _, a := range resolved {

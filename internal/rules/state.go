@@ -54,6 +54,8 @@ type Result struct {
 	Alerts []Alert `json:"alerts,omitempty"` // pending or firing, in the order of their labels
 	// Owed is the rule's next evaluation, if its group has gone past that. Alerts are as the one before left them.
 	Owed int64 `json:"owed,omitempty"`
+	// Recheck is nil unless some evaluations are to be made again, for late lines.
+	Recheck *recheck `json:"recheck,omitempty"`
 }
 
 // Alert is one series of an alerting rule, from when it first appeared. Times are in Unix milliseconds.
@@ -179,7 +181,10 @@ func (s *state) join(o *state) {
 		if both && ours.Owed != theirs.Owed {
 			theirs = further(ours, theirs, slices.Concat(s.Resolved, o.Resolved))
 		} else if both {
-			theirs = Result{cmp.Or(ours.Error, theirs.Error), max(ours.Micros, theirs.Micros), joinAlerts(ours.Alerts, theirs.Alerts), ours.Owed}
+			theirs.Error = cmp.Or(ours.Error, theirs.Error)
+			theirs.Micros = max(ours.Micros, theirs.Micros)
+			theirs.Alerts = joinAlerts(ours.Alerts, theirs.Alerts)
+			theirs.Recheck = ours.Recheck.join(theirs.Recheck)
 		}
 		s.Rules[key] = theirs
 	}

@@ -10,6 +10,7 @@ Status: fixed
 
 **Tests.** `TestPailRulesLateSeesWhatANewNodeLeftOut`.
 
-In that test nothing is left out any more (RUL-20). `TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen` checks the gauge when something is.
+After the fix of RUL-20 that test's outage left nothing out, so it proved nothing. Its group now has no state, so that the oldest hour is left out at once,
+and it demands that something was. `TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen` checks the gauge for a group that has a state.
 
 **Cost.** One more series for each node.

@@ -1,0 +1,184 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/logs/logql"
+)
+
+const (
+	// Evaluations in LogQL are made again for about recheckFor, all with one query, and at most once in recheckEvery.
+	recheckFor   = 2 * time.Minute
+	recheckEvery = 10 * time.Second
+	// A rule is rechecked only while it has given at most maxSeen alerts in that time.
+	maxSeen   = 256
+	seenBytes = 48
+)
+
+// recheck is what a rule keeps in order to find the alerts of lines that were acknowledged after
+// their evaluation. A line counts only in the windows that hold it, so no later evaluation may see it.
+// Once a Result has it, it never changes. Times are in Unix milliseconds.
+type recheck struct {
+	// Query is a hash of what was asked. The past is not asked anything else.
+	Query uint64 `json:"query"`
+	// From and To are the first and the last evaluation that may have been made too soon.
+	From int64 `json:"from"`
+	To   int64 `json:"to"`
+	// At is the evaluation that last made them again.
+	At int64 `json:"at,omitempty"`
+	// Seen says, by the hash of their labels, when evaluations last gave alerts.
+	Seen map[uint64]int64 `json:"seen,omitempty"`
+}
+
+func (c *recheck) bytes() int {
+	if c == nil {
+		return 0
+	}
+	return seenBytes * len(c.Seen)
+}
+
+// join returns c with the alerts that another node has seen. Either may be nil.
+func (c *recheck) join(o *recheck) *recheck {
+	if c == nil || o == nil || c.Query != o.Query {
+		return c
+	}
+	joined := *c
+	joined.Seen = map[uint64]int64{}
+	maps.Copy(joined.Seen, c.Seen)
+	for hash, at := range o.Seen {
+		joined.Seen[hash] = max(joined.Seen[hash], at)
+	}
+	return &joined
+}
+
+// takesRechecks reports whether one evaluation alone fires the rule's alerts, and the same lines always give the same ones.
+func (r *Rule) takesRechecks() bool {
+	if r.logs == nil || r.For != 0 || mayQuery(r.Labels) {
+		return false
+	}
+	for _, text := range r.Labels {
+		if strings.Contains(text, "$value") || strings.Contains(text, ".Value") {
+			return false
+		}
+	}
+	return !strings.Contains(r.Expr, "topk") && !strings.Contains(r.Expr, "bottomk")
+}
+
+// recheckTime returns how long a pass may spend on rechecks. A group that has no time to spare makes none.
+func recheckTime(g *Group, s *state) time.Duration {
+	var took time.Duration
+	for _, result := range s.Rules {
+		took += time.Duration(result.Micros) * time.Microsecond
+	}
+	if took >= g.Interval/2 {
+		return 0
+	}
+	return max(g.Interval, recheckEvery) / 2
+}
+
+// addLateAlerts adds to what an evaluation has found the alerts that earlier ones
+// would have found with the lines that have come since. It also returns what to keep.
+func (p *pass) addLateAlerts(ctx context.Context, r *Rule, before *recheck, found []Alert, at int64) ([]Alert, *recheck) {
+	if !r.takesRechecks() {
+		return found, nil
+	}
+	next := p.nextRecheck(r, before, at)
+	if next == nil {
+		return found, nil
+	}
+	next.see(found, at)
+	if next.From < at && p.isTimeToRecheck(next, at) {
+		// The present must not fail for the past, and the next evaluation tries again.
+		if late, err := p.findLateAlerts(ctx, r, next, at); err == nil {
+			next.At = at
+			next.see(late, at)
+			found = slices.SortedFunc(slices.Values(append(found, late...)), byLabels)
+		}
+	}
+	if len(next.Seen) > maxSeen {
+		return found, nil
+	}
+	return found, next
+}
+
+func (c *recheck) see(alerts []Alert, at int64) {
+	for _, a := range alerts {
+		c.Seen[a.Labels.Hash()] = at
+	}
+}
+
+// nextRecheck moves a rule's recheck on to an evaluation, and returns nil if none is to be made again.
+func (p *pass) nextRecheck(r *Rule, before *recheck, at int64) *recheck {
+	g := p.group
+	intervals := (recheckFor + g.Interval - 1) / g.Interval
+	oldest := at - (intervals * g.Interval).Milliseconds()
+	query := xxh3.HashString(fmt.Sprintf("%d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.Expr))
+	next := &recheck{Query: query, From: at, Seen: map[uint64]int64{}}
+	if before != nil && before.Query == query && before.To >= oldest {
+		next.From = max(before.From, oldest)
+		next.To = before.To
+		next.At = before.At
+		maps.Copy(next.Seen, before.Seen)
+		maps.DeleteFunc(next.Seen, func(_ uint64, seen int64) bool { return seen < oldest })
+	}
+	if p.until-at < recheckFor.Milliseconds() && at > g.changed {
+		next.To = at
+	}
+	if next.To == 0 {
+		return nil
+	}
+	return next
+}
+
+// isTimeToRecheck leaves rechecks to the last evaluation that is due, unless that will be too late for them.
+func (p *pass) isTimeToRecheck(c *recheck, at int64) bool {
+	late := time.Duration(p.until-at) * time.Millisecond
+	due := at-c.At >= recheckEvery.Milliseconds() && (late < p.group.Interval || late >= recheckFor)
+	return due && p.recheckTime > 0 && len(c.Seen) <= maxSeen
+}
+
+// findLateAlerts returns the alerts that earlier evaluations would give now, and that none as late has given.
+func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64) (late []Alert, err error) {
+	interval := p.group.Interval.Milliseconds()
+	matrix, err := p.evaluateAgain(ctx, r, c.From, min(c.To, at-interval))
+	if err != nil || len(matrix) > maxSeen || p.group.Limit > 0 && len(matrix) > p.group.Limit {
+		return nil, err
+	}
+	given := map[uint64]bool{}
+	for _, series := range matrix {
+		last := series.Floats[len(series.Floats)-1]
+		lastAt := last.T + p.group.QueryOffset.Milliseconds()
+		a, err := p.newAlert(ctx, r, promql.Sample{Metric: series.Metric, T: last.T, F: last.F}, lastAt)
+		if err != nil {
+			return nil, err
+		}
+		if hash := a.Labels.Hash(); c.Seen[hash] < lastAt && !given[hash] {
+			given[hash] = true
+			a.Carried = int64(len(series.Floats)-1) * interval // it fires for one evaluation, and is shown for all
+			late = append(late, a)
+		}
+	}
+	return late, nil
+}
+
+// evaluateAgain answers a rule for the evaluations from one time to another, within the pass's time for rechecks.
+func (p *pass) evaluateAgain(ctx context.Context, r *Rule, from, to int64) (matrix promql.Matrix, err error) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, p.recheckTime)
+	defer cancel()
+	steps := logql.Steps{Start: p.dataTime(from).UnixNano(), End: p.dataTime(to).UnixNano(), Step: int64(p.group.Interval)}
+	err = p.readLogs(ctx, p.group.Tenant, r.logs, func(ctx context.Context, reader logql.Reader) (err error) {
+		matrix, err = reader.Range(ctx, r.logs, steps)
+		return err
+	})
+	p.recheckTime -= time.Since(began)
+	return matrix, err
+}
