@@ -221,3 +221,24 @@ func TestOneTargetThatKeepsRestartingDoesNotMakeInfoCostly(t *testing.T) {
 	q := query.Query{Text: "sum by (pid) (info(m))", Start: epoch, End: epoch + steps*1000, Step: 1000}
 	require.NoError(t, b.run(t.Context(), &frontEnd{Scanner: b.Scanner(tenant)}, q))
 }
+
+func TestAQueryThatStartsAgainPaysOnceForItsResults(t *testing.T) {
+	b := newBench(t, cutsWithin(2, "api"))
+	_, err := b.Commit(build(t, func(b *chunk.Builder) {
+		for i := range int32(100) {
+			h := histogram.FloatHistogram{
+				Schema: 3, Count: 20, PositiveBuckets: slices.Repeat([]float64{1}, 20), PositiveSpans: []histogram.Span{{Offset: 2, Length: 20}},
+			}
+			if i == 99 { // the last that is read must be aligned with the others
+				h.Schema = 0
+				h.ZeroThreshold = 2
+			}
+			b.Series(labels.FromStrings("__name__", "h", "job", "api", "i", strconv.Itoa(int(i))))
+			b.Histogram(epoch, &h)
+		}
+	}))
+	require.NoError(t, err)
+	front := &frontEnd{Scanner: b.Scanner(tenant)}
+	require.NoError(t, b.run(t.Context(), front, query.Query{Text: "sum(h)", Start: epoch, End: epoch + 300, Step: 1}))
+	require.Greater(t, front.used.Load(), int64(queryLimit/2))
+}

@@ -73,3 +73,11 @@ func TestOddlySpelledQueriesAreAnsweredAsByTheEngine(t *testing.T) {
 		}
 	}
 }
+
+// An average of histograms makes the query start again without shortcuts.
+func TestAQueryThatStartsAgainPicksTheSeriesThatTheEngineDoes(t *testing.T) {
+	b := newBench(t, cutsWithin(4, "api"))
+	b.write(append(scrape(epoch-minute, 0, 40), row{labels: labels.FromStrings("__name__", "h", "job", "api"), t: epoch, histogram: 1}))
+	q := query.Query{Text: "limitk(3, sum by (i) (m)) or avg(h)", Start: epoch - minute, End: epoch, Step: minute}
+	requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), q)
+}

@@ -13,3 +13,8 @@ for which it may matter. It then starts again without shortcuts, and aligns each
 
 **Cost.** A query that adds series whose schemas and thresholds both differ, with buckets below the widest threshold, is evaluated twice, the second time from the samples. In a `group_left`,
 a histogram on the right is widened to the widest of those that it meets.
+
+**Tried against the fix.** Fifteen kinds of sum over several thousand random sets of histograms, with odd thresholds and buckets at both ends of the floats, kept their counts.
+Histograms whose zero threshold is the largest float or infinite, and which have buckets at or beyond that, did not; such a histogram has no meaning.
+Two things broke. Every query that started again was aligned, which loses the order of series, so `limitk` over a sum picked other series at each request. Now only those that need it are.
+And a query that started again paid twice for its results, and could get 422 for it. `TestAQueryThatStartsAgainPicksTheSeriesThatTheEngineDoes` and `TestAQueryThatStartsAgainPaysOnceForItsResults` show both.

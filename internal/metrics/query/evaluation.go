@@ -47,8 +47,10 @@ type evaluation struct {
 	// selector that stands in for each one's input.
 	delegated map[*labels.Matcher]*aggregation
 
-	// inFull says that no shortcut is taken, so that errIrregular cannot happen.
-	inFull bool
+	// aligns is the forecast's. With it, and without shortcuts, errIrregular cannot happen.
+	aligns bool
+	// paid is for the engine's memory, by this run and by earlier ones.
+	paid float64
 	// leftToEngine has the calls of label_replace that are not made Pail's own.
 	leftToEngine []*parser.Call
 	// kinds, unless it is nil, gathers those of the selected series.
@@ -103,7 +105,9 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	}
 	done := regex.Adopt(ctx, e.statement.Expr, e.leftToEngine...)
 	defer done()
-	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.inFull, e.from.charge)
+	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.aligns, e.from.charge)
+	e.forecast.paid = e.paid
+	defer func() { e.paid = e.forecast.paid }()
 	defer e.forecast.unwatch()
 	if err := e.forecast.pay(); err != nil {
 		return Result{}, err

@@ -360,7 +360,7 @@ func (t *term) readHistogram(h *histogram.FloatHistogram) error {
 	if t.zeros != nil {
 		t.zeros.add(h)
 		if t.zeros.overlap() {
-			return errIrregular
+			return errUnaligned
 		}
 	}
 	if err := t.memory.Add(t.spread.add(h) + t.allRead.add(h)); err != nil {

@@ -11,6 +11,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -264,35 +265,42 @@ func hull(selectors []series.Selector, h *keys.Hasher, tenant string) keys.Range
 // errIrregular means that a shortcut cannot promise the engine's answer.
 var errIrregular = errors.New("the query needs evaluating in full")
 
+// errUnaligned means that Pail must prepare the query's histograms for adding. That loses the order of series.
+var errUnaligned = fmt.Errorf("%w, with its histograms aligned", errIrregular)
+
 // evaluate answers q from a store, with shortcuts unless they are known not to hold.
 func evaluate(ctx context.Context, q Query, from store, irregular *atomic.Bool) (Result, error) {
-	if !irregular.Load() {
-		if result, err := evaluateOnce(ctx, q, from, true); !errors.Is(err, errIrregular) {
+	m := &manner{shortcuts: !irregular.Load(), keepsRanks: true}
+	for {
+		result, err := evaluateAs(ctx, q, from, m)
+		switch {
+		case errors.Is(err, errSlowReplacement) && m.keepsRanks:
+			m.keepsRanks = false
+		case errors.Is(err, errIrregular) && !m.aligns:
+			m.aligns = !m.shortcuts || errors.Is(err, errUnaligned)
+			m.shortcuts = false
+			irregular.Store(true)
+		default:
 			return result, err
 		}
-		irregular.Store(true)
 	}
-	return evaluateOnce(ctx, q, from, false)
-}
-
-func evaluateOnce(ctx context.Context, q Query, from store, shortcuts bool) (Result, error) {
-	result, err := evaluateAs(ctx, q, from, manner{shortcuts: shortcuts, keepsRanks: true})
-	if errors.Is(err, errSlowReplacement) {
-		return evaluateAs(ctx, q, from, manner{shortcuts: shortcuts})
-	}
-	return result, err
 }
 
 // manner is what an evaluation tries, and may have to give up.
-type manner struct{ shortcuts, keepsRanks bool }
+type manner struct {
+	shortcuts, keepsRanks, aligns bool
+	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
+	paid float64
+}
 
-func evaluateAs(ctx context.Context, q Query, from store, m manner) (Result, error) {
+func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, error) {
 	e, err := prepare(q, from)
 	if err != nil {
 		return Result{}, err
 	}
 	ordered := setsOrder(e.statement.Expr)
-	e.inFull = !m.shortcuts
+	e.aligns = m.aligns
+	e.paid = m.paid
 	if m.shortcuts {
 		e.delegate()
 	}
@@ -300,6 +308,7 @@ func evaluateAs(ctx context.Context, q Query, from store, m manner) (Result, err
 		e.leftToEngine = rankedReplacements(e.statement.Expr, q)
 	}
 	result, err := e.run(ctx)
+	m.paid = e.paid
 	if vector, ok := result.Value.(promql.Vector); ok && !ordered {
 		sortVector(vector)
 	}

@@ -67,7 +67,7 @@ func (f *forecast) checkAdditions() error {
 	case f.additions.average > maxAdded*maxAdded/2:
 		return errLongStep
 	case f.longSteps() && !f.aligns:
-		return errIrregular
+		return errUnaligned
 	}
 	return nil
 }
