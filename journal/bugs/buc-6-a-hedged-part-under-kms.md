@@ -11,3 +11,4 @@ Status: fixed
 **Test.** `TestAHedgedPartDoesNotFailAnEncryptedUpload` in internal/store/bucket. Nothing ran on S3 itself.
 
 **Cost.** The policy needs `s3:ListMultipartUploadParts`. Without it such an upload fails as before, and its flush or merge is made again.
+Other uploads never call `ListParts`, so an older policy or a server without it goes on working (`TestUploadsNeedNoListOfPartsUnlessOneIsRefused`).

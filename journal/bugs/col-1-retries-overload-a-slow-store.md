@@ -20,6 +20,7 @@ On a store that stalls 1% of requests, bursts of 64 reads have a 99.9th percenti
 
 **What broke the first fix.** Its window halved for each eighth of the calls that took over 0.8 s, by however little. A store that takes 1 to 2 s at any load got 4 calls at once,
 and the twelve puts a second of one ingester waited for up to 3 minutes. With a store of 0.5 to 1 s, a burst of 64 reads took 4 s. Now neither waits in the node, also at 2 to 4 s (slow_test.go).
+In a simulated cluster whose store takes a second longer, 456 of 480 writes were made and read, in 7.9 s on average. Now all are, in 5.2 s, and at 6aee70d they took 5.8 s (`TestAClusterServesFromAStoreThatIsAlwaysSlow`).
 Keys that hang for ever held up no other call before or after.
 
 **Tries that failed.**

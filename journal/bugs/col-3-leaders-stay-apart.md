@@ -16,3 +16,6 @@ By then they call each other's writers again, and do not read their lanes from t
 
 **Also.** `TestHazard33TwoLeadersWriteByTurns` had begun to fail about once in five runs, with too few turns. Two leaders that happen to be in step would have the same one lose every checkpoint,
 so a leader that loses one now tries the next half an interval sooner.
+
+**Tried against the fix.** One or three of seven nodes, with the leader, cut off one way, in each direction, with refused and with lost calls, and without the stored roster.
+The terms kept still, writes were read across the cut, and there was one leader 15 s after it (`TestLeadersKeepStillWhileACutGoesOneWay`).

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,4 +92,44 @@ func TestLeadersFindEachOtherWithoutTheBucket(t *testing.T) {
 			assert.Len(s.t, h.Node().Roster().Members, len(hosts), h.Name)
 		}
 	})
+}
+
+// Some nodes can call the others or be called by them, but not both. The leaders must not depose each other over and over.
+func TestLeadersKeepStillWhileACutGoesOneWay(t *testing.T) {
+	for _, few := range []int{1, 3} {
+		for _, inward := range []bool{false, true} {
+			for _, effect := range []Effect{Refuse, Lose} {
+				t.Run(fmt.Sprint(few, inward, effect), func(t *testing.T) {
+					play(t, func(s *stage) { cutOneWay(s, few, inward, effect) })
+				})
+			}
+		}
+	}
+}
+
+// cutOneWay cuts off the first few of seven hosts, the leader among them, while nobody can use the stored roster.
+func cutOneWay(s *stage, few int, inward bool, effect Effect) {
+	var hosts []*Host
+	apart := map[string]bool{}
+	for i := range 7 {
+		hosts = append(hosts, s.start(both))
+		apart[hosts[i].Name] = i < few
+	}
+	time.Sleep(10 * time.Second)
+	defer s.Obstruct(Refuse, requests(nil, "", catalog.RosterKey)).Lift()
+	cut := s.Obstruct(effect, func(hop Hop) bool {
+		return hop.Op == "call" && apart[hop.Callee] == inward && apart[hop.Caller] != inward
+	})
+	time.Sleep(30 * time.Second)
+	term := hosts[6].Node().Roster().Term
+	time.Sleep(30 * time.Second)
+	assert.LessOrEqual(s.t, hosts[6].Node().Roster().Term, term+1)
+	s.sees(hosts[6], 1, check.Default, s.write(hosts[0], 0)...)
+
+	cut.Lift()
+	time.Sleep(15 * time.Second)
+	for _, h := range hosts {
+		assert.Equal(s.t, hosts[0].Node().Roster().Leader, h.Node().Roster().Leader, h.Name)
+		assert.Len(s.t, h.Node().Roster().Members, len(hosts), h.Name)
+	}
 }
