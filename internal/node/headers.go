@@ -15,6 +15,8 @@ const (
 	hiddenCost = 16
 	// freeHeaderBytes is the part of connBytes that is for headers.
 	freeHeaderBytes = 16 << 10
+	// A stranger's headers are long once they cost more than longHeaders bytes of text.
+	longHeaders = 64 << 10
 )
 
 // headerMeter is a listener whose connections pay for a handshake and for headers as they
@@ -60,6 +62,9 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 && !c.paused.Load() && c.Counts() {
 		c.meter(p[:n])
+		if !c.Counts() { // it was closed for room, so this is not worth parsing
+			return 0, net.ErrClosed
+		}
 	}
 	return n, err
 }
@@ -73,11 +78,17 @@ func (c *meteredConn) meter(read []byte) {
 		}
 	}
 	cost := int64(hiddenCost * len(read))
+	long := int64(hiddenCost * longHeaders)
 	if !c.encrypted {
 		cost = int64(headerCost*len(read) + fieldBytes*bytes.Count(read, []byte{'\n'}))
+		long = headerCost * longHeaders
 	}
-	if beyond := c.headers.Add(cost) - freeHeaderBytes; beyond > 0 {
+	total := c.headers.Add(cost)
+	if beyond := total - freeHeaderBytes; beyond > 0 {
 		c.Grow(min(cost, beyond))
+	}
+	if total > long {
+		c.Pace(cost)
 	}
 }
 

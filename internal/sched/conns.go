@@ -34,6 +34,7 @@ type ConnLimiter struct {
 	connBytes int64
 	pool      load // the most that strangers may hold
 	left      chan struct{}
+	turn      chan struct{} // held by the stranger that is being paced
 
 	knownMemory, strangersMemory *Account
 
@@ -105,7 +106,7 @@ func NewConnLimiter(l net.Listener, s *Scheduler, maxConns, connBytes int64) *Co
 	return &ConnLimiter{
 		Listener: l, maxConns: maxConns - pool.conns, connBytes: connBytes, pool: pool,
 		knownMemory: s.Account("connections"), strangersMemory: s.Account("strangers"),
-		left: make(chan struct{}, 1), tenants: map[string]load{},
+		left: make(chan struct{}, 1), turn: make(chan struct{}, 1), tenants: map[string]load{},
 	}
 }
 
@@ -304,6 +305,20 @@ func (c *Conn) Grow(bytes int64) {
 	l.unlock()
 	if tooMuch {
 		_ = c.Close() // its reader is told
+	}
+}
+
+// Pace waits until a stranger may use bytes that it has grown by. Together those that ask go through their pool no faster than
+// newcomers fill it. Otherwise, by having each other closed, they could make garbage faster than it is collected.
+func (c *Conn) Pace(bytes int64) {
+	if c.Known() {
+		return
+	}
+	l := c.limiter
+	l.turn <- struct{}{}
+	defer func() { <-l.turn }()
+	if c.Counts() {
+		time.Sleep(roundsToFill * acceptRound * time.Duration(bytes) / time.Duration(l.pool.bytes))
 	}
 }
 

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"net"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,6 +102,23 @@ func TestStrangersCloseOnlyEachOtherAndNotTooSoon(t *testing.T) {
 		arrive(t, l, 1000)
 		assert.Empty(t, closedOf(known))
 		assert.EqualValues(t, 800, l.strangersMemory.Held())
+	})
+}
+
+func TestPacedStrangersTogetherGoThroughTheirPoolNoFasterThanNewcomers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := limiterOf(800, 10_000, 10)
+		known := introduce(t, l, 1)[0]
+		strangers := arrive(t, l, 9)
+		require.NoError(t, strangers[0].Close())
+		began := time.Now()
+		known.Pace(800)
+		var pacing sync.WaitGroup
+		for _, c := range strangers {
+			pacing.Go(func() { c.Pace(100) })
+		}
+		pacing.Wait()
+		assert.Equal(t, roundsToFill*acceptRound, time.Since(began))
 	})
 }
 

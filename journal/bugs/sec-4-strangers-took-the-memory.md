@@ -38,3 +38,7 @@ that show no credential, and larger nodes more. The metric of memory has a new `
 One thing broke. A refused HTTP/2 stream was charged to the share that had just refused it, which closed its connection. So the client got no 503, and every request under way
 on that connection failed: behind a proxy, other tenants' too. Now the refusal is sent, the connection takes no new stream, and those under way end as usual.
 The test is `TestARefusedStreamLeavesTheOthersOfItsConnectionAlone` (internal/node).
+
+And on crowded cores a flood of long headers took a node of 256 MiB to 320, or cost an honest client its connection. What strangers held was bounded, but by having each other closed they
+made 600 MB of garbage a second, which piled up whenever the collector was kept from a core. Now strangers with long headers are read in turn, no faster than fills their pool in 0.4 s.
+In five runs each, the peak went from 192-255 MiB and two failures to 111-158 and none. The test is `TestPacedStrangersTogetherGoThroughTheirPoolNoFasterThanNewcomers` (internal/sched).
