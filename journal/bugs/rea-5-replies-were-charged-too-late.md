@@ -14,3 +14,4 @@ Status: fixed
 Up to 8 MiB of a refused reply may be on its way already.
 
 **Rerun.** In six runs of the first case the ingester's peak was 49 to 56 MiB. In one of them 13 searches got 503 in place of 422. Their text was not kept, and it did not happen again.
+It did not happen in eight more rounds of 16 on crowded cores either.

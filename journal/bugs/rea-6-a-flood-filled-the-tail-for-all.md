@@ -15,3 +15,7 @@ To flushes and to everything else the commit is still missing, and the rest of i
 has more in excerpts than it leaves free. A full node goes on fetching commits, of which it keeps little.
 
 **Not taken.** To blame the flood sooner. What it has in flight through a larger ingester can fill the tail by itself.
+
+**Tried against the fix.** A trial build made every tail full for 3 s of each 7, and withheld tenants at random. 196 seeds of the simulation, with all three signals, had no violation. In those and the seeds of an unfinished run,
+50,000 commits were added in two parts, 700 of them with rows in both. A build that served withheld tenants too was caught within nine seeds. The tests of live tails, splits, backlogs and damaged records passed in the
+trial build. Three cases of a damaged segment got the 503 of a full tail.
