@@ -13,6 +13,9 @@ import (
 	"pail/internal/base/refusal"
 )
 
+// annotationsOverhead is what the map of an alert's annotations takes in memory.
+const annotationsOverhead = 350
+
 // alert evaluates an alerting rule, and keeps the outcome if there is room for it.
 func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) error {
 	found, err := p.findAlerts(ctx, r, at)
@@ -78,7 +81,9 @@ func escapeBytes(text string) (size int) {
 
 // findAlerts returns the alerts that a rule's expression gives, in the order of their labels.
 func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Alert, err error) {
-	found, err := p.query(ctx, r, at)
+	held := loan{from: p.memory}
+	defer held.giveBack()
+	found, err := p.query(ctx, r, at, &held)
 	if err == nil && len(found) > maxAlertBytes/alertOverhead {
 		err = refusal.OverLimit.Errorf("its %d series pass the limit of %d alerts: aggregate them", len(found), maxAlertBytes/alertOverhead)
 	}
@@ -93,6 +98,8 @@ func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Aler
 }
 
 func (p *pass) newAlerts(ctx context.Context, r *Rule, found promql.Vector, at int64) (alerts []Alert, err error) {
+	held := loan{from: p.memory}
+	defer held.giveBack()
 	size := 0
 	for i, s := range found {
 		a, err := p.newAlert(ctx, r, s, at)
@@ -100,8 +107,13 @@ func (p *pass) newAlerts(ctx context.Context, r *Rule, found promql.Vector, at i
 			return nil, err
 		}
 		alerts = append(alerts, a)
-		if size += alertBytes(alerts[i:]); size > maxAlertBytes {
+		bytes := alertBytes(alerts[i:])
+		size += bytes
+		if size > maxAlertBytes {
 			return nil, errAlertBytes
+		}
+		if err := held.hold(int64(bytes + annotationsOverhead)); err != nil {
+			return nil, err
 		}
 	}
 	slices.SortFunc(alerts, byLabels)

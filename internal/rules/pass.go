@@ -17,7 +17,6 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/metrics/chunk"
-	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -61,9 +60,7 @@ type pass struct {
 	// recheckTime is what is left of its time to look for late lines.
 	recheckTime time.Duration
 	rooms
-	// task pays for the writes and the answers read ahead. If it cannot, the pass is crowded.
-	task    *sched.Task
-	crowded bool
+	memory *passMemory
 
 	writes    []signal.Write
 	rows      int
@@ -87,7 +84,7 @@ func (p *pass) fork() *pass {
 	return &c
 }
 
-func (p *pass) full() bool { return p.crowded || p.rows >= passRows || p.bytes >= passBytes }
+func (p *pass) full() bool { return p.memory.overdrawn() || p.rows >= passRows || p.bytes >= passBytes }
 
 var (
 	// errQuery marks a query that was refused, and holds up its group.
@@ -97,7 +94,7 @@ var (
 )
 
 func (p *pass) newExpander() *expander {
-	return &expander{store: p.store, tenant: p.group.Tenant, metered: map[string]string{}}
+	return &expander{store: p.store, tenant: p.group.Tenant, memory: p.memory, metered: map[string]string{}}
 }
 
 // goOn makes as many as it can of the evaluations that are due, from one time on. It
@@ -151,6 +148,9 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 	began := time.Now()
 	result := p.state.Rules[r.key]
 	err := p.attempt(ctx, r, &result, at)
+	if errors.Is(err, errOutgrown) {
+		return err
+	}
 	if ctx.Err() != nil || refused(err) && !p.lenient && result.Owed == 0 {
 		return fmt.Errorf("%w: rule %q: %w", errQuery, r.Name, errors.Join(err, ctx.Err()))
 	}
@@ -216,12 +216,16 @@ func (p *pass) commit(ctx context.Context, before *state) error {
 // dataTime is the time of the rows that an evaluation reads and writes.
 func (p *pass) dataTime(at int64) time.Time { return time.UnixMilli(at).Add(-p.group.QueryOffset) }
 
-func (p *pass) query(ctx context.Context, r *Rule, at int64) (promql.Vector, error) {
+// query answers a rule's expression, and adds the answer to what is held.
+func (p *pass) query(ctx context.Context, r *Rule, at int64, held *loan) (promql.Vector, error) {
 	found, err := p.answer(ctx, r, at)
 	if err == nil && p.group.Limit > 0 && len(found) > p.group.Limit {
 		err = refusal.OverLimit.Errorf("its %d series pass the group's limit of %d", len(found), p.group.Limit)
 	}
-	return found, err
+	if err != nil {
+		return nil, err
+	}
+	return found, held.hold(vectorBytes(found))
 }
 
 var errSameLabels = refusal.Invalid.Errorf("two of its series have the same labels once the rule's are applied")
@@ -297,7 +301,9 @@ func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 
 // findSamples gives keep a recording rule's samples, if the node has room for them.
 func (p *pass) findSamples(ctx context.Context, r *Rule, at int64, keep func(promql.Vector) error) error {
-	found, err := p.query(ctx, r, at)
+	held := loan{from: p.memory}
+	defer held.giveBack()
+	found, err := p.query(ctx, r, at, &held)
 	if err != nil {
 		return err
 	}
@@ -379,7 +385,7 @@ func (p *pass) write(samples promql.Vector, before []labels.Labels, at int64) er
 	p.writes, p.rows = append(p.writes, w), p.rows+w.Rows
 	for _, c := range w.Chunks {
 		p.bytes += len(c.Data)
-		p.crowded = p.crowded || p.task.Charge(int64(len(c.Data))) != nil
+		_ = p.memory.hold(int64(len(c.Data))) // without room, the pass stops at its next answer
 	}
 	return nil
 }

@@ -26,8 +26,8 @@ const (
 	passTime  = 2 * time.Second
 	passRows  = 100_000
 	passBytes = 8 << 20
-	// passMemory is what a pass reserves, and so bounds how many a tenant has under way. Few come near passBytes.
-	passMemory = passBytes / 4
+	// leastPassMemory is what a small pass reserves, and so bounds how many a tenant has under way. Few come near passBytes.
+	leastPassMemory = passBytes / 4
 	// refusalTimeout is how long a query that is refused, while the store works,
 	// holds up its group. After that its rule fails and the others go on.
 	refusalTimeout = 30 * time.Second
@@ -48,6 +48,7 @@ type runner struct {
 	finished atomic.Bool
 	dueAt    atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
 	outbox   outbox
+	stopWork atomic.Pointer[context.CancelFunc] // of its latest pass, or nil
 
 	// Only run uses these.
 	state         *state // the last one committed, with what others have since; nil until it has been read
@@ -57,6 +58,7 @@ type runner struct {
 	oldSince      time.Time        // since when it has had evaluations to make that are older than maxBehind
 	reach         map[string]int64 // by rule, how long its next stretch may be
 	paces         map[string]*pace // by rule
+	wanted        int64            // the memory that its last pass needed
 	startCouriers func()           // most groups never have anything to send
 	rooms
 }
@@ -73,6 +75,22 @@ func (r *runner) edit(g *Group) {
 	if r.group.Swap(g) != g {
 		r.edited.Notify()
 	}
+	if stop := r.stopWork.Load(); stop != nil && g.deleted {
+		(*stop)()
+	}
+}
+
+// untilDeleted returns a context that ends when a group is deleted, since its rules could go on for minutes.
+// Other edits end nothing, or a slow group whose tenant makes many would never be evaluated.
+func (r *runner) untilDeleted(ctx context.Context, g *Group) (context.Context, context.CancelFunc) {
+	ctx, stop := context.WithCancel(ctx)
+	if !g.deleted {
+		r.stopWork.Store(&stop)
+	}
+	if !g.deleted && r.group.Load().deleted {
+		stop()
+	}
+	return ctx, stop
 }
 
 // dismiss leaves the group, and the repeating of its alerts, to another node.
@@ -152,12 +170,13 @@ func (r *runner) canMakeUp(g *Group) bool {
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
 func (r *runner) step(ctx context.Context, g *Group) error {
-	// The pass has an account apart from those of its queries, which it would otherwise wait for while it holds their memory.
-	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
-	defer task.End()
-	if err := task.Reserve(ctx, passMemory); err != nil {
+	memory, err := reserveForPass(ctx, g.Tenant, r.wanted, r.Account)
+	if err != nil {
 		return err
 	}
+	defer memory.end()
+	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
+	defer task.End()
 	if r.moved.Load() || r.group.Load() != g { // while it waited
 		return nil
 	}
@@ -181,7 +200,13 @@ func (r *runner) step(ctx context.Context, g *Group) error {
 	if err != nil {
 		return err
 	}
-	if err := r.work(ctx, p); err != nil {
+	p.memory = memory
+	err = r.work(ctx, p)
+	r.wanted = memory.wanted
+	if errors.Is(err, errOutgrown) {
+		return nil // the next step waits for more memory
+	}
+	if err != nil {
 		return err
 	}
 	if err := p.commit(ctx, r.state); err != nil {
@@ -238,7 +263,6 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		paces: paces, made: map[string]int{}, stuck: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
-	p.task = sched.TaskOf(ctx)
 	p.recheckTime = recheckTime(g, r.state)
 	p.state.By = []commit.NodeID{r.Node}
 	p.state.Generation = g.local.shelf.generation.Load()
@@ -250,6 +274,8 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 // work fills a pass, and returns an error if that has nothing to commit.
 func (r *runner) work(ctx context.Context, p *pass) error {
 	g := p.group
+	ctx, stop := r.untilDeleted(ctx, g)
+	defer stop()
 	horizon := r.horizon(p)
 	p.forgive(horizon)
 	if err := p.makeUp(ctx); err != nil {

@@ -92,7 +92,7 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	result, err := p.readMetrics(ctx, p.group.Tenant, query.Query{Text: r.Expr, Start: start, End: start + more*step, Step: step})
 	matrix, ok := result.Value.(promql.Matrix)
 	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
-	if err != nil || !ok || samples > 2*room || bytes > stretchBytes/len(p.group.Rules) || p.task.Charge(int64(bytes+samples*sampleBytes)) != nil {
+	if err != nil || !ok || samples > 2*room || bytes > stretchBytes/len(p.group.Rules) || !p.memory.take(int64(bytes+samples*sampleBytes)) {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {

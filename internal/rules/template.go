@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/url"
@@ -42,6 +43,7 @@ var (
 type expander struct {
 	store   store
 	tenant  string
+	memory  *passMemory
 	spent   int
 	metered map[string]string // by the template's text
 }
@@ -52,9 +54,11 @@ func (e *expander) expand(ctx context.Context, templates map[string]string, areL
 	expanded := maps.Clone(templates)
 	for name, text := range templates {
 		if e.spent += valueWork; strings.Contains(text, "{{") {
-			x := &expansion{expander: e}
+			x := &expansion{expander: e, answers: loan{from: e.memory}}
 			result, err := x.run(ctx, name, text, s, at)
-			if e.spent += min(x.work, templateWork); areLabels && x.refused != nil {
+			x.answers.giveBack()
+			e.spent += min(x.work, templateWork)
+			if areLabels && x.refused != nil || errors.Is(x.refused, errOutgrown) {
 				return nil, x.refused
 			} else if err != nil {
 				result = fmt.Sprintf("<cannot expand the template: %.*s>", maxErrorBytes, err)
@@ -74,6 +78,7 @@ func (e *expander) expand(ctx context.Context, templates map[string]string, areL
 type expansion struct {
 	*expander
 	work    int
+	answers loan
 	refused error // by a query that may work later
 }
 
@@ -150,6 +155,10 @@ func (x *expansion) query(ctx context.Context, text string, at time.Time) (promq
 	}
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = x.spend(valueWork + int(found[i].Metric.ByteSize()))
+	}
+	if err == nil {
+		err = x.answers.hold(vectorBytes(found))
+		x.refused = err
 	}
 	return found, err
 }
