@@ -7,4 +7,13 @@ Status: open
 **Test.** cmd/pail `TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant`, with `-hostile-for` and `-hostile-seed`.
 
 **Seed 78** took the node to about 700 MiB or more in three runs of three. Nine tenths of the heap belonged to about 110 groups of alerting rules that were running at once, each holding
-its query's answer and the alerts made from it while it waited for a core to expand templates. No fix was tried for that.
+its query's answer and the alerts made from it while it waited for a core to expand templates.
+Neither was charged. And a pass that had computed for 20 ms became a long read, which moved its 2 MiB to another account and let one more pass in, until the node had nothing free.
+
+**What is fixed.** All of a tenant's passes draw on one account, which has at most half of the free memory, and pay there for answers (those of templates too), new alerts and writes.
+A pass that finds no room gives all back, and the next waits for twice as much before it makes the same evaluation. A group reserves what its last pass needed. One that has reserved a sixteenth of
+`--memory` always goes on, and what it takes without room is told to the node's account of rules. Test: rules `TestPassesPayForWhatTheyHoldAndWaitForRoom`.
+
+**Seed 102** left the node busy for over a minute after the rule files were deleted: passes went on through all the rules of their deleted groups. They now stop. Test: rules `TestThePassOfADeletedGroupStops`.
+
+**Cost.** A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again. No format or protocol changed.
