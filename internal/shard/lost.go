@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"pail/internal/base/refusal"
-	"pail/internal/base/round"
-	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -40,7 +38,7 @@ func (d *damagedRecords) lost(cp *catalog.Checkpoint, id commit.ID) bool {
 }
 
 // holesOfLost takes the failure to read a commit's record. If that is lasting damage, it returns holes
-// for the commit, so that it stops no other rows. Otherwise it returns the failure.
+// for the commit, so that it stops no flush. Otherwise it returns the failure.
 func (s *Server) holesOfLost(ctx context.Context, id commit.ID, failure error) (segment.Holes, error) {
 	cp := s.Catalog.Current()
 	counted := cp.Frontier(cp.Epoch).Holds(id)
@@ -51,12 +49,7 @@ func (s *Server) holesOfLost(ctx context.Context, id commit.ID, failure error) (
 	if flaw, ok := errors.AsType[commit.Flaw](failure); ok {
 		why = flaw.Why
 	}
-	return segment.GuessHoles(ctx, s.Client, id, why, func(kind signal.Kind, c signal.Chunk) bool {
-		return round.Try(func() error {
-			_, err := s.Signals[kind].Count(c)
-			return err
-		}) == nil
-	})
+	return segment.HolesOfLost(ctx, s.Client, id, why)
 }
 
 // recordOrHoles is a record, or if that is lost, an empty one and holes for its rows.

@@ -6,20 +6,21 @@ Status: partly fixed
 
 **Cause.** Only the record says what its segments hold, so no hole could be made of it.
 
-**Fix.** A counted record that stays damaged for 20 s becomes holes. They cover the tenants, keys and signals of every chunk in the lane's segments that no other record names. If its own segment may be gone too,
-they cover everything. Either way flushes go on, the segments are kept, and putting the record back brings its rows back. No format changed, so it works on older stores.
+**Fix, for flushes only.** A counted record that stays damaged for 20 s becomes holes that cover everything. Flushes go on, the segments are kept, and putting the record back brings its rows back.
+No format changed, so it works on older stores.
 
-**Tests.** lab/sim: TestADamagedRecordStopsNoOtherTenantOrSignal, TestTheRowsOfADamagedRecordAreNeverLeftOutAndComeBackWithIt.
+**Tests.** lab/sim: TestTheRowsOfADamagedRecordAreNeverLeftOutAndComeBackWithIt. internal/store/segment: lost_test.go.
 
-**Tries that failed.** Counting every number without an object as a lost segment made nearly every hole cover everything, since losing copies are swept early.
+**Tries that failed.** The holes were narrowed to what is in the lane's segments that no other record names. That let other tenants read, and was undone, because reads left rows out unnoticed when the record's segment was lost too.
+Any other unnamed segment passed for it: that of a neighbouring lost record (TestTheSegmentOfOneLostRecordDoesNotPassForThatOfAnother, TestTheSegmentOfALostFirstRecordDoesNotPassForThatOfTheSecond),
+or an abandoned upload (TestAnAbandonedUploadDoesNotPassForTheSegmentOfALostRecord). Asking for one segment for each lost record mended only the first of these.
+Counting every number without an object as a lost segment made nearly every hole cover everything, since losing copies are swept early, and it cannot see a loss past the last stored number.
+Narrow holes need a second copy of what the record names, which is a change of format and was not tried.
 
-**Tried against the fix.** With two neighbouring records lost and the segment of one, the other's segment passed for it, and the holes left its rows out unnoticed. Now there must be a segment for each lost record:
-TestTheSegmentOfOneLostRecordDoesNotPassForThatOfAnother. With over 64 records after the lost one, as on any busy lane, the holes covered everything. Now the first of those bound the search: TestALostRecordOfABusyLaneHidesNoOtherTenant.
-
-**Cost.** Nothing on a sound store. If a record with several segments loses only some of them as well, or a record loses its segment beside a lost one at either end of what the bucket has of the lane, the holes can be too narrow.
+**Cost.** Nothing on a sound store.
 
 **What is left.**
 
+- Reads of all tenants still fail until the record is put back or repaired. TestBugADamagedRecordStopsNoOtherTenantOrSignal shows it.
 - Repair still gives up the commit's intact segments, because their checksums were in the record. That needs an index at the end of each segment, which was not tried. TestBugRepairKeepsTheIntactSegmentOfADamagedRecord shows it.
-- Losing copies of the next 63 records' segments that are not swept yet widen the holes to their tenants.
 - A record that is damaged before a checkpoint has counted it still stops the surveys of a silent lane.

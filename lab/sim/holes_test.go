@@ -109,31 +109,6 @@ func aroundAHole(s *stage, victim int, change func([]byte) []byte) {
 	}
 }
 
-// The record holds one tenant's log line. Another tenant's metrics cannot need it.
-func TestADamagedRecordStopsNoOtherTenantOrSignal(t *testing.T) {
-	flipped := func(b []byte) []byte {
-		b[len(b)/2] ^= 1
-		return b
-	}
-	for name, change := range map[string]func([]byte) []byte{"corrupt": flipped, "missing": nil} {
-		t.Run(name, func(t *testing.T) {
-			playDamaged(t, func(s *stage) {
-				writer := s.start(ingester)
-				exchange, _ := writePush(s, writer, "shop", "lost", time.Now(), "X-Scope-OrgID", "victim")
-				require.True(t, exchange.OK(), exchange.Text)
-				s.until("the record is counted", func() bool { return s.checkpoint().Epoch > 0 })
-				s.spoil(slices.Clone(s.Keys(commit.CommitsFolder)), change)
-
-				metrics := s.books[0]
-				tokens := s.send(writer, s.batch(0, metrics))
-				reader := s.Start(querier)
-				time.Sleep(2 * time.Minute)
-				s.shows(s.ask(reader, metrics, check.Whole, check.Default, tokens...), 1)
-			})
-		})
-	}
-}
-
 func TestTheRowsOfADamagedRecordAreNeverLeftOutAndComeBackWithIt(t *testing.T) {
 	for name, folders := range map[string][]string{"the record": {commit.CommitsFolder}, "and its segment": {commit.CommitsFolder, segment.Folder}} {
 		t.Run(name, func(t *testing.T) {
@@ -154,9 +129,6 @@ func TestTheRowsOfADamagedRecordAreNeverLeftOutAndComeBackWithIt(t *testing.T) {
 					require.False(t, s.ask(reader, s.books[logsBook], check.Whole, check.Default).OK())
 				}
 				require.Equal(t, s.checkpoint().Epoch, s.checkpoint().LowWatermark(), "flushes go on")
-				if len(folders) == 1 {
-					s.shows(s.ask(reader, s.books[0], check.Whole, check.Default), 1) // the same tenant's metrics
-				}
 
 				restore()
 				s.until("the holes are mended", func() bool { return len(s.checkpoint().Holes) == 0 })
