@@ -1,6 +1,6 @@
 # WRI-6: lines that were sent again after the retention removed them were dropped by a merge
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The retention removed the older of a push's two lines. It was lengthened and the push repeated. Both lines showed, and after a merge only the newer.
 
@@ -13,4 +13,13 @@ It still demands that expired groups go, that a repeat counts once, and that the
 
 **Cost.** A line may outlive its retention by 30 s more.
 
-**What is left.** A group that an older build has already cut can still hide its whole copy from a scan until they are merged, or from a merge if it lies in a row group that is copied. The preference for the longer copy has no test.
+**Tried against the fix.** A horizon in the middle of a full row group, and then all writes again: TestARetentionKeepsEveryGroupOfAFullRowGroupWhole. A cut copy before, between and after whole ones:
+TestAMergePrefersTheWholeCopyOfAGroupToACutOne. Both held.
+
+**What is left.** This build cuts no group. But one that 6aee70d has already cut still hides the lines that only its resent whole copy has:
+
+- from a scan, until the two are merged: TestBugACutGroupHidesNoLineOfItsWholeCopyFromAScan.
+- for good, if it lies in a row group that a merge copies: TestBugACutGroupInAFullRowGroupHidesNoLineOfItsWholeCopyFromAMerge.
+
+Nothing marks a group as cut, and both a scan and a copying merge have passed on the first copy before they meet the second. To prefer the longer, each would have to see all copies' headers first. That was not tried.
+Meanwhile, send the missing lines in a push of their own, which gets another id.
