@@ -13,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -107,7 +108,7 @@ func OpenWithin(ctx context.Context, b signal.Block, want []Column, room Room) (
 	f := File{b, memo.(*Footer)}
 	same := func(a, b Column) bool { return a.Name == b.Name && a.Type == b.Type && a.Shape == b.Shape }
 	if len(f.Columns) < len(want) || !slices.EqualFunc(f.Columns[:len(want)], want, same) {
-		return File{}, refusal.Damaged.Errorf("a block does not have its signal's columns: was it written by a newer Pail?")
+		return File{}, refusal.Damaged.Errorf("a block lacks its signal's columns, so it %w", wire.ErrOtherLayout)
 	}
 	return f, nil
 }

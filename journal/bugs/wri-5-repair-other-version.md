@@ -10,4 +10,9 @@ Status: fixed
 
 **Test.** lab/sim: TestRepairLeavesTheSpansOfAnotherVersionAlone.
 
+**Tried against the fix.** A block whose fixed columns are not this build's, as a later version may write, is refused before its version is read, and that error did not say "another version". So repair still dropped such a block.
+Now it does say so. The same test has that case.
+
 **Cost.** None.
+
+**Limit.** No checksum covers the eight bytes that begin a segment, so another version there cannot be told from a flipped bit, and counts as damage. There has only ever been one. A new layout of segments must come with a new version of the record.

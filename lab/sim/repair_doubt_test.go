@@ -25,24 +25,30 @@ import (
 	"pail/lab/check"
 )
 
-// laterSink writes blocks of spans as a later build would: intact, but with the next version in their manifest.
-type laterSink struct{ signal.BlockSink }
+// laterSink writes blocks of spans as a later build would: intact, but with one text in place of another.
+type laterSink struct {
+	signal.BlockSink
+	from, to string
+}
 
-type laterBlock struct{ signal.BlockWriter }
+type laterBlock struct {
+	signal.BlockWriter
+	from, to string
+}
 
 func (s laterSink) NewBlock(ctx context.Context) signal.BlockWriter {
-	return laterBlock{s.BlockSink.NewBlock(ctx)}
+	return laterBlock{s.BlockSink.NewBlock(ctx), s.from, s.to}
 }
 
 func (b laterBlock) Write(p []byte) (int, error) {
-	return b.BlockWriter.Write(bytes.Replace(p, []byte(`"Version":5`), []byte(`"Version":9`), 1))
+	return b.BlockWriter.Write(bytes.ReplaceAll(p, []byte(b.from), []byte(b.to)))
 }
 
 // "It leaves a store alone if another version of Pail wrote the objects that it cannot read." (docs/inspecting.md)
 func TestRepairLeavesTheSpansOfAnotherVersionAlone(t *testing.T) {
 	const tracesBook = 2
-	for name, writeAsALaterBuild := range map[string]func(*stage){
-		"in a block": func(s *stage) {
+	inABlock := func(from, to string) func(*stage) {
+		return func(s *stage) {
 			s.send(s.start(both), s.batch(0, s.books[tracesBook]))
 			s.rest()
 			s.killAll()
@@ -51,11 +57,15 @@ func TestRepairLeavesTheSpansOfAnotherVersionAlone(t *testing.T) {
 			old := n.Refresh().BlocksIn(signal.Traces, keys.All)[0]
 			require.NoError(s.t, n.Proposer.Propose(s.life, signal.Traces, func(out signal.BlockSink) (catalog.Proposal, error) {
 				keepAll := func(string) int64 { return math.MinInt64 }
-				err := spans.Merge(s.life, []signal.Block{block.OpenUncached(n.Client, old.Meta)}, keepAll, laterSink{out})
+				err := spans.Merge(s.life, []signal.Block{block.OpenUncached(n.Client, old.Meta)}, keepAll, laterSink{out, from, to})
 				return catalog.Proposal{Keys: keys.All, Inputs: []block.ID{old.ID}}, err
 			}))
 			require.Empty(s.t, n.Checkpoint())
-		},
+		}
+	}
+	for name, writeAsALaterBuild := range map[string]func(*stage){
+		"in a block":                     inABlock(`"Version":5`, `"Version":9`),
+		"in a block with another column": inABlock("trace_id", "trace_no"),
 		"in a segment": func(s *stage) {
 			token := s.send(s.start(ingester), s.batch(0, s.books[tracesBook]))[0]
 			s.killAll()

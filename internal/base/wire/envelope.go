@@ -22,6 +22,9 @@ func OtherVersion(found, readable int) error {
 	return fmt.Errorf(otherVersion+" %d, and this build reads %d", found, readable)
 }
 
+// ErrOtherLayout is OtherVersion for something intact whose layout is unknown, and that has no number to show.
+var ErrOtherLayout = errors.New(otherVersion + " unknown to this build")
+
 // SaysOtherVersion reports whether the text of an error has that of OtherVersion in it. Flaws are kept as text.
 func SaysOtherVersion(why string) bool { return strings.Contains(why, otherVersion) }
 
