@@ -21,6 +21,8 @@ const (
 	largePart = 32
 	// Parameters of up to smallParameters always have room. The limits on connections bound how many there are.
 	smallParameters = 32 << 10
+	// A write of up to smallWrite is never a large one, however small the budget. Its first buffers take a good part of that.
+	smallWrite = 1 << 20
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -395,7 +397,7 @@ func (t *Task) needsNoRoom(charged int64) bool {
 	// But beside a flush, which needs no room either, a large one must at least fit in the budget.
 	m := &t.s.memory
 	alone := t.group.priority == Fresh && *t.group.account.use == t.held()
-	return alone && (m.keepingUp == 0 || charged <= t.s.TaskBytes() || charged-t.held() <= m.limit-m.used)
+	return alone && (m.keepingUp == 0 || charged <= max(t.s.TaskBytes(), smallWrite) || charged-t.held() <= m.limit-m.used)
 }
 
 // Retry gives back the task's memory and calls work, which must be able to start again. If that fails

@@ -285,6 +285,17 @@ func TestALargeWriteAndAFlushDoNotBothPassTheBudget(t *testing.T) {
 	})
 }
 
+func TestASmallWriteThatIsAloneGoesOnBesideAFlushInAnyBudget(t *testing.T) {
+	s := New(Config{Cores: 1, Memory: 512 << 10})
+	s.Account("tails").Add(s.memory.limit)
+	ctx, flush := s.Start(t.Context(), KeepUp, "")
+	defer flush.End()
+	require.NoError(t, flush.Reserve(ctx, s.TaskBytes()))
+	_, write := s.Start(t.Context(), Fresh, "a")
+	defer write.End()
+	require.NoError(t, write.Charge(128<<10))
+}
+
 func TestSmallParametersAreNotRefusedOnAFullNode(t *testing.T) {
 	withBench(t, 2, func(b *bench) {
 		b.Account("tails").Add(b.memory.limit)

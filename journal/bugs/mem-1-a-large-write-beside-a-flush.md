@@ -11,3 +11,6 @@ Status: fixed
 **Tests.** `TestALargeWriteAndAFlushDoNotBothPassTheBudget` (internal/sched).
 
 **Cost.** Three of the eight pushes got 429. A node that is full and always flushing takes no write that large until that passes.
+
+**What the fix broke.** In the simulation's node of 512 KiB, the first buffers of any write were over an eighth of the memory, so `TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys` got 429 now and then.
+A write of up to 1 MiB is now never a large one (`TestASmallWriteThatIsAloneGoesOnBesideAFlushInAnyBudget`). Nodes of 8 MiB and more are as they were.
