@@ -115,6 +115,16 @@ func TestOneSignalCannotTakeAnothersMemory(t *testing.T) {
 	}
 }
 
+func TestASignalKeepsItsSixteenthWhenAnotherHasGonePastItsRoom(t *testing.T) {
+	m := &memory{limit: 1 << 30}
+	m.used[signal.Logs].Store(m.limit)
+	other := &replica{memory: m}
+	require.NotEqual(t, signal.Logs, other.kind)
+	require.True(t, other.hasRoom())
+	m.used[other.kind].Store(m.limit / 16)
+	require.False(t, other.hasRoom())
+}
+
 func TestAReplicaThatCannotBeFlushedLeavesRoomForOthers(t *testing.T) {
 	m := &memory{limit: 1 << 20}
 	stuck, other := &replica{memory: m}, &replica{memory: m}
