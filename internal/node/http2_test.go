@@ -53,7 +53,7 @@ func (h *heldRequests) ask(t *testing.T, tenant string) int {
 	if !assert.NoError(t, err, tenant) {
 		return 0
 	}
-	defer reply.Body.Close()
+	defer func() { _ = reply.Body.Close() }()
 	_, err = io.ReadAll(reply.Body)
 	assert.NoError(t, err, tenant)
 	return reply.StatusCode

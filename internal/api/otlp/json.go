@@ -68,10 +68,11 @@ func blankNulls(body []byte) []byte {
 	body = bytes.Clone(body)
 	lastString := 0
 	for i := 0; i < len(body); i++ {
-		if body[i] == '"' {
+		switch body[i] {
+		case '"':
 			lastString = i
 			i = endOfString(body, i)
-		} else if body[i] == ':' {
+		case ':':
 			value := len(body) - len(bytes.TrimLeft(body[i+1:], jsonSpace))
 			if body[value] == 'n' {
 				blankMember(body, lastString, value+len("null"))
