@@ -57,6 +57,8 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 		switch {
 		case err == nil && answer.unpaid != nil:
 			return nil, answer.unpaid
+		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN && len(answer.Reason) > 0:
+			return nil, shard.ErrCrowdedOut
 		case err == nil && answer.Outcome == calls.Scanned_OVERTAKEN:
 			return nil, shard.ErrOvertaken
 		case !errors.Is(err, health.ErrUnreachable):
@@ -236,6 +238,9 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	}
 	behind, isBehind := errors.AsType[*shard.BehindError](err)
 	switch {
+	case errors.Is(err, shard.ErrCrowdedOut):
+		out.Outcome = calls.Scanned_OVERTAKEN
+		out.Reason = []byte("memory")
 	case errors.Is(err, shard.ErrOvertaken):
 		out.Outcome = calls.Scanned_OVERTAKEN
 	case isBehind:

@@ -24,6 +24,7 @@ import (
 type slowReplicas struct {
 	running bool // as opposed to waiting for the snapshot
 	scans   atomic.Int64
+	answer  calls.Scanned
 }
 
 func (r *slowReplicas) Join(context.Context, commit.NodeID, []byte, peer.Handler) (peer.Transport, error) {
@@ -41,28 +42,42 @@ func (r *slowReplicas) Call(ctx context.Context, _ commit.Writer, request []byte
 	}
 	round.Sleep(ctx, 2*time.Second)
 	sign.cancel()
-	return each(appendFrame(nil, new(calls.Scanned), nil))
+	return each(appendFrame(nil, &r.answer, nil))
+}
+
+// frontOf returns a node whose scans go to two replicas.
+func frontOf(t *testing.T, replicas *slowReplicas) *Cluster {
+	ctx := t.Context()
+	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
+	cat, err := catalog.Open(ctx, client)
+	require.NoError(t, err)
+	roster := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 1}}
+	roster.Members = []catalog.Member{{Writer: commit.Writer{Node: 1}, Query: true}, {Writer: commit.Writer{Node: 2}, Query: true}}
+	roster.Shards[0] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{1, 2}}}
+	cat.Adopt(roster)
+	c, err := New(ctx, Config{Self: catalog.Member{Writer: commit.Writer{Node: 3}}, Network: replicas, Catalog: cat})
+	require.NoError(t, err)
+	return c
 }
 
 func TestOnlyAScanThatIsNotRunningIsHedged(t *testing.T) {
 	for running, want := range map[bool]int64{true: 1, false: 2} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx := t.Context()
-			client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
-			require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
-			cat, err := catalog.Open(ctx, client)
-			require.NoError(t, err)
-			roster := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 1}}
-			roster.Members = []catalog.Member{{Writer: commit.Writer{Node: 1}, Query: true}, {Writer: commit.Writer{Node: 2}, Query: true}}
-			roster.Shards[0] = []catalog.Replicas{{Keys: keys.All, Serving: []commit.NodeID{1, 2}}}
-			cat.Adopt(roster)
 			replicas := &slowReplicas{running: running}
-			c, err := New(ctx, Config{Self: catalog.Member{Writer: commit.Writer{Node: 3}}, Network: replicas, Catalog: cat})
-			require.NoError(t, err)
-
-			_, err = c.Scan(ctx, shard.Request{Keys: keys.All})
+			_, err := frontOf(t, replicas).Scan(t.Context(), shard.Request{Keys: keys.All})
 			require.NoError(t, err)
 			require.Equal(t, want, replicas.scans.Load())
+		})
+	}
+}
+
+func TestAReplicaSaysWhetherMemoryOvertookAScan(t *testing.T) {
+	for reason, want := range map[string]error{"": shard.ErrOvertaken, "memory": shard.ErrCrowdedOut} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas := &slowReplicas{running: true, answer: calls.Scanned{Outcome: calls.Scanned_OVERTAKEN, Reason: []byte(reason)}}
+			_, err := frontOf(t, replicas).Scan(t.Context(), shard.Request{Keys: keys.All})
+			require.Equal(t, want, err)
 		})
 	}
 }

@@ -101,6 +101,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	}
 	mayLag := q.Consistency == signal.Any
 	lagging := false
+	crowdedOut := false
 	starts := 1
 	fallbacks := 0
 	for {
@@ -116,12 +117,15 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 		if err != nil && ctx.Err() != nil {
 			return nil, whyEnded(ctx, s)
 		}
-		overtaken, behind := s.setbacks()
+		behind, overtaken := s.setbacks()
+		crowdedOut = crowdedOut || errors.Is(overtaken, shard.ErrCrowdedOut)
 		canFallBack := mayLag && behind != nil && fallbacks < maxStarts-1
 		switch {
-		case starts == maxStarts && overtaken:
+		case starts == maxStarts && overtaken != nil && crowdedOut:
+			return nil, shard.ErrCrowdedOut
+		case starts == maxStarts && overtaken != nil:
 			return nil, shard.ErrOvertaken
-		case overtaken:
+		case overtaken != nil:
 			cp, err := r.Catalog.Refresh(ctx)
 			if err != nil {
 				return nil, err
@@ -228,7 +232,7 @@ type session struct {
 
 	// A query engine may hide the errors of its scans, so they are noted here.
 	mu        sync.Mutex
-	overtaken bool
+	overtaken error
 	behind    *shard.BehindError
 }
 
@@ -242,13 +246,13 @@ func newSession(shards Shards, cp *catalog.Checkpoint, roster *catalog.Roster, r
 	return &session{shards: shards, task: task, charge: request.Sched.Charger(task), cp: cp, roster: roster, request: request, watch: watch}
 }
 
-func (s *session) setbacks() (overtaken bool, behind *shard.BehindError) {
+func (s *session) setbacks() (behind *shard.BehindError, overtaken error) {
 	if s == nil { // it got no memory to start with
-		return false, nil
+		return nil, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.overtaken, s.behind
+	return s.behind, s.overtaken
 }
 
 func (s *session) Pieces(r keys.Range) (pieces []keys.Range) {
@@ -342,7 +346,9 @@ func (s *session) Charge(bytes int64) error { return s.charge(bytes) }
 func (s *session) note(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.overtaken = s.overtaken || errors.Is(err, shard.ErrOvertaken)
+	if errors.Is(err, shard.ErrOvertaken) && !errors.Is(s.overtaken, shard.ErrCrowdedOut) {
+		s.overtaken = err
+	}
 	if behind, ok := errors.AsType[*shard.BehindError](err); ok {
 		s.behind = behind
 	}

@@ -95,3 +95,19 @@ func TestFallingBackUsesUpNoneOfTheStartsThatCompactionMayCost(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestAQueryThatIsCrowdedOutAtEveryStartIsToldOfMemory(t *testing.T) {
+	for _, last := range []error{shard.ErrCrowdedOut, shard.ErrOvertaken} {
+		scans := 0
+		err := readAny(t, oneCommit, func(bool, time.Duration) error {
+			if scans++; scans == maxStarts {
+				return last
+			}
+			return shard.ErrCrowdedOut
+		})
+		require.Equal(t, maxStarts, scans)
+		require.ErrorContains(t, err, "limit of memory")
+		require.NotContains(t, err.Error(), "compaction")
+	}
+	require.Equal(t, shard.ErrOvertaken, readAny(t, oneCommit, func(bool, time.Duration) error { return shard.ErrOvertaken }))
+}

@@ -30,7 +30,9 @@ func TestASlowScanGivesWayOnlyWhenTheTailNeedsItsRoom(t *testing.T) {
 			}
 		}
 		require.Len(t, ended, 1)
-		require.ErrorIs(t, <-ended, ErrOvertaken)
+		err := <-ended
+		require.ErrorIs(t, err, ErrOvertaken)
+		require.ErrorContains(t, err, "limit of memory")
 	})
 }
 

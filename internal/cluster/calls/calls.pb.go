@@ -1861,7 +1861,7 @@ func (x *Scan) GetProgress() bool {
 type Scanned struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Scanned_Outcome        `protobuf:"varint,1,opt,name=outcome,proto3,enum=pail.calls.Scanned_Outcome" json:"outcome,omitempty"`
-	// If it is BEHIND: what the replica has, in the encoding of commit.Frontier, and why no more.
+	// If it is BEHIND: what the replica has, in the encoding of commit.Frontier, and why no more. OVERTAKEN has a reason if it was for memory.
 	Has    []byte `protobuf:"bytes,2,opt,name=has,proto3" json:"has,omitempty"`
 	Reason []byte `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// How many other scans the node had under way.
