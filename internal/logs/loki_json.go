@@ -44,7 +44,7 @@ func eachElement(object []byte, key, known string, visit func([]byte, jsonparser
 			found = found || !isEmptyList(value, kind)
 			return walkArray(value, kind, visit)
 		case isEmptyList(value, kind), len(k) > 0 && string(k) == known:
-		case bytes.EqualFold(k, []byte(key)), string(k) == "entries" && kind == jsonparser.Array:
+		case bytes.EqualFold(k, []byte(key)), kind == jsonparser.Array && bytes.EqualFold(k, []byte("entries")):
 			stray = fmt.Sprintf("%q", k)
 		case unknown == "":
 			unknown = fmt.Sprintf("%.50q", k)

@@ -10,7 +10,7 @@ Status: fixed
 In the body that gets 400. In a stream it rejects that stream, with 400, and the rest is stored. Unknown keys beside the lines are still passed over.
 OTLP in JSON had the same fault: a body of unknown keys only, such as metrics sent to `/v1/logs`, now gets 400.
 
-Lines under the old format's `"entries"` were still passed over if the stream had `"values"` too. That now gets 400 as well.
+Lines under the old format's `"entries"` were still passed over if the stream had `"values"` too. That now gets 400 as well, in any case of letters.
 Pushes shaped like those of Promtail and Alloy (snappy protobuf with a hash, a format and metadata), gzip, empty bodies and extra keys were tried on a real node, and are taken.
 
 **Tests.** `TestAnAcknowledgedPushIsStored`, `TestAPushSaysWhenLinesMayBeUnderAnUnknownKey`, `TestJSONOfUnknownKeysAloneIsRefused`.

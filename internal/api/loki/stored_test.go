@@ -70,6 +70,7 @@ func TestAPushSaysWhenLinesMayBeUnderAnUnknownKey(t *testing.T) {
 		{`{"message": "a line"}`, 400, 0},
 		{`{"streams": [` + good + `], "STREAMS": [` + good + `]}`, 400, 0},
 		{`{"streams": [{"stream": {"app": "a"}, "values": ` + values + `, "entries": [{"line": "other"}]}]}`, 400, 0},
+		{`{"streams": [{"stream": {"app": "a"}, "values": ` + values + `, "Entries": [{"line": "other"}]}]}`, 400, 1},
 		{`{"streams": [{"stream": {"app": "a"}, "values": ` + values + `, "entries": []}]}`, 204, 1},
 		{`{"streams": [` + good + `, {"stream": {"app": "b"}, "values": null, "lines": ` + values + `}]}`, 400, 1},
 		{`{"streams": [{"stream": "app=b", "values": ` + values + `}, ` + good + `]}`, 400, 1},
