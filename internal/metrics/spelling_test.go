@@ -81,3 +81,14 @@ func TestAQueryThatStartsAgainPicksTheSeriesThatTheEngineDoes(t *testing.T) {
 	q := query.Query{Text: "limitk(3, sum by (i) (m)) or avg(h)", Start: epoch - minute, End: epoch, Step: minute}
 	requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), q)
 }
+
+func TestAtEndInAParameterIsAnsweredAsByTheEngine(t *testing.T) {
+	b := newBench(t, cutsWithin(4, "api"))
+	for step := range int64(4) {
+		b.write([]row{{labels: labels.FromStrings("__name__", "k", "job", "api"), t: epoch - step*minute, f: float64(step + 1)}})
+	}
+	b.write(scrape(epoch-3*minute, 0, 10))
+	for _, text := range []string{"count(topk(scalar(k @ end()), m))", "count(limitk(scalar(sum(k @ start())), m))"} {
+		requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), query.Query{Text: text, Start: epoch - 3*minute, End: epoch, Step: minute})
+	}
+}

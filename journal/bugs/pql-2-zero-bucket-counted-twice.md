@@ -15,6 +15,8 @@ for which it may matter. It then starts again without shortcuts, and aligns each
 a histogram on the right is widened to the widest of those that it meets.
 
 **Tried against the fix.** Fifteen kinds of sum over several thousand random sets of histograms, with odd thresholds and buckets at both ends of the floats, kept their counts.
-Histograms whose zero threshold is the largest float or infinite, and which have buckets at or beyond that, did not; such a histogram has no meaning.
+Histograms whose zero threshold is the largest float or infinite, and which have buckets at or beyond that, did not. A write now rejects such a row, and any with an infinite threshold, with a reason.
+One that is already stored is read with all its counts in the zero bucket, and the largest float as its threshold (`TestAStoredHistogramWhoseZeroBucketHoldsEveryFloatIsAddedWithAllItsCounts`).
+Buckets inside a smaller zero bucket of their own histogram are PQL-5, and the order of aligned series is PQL-4.
 Two things broke. Every query that started again was aligned, which loses the order of series, so `limitk` over a sum picked other series at each request. Now only those that need it are.
 And a query that started again paid twice for its results, and could get 422 for it. `TestAQueryThatStartsAgainPicksTheSeriesThatTheEngineDoes` and `TestAQueryThatStartsAgainPaysOnceForItsResults` show both.

@@ -31,3 +31,21 @@ func TestAStoredHistogramThatAWriteWouldRefuseIsReadWithAllItsCounts(t *testing.
 	require.NoError(t, series.CheckHistogram(h))
 	require.Equal(t, []float64{1, 2, 12}, h.PositiveBuckets)
 }
+
+func TestAStoredHistogramWhoseZeroBucketHoldsEveryFloatIsAddedWithAllItsCounts(t *testing.T) {
+	last := []histogram.Span{{Offset: 1023, Length: 4}}
+	for _, threshold := range []float64{math.MaxFloat64, math.Inf(1)} {
+		stored := &histogram.FloatHistogram{Count: 15, ZeroThreshold: threshold, PositiveSpans: last, PositiveBuckets: []float64{1, 2, 4, 8}}
+		require.ErrorContains(t, series.CheckHistogram(stored), "zero threshold")
+		series.MendHistogram(stored)
+		require.NoError(t, series.CheckHistogram(stored))
+		other := &histogram.FloatHistogram{Count: 4, PositiveSpans: last, PositiveBuckets: []float64{1, 1, 1, 1}}
+		sum, _, _, err := other.Add(stored)
+		require.NoError(t, err)
+		counted := sum.ZeroCount
+		for _, count := range sum.PositiveBuckets {
+			counted += count
+		}
+		require.InDelta(t, 19, counted, 0)
+	}
+}

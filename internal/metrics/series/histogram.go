@@ -1,7 +1,9 @@
 package series
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -10,10 +12,13 @@ import (
 // maxBucket bounds the indexes of buckets. At the finest schema, those of all floats are within a third of it.
 const maxBucket = 1 << 20
 
-// CheckHistogram refuses what Prometheus's Validate lets pass, though its arithmetic would hang or panic on it.
+// CheckHistogram refuses what Prometheus's Validate lets pass, though its arithmetic would hang, panic or miscount on it.
 func CheckHistogram(h *histogram.FloatHistogram) error {
-	if !(h.ZeroThreshold >= 0) {
+	if !(h.ZeroThreshold >= 0) || math.IsInf(h.ZeroThreshold, 1) {
 		return fmt.Errorf("a histogram's zero threshold is %v", h.ZeroThreshold)
+	}
+	if h.ZeroThreshold == math.MaxFloat64 && len(h.PositiveBuckets)+len(h.NegativeBuckets) > 0 {
+		return errors.New("a histogram has buckets, though its zero threshold is the largest float")
 	}
 	if !inBounds(h.PositiveSpans) || !inBounds(h.NegativeSpans) {
 		return fmt.Errorf("a histogram has a bucket whose index is beyond ±%d", maxBucket)
@@ -39,8 +44,20 @@ func MendHistogram(h *histogram.FloatHistogram) {
 	if !(h.ZeroThreshold >= 0) {
 		h.ZeroThreshold = 0
 	}
+	if h.ZeroThreshold >= math.MaxFloat64 {
+		countAllAsZero(h)
+	}
 	h.PositiveSpans, h.PositiveBuckets = mendBuckets(h.PositiveSpans, h.PositiveBuckets)
 	h.NegativeSpans, h.NegativeBuckets = mendBuckets(h.NegativeSpans, h.NegativeBuckets)
+}
+
+func countAllAsZero(h *histogram.FloatHistogram) {
+	for _, count := range slices.Concat(h.PositiveBuckets, h.NegativeBuckets) {
+		h.ZeroCount += count
+	}
+	h.ZeroThreshold = math.MaxFloat64
+	h.PositiveSpans, h.PositiveBuckets = nil, nil
+	h.NegativeSpans, h.NegativeBuckets = nil, nil
 }
 
 // mendBuckets leaves out empty spans, and counts what is beyond maxBucket in the bucket there.
