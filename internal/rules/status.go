@@ -22,6 +22,15 @@ type Status struct {
 	Results   []Result  // one for each rule; Micros is negative if it has not been evaluated
 }
 
+// Bytes returns about how much memory the results take.
+func (s Status) Bytes() (bytes int64) {
+	const resultBytes = 128
+	for _, result := range s.Results {
+		bytes += int64(resultBytes + len(result.Error) + alertBytes(result.Alerts))
+	}
+	return bytes
+}
+
 // shownStates keeps the states that Status has read, which are the latest until their group is next due.
 type shownStates struct {
 	mu       sync.Mutex

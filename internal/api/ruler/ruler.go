@@ -29,6 +29,9 @@ type call struct {
 // text is a reply that is not JSON.
 type text []byte
 
+// listing is data that may be long, and so writes itself in pieces.
+type listing func(*api.JSONWriter)
+
 // Register adds the routes to s.
 func Register(s *api.Server, ruler *rules.Ruler) {
 	route := func(pattern string, need api.Need, serve func(call, context.Context) (any, error)) {
@@ -59,6 +62,14 @@ func reply(w http.ResponseWriter, data any, err error) {
 		return
 	}
 	w.Header().Set("Content-Type", api.JSON)
+	if write, ok := data.(listing); ok && err == nil {
+		out := api.NewJSONWriter(w)
+		out.Raw(`{"status":"success","data":`)
+		write(out)
+		out.Raw("}\n")
+		_ = out.Flush() // the client has gone
+		return
+	}
 	body := map[string]any{"status": "success", "data": data}
 	if err != nil {
 		status := http.StatusNotFound

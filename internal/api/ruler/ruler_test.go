@@ -1,7 +1,7 @@
 package ruler
 
 import (
-	"encoding/json"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,14 +9,17 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/api"
 	"pail/internal/rules"
 )
 
 func TestRulesAreShownAsPrometheusShowsThem(t *testing.T) {
 	shown := func(r *rules.Rule, result rules.Result) string {
-		text, err := json.Marshal(ruleOf(r, result, time.UnixMilli(60_000).UTC()))
-		require.NoError(t, err)
-		return string(text)
+		var text strings.Builder
+		w := api.NewJSONWriter(&text)
+		filter{}.writeRule(w, r, result, time.UnixMilli(60_000).UTC())
+		require.NoError(t, w.Flush())
+		return text.String()
 	}
 	assert.JSONEq(t, `{"type": "recording", "name": "a", "query": "up", "language": "promql", "labels": {}, "health": "unknown",
 		"evaluationTime": 0, "lastEvaluation": "0001-01-01T00:00:00Z"}`, shown(&rules.Rule{Name: "a", Expr: "up"}, rules.Result{Micros: -1}))

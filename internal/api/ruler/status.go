@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"encoding/json"
 	"net/url"
 	"slices"
 	"strconv"
@@ -9,14 +10,15 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/rules"
 )
 
+// group is written with its rules, and an alerting rule with its alerts, one at a time.
 type group struct {
 	Name           string    `json:"name"`
 	File           string    `json:"file"`
-	Rules          []rule    `json:"rules"`
 	Interval       float64   `json:"interval"`
 	Limit          int       `json:"limit"`
 	EvaluationTime float64   `json:"evaluationTime"`
@@ -42,7 +44,6 @@ type alerting struct {
 	Duration      float64       `json:"duration"`
 	KeepFiringFor float64       `json:"keepFiringFor"`
 	Annotations   labels.Labels `json:"annotations"`
-	Alerts        []alert       `json:"alerts"`
 }
 
 type alert struct {
@@ -74,24 +75,73 @@ func (c call) rules(ctx context.Context) (any, error) {
 		return nil, refusal.Invalid.Errorf("type is %q: use alert or record", kind)
 	}
 	f.excludeAlerts, _ = strconv.ParseBool(f.Get("exclude_alerts")) // anything else is false
-	statuses, err := c.Status(ctx, c.tenant, func(g *rules.Group) bool {
+	statuses, err := c.statuses(ctx, func(g *rules.Group) bool {
 		return f.allows("file[]", g.File) && f.allows("rule_group[]", g.Name) && slices.ContainsFunc(g.Rules, f.wants)
 	})
-	groups := []group{}
-	for _, s := range statuses {
-		g := group{Name: s.Name, File: s.File, Interval: s.Interval.Seconds(), Limit: s.Limit, LastEvaluation: s.Evaluated}
-		for i, r := range s.Rules {
-			shown := ruleOf(r, s.Results[i], s.Evaluated)
-			if g.EvaluationTime += shown.EvaluationTime; f.excludeAlerts && r.Alerting {
-				shown.Alerts = nil
-			}
-			if f.wants(r) {
-				g.Rules = append(g.Rules, shown)
-			}
-		}
-		groups = append(groups, g)
+	return listing(func(w *api.JSONWriter) {
+		w.Raw(`{"groups":`)
+		writeList(w, len(statuses), func(i int) { f.writeGroup(w, statuses[i]) })
+		w.Raw("}")
+	}), err
+}
+
+// statuses pays for what a reply is made from, which a slow reader keeps long after the groups have gone on.
+func (c call) statuses(ctx context.Context, wanted func(*rules.Group) bool) ([]rules.Status, error) {
+	statuses, err := c.Status(ctx, c.tenant, wanted)
+	if err != nil {
+		return nil, err
 	}
-	return map[string]any{"groups": groups}, err
+	var bytes int64
+	for _, s := range statuses {
+		bytes += s.Bytes()
+	}
+	return statuses, api.Payer(c.r)(bytes)
+}
+
+func (f filter) writeGroup(w *api.JSONWriter, s rules.Status) {
+	g := group{Name: s.Name, File: s.File, Interval: s.Interval.Seconds(), Limit: s.Limit, LastEvaluation: s.Evaluated}
+	var wanted []int
+	for i, r := range s.Rules {
+		g.EvaluationTime += float64(max(s.Results[i].Micros, 0)) / 1e6
+		if f.wants(r) {
+			wanted = append(wanted, i)
+		}
+	}
+	beginObject(w, g, "rules")
+	writeList(w, len(wanted), func(i int) { f.writeRule(w, s.Rules[wanted[i]], s.Results[wanted[i]], s.Evaluated) })
+	w.Raw("}")
+}
+
+func (f filter) writeRule(w *api.JSONWriter, r *rules.Rule, result rules.Result, evaluated time.Time) {
+	shown := ruleOf(r, result, evaluated)
+	if !r.Alerting {
+		w.Value(shown)
+		return
+	}
+	beginObject(w, shown, "alerts")
+	if f.excludeAlerts {
+		w.Raw("null")
+	} else {
+		writeList(w, len(result.Alerts), func(i int) { w.Value(alertOf(&result.Alerts[i])) })
+	}
+	w.Raw("}")
+}
+
+// beginObject writes the fields of a struct, and the name of one more.
+func beginObject(w *api.JSONWriter, fields any, last string) {
+	text, _ := json.Marshal(fields) // they are texts, times and finite numbers
+	w.Raw(string(text[:len(text)-1]) + `,"` + last + `":`)
+}
+
+func writeList(w *api.JSONWriter, length int, writeItem func(i int)) {
+	w.Raw("[")
+	for i := 0; i < length && w.Err() == nil; i++ {
+		if i > 0 {
+			w.Raw(",")
+		}
+		writeItem(i)
+	}
+	w.Raw("]")
 }
 
 func ruleOf(r *rules.Rule, result rules.Result, evaluated time.Time) rule {
@@ -105,38 +155,41 @@ func ruleOf(r *rules.Rule, result rules.Result, evaluated time.Time) rule {
 	if !r.Alerting {
 		return out
 	}
-	out.Type, out.alerting = "alerting", &alerting{"inactive", r.For.Seconds(), r.KeepFiringFor.Seconds(), labels.FromMap(r.Annotations), alertsOf(result)}
+	out.Type, out.alerting = "alerting", &alerting{"inactive", r.For.Seconds(), r.KeepFiringFor.Seconds(), labels.FromMap(r.Annotations)}
 	if out.Health != "ok" {
 		out.State = "unknown"
 	}
-	for _, a := range out.Alerts {
+	for _, a := range result.Alerts {
 		if out.State != "firing" {
-			out.State = a.State
+			out.State = a.State()
 		}
 	}
 	return out
 }
 
-func alertsOf(result rules.Result) []alert {
-	alerts := make([]alert, len(result.Alerts))
-	for i, a := range result.Alerts {
-		alerts[i] = alert{Labels: a.Labels, Annotations: labels.FromMap(a.Annotations), State: a.State(), ActiveAt: time.UnixMilli(a.ActiveAt).UTC(), Value: a.Value}
-		if a.AbsentAt != 0 {
-			alerts[i].KeepFiringSince = time.UnixMilli(a.AbsentAt).UTC()
-		}
+func alertOf(a *rules.Alert) alert {
+	out := alert{Labels: a.Labels, Annotations: labels.FromMap(a.Annotations), State: a.State(), ActiveAt: time.UnixMilli(a.ActiveAt).UTC(), Value: a.Value}
+	if a.AbsentAt != 0 {
+		out.KeepFiringSince = time.UnixMilli(a.AbsentAt).UTC()
 	}
-	return alerts
+	return out
 }
 
 func (c call) alerts(ctx context.Context) (any, error) {
-	statuses, err := c.Status(ctx, c.tenant, func(g *rules.Group) bool {
+	statuses, err := c.statuses(ctx, func(g *rules.Group) bool {
 		return slices.ContainsFunc(g.Rules, func(r *rules.Rule) bool { return r.Alerting })
 	})
-	alerts := []alert{}
+	var alerts []*rules.Alert
 	for _, s := range statuses {
 		for _, result := range s.Results {
-			alerts = append(alerts, alertsOf(result)...)
+			for i := range result.Alerts {
+				alerts = append(alerts, &result.Alerts[i])
+			}
 		}
 	}
-	return map[string]any{"alerts": alerts}, err
+	return listing(func(w *api.JSONWriter) {
+		w.Raw(`{"alerts":`)
+		writeList(w, len(alerts), func(i int) { w.Value(alertOf(alerts[i])) })
+		w.Raw("}")
+	}), err
 }

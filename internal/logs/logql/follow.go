@@ -130,7 +130,7 @@ func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, er
 		ahead.Limit = max(ahead.Limit/10, 1)
 		found, cursor, err = f.search(ctx, read, f.backlog, ahead)
 	}
-	if err != nil {
+	if err != nil || len(found) == 0 { // without a snapshot, the next poll begins again
 		return nil, err
 	}
 	backlog, later := found[0], found[1]
