@@ -5,4 +5,7 @@ Status: fixed
 After 1,200 books, new tenants took over every 200, because a read of a tenant with much data costs more. So no tenant's data grew old or large under faults.
 
 The same three tenants now write for the whole run, as they did at first. `TestTheSameTenantsWriteHoweverLongTheRun` shows it.
-A long run needs more CPU towards its end. [docs/promises.md](../../docs/promises.md) says which runs have been made with this load.
+A long run needs more CPU towards its end.
+
+**No long check has passed with this load yet.** One of 16 minutes was made, on two cores where six are advised, and it failed for want of CPU: see [TES-7](tes-7-checks-on-crowded-cores.md)
+and [docs/promises.md](../../docs/promises.md#after-the-fixes). The hour has not been run.
