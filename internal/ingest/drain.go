@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/health"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // entrustEvery is how long a draining node waits for its buffered writes before it gives them to one more peer.
@@ -51,21 +52,47 @@ func (w *Writer) owed() []*write {
 	return slices.DeleteFunc(slices.Clone(w.pending), func(wr *write) bool { return !wr.acknowledged || wr.finished() })
 }
 
-// entrust hands what this node owes to its nth live peer, wherever else it is
-// on its way. It may be this node that has lost the bucket, and has yet to find out.
+// putOwedFirst moves the acknowledged writes to the front of the queue, since the others' senders can try again. w.mu must be held.
+func (w *Writer) putOwedFirst() {
+	var owed, others []*write
+	for _, wr := range w.queue {
+		if wr.acknowledged {
+			owed = append(owed, wr)
+		} else {
+			others = append(others, wr)
+		}
+	}
+	w.queue = append(owed, others...)
+}
+
+// entrust hands a copy of what this node owes to its nth live peer. It may be this node that has lost the bucket, and has yet
+// to find out. If the peer refuses, nothing is queued again: more uploads of the same writes would crowd a link that is only slow.
 func (w *Writer) entrust(n int) {
 	peers := slices.DeleteFunc(slices.Clone(w.Zone.Ranking()), func(p commit.Writer) bool {
 		return p.Node == w.Self || w.Health.State(p.Node) != health.Alive
 	})
-	if len(peers) == 0 {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	var b batch
-	for _, wr := range w.owed() {
-		b.add(wr)
+	owed := w.owed()
+	if len(peers) == 0 || len(owed) == 0 {
+		return
 	}
-	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool { return wr.acknowledged })
-	w.hand(peers[n%len(peers)], b)
+	var rows segment.Slice
+	for _, wr := range owed {
+		wr.holders++
+		rows.Append(wr.rows, segment.Everything)
+	}
+	w.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(w.life, Timeout+w.FlushInterval)
+		defer cancel()
+		id, err := w.Zone.Hand(ctx, peers[n%len(peers)], rows, func() {})
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, wr := range owed {
+			if err == nil {
+				w.finish(wr, id, nil)
+			}
+			w.release(wr)
+		}
+	})
 }

@@ -34,6 +34,7 @@ type drainCase struct {
 	speed     float64
 	delay     time.Duration // of each put, from the burst on
 	warm      bool          // the zone has had writes before, so its flusher has measured its link
+	together  bool          // all the zone's ingesters get the burst and stop
 }
 
 func (c drainCase) run(t *testing.T) {
@@ -63,13 +64,25 @@ func (c drainCase) run(t *testing.T) {
 	}
 
 	delay.Store(int64(c.delay))
-	for range 200 {
-		go func() { _, _ = last.Write(life, rows, true) }()
+	stopping := []*member{last}
+	if c.together {
+		stopping = zone.members
+	}
+	for _, m := range stopping {
+		for range 200 {
+			go func() { _, _ = m.Write(life, rows, true) }()
+		}
 	}
 	synctest.Wait()
 	ctx, cancel := context.WithTimeout(life, 24*time.Second)
 	defer cancel()
-	require.NoError(t, last.Drain(ctx))
+	drains := make(chan error, len(stopping))
+	for _, m := range stopping {
+		go func() { drains <- m.Drain(ctx) }()
+	}
+	for range stopping {
+		require.NoError(t, <-drains)
+	}
 }
 
 func TestABurstOfBufferedWritesIsDrainedOnAnUnknownLinkOrToASlowStore(t *testing.T) {
@@ -77,10 +90,20 @@ func TestABurstOfBufferedWritesIsDrainedOnAnUnknownLinkOrToASlowStore(t *testing
 		for _, speed := range []float64{1e6, faults.DefaultUplink} {
 			for _, delay := range []time.Duration{0, 3 * time.Second} {
 				for _, warm := range []bool{false, true} {
-					c := drainCase{ingesters, speed, delay, warm}
+					c := drainCase{ingesters: ingesters, speed: speed, delay: delay, warm: warm}
 					t.Run(fmt.Sprint(c.ingesters, c.speed, c.delay, c.warm), func(t *testing.T) { synctest.Test(t, c.run) })
 				}
 			}
+		}
+	}
+}
+
+// What they had handed to each other comes back, and must not wait behind the writes that were not acknowledged.
+func TestAZoneThatStopsAllAtOnceCommitsItsAcknowledgedWritesFirst(t *testing.T) {
+	for _, speed := range []float64{1e6, faults.DefaultUplink} {
+		for _, warm := range []bool{false, true} {
+			c := drainCase{ingesters: 3, speed: speed, delay: 3 * time.Second, warm: warm, together: true}
+			t.Run(fmt.Sprint(c.speed, c.warm), func(t *testing.T) { synctest.Test(t, c.run) })
 		}
 	}
 }

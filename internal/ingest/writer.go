@@ -280,6 +280,9 @@ func (w *Writer) enqueue(wr *write) {
 // dequeue takes writes from the front of the queue until they have
 // maxBytes, and passes over the large ones. w.mu must be held.
 func (w *Writer) dequeue(maxBytes int64) (b batch) {
+	if w.draining {
+		w.putOwedFirst()
+	}
 	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool {
 		if wr.large || b.size > maxBytes {
 			return false

@@ -24,6 +24,10 @@ Then 150 random drains were tried, in zones of two to six with several faults at
 Its own turns took the writes again and again, and it asked its healthy peers only once an interval. Now a draining node hands all its buffered writes that are left to one more peer every 3 s.
 The test is `TestADrainedFlusherThatHasLostTheBucketHandsItsWritesOn`.
 
+A whole zone that was stopped at once, with puts of 3 s, still lost writes, for two reasons. Acknowledged writes that a peer gave back went to the end of the queue, behind those whose senders could still try again.
+And each refusal of the hand-over above queued writes that were already going up, which crowded the link. Now a draining node takes acknowledged writes first, and a refused hand-over changes nothing.
+The test is `TestAZoneThatStopsAllAtOnceCommitsItsAcknowledgedWritesFirst`, which needs both. Still slower stores are WRI-18.
+
 **Cost.** A node that is stopped with writes in its queue opens two lanes and closes them, which is about six puts. A burst of buffered writes of over four segments is answered later, and so are those that pile up that far while the store stalls.
 
 **What no fix can reach.** If neither the bucket nor a peer answers for the whole 25 s, buffered writes are lost, as in a crash. The node says how many, and exits with 1.
