@@ -20,6 +20,8 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -231,6 +233,38 @@ func TestAScanStopsWhenItsMemoryIsRefused(t *testing.T) {
 			_, err := evaluate(t.Context(), piece, text, epoch)
 			require.Equal(t, piece.refuse, err)
 		}
+	}
+}
+
+func TestAScanPaysForWhatItPinsOfTheTail(t *testing.T) {
+	const points = 20_000
+	recent := newAt(new(int64)).NewTail(keys.All, nil).(*shard)
+	for i := range points {
+		point := row{labels: labels.FromStrings("__name__", "m"), t: epoch - int64(i)}
+		require.NoError(t, recent.Add(signal.Ref(i), writeOf(t, tenant, nil, point).Chunks))
+	}
+	for _, room := range []int64{1 << 30, 200 << 10} {
+		var held, most int64
+		view := signal.View{Tenant: tenant, Keys: keys.All, Visible: func(signal.Ref) bool { return true }, Blocks: func(_, _ int64) []signal.Block { return nil }}
+		view.Charge = func(int64) error { return nil }
+		view.Borrow = func(bytes int64) error {
+			if held+bytes > room {
+				return sched.ErrNoMemory
+			}
+			held += bytes
+			most = max(most, held)
+			return nil
+		}
+		var all series.Filter
+		all.MaxTime = epoch
+		err := recent.scan(t.Context(), view, &all, func(*series.Series) error { return nil })
+		if room > points*24 {
+			require.NoError(t, err)
+			require.Greater(t, most, int64(points*20))
+		} else {
+			require.ErrorIs(t, err, sched.ErrNoMemory)
+		}
+		require.Zero(t, held)
 	}
 }
 

@@ -28,6 +28,7 @@ func (s *shard) scan(ctx context.Context, v signal.View, f *series.Filter, visit
 	if err != nil {
 		return err
 	}
+	defer pinned.Release()
 	older := *f
 	if from := max(loaded, pinned.From); from != never {
 		if f.MinTime >= from {

@@ -16,6 +16,10 @@ A pass that finds no room gives all back, and the next waits for twice as much b
 
 **Seed 102** left the node busy for over a minute after the rule files were deleted: passes went on through all the rules of their deleted groups. They now stop. Test: rules `TestThePassOfADeletedGroupStops`.
 
-**Cost.** A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again. No format or protocol changed.
+**Seed 105** reached 502 MiB, with 140 MB in the lists of records that metric scans pin in the tail. A scan now borrows that memory. Test: metrics `TestAScanPaysForWhatItPinsOfTheTail`.
+
+**Since then,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
+
+**Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again. No format or protocol changed.
 
 **Other seeds.** Before passes paid for their alerts, seeds 1 to 5 and 7 passed once each, at 430 to 472 MiB. With seed 6 the node was not idle within a minute. Afterwards that seed passed once, at 431 MiB.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"pail/internal/base/keys"
 	"pail/internal/metrics/series"
@@ -24,7 +25,18 @@ type Pinned struct {
 	groups  []pinnedGroup
 	records []record
 	charge  func(bytes int64) error
+
+	borrow   func(bytes int64) error
+	borrowed int64 // for groups and records
 }
+
+const (
+	// These are the sizes of an element of Pinned.groups and of Pinned.records.
+	pinnedGroupBytes  = int64(unsafe.Sizeof(pinnedGroup{}))
+	pinnedRecordBytes = int64(unsafe.Sizeof(record{}))
+	// borrowStep is the least that a Pinned borrows at once, so that a small one never has to.
+	borrowStep = 64 << 10
+)
 
 type pinnedGroup struct {
 	group
@@ -35,9 +47,14 @@ type pinnedGroup struct {
 	firstRecord, endRecord int
 }
 
-// Pin finds what a filter may match in a view.
-func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinned, error) {
-	p := &Pinned{filter: f, keys: v.Keys, charge: v.Charge}
+// Pin finds what a filter may match in a view. If there is no error, Release must follow.
+func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (_ *Pinned, err error) {
+	p := &Pinned{filter: f, keys: v.Keys, charge: v.Charge, borrow: v.Borrow}
+	defer func() {
+		if err != nil {
+			p.Release()
+		}
+	}()
 	t.mu.RLock()
 	services := candidates(nil, t.tenants[v.Tenant], &f.Job)
 	t.mu.RUnlock()
@@ -62,8 +79,11 @@ func (t *Tail) Pin(ctx context.Context, v signal.View, f *series.Filter) (*Pinne
 			if err != nil {
 				return nil, err
 			}
-			if matches {
-				p.pinFamily(s, family, v.Visible)
+			if !matches {
+				continue
+			}
+			if err := p.pinFamily(s, family, v.Visible); err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -92,7 +112,7 @@ func candidates[T any](dst []*T, m map[string]*T, c *series.Condition) []*T {
 	return dst
 }
 
-func (p *Pinned) pinFamily(s *service, f *family, visible func(signal.Ref) bool) {
+func (p *Pinned) pinFamily(s *service, f *family, visible func(signal.Ref) bool) error {
 	s.asking.RLock()
 	defer s.asking.RUnlock()
 	first := len(p.groups)
@@ -106,8 +126,32 @@ func (p *Pinned) pinFamily(s *service, f *family, visible func(signal.Ref) bool)
 		g.firstRecord = len(p.records)
 		for part := range len(g.fullLogs) + 1 {
 			p.pinRecords(g.logPart(part), visible)
+			if err := p.pay(); err != nil {
+				return err
+			}
 		}
 		g.endRecord = len(p.records)
+	}
+	return nil
+}
+
+// pay borrows the memory that p has grown by.
+func (p *Pinned) pay() error {
+	more := int64(cap(p.groups))*pinnedGroupBytes + int64(cap(p.records))*pinnedRecordBytes - p.borrowed
+	if more < borrowStep {
+		return nil
+	}
+	if err := p.borrow(more); err != nil {
+		return err
+	}
+	p.borrowed += more
+	return nil
+}
+
+// Release gives back p's memory.
+func (p *Pinned) Release() {
+	if p.borrowed > 0 {
+		_ = p.borrow(-p.borrowed) // giving back cannot fail
 	}
 }
 
