@@ -31,10 +31,14 @@ func (s Status) Bytes() (bytes int64) {
 	return bytes
 }
 
+// listsAtOnce bounds a tenant's lists that read states. Each makes many reads, and finds in the cache what those before it read.
+const listsAtOnce = 4
+
 // shownStates keeps the states that Status has read, which are the latest until their group is next due.
 type shownStates struct {
 	mu       sync.Mutex
 	byTenant map[string]map[groupKey]shownState
+	listing  sync.Map // a lock for each tenant that has rules
 }
 
 type shownState struct {
@@ -54,6 +58,12 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	} else if err := caughtUp.Wait(); err != nil {
 		return nil, err
 	}
+	places, _ := r.shown.listing.LoadOrStore(tenant, newLock(listsAtOnce))
+	release, err := places.(lock).take(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("wait for the tenant's other lists of rules: %w", err)
+	}
+	defer release()
 	groups, now := shelf.Groups(), time.Now()
 	states := r.shown.get(tenant, groups)
 	lookups, ctx := round.NewGroup(ctx)

@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** States were read as the one tenant `/rules`, with one limiter and one account.
 
 **Fix.** Those reads are admitted and charged as the tenant that asked (`signal.Query.Payer`).
+That alone was not enough on crowded cores: 500 lists of 16 reads each queued for the scheduler's lock, and the other tenant's list timed out behind them. So a tenant has four lists at a time.
 
 **Tests.** `TestOneTenantsListsOfAlertsLeaveOthersRoom` in cmd/pail.
 
-**Cost.** None.
+**Cost.** A tenant's fifth list waits for one of the four.
