@@ -5,27 +5,38 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [ALE-3](ale-3-edits-during-an-outage.md): a rule that is edited during an outage loses the alerts of that outage
+- [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage can page nobody
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [PQL-4](pql-4-limitk-picks-other-series.md): over several steps, `limitk` and the ties of `topk` may pick other series at each request
+- [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
+- [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
+- [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM loses buffered writes if the bucket answers, but very slowly
+- [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention go early if nodes started while the bucket's clock was behind
 
 ## Partly fixed
 
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
+- [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
+- [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Unexplained
 
+- [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
 
 ## Fixed
 
 - [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
+- [ALE-2](ale-2-rivals-that-owe-evaluations.md): two nodes that owed evaluations of one group kept a series or an alert alive too long
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
@@ -58,6 +69,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-8](log-8-misspelt-push.md): a Loki push with misspelt keys got 204, and nothing was stored
 - [LOG-9](log-9-names-cleaned-alike.md): of two attributes whose names were cleaned alike, one was dropped
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
+- [MEM-9](mem-9-a-stuck-shard-held-up-other-signals.md): on a tiny node, a shard of logs that could not flush got other signals' writes and reads refused
 - [MET-1](met-1-histogram-sums-in-wrong-buckets.md): a sum of native histograms moved counts into the wrong bucket, or got 500
 - [MET-11](met-11-typed-series-clash-depended-on-shards.md): series that differ only in `__type__` gave an error on one shard and a number on many
 - [MET-12](met-12-odd-inputs-panicked.md): two odd inputs made a query panic, and get 500
@@ -68,12 +80,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
 - [MET-9](met-9-gauge-exemplars-dropped.md): the exemplars of an OTLP gauge were acknowledged and dropped
+- [OVE-2](ove-2-one-signal-took-the-others-room.md): one commit could take a stuck signal into the room of the others, whose reads were then refused
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
 - [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
 - [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
 - [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout
+- [PQL-6](pql-6-a-limit-of-memory-blamed-compaction.md): a query that was stopped for the tails' memory at all eight starts was told that compaction had passed it
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
@@ -118,10 +132,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RUL-6](rul-6-a-state-that-could-not-be-read.md): a group committed a state that no node could read back, and stopped for good
 - [RUL-7](rul-7-ended-alerts-and-memory.md): while Alertmanager was down, one tenant's ended alerts took a node past its memory
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
-- [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [SEC-1](sec-1-dotted-names-lifted-limits.md): a name with a dot turned off the limits of PromQL, and made a late rule record wrong values
 - [SEC-10, MET-3](sec-10-promql-made-more-than-its-forecast.md): PromQL made far more than its forecast
-- [SEC-11](sec-11-replies-built-whole.md): a reply of the Loki or Jaeger API was built whole in memory, and nobody paid for it
+- [SEC-11, SEC-14](sec-11-replies-built-whole.md): a reply was built whole in memory, and nobody paid for it
 - [SEC-12](sec-12-small-otlp-write-ended-a-node.md): an OTLP write of 31 KB ended a node
 - [SEC-13](sec-13-refused-series-lifted-the-rate.md): refused series lifted a tenant's rate limit
 - [SEC-15, RUL-13, RES-5](sec-15-stored-rules-and-memory.md): rules that had been accepted took every query node past its memory
@@ -148,6 +161,5 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 - [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote
-- [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later
 - [WRI-8](wri-8-vanished-record.md): after a record vanished, reads answered 200 without acknowledged writes
