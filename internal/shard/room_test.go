@@ -115,13 +115,13 @@ func TestOneSignalCannotTakeAnothersMemory(t *testing.T) {
 	}
 }
 
-func TestASignalKeepsItsSixteenthWhenAnotherHasGonePastItsRoom(t *testing.T) {
+func TestASignalKeepsSomeRoomWhenAnotherHasGonePastItsRoom(t *testing.T) {
 	m := &memory{limit: 1 << 30}
 	m.used[signal.Logs].Store(m.limit)
 	other := &replica{memory: m}
 	require.NotEqual(t, signal.Logs, other.kind)
 	require.True(t, other.hasRoom())
-	m.used[other.kind].Store(m.limit / 16)
+	m.used[other.kind].Store(m.limit / 32)
 	require.False(t, other.hasRoom())
 }
 
