@@ -19,4 +19,8 @@ So it is no longer the store that is overloaded. A profile of the ingesters show
 
 After a cut of every link, or a restart of all nodes, few reads are answered for 40 to 60 s. Most are refused for want of a proof, while the lanes of the dead wait to be fenced.
 
-**Not tried.** Letting a bounded read borrow the leader's latest proof before it asks for a fresh one, and the check on six cores.
+**The marked test.** `TestLargeTwentyNodesPassAShortCheckOnOneCore` is the same check with twenty nodes on one core for 60 s. Forty nodes take more than the 6 GiB that a marked test may have.
+On a very busy machine neither it nor a check of forty nodes for 120 s had ended after five minutes. So it may fail by that bound, and it has not been seen to report the `incident` violations themselves.
+
+**Not tried.** The long check since the window of COL-1 was mended, which had left a node 4 calls of each kind whenever busy cores made the store seem slow.
+Letting a bounded read borrow the leader's latest proof before it asks for a fresh one, and the check on six cores.
