@@ -51,7 +51,7 @@ func (m *memory) total() (bytes int64) {
 
 // free returns how many bytes more a signal may take. It must leave each other signal what that
 // has, and room to double it: to a sixteenth of the memory at least, and to a third at most.
-// It may always have a thirty-second, even if another signal's last commit has gone past that one's room.
+// If another signal's last commit has gone past that one's room, it keeps its sixteenth, until the tails are a tenth over their limit.
 func (m *memory) free(kind signal.Kind) int64 {
 	free := m.limit
 	for other := range signal.Kinds {
@@ -61,7 +61,8 @@ func (m *memory) free(kind signal.Kind) int64 {
 		}
 		free -= taken
 	}
-	return max(free, m.limit/32-m.used[kind].Load())
+	own := min(m.limit/16-m.used[kind].Load(), m.limit+m.limit/10-m.total())
+	return max(free, own)
 }
 
 // fullness returns the largest part of its room that any signal has taken.

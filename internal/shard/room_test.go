@@ -121,7 +121,7 @@ func TestASignalKeepsSomeRoomWhenAnotherHasGonePastItsRoom(t *testing.T) {
 	other := &replica{memory: m}
 	require.NotEqual(t, signal.Logs, other.kind)
 	require.True(t, other.hasRoom())
-	m.used[other.kind].Store(m.limit / 32)
+	m.used[other.kind].Store(m.limit / 16)
 	require.False(t, other.hasRoom())
 }
 

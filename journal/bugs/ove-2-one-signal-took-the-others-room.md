@@ -7,10 +7,10 @@ Status: fixed
 **Cause.** A replica that has any room takes a whole commit, and only then knows what that cost. One commit took the tail of logs from 69% to 96% of the tails' memory.
 The sixteenth that each other signal is left was only what remained, and nothing did. Which change moved that step to the end of the tail was not traced.
 
-**Fix.** A signal may always have a thirty-second (`memory.free` in internal/shard).
+**Fix.** A signal keeps its own sixteenth until the tails are a tenth over their limit (`memory.free` in internal/shard).
 
 **Tests.** That one, and `TestASignalKeepsSomeRoomWhenAnotherHasGonePastItsRoom`.
 
-**Cost.** The tails may pass their limit by as much as that last commit took from the others, which is a sixteenth and a commit of each at most.
+**Cost.** The tails may pass their limit by as much as that last commit took from the others, which is a tenth and a commit at most.
 
-**Tries that failed.** Keeping excerpts out of the other signals' room. The step was that of a whole commit. A whole sixteenth for each signal let the tails grow past the bound of `TestHazard25NoCheckpointForAnHour`. Giving it only while the tails are within their limit did not mend the bug.
+**Tries that failed.** Keeping excerpts out of the other signals' room. The step was that of a whole commit. A sixteenth without that bound let the tails grow past the bound of `TestHazard25NoCheckpointForAnHour`. Giving it only while the tails are within their limit did not mend the bug, and a thirty-second mended it in three runs of four.
