@@ -22,7 +22,17 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if err != nil {
 		return err
 	}
-	found, recheck := p.addLateAlerts(ctx, r, result.Recheck, found, at)
+	all, recheck := p.addLateAlerts(ctx, r, result.Recheck, found, at)
+	err = p.keepAlerts(r, result, all, recheck, at)
+	if err == nil || len(all) == len(found) {
+		return err
+	}
+	// The present must not fail for the past, and the next evaluation finds the late alerts again.
+	return p.keepAlerts(r, result, found, p.nextRecheck(r, result.Recheck, at).with(found, at), at)
+}
+
+// keepAlerts changes nothing if it fails.
+func (p *pass) keepAlerts(r *Rule, result *Result, found []Alert, recheck *recheck, at int64) error {
 	active, resolved := r.advance(result.Alerts, found, at)
 	size := alertBytes(active)
 	if growth := size - alertBytes(result.Alerts); growth > 0 && growth+p.state.alertBytes() > maxAlertBytes {

@@ -115,6 +115,15 @@ func (c *recheck) see(alerts []Alert, at int64) {
 	}
 }
 
+// with returns c once it has seen some alerts, or nil if it has then seen too many.
+func (c *recheck) with(alerts []Alert, at int64) *recheck {
+	c.see(alerts, at)
+	if len(c.Seen) > maxSeen {
+		return nil
+	}
+	return c
+}
+
 // nextRecheck moves a rule's recheck on to an evaluation, and returns nil if none is to be made again.
 func (p *pass) nextRecheck(r *Rule, before *recheck, at int64) *recheck {
 	g := p.group
@@ -153,20 +162,42 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 		return nil, err
 	}
 	given := map[uint64]bool{}
+	size := 0
 	for _, series := range matrix {
 		last := series.Floats[len(series.Floats)-1]
 		lastAt := last.T + p.group.QueryOffset.Milliseconds()
-		a, err := p.newAlert(ctx, r, promql.Sample{Metric: series.Metric, T: last.T, F: last.F}, lastAt)
+		a, short, err := p.wholeAndShortAlert(ctx, r, promql.Sample{Metric: series.Metric, T: last.T, F: last.F}, lastAt)
 		if err != nil {
 			return nil, err
 		}
-		if hash := a.Labels.Hash(); c.Seen[hash] < lastAt && !given[hash] {
+		if max(c.Seen[a.Labels.Hash()], c.Seen[short.Labels.Hash()]) >= lastAt {
+			continue
+		}
+		if size+alertBytes([]Alert{a}) > maxAlertBytes/2 {
+			a = short
+		}
+		if hash := a.Labels.Hash(); !given[hash] {
 			given[hash] = true
 			a.Carried = int64(len(series.Floats)-1) * interval // it fires for one evaluation, and is shown for all
 			late = append(late, a)
+			size += alertBytes([]Alert{a})
+		}
+		if size > maxAlertBytes {
+			return nil, errAlertBytes
 		}
 	}
 	return late, nil
+}
+
+// wholeAndShortAlert returns a sample's alert, and the one that an evaluation gives when it must cut long values.
+func (p *pass) wholeAndShortAlert(ctx context.Context, r *Rule, s promql.Sample, at int64) (whole, short Alert, err error) {
+	whole, err = p.newAlert(ctx, r, s, at)
+	samples := promql.Vector{s}
+	if err != nil || !shortenAll(samples) {
+		return whole, whole, err
+	}
+	short, err = p.newAlert(ctx, r, samples[0], at)
+	return whole, short, err
 }
 
 // evaluateAgain answers a rule for the evaluations from one time to another, within the pass's time for rechecks.

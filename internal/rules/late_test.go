@@ -3,10 +3,12 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 const oops = `groups: [{name: g, interval: %ds, rules: [{alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" [%ds])'}]}]`
@@ -73,4 +75,55 @@ func TestRechecksDoNotMakeASlowGroupLate(t *testing.T) {
 			assert.Equal(r.t, []string{"Oops true"}, r.story())
 		})
 	}
+}
+
+// The burst's alerts fit only with their labels cut.
+func TestRechecksOfLongLinesLoseNoAlertAndRepeatNone(t *testing.T) {
+	for name, arrives := range map[string]int{"on time": 0, "late": 50} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(`alert: Oops, annotations: {a: '{{ $labels.m }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} | logfmt [10s]))'`)
+				r.log(plus(t0, 65), "m=small")
+				r.start()
+				until(t0, arrives)
+				for i := range 100 {
+					r.log(plus(t0, 25), fmt.Sprintf("m=%d%s", i, strings.Repeat("x", 60_000)))
+				}
+				for s := 57; s < 200; s += 10 {
+					until(t0, s)
+					require.Empty(r.t, r.results()[0].Error, "after %d s", s)
+				}
+				assert.Equal(r.t, 101, episodesIn(r.take()))
+			})
+		})
+	}
+}
+
+func TestLateAlertsWithoutRoomDoNotFailThePresent(t *testing.T) {
+	const onTime = 60
+	for late, want := range map[int]int{100: onTime + 100, 190: onTime} { // 190 do not fit even alone
+		withRig(t, func(r *rig) {
+			t0 := r.load(`alert: Oops, annotations: {a: '{{ printf "%30000s" "" }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} | logfmt [10s]))'`)
+			for i := range onTime {
+				r.log(plus(t0, 65), fmt.Sprint("m=present", i))
+			}
+			r.start()
+			until(t0, 68)
+			for i := range late {
+				r.log(plus(t0, 25), fmt.Sprint("m=late", i))
+			}
+			until(t0, 77)
+			assert.Equal(r.t, onTime, episodesIn(r.take()))
+			until(t0, 87)
+			assert.Equal(r.t, want, episodesIn(r.take()), "the ends, and the late alerts that now have room")
+		})
+	}
+}
+
+func episodesIn(all []sent) int {
+	episodes := map[string]bool{}
+	for _, s := range all {
+		episodes[fmt.Sprint(s.Labels.Hash(), s.StartsAt)] = true
+	}
+	return len(episodes)
 }
