@@ -1,0 +1,17 @@
+# What the round of fixes cost
+
+Each file in [bugs](bugs/README.md) says what its own fix cost. This is all of them together, on the main job: 6aee70d and 9ec5b53 by turns, three runs each,
+on a machine of 32 cores that ran nothing else. The command was `pail-lab bench --scale 0.1 --zones 3 --seconds 60 --profile stalls`, on a new store.
+
+| | 6aee70d | 9ec5b53 |
+|---|---|---|
+| Write, then read it back, p99, ms | 286, 278, 290 | 273, 280, 280 |
+| Rule query, p99, ms | 11.2, 11.3, 10.9 | 11.5, 10.0, 11.7 |
+| Cores | 6.8, 6.9, 6.9 | 7.5, 7.0, 8.0 |
+| Memory, GB | 9.1, 10.8, 10.0 | 9.5, 9.3, 11.1 |
+| PUT a second | 140, 140, 140 | 140, 140, 140 |
+| GET a second | 139, 245, 286 | 386, 306, 450 |
+| Dollars a month, in the last 10 s | 2,032, 2,020, 2,040 | 2,102, 2,107, 2,117 |
+
+So latency is the same. The fixes take about 9% more CPU, by the medians, and add 4% to the bill, in GETs. Each commit now confirms its store's identity (BUC-1), which accounts for some of those.
+No run had a wrong answer or gave up a request. These are runs of one minute, and say nothing of an aged store or of the full fleet.
