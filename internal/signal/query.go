@@ -67,7 +67,7 @@ type Step struct {
 }
 
 // ErrGap means that some commits after a cursor can no longer be told from those before it.
-var ErrGap = refusal.Invalid.Errorf("the tail fell too far behind to go on without a gap: query for the lines since its last, and start a new one")
+var ErrGap = refusal.Invalid.Errorf("the tail fell too far behind to go on without a gap: query for its lines again, older ones too, and start a new one")
 
 // IsGap reports whether err is ErrGap, of which only the class and the text come from another node.
 func IsGap(err error) bool {
