@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"pail/internal/base/round"
@@ -12,12 +13,25 @@ import (
 	"pail/internal/store/segment"
 )
 
-// entrustEvery is how long a draining node waits for its buffered writes before it gives them to one more peer.
-const entrustEvery = 3 * time.Second
+const (
+	// mostOwed bounds the bytes that are acknowledged and not committed, which a node must commit if it has to shut
+	// down. It does not go by the link or the store, since either may turn slow just after an acknowledgement.
+	mostOwed = 512 << 10
+	// rescueAfter is how long a draining node waits for what it owes, before it sets all other uploads aside.
+	rescueAfter = time.Second
+	// entrustEvery is how long it waits before it gives what it owes to one more peer.
+	entrustEvery = 3 * time.Second
+)
 
 // Drain refuses new writes, and returns when the others are committed or have failed. It counts on no
 // peer, since they may have forgotten this node already. It fails only if it leaves an acknowledged write.
 func (w *Writer) Drain(ctx context.Context) error {
+	var rescuer sync.WaitGroup
+	defer rescuer.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rescuer.Go(func() { w.rescue(ctx) })
+
 	began := time.Now()
 	entrusted := 0
 	for ctx.Err() == nil {
@@ -52,47 +66,60 @@ func (w *Writer) owed() []*write {
 	return slices.DeleteFunc(slices.Clone(w.pending), func(wr *write) bool { return !wr.acknowledged || wr.finished() })
 }
 
-// putOwedFirst moves the acknowledged writes to the front of the queue, since the others' senders can try again. w.mu must be held.
-func (w *Writer) putOwedFirst() {
-	var owed, others []*write
-	for _, wr := range w.queue {
-		if wr.acknowledged {
-			owed = append(owed, wr)
-		} else {
-			others = append(others, wr)
-		}
+// rescue commits what this node still owes after a while, wherever else that is on its way. It goes as one
+// segment that has the link to itself, and all the time that is left. The senders of other writes can try again.
+func (w *Writer) rescue(ctx context.Context) {
+	if !round.Sleep(ctx, rescueAfter) {
+		return
 	}
-	w.queue = append(owed, others...)
+	w.commitOwed(func(rows segment.Slice) (commit.ID, error) {
+		w.setUploadsAside()
+		w.lanes.want()
+		return w.store(ctx, rows, func() {})
+	})
 }
 
-// entrust hands a copy of what this node owes to its nth live peer. It may be this node that has lost the bucket, and has yet
-// to find out. If the peer refuses, nothing is queued again: more uploads of the same writes would crowd a link that is only slow.
+// rescuing reports whether other uploads must wait. w.mu must be held.
+func (w *Writer) rescuing() bool { return w.owedBytes > 0 && w.aside.Err() != nil }
+
+// entrust hands a copy of what this node owes to its nth live peer. It may be this node that has lost the bucket, and has yet to find out.
 func (w *Writer) entrust(n int) {
 	peers := slices.DeleteFunc(slices.Clone(w.Zone.Ranking()), func(p commit.Writer) bool {
 		return p.Node == w.Self || w.Health.State(p.Node) != health.Alive
 	})
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	owed := w.owed()
-	if len(peers) == 0 || len(owed) == 0 {
+	if len(peers) == 0 {
 		return
 	}
+	w.tasks.Go(func() {
+		w.commitOwed(func(rows segment.Slice) (commit.ID, error) {
+			ctx, cancel := context.WithTimeout(w.life, Timeout+w.FlushInterval)
+			defer cancel()
+			return w.Zone.Hand(ctx, peers[n%len(peers)], rows, func() {})
+		})
+	})
+}
+
+// commitOwed stores a copy of what this node owes, if that is anything. After a
+// failure nothing is queued again, since the writes are still wherever they were.
+func (w *Writer) commitOwed(store func(segment.Slice) (commit.ID, error)) {
 	var rows segment.Slice
+	w.mu.Lock()
+	owed := w.owed()
 	for _, wr := range owed {
 		wr.holders++
 		rows.Append(wr.rows, segment.Everything)
 	}
-	w.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(w.life, Timeout+w.FlushInterval)
-		defer cancel()
-		id, err := w.Zone.Hand(ctx, peers[n%len(peers)], rows, func() {})
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		for _, wr := range owed {
-			if err == nil {
-				w.finish(wr, id, nil)
-			}
-			w.release(wr)
+	w.mu.Unlock()
+	if len(owed) == 0 {
+		return
+	}
+	id, err := store(rows)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, wr := range owed {
+		if err == nil {
+			w.finish(wr, id, nil)
 		}
-	})
+		w.release(wr)
+	}
 }

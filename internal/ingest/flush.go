@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -85,10 +86,6 @@ func (w *Writer) fullBatch() int64 {
 	return max(int64(speed*longestUpload.Seconds()), leastBatch)
 }
 
-// drainable returns how many bytes this node can count on committing if it has to shut down: those that it
-// can have on their way at once. More would take too long on a link that is not measured, or to a slow store.
-func (w *Writer) drainable() int64 { return maxFlights * w.fullBatch() }
-
 // isLarge reports whether a write is more than a segment should hold.
 func (w *Writer) isLarge(bytes int64) bool { return bytes > 2*max(w.fullBatch(), firstBatch) }
 
@@ -97,7 +94,7 @@ func (w *Writer) state(turn Turn) State {
 	switch {
 	case w.flights >= maxFlights || w.collecting != nil:
 		return Full
-	case w.draining && (turn.Dispatcher != w.Self || w.measuring()):
+	case w.draining && (turn.Dispatcher != w.Self || w.rescuing()):
 		return Full
 	case w.lanes.choose(nil) == nil:
 		return Opening
@@ -105,16 +102,6 @@ func (w *Writer) state(turn Turn) State {
 		return Busy
 	}
 	return Taken
-}
-
-// measuring reports whether a segment is going up a link whose speed is not known. If that
-// link is narrow, more segments and their hedges would keep all from arriving. w.mu must be held.
-func (w *Writer) measuring() bool {
-	_, measured := w.Client.UploadSpeed()
-	if w.largeUpload { // it may take too long to wait for
-		return !measured && w.uploads > 1
-	}
-	return !measured && w.uploads > 0
 }
 
 // whomToCue returns the senders that this node can call, and those next in line. It notes the
@@ -200,10 +187,16 @@ func (w *Writer) fly(b batch) {
 		w.uploads--
 		w.largeUpload = w.largeUpload && !b.large
 	})
+	yields := w.owedBytes > 0 || !w.draining // to a rescue, since one may yet come
 	w.carry(b, commit.Writer{Node: w.Self}, func(ctx context.Context, received func()) (commit.ID, error) {
 		received()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if yields {
+			defer context.AfterFunc(w.aside, cancel)()
+		}
 		id, err := w.store(ctx, b.rows, uploaded)
-		if err != nil && w.life.Err() == nil {
+		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			w.Log.Warn("cannot commit a segment", "err", err)
 			w.lanes.end("the bucket did not answer its writer in time")
 		}

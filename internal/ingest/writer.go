@@ -96,6 +96,9 @@ type Writer struct {
 	// resends is the budget of the zone, since a write that is sent again goes to whichever flusher has the next turn.
 	resends hedge.Budget
 	trips   atomic.Int64 // under way, and not sent again
+	// aside ends when a draining node begins to rescue what it owes.
+	aside           context.Context
+	setUploadsAside context.CancelFunc
 
 	mu       sync.Mutex
 	queue    []*write // for the next turn, the oldest first
@@ -106,8 +109,8 @@ type Writer struct {
 	memory   *sched.Account
 	freed    round.Broadcast
 	draining bool
-	// pendingBytes is the size of the writes that are unfinished.
-	pendingBytes int64
+	// owedBytes is the size of the writes that are acknowledged and unfinished.
+	owedBytes int64
 
 	sender      sender
 	schedule    schedule
@@ -150,6 +153,7 @@ func (wr *write) held() int64 { return 2*wr.size + writeOverhead }
 // NewWriter returns a Writer that works while Run runs. Its commits go on until life ends.
 func NewWriter(life context.Context, cfg Config) *Writer {
 	w := &Writer{Config: cfg, life: life}
+	w.aside, w.setUploadsAside = context.WithCancel(context.Background())
 	w.byTenant = map[string]int64{}
 	w.memory = sched.From(life).Account("writes")
 	w.meter = newMeter(w)
@@ -180,7 +184,10 @@ func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (
 	wr.tenant = tenantOf(rows)
 	w.mu.Lock()
 	err := w.add(wr)
-	wr.acknowledged = buffered && !wr.large && w.pendingBytes <= w.drainable()
+	if err == nil && buffered && w.owedBytes+wr.size <= mostOwed {
+		wr.acknowledged = true
+		w.owedBytes += wr.size
+	}
 	w.mu.Unlock()
 	if err != nil || wr.acknowledged {
 		return commit.ID{}, err
@@ -216,7 +223,6 @@ func (w *Writer) add(wr *write) error {
 	wr.large = w.isLarge(wr.size)
 	w.hold(wr.tenant, wr.held())
 	w.pending = append(w.pending, wr)
-	w.pendingBytes += wr.size
 	w.enqueue(wr)
 	return nil
 }
@@ -244,7 +250,9 @@ func (w *Writer) finish(wr *write, id commit.ID, err error) {
 	wr.id = id
 	wr.err = err
 	close(wr.done)
-	w.pendingBytes -= wr.size
+	if wr.acknowledged {
+		w.owedBytes -= wr.size
+	}
 	if !wr.queuedAt.IsZero() {
 		i := slices.Index(w.queue, wr)
 		w.queue = slices.Delete(w.queue, i, i+1)
@@ -280,9 +288,6 @@ func (w *Writer) enqueue(wr *write) {
 // dequeue takes writes from the front of the queue until they have
 // maxBytes, and passes over the large ones. w.mu must be held.
 func (w *Writer) dequeue(maxBytes int64) (b batch) {
-	if w.draining {
-		w.putOwedFirst()
-	}
 	w.queue = slices.DeleteFunc(w.queue, func(wr *write) bool {
 		if wr.large || b.size > maxBytes {
 			return false

@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM loses buffered writes if the bucket answers, but very slowly
 - [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention go early if nodes started while the bucket's clock was behind
 
 ## Partly fixed
@@ -157,6 +156,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-14](wri-14-expired-samples-come-back.md): samples that the retention had removed came back when it was lengthened
 - [WRI-15](wri-15-long-intervals.md): a long flush or compact interval got writes refused on an idle store
 - [WRI-17](wri-17-repair-on-one-reply.md): repair gave up an intact object on one wrong reply
+- [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM lost buffered writes if the bucket answered, but very slowly
 - [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end

@@ -26,7 +26,7 @@ The test is `TestADrainedFlusherThatHasLostTheBucketHandsItsWritesOn`.
 
 A whole zone that was stopped at once, with puts of 3 s, still lost writes, for two reasons. Acknowledged writes that a peer gave back went to the end of the queue, behind those whose senders could still try again.
 And each refusal of the hand-over above queued writes that were already going up, which crowded the link. Now a draining node takes acknowledged writes first, and a refused hand-over changes nothing.
-The test is `TestAZoneThatStopsAllAtOnceCommitsItsAcknowledgedWritesFirst`, which needs both. Still slower stores are WRI-18.
+The test is `TestAZoneThatStopsAllAtOnceCommitsItsAcknowledgedWritesFirst`, which needs both. The fix of WRI-18, for still slower stores, has since replaced the bound and the order.
 
 **Cost.** A node that is stopped with writes in its queue opens two lanes and closes them, which is about six puts. A burst of buffered writes of over four segments is answered later, and so are those that pile up that far while the store stalls.
 

@@ -1,13 +1,23 @@
-# WRI-18: SIGTERM loses buffered writes if the bucket answers, but very slowly
+# WRI-18: SIGTERM lost buffered writes if the bucket answered, but very slowly
 
-Status: open
+Status: fixed
 
-**How it showed.** Of 250 random drains after a burst of buffered writes, 22 ran out of time. Each had puts of 5 s, or a link of 0.4 MB/s to the bucket. The node says how many writes it left, and exits with 1.
-Strict writes are not affected.
+**How it showed.** Of 250 random drains after a burst of buffered writes, 22 ran out of time. Each had puts of 5 s, or a link of 0.4 MB/s to the bucket.
+With links that narrow just as the burst comes, and puts of up to 9 s, 229 of 400 did. Strict writes were not affected.
 
-**Cause.** A node answers from memory for up to four segments, which is 4 MiB until it has measured its link. It cannot know that the store is about to be slower, and it has 25 s to stop.
+**Cause.** A node answered from memory for as much as its link had carried so far, which says nothing about the next 25 s. And what it owed then shared
+its link and its four flights with writes that nobody had been promised, in uploads that were given up after 15 s.
 
-**Test.** internal/ingest: TestBugBufferedWritesAreDrainedOverAVeryNarrowLinkToASlowStore.
+**Fix.** A node owes at most 512 KiB, whatever it has measured. If it still owes anything a second after SIGTERM, it sets all other uploads aside, and commits what it owes
+as one segment, with all the time that is left. That replaces the two earlier rules for a draining node, about the order of its queue and about links that are not measured.
 
-**Tried.** Committing acknowledged writes first, and not uploading them again when a peer refuses them (see WRI-1), brought 38 such drains down to 22.
-A smaller bound was not tried: it would only move the edge, and would make more buffered writes wait on a healthy store.
+**Tests.** internal/ingest: `TestBufferedWritesAreDrainedOverAVeryNarrowLinkToASlowStore` and `TestBufferedWritesAreDrainedWheneverTheStoreTurnsSlow`. Both failed without the fix.
+The second has puts of up to 7 s, links down to 0.2 MB/s, and zones that stop all at once. It passed 1,500 seeds, and keeps 100.
+
+**Cost.** A buffered write waits for its commit if the node would owe over 512 KiB, encoded. That was 4 MiB, or 0.8 s of a measured link, but strict writes counted too.
+On a slow store, a strict write that is in flight at SIGTERM may take one commit longer.
+
+**Tries that failed.** Committing acknowledged writes first brought 38 such drains down to 22. The smaller bound alone brought the 229 down to 140.
+
+**What no fix can reach.** A node without a lane needs three puts, one after another, and must exit within 25 s. So with puts of 8 or 9 s, 5 of those 400 drains still lost writes, and said so.
+Such a store is as good as down: two puts take longer than the 15 s that a write may wait, so it acknowledges no strict write either.
