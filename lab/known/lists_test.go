@@ -42,7 +42,7 @@ func marked(t *testing.T) map[string]bool {
 		switch {
 		case err != nil:
 			return err
-		case slices.Contains([]string{"node_modules", ".git", ".tools", ".data"}, d.Name()):
+		case d.IsDir() && slices.Contains([]string{"node_modules", ".git", ".tools", ".data"}, d.Name()):
 			return fs.SkipDir
 		case strings.HasSuffix(name, "_test.go"):
 			for _, mark := range markPattern.FindAllString(read(t, name), -1) {
