@@ -66,6 +66,7 @@ func probeFollow(ctx context.Context, d dice) {
 	writing.Wait()
 	if gaveUp {
 		count(fmt.Sprintf("follows that ended with %.90q", complaints.String()))
+		hold("P55", !strings.Contains(complaints.String(), "gap"), "pail logs --follow of %s gave up: %s", service, &complaints)
 	}
 
 	// The first batch has only the newest lines, so those from before the first that was printed are not owed.

@@ -21,6 +21,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -30,6 +31,8 @@ import (
 
 var (
 	bin          = flag.String("bin", "", "the folder of pail and pail-lab")
+	older        = flag.String("before", "", "the folder of an older pail, which runs for the first third of the faults")
+	rolling      = flag.Bool("rolling", false, "replace the nodes of -before one by one. Otherwise all are killed at once")
 	dir          = flag.String("dir", "", "for logs and the history")
 	port         = flag.Int("port", 11001, "the first of 400 ports, of which it takes free ones")
 	seed         = flag.Uint64("seed", 1, "chooses the writes, the faults and the store's delays, but not the timing")
@@ -39,7 +42,7 @@ var (
 	profile      = flag.String("profile", "", "the stand-in's. By default hostile, or stalls without faults")
 	memory       = flag.String("memory", "1GiB", "each node's")
 	compact      = flag.String("compact", "2s", "--compact-interval")
-	faults       = flag.String("faults", "all", "none, or any of all, abuses, scenes and the names of single faults")
+	faults       = flag.String("faults", "all", "none, or any of all, abuses, scenes, edges and the names of single faults")
 	longest      = flag.Duration("longest", 25*time.Second, "of an ordinary fault")
 	gap          = flag.Duration("gap", 16*time.Second, "the most time between faults, in each sequence")
 	chains       = flag.Int("sequences", 2, "how many faults can be on at once")
@@ -50,7 +53,7 @@ var (
 	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
 	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert")
 	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
-	probing      = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions and revoked credentials")
+	probing      = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions, revoked credentials and tenants' limits")
 	again        = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
@@ -252,26 +255,6 @@ func recovery() {
 	hold("P58", ok && backlog < 45, "3 minutes after the last fault the backlog is %v epochs", backlog)
 }
 
-// garbage wants most of the segments, records and blocks of a long run to be gone.
-func garbage() {
-	var stats struct {
-		Folders map[string]struct{ Objects int }
-	}
-	if reply, err := client.Get("http://" + address(0) + "/_lab/stats"); err == nil {
-		json.NewDecoder(reply.Body).Decode(&stats)
-		reply.Body.Close()
-	}
-	for name, f := range stats.Folders {
-		name, made := strings.Trim(name, "/"), 0
-		locked(func() {
-			made, history.Counts["bucket: left in "+name] = history.Counts["bucket: put in "+name], f.Objects
-		})
-		if *seconds >= 300 && (name == "segments" || name == "commits" || name == "blocks") {
-			hold("P14", f.Objects < made/2, "%d of %d objects are left in %s", f.Objects, made, name)
-		}
-	}
-}
-
 func readLogs() {
 	files, _ := filepath.Glob(filepath.Join(*dir, "node*.log"))
 	for _, f := range files {
@@ -298,6 +281,9 @@ func run() {
 	must(pail("retention", "--tenant", "brief", fmt.Sprint(briefly/1000, "s")))
 	must(pail("retention", "--tenant", probeTenant, "365d"))
 	loadRules()
+	if slices.Contains(faultNames(), "latelines") {
+		loadFile("late-lines", lateLineRules)
+	}
 	time.Sleep(8 * time.Second) // nodes follow the rules within about 5 s
 	history.Loaded = now()
 
@@ -343,11 +329,20 @@ func run() {
 	settle := tripAlerts()
 
 	say("load and faults for %ds, seed %d, store %s", *seconds, *seed, *profile)
-	makeFaults(time.Duration(*seconds) * time.Second)
+	length := time.Duration(*seconds) * time.Second
+	if *older != "" {
+		makeFaults(length / 3)
+		length -= length / 3
+		fault(newDice(5), "upgrade")
+	}
+	makeFaults(length)
 	locked(func() { history.Calm = now() })
+	var sweep sync.WaitGroup
+	sweep.Go(awaitSweep)
 	recovery()
 	settle()
 	garbage()
+	sweep.Wait()
 
 	say("killing every node under load, and auditing through new ones")
 	locked(func() { history.End = now() })
@@ -362,6 +357,7 @@ func run() {
 	audit()
 	auditRules()
 	auditProbes()
+	retryOldWrites()
 	text, err := pail("fsck")
 	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
 	locked(func() { history.Done = now() })

@@ -16,7 +16,7 @@ import (
 const probeTenant = "probe"
 
 var (
-	probes = []func(context.Context, dice){probeLateLines, probeTwoPods, probeRegexps, probeFollow, probeRevocation}
+	probes = []func(context.Context, dice){probeLateLines, probeTwoPods, probeRegexps, probeFollow, probeRevocation, probeRate, probeSeriesLimit}
 	// atAudit are the checks that new nodes must pass again.
 	atAudit []func(d dice) (answered bool)
 )

@@ -45,11 +45,9 @@ func undisturbed(f *Fault) (alone bool) {
 // narrowLink is the bytes a second that each node can send to the bucket during the fault "narrow".
 const narrowLink = 3_450_000
 
-// largeBufferedWrite sends megabytes that do not compress. Once they are acknowledged
-// they must be committed over the slow link, and the node must then take others' writes.
-func largeBufferedWrite(d dice, f *Fault, n *node) {
-	service, at := fmt.Sprint("large", d.Uint64()), now()
-	lines := make([]string, pick(d, 8000, 20_000, 28_000))
+// noise returns lines of 1,000 bytes that hardly compress.
+func noise(d dice, count int) []string {
+	lines := make([]string, count)
 	for i := range lines {
 		line := make([]byte, 1000)
 		for k := range line {
@@ -60,6 +58,14 @@ func largeBufferedWrite(d dice, f *Fault, n *node) {
 		}
 		lines[i] = strings.NewReplacer("<", " ", ">", "!", "&", "]").Replace(string(line))
 	}
+	return lines
+}
+
+// largeBufferedWrite sends megabytes that do not compress. Once they are acknowledged
+// they must be committed over the slow link, and the node must then take others' writes.
+func largeBufferedWrite(d dice, f *Fault, n *node) {
+	service, at := fmt.Sprint("large", d.Uint64()), now()
+	lines := noise(d, pick(d, 8000, 20_000, 28_000))
 	e, _, _ := call(n, 25*time.Second, "POST", "/loki/api/v1/push", pushBody(m{"service_name": service}, at, lines),
 		"Content-Type", "application/json", "X-Scope-OrgID", greedyTenant, "X-Write-Mode", "buffered")
 	count(fmt.Sprint("large buffered writes with status ", e.Status))

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+)
+
+// edgeTenant has the rules and rows of the faults in edges.
+const edgeTenant = "edge"
+
+// awaitedAlert is an alert named Awaited, which is known by its label "case".
+type awaitedAlert struct {
+	promise, about string
+	forbidden      bool
+	fired          bool
+	firing         [len(deaf)]bool // as each receiver last heard
+}
+
+func (a *awaitedAlert) open() bool { return slices.Contains(a.firing[:], true) }
+
+// awaited is guarded by mu.
+var awaited = map[string]*awaitedAlert{}
+
+func awaitedCase(name string) *awaitedAlert {
+	if awaited[name] == nil {
+		awaited[name] = &awaitedAlert{}
+	}
+	return awaited[name]
+}
+
+// await demands that an alert is sent as firing, and then as resolved, by the end of the run.
+func await(name, promise, format string, args ...any) {
+	locked(func() {
+		a := awaitedCase(name)
+		a.promise = promise
+		a.about = fmt.Sprintf("from %.1fs: ", time.Since(began).Seconds()) + fmt.Sprintf(format, args...)
+	})
+}
+
+func forbid(name, format string, args ...any) {
+	await(name, "P83", format, args...)
+	locked(func() { awaited[name].forbidden = true })
+}
+
+func hearAwaited(name string, to int, firing bool) {
+	locked(func() {
+		a := awaitedCase(name)
+		a.fired = a.fired || firing
+		a.firing[to] = firing
+	})
+}
+
+// stillAwaited says that an alert has not ended, or, if the wait is young, that one has not come. The caller holds mu.
+func stillAwaited(young bool) bool {
+	for _, a := range awaited {
+		if a.promise != "" && (a.open() || young && !a.fired && !a.forbidden) {
+			return true
+		}
+	}
+	return false
+}
+
+func checkAwaited() {
+	all := map[string]awaitedAlert{}
+	locked(func() {
+		for name, a := range awaited {
+			all[name] = *a
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		a := all[name]
+		if a.promise == "" {
+			continue
+		}
+		hold(a.promise, a.fired != a.forbidden, "the alert %s was sent: %v. It is %s", name, a.fired, a.about)
+		if a.fired {
+			hold("P79", !a.open(), "the alert %s never ended. It is %s", name, a.about)
+		}
+	}
+}
+
+// loadFile goes straight to the bucket, so it works while no node does.
+func loadFile(name, text string) bool {
+	path := filepath.Join(*dir, name)
+	must("", os.WriteFile(path, []byte(text), 0o644))
+	defer os.Remove(path)
+	said, err := pail("rules", "load", "--tenant", edgeTenant, path)
+	hold("P86", err == nil || damageIsOn(), "pail rules load of %s: %v: %.300s", text, err, said)
+	return err == nil
+}
+
+const lateLineRules = `groups:
+- name: plain
+  interval: 5s
+  rules:
+  - {alert: Awaited, expr: 'sum by (case) (count_over_time({service_name="plain"}[10s])) > 0'}
+- name: held
+  interval: 5s
+  rules:
+  - {alert: Awaited, for: 5s, expr: 'sum by (case) (count_over_time({service_name="held"}[20s])) > 0'}
+- name: recorded
+  interval: 5s
+  rules:
+  - {record: lines, expr: 'sum by (case) (count_over_time({service_name="recorded"}[10s]))'}
+  - {alert: Awaited, expr: 'lines > 0'}
+`
+
+// sendLateLines sends a line for each of lateLineRules, stamped up to 10 minutes ago. Each must trip its alert.
+func sendLateLines(d dice) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	for _, rule := range []string{"plain", "held", "recorded"} {
+		age := min(pick[int64](d, 0, 40_000, 150_000, 600_000), now()-history.Loaded)
+		at := now() - age
+		name := fmt.Sprint(rule, "-", d.Uint32())
+		send := func() string {
+			return push(anyNode(d), edgeTenant, m{"service_name": rule, "case": name}, at, "declined")
+		}
+		if retried(ctx, send) != "" {
+			await(name, "P89", "of a line that was acknowledged %d s after its time", (now()-at)/1000)
+		}
+	}
+}
+
+// editInOutage stores a cause that comes and goes while every query node is dead, and changes its rule before they return.
+// The old rule's alert must be sent. The new rule was not loaded then, so its alert must not.
+func editInOutage(d dice, killQueryNodes func()) {
+	id := fmt.Sprint(d.Uint32())
+	file := "edited" + id
+	rule := func(group, interval, expr, name string) string {
+		return fmt.Sprintf("groups: [{name: %s, interval: %s, rules: [{alert: Awaited, expr: '%s', labels: {case: %s}}]}]", group, interval, expr, name)
+	}
+	cause := "cause_" + id
+	name := "old-" + id
+	if !loadFile(file, rule("g", "1s", cause+" > 0", name)) {
+		return
+	}
+	if !d.oneIn(3) { // otherwise no node may ever have seen the rule
+		time.Sleep(8 * time.Second)
+	}
+	high := now() + 8000
+	low := high + 5000
+	if !writeSamples(d, slices.Concat(series(sample(1, high), "__name__", cause), series(sample(0, low), "__name__", cause))) || now() > high {
+		return
+	}
+	killQueryNodes()
+	time.Sleep(time.Duration(low+5000-now()) * time.Millisecond)
+
+	edits := map[string]string{
+		"expression": rule("g", "1s", cause+" > 5", name),
+		"group":      rule("other", "1s", cause+" > 0", name),
+		"interval":   rule("g", "1h", cause+" > 0", name),
+		"labels":     rule("g", "1s", cause+" > 0", "new-"+id),
+		"deletion":   "",
+	}
+	var made []string
+	for range pick(d, 1, 1, 3) {
+		edit := pick(d, slices.Sorted(maps.Keys(edits))...)
+		made = append(made, edit)
+		if edit == "deletion" {
+			pail("rules", "delete", "--tenant", edgeTenant, file)
+		} else {
+			loadFile(file, edits[edit])
+		}
+	}
+	await(name, "P76", "of a cause that came and went in an outage, after which its rule met these edits: %s", strings.Join(made, ", "))
+	forbid("new-"+id, "of a rule that was loaded after its cause had gone")
+}
+
+func writeSamples(d dice, body []byte) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 6*time.Second)
+	defer cancel()
+	return retried(ctx, func() string {
+		_, h, _ := call(anyNode(d), 5*time.Second, "POST", "/api/v1/write", snappy(body),
+			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Scope-OrgID", edgeTenant)
+		return h.Get("X-Commit-Token")
+	}) != ""
+}
