@@ -56,7 +56,7 @@ func (c *Client) Logs(ctx context.Context, query string, start, end time.Time, l
 
 // Follow passes to each the last limit lines since start that match a LogQL query, and then every
 // new one as it is committed, until ctx ends or there is an error. If its node fails, it goes on at
-// another from the same commit. If it has been away too long for that, it returns an error.
+// another from the same commit. If it cannot do so without a gap, it returns an error.
 func (c *Client) Follow(ctx context.Context, query string, start time.Time, limit int, each func(Line) error) error {
 	f := &follower{each: each, cursor: "none"}
 	for {

@@ -200,7 +200,7 @@ func (m *Merger) settled(cp *catalog.Checkpoint, merge Merge, offered *[]keys.Ra
 	cache := block.NewCache(m.proposer.client, digestCacheBytes)
 	for _, b := range cp.BlocksIn(merge.Kind, r) {
 		if m.opt.Tiers.full(b) {
-			blocks = append(blocks, cache.Open(b.Meta))
+			blocks = append(blocks, cache.Open(b.Dated()))
 		}
 	}
 	return blocks

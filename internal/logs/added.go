@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"pail/internal/logs/block"
@@ -16,13 +17,14 @@ import (
 // sameLookup is how close in time two groups must be for the blocks to be searched for both at once.
 const sameLookup = int64(time.Minute)
 
-// added is the rows that some commits brought, without the retries of earlier ones.
+// added is the groups that a step has brought: those with a copy inside its second cursor, and none inside its first.
+// That does not depend on where the copies lie, so flushes and merges do not change it.
 type added struct {
-	*source // of a tail that has those commits alone
+	*source // of a tail that has the step's commits alone
 	earlier *source
 }
 
-// answerAdded answers from the chunks that the view says were added.
+// answerAdded answers from the commits that the view says were added.
 func answerAdded(ctx context.Context, earlier *source, request []byte) ([]byte, error) {
 	view := earlier.view
 	own := &tail{keys: view.Keys}
@@ -36,49 +38,131 @@ func answerAdded(ctx context.Context, earlier *source, request []byte) ([]byte, 
 		}
 	}
 	view.Visible = func(signal.Ref) bool { return true }
-	view.Blocks = func(int64, int64) []signal.Block { return nil }
+	view.Blocks = func(minTime, maxTime int64) []signal.Block { return blocksOfStep(&earlier.view, minTime, maxTime) }
 	return logql.Answer(ctx, &added{&source{tail: own, view: view}, earlier}, request)
 }
 
-func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	retries := &counted{charge: a.Charge}
-	err := a.withVisible(ctx, sel, func(groups []*entry) error {
-		return a.earlier.findCopies(ctx, sel, groups, retries)
-	})
-	if err != nil {
-		return err
-	}
-	return a.scanBut(ctx, retries, sel, newConsumer)
-}
-
-// findCopies counts those of some selected groups that s has too. Copies
-// have the same MaxTime, so it looks only there, and reads no lines.
-func (s *source) findCopies(ctx context.Context, sel *logql.Selection, groups []*entry, copies *counted) error {
-	if len(groups) == 0 {
+// blocksOfStep returns the blocks that may have rows of the view's step.
+func blocksOfStep(v *signal.View, minTime, maxTime int64) []signal.Block {
+	if v.Flushed == nil {
 		return nil
 	}
-	wanted := make(map[group.ID]bool, len(groups))
-	times := make([]int64, len(groups))
-	for i, g := range groups {
-		wanted[g.ID] = true
-		times[i] = g.MaxTime
+	outside := func(b signal.Block) bool { return !signal.ArrivalsOf(b).Overlaps(v.Flushed.Epochs) }
+	return slices.DeleteFunc(v.Blocks(minTime, maxTime), outside)
+}
+
+func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
+	if err := a.checkOrigins(sel); err != nil {
+		return err
 	}
-	slices.Sort(times)
-	note := func(id group.ID) (err error) {
-		if wanted[id] {
-			_, err = copies.counts(id)
+	found := &candidates{groups: counted{charge: a.Charge}, retries: counted{charge: a.Charge}}
+	defer found.release()
+	if err := a.findCandidates(ctx, sel, found); err != nil || len(found.times) == 0 {
+		return err
+	}
+	if err := a.findRetries(ctx, sel, found); err != nil {
+		return err
+	}
+	return a.scanOnly(ctx, found.isNew, a.query(sel), newConsumer)
+}
+
+// checkOrigins fails if some rows without an origin may be new.
+func (a *added) checkOrigins(sel *logql.Selection) error {
+	step := a.view.Flushed
+	if step == nil {
+		return nil
+	}
+	minTime, maxTime := sel.Window.Bounds()
+	for _, b := range a.earlier.view.Blocks(group.Millis(minTime), group.Millis(maxTime)) {
+		if unknown := signal.ArrivalsOf(b).Unknown; unknown != 0 && unknown >= step.Time {
+			return signal.ErrGap
 		}
+	}
+	return nil
+}
+
+// query wants the row groups that may have rows of the step.
+func (a *added) query(sel *logql.Selection) *block.Query {
+	return &block.Query{Selection: sel, Step: a.view.Flushed, OnlyOfStep: a.view.Flushed != nil}
+}
+
+// candidates is the groups that have a copy in the step. It is safe for concurrent use.
+type candidates struct {
+	groups, retries counted
+
+	mu    sync.Mutex
+	times []int64 // the MaxTime of each group
+}
+
+const timeBytes = 8
+
+func (c *candidates) add(h *group.Header) error {
+	if _, err := c.groups.count(h); err != nil {
 		return err
 	}
-	if err := s.idsInTail(ctx, streamsAround(sel, times), note); err != nil {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	room := cap(c.times)
+	c.times = append(c.times, h.MaxTime)
+	if cap(c.times) == room {
+		return nil
+	}
+	return c.groups.charge(timeBytes * int64(cap(c.times)-room))
+}
+
+// addEarlier is told of a copy from before the step.
+func (c *candidates) addEarlier(h *group.Header) (err error) {
+	if c.groups.has(h.ID) {
+		_, err = c.retries.count(h)
+	}
+	return err
+}
+
+func (c *candidates) isNew(id group.ID) bool { return c.groups.has(id) && !c.retries.has(id) }
+
+func (c *candidates) release() {
+	c.groups.release()
+	c.retries.release()
+	_ = c.groups.charge(-timeBytes * int64(cap(c.times))) // giving back cannot fail
+}
+
+func (a *added) findCandidates(ctx context.Context, sel *logql.Selection, found *candidates) error {
+	minTime, maxTime := sel.Window.Bounds()
+	streams := streamsBetween(sel, minTime, maxTime)
+	if err := a.groupsInTail(ctx, streams, found.add); err != nil {
 		return err
+	}
+	step := a.view.Flushed
+	return a.groupsInBlocks(ctx, a.query(streams), func(h *group.Header, origins block.Origins) error {
+		if origins.Inside(step.Since) || !origins.Inside(step.Until) {
+			return nil
+		}
+		return found.add(h)
+	})
+}
+
+// findRetries looks for earlier copies of the candidates. Copies have
+// the same MaxTime, so it looks only there, and reads no lines.
+func (a *added) findRetries(ctx context.Context, sel *logql.Selection, found *candidates) error {
+	times := found.times
+	slices.Sort(times)
+	if err := a.earlier.groupsInTail(ctx, streamsBetween(sel, times[0], times[len(times)-1]), found.addEarlier); err != nil {
+		return err
+	}
+	step := a.view.Flushed
+	note := func(h *group.Header, origins block.Origins) error {
+		if step != nil && !origins.Inside(step.Since) {
+			return nil
+		}
+		return found.addEarlier(h)
 	}
 	for len(times) > 0 {
 		n := 1
 		for n < len(times) && times[n]-times[n-1] < sameLookup {
 			n++
 		}
-		if err := s.idsInBlocks(ctx, streamsAround(sel, times[:n]), note); err != nil {
+		q := &block.Query{Selection: streamsBetween(sel, times[0], times[n-1]), Step: step}
+		if err := a.earlier.groupsInBlocks(ctx, q, note); err != nil {
 			return err
 		}
 		times = times[n:]
@@ -86,17 +170,17 @@ func (s *source) findCopies(ctx context.Context, sel *logql.Selection, groups []
 	return nil
 }
 
-// streamsAround selects the streams of sel, from the first of some sorted times to the last.
-func streamsAround(sel *logql.Selection, times []int64) *logql.Selection {
-	around := &logql.Selection{Matchers: sel.Matchers, SomeLabels: true}
-	around.Window.Set(times[0], times[len(times)-1])
-	return around
+// streamsBetween selects the streams of sel at some times, and no part of their rows.
+func streamsBetween(sel *logql.Selection, minTime, maxTime int64) *logql.Selection {
+	between := &logql.Selection{Matchers: sel.Matchers, SomeLabels: true}
+	between.Window.Set(minTime, maxTime)
+	return between
 }
 
-func (s *source) idsInTail(ctx context.Context, sel *logql.Selection, note func(group.ID) error) error {
+func (s *source) groupsInTail(ctx context.Context, sel *logql.Selection, visit func(*group.Header) error) error {
 	return s.withVisible(ctx, sel, func(groups []*entry) error {
 		for _, g := range groups {
-			if err := note(g.ID); err != nil {
+			if err := visit(&g.Header); err != nil {
 				return err
 			}
 		}
@@ -104,15 +188,14 @@ func (s *source) idsInTail(ctx context.Context, sel *logql.Selection, note func(
 	})
 }
 
-func (s *source) idsInBlocks(ctx context.Context, sel *logql.Selection, note func(group.ID) error) error {
-	receiver := block.Receiver{Counts: func(id group.ID) (bool, error) { return false, note(id) }}
+func (s *source) groupsInBlocks(ctx context.Context, q *block.Query, visit func(*group.Header, block.Origins) error) error {
 	decode := func(ctx context.Context, f block.Fetched) error {
 		return s.borrowing(f.DecodedBytes, func() error {
 			d := decoderPool.Get().(*decoders)
-			err := f.Scan(ctx, &d.blocks, receiver)
+			err := f.EachGroup(ctx, &d.blocks, s.view.Borrow, visit)
 			decoderPool.Put(d) // but not after a panic
 			return err
 		})
 	}
-	return runTasks(ctx, sel, s.blockTasks(&block.Query{Selection: sel}, s.planBlock(decode)))
+	return runTasks(ctx, q.Selection, s.blockTasks(q, s.planBlock(decode)))
 }

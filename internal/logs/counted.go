@@ -1,64 +1,92 @@
 package logs
 
 import (
+	"math"
 	"sync"
+	"unsafe"
 
 	"pail/internal/logs/group"
 )
 
-// counted is the groups that one scan has handed over. It is safe for
-// concurrent use.
+// counted is a set of groups, such as those that one scan has handed over. It is safe for concurrent use.
 type counted struct {
 	charge func(bytes int64) error
 
 	mu sync.Mutex
 	// slots is a table with open addressing. Ids are random already, and none is
 	// zero but with the chance of a collision.
-	slots   []group.ID
+	slots   []slot
 	used    int
 	charged int64
 }
 
-// counts reports whether this is the one copy of a group that counts.
-func (c *counted) counts(id group.ID) (bool, error) {
+// slot has of an id the bits that come from its write, which are all that blocks keep.
+type slot struct {
+	serial uint64
+	key    uint32
+	// from is the low half of the millisecond from which on the group's rows are counted.
+	from uint32
+}
+
+func (s *slot) empty() bool { return s.serial == 0 && s.key == 0 }
+
+// count notes some rows of one copy of a group. It returns the time before which they count, and zero if none does.
+//
+// That is all of the first copy and nothing of the others, unless the retention of an
+// older build has cut the first copy. It then lacks the rows before some millisecond.
+func (c *counted) count(h *group.Header) (before int64, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if 4*c.used >= 3*len(c.slots) {
 		if err := c.grow(); err != nil {
-			return false, err
+			return 0, err
 		}
 	}
-	slot := c.find(id)
-	if *slot == id {
-		return false, nil
+	from := group.Millis(h.MinTime)
+	s := c.find(h.Serial, uint32(h.Key))
+	if s.empty() {
+		*s = slot{h.Serial, uint32(h.Key), uint32(from)}
+		c.used++
+		return math.MaxInt64, nil
 	}
-	*slot, c.used = id, c.used+1
-	return true, nil
+	earlier := int64(int32(s.from - uint32(from)))
+	if earlier <= 0 {
+		return 0, nil
+	}
+	s.from = uint32(from)
+	before, _ = group.Nanos(from+earlier, 0)
+	return before, nil
 }
 
-// find returns the slot that holds id, or the empty one that would.
-func (c *counted) find(id group.ID) *group.ID {
+func (c *counted) has(id group.ID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.used > 0 && !c.find(id.Serial, uint32(id.Key)).empty()
+}
+
+// find returns the slot that holds an id, or the empty one that would.
+func (c *counted) find(serial uint64, key uint32) *slot {
 	// The serials of one write are consecutive, so they are scattered first.
 	const scatter = 0x9e3779b97f4a7c15
-	for i, mask := id.Serial*scatter>>32^id.Key, uint64(len(c.slots)-1); ; i++ {
-		if slot := &c.slots[i&mask]; *slot == id || *slot == (group.ID{}) {
-			return slot
+	for i, mask := serial*scatter>>32^uint64(key), uint64(len(c.slots)-1); ; i++ {
+		if s := &c.slots[i&mask]; s.serial == serial && s.key == key || s.empty() {
+			return s
 		}
 	}
 }
 
 func (c *counted) grow() error {
-	const slotBytes = 16
 	old := c.slots
 	size := max(256, 2*len(old))
-	more := int64(size-len(old)) * slotBytes
+	more := int64(size-len(old)) * int64(unsafe.Sizeof(slot{}))
 	if err := c.charge(more); err != nil {
 		return err
 	}
-	c.slots, c.charged = make([]group.ID, size), c.charged+more
-	for _, id := range old {
-		if id != (group.ID{}) {
-			*c.find(id) = id
+	c.slots = make([]slot, size)
+	c.charged += more
+	for _, s := range old {
+		if !s.empty() {
+			*c.find(s.serial, s.key) = s
 		}
 	}
 	return nil

@@ -3,18 +3,22 @@ package logs
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"pail/internal/logs/group"
 	"pail/internal/signal"
 )
 
 // pushCut stores the one group of some lines as the retention of older builds left it: under its id, and without its first line.
-func (s *store) pushCut(lines ...line) {
+func (s *store) pushCut(lines ...line) { s.pushCutAt(1, lines) }
+
+func (s *store) pushCutAt(first int, lines []line) {
 	whole, wholeID := s.decodeOneGroup(lines)
-	cut, cutID := s.decodeOneGroup(lines[1:])
+	cut, cutID := s.decodeOneGroup(lines[first:])
 	whole.Chunks[0].Data = bytes.Replace(cut.Chunks[0].Data, cutID, wholeID, 1)
 	s.commit(whole, nil)
 }
@@ -73,4 +77,63 @@ func TestARetentionKeepsEveryGroupOfAFullRowGroupWhole(t *testing.T) {
 		want = append(want, spread(n)...)
 	}
 	s.requireEverywhere(always(), want...)
+}
+
+func TestACutGroupHidesNoLineOfItsWholeCopyFromAScan(t *testing.T) {
+	old, recent := lineOf("cart", epoch, "old"), lineOf("cart", epoch+1e9, "recent")
+	for try := range 40 { // the copies race
+		s := newStore(t, nil)
+		s.pushCut(old, recent)
+		s.flush()
+		s.push("", old, recent)
+		s.flush()
+		sel := always()
+		sel.Backward = try%2 == 0
+		requireLines(t, []line{old, recent}, s.read("t", sel))
+	}
+}
+
+func TestACutGroupInAFullRowGroupHidesNoLineOfItsWholeCopyFromAMerge(t *testing.T) {
+	s := newStore(t, nil)
+	busy := func(n int) []line { return busyWrite(n)[:500] }
+	s.pushCut(busy(0)...)
+	for n := 1; n < busyWrites; n++ {
+		s.push("", busy(n)...)
+	}
+	s.flush()
+	s.push("", busy(0)...)
+	s.flush()
+	s.merge()
+	requireLines(t, busy(0)[:1], s.read("t", between(epoch, epoch)))
+}
+
+func TestCopiesThatWereCutAnywhereAddUpToTheLongest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var lines []line
+		for i := range 12 { // two in each millisecond, since the cuts were between those
+			l := lineOf("cart", epoch+int64(i/2)*7e6+int64(i), rapid.SampledFrom([]string{"apple", "pear"}).Draw(t, "text"))
+			l.metadata = map[string]string{"n": fmt.Sprint(i % 3)}
+			lines = append(lines, l)
+		}
+		s := newStore(t, nil)
+		longest := len(lines)
+		t.Repeat(map[string]func(*rapid.T){
+			"copy": func(t *rapid.T) {
+				first := 2 * rapid.IntRange(0, 5).Draw(t, "cut")
+				longest = min(longest, first)
+				s.flush() // a cut copy was never in a flush with another
+				s.pushCutAt(first, lines)
+			},
+			"merge": func(*rapid.T) { s.merge() },
+			"": func(t *rapid.T) {
+				sel := between(epoch+rapid.Int64Range(0, 20e6).Draw(t, "start"), epoch+1e9)
+				sel.Backward = rapid.Bool().Draw(t, "backward")
+				sel.Lines = rapid.Bool().Draw(t, "lines")
+				if sel.Lines && rapid.Bool().Draw(t, "filter") {
+					sel.Contains = []string{"pear"}
+				}
+				requireLines(t, wanted(lines[longest:], sel), s.read("t", sel))
+			},
+		})
+	})
 }

@@ -24,7 +24,6 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 	if err := columns.Sort(ctx, f.groups, f.compare); err != nil {
 		return err
 	}
-	f.groups = slices.CompactFunc(f.groups, func(a, b groupRef) bool { return f.compare(a, b) == 0 })
 
 	var outputs [signal.Latenesses]block.Output
 	for i := range outputs {
@@ -32,7 +31,10 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 		defer outputs[i].Stop(ctx)
 	}
 	var decoder group.Decoder
-	for _, ref := range f.groups {
+	for rest := f.groups; len(rest) > 0; {
+		ref := rest[0]
+		origins, copies := f.copiesOfFirst(rest)
+		rest = rest[copies:]
 		labels, g := f.at(ref)
 		rows, err := decoder.Decode(&g, group.Whole)
 		if err != nil {
@@ -41,7 +43,7 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 		_, instance := f.folder.Fold(labels)
 		rows.Shared = slices.Insert(rows.Shared, 0, instance...)
 		output := &outputs[signal.LatenessOf(group.Millis(g.MinTime), median)]
-		if err := output.Add(ctx, ref.stream, &g.Header, rows); err != nil {
+		if err := output.Add(ctx, ref.stream, &g.Header, origins, rows); err != nil {
 			return err
 		}
 	}
@@ -69,6 +71,22 @@ type groupRef struct {
 
 func (f *flush) at(ref groupRef) (labels group.Stream, g group.Group) {
 	return group.At(f.chunks[ref.chunk].Data, int(ref.offset))
+}
+
+// copiesOfFirst returns the origins of the first of some sorted groups, and how many copies it has.
+func (f *flush) copiesOfFirst(groups []groupRef) (origins block.Origins, copies int) {
+	origins = f.originsOf(groups[0])
+	for copies = 1; copies < len(groups) && f.compare(groups[0], groups[copies]) == 0; copies++ {
+		origins = origins.Join(f.originsOf(groups[copies]))
+	}
+	return origins, copies
+}
+
+func (f *flush) originsOf(ref groupRef) block.Origins {
+	if origin := f.chunks[ref.chunk].Origin; origin != nil {
+		return block.Origins{*origin}
+	}
+	return nil
 }
 
 // gather lists the groups in r, copies included, and returns the median of their

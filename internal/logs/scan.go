@@ -25,7 +25,8 @@ type scan struct {
 	*source
 	sel         *logql.Selection
 	newConsumer func() logql.Consumer
-	counted     *counted
+	wanted      func(group.ID) bool
+	counted     counted
 	needles     needles
 
 	// busy has a token for each worker in use. Each has memory of its own, so there are no more than can run at once.
@@ -66,15 +67,17 @@ type decoders struct {
 var decoderPool = sync.Pool{New: func() any { return new(decoders) }}
 
 func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	return s.scanBut(ctx, &counted{charge: s.Charge}, sel, newConsumer)
+	all := func(group.ID) bool { return true }
+	return s.scanOnly(ctx, all, &block.Query{Selection: sel}, newConsumer)
 }
 
-// scanBut is Scan without the groups that are already counted.
-func (s *source) scanBut(ctx context.Context, already *counted, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, busy: make(chan struct{}, sched.Cores(ctx))}
+// scanOnly is Scan for some of the groups.
+func (s *source) scanOnly(ctx context.Context, wanted func(group.ID) bool, q *block.Query, newConsumer func() logql.Consumer) error {
+	sel := q.Selection
+	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, wanted: wanted, busy: make(chan struct{}, sched.Cores(ctx))}
 	sc.needles = needlesOf(sel)
-	sc.counted = already
-	tasks := s.blockTasks(&block.Query{Selection: sel}, s.planBlock(sc.scanStretch))
+	sc.counted.charge = s.Charge
+	tasks := s.blockTasks(q, s.planBlock(sc.scanStretch))
 	err := s.withVisible(ctx, sel, func(groups []*entry) error {
 		return runTasks(ctx, sel, sc.appendTailTasks(tasks, groups))
 	})
@@ -84,6 +87,14 @@ func (s *source) scanBut(ctx context.Context, already *counted, sel *logql.Selec
 	}
 	sc.counted.release()
 	return err
+}
+
+// count is block.Receiver.Count.
+func (sc *scan) count(h *group.Header) (before int64, err error) {
+	if !sc.wanted(h.ID) {
+		return 0, nil
+	}
+	return sc.counted.count(h)
 }
 
 // work calls f with a worker, once one is free.
@@ -215,20 +226,20 @@ func (sc *scan) scanGroup(ctx context.Context, w *worker, g *entry, want *group.
 	if batch == nil {
 		return nil
 	}
-	counts, err := sc.counted.counts(g.ID)
-	if err != nil || !counts {
+	before, err := sc.count(&g.Header)
+	if err != nil || before == 0 {
 		return err
 	}
 	batch.Stream = g.stream.labels
 	batch.Group = g.Serial
-	return w.consume(ctx, batch)
+	return w.consume(ctx, batch.Before(before))
 }
 
 func (sc *scan) scanStretch(ctx context.Context, f block.Fetched) error {
 	return sc.work(ctx, func(w *worker) error {
 		consume := func(b *logql.Batch) error { return w.consume(ctx, b) }
 		return sc.borrowing(f.DecodedBytes, func() error {
-			return f.Scan(ctx, &w.blocks, block.Receiver{Counts: sc.counted.counts, Consume: consume})
+			return f.Scan(ctx, &w.blocks, block.Receiver{Count: sc.count, Consume: consume})
 		})
 	})
 }

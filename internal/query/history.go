@@ -11,69 +11,126 @@ import (
 	"pail/internal/store/commit"
 )
 
-// A cursor is a snapshot. It is not signed, and so never becomes a part of the
-// snapshot of a read: a false one misleads only the client that sent it.
+// stepCommits is the most commits that one step takes.
+const stepCommits = 256
 
-const cursorVersion = 1
+var errBehindCursor = refusal.Unavailable.Errorf("this node has yet to read the checkpoint that the tail needs: try again")
 
-func cursorOf(s catalog.Snapshot) signal.Cursor {
+// cursor is a set of commits: those up to the end of Epoch, and those of Frontier.
+// Frontier lists every commit that is past Floor.
+//
+// It is not signed, and so never becomes a part of the snapshot of a read: a false one misleads only the client that sent it.
+type cursor struct {
+	catalog.Snapshot
+	time int64 // see signal.Flushed
+}
+
+// A cursor of version 1 has no time.
+const cursorVersion = 2
+
+func (c cursor) encode() signal.Cursor {
 	w := &wire.Writer{}
 	w.Byte(cursorVersion)
-	s.Encode(w)
+	c.Encode(w)
+	w.Int(c.time)
 	return signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B))
 }
 
-func snapshotOf(c signal.Cursor) (catalog.Snapshot, error) {
-	b, err := base64.RawURLEncoding.DecodeString(string(c))
+func decodeCursor(text signal.Cursor) (cursor, error) {
+	b, err := base64.RawURLEncoding.DecodeString(string(text))
 	r := wire.NewReader(b)
 	version := r.Byte()
-	s := catalog.DecodeSnapshot(r)
-	if err != nil || version != cursorVersion || r.Done() != nil {
-		return s, refusal.Invalid.Errorf("the cursor is not one that a tail has sent")
+	c := cursor{Snapshot: catalog.DecodeSnapshot(r)}
+	if version != 1 {
+		c.time = r.Int()
 	}
-	return s, nil
+	if err != nil || version < 1 || version > cursorVersion || r.Done() != nil {
+		return c, refusal.Invalid.Errorf("the cursor is not one that a tail has sent")
+	}
+	return c, nil
+}
+
+// dated gives c the time of the checkpoint, if it holds all that the checkpoint's blocks do.
+func (s *session) dated(c cursor) cursor {
+	_, high := s.cp.Watermarks(s.request.Kind, s.request.Keys)
+	if s.cp.Inside(high, c.Snapshot) {
+		c.time = s.cp.Stored.Unix()
+	}
+	return c
 }
 
 // Now implements signal.History.
-func (s *session) Now() signal.Cursor { return cursorOf(s.request.Snapshot) }
+func (s *session) Now() signal.Cursor { return s.dated(cursor{Snapshot: s.request.Snapshot}).encode() }
 
-// Advance implements signal.History.
-func (s *session) Advance(from signal.Cursor, most int) (signal.Step, error) {
-	since, err := snapshotOf(from)
+// Advance implements signal.History. The checkpoint forgets which commits an epoch
+// had once that is flushed. So a cursor moves by epochs that far, and by commits from there.
+func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err error) {
+	since, err := decodeCursor(from)
 	if err != nil {
-		return signal.Step{}, err
+		return step, err
 	}
+	if since.Epoch < s.cp.Rebuilt { // its last epochs may have been counted twice
+		since.Epoch = since.Floor
+	}
+	var until cursor
+	switch low := s.cp.LowWatermark(); {
+	case since.Floor > low:
+		return step, errBehindCursor
+	case since.Epoch < low:
+		until, step = byEpochs(since, low, uint64(most))
+	case since.Epoch < s.request.Snapshot.Floor:
+		return step, errBehindCursor
+	default:
+		since.Frontier = since.Frontier.Join(s.cp.Frontier(min(since.Epoch, s.cp.Epoch)))
+		until, step = s.byCommits(since, uint64(min(most, stepCommits)))
+	}
+	step.From = since.encode()
+	step.To = s.dated(until).encode()
+	s.take(since, until)
+	return step, nil
+}
+
+func byEpochs(since cursor, flushed, most uint64) (until cursor, step signal.Step) {
+	epochs := min(flushed-since.Epoch, most)
+	until = since
+	until.Epoch += epochs
+	until.Floor = until.Epoch
+	return until, signal.Step{Size: int(epochs)}
+}
+
+func (s *session) byCommits(since cursor, most uint64) (until cursor, step signal.Step) {
 	now := s.request.Snapshot
-	if max(s.cp.Floor, now.Floor) > since.Epoch { // a lane has retired, and with it the record of which commits it had
-		return signal.Step{}, signal.ErrGap
-	}
-	ahead, commits := lanesAhead(s.cp, since, now)
-	step := signal.Step{From: from, Commits: int(min(commits, uint64(most))), Last: commits <= uint64(most)}
-	to := catalog.Snapshot{Epoch: since.Epoch, Floor: since.Floor}
+	ahead, commits := lanesAhead(s.cp, since.Snapshot, now)
+	step = signal.Step{Size: int(min(commits, most)), Last: commits <= most}
+	until = cursor{catalog.Snapshot{Epoch: since.Epoch, Floor: max(since.Floor, s.cp.Floor)}, since.time}
 	if step.Last {
-		to.Epoch = max(now.Epoch, min(since.Epoch, s.cp.Epoch))
+		until.Epoch = max(now.Epoch, min(since.Epoch, s.cp.Epoch))
 	} else {
-		ahead = shorten(ahead, since.Frontier, commits, uint64(most))
+		ahead = shorten(ahead, since.Frontier, commits, most)
 	}
 	for _, p := range since.Frontier.Join(ahead) {
 		if !s.cp.Retired(p.Lane) {
-			to.Frontier = append(to.Frontier, commit.Position{Lane: p.Lane, Next: p.Next})
+			until.Frontier = append(until.Frontier, commit.Position{Lane: p.Lane, Next: p.Next})
 		}
 	}
-	step.To = cursorOf(to)
-	s.request.Step = &shard.Step{Since: since, Until: ahead}
-	return step, nil
+	return until, step
 }
 
 // Repeat implements signal.History.
 func (s *session) Repeat(step signal.Step) error {
-	since, err := snapshotOf(step.From)
+	since, err := decodeCursor(step.From)
 	if err != nil {
 		return err
 	}
-	to, err := snapshotOf(step.To)
-	s.request.Step = &shard.Step{Since: since, Until: to.Frontier}
+	until, err := decodeCursor(step.To)
+	s.take(since, until)
 	return err
+}
+
+// take makes the scans read a step. Their replicas must have in blocks what its frontiers leave out.
+func (s *session) take(since, until cursor) {
+	s.request.Snapshot.Floor = max(s.request.Snapshot.Floor, until.Floor)
+	s.request.Step = &shard.Step{Since: since.Snapshot, Until: until.Snapshot, Time: since.time}
 }
 
 // lanesAhead returns the positions of now that are beyond an earlier snapshot, and by how many commits.

@@ -98,6 +98,7 @@ func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range
 			break
 		}
 		before := out.total
+		out.epoch = to + 1
 		if err := out.add(ctx, found); err != nil {
 			return from, nil, err
 		}
@@ -120,6 +121,7 @@ type flush struct {
 	maxBytes int64
 	write    func(context.Context, []signal.Chunk) error
 
+	epoch        uint64 // of the commits that are being added
 	chunks       []signal.Chunk
 	commits      []commit.ID // of each of the chunks
 	bytes, total int64
@@ -129,7 +131,9 @@ type flush struct {
 func (f *flush) add(ctx context.Context, commits []held) error {
 	for _, c := range commits {
 		f.holes = append(f.holes, c.holes.Within(f.kind, f.keys)...)
+		origin := &signal.Origin{Epoch: f.epoch, Lane: uint64(c.id.Lane), Seq: c.id.Seq}
 		for _, chunk := range within(c.chunks, f.keys) {
+			chunk.Origin = origin
 			size := int64(len(chunk.Data)) + overhead
 			if f.bytes+size > f.maxBytes {
 				if err := f.endPart(ctx); err != nil {

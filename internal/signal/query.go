@@ -2,7 +2,6 @@ package signal
 
 import (
 	"context"
-	"strings"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -52,7 +51,7 @@ type History interface {
 	// Now returns the cursor of the Scanner's snapshot.
 	Now() Cursor
 	// Advance makes the later scans read only the rows that some commits have added to those of a cursor.
-	// It takes up to most of the snapshot's commits that the cursor lacks.
+	// It takes up to most of the snapshot's commits that the cursor lacks, or as many epochs if they are flushed.
 	Advance(from Cursor, most int) (Step, error)
 	// Repeat is Advance by the same commits as an earlier step.
 	Repeat(Step) error
@@ -61,15 +60,11 @@ type History interface {
 // Step is the commits between two cursors.
 type Step struct {
 	From, To Cursor
-	Commits  int
+	// Size counts its commits or its epochs. A step of one cannot be divided.
+	Size int
 	// Last means that To has all of the snapshot.
 	Last bool
 }
 
-// ErrGap means that some commits after a cursor can no longer be told from those before it.
-var ErrGap = refusal.Invalid.Errorf("the tail fell too far behind to go on without a gap: query for its lines again, older ones too, and start a new one")
-
-// IsGap reports whether err is ErrGap, of which only the class and the text come from another node.
-func IsGap(err error) bool {
-	return refusal.Of(err) == refusal.Invalid && strings.Contains(err.Error(), ErrGap.Error())
-}
+// ErrGap means that rows without an Origin have been flushed since a cursor, so they cannot be told from those before it.
+var ErrGap = refusal.Invalid.Errorf("after an upgrade or damage the tail cannot go on without a gap: query for its lines, older ones too, and start a new one")

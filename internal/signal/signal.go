@@ -49,6 +49,8 @@ type Chunk struct {
 	Tenant string
 	Keys   keys.Range // spans the keys of its rows
 	Data   []byte     // immutable; begins with the signal's format version
+	// Origin is nil except in a flush that knows it. A signal whose rows are read by commit keeps it in its blocks.
+	Origin *Origin
 }
 
 // Source is what a decoder needs to turn a request's body into a Write.
@@ -209,9 +211,11 @@ type View struct {
 	Borrow func(bytes int64) error
 	// Warming means that Warmer.Warm is running, or is about to.
 	Warming bool
-	// Added is nil unless the scan reads by commit (see History). It then has the tenant's chunks of those commits,
-	// and the scan is of their rows alone. Visible and Blocks give earlier rows, whose retries it must leave out.
+	// Added is nil unless the scan reads by commit (see History). It then has the tenant's chunks of those of the step's
+	// commits that are not flushed, and the scan is of the step's rows alone. Visible gives earlier commits, whose retries it must leave out.
 	Added []Chunk
+	// Flushed is nil unless the scan reads by commit, and Blocks may have more than such earlier rows.
+	Flushed *Flushed
 }
 
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.

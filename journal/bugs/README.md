@@ -11,8 +11,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PQL-4](pql-4-limitk-picks-other-series.md): over several steps, `limitk` and the ties of `topk` may pick other series at each request
 - [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
-- [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention go early if nodes started while the bucket's clock was behind
@@ -23,7 +21,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
-- [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Unexplained
@@ -145,6 +142,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
+- [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
+- [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
@@ -161,5 +160,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 - [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote
+- [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later
 - [WRI-8](wri-8-vanished-record.md): after a record vanished, reads answered 200 without acknowledged writes

@@ -22,7 +22,7 @@ Catching up on flushed commits costs two or more requests to the bucket for each
 The protocol between nodes has a new question for logs and an optional step after a scan's snapshot. An older node refuses both, so a tail may end with an error during an upgrade, and `Follow` refuses an older node.
 The websocket's messages are unchanged unless the client sends `cursor`. No stored format changed.
 
-**What is left.** TAI-2 (a tail that is away for long closes) and TAI-3 (a retry may be sent again).
+**What was left.** TAI-2 (a tail that is away for long closes) and TAI-3 (a retry may be sent again). Their fix has replaced the reading of segments and the bridging of gaps.
 
 **Tried against the fix.** 90 simulated runs of late lines and retries, at three levels of consistency, through outages of one to three minutes of the bucket, of peers and of all nodes, and through kills, pauses and splits.
 No line came twice, and none was missed in silence. Only a pause of the tail's own node closed it. `TestALiveTailWaitsOutOutages` keeps six of those faults, and `TestALiveTailMissesNothingInSilenceAcrossARepair` adds a repair.

@@ -1,15 +1,26 @@
 # TAI-2: a live tail that is away for over half a minute closes, where it should wait the error out
 
-Status: open
+Status: fixed
 
-**How it shows.** The tail's own node is paused or cut off from everything, or `Follow` cannot reach any node, while the others go on. In the simulator a pause of 30 s was waited out.
-After 40 s the tail closed with "cannot go on without a gap". That breaks P50's "waits out errors". It says so, and the lines are stored: query for them, and open a new tail.
+**How it showed.** The tail's own node is paused or cut off from everything, or `Follow` cannot reach any node, while the others go on. In the simulator a pause of 30 s was waited out.
+After 40 s the tail closed with "cannot go on without a gap". That breaks P50's "waits out errors".
 
-**Cause.** It came with the fix of LOG-1. The tail reads commits, and those are swept 20 s after every shard has flushed them. A block does not say which commit brought a row.
+**Cause.** It came with the fix of LOG-1. The tail reads commits, and those are swept 20 s after every shard has flushed them. A block did not say which commit brought a row.
 
-**Tried.** A tail that has itself sent every earlier line of its query reads the query again and sends the rest. That works, but few tails of a busy service are such.
+**Fix.** A block lists, for each group, the commits that brought its copies and their epochs (`block.Origins`). A step sends the groups that have a copy inside its second cursor
+and none inside its first, which no flush or merge changes. A cursor moves by epochs while those are flushed, and by commits after that. Empty steps double in size, which takes a tail over the epochs that a repair leaves out.
+Reading swept commits' segments, and bridging a gap from the tail's memory, are gone.
 
-**Not taken.** Going on by the lines' times misses late lines in silence, which was LOG-1 and is worse. Keeping commits for longer only moves the limit.
-A whole fix needs blocks that record the commit of each group, which is a new format.
+An epoch alone is not enough: a live cursor is ahead of its epoch, by some commits of each lane. Nor is the first copy's commit: two lanes have no order, so a cursor may hold the retry and not the original.
+A merge copies a full row group before it meets the other copies, so the writer holds back one stream's lists and adds to them.
 
-**Test.** `TestBugALiveTailWaitsOutAPauseOfItsOwnNode` in lab/sim.
+**Tests.** `TestALiveTailWaitsOutAPauseOfItsOwnNode` in lab/sim, which failed before, and there `TestLiveTailsGoOnFromAnyCursorThroughRandomMishaps`: tails that remember nothing but their cursor, through kills, pauses, retries and merges.
+`TestBlocksTellWhatAnyStepAddsThroughRetriesAndMerges` compares random steps over four lanes with a plain model.
+Three tests allowed or demanded the gap, and now demand the lines: `TestFollowerGoesOnFromBlocksWhateverItHasSentBefore`, `TestALiveTailWhoseCommitsAreSweptCatchesUp` and `TestALiveTailGoesOnAcrossARepair`.
+
+**Cost.** Log blocks have a second key in the footer and a few bytes for each group, and a note in the catalog. Their columns are the same, and older blocks are read as before.
+The step between nodes and the cursor have new encodings. A node of an older build refuses both, and its `pail fsck` takes the note for a wrong count. An older cursor is accepted.
+When a merge ends a block at a bound, the next may repeat some of its groups.
+
+**What no format can mend.** Rows that an older build flushed have no commits, and nor have those mended from a hole, whose epoch is forgotten. A cursor carries a time of the bucket's clock.
+If it needs blocks, and such rows were flushed since that time, the tail closes and says that there is a gap (`TestRowsWithoutAnOriginEndOnlyTheStepsThatBeganBeforeTheyWereFlushed`).

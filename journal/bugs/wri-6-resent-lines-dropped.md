@@ -1,6 +1,6 @@
 # WRI-6: lines that were sent again after the retention removed them were dropped by a merge
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** The retention removed the older of a push's two lines. It was lengthened and the push repeated. Both lines showed, and after a merge only the newer.
 
@@ -16,10 +16,11 @@ It still demands that expired groups go, that a repeat counts once, and that the
 **Tried against the fix.** A horizon in the middle of a full row group, and then all writes again: TestARetentionKeepsEveryGroupOfAFullRowGroupWhole. A cut copy before, between and after whole ones:
 TestAMergePrefersTheWholeCopyOfAGroupToACutOne. Both held.
 
-**What is left.** This build cuts no group. But one that 6aee70d has already cut still hides the lines that only its resent whole copy has:
+**Groups that were already cut.** One that 6aee70d had cut still hid the lines that only its resent whole copy has: from a scan until the two were merged, and for good if a merge copied its row group.
 
-- from a scan, until the two are merged: TestBugACutGroupHidesNoLineOfItsWholeCopyFromAScan.
-- for good, if it lies in a row group that a merge copies: TestBugACutGroupInAFullRowGroupHidesNoLineOfItsWholeCopyFromAMerge.
+- A cut copy lacks just the rows before some millisecond. So a scan notes from which millisecond it has counted each group, and takes the earlier rows from a later copy. That fits in the 16 bytes that it kept for each id.
+- A merge notes how many rows each copied group has. If it then meets a longer copy, it ends the block and writes that one in the next. Both stay, and scans join them.
+- The view in docs/sql.md picks a file for each time of a group, and no longer for the whole group.
 
-Nothing marks a group as cut, and both a scan and a copying merge have passed on the first copy before they meet the second. To prefer the longer, each would have to see all copies' headers first. That was not tried.
-Meanwhile, send the missing lines in a push of their own, which gets another id.
+TestACutGroupHidesNoLineOfItsWholeCopyFromAScan and TestACutGroupInAFullRowGroupHidesNoLineOfItsWholeCopyFromAMerge failed before. TestCopiesThatWereCutAnywhereAddUpToTheLongest has random cuts, filters and merges.
+The cost is a block that ends early, and is not merged again, for each busy stream in which this happens.

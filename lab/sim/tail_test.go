@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,7 +132,7 @@ func TestALiveTailCatchesUpInSteps(t *testing.T) {
 	})
 }
 
-func TestALiveTailWhoseCommitsAreSweptCatchesUpOrSaysSo(t *testing.T) {
+func TestALiveTailWhoseCommitsAreSweptCatchesUp(t *testing.T) {
 	for _, retired := range []bool{false, true} {
 		t.Run(fmt.Sprint("retired=", retired), func(t *testing.T) {
 			play(t, func(s *stage) {
@@ -146,20 +147,20 @@ func TestALiveTailWhoseCommitsAreSweptCatchesUpOrSaysSo(t *testing.T) {
 				s.rest()
 				time.Sleep(15 * time.Second)
 				resumed := logql.Resume(tail.query, tail.follower.Cursor())
-				require.NoError(t, tail.poll(reader, signal.Strong))
+				tail.catchUp(reader)
 				require.Equal(t, []string{"0", "1"}, tail.lines)
 
 				tail.follower = resumed // which does not know what was sent before
-				err := tail.poll(reader, signal.Strong)
-				require.ErrorContains(t, err, "without a gap")
-				require.False(t, refusal.Of(err).Retryable())
+				tail.lines = nil
+				tail.catchUp(reader)
+				require.Equal(t, []string{"0", "1"}, tail.lines)
 			})
 		})
 	}
 }
 
 // tailedCluster is nodes that flush and sweep as real ones do, and a tail that polls the first reader.
-// The tail was resumed, so like any of a busy service it cannot bridge a gap from memory.
+// The tail was resumed, so like any of a busy service it has not seen the earlier lines.
 type tailedCluster struct {
 	*stage
 	chance           *rand.Rand
@@ -219,12 +220,15 @@ func tailThrough(s *stage, fault func(*tailedCluster)) error {
 	if err := ended(); err != nil {
 		return err
 	}
-	var want []string
-	for number := range c.times {
-		want = append(want, fmt.Sprint(number))
-	}
-	require.ElementsMatch(s.t, want, tail.lines)
+	require.ElementsMatch(s.t, c.allLines(), tail.lines)
 	return nil
+}
+
+func (c *tailedCluster) allLines() (lines []string) {
+	for number := range c.times {
+		lines = append(lines, fmt.Sprint(number))
+	}
+	return lines
 }
 
 const tailOutage = 90 * time.Second
@@ -268,7 +272,7 @@ func TestALiveTailWaitsOutOutages(t *testing.T) {
 	}
 }
 
-func TestALiveTailMissesNothingInSilenceAcrossARepair(t *testing.T) {
+func TestALiveTailGoesOnAcrossARepair(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		err := tailThrough(s, func(c *tailedCluster) {
 			c.killAll()
@@ -277,6 +281,86 @@ func TestALiveTailMissesNothingInSilenceAcrossARepair(t *testing.T) {
 			c.startPair(0)
 			c.startPair(1)
 		})
-		require.True(s.t, err == nil || signal.IsGap(err), "%v", err)
+		require.NoError(s.t, err)
 	})
+}
+
+// The others flush and sweep meanwhile, so the commits that the tail has missed are gone.
+func TestALiveTailWaitsOutAPauseOfItsOwnNode(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.NoError(s.t, tailThrough(s, func(c *tailedCluster) {
+			defer c.readers[0].Pause().Lift()
+			c.writeFor(tailOutage)
+		}))
+	})
+}
+
+// resumedTail is resumed before each poll, so it remembers no group, and all rests on its cursor.
+type resumedTail struct {
+	*liveTail
+	away int // for so many turns more
+}
+
+func (r *resumedTail) takeTurn(c *tailedCluster) {
+	if r.away > 0 {
+		r.away--
+		return
+	}
+	r.away = c.chance.IntN(2) * c.chance.IntN(40)
+	for range c.chance.IntN(4) {
+		r.follower = logql.Resume(r.query, r.follower.Cursor())
+		err := r.poll(c.readers[c.chance.IntN(2)], signal.Strong)
+		require.True(c.t, refusal.Of(err).Retryable(), "%v", err)
+	}
+}
+
+// mishap does nothing, most of the time.
+func (c *tailedCluster) mishap() {
+	i := c.chance.IntN(2)
+	switch c.chance.IntN(25) {
+	case 0:
+		c.writers[i].Kill()
+		c.writers[i] = c.startReal(ingester)
+	case 1:
+		c.readers[i].Kill()
+		c.readers[i] = c.startReal(querier)
+	case 2:
+		defer c.readers[i].Pause().Lift()
+		c.writeFor(time.Duration(c.chance.IntN(60)) * time.Second)
+	case 3:
+		c.killAll()
+		c.startPair(0)
+		c.startPair(1)
+	}
+}
+
+func TestLiveTailsGoOnFromAnyCursorThroughRandomMishaps(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailThroughMishaps(s, seed) })
+		})
+	}
+}
+
+func tailThroughMishaps(s *stage, seed uint64) {
+	c := &tailedCluster{stage: s, chance: rand.New(rand.NewPCG(seed, 11))}
+	c.startPair(0)
+	c.startPair(1)
+	var tails []*resumedTail
+	for i := range 6 {
+		tails = append(tails, &resumedTail{s.openTail(c.readers[0]), 20 * i})
+	}
+	for range 80 {
+		c.writeFor(2 * time.Second)
+		c.mishap()
+		for _, tail := range tails {
+			tail.takeTurn(c)
+		}
+	}
+	merged := func(b *catalog.Block) bool { return b.Level > 0 }
+	require.True(s.t, slices.ContainsFunc(s.checkpoint().BlocksIn(signal.Logs, keys.All), merged))
+	for _, tail := range tails {
+		tail.catchUp(c.readers[0])
+		require.ElementsMatch(s.t, c.allLines(), tail.lines)
+	}
 }

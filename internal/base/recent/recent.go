@@ -7,16 +7,11 @@ const Size = 1 << 17
 // Set holds the last Size ids that were added, and up to as many before them. The zero value is empty.
 type Set struct {
 	newer, older map[uint64]struct{}
-	forgot       bool
 }
-
-// Forgot reports whether some id that was added may no longer be remembered.
-func (s *Set) Forgot() bool { return s.forgot }
 
 // Add adds an id.
 func (s *Set) Add(id uint64) {
 	if s.newer == nil || len(s.newer) == Size {
-		s.forgot = s.older != nil
 		s.older = s.newer
 		s.newer = map[uint64]struct{}{}
 	}

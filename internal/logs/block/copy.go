@@ -50,34 +50,42 @@ func (f *File) divideRowGroups(ctx context.Context) (whole, rest []int, err erro
 
 // takeWhole copies c's row group. If that has a repeat, an expired row or a name for which there is no column, it is rewritten by itself.
 func (m *merge) takeWhole(ctx context.Context, c *cursor) error {
-	if m.unsorted.Size() >= signal.MaxIndexBytes {
-		m.unsorted.Reset()
-		if err := m.out.Finish(ctx); err != nil {
-			return err
-		}
+	if err := m.makeRoom(ctx); err != nil {
+		return err
 	}
 	if err := c.decoder.decode(groupColumn); err != nil {
 		return err
 	}
 	ids := &c.decoder.vectors[groupColumn].Strings
-	var copied bool
-	var err error
 	if m.keepsAll(c, ids) {
-		copied, err = m.out.copyRowGroup(ctx, c, ids)
+		copied, err := m.out.copyRowGroup(ctx, c, ids)
+		if err != nil {
+			return err
+		}
+		if copied {
+			m.noteCopied(&c.decoder.vectors[groupColumn])
+			return nil
+		}
 	}
-	if err == nil && !copied {
-		err = m.rewriteWhole(ctx, c)
+	return m.rewriteWhole(ctx, c)
+}
+
+// noteCopied remembers the groups of the row group that was just copied, given its groupColumn.
+func (m *merge) noteCopied(ids *columns.Vector) {
+	rows := make([]int, ids.Strings.Len())
+	for _, entry := range ids.Index {
+		rows[entry]++
 	}
-	for i := range ids.Len() {
-		m.unsorted.Add(ids.At(i))
+	first := m.out.current.origins.next() - len(rows)
+	for entry := range rows {
+		m.unsorted.add(ids.Strings.At(entry), first+entry, rows[entry])
 	}
-	return err
 }
 
 // keepsAll reports whether the merge keeps every row of c's row group, and every instance of its stream.
 func (m *merge) keepsAll(c *cursor, ids *columns.Strings) bool {
 	for i := range ids.Len() {
-		if m.unsorted.Find(ids.At(i)) >= 0 {
+		if _, found := m.unsorted.find(ids.At(i)); found {
 			return false
 		}
 	}
@@ -86,7 +94,7 @@ func (m *merge) keepsAll(c *cursor, ids *columns.Strings) bool {
 }
 
 func (m *merge) rewriteWhole(ctx context.Context, c *cursor) error {
-	if err := c.divide(); err != nil {
+	if err := c.divide(ctx); err != nil {
 		return err
 	}
 	if err := m.out.setUnsorted(ctx, true); err != nil {
@@ -96,7 +104,7 @@ func (m *merge) rewriteWhole(ctx context.Context, c *cursor) error {
 		if err := c.moveTo(group); err != nil {
 			return err
 		}
-		if err := m.rewriteGroup(ctx, c); err != nil {
+		if err := m.rewriteGroup(ctx, c, c.groupOrigins()); err != nil {
 			return err
 		}
 	}
@@ -140,12 +148,17 @@ func (o *Output) copyRowGroup(ctx context.Context, c *cursor, ids *columns.Strin
 			return false, fmt.Errorf("read the filters of a log block: %w", err)
 		}
 	}
+	origins, err := c.readOrigins(ctx)
+	if err != nil {
+		return false, err
+	}
+	origins.bytes = slices.Clone(origins.bytes)
 	contents, ok := contentsOfRun(c.stream(), c.run(), ids)
 	if !ok {
 		return false, c.decoder.damaged(groupColumn)
 	}
 	w.contents.Include(contents)
-	return true, w.addCopy(ctx, &c.streams[0], *c.run(), g)
+	return true, w.addCopy(ctx, &c.streams[0], *c.run(), g, origins)
 }
 
 // heldSheet is the last sheet that a cursor has read.
@@ -154,21 +167,26 @@ type heldSheet struct {
 	data []byte
 }
 
-// filter returns one filter of c's row group.
-func (c *cursor) filter(ctx context.Context, kind int) ([]byte, error) {
-	rowGroup := c.run().rowGroup
-	held := &c.sheets[kind]
+// read returns the span that a row group has in some sheets.
+func (held *heldSheet) read(ctx context.Context, f *File, sheets []sheet, rowGroup int, span signal.Span) ([]byte, error) {
+	if span.Length == 0 {
+		return nil, nil
+	}
 	if rowGroup >= held.endGroup {
-		sheets := c.file.sheets[kind]
-		s := sheets[slices.IndexFunc(sheets, func(s sheet) bool { return rowGroup < s.endGroup })]
-		data, err := c.file.file.Block.Read(ctx, s.Span)
+		s := sheetOf(sheets, rowGroup)
+		data, err := f.file.Block.Read(ctx, s.Span)
 		if err != nil {
 			return nil, err
 		}
 		*held = heldSheet{s, data[0]}
 	}
-	filter := c.file.filters[kind][rowGroup]
-	return held.data[filter.Offset-held.Offset:][:filter.Length], nil
+	return held.part(held.data, span), nil
+}
+
+// filter returns one filter of c's row group.
+func (c *cursor) filter(ctx context.Context, kind int) ([]byte, error) {
+	rowGroup := c.run().rowGroup
+	return c.sheets[kind].read(ctx, c.file, c.file.sheets[kind], rowGroup, c.file.filters[kind][rowGroup])
 }
 
 // contentsOfRun reports false if an id is malformed.
@@ -188,7 +206,7 @@ func contentsOfRun(s *Stream, r *run, ids *columns.Strings) (signal.Contents, bo
 }
 
 // addCopy writes a row group that is all one run of a stream in another block.
-func (w *writer) addCopy(ctx context.Context, from *indexedStream, r run, g rowGroup) error {
+func (w *writer) addCopy(ctx context.Context, from *indexedStream, r run, g rowGroup, origins storedOrigins) error {
 	if err := w.endRowGroup(ctx); err != nil {
 		return err
 	}
@@ -209,5 +227,6 @@ func (w *writer) addCopy(ctx context.Context, from *indexedStream, r run, g rowG
 	w.section.memory += runMemory
 	w.index.unsorted = append(w.index.unsorted, w.rowGroups)
 	w.rowGroups++
+	w.origins.endRowGroup(origins)
 	return w.writeRowGroup(g)
 }

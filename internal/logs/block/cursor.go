@@ -3,6 +3,7 @@ package block
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"pail/internal/columns"
 	"pail/internal/logs/group"
@@ -57,6 +58,9 @@ type cursor struct {
 	// A cursor that is whole stands on one row group after another, and decodes none until it is divided.
 	whole  bool
 	sheets [filterKinds]heldSheet
+	// origins are those of the row group's entries, once it is divided.
+	origins     []Origins
+	originSheet heldSheet
 
 	// The current group is one of those that the run divides into.
 	header        group.Header
@@ -97,7 +101,7 @@ func (c *cursor) advance(ctx context.Context) error {
 	if err := c.nextRun(ctx); err != nil || c.done() || c.whole {
 		return err
 	}
-	return c.divide()
+	return c.divide(ctx)
 }
 
 func (c *cursor) nextRun(ctx context.Context) error {
@@ -127,11 +131,14 @@ func (c *cursor) nextRun(ctx context.Context) error {
 }
 
 // divide decodes the run, and moves to its first group.
-func (c *cursor) divide() error {
+func (c *cursor) divide(ctx context.Context) error {
 	d := &c.decoder
 	r := c.run()
 	if r.first == 0 {
 		if err := d.prepare(c.all); err != nil {
+			return err
+		}
+		if _, err := c.readOrigins(ctx); err != nil {
 			return err
 		}
 	}
@@ -139,6 +146,20 @@ func (c *cursor) divide() error {
 	c.groups = d.divide(d.rows)
 	return c.moveTo(0)
 }
+
+// readOrigins decodes the origins of the row group, whose ids are decoded. It also returns them as they are stored.
+func (c *cursor) readOrigins(ctx context.Context) (stored storedOrigins, err error) {
+	rowGroup := c.run().rowGroup
+	stored = storedOrigins{epochs: c.file.origins.epochs[rowGroup], groups: c.decoder.vectors[groupColumn].Strings.Len()}
+	stored.bytes, err = c.originSheet.read(ctx, c.file, c.file.originSheets, rowGroup, c.file.origins.spans[rowGroup])
+	if err != nil {
+		return stored, fmt.Errorf("read the origins of a log block: %w", err)
+	}
+	c.origins, err = stored.decode()
+	return stored, err
+}
+
+func (c *cursor) groupOrigins() Origins { return c.origins[c.decoder.entryOf(c.group)] }
 
 func (c *cursor) moveTo(group int) (err error) {
 	c.group = group

@@ -163,6 +163,11 @@ func (d *Decoder) divide(rows []int32) (groups int) {
 
 func (d *Decoder) rowsOf(group int) []int32 { return d.divided[d.ends[group]:d.ends[group+1]] }
 
+// entryOf returns which entry of groupColumn a group has.
+func (d *Decoder) entryOf(group int) int {
+	return d.vectors[groupColumn].Entry(int(d.rowsOf(group)[0]))
+}
+
 // header describes some rows of one group of a run.
 func (d *Decoder) header(s *Stream, r *run, rows []int32) (h group.Header, err error) {
 	encoded, times := d.vectors[groupColumn].Bytes(int(rows[0])), d.vectors[timeColumn].Ints

@@ -40,6 +40,16 @@ func sheetsOf(filters []signal.Span) (sheets []sheet) {
 	return sheets
 }
 
+// sheetOf returns the one of some sheets that has a row group.
+func sheetOf(sheets []sheet, rowGroup int) sheet {
+	return sheets[slices.IndexFunc(sheets, func(s sheet) bool { return rowGroup < s.endGroup })]
+}
+
+// part returns a span of the sheet, given its data.
+func (s sheet) part(data []byte, span signal.Span) []byte {
+	return data[span.Offset-s.Offset:][:span.Length]
+}
+
 // filter drops the runs whose row group's filters rule out q's hints.
 func (f *File) filter(ctx context.Context, q *Query, runs []selected, borrow func(int64) error) (_ []selected, err error) {
 	var probe grams.Probe
@@ -86,8 +96,7 @@ func (f *File) filterBy(ctx context.Context, runs []selected, kind int, passes f
 			return fmt.Errorf("read the filters of a log block: %w", err)
 		}
 		p.runs = slices.DeleteFunc(p.runs, func(r selected) bool {
-			filter := f.filters[kind][r.rowGroup]
-			return !passes(data[filter.Offset-p.Offset:][:filter.Length])
+			return !passes(p.part(data, f.filters[kind][r.rowGroup]))
 		})
 		return nil
 	})

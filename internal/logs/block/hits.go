@@ -127,11 +127,11 @@ func handOverHits(q *Query, hits []hit, to Receiver) error {
 		if q.Backward {
 			i = len(hits) - 1 - i
 		}
-		counts, err := q.counts(&hits[i].header, to)
-		if counts && err == nil {
+		before, err := q.count(&hits[i].header, to)
+		if before != 0 && err == nil {
 			batch := hits[i].batch
 			batch.Group = hits[i].header.Serial
-			err = to.Consume(&batch)
+			err = to.Consume(batch.Before(before))
 		}
 		if err != nil {
 			return err

@@ -26,8 +26,10 @@ const (
 // directory is the part of a block's index that lies in the footer. It grows with
 // the number of row groups, whatever streams they hold.
 type directory struct {
-	filters [filterKinds][]signal.Span // by row group
-	sheets  [filterKinds][]sheet
+	filters      [filterKinds][]signal.Span // by row group
+	sheets       [filterKinds][]sheet
+	origins      originsIndex
+	originSheets []sheet
 	// pairBytes is, by row group, the memory that its metadata takes once decoded,
 	// besides the text. Short pairs take many times their size.
 	pairBytes []int64
@@ -79,6 +81,10 @@ func readDirectory(f columns.File) (*directory, int64, error) {
 			}
 		})
 	}
+	if err == nil {
+		x.origins, err = readOriginsIndex(f)
+		x.originSheets = sheetsOf(x.origins.spans)
+	}
 	if err != nil {
 		return nil, 0, refusal.Damaged.Errorf("decode the index of a log block: %w", err)
 	}
@@ -92,7 +98,7 @@ func (x *directory) isUnsorted(rowGroup int) bool {
 }
 
 func (x *directory) memory() int64 {
-	bytes := int64(64*len(x.pairBytes) + 64*len(x.names))
+	bytes := int64(96*len(x.pairBytes) + 64*len(x.names))
 	for i := range x.sections {
 		s := &x.sections[i]
 		bytes += int64(unsafe.Sizeof(*s)) + int64(len(s.first.Tenant)+len(s.last.Tenant))

@@ -3,6 +3,7 @@ package block
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -29,7 +30,7 @@ func Weigh(ctx context.Context, b signal.Block) (signal.Weight, error) {
 		section = max(section, f.sections[i].Bytes())
 	}
 	weight, err := columns.Weigh(ctx, b, maxReadAhead)
-	weight.Memory += f.memory() + 2*section + slices.Max(f.pairBytes) + min(filterKinds*sheetBytes, b.Size())
+	weight.Memory += f.memory() + 2*section + slices.Max(f.pairBytes) + min((filterKinds+2)*sheetBytes, b.Size())
 	return weight, err
 }
 
@@ -40,19 +41,51 @@ type merge struct {
 	horizonOf func(tenant string) int64
 	stream    Stream
 	horizon   int64 // of the stream's tenant, in Unix milliseconds
-	// unsorted has the ids in the stream's row groups that are out of order. The
+	// unsorted has the stream's groups that the open block has out of order. The
 	// copies of any other group come one after another, and last is enough for those.
-	unsorted columns.Interner
+	unsorted writtenGroups
 	last     group.ID
+}
+
+// writtenGroups is some groups of the open block, by their stored ids.
+type writtenGroups struct {
+	ids    columns.Interner
+	groups []writtenGroup
+}
+
+type writtenGroup struct{ number, rows int32 }
+
+func (w *writtenGroups) add(id []byte, number, rows int) {
+	if int(w.ids.Add(id)) == len(w.groups) {
+		w.groups = append(w.groups, writtenGroup{int32(number), int32(rows)})
+	}
+}
+
+func (w *writtenGroups) find(id []byte) (g writtenGroup, found bool) {
+	if len(w.groups) == 0 {
+		return g, false
+	}
+	i := w.ids.Find(id)
+	if i < 0 {
+		return g, false
+	}
+	return w.groups[i], true
+}
+
+func (w *writtenGroups) bytes() int64 {
+	return w.ids.Size() + int64(cap(w.groups))*int64(unsafe.Sizeof(writtenGroup{}))
 }
 
 // Merge is signal.Signal.Merge.
 func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant string) int64, sink signal.BlockSink) error {
 	m := merge{out: Output{Sink: sink}, horizonOf: horizonOf}
 	defer m.out.Stop(ctx)
+	for _, b := range inputs {
+		m.out.unknown = max(m.out.unknown, signal.ArrivalsOf(b).Unknown)
+	}
 	cursors, err := openCursors(ctx, inputs)
 	for err == nil && len(cursors) > 0 {
-		err = m.take(ctx, cursors[0])
+		err = m.take(ctx, cursors)
 		if err == nil {
 			cursors, err = advance(ctx, cursors)
 		}
@@ -63,12 +96,13 @@ func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant str
 	return m.out.Finish(ctx)
 }
 
-// take writes what c stands on.
-func (m *merge) take(ctx context.Context, c *cursor) error {
+// take writes what the first of some sorted cursors stands on.
+func (m *merge) take(ctx context.Context, cursors []*cursor) error {
+	c := cursors[0]
 	if *c.stream() != m.stream {
 		m.stream = *c.stream()
 		m.horizon = m.horizonOf(m.stream.Tenant)
-		m.unsorted.Reset()
+		m.unsorted = writtenGroups{}
 	}
 	if c.whole {
 		return m.takeWhole(ctx, c)
@@ -77,23 +111,61 @@ func (m *merge) take(ctx context.Context, c *cursor) error {
 		return nil
 	}
 	m.last = c.header.ID
-	return m.rewriteGroup(ctx, c)
+	origins := c.groupOrigins()
+	for _, other := range cursors[1:] {
+		if other.whole || other.header.ID != c.header.ID {
+			break
+		}
+		origins = origins.Join(other.groupOrigins())
+	}
+	return m.rewriteGroup(ctx, c, origins)
+}
+
+// makeRoom ends the block if it is full.
+func (m *merge) makeRoom(ctx context.Context) error {
+	if m.out.isFull() || m.unsorted.bytes() >= signal.MaxIndexBytes {
+		return m.endBlock(ctx)
+	}
+	return nil
+}
+
+// endBlock forgets the block's groups too. Their origins can no longer be added to, so their other copies must be kept.
+func (m *merge) endBlock(ctx context.Context) error {
+	m.unsorted = writtenGroups{}
+	return m.out.Finish(ctx)
 }
 
 // rewriteGroup writes c's group, unless all its rows have expired or it has been written out of order.
 // A group is never cut, since its id must go on standing for all its rows.
-func (m *merge) rewriteGroup(ctx context.Context, c *cursor) error {
-	d := &c.decoder
+func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) error {
 	h := c.header
-	if group.Millis(h.MaxTime) < m.horizon || m.unsorted.Len() > 0 && m.unsorted.Find(c.storedID()) >= 0 {
+	if group.Millis(h.MaxTime) < m.horizon {
 		return nil
 	}
-	rows := d.rowsOf(c.group)
-	batch, err := d.gather(rows)
+	if err := m.makeRoom(ctx); err != nil {
+		return err
+	}
+	if first, found := m.unsorted.find(c.storedID()); found {
+		if int(first.rows) >= h.Rows {
+			m.out.current.origins.addCopy(int(first.number), origins)
+			return nil
+		}
+		// An older build has cut the copy that was written, and a block holds a group once.
+		if err := m.endBlock(ctx); err != nil {
+			return err
+		}
+	}
+	batch, err := c.decoder.gather(c.decoder.rowsOf(c.group))
 	if err != nil {
 		return err
 	}
-	return m.out.Add(ctx, c.stream(), &h, batch)
+	if err := m.out.Add(ctx, c.stream(), &h, origins, batch); err != nil {
+		return err
+	}
+	if c.whole {
+		m.unsorted.add(c.storedID(), m.out.current.origins.next()-1, h.Rows)
+	}
+	return nil
 }
 
 // openCursors returns cursors in order of what they stand on.
@@ -157,6 +229,7 @@ func Verify(ctx context.Context, b signal.Block) (found signal.Contents, err err
 		}
 		found.Include(contentsOf(c.stream(), &c.header))
 	}
+	found.Note = b.Contents().Note
 	return found, err
 }
 

@@ -10,22 +10,28 @@ import (
 )
 
 // Output writes groups as blocks, and begins another whenever one is full. Only a
-// block's footer is held whole, by its writer or a reader, so only that can fill up.
+// block's footer is held whole, and by its writer the origins of one stream, so only those can fill up.
 // It encodes on several cores, and its user must call Stop in the end.
 type Output struct {
 	Sink     signal.BlockSink
+	unknown  int64 // see signal.Arrivals
 	current  *writer
 	unsorted bool
 }
 
 // Add appends a group. Groups must come in order of stream, and then of header.
 // The rows' shared metadata must begin with their instance labels.
-func (o *Output) Add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
+func (o *Output) Add(ctx context.Context, stream *Stream, h *group.Header, origins Origins, rows *logql.Batch) error {
 	w, err := o.open(ctx)
 	if err != nil {
 		return err
 	}
-	return w.add(ctx, stream, h, rows)
+	return w.add(ctx, stream, h, origins, rows)
+}
+
+func (o *Output) isFull() bool {
+	w := o.current
+	return w != nil && (w.footerBytes >= signal.MaxFooterBytes || w.origins.bytes >= signal.MaxIndexBytes)
 }
 
 // open returns the writer of a block that has room.
@@ -33,13 +39,14 @@ func (o *Output) open(ctx context.Context) (*writer, error) {
 	if err := sched.Yield(ctx); err != nil {
 		return nil, err
 	}
-	if o.current != nil && o.current.footerBytes >= signal.MaxFooterBytes {
+	if o.isFull() {
 		if err := o.Finish(ctx); err != nil {
 			return nil, err
 		}
 	}
 	if o.current == nil {
 		o.current = newWriter(o.Sink.NewBlock(ctx))
+		o.current.unknown = o.unknown
 	}
 	o.current.unsorted = o.unsorted
 	return o.current, nil

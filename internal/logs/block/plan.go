@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/logs/logql"
 	"pail/internal/sched/regex"
+	"pail/internal/signal"
 )
 
 // maxStretchBytes bounds what one Stretch fetches, unless one row group has more.
@@ -21,6 +22,9 @@ type Query struct {
 	Tenant string
 	Keys   keys.Range
 	*logql.Selection
+	// Step is nil unless origins are needed. OnlyOfStep leaves out the row groups that have none of its epochs.
+	Step       *signal.Flushed
+	OnlyOfStep bool
 }
 
 // bounds returns the first and the last service that q wants.
@@ -66,7 +70,8 @@ func (x Index) runs(ctx context.Context, q *Query) (found []selected, err error)
 		for j := range s.runs {
 			r := &s.runs[j]
 			ofChosen := r.minTime <= c.maxTime && c.minTime <= r.maxTime
-			if ofChosen && q.Window.Overlaps(r.minTime, r.maxTime) {
+			ofStep := !q.OnlyOfStep || x.origins.epochs[r.rowGroup].Overlaps(q.Step.Epochs)
+			if ofChosen && ofStep && q.Window.Overlaps(r.minTime, r.maxTime) {
 				found = append(found, x.resolve(pick{int32(i), int32(j), c.matchers}))
 			}
 		}

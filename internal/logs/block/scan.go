@@ -57,9 +57,9 @@ func (s *Stretch) Fetch(ctx context.Context) (f Fetched, err error) {
 
 // Receiver takes what a scan finds.
 type Receiver struct {
-	// Counts is asked about each group that has wanted rows, before they are
-	// handed over. They are left out unless it returns true.
-	Counts  func(group.ID) (bool, error)
+	// Count is asked about the wanted rows of each group, before they are handed over.
+	// It returns the time before which they count, and zero if none does.
+	Count   func(*group.Header) (before int64, err error)
 	Consume func(*logql.Batch) error
 }
 
@@ -80,13 +80,20 @@ func (f Fetched) Scan(ctx context.Context, d *Decoder, to Receiver) error {
 	return nil
 }
 
+// moveTo puts d on a row group that was fetched, and reports whether it was not there.
+func (f Fetched) moveTo(d *Decoder, rowGroup int) bool {
+	if d.pages != nil && d.pages.Group == rowGroup {
+		return false
+	}
+	d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == rowGroup })])
+	return true
+}
+
 func (f Fetched) scanRun(ctx context.Context, d *Decoder, r fetchedRun, to Receiver) error {
 	if r.known {
 		return handOverHits(f.query, r.hits, to)
 	}
-	if d.pages == nil || d.pages.Group != r.rowGroup {
-		d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == r.rowGroup })])
-	}
+	f.moveTo(d, r.rowGroup)
 	rows, err := d.candidates(ctx, f.query, r.selected)
 	if err == nil && len(rows) > 0 {
 		err = d.prepare(f.columns)
@@ -196,11 +203,11 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 		if err != nil {
 			return err
 		}
-		counts, err := q.counts(&h, to)
+		before, err := q.count(&h, to)
 		if err != nil {
 			return err
 		}
-		if !counts {
+		if before == 0 {
 			continue
 		}
 		batch, err := d.batchOf(q, r, own)
@@ -208,19 +215,23 @@ func (d *Decoder) handOver(q *Query, r selected, rows []int32, to Receiver) erro
 			return err
 		}
 		batch.Group = h.Serial
-		if err := to.Consume(batch); err != nil {
+		if err := to.Consume(batch.Before(before)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// counts reports whether a group is wanted, and this copy of it is the one that counts.
-func (q *Query) counts(h *group.Header, to Receiver) (bool, error) {
-	if !q.Keys.Contains(h.Key) || !q.Window.Overlaps(h.MinTime, h.MaxTime) {
-		return false, nil
+func (q *Query) wants(h *group.Header) bool {
+	return q.Keys.Contains(h.Key) && q.Window.Overlaps(h.MinTime, h.MaxTime)
+}
+
+// count is Receiver.Count for rows that may not be wanted.
+func (q *Query) count(h *group.Header, to Receiver) (before int64, err error) {
+	if !q.wants(h) {
+		return 0, nil
 	}
-	return to.Counts(h.ID)
+	return to.Count(h)
 }
 
 // batchOf returns some rows of one group of a run, as a consumer takes them.

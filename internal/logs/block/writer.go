@@ -30,6 +30,8 @@ type writer struct {
 	contents signal.Contents
 	index    directory
 	section  sectionWriter
+	origins  originsWriter
+	unknown  int64          // see signal.Arrivals
 	columns  map[string]int // by name of metadata
 	// instances numbers those of the last stream, by their values.
 	instances map[string]int
@@ -101,7 +103,7 @@ func newWriter(out signal.BlockWriter) *writer {
 	return w
 }
 
-func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows *logql.Batch) error {
+func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, origins Origins, rows *logql.Batch) error {
 	isNew, err := w.beginStream(ctx, stream, rows)
 	if err != nil {
 		return err
@@ -119,11 +121,17 @@ func (w *writer) add(ctx context.Context, stream *Stream, h *group.Header, rows 
 	w.contents.Include(contentsOf(stream, h))
 	w.addConstants(h.ID, rows)
 	w.addRows(rows)
+	w.origins.open.add(origins)
 	return nil
 }
 
 // beginStream makes stream the last of a section that has room, and reports whether it was not.
 func (w *writer) beginStream(ctx context.Context, stream *Stream, rows *logql.Batch) (isNew bool, err error) {
+	if w.origins.bytes >= sheetBytes && w.lastStream().Stream != *stream {
+		if err := w.origins.write(w.file); err != nil {
+			return false, err
+		}
+	}
 	if w.sectionIsFull(stream, rows) {
 		if err := w.endSection(ctx); err != nil {
 			return false, err
@@ -158,7 +166,7 @@ func (w *writer) endSection(ctx context.Context) error {
 
 // measureFooter leaves out the last section, which a block may add to its bound.
 func (w *writer) measureFooter() {
-	const rowGroupBytes = 26 // in the directory
+	const rowGroupBytes = 26 + 16 // in the directory, and in the index of origins
 	directory := w.sectionsBytes + int64(rowGroupBytes*w.rowGroups)
 	w.footerBytes = w.file.FooterBytes() + int64(base64.StdEncoding.EncodedLen(int(directory)))
 }
@@ -194,6 +202,7 @@ func (w *writer) endRowGroup(ctx context.Context) error {
 	if w.unsorted {
 		w.index.unsorted = append(w.index.unsorted, w.rowGroups)
 	}
+	w.origins.endRowGroup(w.origins.open.finish())
 	full := w.openGroup
 	heavy := w.size+w.pairs.held() > heavyBytes
 	all := w.file.Columns()
@@ -299,6 +308,9 @@ func (w *writer) finish(ctx context.Context) error {
 	w.buffers = nil
 	w.openGroup = nil
 	w.spare = nil
+	if err := w.origins.write(w.file); err != nil {
+		return err
+	}
 	if err := w.writeFilters(0); err != nil {
 		return err
 	}
@@ -307,8 +319,13 @@ func (w *writer) finish(ctx context.Context) error {
 		return err
 	}
 	w.index.sections = append(w.index.sections, last)
-	if err := w.file.Close(map[string]string{indexName: w.index.encode(stored)}); err != nil {
+	if err := w.file.Close(map[string]string{indexName: w.index.encode(stored), originsName: w.origins.index.encode()}); err != nil {
 		return err
 	}
+	arrivals := signal.Arrivals{Unknown: w.unknown}
+	for _, epochs := range w.origins.index.epochs {
+		arrivals.Epochs = arrivals.Hull(epochs)
+	}
+	w.contents.Note = arrivals.Note()
 	return w.out.Finish(w.contents)
 }

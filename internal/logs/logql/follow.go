@@ -18,37 +18,37 @@ import (
 const (
 	// backlogLead is how far ahead of the present a line may be, and count towards the backlog's limit.
 	backlogLead = int64(time.Minute)
-	// stepCommits is the most commits that one poll reads.
-	stepCommits = 256
+	// usualStep is the size of a step. Only empty steps grow beyond it, since a repair leaves out very many epochs.
+	usualStep = 256
+	// firstStep is that of a resumed Follower, whose client is waiting for the first poll.
+	firstStep = 16
+	maxStep   = math.MaxInt / 2
 )
 
-var errOneTime = refusal.OverLimit.Errorf("one commit has more lines of one time than a query may return: add a filter to the tail")
+var errOneTime = refusal.OverLimit.Errorf("one commit or epoch has more lines of one time than a query may return: add a filter to the tail")
 
 var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the tail could send as it opened, and now they are due: start a new one")
 
 // Follower returns each entry of a log query once, as it is committed, whatever its time.
 //
 // Its cursor says which commits it has read. A poll takes a step: it reads the rows of some
-// further commits. If those are too many for one query, the next polls take smaller steps, and
-// read a single commit in pages by time.
+// further commits, or epochs if it is far behind. If those are too many for one query, the next polls take
+// smaller steps, and read a single commit or epoch in pages by time.
 //
-// The shards leave out the retries of rows from before the step, but they cannot once the step's
-// own rows are in blocks. So the Follower also remembers the last groups that it has returned.
-// If that is all the groups of its query, it can even go on when its commits are gone.
+// The shards leave out the retries of rows from before the step. A block lists only so many
+// commits for one group, so the Follower also remembers the last groups that it has returned.
 type Follower struct {
 	query   *syntax.LogQuery
 	backlog Search // of the first poll, unless there is a cursor
 	cursor  signal.Cursor
 	behind  bool
-	commits int   // that the next step may have
+	size    int   // that the next step may have
 	paging  *page // the next of a step that is partly read
 	// unsentFrom, unless it is zero, is the time from which entries that were stamped ahead did not fit in the first poll.
 	unsentFrom int64
 
 	returned recent.Set // the groups of the finished steps
-	// skipped means that it has never seen some entries since the backlog's start.
-	skipped bool
-	pending []uint64 // and those of the present one
+	pending  []uint64   // and those of the present one
 }
 
 // page is the first entries of a step from some time on.
@@ -60,12 +60,12 @@ type page struct {
 
 // Follow returns a Follower whose first poll has the last backlog entries since start, and those that are stamped ahead.
 func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
-	return &Follower{query: query, backlog: Search{Start: start, Limit: backlog, Backward: true}, commits: stepCommits}
+	return &Follower{query: query, backlog: Search{Start: start, Limit: backlog, Backward: true}, size: usualStep}
 }
 
 // Resume returns a Follower that goes on from the Cursor of another.
 func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
-	f := &Follower{query: query, cursor: cursor, commits: stepCommits, skipped: true}
+	f := &Follower{query: query, cursor: cursor, size: firstStep}
 	commits, suffix, _ := strings.Cut(string(cursor), ".")
 	if unsentFrom, err := strconv.ParseInt(suffix, 10, 64); err == nil {
 		f.cursor = signal.Cursor(commits)
@@ -75,7 +75,7 @@ func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
 }
 
 // Cursor names the commits whose entries have been returned. It is
-// empty if the last poll ended in the middle of a commit.
+// empty if the last poll ended in the middle of a step.
 func (f *Follower) Cursor() signal.Cursor {
 	if f.paging != nil {
 		return ""
@@ -101,9 +101,6 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 		return nil, errAhead
 	}
 	p, entries, err := f.readPage(ctx, read)
-	if signal.IsGap(err) {
-		return f.bridgeGap(ctx, read)
-	}
 	if err == nil && len(entries) == p.limit {
 		entries, err = f.turnPage(p, entries)
 	} else if err == nil {
@@ -116,6 +113,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	f.note(entries)
 	f.behind = f.paging != nil || !p.step.Last
 	if f.paging == nil {
+		f.resize(p.step)
 		f.finish(p.step.To)
 	}
 	return entries, nil
@@ -137,7 +135,6 @@ func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, er
 	if len(later) == ahead.Limit {
 		f.unsentFrom = later[len(later)-1].Time
 	}
-	f.skipped = len(backlog) == f.backlog.Limit || f.unsentFrom != 0
 	entries := append(backlog, later...)
 	f.note(entries)
 	f.finish(cursor)
@@ -165,30 +162,6 @@ func (f *Follower) search(ctx context.Context, read Read, searches ...Search) (f
 	return found, cursor, err
 }
 
-// bridgeGap reads all of the query's entries, and returns those that it does not remember. That is right
-// only if it has seen and remembers all the earlier ones. It has not seen those before the backlog's start.
-func (f *Follower) bridgeGap(ctx context.Context, read Read) ([]Entry, error) {
-	if f.skipped || f.returned.Forgot() || len(f.pending) > 0 {
-		return nil, signal.ErrGap
-	}
-	found, cursor, err := f.search(ctx, read, Search{End: math.MaxInt64, Limit: MaxEntries, Backward: true})
-	if err != nil && refusal.Of(err).Retryable() && ctx.Err() == nil { // one that ran out of time would do so again
-		return nil, err
-	}
-	if err != nil || len(found[0]) == MaxEntries {
-		return nil, signal.ErrGap
-	}
-	entries := slices.DeleteFunc(found[0], f.hasReturned)
-	if len(entries) > 0 && entries[0].Time < f.backlog.Start {
-		return nil, signal.ErrGap
-	}
-	f.paging = nil
-	f.behind = false
-	f.note(entries)
-	f.finish(cursor)
-	return entries, nil
-}
-
 func (f *Follower) hasReturned(e Entry) bool { return f.returned.Has(e.Group) }
 
 // readPage reads the next page of the present step, or the first of a new one.
@@ -202,10 +175,10 @@ func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []E
 		if f.paging != nil {
 			err = history.Repeat(p.step)
 		} else {
-			p.step, err = history.Advance(f.cursor, f.commits)
+			p.step, err = history.Advance(f.cursor, f.size)
 		}
 		entries = nil
-		if err == nil && p.step.Commits > 0 {
+		if err == nil && p.step.Size > 0 {
 			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit})
 		}
 		return err
@@ -217,7 +190,7 @@ func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []E
 func (f *Follower) turnPage(p page, entries []Entry) ([]Entry, error) {
 	p.start = entries[len(entries)-1].Time
 	whole := slices.IndexFunc(entries, func(e Entry) bool { return e.Time == p.start })
-	if whole == 0 || p.step.Commits > 1 {
+	if whole == 0 || p.step.Size > 1 {
 		return nil, errOneTime
 	}
 	f.paging = &p
@@ -229,9 +202,9 @@ func (f *Follower) askForLess(p page, failure error) error {
 	overLimit := refusal.Of(failure) == refusal.OverLimit
 	f.behind = overLimit
 	switch {
-	case p.step.Commits > 1:
-		f.commits = p.step.Commits / 2
-	case overLimit && p.step.Commits == 1 && p.limit > 1 && !errors.Is(failure, errOneTime):
+	case p.step.Size > 1:
+		f.size = p.step.Size / 2
+	case overLimit && p.step.Size == 1 && p.limit > 1 && !errors.Is(failure, errOneTime):
 		p.limit /= 2
 		f.paging = &p
 	default:
@@ -255,5 +228,13 @@ func (f *Follower) finish(cursor signal.Cursor) {
 	}
 	f.pending = nil
 	f.cursor = cursor
-	f.commits = min(2*f.commits, stepCommits)
+}
+
+// resize sets the size of the step after one that is read.
+func (f *Follower) resize(step signal.Step) {
+	most := usualStep
+	if len(f.pending) == 0 && !step.Last {
+		most = maxStep
+	}
+	f.size = min(2*f.size, most)
 }

@@ -1,7 +1,6 @@
 package logql_test
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/recent"
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -84,7 +84,9 @@ func TestFollowerReturnsEachLineOnce(t *testing.T) {
 				}
 			},
 			"flush": func(t *rapid.T) { require.NoError(t, s.Flush(t.Context())) },
-			"sweep": func(*rapid.T) { s.Sweep() },
+			"resume": func(t *rapid.T) {
+				follower = logql.Resume(mustParse(t, `{service_name="api"} | json`).(*syntax.LogQuery), follower.Cursor())
+			},
 			"trim":  func(*rapid.T) { s.Trim() },
 			"merge": func(t *rapid.T) { require.NoError(t, s.Merge(t.Context(), func(string) int64 { return 0 })) },
 			"new owners": func(t *rapid.T) {
@@ -190,7 +192,7 @@ func TestAResumedFollowerKnowsTheRetriesOfLinesThatItNeverSaw(t *testing.T) {
 	require.Equal(t, []string{fmt.Sprint(flushed.time, flushed.line)}, drain(t, second, s.read))
 }
 
-func TestFollowerSaysWhenItCannotGoOnWithoutAGap(t *testing.T) {
+func TestFollowerGoesOnFromBlocksWhateverItHasSentBefore(t *testing.T) {
 	const old = epoch - int64(2*time.Hour)
 	for name, c := range map[string]struct {
 		before []row
@@ -210,9 +212,8 @@ func TestFollowerSaysWhenItCannotGoOnWithoutAGap(t *testing.T) {
 		}
 		s.write(t, followedRow(c.missed, "missed"))
 		require.NoError(t, s.Flush(t.Context()))
-		s.Sweep()
-		_, err := follower.Poll(t.Context(), s.read, epoch)
-		require.ErrorIs(t, err, signal.ErrGap, name)
+		s.Trim()
+		require.Equal(t, []string{fmt.Sprint(c.missed, "missed")}, drain(t, follower, s.read), name)
 	}
 }
 
@@ -248,16 +249,40 @@ func TestFollowerGoesOnUntilALineAheadThatDidNotFitIsDue(t *testing.T) {
 	}
 }
 
-func TestFollowerWaitsOutAnErrorWhileItBridgesAGap(t *testing.T) {
+func TestFollowerWaitsOutAnErrorWhileItReadsFromBlocks(t *testing.T) {
 	s, follower := newStore(nil), followAll(t, 2)
 	drain(t, follower, s.read)
 	s.write(t, followedRow(epoch, "missed"))
 	require.NoError(t, s.Flush(t.Context()))
-	s.Sweep()
+	s.Trim()
 	stalled := errors.New("the bucket stalls")
 	_, err := follower.Poll(t.Context(), func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
-		return cmp.Or(s.read(ctx, run), stalled)
+		return errors.Join(s.read(ctx, run), stalled)
 	}, epoch)
 	require.ErrorIs(t, err, stalled)
 	require.Equal(t, []string{fmt.Sprint(epoch, "missed")}, drain(t, follower, s.read))
+}
+
+// The retry is flushed before the tail reads it, and the tail has forgotten the first copy.
+func TestFollowerLeavesOutAFlushedRetryOfALineFromLongAgo(t *testing.T) {
+	s, follower := newStore(nil), followAll(t, 1)
+	drain(t, follower, s.read)
+	first := followedRow(epoch, "first")
+	s.write(t, first)
+	require.Len(t, drain(t, follower, s.read), 1)
+
+	rows := make([]row, 1024) // each is a group
+	for write := range 2 * recent.Size / len(rows) {
+		for i := range rows {
+			stream := labels.FromStrings(logql.ServiceLabel, "api", "pod", fmt.Sprint(i))
+			rows[i] = row{stream: stream, time: epoch + int64(write), line: "other"}
+		}
+		s.write(t, rows...)
+		require.Len(t, drain(t, follower, s.read), len(rows))
+	}
+
+	s.retry(t, 0, first)
+	require.NoError(t, s.Flush(t.Context()))
+	s.Trim()
+	require.Empty(t, drain(t, follower, s.read))
 }

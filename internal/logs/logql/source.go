@@ -2,6 +2,7 @@ package logql
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -138,6 +139,26 @@ type Batch struct {
 	// the later counts, and a row's own pairs come after Shared.
 	Pairs []Pair
 	Ends  []int32
+}
+
+// Before returns the rows that are before a time. The greatest time stands for all rows.
+func (b *Batch) Before(time int64) *Batch {
+	if time == math.MaxInt64 {
+		return b
+	}
+	part := &Batch{Stream: b.Stream, Group: b.Group, Shared: b.Shared}
+	for row, t := range b.Times {
+		if t >= time {
+			continue
+		}
+		part.Times = append(part.Times, t)
+		if len(b.Lines) > 0 {
+			part.Lines = append(part.Lines, b.Lines[row])
+		}
+		part.Pairs = append(part.Pairs, b.Metadata(row)...)
+		part.Ends = append(part.Ends, int32(len(part.Pairs)))
+	}
+	return part
 }
 
 // Metadata returns the structured metadata of one row, without Shared.

@@ -10,11 +10,13 @@ import (
 // step is the commits from one Ref up to but without another. A cursor is such a number.
 type step struct{ from, to int }
 
-// Sweep makes it so that the flushed commits can be read only from blocks.
-func (s *Store) Sweep() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.swept = s.flushed
+// originOf makes each commit an epoch, and the only one of its lane.
+func originOf(commit int) *signal.Origin {
+	return &signal.Origin{Epoch: uint64(commit + 1), Lane: uint64(commit)}
+}
+
+func before(end int) func(signal.Origin) bool {
+	return func(o signal.Origin) bool { return o.Epoch <= uint64(end) }
 }
 
 func (s *scanner) visible(ref signal.Ref) bool {
@@ -45,28 +47,25 @@ func (s *scanner) Advance(cursor signal.Cursor, most int) (signal.Step, error) {
 	}
 	to := min(end, from+most)
 	s.step = &step{from, to}
-	return signal.Step{From: cursor, To: cursorOf(to), Commits: to - from, Last: to == end}, nil
+	return signal.Step{From: cursor, To: cursorOf(to), Size: to - from, Last: to == end}, nil
 }
 
 func (s *scanner) Repeat(earlier signal.Step) error {
-	_, err := s.Advance(earlier.From, earlier.Commits)
+	_, err := s.Advance(earlier.From, earlier.Size)
 	return err
 }
 
-func (s *scanner) narrowToStep(view *signal.View) error {
+func (s *scanner) narrowToStep(view *signal.View) {
 	if s.step == nil {
-		return nil
+		return
 	}
-	if s.step.from < s.swept {
-		return signal.ErrGap
-	}
-	view.Visible = func(ref signal.Ref) bool { return s.visible(ref) && int(ref) < s.step.from }
-	if s.step.from < s.flushed {
-		view.Blocks = func(int64, int64) []signal.Block { return nil }
+	from, to := s.step.from, s.step.to
+	view.Visible = func(ref signal.Ref) bool { return s.visible(ref) && int(ref) < from }
+	if from < s.flushed {
+		view.Flushed = &signal.Flushed{Since: before(from), Until: before(to), Epochs: signal.Epochs{First: uint64(from + 1), Last: uint64(to)}}
 	}
 	view.Added = []signal.Chunk{}
-	for _, chunks := range s.commits[s.step.from:s.step.to] {
-		view.Added = append(view.Added, within(chunks, view.Keys)...)
+	for commit := max(from, s.flushed); commit < to; commit++ {
+		view.Added = append(view.Added, within(s.commits[commit], view.Keys)...)
 	}
-	return nil
 }

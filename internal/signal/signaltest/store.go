@@ -24,7 +24,6 @@ type Store struct {
 	tails        []signal.Tail
 	commits      [][]signal.Chunk // by Ref
 	flushed      int              // commits below this are in blocks
-	swept        int              // and those below this nowhere else
 	blocks       []signal.Block
 	hidden, void map[signal.Ref]bool
 }
@@ -83,7 +82,13 @@ func (s *Store) Flush(ctx context.Context) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var sink Sink
-	chunks := slices.Concat(s.commits[s.flushed:]...)
+	var chunks []signal.Chunk
+	for commit := s.flushed; commit < len(s.commits); commit++ {
+		for _, c := range s.commits[commit] {
+			c.Origin = originOf(commit)
+			chunks = append(chunks, c)
+		}
+	}
 	for piece := range s.tails {
 		r := s.cuts.Range(piece)
 		if err := s.sig.Flush(ctx, r, within(chunks, r), &sink); err != nil {
@@ -188,9 +193,7 @@ func (s *scanner) Scan(ctx context.Context, r keys.Range, request []byte) (repli
 	defer s.mu.RUnlock()
 	for _, piece := range s.Pieces(r) {
 		view := s.view(piece)
-		if err := s.narrowToStep(&view); err != nil {
-			return nil, err
-		}
+		s.narrowToStep(&view)
 		reply, err := s.tails[s.cuts.Piece(piece.Lo)].Scan(ctx, view, request)
 		if err != nil {
 			return nil, err

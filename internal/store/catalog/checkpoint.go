@@ -101,6 +101,15 @@ type Block struct {
 	Arrived, Expired int64
 }
 
+// Dated returns the Meta of b. If that is a log block which does not say when its rows came, it adds what the catalog knows.
+func (b *Block) Dated() block.Meta {
+	m := b.Meta
+	if m.Kind == signal.Logs && m.Note == "" {
+		m.Note = signal.Arrivals{Unknown: b.Arrived}.Note()
+	}
+	return m
+}
+
 // Surveyed returns when the bucket stored the last checkpoint that took in the lanes' new records.
 func (c *Checkpoint) Surveyed() time.Time {
 	if c.surveyed == 0 {

@@ -1,0 +1,310 @@
+package block
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
+	"pail/internal/columns"
+	"pail/internal/logs/group"
+	"pail/internal/sched"
+	"pail/internal/signal"
+	"pail/internal/signal/pack"
+)
+
+// A block says which commits brought each of its groups, so that a live tail can tell which are new to it.
+// A row group has a list of origins for each entry of its groupColumn. The lists lie outside the columns, as
+// filters do, and a key of their own in the footer says where. So SQL and older builds pass over them.
+const (
+	originsName = "pail.logs.origins"
+	// maxOrigins is the most lanes that are remembered of a group's copies.
+	maxOrigins = 16
+	// maxOriginsBytes bounds the lists of one row group before they are compressed.
+	maxOriginsBytes = (maxRows + group.MaxRows) * maxOrigins * 32
+)
+
+var originsFormat = wire.Format{Magic: "origins", Version: 1}
+
+// Origins is the commits that brought the copies of a group. It is empty if one of them is not known.
+//
+// Commits of different lanes have no order, so a cursor may hold any of them without the others.
+// Of one lane the first is enough, since a cursor that holds a later one holds that too.
+type Origins []signal.Origin
+
+// Join returns the origins of the copies of both. It may change o.
+func (o Origins) Join(p Origins) Origins {
+	if len(o) == 0 || len(p) == 0 {
+		return nil
+	}
+	all := append(slices.Clip(o), p...)
+	slices.SortFunc(all, signal.Origin.Compare)
+	first := all[:0]
+	for _, origin := range all {
+		sameLane := func(earlier signal.Origin) bool { return earlier.Lane == origin.Lane }
+		if len(first) < maxOrigins && !slices.ContainsFunc(first, sameLane) {
+			first = append(first, origin)
+		}
+	}
+	return first
+}
+
+// Inside reports whether a cursor holds some copy.
+func (o Origins) Inside(cursor func(signal.Origin) bool) bool {
+	return len(o) == 0 || slices.ContainsFunc(o, cursor)
+}
+
+// originList gathers the origins of a row group.
+type originList struct {
+	plain  wire.Writer
+	epochs signal.Epochs
+	groups int
+}
+
+func (l *originList) add(origins Origins) {
+	l.groups++
+	l.plain.Count(len(origins))
+	for _, o := range origins {
+		l.plain.Uint(o.Epoch)
+		l.plain.Fixed(o.Lane)
+		l.plain.Uint(o.Seq)
+		l.epochs = l.epochs.Hull(signal.Epochs{First: o.Epoch, Last: o.Epoch})
+	}
+}
+
+// finish empties l.
+func (l *originList) finish() storedOrigins {
+	stored := storedOrigins{epochs: l.epochs, groups: l.groups}
+	if l.epochs.Last != 0 {
+		stored.bytes = slices.Clone(pack.Compress(nil, l.plain.B))
+	}
+	*l = originList{plain: wire.Writer{B: l.plain.B[:0]}}
+	return stored
+}
+
+// storedOrigins is the origins of one row group. It has no bytes if none is known.
+type storedOrigins struct {
+	bytes  []byte
+	epochs signal.Epochs
+	groups int
+}
+
+func (s storedOrigins) decode() ([]Origins, error) {
+	lists := make([]Origins, s.groups)
+	if len(s.bytes) == 0 {
+		return lists, nil
+	}
+	plain, err := pack.Decompress(nil, s.bytes, maxOriginsBytes)
+	if err == nil {
+		err = s.read(wire.NewReader(plain), lists)
+	}
+	if err != nil {
+		return nil, refusal.Damaged.Errorf("decode the origins of a log block: %w", err)
+	}
+	return lists, nil
+}
+
+func (s storedOrigins) read(r *wire.Reader, lists []Origins) error {
+	all := make(Origins, 0, len(lists))
+	for i := range lists {
+		first := len(all)
+		for range min(r.Count(), maxOrigins) {
+			o := signal.Origin{Epoch: r.Uint(), Lane: r.Fixed(), Seq: r.Uint()}
+			if !s.epochs.Overlaps(signal.Epochs{First: o.Epoch, Last: o.Epoch}) {
+				r.Fail()
+			}
+			all = append(all, o)
+		}
+		lists[i] = slices.Clip(all[first:])
+	}
+	return r.Done()
+}
+
+// originsIndex says, by row group, where the origins lie and what epochs they span.
+type originsIndex struct {
+	spans  []signal.Span
+	epochs []signal.Epochs
+}
+
+func (x *originsIndex) encode() string {
+	return base64.StdEncoding.EncodeToString(originsFormat.Seal(func(w *wire.Writer) {
+		end := int64(0)
+		for i, s := range x.spans {
+			w.Int(s.Offset - end)
+			w.Int(s.Length)
+			w.Uint(x.epochs[i].First)
+			w.Uint(x.epochs[i].Last - x.epochs[i].First)
+			end = s.Offset + s.Length
+		}
+	}))
+}
+
+// readOriginsIndex gives the block of an older build empty spans.
+func readOriginsIndex(f columns.File) (x originsIndex, err error) {
+	x.spans = make([]signal.Span, len(f.Groups))
+	x.epochs = make([]signal.Epochs, len(f.Groups))
+	text, found := f.Metadata[originsName]
+	if !found {
+		return x, nil
+	}
+	encoded, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return x, err
+	}
+	return x, originsFormat.Open(encoded, func(r *wire.Reader) {
+		end := int64(0)
+		for i := range x.spans {
+			x.spans[i] = readSpan(r, f, end)
+			end = x.spans[i].Offset + x.spans[i].Length
+			x.epochs[i].First = r.Uint()
+			x.epochs[i].Last = x.epochs[i].First + r.Uint()
+		}
+	})
+}
+
+// originsWriter holds back the origins of a block's last row groups. A merge copies a row group before it
+// has met the other copies of its groups, and can add their origins for as long as it is on that stream.
+type originsWriter struct {
+	index  originsIndex
+	open   originList
+	held   []heldOrigins
+	later  []laterCopy
+	groups int // in the row groups that have ended
+	bytes  int64
+}
+
+type heldOrigins struct {
+	storedOrigins
+	first int // the number in the block of its first group
+}
+
+type laterCopy struct {
+	group  int
+	origin signal.Origin
+}
+
+// next returns the number that the next group will have.
+func (w *originsWriter) next() int { return w.groups + w.open.groups }
+
+func (w *originsWriter) endRowGroup(stored storedOrigins) {
+	w.held = append(w.held, heldOrigins{stored, w.groups})
+	w.groups += stored.groups
+	w.bytes += int64(len(stored.bytes))
+}
+
+// addCopy adds origins to a group of the last stream, whose row group has ended.
+func (w *originsWriter) addCopy(group int, origins Origins) {
+	if len(origins) == 0 {
+		origins = Origins{{}}
+	}
+	for _, o := range origins {
+		w.later = append(w.later, laterCopy{group, o})
+		w.bytes += int64(unsafe.Sizeof(laterCopy{}))
+	}
+}
+
+// write writes all that is held.
+func (w *originsWriter) write(file *columns.Writer) error {
+	slices.SortFunc(w.later, func(a, b laterCopy) int { return cmp.Compare(a.group, b.group) })
+	for _, h := range w.held {
+		own := sort.Search(len(w.later), func(i int) bool { return w.later[i].group >= h.first+h.groups })
+		stored, err := h.with(w.later[:own])
+		if err != nil {
+			return err
+		}
+		w.later = w.later[own:]
+		span, err := file.WriteRaw(stored.bytes)
+		if err != nil {
+			return err
+		}
+		w.index.spans = append(w.index.spans, span)
+		w.index.epochs = append(w.index.epochs, stored.epochs)
+	}
+	w.held = nil
+	w.later = nil
+	w.bytes = 0
+	return nil
+}
+
+func (h heldOrigins) with(copies []laterCopy) (storedOrigins, error) {
+	if len(copies) == 0 {
+		return h.storedOrigins, nil
+	}
+	lists, err := h.decode()
+	if err != nil {
+		return storedOrigins{}, err
+	}
+	for _, c := range copies {
+		list := &lists[c.group-h.first]
+		*list = list.Join(OriginsOf(c.origin))
+	}
+	var joined originList
+	for _, list := range lists {
+		joined.add(list)
+	}
+	return joined.finish(), nil
+}
+
+// OriginsOf returns the Origins of one copy.
+func OriginsOf(o signal.Origin) Origins {
+	if o == (signal.Origin{}) {
+		return nil
+	}
+	return Origins{o}
+}
+
+// EachGroup calls visit for the groups that the query wants, which must have no hints. It gives
+// their origins only if the query has a step, and they may not be inside the step's first cursor.
+func (f Fetched) EachGroup(ctx context.Context, d *Decoder, borrow func(int64) error, visit func(*group.Header, Origins) error) error {
+	defer d.Release()
+	var lists []Origins
+	for _, r := range f.runs {
+		if err := sched.Yield(ctx); err != nil {
+			return err
+		}
+		if f.moveTo(d, r.rowGroup) {
+			var err error
+			lists, err = f.originsOf(ctx, d, borrow)
+			if err != nil {
+				return err
+			}
+		}
+		rows, err := d.candidates(ctx, f.query, r.selected)
+		if err != nil {
+			return err
+		}
+		for i := range d.divide(rows) {
+			h, err := d.header(&r.stream.Stream, r.run, d.rowsOf(i))
+			if err == nil && f.query.wants(&h) {
+				err = visit(&h, lists[d.entryOf(i)])
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// originsOf returns the origins that EachGroup gives for d's row group.
+func (f Fetched) originsOf(ctx context.Context, d *Decoder, borrow func(int64) error) ([]Origins, error) {
+	if err := d.decode(groupColumn, timeColumn); err != nil {
+		return nil, err
+	}
+	rowGroup := d.pages.Group
+	stored := storedOrigins{epochs: f.file.origins.epochs[rowGroup], groups: d.vectors[groupColumn].Strings.Len()}
+	if step := f.query.Step; step != nil && stored.epochs.Last >= step.Epochs.First {
+		s := sheetOf(f.file.originSheets, rowGroup)
+		data, err := f.file.readSheet(ctx, s, borrow)
+		if err != nil {
+			return nil, fmt.Errorf("read the origins of a log block: %w", err)
+		}
+		stored.bytes = s.part(data, f.file.origins.spans[rowGroup])
+	}
+	return stored.decode()
+}
