@@ -28,10 +28,12 @@ type plainHistogram struct {
 	schema          int32
 	threshold, zero float64
 	sides           [2]map[int32]float64 // positive and negative, without empty buckets
+	// careless says that it may have counts in buckets that lie inside its zero bucket.
+	careless bool
 }
 
 func newPlainHistogram(schema int32, threshold, zero float64) plainHistogram {
-	return plainHistogram{schema, threshold, zero, [2]map[int32]float64{{}, {}}}
+	return plainHistogram{schema: schema, threshold: threshold, zero: zero, sides: [2]map[int32]float64{{}, {}}}
 }
 
 func (p plainHistogram) upperBound(index int32) float64 {
@@ -91,13 +93,15 @@ func plainOf(h *histogram.FloatHistogram) plainHistogram {
 
 func drawEmptyHistogram(t *rapid.T, finest int32) plainHistogram {
 	threshold := rapid.SampledFrom([]float64{1e-128, 1e-128, 1.0 / 256, 1, 16}).Draw(t, "threshold")
-	return newPlainHistogram(rapid.Int32Range(-2, finest).Draw(t, "schema"), threshold, float64(rapid.IntRange(0, 2).Draw(t, "zero")))
+	p := newPlainHistogram(rapid.Int32Range(-2, finest).Draw(t, "schema"), threshold, float64(rapid.IntRange(0, 2).Draw(t, "zero")))
+	p.careless = rapid.Bool().Draw(t, "careless")
+	return p
 }
 
-// drawCount fills a bucket, or leaves it empty, as it must be inside the zero bucket.
+// drawCount fills a bucket, or leaves it empty.
 func (p plainHistogram) drawCount(t *rapid.T, side int, index int32) float64 {
 	n := rapid.SampledFrom([]float64{0, 0, 0, 1, 7}).Draw(t, "count")
-	if n == 0 || p.upperBound(index) <= p.threshold {
+	if n == 0 || !p.careless && p.upperBound(index) <= p.threshold {
 		return 0
 	}
 	p.sides[side][index] = n
@@ -173,12 +177,14 @@ func drawOTLP(t *rapid.T, places [][2]int64) (w signal.Write, sent []plainHistog
 func TestSumsOfHistogramsAreThoseOfAPlainModel(t *testing.T) {
 	// Each histogram has a series and a time.
 	sums := map[string][][2]int64{
-		`sum(h)`:                                  {{0, epoch}, {1, epoch}, {2, epoch}},
-		`avg(h) * 2`:                              {{0, epoch}, {1, epoch}},
-		`h{i="0"} + ignoring (i) h{i="1"}`:        {{0, epoch}, {1, epoch}},
-		`sum_over_time(h[1m])`:                    {{0, epoch}, {0, epoch - 1}, {0, epoch - 2}},
-		`sum(sum_over_time(h[1m]))`:               {{0, epoch}, {0, epoch - 1}, {1, epoch}, {1, epoch - 1}},
-		`h{i="0"} - ignoring (i) (h{i="1"} * -1)`: {{0, epoch}, {1, epoch}},
+		`sum(h)`:                           {{0, epoch}, {1, epoch}, {2, epoch}},
+		`avg(h) * 2`:                       {{0, epoch}, {1, epoch}},
+		`h{i="0"} + ignoring (i) h{i="1"}`: {{0, epoch}, {1, epoch}},
+		`avg_over_time(h[1m]) * 2`:         {{0, epoch}, {0, epoch - 1}},
+		`idelta(h[1m]) + 2 * first_over_time(h[1m])`: {{0, epoch}, {0, epoch - 1}},
+		`sum_over_time(h[1m])`:                       {{0, epoch}, {0, epoch - 1}, {0, epoch - 2}},
+		`sum(sum_over_time(h[1m]))`:                  {{0, epoch}, {0, epoch - 1}, {1, epoch}, {1, epoch - 1}},
+		`h{i="0"} - ignoring (i) (h{i="1"} * -1)`:    {{0, epoch}, {1, epoch}},
 	}
 	for text, places := range sums {
 		for name, draw := range map[string]func(*rapid.T, [][2]int64) (signal.Write, []plainHistogram){"spans": drawSpans, "OTLP": drawOTLP} {
@@ -202,7 +208,7 @@ func TestSumsOfHistogramsAreThoseOfAPlainModel(t *testing.T) {
 // The thresholds here lie inside the buckets of coarser schemas, so where a count ends up is open. But it must be in one place.
 func TestAddingHistogramsCountsNothingTwice(t *testing.T) {
 	texts := []string{
-		`sum(h)`, `avg by (job) (h)`, `sum without (i) (sum_over_time(h[1m]))`, `avg_over_time(h[1m])`, `sum(rate(h[1m]))`, `irate(h[1m])`, `delta(h[1m])`, `idelta(h[1m])`,
+		`sum(h)`, `avg by (job) (h)`, `sum without (i) (sum_over_time(h[1m]))`, `avg_over_time(h[1m])`, `sum(rate(h[1m]))`, `irate(h[1m])`, `delta(h[1m])`, `idelta(h[1m])`, `increase(h[1m])`,
 		`h{i="0"} + ignoring (i) h{i="1"}`, `h - on () group_left h{i="2"}`, `h{i="0"} + on () group_right h`, `sum_over_time(sum(h)[3ms:1ms])`,
 	}
 	var places [][2]int64
@@ -213,6 +219,7 @@ func TestAddingHistogramsCountsNothingTwice(t *testing.T) {
 		b := chunk.NewBuilder(signal.Source{Tenant: tenant, Hasher: hasher})
 		for _, place := range places {
 			p := newPlainHistogram(rapid.Int32Range(-2, 2).Draw(t, "schema"), rapid.SampledFrom([]float64{0, 0, 0.3, 2, 3}).Draw(t, "threshold"), 1)
+			p.careless = rapid.Bool().Draw(t, "careless")
 			var counts [2][]float64
 			for i := range int32(16) {
 				counts[i%2] = append(counts[i%2], p.drawCount(t, int(i%2), i/2-3))

@@ -8,8 +8,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that is edited during an outage loses the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage can page nobody
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [PQL-4](pql-4-limitk-picks-other-series.md): over several steps, `limitk` and the ties of `topk` may pick other series at each request
-- [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
@@ -83,6 +81,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
 - [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
 - [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout
+- [PQL-4](pql-4-limitk-picks-other-series.md): over several steps, `limitk` and the ties of `topk` may pick other series at each request
+- [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [PQL-6](pql-6-a-limit-of-memory-blamed-compaction.md): a query that was stopped for the tails' memory at all eight starts was told that compaction had passed it
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster

@@ -1,6 +1,6 @@
 # PQL-4: over several steps, `limitk` and the ties of `topk` may pick other series at each request
 
-Status: open
+Status: fixed
 
 **How it showed.** `limitk(3, sum by (i) (h))` over three steps gave other series each time, when the histograms had to be aligned (PQL-2) or summed ahead (PQL-3).
 So did `limitk` above a `label_replace` that is too large to be left to the engine. Each value is right; only the choice changes.
@@ -10,9 +10,13 @@ So did `limitk` above a `label_replace` that is too large to be left to the engi
 **Against Prometheus.** It documents that `limitk` picks deterministically, so this breaks its promise, and its engine gave one answer in ten runs of `limitk(3, sum by (i) (m))`.
 It does not keep the promise everywhere itself: `limitk(3, abs(m))` gave ten answers in ten runs.
 
-**Tests.** `TestBugLimitkPicksTheSameSumsOfAlignedHistograms` and `TestBugLimitkPicksTheSameSeriesAboveALargeLabelReplace`, both marked.
+**Fix.** Pail makes the choice itself at each step, by value and then by labels, and gives the engine only the series that it is to keep (`query/ranks.go`). That order is total, so the choice
+does not depend on the shards either. An instant query whose input is sorted keeps that order, and a sort is given its input in the order of its labels, since `count_values` and `histogram_quantile` return theirs from a map even at one step.
+The exception that left small calls of `label_replace` to the engine is gone, with its limit and its restart.
 
-**Tried.** Small calls of `label_replace` are left to the engine, and only queries that need it are aligned. That narrowed the bug to these cases. Nothing was tried for the rest:
-a function cannot order the series that the engine gathers, so Pail would have to make the choice itself, at each step.
+**Tests.** `TestLimitkPicksTheSameSumsOfAlignedHistograms`, `TestLimitkPicksTheSameSeriesAboveALargeLabelReplace`, `TestRanksPickTheSameSeriesAboveAnyExpression` and
+`TestRanksAreThoseOfAPlainModelInAnyPieces` (random values, NaN, groups, a `k` that changes, one shard or several) were seen to fail without the fix. `TestAnInstantLimitkKeepsTheOrderOfASort` guards what worked before.
 
-**Meanwhile.** Use `limit_ratio`, which goes by a hash of the labels.
+**Cost.** One more pass over the operator's input. Among equal values, Pail may pick other series than Prometheus does. While nodes of an older build answer for some shards, their ties fall as before.
+
+**Tried before.** Leaving small calls of `label_replace` to the engine only narrowed the bug. Sorting the input cannot work over several steps, since the engine gathers every function's results in a map.

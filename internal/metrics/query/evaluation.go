@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -51,8 +50,6 @@ type evaluation struct {
 	aligns bool
 	// paid is for the engine's memory, by this run and by earlier ones.
 	paid float64
-	// leftToEngine has the calls of label_replace that are not made Pail's own.
-	leftToEngine []*parser.Call
 	// kinds, unless it is nil, gathers those of the selected series.
 	kinds map[kind]bool
 
@@ -103,7 +100,7 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	if err := e.payForReplacements(); err != nil {
 		return Result{}, err
 	}
-	done := regex.Adopt(ctx, e.statement.Expr, e.leftToEngine...)
+	done := regex.Adopt(ctx, e.statement.Expr)
 	defer done()
 	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.aligns, e.from.charge)
 	e.forecast.paid = e.paid
@@ -263,7 +260,7 @@ func setsOrder(expr parser.Expr) (found bool) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		switch n := node.(type) {
 		case *parser.Call:
-			found = found || strings.HasPrefix(n.Func.Name, "sort")
+			found = found || sorts(n)
 		case *parser.AggregateExpr:
 			found = found || n.Op == parser.TOPK || n.Op == parser.BOTTOMK
 		}

@@ -42,8 +42,6 @@ type forecast struct {
 
 	additions additions
 	allRead   spread
-	// matching is the steps of all the calls of label_replace that are left to the engine.
-	matching float64
 	// aligns says that histograms are aligned before they are added. Otherwise, if the query
 	// adds series, zeros is of all that it has read, and the query gives up when they need aligning.
 	aligns bool
@@ -63,8 +61,8 @@ type term struct {
 	found  extent  // of a selector, or a function over time
 	spread *spread // of a selector's histograms
 	pairs  float64 // of a group_left or group_right
-	// stepsForByte is set for a label_replace that is left to the engine.
-	stepsForByte float64
+	// added marks a term whose histograms may be added or subtracted.
+	added bool
 	// raw marks a selector whose samples are themselves the answer.
 	raw bool
 	// counted marks the selector of a count_values, and changes is how often its series take a new value.
@@ -156,6 +154,9 @@ func (t *term) look() {
 		if n.Op == parser.SUM || n.Op == parser.AVG {
 			t.addsSeries(func() { t.alignGroups(n) })
 		}
+		if chooses(n.Op) {
+			t.choose(n)
+		}
 	case *parser.BinaryExpr:
 		if groups(n.VectorMatching) && t.steps > 1 {
 			t.countPairs(n)
@@ -167,8 +168,11 @@ func (t *term) look() {
 		if takesWindow(n.Func) {
 			t.watch(n, t.afterWindow)
 		}
-		if n.Func.Name == "label_replace" {
-			t.stepsForByte = float64(regex.EngineSteps(t.text(4)))
+		if _, adds := addsWindow[n.Func.Name]; adds {
+			t.markAdded()
+		}
+		if sorts(n) {
+			t.sortFirst(n)
 		}
 		if n.Func.Name == "info" && t.steps > 1 {
 			t.countTargets(n)
@@ -176,22 +180,29 @@ func (t *term) look() {
 	}
 }
 
-func (f *forecast) addsSeries(align func()) {
-	if f.aligns {
+func (t *term) addsSeries(align func()) {
+	t.markAdded()
+	if t.aligns {
 		align()
 	} else {
-		f.zeros = new(zeros)
+		t.zeros = new(zeros)
+	}
+}
+
+func (t *term) markAdded() {
+	if t.added {
+		return
+	}
+	t.added = true
+	for _, input := range t.inputs {
+		input.markAdded()
 	}
 }
 
 // pay charges for what the forecast has risen by.
 func (f *forecast) pay() error {
 	const beyondAnyLimit = 1 << 60
-	f.matching = 0
 	_, peak := f.root.measure()
-	if f.matching > maxEngineSteps {
-		return errSlowReplacement
-	}
 	if err := f.checkAdditions(); err != nil {
 		return err
 	}
@@ -231,9 +242,6 @@ func (t *term) measure() (x extent, peak float64) {
 			x, besides = t.matched(n, pair[0], pair[1])
 		}
 	case *parser.Call:
-		if t.stepsForByte > 0 {
-			t.matching += t.stepsForByte * pair[0].series * (1 + pair[0].longest)
-		}
 		x = t.called(n.Func.Name, x, pair[0].longest)
 		// A function over time has told of each histogram that it has returned.
 		if takesWindow(n.Func) && t.found.histogram == 0 || slices.Contains(pointwise, n.Func.Name) {

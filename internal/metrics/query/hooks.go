@@ -12,13 +12,19 @@ import (
 	"pail/internal/sched"
 )
 
-// observe names a function that returns its argument. No query can spell it.
-const observe = "observe "
+// These name a function that returns its argument, and one that returns some of it. No query can spell them.
+const (
+	observe = "observe "
+	sift    = "sift "
+)
 
 // hook sees what a call has returned at one step, and how many samples it was given in a window. It may replace the histograms, and an error ends the query.
 type hook func(t int64, result promql.Vector, window int) error
 
-// hooks holds the hook of each call that is being evaluated, by the address of its
+// filter appends some of one step's samples to out, in any order.
+type filter func(t int64, samples, out promql.Vector) promql.Vector
+
+// hooks holds the hook or the filter of each call that is being evaluated, by the address of its
 // first argument. The engine gives a function nothing else by which to know its query.
 var hooks sync.Map
 
@@ -29,12 +35,18 @@ func init() {
 		}
 	}
 	promql.FunctionCalls[observe] = hooked(identity)
+	promql.FunctionCalls[sift] = applyFilter
 }
 
 func takesWindow(f *parser.Function) bool { return slices.Contains(f.ArgTypes, parser.ValueTypeMatrix) }
 
 func identity(vectors []promql.Vector, _ promql.Matrix, _ parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 	return append(h.Out, vectors[0]...), nil
+}
+
+func applyFilter(vectors []promql.Vector, _ promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+	found, _ := hooks.Load(&args[0])
+	return found.(filter)(h.Ts, vectors[0], h.Out), nil
 }
 
 // aligning returns a function over time whose histograms are aligned before it adds them.
@@ -82,10 +94,22 @@ func (f *forecast) unwatch() {
 
 // observed returns an expression with the same value, which shows it to a hook step by step.
 func (f *forecast) observed(expr parser.Expr, h hook) parser.Expr {
-	function := &parser.Function{Name: observe, ReturnType: parser.ValueTypeVector}
-	call := &parser.Call{Func: function, Args: parser.Expressions{expr}, PosRange: expr.PositionRange()}
+	call := callOf(observe, expr)
 	f.watch(call, h)
 	return call
+}
+
+// filtered returns an expression that has, at each step, what a filter makes of another.
+func (f *forecast) filtered(expr parser.Expr, keep filter) parser.Expr {
+	call := callOf(sift, expr)
+	f.watched = append(f.watched, call)
+	hooks.Store(&call.Args[0], keep)
+	return call
+}
+
+func callOf(name string, argument parser.Expr) *parser.Call {
+	function := &parser.Function{Name: name, ReturnType: argument.Type()}
+	return &parser.Call{Func: function, Args: parser.Expressions{argument}, PosRange: argument.PositionRange()}
 }
 
 // afterWindow is the hook of a function over time. The engine does not look at its context

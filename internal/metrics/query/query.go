@@ -265,30 +265,26 @@ func hull(selectors []series.Selector, h *keys.Hasher, tenant string) keys.Range
 // errIrregular means that a shortcut cannot promise the engine's answer.
 var errIrregular = errors.New("the query needs evaluating in full")
 
-// errUnaligned means that Pail must prepare the query's histograms for adding. That loses the order of series.
+// errUnaligned means that Pail must prepare the query's histograms for adding.
 var errUnaligned = fmt.Errorf("%w, with its histograms aligned", errIrregular)
 
 // evaluate answers q from a store, with shortcuts unless they are known not to hold.
 func evaluate(ctx context.Context, q Query, from store, irregular *atomic.Bool) (Result, error) {
-	m := &manner{shortcuts: !irregular.Load(), keepsRanks: true}
+	m := &manner{shortcuts: !irregular.Load()}
 	for {
 		result, err := evaluateAs(ctx, q, from, m)
-		switch {
-		case errors.Is(err, errSlowReplacement) && m.keepsRanks:
-			m.keepsRanks = false
-		case errors.Is(err, errIrregular) && !m.aligns:
-			m.aligns = !m.shortcuts || errors.Is(err, errUnaligned)
-			m.shortcuts = false
-			irregular.Store(true)
-		default:
+		if !errors.Is(err, errIrregular) || m.aligns {
 			return result, err
 		}
+		m.aligns = !m.shortcuts || errors.Is(err, errUnaligned)
+		m.shortcuts = false
+		irregular.Store(true)
 	}
 }
 
 // manner is what an evaluation tries, and may have to give up.
 type manner struct {
-	shortcuts, keepsRanks, aligns bool
+	shortcuts, aligns bool
 	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
 	paid float64
 }
@@ -303,9 +299,6 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	e.paid = m.paid
 	if m.shortcuts {
 		e.delegate()
-	}
-	if m.keepsRanks {
-		e.leftToEngine = rankedReplacements(e.statement.Expr, q)
 	}
 	result, err := e.run(ctx)
 	m.paid = e.paid

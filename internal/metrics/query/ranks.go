@@ -1,46 +1,187 @@
 package query
 
 import (
-	"errors"
+	"cmp"
 	"slices"
+	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"pail/internal/sched/regex"
 )
 
-// The order of series decides which of them limitk takes, and the ties of topk and bottomk. The
-// engine's label_replace keeps that order. Pail's own, like any function that is called for each step,
-// loses it if the steps are several. So there the engine's is used, as long as it is right and quick.
+// The engine's limitk takes the series that come first, and its topk and bottomk break ties by their order
+// too. But many of its functions return series in the order of a map. So Pail chooses at each step, by labels,
+// and gives the engine only what it is to keep. The choice is then the same in every request, and in any pieces.
 
-// maxEngineSteps bounds the matches that the engine makes for one query's label_replace, which nothing can stop.
-const maxEngineSteps = 1 << 26
-
-// errSlowReplacement means that the query must start again, with every label_replace as Pail's own.
-var errSlowReplacement = errors.New("the engine's label_replace would take too long")
-
-// rankedReplacements returns the calls of label_replace that are left to the engine.
-func rankedReplacements(expr parser.Expr, q Query) (calls []*parser.Call) {
-	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		call, ok := node.(*parser.Call)
-		if !ok || call.Func.Name != "label_replace" || !slices.ContainsFunc(path, picksInOrder) {
-			return nil
-		}
-		hasSteps := q.steps() > 1 || slices.ContainsFunc(path, isSubquery)
-		if hasSteps && regex.EngineSteps(textOf(call.Args[4])) > 0 {
-			calls = append(calls, call)
-		}
+// choose has the series of a topk, a bottomk or a limitk chosen before the engine sees them.
+func (t *term) choose(n *parser.AggregateExpr) {
+	if t.steps == 1 && sorted(n.Expr) {
+		return
+	}
+	c := newChooser(n)
+	kAt := map[int64]float64{} // the engine evaluates all steps of the parameter first
+	n.Param = t.observed(n.Param, func(at int64, k promql.Vector, _ int) error {
+		kAt[at] = k[0].F
 		return nil
 	})
-	return calls
+	n.Expr = t.filtered(n.Expr, func(at int64, samples, out promql.Vector) promql.Vector {
+		if !(kAt[at] >= 1) {
+			return out
+		}
+		return c.choose(int(min(kAt[at], float64(len(samples)))), samples, out)
+	})
 }
 
-func picksInOrder(node parser.Node) bool {
-	n, ok := node.(*parser.AggregateExpr)
-	return ok && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK || n.Op == parser.LIMITK)
+func chooses(op parser.ItemType) bool {
+	return op == parser.TOPK || op == parser.BOTTOMK || op == parser.LIMITK
 }
 
-func isSubquery(node parser.Node) bool {
-	_, ok := node.(*parser.SubqueryExpr)
-	return ok
+func sorts(call *parser.Call) bool { return strings.HasPrefix(call.Func.Name, "sort") }
+
+// sortFirst has the input of a sort put in the order of its labels, so that equal values fall the same way each time.
+func (t *term) sortFirst(call *parser.Call) {
+	if t.steps > 1 || sorted(call.Args[0]) {
+		return
+	}
+	call.Args[0] = t.filtered(call.Args[0], func(_ int64, samples, out promql.Vector) promql.Vector {
+		out = append(out, samples...)
+		sortVector(out)
+		return out
+	})
+}
+
+// sorted reports whether, at a single step, an expression's series are in an order that the query has asked for.
+func sorted(expr parser.Expr) bool {
+	switch n := expr.(type) {
+	case *parser.ParenExpr:
+		return sorted(n.Expr)
+	case *parser.UnaryExpr:
+		return sorted(n.Expr)
+	case *parser.StepInvariantExpr:
+		return sorted(n.Expr)
+	case *parser.AggregateExpr:
+		return n.Op == parser.TOPK || n.Op == parser.BOTTOMK
+	case *parser.Call:
+		return sorts(n) || keepsOrder(n) && sorted(n.Args[0])
+	case *parser.BinaryExpr:
+		switch {
+		case n.VectorMatching == nil:
+			return sorted(n.LHS) || sorted(n.RHS)
+		case n.Op == parser.LAND || n.Op == parser.LUNLESS:
+			return sorted(n.LHS)
+		}
+	}
+	return false
+}
+
+func keepsOrder(call *parser.Call) bool {
+	switch call.Func.Name {
+	case regex.LabelReplace, "label_join":
+		return true
+	}
+	return len(call.Args) > 0 && slices.Contains(pointwise, call.Func.Name)
+}
+
+// chooser finds the best samples of each group, step after step.
+type chooser struct {
+	op        parser.ItemType
+	grouped   bool
+	signature func(labels.Labels) string
+
+	groups      []shortlist
+	bySignature map[string]int
+	bySeries    map[labels.Labels]int
+}
+
+func newChooser(n *parser.AggregateExpr) *chooser {
+	return &chooser{
+		op: n.Op, grouped: n.Without || len(n.Grouping) > 0, signature: signatureOf(!n.Without, n.Grouping),
+		bySignature: map[string]int{}, bySeries: map[labels.Labels]int{},
+	}
+}
+
+// shortlist has the samples of a group that may still be among its best k.
+type shortlist struct {
+	samples []*promql.Sample
+	worst   *promql.Sample // of the best k, when they were last sorted out
+}
+
+func (c *chooser) choose(k int, samples, out promql.Vector) promql.Vector {
+	var present []int
+	for i := range samples {
+		s := &samples[i]
+		if s.H != nil && c.op != parser.LIMITK {
+			out = append(out, *s) // for the engine's note that it leaves histograms out
+			continue
+		}
+		group := c.groupOf(s.Metric)
+		if len(c.groups[group].samples) == 0 {
+			present = append(present, group)
+		}
+		c.offer(&c.groups[group], k, s)
+	}
+	for _, group := range present {
+		list := &c.groups[group]
+		c.trim(list, k)
+		for _, s := range list.samples {
+			out = append(out, *s)
+		}
+		*list = shortlist{samples: list.samples[:0]}
+	}
+	sortVector(out)
+	return out
+}
+
+func (c *chooser) groupOf(set labels.Labels) int {
+	if c.groups != nil && !c.grouped {
+		return 0
+	}
+	if group, known := c.bySeries[set]; known {
+		return group
+	}
+	signature := c.signature(set)
+	group, known := c.bySignature[signature]
+	if !known {
+		group = len(c.groups)
+		c.groups = append(c.groups, shortlist{})
+		c.bySignature[signature] = group
+	}
+	c.bySeries[set] = group
+	return group
+}
+
+func (c *chooser) offer(list *shortlist, k int, s *promql.Sample) {
+	if list.worst != nil && c.compare(s, list.worst) > 0 {
+		return
+	}
+	list.samples = append(list.samples, s)
+	if len(list.samples) >= 2*k {
+		c.trim(list, k)
+	}
+}
+
+func (c *chooser) trim(list *shortlist, k int) {
+	if len(list.samples) > k {
+		slices.SortFunc(list.samples, c.compare)
+		list.samples = list.samples[:k]
+		list.worst = list.samples[k-1]
+	}
+}
+
+// compare puts the better sample first. NaN is the worst value at both ends.
+func (c *chooser) compare(a, b *promql.Sample) int {
+	order := 0
+	switch c.op {
+	case parser.TOPK:
+		order = cmp.Compare(b.F, a.F)
+	case parser.BOTTOMK:
+		order = cmp.Compare(-b.F, -a.F)
+	}
+	if order != 0 {
+		return order
+	}
+	return labels.Compare(a.Metric, b.Metric)
 }

@@ -143,6 +143,9 @@ func (it *iterator) nextHistogram() {
 		return
 	}
 	series.MendHistogram(h)
+	if it.term.added {
+		countInnerAsZero(h)
+	}
 	it.refused = it.term.readHistogram(h)
 	if it.refused != nil {
 		it.stop()

@@ -46,6 +46,30 @@ func (z *zeros) overlap() bool {
 	return z.narrowest < z.widest && z.coarsest < z.finest && z.lowest < z.widest
 }
 
+// countInnerAsZero moves the counts of buckets that lie wholly inside the zero bucket there.
+// Prometheus accepts such buckets, and leaves them out when it adds.
+func countInnerAsZero(h *histogram.FloatHistogram) {
+	if h.UsesCustomBuckets() {
+		return
+	}
+	moved := false
+	move := func(buckets histogram.BucketIterator[float64], counts []float64) {
+		for i := 0; buckets.Next(); i++ {
+			if b := buckets.At(); max(b.Upper, -b.Lower) > h.ZeroThreshold {
+				return
+			}
+			moved = moved || counts[i] != 0
+			h.ZeroCount += counts[i]
+			counts[i] = 0
+		}
+	}
+	move(h.PositiveBucketIterator(), h.PositiveBuckets)
+	move(h.NegativeBucketIterator(), h.NegativeBuckets)
+	if moved {
+		h.Compact(0)
+	}
+}
+
 // widened returns h with a zero bucket at least so wide. It is wider if the threshold is in a bucket that is not empty.
 func widened(h *histogram.FloatHistogram, threshold float64) *histogram.FloatHistogram {
 	if h == nil || h.UsesCustomBuckets() || h.ZeroThreshold >= threshold {

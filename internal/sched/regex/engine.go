@@ -2,7 +2,6 @@ package regex
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -47,8 +46,8 @@ type MatchError struct{ error }
 func (e MatchError) Unwrap() error { return e.error }
 
 // Adopt takes from Prometheus's engine the matches that it would make in an expression, which could not be stopped
-// and might be wrong, but for some calls. The context is that of the engine's goroutine. Call done once the engine has returned.
-func Adopt(ctx context.Context, expr parser.Expr, except ...*parser.Call) (done func()) {
+// and might be wrong. The context is that of the engine's goroutine. Call done once the engine has returned.
+func Adopt(ctx context.Context, expr parser.Expr) (done func()) {
 	var keys []parser.Expr
 	adopt := func(call *parser.Call, name string, r relabeler) {
 		call.Func = &parser.Function{Name: name, ReturnType: parser.ValueTypeVector}
@@ -59,7 +58,7 @@ func Adopt(ctx context.Context, expr parser.Expr, except ...*parser.Call) (done 
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		call, ok := node.(*parser.Call)
 		switch {
-		case !ok, slices.Contains(except, call):
+		case !ok:
 		case call.Func.Name == "label_replace":
 			adopt(call, LabelReplace, newReplacement(call))
 		case call.Func.Name == "info":

@@ -3,9 +3,7 @@ package regex
 import (
 	"context"
 	"fmt"
-	"regexp/syntax"
 
-	forked "github.com/grafana/regexp/syntax"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -25,39 +23,6 @@ func (b *Budget) AddWhole(expr string) error {
 		return nil
 	}
 	return err
-}
-
-// EngineSteps returns the steps for each byte that the engine's own label_replace takes with an expression that
-// has been counted. It returns zero if the expression is large, or means something else to the engine's fork of regexp.
-func EngineSteps(expr string) int {
-	const maxSteps = 256
-	if len(expr) > maxSteps {
-		return 0
-	}
-	whole := "^(?s:" + expr + ")$"
-	tree, err := syntax.Parse(whole, syntax.Perl)
-	if err != nil {
-		return 0
-	}
-	steps := stepsForByte(instructions(tree), 1+tree.MaxCap())
-	if steps > maxSteps || !forkAgrees(whole, tree) {
-		return 0
-	}
-	return steps
-}
-
-// forkAgrees reports whether the fork compiles an expression to the same program as Go does its tree.
-func forkAgrees(expr string, tree *syntax.Regexp) bool {
-	other, err := forked.Parse(expr, forked.Perl)
-	if err != nil {
-		return false
-	}
-	theirs, err := forked.Compile(other.Simplify())
-	if err != nil {
-		return false
-	}
-	ours, err := syntax.Compile(tree.Simplify())
-	return err == nil && ours.String() == theirs.String()
 }
 
 // replacement is one call of label_replace, over all its steps.
