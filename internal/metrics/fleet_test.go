@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"math"
@@ -247,6 +248,7 @@ type onePiece struct {
 	blocks  []signal.Block
 	refuse  error // of any charge
 	warming bool
+	tenant  string // unless it is the usual one
 }
 
 func (p onePiece) blocksIn(minTime, maxTime int64) []signal.Block {
@@ -261,7 +263,7 @@ func (onePiece) Pieces(r keys.Range) []keys.Range { return []keys.Range{r} }
 
 func (p onePiece) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
 	reply, err := p.tail.Scan(ctx, signal.View{
-		Tenant: tenant, Keys: r,
+		Tenant: cmp.Or(p.tenant, tenant), Keys: r,
 		Visible: func(signal.Ref) bool { return true },
 		Blocks:  p.blocksIn,
 		Warming: p.warming,

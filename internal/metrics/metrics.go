@@ -27,7 +27,7 @@ func New(h *keys.Hasher) signal.Signal {
 }
 
 func newMetrics(h *keys.Hasher, now func() int64) *metrics {
-	return &metrics{hasher: h, now: now, coldScan: make(chan struct{}, 1)}
+	return &metrics{hasher: h, now: now, coldScans: newColdScans()}
 }
 
 // memoryOf returns about what the warming of a cache may hold, besides what it makes. A scan's
@@ -40,10 +40,9 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 }
 
 type metrics struct {
-	hasher *keys.Hasher
-	now    func() int64
-	// coldScan holds a value while a scan of any tail reads blocks that are about to be cached.
-	coldScan chan struct{}
+	hasher    *keys.Hasher
+	now       func() int64
+	coldScans *coldScans
 }
 
 func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
@@ -53,7 +52,7 @@ func (m *metrics) NewTail(r keys.Range, compacted []signal.Block) signal.Tail {
 			cold = max(cold, after(c.MaxTime))
 		}
 	}
-	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScan: m.coldScan}}
+	return &shard{Tail: tail.New(r, m.now), hasher: m.hasher, now: m.now, warmth: warmth{cold: cold, coldScans: m.coldScans}}
 }
 
 func (m *metrics) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {

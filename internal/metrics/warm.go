@@ -26,9 +26,9 @@ type warmth struct {
 	cold   int64
 	ranges atomic.Pointer[[]*warmRange]
 	// halted means that the last call of Warm has returned, so that nothing is about to be loaded.
-	halted   atomic.Bool
-	progress round.Broadcast
-	coldScan chan struct{}
+	halted    atomic.Bool
+	progress  round.Broadcast
+	coldScans *coldScans
 }
 
 type warmRange struct {
@@ -56,8 +56,8 @@ func (w *warmth) from(tenant string, f *series.Filter) int64 {
 	return from
 }
 
-// await returns when what a filter may match is loaded, or when the scan may read the blocks for it. One
-// scan at a time may. It does what the warming is about to do for all, so many would keep that from ending.
+// await returns when what a filter may match is loaded, or when the scan may read the blocks for it. Few
+// may at a time. They do what the warming is about to do for all, so many would keep that from ending.
 func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter) (done func(), err error) {
 	for {
 		progress := w.progress.Next()
@@ -66,14 +66,13 @@ func (w *warmth) await(ctx context.Context, tenant string, f *series.Filter) (do
 		}
 		sched.Pause(ctx)
 		began := time.Now()
-		select {
-		case w.coldScan <- struct{}{}:
-			return func() { <-w.coldScan }, nil
-		case <-progress:
-			sched.From(ctx).Waited("warming", time.Since(began))
-		case <-ctx.Done():
+		if leave := w.coldScans.enter(ctx, tenant, progress); leave != nil {
+			return leave, nil
+		}
+		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
+		sched.From(ctx).Waited("warming", time.Since(began))
 	}
 }
 

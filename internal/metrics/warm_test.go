@@ -130,6 +130,29 @@ func TestWhileACacheWarmsOneScanReadsBlocksAndTheOthersWaitForIt(t *testing.T) {
 	}
 }
 
+func TestWhileACacheWarmsOneTenantsScansDoNotHoldUpAnothers(t *testing.T) {
+	blocks := flushEachMinute(t, 1, func(at int64) []row { return scrape(at, 0, 300) })
+	synctest.Test(t, func(t *testing.T) {
+		tail := atEpoch().NewTail(keys.All, blocks)
+		release := make(chan struct{})
+		defer close(release)
+		var reading atomic.Int64
+		ask := func(tenant string) int64 {
+			piece := onePiece{tail: tail, blocks: []signal.Block{held{unreadable{blocks[0]}, &reading, release}}, warming: true, tenant: tenant}
+			for range 5 {
+				go func() {
+					_, _ = evaluate(context.WithoutCancel(t.Context()), piece, "count(m)", epoch)
+				}()
+			}
+			synctest.Wait()
+			return reading.Load()
+		}
+		assert.EqualValues(t, 1, ask("slow"))
+		assert.EqualValues(t, 2, ask("other"))
+		assert.EqualValues(t, 2, ask("third"), "more would keep the warming from ending")
+	})
+}
+
 func TestWarmingAgainLoadsOnlyThePointsThatMayBeMissing(t *testing.T) {
 	blocks := flushEachMinute(t, 60, func(at int64) []row {
 		rows := scrape(at, 0, 300)

@@ -1,0 +1,67 @@
+package metrics
+
+import (
+	"context"
+	"sync"
+)
+
+// maxColdScans leaves room beside one tenant's scan, however long that takes.
+const maxColdScans = 2
+
+// coldScans limits the scans, of all tails, that read blocks which are about to be cached. A tenant may have one.
+type coldScans struct {
+	running chan struct{}
+
+	mu      sync.Mutex
+	tenants map[string]*coldTenant
+}
+
+type coldTenant struct {
+	running chan struct{}
+	scans   int // that run or wait
+}
+
+func newColdScans() *coldScans {
+	return &coldScans{running: make(chan struct{}, maxColdScans), tenants: map[string]*coldTenant{}}
+}
+
+// enter waits until a scan may run. It returns nil if stop is closed or the context ends first.
+func (c *coldScans) enter(ctx context.Context, tenant string, stop <-chan struct{}) (leave func()) {
+	take := func(running chan struct{}) bool {
+		select {
+		case running <- struct{}{}:
+			return true
+		case <-stop:
+		case <-ctx.Done():
+		}
+		return false
+	}
+	own := c.count(tenant, 1)
+	if take(own.running) {
+		if take(c.running) {
+			return func() {
+				<-c.running
+				<-own.running
+				c.count(tenant, -1)
+			}
+		}
+		<-own.running
+	}
+	c.count(tenant, -1)
+	return nil
+}
+
+func (c *coldScans) count(tenant string, scans int) *coldTenant {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := c.tenants[tenant]
+	if t == nil {
+		t = &coldTenant{running: make(chan struct{}, 1)}
+		c.tenants[tenant] = t
+	}
+	t.scans += scans
+	if t.scans == 0 {
+		delete(c.tenants, tenant)
+	}
+	return t
+}
