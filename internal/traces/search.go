@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxSearchedSpans limits the spans that one piece reads from blocks for one search.
+	// maxSearchedSpans limits the spans of its own tenant that one piece reads from blocks for one search.
 	maxSearchedSpans = 16 << 20
 	// estimatedBlocks is how many of the newest blocks an estimate looks at.
 	estimatedBlocks = 16
@@ -256,8 +256,8 @@ func (q *searching) inGroups(ctx context.Context, groups []groupRef) error {
 	}
 	for wave := 4; ; wave = min(2*wave, groupsAtOnce) {
 		n := 0
-		for ; n < min(wave, len(groups)) && !q.best.closedTo(groups[n].newest); n++ {
-			q.searched += groups[n].block.Groups[groups[n].group].Rows
+		for n < min(wave, len(groups)) && !q.best.closedTo(groups[n].newest) {
+			n++
 		}
 		if n == 0 {
 			return nil
@@ -278,6 +278,7 @@ func (q *searching) inGroup(ctx context.Context, r *groupReader) error {
 	best := ranking{q.best.limit, slices.Clone(q.best.hits)}
 	q.mu.Unlock()
 	var s Span
+	searched := 0
 	tags := newTagMatcher(q.filter)
 	for row := r.Rows - 1; row >= 0; row-- {
 		if row%pieceRows == 0 {
@@ -285,9 +286,13 @@ func (q *searching) inGroup(ctx context.Context, r *groupReader) error {
 				return err
 			}
 		}
+		if string(r.tenant(row)) != q.view.Tenant {
+			continue
+		}
+		searched++
 		r.readHead(row, &s)
 		h := hit{s.Trace, s.Start}
-		if !q.filter.matchesHead(&s) || !best.admits(h) || string(r.tenant(row)) != q.view.Tenant || !q.inView(&s.Trace) {
+		if !q.filter.matchesHead(&s) || !best.admits(h) || !q.inView(&s.Trace) {
 			continue
 		}
 		if len(tags.want) > 0 {
@@ -301,6 +306,7 @@ func (q *searching) inGroup(ctx context.Context, r *groupReader) error {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.searched += searched
 	for _, h := range best.hits {
 		q.best.offer(h)
 	}

@@ -1,0 +1,26 @@
+package traces
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
+)
+
+func TestOnlyATenantsOwnSpansCountTowardTheLimitOfItsSearch(t *testing.T) {
+	const spans = 20_000
+	n := newSmallNode(t, 4<<30)
+	n.write(heavyTenant, requestOf(repeated(1, spans+1, func(i int) []byte { return numbered(1, i) })))
+	n.write(quietTenants[0], requestOf(spanOf(1, 1)))
+	n.flush()
+	n.blocks = slices.Repeat(n.blocks, maxSearchedSpans/spans+groupsAtOnce+2)
+	slow := Filter{Window: AllTime, MinDuration: 1 << 62}
+
+	found, err := Search(t.Context(), n.scanner(quietTenants[0], 1<<30), slow, 10)
+	require.NoError(t, err)
+	require.Empty(t, found)
+	_, err = Search(t.Context(), n.scanner(heavyTenant, 1<<30), slow, 10)
+	require.Equal(t, refusal.OverLimit, refusal.Of(err))
+}
