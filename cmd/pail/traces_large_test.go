@@ -87,3 +87,17 @@ func TestLargeTracesAreReadBackFromASmallNode(t *testing.T) {
 	}
 	require.Equal(t, 100_016, bytes.Count(s.readStrongly(url+"/api/traces?service=large"), []byte(`"spanID"`)))
 }
+
+// The spans start together, so no window reads a part of them.
+func TestATraceOfVeryManySpansIsReadBackFromASmallNode(t *testing.T) {
+	const spans = 260_000
+	s := newSite(t)
+	url := s.serve("--memory", "256MiB", "--compact-interval", "2s")
+	for first := 0; first < spans; first += 10_000 {
+		s.sendSpans(url, 1, first, 10_000, func(span ptrace.Span) { span.SetName("ordinary") })
+	}
+	require.Equal(t, spans, bytes.Count(s.readStrongly(url+"/api/traces/1"), []byte(`"spanID"`)))
+
+	s.sendSpans(url, 2, 0, 3, func(span ptrace.Span) { span.SetName("ordinary") })
+	require.Equal(t, spans+3, bytes.Count(s.readStrongly(url+"/api/traces?service=large"), []byte(`"spanID"`)))
+}

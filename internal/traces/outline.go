@@ -1,7 +1,6 @@
 package traces
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,6 +35,8 @@ type OutlinedSpan struct {
 	Bytes int
 }
 
+func (o OutlinedSpan) position() position { return position{o.start, o.id, o.hash} }
+
 func (o OutlinedSpan) write(w *wire.Writer) {
 	w.Fixed(o.start)
 	w.Fixed(o.hash)
@@ -56,12 +57,16 @@ func (o *outliner) outline(seed uint64, s *Span) OutlinedSpan {
 }
 
 // outline is find for outlines.
-func (s *scan) outline(ctx context.Context, hits []hit, w Window) (outlines []found, err error) {
+func (s *scan) outline(ctx context.Context, hits []hit, w Window, within *bounds) (outlines []found, err error) {
 	var outliner outliner
 	spans := make([][]OutlinedSpan, len(hits))
 	tab := signal.Tab{Charge: s.view.Charge}
 	err = s.seek(ctx, hits, w, func(place int, span *Span) error {
-		spans[place] = append(spans[place], outliner.outline(s.seed, span))
+		outlined := outliner.outline(s.seed, span)
+		if !within.has(outlined.position()) {
+			return nil
+		}
+		spans[place] = append(spans[place], outlined)
 		return tab.Add(outlineBytes)
 	})
 	if err != nil {
@@ -74,9 +79,7 @@ func (s *scan) outline(ctx context.Context, hits []hit, w Window) (outlines []fo
 		if err := sched.Yield(ctx); err != nil {
 			return nil, err
 		}
-		slices.SortFunc(list, func(a, b OutlinedSpan) int {
-			return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.id, b.id), cmp.Compare(a.hash, b.hash))
-		})
+		slices.SortFunc(list, func(a, b OutlinedSpan) int { return a.position().compare(b.position()) })
 		var encoded wire.Writer
 		wire.WriteList(&encoded, slices.Compact(list), OutlinedSpan.write)
 		outlines = append(outlines, found{hits[i], encoded.B})

@@ -70,11 +70,11 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 		return s.names(ctx, q.Verb, &q.Filter)
 	case estimateVerb:
 		return s.estimate(ctx, &q.Filter, limit)
-	case findVerb, outlineVerb:
+	case findVerb, outlineVerb, surveyVerb:
 		for _, id := range q.IDs {
 			hits = append(hits, hit{id: id})
 		}
-	case searchVerb, searchOutlineVerb:
+	case searchVerb, searchOutlineVerb, searchIDsVerb:
 		if hits, err = s.search(ctx, &q.Filter, limit); err != nil {
 			return nil, err
 		}
@@ -82,18 +82,30 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	default:
 		return nil, refusal.Invalid.Errorf("a scan of traces has the unknown verb %q", q.Verb)
 	}
-	var whole []found
-	if q.Verb == outlineVerb || q.Verb == searchOutlineVerb {
-		whole, err = s.outline(ctx, hits, q.Filter.Window)
-	} else {
-		whole, err = s.find(ctx, hits, q.Filter.Window, q.Only...)
-	}
+	whole, err := s.describe(ctx, &q, hits)
 	if err != nil {
 		return nil, err
 	}
 	var reply wire.Writer
 	wire.WriteList(&reply, whole, found.write)
 	return reply.B, nil
+}
+
+// describe returns what a request wants to know of some traces.
+func (s *scan) describe(ctx context.Context, q *scanRequest, hits []hit) ([]found, error) {
+	switch q.Verb {
+	case outlineVerb, searchOutlineVerb:
+		return s.outline(ctx, hits, q.Filter.Window, q.Within)
+	case surveyVerb:
+		return s.survey(ctx, hits, q.Filter.Window, q.Bytes)
+	case searchIDsVerb:
+		ids := make([]found, len(hits))
+		for i, h := range hits {
+			ids[i].hit = h
+		}
+		return ids, nil
+	}
+	return s.find(ctx, hits, q.Filter.Window, q.Only...)
 }
 
 // candidate is a chunk of the tail that may hold wanted spans, the newest of them at most this new.

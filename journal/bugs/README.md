@@ -16,7 +16,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Partly fixed
 
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
-- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
@@ -60,6 +59,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-5, MET-10](log-5-regexps-missed-matches.md): regular expressions missed what they match, or matched too much
 - [LOG-6](log-6-json-index-took-another-value.md): `| json first="errors[0]"` returned another field's value
+- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [LOG-8](log-8-misspelt-push.md): a Loki push with misspelt keys got 204, and nothing was stored
 - [LOG-9](log-9-names-cleaned-alike.md): of two attributes whose names were cleaned alike, one was dropped
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
@@ -84,6 +84,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PQL-4](pql-4-limitk-picks-other-series.md): over several steps, `limitk` and the ties of `topk` may pick other series at each request
 - [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [PQL-6](pql-6-a-limit-of-memory-blamed-compaction.md): a query that was stopped for the tails' memory at all eight starts was told that compaction had passed it
+- [PQL-7](pql-7-one-tenant-held-up-cold-scans.md): while a cache warmed, one tenant's slow scan held up those of all others
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
@@ -147,6 +148,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
+- [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows

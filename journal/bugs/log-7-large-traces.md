@@ -1,6 +1,6 @@
 # LOG-7: a large trace was acknowledged, could not be read, and failed the searches near it
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** 34 spans of 4 MiB with one start got 422. So did 40,000 ordinary spans on a node of 1 GiB, one span with 900,000 events, and any search in which such a trace was the best of its shard.
 
@@ -15,8 +15,17 @@ The encoders go through tags and events one at a time, so those are no longer ch
 
 **Cost.** Answers that fitted before take the same path. A paged one reads a trace's row groups again for each page that overlaps them in time. Nodes have two new verbs, which an older node refuses.
 
-**What is left.** The outline must fit in a query, at 76 bytes a span: about 400,000 spans on a node of 512 MiB, and 3.5 million on one of 4 GiB. Beyond that the answer is 422 with the limit's name, and `start` and `end` read a part.
-Spans that all start together cannot be read in parts. A node of 256 MiB refused 260,000 of them, and so the search that had them in its answer.
-`TestBugATraceOfVeryManySpansIsReadBackFromASmallNode` shows it. The outline is what keeps all pages to one snapshot, so it cannot itself be read in pages by later queries.
+**When the outline is too large.** It takes 76 bytes a span, so a node of 256 MiB refused 260,000 spans, and the search that had them in its answer. Such a query is now run a third time, for a survey (`traces/survey.go`).
+In one snapshot, the shard goes over the trace again and again, each time holding only the next 131,072 spans. It replies with sections of 32,768: their bounds, and an XOR sketch of their hashes. All sketches together take 1 MiB, however many spans there are.
+Later queries outline one section each. The sketch tells which of its spans came after the snapshot, and those are left out, so a write is still never half seen. If it cannot tell, or a span has expired, the connection is cut.
+The numbers of a trace's processes are now forgotten after 65,536, since nothing else bounds that map.
+
+`TestATraceOfVeryManySpansIsReadBackFromASmallNode` (large) and `TestAnAnswerInSectionsIsTheWholeAnswerOfOneSnapshot` were seen to fail without it. `TestTheSectionsOfASurveyAreTheOutlineOfItsSnapshot` and `TestASketchGivesExactlyItsSetOrSaysThatItCannot` test its parts.
+Run once by hand, a node of 256 MiB returned 1,500,000 spans that start together, in 140 s on two shared cores.
+
+Its cost: two more verbs, which an older node refuses. Time grows with the square of the spans that start together, and the survey must end within a query's two minutes.
+A sketch tells about two late spans for each cell of a row: some 9,000 in each section of a trace of 300,000, and about 20 for each trace when an answer has 2,000. Beyond that the client must ask again.
+
+**Not taken.** Outlines paged by range of hash without a sketch: each page would be of another snapshot, and blocks do not record which write a span came from.
 
 **Tried against the fix.** On a node of 256 MiB, 60 clients that do not read and then 8 that do asked for a span of 900,000 events, and for 60,000 spans. Each reply to the 8 was whole, and the node's peak was 207 MiB.

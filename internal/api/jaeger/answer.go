@@ -23,6 +23,7 @@ const (
 //
 // Nearly always one query has brought them whole. If that passes a limit, a second brings
 // their outlines, and further queries bring the spans as they are sent, a page at a time.
+// If even the outlines pass a limit, a third brings surveys, and each of their sections is an answer in pages.
 type answer struct {
 	ids []traces.ID
 	// held is the traces that are in memory whole.
@@ -32,38 +33,67 @@ type answer struct {
 	outlines  []traces.Outline // by ids
 	pageBytes int
 	page      sched.Unsent // the memory of the last page
+
+	surveys []traces.Survey // by ids, in place of outlines
+	// section is the one that was read last, and part its answer.
+	section *traces.Section
+	part    *answer
+	// outline is the memory of a part's outline.
+	outline sched.Unsent
 }
 
 type query[T any] func(context.Context, signal.Scanner) ([]T, error)
 
-// answer runs a query, or if that is too large its outlines. The caller must free the answer, unless there is an error.
-func (c *call) answer(whole query[traces.Trace], outlined query[traces.Outline]) (*answer, error) {
-	began := time.Now()
-	found, err := read(c, whole)
-	if refusal.Of(err) == refusal.OverLimit && time.Since(began) < tryPagesWithin {
-		return c.answerInPages(outlined)
-	}
-	a := &answer{held: traces.ByID(found)}
-	for _, t := range found {
-		a.ids = append(a.ids, t.ID)
-	}
-	return a, err
+// question is one query in its three forms.
+type question struct {
+	whole    query[traces.Trace]
+	outlined query[traces.Outline]
+	surveyed query[traces.Survey]
 }
 
-func (c *call) answerInPages(outlined query[traces.Outline]) (*answer, error) {
-	outlines, err := read(c, outlined)
+// answer asks a question in the first form that is not too large. The caller must free the answer, unless there is an error.
+func (c *call) answer(q question) (*answer, error) {
+	began := time.Now()
+	tooLarge := func(err error) bool {
+		return refusal.Of(err) == refusal.OverLimit && time.Since(began) < tryPagesWithin
+	}
+	found, err := read(c, q.whole)
+	if !tooLarge(err) {
+		a := &answer{held: traces.ByID(found)}
+		for _, t := range found {
+			a.ids = append(a.ids, t.ID)
+		}
+		return a, err
+	}
+	a := &answer{call: c, pageBytes: maxPageBytes}
+	a.outlines, err = read(c, q.outlined)
+	if tooLarge(err) {
+		a.surveys, err = read(c, q.surveyed)
+	}
 	if err != nil {
 		return nil, err
 	}
-	a := &answer{call: c, outlines: outlines, pageBytes: maxPageBytes}
 	for _, o := range a.outlines {
 		a.ids = append(a.ids, o.ID)
+	}
+	for _, s := range a.surveys {
+		a.ids = append(a.ids, s.ID)
 	}
 	defer a.free()
 	return a, a.tryLargestSpan()
 }
 
 func (a *answer) free() {
+	a.freePage()
+	a.outline.Free()
+	if a.part != nil {
+		a.part.free()
+	}
+	a.section = nil
+	a.part = nil
+}
+
+func (a *answer) freePage() {
 	a.held = nil
 	a.page.Free()
 }
@@ -71,11 +101,19 @@ func (a *answer) free() {
 // tryLargestSpan finds out, while the reply can still say so, whether a span is too large for any page.
 func (a *answer) tryLargestSpan() error {
 	var largest traces.Outline
+	offer := func(id traces.ID, s traces.OutlinedSpan) {
+		if largest.Spans == nil || s.Bytes > largest.Spans[0].Bytes {
+			largest = traces.Outline{ID: id, Spans: []traces.OutlinedSpan{s}}
+		}
+	}
 	for _, o := range a.outlines {
-		for i, s := range o.Spans {
-			if largest.Spans == nil || s.Bytes > largest.Spans[0].Bytes {
-				largest = traces.Outline{ID: o.ID, Spans: o.Spans[i : i+1]}
-			}
+		for _, s := range o.Spans {
+			offer(o.ID, s)
+		}
+	}
+	for _, s := range a.surveys {
+		for i := range s.Sections {
+			offer(s.ID, s.Sections[i].Largest)
 		}
 	}
 	if largest.Spans == nil {
@@ -87,6 +125,9 @@ func (a *answer) tryLargestSpan() error {
 
 // pages yields the spans of the answer's trace i, in order. Each page is valid until the next.
 func (a *answer) pages(i int) iter.Seq2[*traces.Trace, error] {
+	if a.surveys != nil {
+		return a.pagesOfSections(&a.surveys[i])
+	}
 	return func(yield func(*traces.Trace, error) bool) {
 		if t := a.held[a.ids[i]]; t != nil {
 			yield(t, nil)
@@ -100,6 +141,42 @@ func (a *answer) pages(i int) iter.Seq2[*traces.Trace, error] {
 			first += len(t.Spans)
 		}
 	}
+}
+
+func (a *answer) pagesOfSections(s *traces.Survey) iter.Seq2[*traces.Trace, error] {
+	return func(yield func(*traces.Trace, error) bool) {
+		for i := range s.Sections {
+			if err := a.turnTo(s.ID, &s.Sections[i]); err != nil {
+				yield(nil, err)
+				return
+			}
+			for page, err := range a.part.pages(0) {
+				if !yield(page, err) || err != nil {
+					return
+				}
+			}
+			a.pageBytes = a.part.pageBytes
+		}
+	}
+}
+
+// turnTo makes a.part the answer of one section.
+func (a *answer) turnTo(id traces.ID, section *traces.Section) error {
+	if a.section == section {
+		return nil
+	}
+	a.free()
+	part := &answer{call: a.call, ids: []traces.ID{id}, pageBytes: a.pageBytes}
+	a.part = part
+	err := a.call.readMore(&part.outline, part.ids, func(ctx context.Context, sc signal.Scanner, r keys.Range) error {
+		outline, err := section.Outline(ctx, sc, r, id)
+		part.outlines = []traces.Outline{outline}
+		return err
+	})
+	if err == nil {
+		a.section = section
+	}
+	return err
 }
 
 // pageFrom returns some spans of trace i, from one of them on.
@@ -149,22 +226,29 @@ func fit(spans []traces.OutlinedSpan, room int) (n, bytes int) {
 
 // fetch reads a page in place of the last.
 func (a *answer) fetch(page []traces.Outline) (fetched map[traces.ID]*traces.Trace, err error) {
-	a.free()
-	c := a.call
+	a.freePage()
 	ids := make([]traces.ID, len(page))
 	for i, o := range page {
 		ids[i] = o.ID
 	}
+	err = a.call.readMore(&a.page, ids, func(ctx context.Context, sc signal.Scanner, r keys.Range) (err error) {
+		fetched, err = traces.Fetch(ctx, sc, r, page)
+		return err
+	})
+	return fetched, err
+}
+
+// readMore runs a further query about some traces of the answer, and leaves its memory to unsent.
+func (c *call) readMore(unsent *sched.Unsent, ids []traces.ID, run func(context.Context, signal.Scanner, keys.Range) error) error {
 	q := c.query
 	q.Keys = c.keysOf(ids)
 	if q.Consistency == signal.Strong {
 		q.Consistency = signal.Latest
 	}
-	_, err = c.server.Backend.Read(a.page.Context(c.r.Context()), q, func(ctx context.Context, sc signal.Scanner) (err error) {
-		fetched, err = traces.Fetch(ctx, sc, q.Keys, page)
-		return err
+	_, err := c.server.Backend.Read(unsent.Context(c.r.Context()), q, func(ctx context.Context, sc signal.Scanner) error {
+		return run(ctx, sc, q.Keys)
 	})
-	return fetched, err
+	return err
 }
 
 // keysOf returns the keys from the least of some traces' to the greatest.

@@ -3,6 +3,9 @@ package jaeger
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -253,4 +256,52 @@ func TestOTLPsJSONIsWhatTheCollectorWrites(t *testing.T) {
 		require.NoError(r, err)
 		require.JSONEq(r, `{"result":`+string(want)+`}`, f.get("/api/v3/traces/1").Body.String())
 	})
+}
+
+// manySpans returns spans of a trace of the service "many" that start together, each from a host of its own.
+func manySpans(trace byte, name string, first, count, stride int) ptrace.Traces {
+	data := ptrace.NewTraces()
+	for i := range count {
+		n := first + i*stride
+		resource := data.ResourceSpans().AppendEmpty()
+		resource.Resource().Attributes().PutStr("service.name", "many")
+		resource.Resource().Attributes().PutInt("host", int64(n%70_000))
+		s := resource.ScopeSpans().AppendEmpty().Spans().AppendEmpty()
+		s.SetTraceID(pcommon.TraceID{15: trace})
+		s.SetSpanID(pcommon.SpanID(binary.BigEndian.AppendUint64(nil, uint64(n+1))))
+		s.SetStartTimestamp(pcommon.NewTimestampFromTime(someTime.Add(time.Duration(trace) * time.Second)))
+		s.SetName(name)
+	}
+	return data
+}
+
+func TestAnAnswerInSectionsIsTheWholeAnswerOfOneSnapshot(t *testing.T) {
+	const spans = 72_000 // whose outline takes 1.3 MB
+	f := newFixture(t)
+	f.send(t, manySpans(1, "first", 0, spans, 1))
+	f.send(t, manySpans(2, "first", 0, 5, 1))
+	want := f.get("/api/traces?service=many").Body.String()
+	reads := 0
+	got := f.within(1<<20, func() error {
+		if reads++; reads > 3 { // after the surveys
+			f.send(t, manySpans(1, "late", reads, 100, 700))
+			f.send(t, manySpans(2, "late", reads%5, 1, 1))
+		}
+		return nil
+	}).get("/api/traces?service=many").Body.Bytes()
+	require.Greater(t, reads, 10)
+	require.Equal(t, sha256.Sum256([]byte(want)), sha256.Sum256(got))
+
+	var reply struct {
+		Data []struct {
+			Spans     []struct{ ProcessID string }
+			Processes map[string]struct{ Tags []struct{ Value int } }
+		}
+	}
+	require.NoError(t, json.Unmarshal(got, &reply))
+	large := reply.Data[1]
+	require.Len(t, large.Spans, spans)
+	for n, s := range large.Spans {
+		require.Equal(t, n%70_000, large.Processes[s.ProcessID].Tags[0].Value)
+	}
 }

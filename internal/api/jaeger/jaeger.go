@@ -112,10 +112,16 @@ func (c *call) find(texts ...string) (a *answer, missing []traces.ID, err error)
 		}
 	}
 	c.query.Keys = c.keysOf(ids)
-	a, err = c.answer(func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
-		return traces.Find(ctx, sc, c.query.Keys, ids, c.window)
-	}, func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
-		return traces.FindOutlines(ctx, sc, c.query.Keys, ids, c.window)
+	a, err = c.answer(question{
+		whole: func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
+			return traces.Find(ctx, sc, c.query.Keys, ids, c.window)
+		},
+		outlined: func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
+			return traces.FindOutlines(ctx, sc, c.query.Keys, ids, c.window)
+		},
+		surveyed: func(ctx context.Context, sc signal.Scanner) ([]traces.Survey, error) {
+			return traces.FindSurveys(ctx, sc, c.query.Keys, ids, c.window)
+		},
 	})
 	if err != nil {
 		return nil, nil, err
@@ -211,10 +217,16 @@ func (c *call) search() error {
 	if err != nil {
 		return err
 	}
-	a, err := c.answer(func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
-		return traces.Search(ctx, sc, filter, limit)
-	}, func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
-		return traces.SearchOutlines(ctx, sc, filter, limit)
+	a, err := c.answer(question{
+		whole: func(ctx context.Context, sc signal.Scanner) ([]traces.Trace, error) {
+			return traces.Search(ctx, sc, filter, limit)
+		},
+		outlined: func(ctx context.Context, sc signal.Scanner) ([]traces.Outline, error) {
+			return traces.SearchOutlines(ctx, sc, filter, limit)
+		},
+		surveyed: func(ctx context.Context, sc signal.Scanner) ([]traces.Survey, error) {
+			return traces.SearchSurveys(ctx, sc, filter, limit)
+		},
 	})
 	if err == nil {
 		c.replyWithTraces(a, nil)

@@ -41,22 +41,33 @@ func writeEnvelope(w *api.JSONWriter, data func(), total int, failures []failure
 	w.Raw("}\n")
 }
 
-// processes numbers the resources of a trace from 1, by their hashes.
-type processes map[xxh3.Uint128]int
+// maxProcesses is how many resources of a trace are remembered at once.
+const maxProcesses = 1 << 16
 
-func (p processes) number(s *traces.Span) int {
+// processes numbers the resources of a trace from 1, by their hashes. One that it has forgotten gets another number.
+type processes struct {
+	numbers map[xxh3.Uint128]int
+	count   int
+}
+
+func (p *processes) number(s *traces.Span) int {
 	hash := xxh3.Hash128(s.Resource())
-	if p[hash] == 0 {
-		p[hash] = len(p) + 1
+	if number, known := p.numbers[hash]; known {
+		return number
 	}
-	return p[hash]
+	if p.count%maxProcesses == 0 {
+		p.numbers = map[xxh3.Uint128]int{}
+	}
+	p.count++
+	p.numbers[hash] = p.count
+	return p.count
 }
 
 // writeTrace goes through the trace's pages once for its spans, and again for as long as it has processes to write.
 func writeTrace(w *api.JSONWriter, id traces.ID, pages iter.Seq2[*traces.Trace, error]) error {
 	traceID := formatID(id)
 	w.Raw(`{"traceID":"` + traceID + `","spans":[`)
-	numbers := processes{}
+	var numbers processes
 	var commas api.Commas
 	for page, err := range pages {
 		if err != nil {
@@ -71,12 +82,14 @@ func writeTrace(w *api.JSONWriter, id traces.ID, pages iter.Seq2[*traces.Trace, 
 		}
 	}
 	w.Raw(`],"processes":{`)
-	err := writeProcesses(w, numbers, pages)
+	err := writeProcesses(w, numbers.count, pages)
 	w.Raw(`},"warnings":null}`)
 	return err
 }
 
-func writeProcesses(w *api.JSONWriter, numbers processes, pages iter.Seq2[*traces.Trace, error]) error {
+// writeProcesses numbers the resources once more, in the same order, and writes each as it gets its number.
+func writeProcesses(w *api.JSONWriter, count int, pages iter.Seq2[*traces.Trace, error]) error {
+	var numbers processes
 	var commas api.Commas
 	for page, err := range pages {
 		if err != nil {
@@ -84,13 +97,12 @@ func writeProcesses(w *api.JSONWriter, numbers processes, pages iter.Seq2[*trace
 		}
 		for i := range page.Spans {
 			s := &page.Spans[i]
-			hash := xxh3.Hash128(s.Resource())
-			if number := numbers[hash]; number > 0 {
-				delete(numbers, hash)
+			written := numbers.count
+			if number := numbers.number(s); number > written {
 				commas.Next(w)
 				writeProcess(w, &s.Origin, number)
 			}
-			if len(numbers) == 0 || w.Err() != nil {
+			if numbers.count == count || w.Err() != nil {
 				return w.Err()
 			}
 		}

@@ -1,0 +1,263 @@
+package traces
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
+	"pail/internal/sched"
+	"pail/internal/signal"
+)
+
+const (
+	// sectionSpans makes a section's outline small enough for any node.
+	sectionSpans = 32 << 10
+	// sectionsAtOnce is how many sections' spans one pass over the traces sorts out.
+	sectionsAtOnce = 4
+	// surveyBytes is what the sketches of all of a query's sections take together.
+	surveyBytes = 1 << 20
+	// surveyedBytes is the size of a surveyed.
+	surveyedBytes = 40
+)
+
+var errTraceChanged = refusal.Unavailable.Errorf("too many spans of a trace arrived or expired while it was being read: try again")
+
+// Survey is for a trace whose outline is too large for one query. It divides the spans of one snapshot into
+// sections, and keeps only a sketch of each. Later queries outline one section each, and the
+// sketch sieves out the spans that have come since. So together they are still that snapshot.
+type Survey struct {
+	ID       ID
+	Sections []Section
+}
+
+// Section stands for the spans of a trace from one position to another.
+type Section struct {
+	bounds  bounds
+	sketch  sketch
+	Largest OutlinedSpan
+}
+
+// position orders the spans of a trace.
+type position struct{ Start, ID, Hash uint64 }
+
+func (p position) compare(o position) int {
+	return cmp.Or(cmp.Compare(p.Start, o.Start), cmp.Compare(p.ID, o.ID), cmp.Compare(p.Hash, o.Hash))
+}
+
+// bounds are two positions, both included. Nil bounds have every span.
+type bounds struct{ First, Last position }
+
+func (b *bounds) has(p position) bool {
+	return b == nil || b.First.compare(p) <= 0 && p.compare(b.Last) <= 0
+}
+
+func (s Section) write(w *wire.Writer) {
+	for _, p := range []position{s.bounds.First, s.bounds.Last} {
+		w.Fixed(p.Start)
+		w.Fixed(p.ID)
+		w.Fixed(p.Hash)
+	}
+	s.sketch.write(w)
+	s.Largest.write(w)
+}
+
+func readSection(r *wire.Reader) Section {
+	first := position{r.Fixed(), r.Fixed(), r.Fixed()}
+	last := position{r.Fixed(), r.Fixed(), r.Fixed()}
+	return Section{bounds{first, last}, readSketch(r), readOutlinedSpan(r)}
+}
+
+// Outline returns the spans of one section of a trace, whose key must lie in r.
+func (s *Section) Outline(ctx context.Context, sc signal.Scanner, r keys.Range, id ID) (Outline, error) {
+	window := Window{s.bounds.First.Start, s.bounds.Last.Start}
+	all, err := scanRequest{Verb: outlineVerb, IDs: []ID{id}, Filter: Filter{Window: window}, Within: &s.bounds}.traces(ctx, sc, r)
+	if err != nil {
+		return Outline{}, err
+	}
+	outlines, err := decodeOutlines(all)
+	if err != nil {
+		return Outline{}, err
+	}
+	if len(outlines) == 0 {
+		return Outline{}, errSpansGone
+	}
+	spans := outlines[0].Spans
+	hashes := make(map[uint64]bool, len(spans))
+	for _, span := range spans {
+		hashes[span.hash] = true
+	}
+	if !s.sketch.sieve(hashes) {
+		return Outline{}, errTraceChanged
+	}
+	return Outline{ID: id, Spans: slices.DeleteFunc(spans, func(span OutlinedSpan) bool { return !hashes[span.hash] })}, nil
+}
+
+// FindSurveys is Find for surveys.
+func FindSurveys(ctx context.Context, sc signal.Scanner, r keys.Range, ids []ID, w Window) ([]Survey, error) {
+	pieces := max(min(len(sc.Pieces(r)), len(ids)), 1)
+	all, err := scanRequest{Verb: surveyVerb, IDs: ids, Filter: Filter{Window: w}, Bytes: surveyBytes / pieces}.traces(ctx, sc, r)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(all, byID)
+	surveys := make([]Survey, len(all))
+	for i, f := range all {
+		r := wire.NewReader(f.chunk)
+		surveys[i] = Survey{f.id, wire.ReadList(r, readSection)}
+		if r.Done() != nil {
+			return nil, fmt.Errorf("read the survey of trace %s: %w", f.id, wire.ErrMalformed)
+		}
+	}
+	return surveys, nil
+}
+
+// SearchSurveys is Search for surveys.
+func SearchSurveys(ctx context.Context, sc signal.Scanner, f Filter, limit int) ([]Survey, error) {
+	best, err := search(ctx, sc, searchIDsVerb, f, limit)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]ID, len(best))
+	ranks := map[ID]int{}
+	for i, f := range best {
+		ids[i] = f.id
+		ranks[f.id] = i
+	}
+	surveys, err := FindSurveys(ctx, sc, keys.All, ids, AllTime)
+	slices.SortFunc(surveys, func(a, b Survey) int { return cmp.Compare(ranks[a.ID], ranks[b.ID]) })
+	return surveys, err
+}
+
+// surveyed is a span of one of the traces that are surveyed.
+type surveyed struct {
+	trace int // its place
+	OutlinedSpan
+}
+
+func compareSurveyed(a, b surveyed) int {
+	return cmp.Or(cmp.Compare(a.trace, b.trace), a.position().compare(b.position()))
+}
+
+// surveying goes over some traces again and again, in one view. Each pass holds only the next of their spans.
+type surveying struct {
+	*scan
+	hits   []hit
+	window Window
+
+	outliner outliner
+	batch    []surveyed
+	// done is the last span of the passes before, and limit the last that this one has room for.
+	done, limit *surveyed
+
+	sections [][]Section // by the traces' places
+	count    int         // of sections
+	width    int         // of their sketches
+	bytes    int         // that those may take
+}
+
+// survey is find for surveys, whose sketches may take so many bytes.
+func (s *scan) survey(ctx context.Context, hits []hit, w Window, bytes int) (surveys []found, err error) {
+	const room = sectionSpans * (sectionsAtOnce + 1)
+	bytes = min(bytes, surveyBytes)
+	memory := int64(room*surveyedBytes + 2*bytes)
+	if err := s.view.Borrow(memory); err != nil {
+		return nil, err
+	}
+	defer func() { _ = s.view.Borrow(-memory) }() // giving back cannot fail
+	q := surveying{scan: s, hits: hits, window: w, batch: make([]surveyed, 0, room), sections: make([][]Section, len(hits)), width: maxSketchWidth, bytes: bytes}
+	for more := true; more; more = q.limit != nil {
+		if err := q.pass(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for i, sections := range q.sections {
+		if len(sections) > 0 {
+			var encoded wire.Writer
+			wire.WriteList(&encoded, sections, Section.write)
+			surveys = append(surveys, found{hits[i], encoded.B})
+		}
+	}
+	return surveys, nil
+}
+
+func (q *surveying) pass(ctx context.Context) error {
+	q.done = q.limit
+	q.limit = nil
+	q.batch = q.batch[:0]
+	first := 0
+	window := q.window
+	if q.done != nil {
+		first = q.done.trace
+		if first == len(q.hits)-1 {
+			window.Start = q.done.start
+		}
+	}
+	err := q.seek(ctx, q.hits[first:], window, func(place int, s *Span) error {
+		q.take(first+place, s)
+		return nil
+	})
+	if err := cmp.Or(err, sched.Yield(ctx)); err != nil {
+		return err
+	}
+	q.trim()
+	for rest := q.batch; len(rest) > 0; {
+		n := 1
+		for n < min(len(rest), sectionSpans) && rest[n].trace == rest[0].trace {
+			n++
+		}
+		q.addSection(rest[:n])
+		rest = rest[n:]
+	}
+	return nil
+}
+
+func (q *surveying) take(trace int, s *Span) {
+	span := surveyed{trace, q.outliner.outline(q.seed, s)}
+	if q.done != nil && compareSurveyed(span, *q.done) <= 0 || q.limit != nil && compareSurveyed(span, *q.limit) > 0 {
+		return
+	}
+	q.batch = append(q.batch, span)
+	if len(q.batch) == cap(q.batch) {
+		q.trim()
+	}
+}
+
+// trim sorts the batch, drops its repeats, and leaves to the next pass what is too much for this one.
+func (q *surveying) trim() {
+	const most = sectionSpans * sectionsAtOnce
+	slices.SortFunc(q.batch, compareSurveyed)
+	q.batch = slices.Compact(q.batch)
+	if len(q.batch) > most {
+		q.batch = q.batch[:most]
+		q.limit = new(q.batch[most-1])
+	}
+}
+
+func (q *surveying) addSection(spans []surveyed) {
+	q.count++
+	for q.width > 1 && q.count*sketchBytes(q.width) > q.bytes {
+		q.narrow()
+	}
+	section := Section{bounds: bounds{spans[0].position(), spans[len(spans)-1].position()}, sketch: newSketch(q.width)}
+	for _, span := range spans {
+		section.sketch.toggle(span.hash)
+		if span.Bytes > section.Largest.Bytes {
+			section.Largest = span.OutlinedSpan
+		}
+	}
+	trace := spans[0].trace
+	q.sections[trace] = append(q.sections[trace], section)
+}
+
+func (q *surveying) narrow() {
+	q.width /= 2
+	for _, sections := range q.sections {
+		for i := range sections {
+			sections[i].sketch = sections[i].sketch.withWidth(q.width)
+		}
+	}
+}
