@@ -128,6 +128,9 @@ func (t *top) Pop() any {
 }
 
 func (t *finder) consume(ctx context.Context, b *Batch) error {
+	if !t.groups.has(b.Group) {
+		return nil
+	}
 	t.row.Begin(ctx, b.Stream, b.Shared)
 	n := len(b.Times)
 	reverse := n > 0 && t.backward == (b.Times[0] < b.Times[n-1])

@@ -1,6 +1,7 @@
 package logql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -25,7 +26,7 @@ const (
 	maxStep   = math.MaxInt / 2
 )
 
-var errOneTime = refusal.OverLimit.Errorf("one commit or epoch has more lines of one time than a query may return: add a filter to the tail")
+var errOneTime = refusal.OverLimit.Errorf("one write has more lines of one time than a query may return: add a filter to the tail")
 
 var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the tail could send as it opened, and now they are due: start a new one")
 
@@ -33,7 +34,7 @@ var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the 
 //
 // Its cursor says which commits it has read. A poll takes a step: it reads the rows of some
 // further commits, or epochs if it is far behind. If those are too many for one query, the next polls take
-// smaller steps, and read a single commit or epoch in pages by time.
+// smaller steps, and read a single commit or epoch in pages by time. Too many lines of one time are divided by their groups.
 //
 // The shards leave out the retries of rows from before the step. A block lists only so many
 // commits for one group, so the Follower also remembers the last groups that it has returned.
@@ -42,8 +43,8 @@ type Follower struct {
 	backlog Search // of the first poll, unless there is a cursor
 	cursor  signal.Cursor
 	behind  bool
-	size    int   // that the next step may have
-	paging  *page // the next of a step that is partly read
+	size    int    // that the next step may have
+	paging  []page // what is left of a step that is partly read
 	// unsentFrom, unless it is zero, is the time from which entries that were stamped ahead did not fit in the first poll.
 	unsentFrom int64
 
@@ -51,11 +52,12 @@ type Follower struct {
 	pending  []uint64   // and those of the present one
 }
 
-// page is the first entries of a step from some time on.
+// page is the first entries of a step from some time on, of some groups or all.
 type page struct {
-	step  signal.Step
-	start int64
-	limit int
+	step   signal.Step
+	start  int64
+	groups *groupRange
+	limit  int
 }
 
 // Follow returns a Follower whose first poll has the last backlog entries since start, and those that are stamped ahead.
@@ -77,7 +79,7 @@ func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
 // Cursor names the commits whose entries have been returned. It is
 // empty if the last poll ended in the middle of a step.
 func (f *Follower) Cursor() signal.Cursor {
-	if f.paging != nil {
+	if len(f.paging) > 0 {
 		return ""
 	}
 	if f.unsentFrom != 0 {
@@ -104,15 +106,15 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 	if err == nil && len(entries) == p.limit {
 		entries, err = f.turnPage(p, entries)
 	} else if err == nil {
-		f.paging = nil
+		f.replacePage()
 	}
 	if err != nil {
 		return nil, f.askForLess(p, err)
 	}
 	entries = slices.DeleteFunc(entries, f.hasReturned)
 	f.note(entries)
-	f.behind = f.paging != nil || !p.step.Last
-	if f.paging == nil {
+	f.behind = len(f.paging) > 0 || !p.step.Last
+	if len(f.paging) == 0 {
 		f.resize(p.step)
 		f.finish(p.step.To)
 	}
@@ -167,19 +169,19 @@ func (f *Follower) hasReturned(e Entry) bool { return f.returned.Has(e.Group) }
 // readPage reads the next page of the present step, or the first of a new one.
 func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []Entry, err error) {
 	p = page{limit: MaxEntries}
-	if f.paging != nil {
-		p = *f.paging
+	if len(f.paging) > 0 {
+		p = f.paging[0]
 	}
 	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
 		history := r.Scanner.(signal.History)
-		if f.paging != nil {
+		if len(f.paging) > 0 {
 			err = history.Repeat(p.step)
 		} else {
 			p.step, err = history.Advance(f.cursor, f.size)
 		}
 		entries = nil
 		if err == nil && p.step.Size > 0 {
-			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit})
+			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit, groups: p.groups})
 		}
 		return err
 	})
@@ -190,11 +192,39 @@ func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []E
 func (f *Follower) turnPage(p page, entries []Entry) ([]Entry, error) {
 	p.start = entries[len(entries)-1].Time
 	whole := slices.IndexFunc(entries, func(e Entry) bool { return e.Time == p.start })
-	if whole == 0 || p.step.Size > 1 {
+	switch {
+	case p.step.Size > 1:
 		return nil, errOneTime
+	case whole > 0:
+		f.replacePage(p)
+	case p.groups != nil && p.groups.first == p.groups.last:
+		return nil, errOneTime
+	default:
+		f.replacePage(p.divide(entries[len(entries)/2].Group)...)
 	}
-	f.paging = &p
 	return entries[:whole], nil
+}
+
+// divide returns pages for one of p's groups, and for those on either side of it.
+func (p page) divide(group uint64) (parts []page) {
+	all := cmp.Or(p.groups, &groupRange{0, math.MaxUint64})
+	add := func(first, last uint64) {
+		p.groups = &groupRange{first, last}
+		parts = append(parts, p)
+	}
+	if all.first < group {
+		add(all.first, group-1)
+	}
+	add(group, group)
+	if group < all.last {
+		add(group+1, all.last)
+	}
+	return parts
+}
+
+// replacePage puts some pages, or none, in place of the one that was just read.
+func (f *Follower) replacePage(with ...page) {
+	f.paging = slices.Replace(f.paging, 0, min(len(f.paging), 1), with...)
 }
 
 // askForLess makes the poll after a failure smaller. It returns nil if that makes up for a limit.
@@ -206,7 +236,7 @@ func (f *Follower) askForLess(p page, failure error) error {
 		f.size = p.step.Size / 2
 	case overLimit && p.step.Size == 1 && p.limit > 1 && !errors.Is(failure, errOneTime):
 		p.limit /= 2
-		f.paging = &p
+		f.replacePage(p)
 	default:
 		return failure
 	}

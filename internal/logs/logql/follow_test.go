@@ -286,3 +286,35 @@ func TestFollowerLeavesOutAFlushedRetryOfALineFromLongAgo(t *testing.T) {
 	s.Trim()
 	require.Empty(t, drain(t, follower, s.read))
 }
+
+func TestFollowerDividesTheLinesOfOneTimeByTheirGroups(t *testing.T) {
+	for _, flushed := range []bool{false, true} {
+		s, follower, scans := newStore(nil), followAll(t, 1), 0
+		read := s.watchedRead(&scans, 10_000)
+		require.Empty(t, drain(t, follower, read))
+		var rows []row
+		var want []string
+		for i := range 1000 {
+			stream := labels.FromStrings(logql.ServiceLabel, "api", "pod", fmt.Sprint(i%97))
+			rows = append(rows, row{stream: stream, time: epoch + int64(i%3/2), line: fmt.Sprint(i % 5)})
+			want = append(want, fmt.Sprint(rows[i].time, rows[i].line))
+		}
+		s.write(t, rows...)
+		if flushed {
+			require.NoError(t, s.Flush(t.Context()))
+		}
+		require.ElementsMatch(t, want, drain(t, follower, read))
+	}
+}
+
+func TestAResumedFollowerCatchesUpWithMoreLinesOfOneTimeThanTwoQueriesReturn(t *testing.T) {
+	s, follower := newStore(nil), followAll(t, 1)
+	drain(t, follower, s.read)
+	const lines = 2*logql.MaxEntries + 1
+	s.write(t, slices.Repeat([]row{followedRow(epoch, "a")}, lines)...)
+	require.NoError(t, s.Flush(t.Context()))
+	s.Trim()
+	follower = logql.Resume(mustParse(t, `{service_name="api"}`).(*syntax.LogQuery), follower.Cursor())
+	got := len(drain(t, follower, s.read))
+	require.Equal(t, lines, got)
+}

@@ -89,6 +89,8 @@ type Search struct {
 	Start, End int64
 	Limit      int
 	Backward   bool
+
+	groups *groupRange
 }
 
 // Entries answers a log query, in the order of the search.
@@ -103,7 +105,7 @@ func (r Reader) entries(ctx context.Context, asked question, query *syntax.LogQu
 	if s.Limit > MaxEntries {
 		return nil, refusal.OverLimit.Errorf("limit passes the limit of %d entries a query", MaxEntries)
 	}
-	q := request{question: asked, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward}
+	q := request{question: asked, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward, groups: s.groups}
 	replies, err := r.ask(ctx, query, q)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,7 @@ type request struct {
 
 	limit    int // of entries
 	backward bool
+	groups   *groupRange // unless it is nil, only their entries are wanted
 
 	fold     fold            // of a table
 	grouping syntax.Grouping // of a table
@@ -58,6 +59,14 @@ type request struct {
 	streamsOnly bool
 
 	label string // whose values are asked for
+}
+
+// groupRange is some values of Batch.Group, with both ends.
+type groupRange struct{ first, last uint64 }
+
+// has is true of all groups if g is nil.
+func (g *groupRange) has(group uint64) bool {
+	return g == nil || g.first <= group && group <= g.last
 }
 
 func (q *request) encode() []byte {
@@ -76,6 +85,10 @@ func (q *request) encode() []byte {
 	w.Texts(q.grouping.Names)
 	w.Bool(q.streamsOnly)
 	w.Text(q.label)
+	if q.groups != nil {
+		w.Fixed(q.groups.first)
+		w.Fixed(q.groups.last)
+	}
 	return w.B
 }
 
@@ -93,6 +106,9 @@ func decodeRequest(b []byte) (*request, error) {
 
 		streamsOnly: r.Bool(),
 		label:       r.Text(),
+	}
+	if len(r.B) > 0 {
+		q.groups = &groupRange{r.Fixed(), r.Fixed()}
 	}
 	if version != requestVersion || q.question >= questions || q.fold >= folds || !q.windows.valid() ||
 		(q.question == askEntries || q.question == askFollowed) && (q.limit < 1 || q.limit > MaxEntries) || !slices.IsSorted(q.grouping.Names) {

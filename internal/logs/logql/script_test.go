@@ -225,3 +225,24 @@ func (c command) showRange(t *testing.T, r logql.Reader, e syntax.Expr, steps lo
 	}
 	return lines, err
 }
+
+func TestAParserTreatsARowWithMuchMetadataAlikeBeforeAndAfterAFlush(t *testing.T) {
+	s := newStore(nil)
+	for _, count := range []int{990, 1000, 1500} {
+		metadata := labels.NewBuilder(labels.EmptyLabels())
+		for i := range count {
+			metadata.Set(fmt.Sprint("m", i), "v")
+		}
+		r := followedRow(epoch, "a=1 b=2")
+		r.metadata = metadata.Labels()
+		s.write(t, r)
+	}
+	query := mustParse(t, `{service_name="api"} | logfmt | __error__="" | b="2"`).(*syntax.LogQuery)
+	for range 2 {
+		entries, err := s.reader().Entries(t.Context(), query, logql.Search{End: epoch + 1, Limit: 10})
+		require.NoError(t, err)
+		require.Len(t, entries, 3)
+		require.NoError(t, s.Flush(t.Context()))
+		s.Trim()
+	}
+}
