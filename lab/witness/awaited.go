@@ -117,13 +117,13 @@ func sendLateLines(d dice) {
 	defer cancel()
 	for _, rule := range []string{"plain", "held", "recorded"} {
 		age := min(pick[int64](d, 0, 40_000, 150_000, 600_000), now()-history.Loaded)
-		at := now() - age
+		at := wallNow() - age
 		name := fmt.Sprint(rule, "-", d.Uint32())
 		send := func() string {
 			return push(anyNode(d), edgeTenant, m{"service_name": rule, "case": name}, at, "declined")
 		}
 		if retried(ctx, send) != "" {
-			await(name, "P89", "of a line that was acknowledged %d s after its time", (now()-at)/1000)
+			await(name, "P89", "of a line that was acknowledged %d s after its time", (wallNow()-at)/1000)
 		}
 	}
 }
@@ -144,13 +144,13 @@ func editInOutage(d dice, killQueryNodes func()) {
 	if !d.oneIn(3) { // otherwise no node may ever have seen the rule
 		time.Sleep(8 * time.Second)
 	}
-	high := now() + 8000
+	high := wallNow() + 8000
 	low := high + 5000
-	if !writeSamples(d, slices.Concat(series(sample(1, high), "__name__", cause), series(sample(0, low), "__name__", cause))) || now() > high {
+	if !writeSamples(d, slices.Concat(series(sample(1, high), "__name__", cause), series(sample(0, low), "__name__", cause))) || wallNow() > high {
 		return
 	}
 	killQueryNodes()
-	time.Sleep(time.Duration(low+5000-now()) * time.Millisecond)
+	time.Sleep(time.Duration(low+5000-wallNow()) * time.Millisecond)
 
 	edits := map[string]string{
 		"expression": rule("g", "1s", cause+" > 5", name),

@@ -93,16 +93,16 @@ type Other struct {
 	What string
 }
 
-var latest atomic.Int64
+// now goes by the monotonic clock, so that no step of the machine's clock shortens a wait or hides an order.
+func now() int64 { return began.UnixMilli() + time.Since(began).Milliseconds() }
 
-// now goes by the wall clock, as the nodes' rules do, but never backwards.
-func now() int64 {
-	for {
-		last := latest.Load()
-		if t := max(last, time.Now().UnixMilli()); latest.CompareAndSwap(last, t) {
-			return t
-		}
-	}
+// wallNow is for the times that are held against those of rules, which go by the wall clock.
+func wallNow() int64 { return time.Now().UnixMilli() }
+
+// byWall converts a recent time of now.
+func byWall(t int64) int64 {
+	at := time.Now()
+	return t + (at.Round(0).Sub(began) - at.Sub(began)).Round(time.Millisecond).Milliseconds()
 }
 
 func watchClock() {
