@@ -5,11 +5,13 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/round"
 	"pail/lab/extreme"
 	"pail/lab/known"
 	"pail/lab/launch"
@@ -29,7 +32,10 @@ var (
 	hostileSeed = flag.Uint64("hostile-seed", 1, "the seed of those requests")
 )
 
-const hostileClients = 4
+const (
+	hostileClients = 4
+	rudeClients    = 2
+)
 
 // Promise 8, against requests that nobody has thought of. Any answer to them will do but that of a bug.
 func TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant(t *testing.T) {
@@ -51,6 +57,18 @@ func TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant(t *testing.
 			t.Log(replies)
 		})
 	}
+	for i := range uint64(rudeClients) {
+		clients.Go(func() {
+			c := newRudeClient(n, extreme.Hostile{Rand: rand.New(rand.NewPCG(*hostileSeed, hostileClients+i))})
+			defer c.leave()
+			replies := map[string]int{}
+			for ctx.Err() == nil && !t.Failed() {
+				replies[c.attack(ctx)]++
+			}
+			t.Log(replies)
+		})
+	}
+	clients.Go(func() { n.profilePeak(ctx) })
 	for round := 0; ctx.Err() == nil && !t.Failed(); round++ {
 		n.requireQuietTenantIsServed(round)
 		time.Sleep(200 * time.Millisecond)
@@ -65,6 +83,28 @@ func TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant(t *testing.
 	assert.Eventually(t, func() bool { return n.cpuIn(time.Second) < 200*time.Millisecond }, time.Minute, time.Millisecond, "the node is idle")
 	assert.LessOrEqual(t, n.peak.Load(), n.mebibytes, "the peak, in MiB")
 	t.Logf("the peak was %d MiB", n.peak.Load())
+}
+
+// profilePeak fails the test as soon as the node has passed its memory, and then leaves a profile of the heap.
+func (n *secNode) profilePeak(ctx context.Context) {
+	for n.peak.Load() <= n.mebibytes {
+		if !round.Sleep(ctx, 10*time.Millisecond) {
+			return
+		}
+	}
+	defer n.Errorf("the node has passed its memory")
+	reply, err := http.Get(n.url + "/debug/pprof/heap")
+	if !assert.NoError(n, err) {
+		return
+	}
+	defer func() { _ = reply.Body.Close() }()
+	file, err := os.CreateTemp("", "pail-heap-")
+	if !assert.NoError(n, err) {
+		return
+	}
+	_, err = file.ReadFrom(reply.Body)
+	assert.NoError(n, errors.Join(err, file.Close()))
+	n.Logf("a profile of the heap is in %s", file.Name())
 }
 
 // writeTargets gives the hostile queries something to work on.

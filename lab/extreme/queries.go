@@ -83,12 +83,16 @@ func (h Hostile) vector(depth int) string {
 	)
 }
 
-// Lines returns a LogQL query for lines.
-func (h Hostile) Lines() string {
-	selector := h.oneOf(
+func (h Hostile) streams() string {
+	return h.oneOf(
 		func() string { return h.Pick(`{service_name="a"}`, `{service_name=~".+"}`) },
 		func() string { return fmt.Sprintf(`{service_name=~".+", pad!~"%s"}`, h.Regexp()) },
 	)
+}
+
+// Lines returns a LogQL query for lines.
+func (h Hostile) Lines() string {
+	selector := h.streams()
 	for range h.IntN(4) {
 		selector += strings.Repeat(" "+h.stage(), h.Size(4)*h.Size(4))
 	}
