@@ -35,40 +35,52 @@ const (
 //
 //nolint:staticcheck // only this way can HTTP/2 have a connection of ours, and a lower limit on headers than HTTP/1
 func serveHTTP2(server *http.Server) error {
+	if err := http2.ConfigureServer(server, nil); err != nil {
+		return fmt.Errorf("set up HTTP/2: %w", err)
+	}
+	stopping, stop := context.WithCancel(context.Background())
+	server.RegisterOnShutdown(stop)
+	for name := range server.TLSNextProto {
+		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
+			serveHTTP2Conn(stopping, server, conn, h)
+		}
+	}
+	return nil
+}
+
+// serveHTTP2Conn gives a connection a server of its own, since only a server's shutdown sends a client elsewhere in good order.
+//
+//nolint:staticcheck // as for serveHTTP2
+func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Conn, h http.Handler) {
+	ctx := h.(interface{ BaseContext() context.Context }).BaseContext()
+	c := newHTTP2Conn(connIn(ctx))
+	own := &http.Server{
+		MaxHeaderBytes: http2HeaderBytes, ErrorLog: server.ErrorLog,
+		ReadTimeout: server.ReadTimeout, WriteTimeout: server.WriteTimeout, IdleTimeout: server.IdleTimeout,
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				c.forgetStrays()
+			}
+		},
+	}
 	h2 := &http2.Server{
 		MaxReadFrameSize: http2Frame, MaxUploadBufferPerConnection: http2Window, MaxUploadBufferPerStream: http2Window,
 		WriteByteTimeout: requestTimeout,
 	}
-	if err := http2.ConfigureServer(server, h2); err != nil {
-		return fmt.Errorf("set up HTTP/2: %w", err)
+	_ = http2.ConfigureServer(own, h2)          // it fails only for a choice of ciphers
+	c.goAway = func() { _ = own.Shutdown(ctx) } // it has no listener to close, and nothing to wait for
+	defer context.AfterFunc(stopping, c.goAway)()
+	options := &http2.ServeConnOpts{Context: ctx, Handler: h, BaseConfig: own}
+	// net/http hands over a connection without TLS in this disguise, and has read its preface.
+	if plain, ok := conn.NetConn().(interface{ UnencryptedNetConn() net.Conn }); ok {
+		c.Conn = plain.UnencryptedNetConn()
+		options.SawClientPreface = true
+		h2.ServeConn(c, options)
+		return
 	}
-	narrow := &http.Server{
-		MaxHeaderBytes: http2HeaderBytes,
-		ReadTimeout:    server.ReadTimeout, WriteTimeout: server.WriteTimeout, ErrorLog: server.ErrorLog,
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateIdle {
-				meterOf(conn).streams.forgetStrays()
-			}
-		},
-	}
-	for name := range server.TLSNextProto {
-		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
-			ctx := h.(interface{ BaseContext() context.Context }).BaseContext()
-			options := &http2.ServeConnOpts{Context: ctx, Handler: h, BaseConfig: narrow}
-			c := newHTTP2Conn(connIn(ctx))
-			// net/http hands over a connection without TLS in this disguise, and has read its preface.
-			if plain, ok := conn.NetConn().(interface{ UnencryptedNetConn() net.Conn }); ok {
-				c.Conn = plain.UnencryptedNetConn()
-				options.SawClientPreface = true
-				h2.ServeConn(c, options)
-				return
-			}
-			c.Conn = conn
-			c.payload = len(http2.ClientPreface)
-			h2.ServeConn(secureHTTP2Conn{c, conn}, options)
-		}
-	}
-	return nil
+	c.Conn = conn
+	c.payload = len(http2.ClientPreface)
+	h2.ServeConn(secureHTTP2Conn{c, conn}, options)
 }
 
 // serveStream charges a request until its stream is closed, which is when the client has taken the reply.
@@ -107,7 +119,8 @@ func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.R
 // http2Conn follows the frames that a client sends, to charge for what the HTTP/2 server holds by itself.
 //
 // It reads nothing after a request's headers until a handler has charged for them. The server answers
-// or drops some requests without a handler. Those are strays, and count until the connection is idle.
+// or drops some requests without a handler, and queues others while all its handlers are taken. Those are strays, and count
+// until the connection is idle. A proxy's never is, so the first stray has the client told to open another.
 type http2Conn struct {
 	net.Conn
 	meter   *meteredConn
@@ -115,6 +128,11 @@ type http2Conn struct {
 	strays  atomic.Int64  // what they are charged
 	writing atomic.Bool
 	ending  atomic.Bool // the client has been told to go elsewhere, so the server ignores new streams
+	goAway  func()
+
+	// These belong to the writer.
+	sentHeader  []byte // of the next frame, so far
+	sentPayload int    // how much is left of this frame
 
 	// The rest belongs to the reader.
 	header   []byte // of the next frame, so far
@@ -139,7 +157,28 @@ func (c *http2Conn) NetConn() net.Conn { return c.Conn }
 func (c *http2Conn) Write(p []byte) (int, error) {
 	c.writing.Store(true)
 	defer c.writing.Store(false)
+	c.watchForGoAway(p)
 	return c.Conn.Write(p)
+}
+
+// watchForGoAway follows the frames that the server sends.
+func (c *http2Conn) watchForGoAway(sent []byte) {
+	for len(sent) > c.sentPayload {
+		sent = sent[c.sentPayload:]
+		c.sentPayload = 0
+		n := min(len(sent), frameHeaderSize-len(c.sentHeader))
+		c.sentHeader = append(c.sentHeader, sent[:n]...)
+		sent = sent[n:]
+		if len(c.sentHeader) < frameHeaderSize {
+			return
+		}
+		if http2.FrameType(c.sentHeader[3]) == http2.FrameGoAway && !c.ending.Swap(true) {
+			c.handled() // in case the reader waits for a stream that is ignored
+		}
+		c.sentPayload = int(binary.BigEndian.Uint32(c.sentHeader) >> 8)
+		c.sentHeader = c.sentHeader[:0]
+	}
+	c.sentPayload -= len(sent)
 }
 
 // Read never passes the end of a frame or of its header.
@@ -205,6 +244,7 @@ func (c *http2Conn) awaitHandler() {
 	case <-time.After(timeout):
 		c.straying = true
 		c.addStray(strayBytes)
+		c.goAway()
 	}
 }
 

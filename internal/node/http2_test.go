@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -95,4 +96,35 @@ func TestARefusedStreamLeavesTheOthersOfItsConnectionAlone(t *testing.T) {
 			asking.Wait()
 		})
 	}
+}
+
+// A proxy's connection is never idle, and its clients leave all the time. Their handlers may take a while to notice.
+func TestAConnectionWhoseHandlersAreAllTakenEndsInGoodOrder(t *testing.T) {
+	const mostStreams = 250
+	h := holdRequests(t, 256<<20)
+	var asking sync.WaitGroup
+	asking.Go(func() { assert.Equal(t, http.StatusOK, h.ask(t, "a")) })
+	<-h.arrived
+	giveUp := func(after func()) {
+		ctx, leave := context.WithCancel(t.Context())
+		r, err := http.NewRequestWithContext(ctx, http.MethodGet, h.url, nil)
+		require.NoError(t, err)
+		r.Header.Set("Tenant", "a")
+		var leaving sync.WaitGroup
+		leaving.Go(func() {
+			after()
+			leave()
+		})
+		_, err = h.client.Do(r) //nolint:bodyclose // there is none
+		assert.ErrorIs(t, err, context.Canceled)
+		leaving.Wait()
+	}
+	for range mostStreams - 1 {
+		giveUp(func() { <-h.arrived })
+	}
+	for range 2 * mostStreams {
+		giveUp(func() { time.Sleep(5 * time.Millisecond) })
+	}
+	close(h.release)
+	asking.Wait()
 }

@@ -43,5 +43,4 @@ And on crowded cores a flood of long headers took a node of 256 MiB to 320, or c
 made 600 MB of garbage a second, which piled up whenever the collector was kept from a core. Now strangers with long headers are read in turn, no faster than fills their pool in 0.4 s.
 In five runs each, the peak went from 192-255 MiB and two failures to 111-158 and none. The test is `TestPacedStrangersTogetherGoThroughTheirPoolNoFasterThanNewcomers` (internal/sched).
 
-**A limit that remains.** When all 250 streams of an HTTP/2 connection have handlers that outlast their cancellation by over a second, new streams are charged as strays until the connection is idle.
-With a made-up handler that came to 20 MB in 5 s. If it passes the tenant's share, the connection is closed and its client must send again.
+A connection whose handlers were all taken could be reset. That is [SEC-21](sec-21-a-saturated-connection-was-reset.md).
