@@ -77,6 +77,11 @@ func (c *Cluster) serveFetch(ctx context.Context, r *wire.Reader, reply func([]b
 	if err != nil {
 		return err
 	}
+	release, err := c.segments.payForReply(int64(rows.EncodedSize()))
+	if err != nil {
+		return err
+	}
+	defer release()
 	return reply(appendFrame(nil, new(calls.Empty), &rows))
 }
 

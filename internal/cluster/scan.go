@@ -228,6 +228,8 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	}
 	var usage sched.Usage
 	req.Spent = func(u sched.Usage) { usage = u }
+	req.Unsent = new(sched.Unsent)
+	defer req.Unsent.Free()
 	answer, err := c.Shards.Scan(ctx, req)
 	sign.cancel()
 

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/store/bucket"
@@ -18,7 +19,10 @@ import (
 // keepSegments is how long a node keeps the rows that it has flushed or read for others.
 const keepSegments = 4 * time.Second
 
-var errReadsHang = errors.New("the bucket does not answer this node's reads")
+var (
+	errReadsHang  = errors.New("the bucket does not answer this node's reads")
+	errManyUnsent = refusal.Busy.Errorf("this node has no memory for more replies until those under way are taken")
+)
 
 // segments is the commits that this node has for its zone.
 //
@@ -32,6 +36,7 @@ type segments struct {
 	maxBytes int64
 	reading  *semaphore.Weighted
 	account  *sched.Account
+	replies  *sched.Account // the copies that are on their way to other nodes
 
 	mu    sync.Mutex
 	reads map[commit.ID]*read
@@ -55,7 +60,8 @@ func newSegments(life context.Context, client *bucket.Client, maxBytes int64) *s
 	maxBytes = max(maxBytes, 16<<20)
 	return &segments{
 		life: life, client: client, maxBytes: maxBytes, reading: semaphore.NewWeighted(maxBytes),
-		account: sched.From(life).Account("segments"), reads: map[commit.ID]*read{},
+		account: sched.From(life).Account("segments"), replies: sched.From(life).Account("replies"),
+		reads: map[commit.ID]*read{},
 	}
 }
 
@@ -81,6 +87,18 @@ func (s *segments) get(ctx context.Context, record commit.Record, want segment.R
 	}
 	rows.Append(r.rows, want)
 	return rows, r.err
+}
+
+// payForReply charges for a copy of some rows until release is called. Without room it refuses, and
+// the caller turns to another node or to the bucket. There is always room for about maxBytes.
+func (s *segments) payForReply(bytes int64) (release func(), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.replies.Held() >= s.maxBytes && bytes > s.replies.Room() {
+		return nil, errManyUnsent
+	}
+	s.replies.Add(bytes)
+	return func() { s.replies.Add(-bytes) }, nil
 }
 
 // join returns a read that has the wanted keys, or will. It returns nil rather than begin one while the bucket seems out of reach.

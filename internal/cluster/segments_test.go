@@ -12,7 +12,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
+	"pail/internal/cluster/calls"
+	"pail/internal/sched"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -62,5 +67,38 @@ func TestAReaderJoinsRequestsAndRefusesOnlyWhileItsReadsHang(t *testing.T) {
 		store.takes.Store(0)
 		time.Sleep(time.Second)
 		require.ErrorIs(t, get(), bucket.ErrNotFound)
+	})
+}
+
+// Many query nodes load at once, and are slow to take what they have asked for.
+func TestRepliesToFetchesStayWithinTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory, commitBytes = 64 << 20, 2 << 20
+		ctx := sched.New(sched.Config{Memory: memory}).Context(t.Context())
+		c := &Cluster{segments: newSegments(ctx, nil, 0)}
+		record := commit.Record{ID: commit.ID{Lane: 1}}
+		c.segments.keep(record, segment.Slice{{{Keys: keys.All, Data: make([]byte, commitBytes)}}})
+		request := appendFrame(nil, &calls.Fetch{Commit: commitMessage(record.ID), Want: rangeMessages(segment.Everything)}, nil)
+		var unsent atomic.Int64
+		fetch := func() error {
+			return c.serveFetch(ctx, wire.NewReader(request), func(reply []byte) error {
+				unsent.Add(int64(len(reply)))
+				time.Sleep(time.Second)
+				return nil
+			})
+		}
+		var owners sync.WaitGroup
+		for range 100 {
+			owners.Go(func() {
+				if err := fetch(); err != nil {
+					assert.True(t, refusal.Of(err).Retryable())
+				}
+			})
+		}
+		owners.Wait()
+		require.Less(t, unsent.Load(), int64(memory/2))
+
+		sched.From(ctx).Account("tails").Add(memory)
+		require.NoError(t, fetch(), "a full node still serves a few")
 	})
 }

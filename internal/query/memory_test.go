@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
@@ -90,5 +91,47 @@ func TestClientsCannotStarveRules(t *testing.T) {
 		began := time.Now()
 		require.NoError(t, readHolding(t.Context(), r, signal.Query{Tenant: "a", RulesOf: "a"}, 30, 30))
 		require.Less(t, time.Since(began), time.Second)
+	})
+}
+
+// hastyShards have passed every snapshot that is older than a second. An epoch is a second.
+type hastyShards struct{}
+
+func thisSecond(context.Context) catalog.Snapshot {
+	return catalog.Snapshot{Epoch: uint64(time.Now().Unix())}
+}
+
+func (hastyShards) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
+	if req.Snapshot.Epoch+1 < thisSecond(ctx).Epoch {
+		return nil, shard.ErrOvertaken
+	}
+	return nil, nil
+}
+
+// Two of the tenant's other queries always hold its memory or wait for it, each for 5 s.
+func TestAQueryThatHasWaitedForMemoryIsNotOvertakenForThat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newReader(t, catalog.Snapshot{}, hastyShards{})
+		r.Recent = thisSecond
+		r.Sched.Account("tails").Add(500 * mib)
+		ctx, leave := context.WithCancel(t.Context())
+		var others sync.WaitGroup
+		defer others.Wait()
+		defer leave()
+		for range 2 {
+			others.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = r.Read(ctx, signal.Query{Tenant: "a", Keys: keys.All, Consistency: signal.Any}, func(ctx context.Context, s signal.Scanner) error {
+						err := s.Charge(60 * mib)
+						if err == nil {
+							round.Sleep(ctx, 5*time.Second)
+						}
+						return err
+					})
+				}
+			})
+		}
+		synctest.Wait()
+		require.NoError(t, readHolding(t.Context(), r, signal.Query{Tenant: "a"}, 60, 0))
 	})
 }

@@ -106,9 +106,12 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	fallbacks := 0
 	for {
 		snapshot.Frontier = snapshot.Frontier.Join(owed)
-		request.Snapshot = snapshot
 		var s *session
 		err = task.Retry(ctx, func() error {
+			if s != nil && !lagging { // it has waited for memory, and compaction has not
+				snapshot = snapshot.Join(r.Recent(ctx))
+			}
+			request.Snapshot = snapshot
 			s = newSession(r.Shards, r.Catalog.Current(), r.Catalog.Roster(), request, task)
 			defer s.watch.stop()
 			return run(ctx, s)

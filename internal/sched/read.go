@@ -83,6 +83,26 @@ func (u *Unsent) Free() {
 	*u = Unsent{}
 }
 
+// Keep has u hold the reply of a scan that is about to end, in its tenant's account. If the scan ran without
+// room, no other may until u is freed. So replies that nobody takes cannot pile up. u may be nil.
+func (u *Unsent) Keep(t *Task, bytes int64) {
+	if u == nil || t == nil {
+		return
+	}
+	s := t.s
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.group == nil {
+		return
+	}
+	kept := &Task{s: s, group: s.join(t.group.groupKey)}
+	kept.hold(bytes, 0)
+	if overdrawn := &s.memory.overdrawn[t.group.stage]; *overdrawn == t {
+		*overdrawn = kept
+	}
+	u.tasks = append(u.tasks, kept)
+}
+
 // Encoding returns a context in which the encoding of an answer is scheduled as a part of its query.
 func (u *Unsent) Encoding(ctx context.Context) context.Context {
 	if u.last == nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/sched"
 )
 
 func TestASlowScanGivesWayOnlyWhenTheTailNeedsItsRoom(t *testing.T) {
@@ -80,5 +81,36 @@ func TestAScanThatKeepsLittleIsNotOvertakenWithOneThatKeepsMuch(t *testing.T) {
 		for _, ended := range young[len(young)-3:] {
 			require.Empty(t, ended)
 		}
+	})
+}
+
+// Otherwise a query whose scans wait for longer than a flush takes would be overtaken at every start.
+func TestAScanKeepsItsSnapshotWhileItWaitsForMemory(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.start()
+		g.writeAs(hungryTenant, 1)
+		snapshot := g.snapshot()
+		scheduler := sched.From(g.life)
+		scheduler.Account("other").Add(720 << 20)
+		ctx, ahead := scheduler.Start(t.Context(), sched.LongRead, "ahead")
+		require.NoError(t, ahead.Retry(ctx, func() error { return ahead.Charge(hungryBytes) }))
+
+		var found []int64
+		ended := make(chan error, 1)
+		go func() {
+			times, err := g.scanAt(snapshot, hungryTenant, keys.All)
+			found = times
+			ended <- err
+		}()
+		synctest.Wait()
+		for range 3 {
+			g.writeAs(hungryTenant, 1)
+			g.writer.Compact()
+			g.refresh()
+		}
+		require.Empty(t, ended)
+		ahead.End()
+		require.NoError(t, <-ended)
+		require.Equal(t, []int64{1}, found)
 	})
 }

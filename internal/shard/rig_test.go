@@ -71,6 +71,12 @@ type fakeTail struct {
 // slowTenant's scans go on until they are cancelled.
 const slowTenant = "slow"
 
+// hungryTenant's scans need hungryBytes of memory.
+const (
+	hungryTenant = "hungry"
+	hungryBytes  = 60 << 20
+)
+
 // rowBytes is what a row costs a tail.
 const rowBytes = 1000
 
@@ -144,6 +150,11 @@ func (t *fakeTail) Scan(ctx context.Context, v signal.View, _ []byte) ([]byte, e
 	if v.Tenant == slowTenant {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if v.Tenant == hungryTenant {
+		if err := v.Charge(hungryBytes); err != nil {
+			return nil, err
+		}
 	}
 	t.mu.Lock()
 	rows := slices.Clone(t.cache)

@@ -32,6 +32,7 @@ const (
 	service    = "pail.Peer"
 	nodeHeader = "pail-node"
 	window     = 8 << 20
+	largeReply = 32 << 10
 	// forgetAfter is how long a connection outlives its last call.
 	forgetAfter = time.Minute
 	// firstClassCode is the status of refusal.Class zero. gRPC's own are below it.
@@ -106,11 +107,36 @@ func serve(s grpc.ServerStream, self commit.NodeID, h Handler) error {
 	if err := s.RecvMsg(&request); err != nil {
 		return err
 	}
-	if err := h(s.Context(), request, func(reply []byte) error { return s.SendMsg(reply) }); err != nil {
+	if err := h(s.Context(), request, func(reply []byte) error { return send(s, reply) }); err != nil {
 		return status.Error(codes.Code(firstClassCode+refusal.Of(err)), err.Error())
 	}
 	return nil
 }
+
+// send returns only once a large reply has left this node's memory, or the call has ended.
+// gRPC by itself queues a message of any size, for as long as the caller does not take it.
+func send(s grpc.ServerStream, reply []byte) error {
+	if len(reply) < largeReply {
+		return s.SendMsg(reply)
+	}
+	sent := make(sentSignal)
+	if err := s.SendMsg(mem.NewBuffer(&reply, sent)); err != nil {
+		return err
+	}
+	select {
+	case <-sent:
+		return nil
+	case <-s.Context().Done():
+		return s.Context().Err()
+	}
+}
+
+// sentSignal is the pool of one buffer. It is closed when gRPC gives that back.
+type sentSignal chan struct{}
+
+func (sentSignal) Get(length int) *[]byte { return new(make([]byte, length)) }
+
+func (s sentSignal) Put(*[]byte) { close(s) }
 
 // Dial returns a Transport for a program that has read the store's secret but is no node. It works until life ends.
 func Dial(life context.Context, secret []byte) (Transport, error) {
@@ -236,6 +262,9 @@ type rawCodec struct{}
 func (rawCodec) Name() string { return "pail" }
 
 func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if buffer, ok := v.(mem.Buffer); ok {
+		return mem.BufferSlice{buffer}, nil
+	}
 	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
 }
 

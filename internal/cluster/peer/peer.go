@@ -14,7 +14,8 @@ import (
 var ErrUnreachable = health.ErrUnreachable
 
 // Handler answers one request with any number of replies. Nothing may change
-// the bytes of a request or a reply, and either side may keep them.
+// the bytes of a request or a reply, and either side may keep them. A large
+// reply is no longer held once reply has returned, so a handler can pay for it until then.
 type Handler func(ctx context.Context, request []byte, reply func([]byte) error) error
 
 // Transport makes calls.

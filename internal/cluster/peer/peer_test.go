@@ -3,12 +3,14 @@ package peer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,4 +127,34 @@ func TestNothingCrossesInTheClear(t *testing.T) {
 	defer seen.Unlock()
 	require.NotZero(t, seen.Len())
 	require.NotContains(t, seen.String(), "private")
+}
+
+// The handler pays for a reply, so the reply must not outlast it.
+func TestALargeReplyHoldsItsHandlerUntilTheCallerTakesIt(t *testing.T) {
+	for _, takes := range []bool{true, false} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer func() { _ = l.Close() }()
+		sent := make(chan error, 1)
+		_, err = NewTCP(l).Join(t.Context(), 2, []byte("secret"), func(_ context.Context, _ []byte, reply func([]byte) error) error {
+			_ = reply(nil)
+			sent <- reply(make([]byte, 4*window))
+			return nil
+		})
+		require.NoError(t, err)
+		errLeft := errors.New("the caller has left")
+		err = start(t, 1, "secret").Call(t.Context(), commit.Writer{Node: 2, Addr: l.Addr().String()}, nil, func(reply []byte) error {
+			if len(reply) > 0 {
+				return nil
+			}
+			time.Sleep(300 * time.Millisecond)
+			require.Empty(t, sent)
+			if takes {
+				return nil
+			}
+			return errLeft
+		})
+		require.Equal(t, takes, err == nil, err)
+		<-sent
+	}
 }
