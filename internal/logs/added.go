@@ -190,12 +190,7 @@ func (s *source) groupsInTail(ctx context.Context, sel *logql.Selection, visit f
 
 func (s *source) groupsInBlocks(ctx context.Context, q *block.Query, visit func(*group.Header, block.Origins) error) error {
 	decode := func(ctx context.Context, f block.Fetched) error {
-		return s.borrowing(f.DecodedBytes, func() error {
-			d := decoderPool.Get().(*decoders)
-			err := f.EachGroup(ctx, &d.blocks, s.view.Borrow, visit)
-			decoderPool.Put(d) // but not after a panic
-			return err
-		})
+		return s.borrowing(f.DecodedBytes, func() error { return f.EachGroup(ctx, s.view.Borrow, visit) })
 	}
 	return runTasks(ctx, q.Selection, s.blockTasks(q, s.planBlock(decode)))
 }

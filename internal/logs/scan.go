@@ -60,7 +60,6 @@ func (w *worker) consume(ctx context.Context, b *logql.Batch) error {
 
 type decoders struct {
 	groups  group.Decoder
-	blocks  block.Decoder
 	filters filterMaker
 }
 
@@ -82,7 +81,9 @@ func (s *source) scanOnly(ctx context.Context, wanted func(group.ID) bool, q *bl
 		return runTasks(ctx, sel, sc.appendTailTasks(tasks, groups))
 	})
 	for _, w := range sc.idle {
-		decoderPool.Put(w.decoders)
+		if w.charged <= sched.From(ctx).SpareBytes() { // the next scan would not pay for it
+			decoderPool.Put(w.decoders)
+		}
 		_ = s.Charge(-w.charged) // giving back cannot fail
 	}
 	sc.counted.release()
@@ -239,7 +240,7 @@ func (sc *scan) scanStretch(ctx context.Context, f block.Fetched) error {
 	return sc.work(ctx, func(w *worker) error {
 		consume := func(b *logql.Batch) error { return w.consume(ctx, b) }
 		return sc.borrowing(f.DecodedBytes, func() error {
-			return f.Scan(ctx, &w.blocks, block.Receiver{Count: sc.count, Consume: consume})
+			return f.Scan(ctx, block.Receiver{Count: sc.count, Consume: consume})
 		})
 	})
 }

@@ -3,6 +3,7 @@ package logs
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -72,5 +73,50 @@ func TestALongScanGivesWayAndStopsWithItsClient(t *testing.T) {
 			assert.Less(t, time.Since(began), 10*time.Millisecond)
 			time.Sleep(time.Second) // for the scheduler's alarm
 		})
+	}
+}
+
+// Each scan of short lines follows one of long lines, and then waits with whatever buffers it has taken over.
+func TestAScanHoldsNoLargeBuffersOfEarlierScans(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // or a pool would often hand out new ones
+	ctx := sched.New(sched.Config{Cores: 1, Memory: 512 << 20}).Context(t.Context())
+	for _, flushed := range []bool{false, true} {
+		storeOf := func(text string) *store {
+			s := newStore(t, nil)
+			s.push("", line{stream: service("s"), metadata: map[string]string{}, time: epoch, text: text})
+			if flushed {
+				s.flush()
+			}
+			return s
+		}
+		scan := func(s *store, consume func()) {
+			s.scan("t", keys.All, func(_ context.Context, src *source) error {
+				return src.Scan(ctx, always(), func() logql.Consumer {
+					return func(context.Context, *logql.Batch) error {
+						consume()
+						return nil
+					}
+				})
+			})
+		}
+		long := storeOf(strings.Repeat("x", 1_000_000))
+		short := storeOf(strings.Repeat("x", 1000))
+		before := liveHeap()
+		var waiting sync.WaitGroup
+		begun := make(chan struct{})
+		release := make(chan struct{})
+		for range 30 {
+			scan(long, func() {})
+			waiting.Go(func() {
+				scan(short, func() {
+					begun <- struct{}{}
+					<-release
+				})
+			})
+			<-begun
+		}
+		assert.Less(t, liveHeap()-before, int64(10<<20), "flushed: %v", flushed)
+		close(release)
+		waiting.Wait()
 	}
 }

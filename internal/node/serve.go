@@ -62,6 +62,9 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 	defer watcher.Wait()
 	defer stopWatching()
 	watcher.Go(func() { logTrouble(watching, cfg.Watch, cfg.Log) })
+	enforcing, stopEnforcing := context.WithCancel(context.WithoutCancel(ctx)) // a drain needs it too
+	defer stopEnforcing()
+	watcher.Go(func() { scheduler.EnforceMemoryLimit(enforcing) })
 	door := &door{watch: cfg.Watch}
 	requests, refuseRequests := context.WithCancelCause(context.Background())
 	defer refuseRequests(nil)

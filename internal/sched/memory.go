@@ -23,6 +23,9 @@ const (
 	smallParameters = 32 << 10
 	// A write of up to smallWrite is never a large one, however small the budget. Its first buffers take a good part of that.
 	smallWrite = 1 << 20
+	// A tenant's account is modest while it holds no more than a short read may. Together such accounts
+	// always have room for one part in modestPart of what a task may hold, however much the others have overdrawn.
+	modestPart = 4
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -35,6 +38,7 @@ type budget struct {
 	working   int64             // the part of used that tasks hold
 	parsed    int64             // the part of working that parameters hold, which a live tail does for ever
 	keepingUp int64             // the part of working that KeepUp holds
+	modest    int64             // the part of working that modest accounts hold
 	uses      map[string]*int64 // used, by what it is for
 	overdrawn [stages]*Task     // the scan, and the query, that hold memory for which there was no room, or nil
 	waiting   []*Account        // that have waiters
@@ -136,6 +140,21 @@ func (a *Account) Take(bytes int64) bool {
 
 func (a *Account) keepsUp() bool { return a.tasks != nil && a.tasks.priority == KeepUp }
 
+func (a *Account) isTenants() bool { return a.tasks != nil && a.tasks.tenant != "" }
+
+// isModest is false of parameters, which a live tail holds for ever. They have smallParameters instead.
+func (a *Account) isModest() bool {
+	return a.isTenants() && a.tasks.stage != parsed && a.held <= a.s.shortReadBytes()
+}
+
+// modestBytes returns what the account holds if it is modest, and otherwise zero.
+func (a *Account) modestBytes() int64 {
+	if !a.isModest() {
+		return 0
+	}
+	return a.held
+}
+
 func (a *Account) room() int64 {
 	m := &a.s.memory
 	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
@@ -147,8 +166,11 @@ func (a *Account) room() int64 {
 	// The node's own accounts may hold twice what they leave free, and a tenant's as much as
 	// it leaves. So there is always room for one that needs little.
 	room := (2*free - a.held) / 3
-	if a.tasks != nil && a.tasks.tenant != "" {
+	if a.isTenants() {
 		room = (free - a.held) / 2
+	}
+	if modest := min(a.s.shortReadBytes()-a.held, a.s.TaskBytes()/modestPart-m.modest); modest > 0 && a.isModest() {
+		room = max(room, modest)
 	}
 	switch {
 	case a.tasks != nil && a.tasks.priority == Merge: // one of huge rows needs more than it can reserve, so it runs alone
@@ -171,7 +193,9 @@ func (a *Account) add(bytes int64) {
 
 func (a *Account) record(bytes int64) {
 	m := &a.s.memory
+	m.modest -= a.modestBytes()
 	a.held += bytes
+	m.modest += a.modestBytes()
 	*a.use += bytes
 	m.used += bytes
 	if a.tasks != nil {
@@ -289,6 +313,12 @@ func (s *Scheduler) TaskBytes() int64 {
 	return s.memory.limit / taskPart
 }
 
+// SpareBytes returns the size of the buffers that a task may take over from an earlier one without paying for them.
+func (s *Scheduler) SpareBytes() int64 { return s.TaskBytes() / 256 }
+
+// shortReadBytes is the most that a read may hold without becoming a long one.
+func (s *Scheduler) shortReadBytes() int64 { return s.TaskBytes() / largePart }
+
 // queryBytes is what a query may hold for its scans, and again for what it makes of their replies.
 func (s *Scheduler) queryBytes() int64 { return s.TaskBytes() / 2 }
 
@@ -375,7 +405,7 @@ func (t *Task) charge(kept, borrowed, limit int64) (within bool, err error) {
 	}
 	charged := t.charged + kept + borrowed
 	// A read that holds much must not take the room of its tenant's short reads.
-	if charged > t.s.TaskBytes()/largePart && t.group.priority == ShortRead {
+	if charged > t.s.shortReadBytes() && t.group.priority == ShortRead {
 		t.lengthen()
 		t.s.dispatch()
 	}

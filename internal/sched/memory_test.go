@@ -305,3 +305,51 @@ func TestSmallParametersAreNotRefusedOnAFullNode(t *testing.T) {
 		require.ErrorIs(t, parameters.Charge(1), ErrNoMemory)
 	})
 }
+
+func TestRepliesThatNobodyTakesStayWithinTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memory, replyBytes = 256 << 20, 8 << 20
+		s := New(Config{Cores: 1, Memory: memory})
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		var unsent Unsent
+		replies := 0
+		for ; replies < 100; replies++ {
+			scanning, task := s.Start(ctx, LongRead, fmt.Sprint(replies%5))
+			if task.Retry(scanning, func() error { return task.Charge(replyBytes) }) != nil {
+				task.End()
+				break
+			}
+			unsent.Keep(task, replyBytes)
+			task.End()
+		}
+		require.Less(t, replies*replyBytes, memory*3/4)
+		unsent.Free()
+		require.Zero(t, s.memory.used)
+		require.Nil(t, s.memory.overdrawn[working])
+	})
+}
+
+// A flush, a scan and a write may each run without room, and so leave less than none.
+func TestAModestTenantHasRoomWhileOthersHaveOverdrawn(t *testing.T) {
+	s := New(Config{Cores: 1, Memory: 512 << 20})
+	write := func(tenant string, bytes int64) error {
+		_, task, err := s.Admit(t.Context(), Fresh, tenant, Route{})
+		require.NoError(t, err)
+		t.Cleanup(task.End)
+		return task.Charge(bytes)
+	}
+	require.NoError(t, write("greedy", 30<<20))
+	s.Account("tails").Add(s.memory.limit)
+	require.ErrorIs(t, write("greedy", 1<<10), ErrNoMemory)
+	require.NoError(t, write("quiet", smallWrite))
+	_, scan := s.Start(t.Context(), ShortRead, "quiet")
+	defer scan.End()
+	require.NoError(t, scan.Charge(1<<20))
+
+	before := s.memory.used
+	for i := range 1000 {
+		_ = write(fmt.Sprint(i), 1<<20)
+	}
+	require.LessOrEqual(t, s.memory.used-before, s.TaskBytes()/modestPart)
+}

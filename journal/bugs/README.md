@@ -139,6 +139,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-18](sec-18-the-limits-came-to-more-than-the-memory.md): requests within their limits together took a small node past its memory
 - [SEC-19](sec-19-one-tenants-lists-of-alerts.md): one tenant's lists of alerts got another's refused
 - [SEC-2, SEC-16](sec-2-regexp-groups-ended-nodes.md): one regular expression ended every replica, and as a rule each new node
+- [SEC-21](sec-21-a-saturated-connection-was-reset.md): a saturated HTTP/2 connection was reset, with the requests under way on it
+- [SEC-22](sec-22-replies-to-peers-were-unpaid.md): replies to other nodes were in no account
+- [SEC-23](sec-23-waiting-for-memory-cost-a-start.md): a query that had to wait for memory failed, and blamed compaction
 - [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line

@@ -19,12 +19,15 @@ func (h Hostile) Listing(now time.Time) (path string, form url.Values) {
 		form.Set("limit", fmt.Sprint(h.Size(100_000)))
 	}
 	label := h.Pick("id", "pad", "__name__", "job", "service_name", "k8s_pod_name")
+	if h.IntN(8) == 0 {
+		return h.Pick("/api/v1/rules", "/api/v1/alerts"), nil
+	}
 	if h.IntN(2) == 0 {
 		for range h.Size(20) - 1 {
 			form.Add("match[]", h.selector())
 		}
 		form.Set("query", h.PromQL())
-		return "/api/v1/" + h.Pick("series", "labels", "label/"+label+"/values", "metadata", "query_exemplars", "format_query", "rules", "alerts"), form
+		return "/api/v1/" + h.Pick("series", "labels", "label/"+label+"/values", "metadata", "query_exemplars", "format_query"), form
 	}
 	for range h.Size(20) {
 		form.Add("match[]", h.streams())
@@ -41,7 +44,7 @@ func (h Hostile) Listing(now time.Time) (path string, form url.Values) {
 }
 
 // hostileSerials is how many serials the writes of AnyWrite have, so that Traces can guess their ids.
-const hostileSerials = 64
+const hostileSerials = 8
 
 // Traces returns the path and the parameters of a read of spans.
 func (h Hostile) Traces(now time.Time) (path string, form url.Values) {

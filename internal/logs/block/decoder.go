@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/buger/jsonparser"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,6 +21,8 @@ type Decoder struct {
 	pages   *columns.Pages
 	vectors []columns.Vector
 	decoded []bool
+	// maxBytes is how much room for strings trim leaves the vectors.
+	maxBytes int64
 
 	// The parts of a row that batches get.
 	lines, shared bool
@@ -34,6 +37,8 @@ type Decoder struct {
 	batch               logql.Batch
 	rows, divided, ends []int32
 }
+
+var decoders = sync.Pool{New: func() any { return new(Decoder) }}
 
 // sharedEntry is what is known of one entry of sharedColumn.
 type sharedEntry struct {
@@ -66,6 +71,18 @@ func shrink(vectors []columns.Vector) {
 	}
 }
 
+// trim gives up the vectors if they have grown past maxBytes, and all that points into them.
+func (d *Decoder) trim() {
+	vectors := d.vectors[:cap(d.vectors)]
+	var held int64
+	for i := range vectors {
+		held += int64(cap(vectors[i].Strings.Data))
+	}
+	if held > d.maxBytes {
+		*d = Decoder{maxBytes: d.maxBytes}
+	}
+}
+
 // begin moves to a row group, of which nothing is decoded yet.
 func (d *Decoder) begin(f *File, pages *columns.Pages) {
 	d.file, d.pages = f, pages
@@ -74,8 +91,8 @@ func (d *Decoder) begin(f *File, pages *columns.Pages) {
 	clear(d.decoded)
 }
 
-// Release drops the references that d has to a block.
-func (d *Decoder) Release() {
+// release drops the references that d has to a block.
+func (d *Decoder) release() {
 	d.file = nil
 	d.pages = nil
 	clear(d.sharedOf[:cap(d.sharedOf)])

@@ -260,8 +260,11 @@ func OriginsOf(o signal.Origin) Origins {
 
 // EachGroup calls visit for the groups that the query wants, which must have no hints. It gives
 // their origins only if the query has a step, and they may not be inside the step's first cursor.
-func (f Fetched) EachGroup(ctx context.Context, d *Decoder, borrow func(int64) error, visit func(*group.Header, Origins) error) error {
-	defer d.Release()
+func (f Fetched) EachGroup(ctx context.Context, borrow func(int64) error, visit func(*group.Header, Origins) error) error {
+	return f.withDecoder(ctx, func(d *Decoder) error { return f.eachGroup(ctx, d, borrow, visit) })
+}
+
+func (f Fetched) eachGroup(ctx context.Context, d *Decoder, borrow func(int64) error, visit func(*group.Header, Origins) error) error {
 	var lists []Origins
 	for _, r := range f.runs {
 		if err := sched.Yield(ctx); err != nil {

@@ -64,8 +64,22 @@ type Receiver struct {
 }
 
 // Scan hands over the rows that the query wants, and perhaps more of the same groups.
-func (f Fetched) Scan(ctx context.Context, d *Decoder, to Receiver) error {
-	defer d.Release()
+func (f Fetched) Scan(ctx context.Context, to Receiver) error {
+	return f.withDecoder(ctx, func(d *Decoder) error { return f.scanRuns(ctx, d, to) })
+}
+
+// withDecoder lends use a decoder that holds about DecodedBytes, whatever earlier scans have left in it.
+func (f Fetched) withDecoder(ctx context.Context, use func(*Decoder) error) error {
+	d := decoders.Get().(*Decoder)
+	d.maxBytes = f.DecodedBytes + f.DecodedBytes/2 + sched.From(ctx).SpareBytes()
+	d.trim()
+	err := use(d)
+	d.release()
+	decoders.Put(d) // but not after a panic
+	return err
+}
+
+func (f Fetched) scanRuns(ctx context.Context, d *Decoder, to Receiver) error {
 	for _, r := range f.runs {
 		if !f.query.Window.Overlaps(r.minTime, r.maxTime) {
 			continue
@@ -85,6 +99,7 @@ func (f Fetched) moveTo(d *Decoder, rowGroup int) bool {
 	if d.pages != nil && d.pages.Group == rowGroup {
 		return false
 	}
+	d.trim()
 	d.begin(f.file, &f.pages[slices.IndexFunc(f.pages, func(p columns.Pages) bool { return p.Group == rowGroup })])
 	return true
 }

@@ -1,0 +1,69 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// slowHeap frees only when it is told to, and takes a while. What is allocated meanwhile stays.
+type slowHeap struct {
+	live, limit int64
+	garbage     atomic.Int64
+	collections atomic.Int64
+}
+
+func (h *slowHeap) size() (held, limit int64) { return h.live + h.garbage.Load(), h.limit }
+
+func (h *slowHeap) collect() {
+	found := h.garbage.Load()
+	time.Sleep(300 * time.Millisecond)
+	h.garbage.Add(-found)
+	h.collections.Add(1)
+}
+
+func TestGarbageCannotOutrunTheCollector(t *testing.T) {
+	const limit = 400 << 20
+	for _, live := range []int64{limit / 2, limit - 1<<20, limit + 20<<20} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(Config{Cores: 3, Memory: 512 << 20})
+			h := &slowHeap{live: live, limit: limit}
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go s.enforce(ctx, h)
+			unpaid := func() int64 {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return *s.memory.use("unpaid")
+			}
+			var working sync.WaitGroup
+			for _, p := range []Priority{Fresh, ShortRead, KeepUp, LongRead, LongRead, Merge} {
+				working.Go(func() {
+					ctx, task := s.Start(ctx, p, "")
+					defer task.End()
+					for range 1000 {
+						assert.NoError(t, Yield(ctx))
+						time.Sleep(time.Millisecond)
+						assert.Less(t, live+h.garbage.Add(400<<10), max(live, limit)+2*leastOverrun)
+					}
+				})
+			}
+			working.Wait()
+			if live > limit {
+				require.GreaterOrEqual(t, unpaid(), live-limit)
+			}
+
+			time.Sleep(time.Second)
+			collections := h.collections.Load()
+			time.Sleep(time.Minute)
+			require.Equal(t, collections, h.collections.Load(), "an idle node is left alone")
+			require.Zero(t, unpaid())
+		})
+	}
+}
