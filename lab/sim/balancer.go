@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -118,4 +119,12 @@ func (be *backend) try(ctx context.Context, attempt func(context.Context, check.
 	defer cancel()
 	defer context.AfterFunc(be.inUse, cancel)()
 	return attempt(ctx, be.Door())
+}
+
+// heldByTheDead returns for how long an attempt that has just ended was left with a dead host, until the health check found that.
+func heldByTheDead(attempt context.Context, e check.Exchange) time.Duration {
+	if !errors.Is(attempt.Err(), context.Canceled) {
+		return 0
+	}
+	return min(e.End-e.Start, hungAfter)
 }

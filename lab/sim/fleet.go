@@ -174,15 +174,18 @@ func (f *fleet) drawWrite(ctx context.Context, win *Window) func() {
 	q := check.Query{Tenant: w.Tenant, Book: w.Book, View: check.OnePart, Part: f.random.IntN(check.Parts)}
 	return func() {
 		due := time.Now()
+		var held time.Duration
 		ok := f.writers.do(ctx, zone, func(ctx context.Context, door check.Node) check.Exchange {
 			attempt := f.Client.Send(ctx, door, w, check.Encoding{})
 			q.Tokens = []string{attempt.Token}
 			f.score.attempted(attempt.Exchange, true)
+			held += heldByTheDead(ctx, attempt.Exchange)
 			return attempt.Exchange
 		})
 		if check.Signals[kind] == check.Metrics {
-			ok = ok && f.read(ctx, q)
+			ok = ok && f.read(ctx, q, &held)
 			f.score.observe(win, &win.mainJob, due, ok)
+			f.score.observeLive(win, time.Since(due), held)
 		} else {
 			f.score.observe(win, nil, due, ok)
 		}
@@ -214,14 +217,16 @@ func (f *fleet) drawRead(ctx context.Context, win *Window) func() {
 	}
 	return func() {
 		due := time.Now()
-		f.score.observe(win, timed, due, f.read(ctx, q))
+		f.score.observe(win, timed, due, f.read(ctx, q, new(time.Duration)))
 	}
 }
 
-func (f *fleet) read(ctx context.Context, q check.Query) bool {
+// read adds to held the time that its attempts were left with dead hosts.
+func (f *fleet) read(ctx context.Context, q check.Query, held *time.Duration) bool {
 	return f.readers.do(ctx, "", func(ctx context.Context, door check.Node) check.Exchange {
 		exchange := f.Client.Ask(ctx, door, q).Exchange
 		f.score.attempted(exchange, false)
+		*held += heldByTheDead(ctx, exchange)
 		return exchange
 	})
 }

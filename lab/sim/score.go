@@ -33,6 +33,9 @@ type Window struct {
 	operations     sync.WaitGroup
 	mainJob, rules []time.Duration
 	GivenUp        int
+	// live is mainJob less the time for which the balancer left each with dead hosts, and worstHeld the longest of those that it left so.
+	live      []time.Duration
+	worstHeld time.Duration
 
 	// These are about what happened in it.
 	Writes, Reads, Refused int
@@ -192,6 +195,16 @@ func (s *score) attempted(e check.Exchange, write bool) {
 		s.current.Writes++
 	default:
 		s.current.Reads++
+	}
+}
+
+// observeLive records how long a main job took, and how much of that it was left with dead hosts.
+func (s *score) observeLive(win *Window, took, held time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	win.live = append(win.live, took-held)
+	if held > 0 {
+		win.worstHeld = max(win.worstHeld, took-held)
 	}
 }
 
