@@ -85,6 +85,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PQL-5](pql-5-buckets-inside-the-zero-bucket.md): a sum leaves out the counts of buckets that lie inside their own histogram's zero bucket
 - [PQL-6](pql-6-a-limit-of-memory-blamed-compaction.md): a query that was stopped for the tails' memory at all eight starts was told that compaction had passed it
 - [PQL-7](pql-7-one-tenant-held-up-cold-scans.md): while a cache warmed, one tenant's slow scan held up those of all others
+- [PQL-8](pql-8-sort-by-label-could-not-be-stopped.md): `sort_by_label` over long labels could not be stopped, and took memory that nobody paid for
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestAQueryOverLongWindowsStopsAtItsTimeout`. Its three cases took 4.6 to 15 s, and take 0.5 to 0.65 s.
 
 **Cost.** One lookup in a map for each window that the engine computes. One window is still computed whole.
+
+**Tried against the fix.** Every function over time, over three days of floats, 20,000 histograms and windows under `@`, alone and in a sum, at 291 and 10,001 steps: with a timeout of 150 ms, all ended within 0.8 s. `sort_by_label` did not: see [PQL-8](pql-8-sort-by-label-could-not-be-stopped.md).

@@ -173,6 +173,7 @@ func (t *term) look() {
 		}
 		if sorts(n) {
 			t.sortFirst(n)
+			t.watch(n, t.whileSorting)
 		}
 		if n.Func.Name == "info" && t.steps > 1 {
 			t.countTargets(n)

@@ -36,6 +36,8 @@ func init() {
 	}
 	promql.FunctionCalls[observe] = hooked(identity)
 	promql.FunctionCalls[sift] = applyFilter
+	promql.FunctionCalls["sort_by_label"] = sortByLabel(1)
+	promql.FunctionCalls["sort_by_label_desc"] = sortByLabel(-1)
 }
 
 func takesWindow(f *parser.Function) bool { return slices.Contains(f.ArgTypes, parser.ValueTypeMatrix) }
@@ -65,18 +67,28 @@ func aligning(name string, function promql.FunctionCall) promql.FunctionCall {
 func hooked(function promql.FunctionCall) promql.FunctionCall {
 	return func(vectors []promql.Vector, matrix promql.Matrix, args parser.Expressions, h *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
 		result, notes := function(vectors, matrix, args, h)
-		found, ok := hooks.Load(&args[0])
-		if !ok {
-			return result, notes
-		}
 		window := 0
 		for i := range matrix {
 			window += len(matrix[i].Floats) + len(matrix[i].Histograms)
 		}
-		if err := found.(hook)(h.Ts, result, window); err != nil {
-			panic(storeError{err}) // which is how a function gives the engine an error
-		}
+		hookOf(args).tell(h.Ts, result, window)
 		return result, notes
+	}
+}
+
+// hookOf returns the hook of the call that has these arguments, or nil.
+func hookOf(args parser.Expressions) hook {
+	found, _ := hooks.Load(&args[0])
+	h, _ := found.(hook)
+	return h
+}
+
+func (h hook) tell(t int64, result promql.Vector, window int) {
+	if h == nil {
+		return
+	}
+	if err := h(t, result, window); err != nil {
+		panic(storeError{err}) // which is how a function gives the engine an error
 	}
 }
 
@@ -123,6 +135,11 @@ func (t *term) afterWindow(_ int64, result promql.Vector, window int) error {
 		}
 	}
 	return t.pace.after(t.ctx, window)
+}
+
+// whileSorting is the hook of a sort, which is told of bytes in place of samples.
+func (t *term) whileSorting(_ int64, _ promql.Vector, bytes int) error {
+	return t.pace.after(t.ctx, 1+bytes/floatBytes)
 }
 
 // pace counts the samples that have been worked on, and gives way after every so many.
