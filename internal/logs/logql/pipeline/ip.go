@@ -6,6 +6,9 @@ import (
 	"strings"
 )
 
+// groupDigits is the most that IPv6 has between two colons.
+const groupDigits = 4
+
 // ipRange is a prefix if that is valid, and otherwise the addresses from first to last.
 type ipRange struct {
 	prefix      netip.Prefix
@@ -39,7 +42,7 @@ func (r ipRange) contains(a netip.Addr) bool {
 func (r ipRange) occursIn(line string) bool {
 	v4, start := r.first.Is4(), 0
 	for i := 0; i <= len(line); i++ {
-		if i < len(line) && inAddress(line[i], v4) {
+		if i < len(line) && inAddress(line, i, v4) {
 			continue
 		}
 		if i-start > 1 && r.isInRun(line, start, i) {
@@ -53,13 +56,13 @@ func (r ipRange) occursIn(line string) bool {
 // isInRun reports whether a run holds an address of the range. A run of IPv6 may also have taken in
 // a colon and the end of a word before the address, as in source:2001:db8::1.
 func (r ipRange) isInRun(line string, start, end int) bool {
-	run := strings.Trim(line[start:end], ".")
+	run := line[start:end]
 	if r.first.Is4() {
 		return r.isSpelledBy(run, true)
 	}
 	wordFollows := end < len(line) && isLetter(line[end])
 	before, rest, _ := strings.Cut(run, ":")
-	wordPrecedes := before == "" || start > 0 && isLetter(line[start-1])
+	wordPrecedes := before == "" || len(before) > groupDigits || start > 0 && isLetter(line[start-1])
 	return r.beginsWithIPv6(run, wordFollows) || wordPrecedes && r.beginsWithIPv6(rest, wordFollows)
 }
 
@@ -74,13 +77,20 @@ func (r ipRange) beginsWithIPv6(run string, wordFollows bool) bool {
 	}
 	_, err := netip.ParseAddr(run)
 	isPort := err != nil && strings.Trim(run[last+1:], "0123456789") == ""
-	return wordFollows || isPort
+	return wordFollows || isPort || err != nil && len(run[last+1:]) > groupDigits
 }
 
 func isLetter(c byte) bool { return c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z' }
 
-func inAddress(c byte, v4 bool) bool {
-	return '0' <= c && c <= '9' || c == '.' || !v4 && (c == ':' || 'a' <= c|0x20 && c|0x20 <= 'f')
+func isDecimal(c byte) bool { return '0' <= c && c <= '9' }
+
+// inAddress reports whether an address can have a line's byte i. It has dots only between digits.
+func inAddress(line string, i int, v4 bool) bool {
+	c := line[i]
+	if c == '.' {
+		return i > 0 && isDecimal(line[i-1]) && i+1 < len(line) && isDecimal(line[i+1])
+	}
+	return isDecimal(c) || !v4 && (c == ':' || 'a' <= c|0x20 && c|0x20 <= 'f')
 }
 
 func (r ipRange) isSpelledBy(s string, v4 bool) bool {
