@@ -4,6 +4,7 @@ package render
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf16"
 
 	"github.com/prometheus/common/model"
 
@@ -53,6 +55,26 @@ func JSON(v any, indent string) (string, error) {
 		}
 	}
 	return b.String(), nil
+}
+
+// YAML returns a valid YAML file with the same meaning, in UTF-8 and with ordinary line breaks. That leaves it no other control character than tabs.
+func YAML(file []byte) string {
+	text := string(file)
+	switch {
+	case strings.HasPrefix(text, "\xfe\xff"):
+		text = decodeUTF16(file[2:], binary.BigEndian)
+	case strings.HasPrefix(text, "\xff\xfe"):
+		text = decodeUTF16(file[2:], binary.LittleEndian)
+	}
+	return strings.NewReplacer("\r\n", "\r\n", "\r", "\n", "\u0085", "\n").Replace(text)
+}
+
+func decodeUTF16(encoded []byte, order binary.ByteOrder) string {
+	units := make([]uint16, len(encoded)/2)
+	for i := range units {
+		units[i] = order.Uint16(encoded[2*i:])
+	}
+	return string(utf16.Decode(units))
 }
 
 // table aligns rows whose cells are divided by tabs.

@@ -124,7 +124,7 @@ func (c *rulesShowCommand) Run(ctx context.Context) error {
 	return c.with(ctx, func(_ context.Context, _ *rules.Library, shelf *rules.Shelf) error {
 		f, err := storedFile(shelf, c.Name)
 		if err == nil {
-			_, err = os.Stdout.Write(f.Text)
+			_, err = os.Stdout.WriteString(render.YAML(f.Text))
 		}
 		return err
 	})

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
+	"unicode/utf16"
 
 	"github.com/stretchr/testify/require"
 )
@@ -18,4 +20,22 @@ func TestRulesCommandsPrintNoControlCharacters(t *testing.T) {
 		require.Contains(t, output, `\x1b]0;title\a\x1b[2J\u009b`)
 	}
 	require.Contains(t, s.refused("rules", "show", "\x1b[2J"), `named \x1b[2J`)
+}
+
+// YAML has no control characters, but in UTF-16 the bytes of others can spell them.
+func TestARuleFileIsShownWithoutControlCharacters(t *testing.T) {
+	s := newSite(t)
+	s.serve()
+	const file = "groups: [{name: a, rules: [{alert: A, expr: up == 0}]}]\n# \u1b5b\u324a\u5b1b\r#\u0085#\r\n#"
+	const want = "groups: [{name: a, rules: [{alert: A, expr: up == 0}]}]\n# \u1b5b\u324a\u5b1b\n#\n#\r\n#"
+	for _, order := range []binary.AppendByteOrder{binary.BigEndian, binary.LittleEndian} {
+		var text []byte
+		for _, unit := range utf16.Encode([]rune("\ufeff" + file)) {
+			text = order.AppendUint16(text, unit)
+		}
+		path := filepath.Join(t.TempDir(), "f.yaml")
+		require.NoError(t, os.WriteFile(path, text, 0o600))
+		s.pail("rules", "load", path)
+		require.Equal(t, want, s.pail("rules", "show", "f.yaml"))
+	}
 }

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestRulesCommandsPrintNoControlCharacters`, `TestJSONHasNoControlCharacters`.
 
 **Cost.** None.
+
+**Tried against the fix.** `pail rules show` still printed `ESC[2J`: YAML allows UTF-16, whose bytes can spell it in a comment. The command now prints such a file in UTF-8, and a lone carriage return or U+0085 as a newline, which means the same in YAML. The API still gives the bytes that were loaded. `TestARuleFileIsShownWithoutControlCharacters` was seen to fail without that.
