@@ -90,11 +90,14 @@ func (g *Group) Bounds(column int) (least, greatest int64) {
 // Open reads the footer of b, or takes it from b's memo. The file's first
 // columns must be those of want, in name, type and shape.
 func Open(ctx context.Context, b signal.Block, want []Column) (File, error) {
-	return OpenWithin(ctx, b, want, func(context.Context, int64) (func(), error) { return func() {}, nil })
+	return OpenWithin(ctx, b, want, AnyRoom)
 }
 
 // Room waits until some memory may be taken, and returns a function that gives it back.
 type Room func(ctx context.Context, bytes int64) (leave func(), err error)
+
+// AnyRoom is the Room of work that has reserved its memory.
+func AnyRoom(context.Context, int64) (leave func(), err error) { return func() {}, nil }
 
 // footerCost is about how many times its length a footer takes while it is read and decoded.
 const footerCost = 3

@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestATraceQueryPaysForTheFootersThatItOpens`.
 
 **Cost.** Large footers that are not cached are read fewer at a time.
+
+**Tried against the fix.** Scans of logs opened their footers unpaid too: 64 MiB at once in `TestALogQueryPaysForTheFootersThatItOpens`, which was seen to fail. They now borrow that memory in the same way.

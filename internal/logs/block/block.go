@@ -95,7 +95,12 @@ type File struct {
 
 // Open reads the footer of b, or takes it from b's memo.
 func Open(ctx context.Context, b signal.Block) (*File, error) {
-	file, err := columns.Open(ctx, b, schema)
+	return OpenWithin(ctx, b, columns.AnyRoom)
+}
+
+// OpenWithin is Open, and asks for room if it has to read the footer.
+func OpenWithin(ctx context.Context, b signal.Block, room columns.Room) (*File, error) {
+	file, err := columns.OpenWithin(ctx, b, schema, room)
 	if err != nil {
 		return nil, err
 	}
