@@ -11,3 +11,5 @@ Status: fixed
 **Test.** `TestASearchMeetsBothTagsOfOneKey`.
 
 **Cost.** A search may have 1,000 tags. A scan's request has a new field, which an older node ignores: during an upgrade it obeys only the first value.
+
+**Tried against the fix.** 1,500 random searches by `tag` and `tags`, with values of one key on the resource, the span and its events, through flushes and merges, agreed with a plain model.

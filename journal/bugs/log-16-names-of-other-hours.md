@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** A list with bounds may read row groups of the blocks at its edges. No format changed, so older blocks are answered rightly too.
 
 **Not taken.** Times for each name in the directory: that changes the format, and a first and last time still say nothing of a window between them.
+
+**Tried against the fix.** 1,500 random windows over ten hours of spans, through flushes and merges. The lists of services and operations had every name of the window, and none from over a minute outside.

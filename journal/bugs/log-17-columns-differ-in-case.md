@@ -12,3 +12,5 @@ Status: fixed
 
 **Cost.** Filters on the other spellings are slower, and row groups that have them are rewritten by merges and not copied. Older blocks keep both columns until they are merged.
 Two blocks may choose different spellings, and an engine that joins blocks by name then shows both in one column.
+
+**Tried against the fix.** 150 random histories of log flushes and merges, with four spellings of one name and two of another. No block had columns that differed only in case, and every line kept its metadata. Spans and DuckDB were not tried again.

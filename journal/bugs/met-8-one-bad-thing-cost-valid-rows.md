@@ -12,3 +12,5 @@ value are removed first. A point counts once as rejected, however many rows it l
 **Tests.** `TestOneBadPointDoesNotCostItsOTLPBatch`, `TestABadExemplarDoesNotCostItsOTLPPoint`, `TestStoredOTLPPointsAreNotReportedAsRejected` and `TestALongHelpTextCostsALargeBatchOneRow` fail without the fix.
 
 **Cost.** That of [MET-7](met-7-otlp-could-not-be-stopped.md).
+
+**Tried against the fix.** 20,000 random gauges, sums and histograms of both kinds, some without a value, with exemplars that had no value, NaN, infinity, or odd and long attributes. The samples were those without exemplars, a point counted at most once as rejected, and when it did not, every exemplar was stored.

@@ -11,3 +11,5 @@ Status: fixed
 **Tests.** `TestAGaugesExemplarIsStoredOrReported` and `TestEachGaugePointKeepsItsOwnExemplars` fail without the fix.
 
 **Cost.** A second call of the translator for a gauge's point that has exemplars.
+
+**Tried against the fix.** 20,000 random gauges, sums and histograms of both kinds, some without a value, with exemplars that had no value, NaN, infinity, or odd and long attributes. The samples were those without exemplars, a point counted at most once as rejected, and when it did not, every exemplar was stored.

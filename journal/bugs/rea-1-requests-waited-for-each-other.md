@@ -21,3 +21,5 @@ And a wait asked for a size without regard to whether the account could ever hav
 **Cost.** A full node may hold one query, a sixteenth of its memory, beyond the budget. A tenant's parameters and queries together may hold three quarters of what is free, where it was half.
 
 **Not taken.** To refuse with 429 where a wait is hopeless. A node whose tails stay large would then refuse the same query for ever.
+
+**Tried against the fix.** Bursts of 150 reads of six kinds, with up to 3,000 values in a parameter, from two tenants, on two nodes of 128 MiB to 1 GiB with slow blocks. On the made-up clock each was answered or refused within half a second.

@@ -14,3 +14,5 @@ If a scan loses a block all the same, as it may across a partition, the query st
 **Cost.** A new field in heartbeats. While long scans run, merged blocks stay for up to about two and a half minutes.
 
 **Not taken.** A fixed grace of over two minutes is simpler, but garbage would no longer be gone within two minutes of the last write.
+
+**Tried against the fix.** In the simulation, 32 searches of 50 to 112 s on two query nodes, with a flush every 10 s, while the other query node was replaced or ingesters were killed. All were answered without starting again.

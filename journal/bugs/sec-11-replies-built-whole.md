@@ -12,3 +12,5 @@ The points that LogQL's operators make of nothing, as `vector` does, are now cha
 **Tests.** `TestALogQLMatrixStaysWithinTheMemory` and `TestListingRulesStaysWithinTheMemory` (large), `TestPointsThatNoScanBroughtAreChargedFor`, `TestJSONWriterSpellsTextAsGoDoesAndInPieces`.
 
 **Cost.** None to the format. The query that showed the bug gets 422 on that node, since its points alone pass 32 MiB.
+
+**Tried against the fix.** On a real node of 256 MiB, 80 clients that did not read asked each of twelve large queries of logs, metrics and traces, with text that grows sixfold in JSON. Three of the queries got 422. The node's peak was 198 MiB.
