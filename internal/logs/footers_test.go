@@ -20,7 +20,7 @@ import (
 
 // footerCost has the most bytes of footers that were on their way at once without being paid for.
 type footerCost struct {
-	mu                          sync.Mutex
+	mu                    sync.Mutex
 	reading, paid, unpaid int64
 }
 
