@@ -28,9 +28,10 @@ const (
 
 // Alertmanager is a receiver of alerts that speaks Alertmanager's API, version 2.
 type Alertmanager struct {
-	url    *url.URL
-	client http.Client
-	sends  sync.Map // a lock for each tenant
+	url, status *url.URL
+	client      http.Client
+	sends       sync.Map // a lock for each tenant
+	holds       sync.Map // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.
@@ -40,12 +41,13 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 		return nil, errors.New("an Alertmanager's URL must be like http://host:9093")
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxSends, MaxIdleConnsPerHost: maxSends, IdleConnTimeout: 2 * resendEvery}
-	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), client: http.Client{Transport: transport, Timeout: sendTimeout, CheckRedirect: onlyAsPost}}, nil
+	client := http.Client{Transport: transport, Timeout: sendTimeout, CheckRedirect: sameMethod}
+	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), status: u.JoinPath("api/v2/status"), client: client}, nil
 }
 
-// onlyAsPost keeps a POST from being repeated as a GET, whose 200 would pass for a receipt.
-func onlyAsPost(request *http.Request, before []*http.Request) error {
-	if request.Method != http.MethodPost || len(before) > maxRedirects {
+// sameMethod keeps a POST from being repeated as a GET, whose 200 would pass for a receipt.
+func sameMethod(request *http.Request, before []*http.Request) error {
+	if request.Method != before[0].Method || len(before) > maxRedirects {
 		return http.ErrUseLastResponse
 	}
 	return nil

@@ -42,19 +42,3 @@ func TestBugAnEditDuringAnOutageLosesNoAlert(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()), "it was hot by the rule of that time")
 	})
 }
-
-// Alertmanager looks at the alerts of a group once in its group_interval, here 10 minutes.
-func TestBugALateAlertOutlastsALongGroupInterval(t *testing.T) {
-	if known.Bug(t, "ALE-4") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Hot, expr: 'last_over_time(heat[1h]) > 5'")
-		r.write(plus(t0, 60), 9, "heat")
-		r.write(plus(t0, 960), 0, "heat")
-		until(t0, 1000)
-		r.start()
-		until(t0, 1000+600)
-		assert.Equal(r.t, []string{"Hot true"}, slices.Compact(r.story()), "it fired for 15 minutes")
-	})
-}

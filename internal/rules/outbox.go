@@ -21,9 +21,6 @@ const (
 	// replaced. It then repeats an alert only as often as it must, lest it revive one that has ended.
 	doubtAfter    = 10 * time.Second
 	resendInDoubt = validFor / 3
-	// maxHold is how long an end may be held back so that a late alert is noticed.
-	// Alertmanager looks at a group of alerts once in its group_interval, which is 5 minutes by default.
-	maxHold = 6 * time.Minute
 	// maxHoldsAgain keeps an Alertmanager that is often unreachable from never hearing of an end.
 	maxHoldsAgain = 3
 	// An end is repeated for this long, since a rival may send the alert later and die.
@@ -43,11 +40,12 @@ const (
 // outbox is what Alertmanagers should know of a group, and what each has accepted.
 // It is given only committed states.
 type outbox struct {
-	mu        sync.Mutex
-	alerts    []Alert                // firing or resolved
-	receipts  []map[episode]*receipt // for each Alertmanager
-	sureUntil time.Time
-	posted    round.Broadcast
+	mu           sync.Mutex
+	alerts       []Alert                // firing or resolved
+	receipts     []map[episode]*receipt // for each Alertmanager
+	longestHolds []time.Duration        // for each Alertmanager
+	sureUntil    time.Time
+	posted       round.Broadcast
 }
 
 // receipt says when an Alertmanager accepted an episode.
@@ -76,7 +74,7 @@ func newOutbox(alertmanagers int) outbox {
 	for i := range receipts {
 		receipts[i] = map[episode]*receipt{}
 	}
-	return outbox{receipts: receipts}
+	return outbox{receipts: receipts, longestHolds: slices.Repeat([]time.Duration{defaultHold}, alertmanagers)}
 }
 
 func (o *outbox) post(alerts []Alert, sureUntil time.Time) {
@@ -111,29 +109,39 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 		told(result.Alerts)
 	}
 	told(s.Resolved)
+	for i, a := range s.Resolved {
+		if len(o.receipts) > 0 && o.knowEnd(a) == len(o.receipts) { // so that no later episode makes up for the rest
+			s.Resolved[i].Carried -= max(a.hold()-slices.Max(o.longestHolds), 0).Milliseconds()
+		}
+	}
 	kept := 0
 	s.Resolved = slices.DeleteFunc(s.Resolved, func(a Alert) bool {
-		know, age := 0, now.Sub(time.UnixMilli(a.ResolvedAt))
-		for _, receipts := range o.receipts {
-			if r := receipts[a.episode()]; r != nil && r.resolved {
-				know++
-			}
-		}
+		know, age := o.knowEnd(a), now.Sub(time.UnixMilli(a.ResolvedAt))
 		if know == len(o.receipts) {
 			kept += alertBytes([]Alert{a})
 			repeated := know > 0 && room && !a.Removed && len(s.Rules) > 0
 			return !repeated || age > repeatEndsFor || kept > repeatEndBytes
 		}
-		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-a.hold())
+		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-min(a.hold(), maxHold))
 		return a.ToldAt != 0 && (know > 0 && age > giveUpOnSome || age > giveUpOnAll)
 	})
+}
+
+// knowEnd returns how many Alertmanagers have accepted an alert's end.
+func (o *outbox) knowEnd(a Alert) (know int) {
+	for _, receipts := range o.receipts {
+		if r := receipts[a.episode()]; r != nil && r.resolved {
+			know++
+		}
+	}
+	return know
 }
 
 // due returns what to send to one Alertmanager now, and how long until there may be more.
 //
 // Alertmanager says nothing of an alert that ends before it has been announced.
 // So one that fired and ended while nobody could send it is first sent as firing,
-// and stays so for as long as it really did, up to maxHold.
+// and stays so for as long as it really did, or until Alertmanager must have looked at it.
 func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -150,7 +158,7 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 				at = r.last.Add(resendInDoubt)
 			}
 		case a.ResolvedAt != 0 && (a.ToldAt != 0 || r != nil):
-			a, at = held(a, r, now)
+			a, at = held(a, r, min(a.hold(), o.longestHolds[to]), now)
 		default:
 			a.ResolvedAt = 0
 		}
@@ -165,8 +173,8 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 
 // held returns what to send next of an alert that has ended and has been announced, and when. While its
 // end is held back it is repeated, since Alertmanager forgets its alerts when it restarts. r may be nil.
-func held(a Alert, r *receipt, now time.Time) (Alert, time.Time) {
-	end, repeat := r.since(a).Add(a.hold()), now
+func held(a Alert, r *receipt, hold time.Duration, now time.Time) (Alert, time.Time) {
+	end, repeat := r.since(a).Add(hold), now
 	if r != nil && r.lost && r.last.Before(end) {
 		a.ResolvedAt = 0
 		return a, now
@@ -214,7 +222,7 @@ func (o *outbox) unreachable(to int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range o.alerts {
-		if r := o.receipts[to][a.episode()]; r != nil && !r.resolved && r.holds < maxHoldsAgain && r.last.Sub(r.since(a)) < maxHold {
+		if r := o.receipts[to][a.episode()]; r != nil && !r.resolved && r.holds < maxHoldsAgain && r.last.Sub(r.since(a)) < o.longestHolds[to] {
 			r.lost = true
 		}
 	}
@@ -224,6 +232,9 @@ func (o *outbox) unreachable(to int) {
 func (r *runner) deliver(ctx context.Context, to int) {
 	for retry := firstRetry; ctx.Err() == nil; {
 		posted := r.outbox.posted.Next()
+		if r.outbox.needsLongHold(to, r.latestNow()) {
+			r.outbox.limitHolds(to, r.Alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
+		}
 		alerts, wait := r.outbox.due(to, r.latestNow())
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, wait)

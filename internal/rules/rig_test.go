@@ -1,15 +1,18 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,6 +51,7 @@ type rig struct {
 	nodes   sync.WaitGroup
 
 	noCommits, noReads, noLogs, noAlertmanager, badProxy atomic.Bool
+	route                                                atomic.Pointer[string] // Alertmanager's, if it is not the default. A proxy hides one that is empty.
 	strongReads                                          atomic.Int64
 
 	mu       sync.Mutex
@@ -127,6 +131,9 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 	} else if r.badProxy.Load() {
 		return &http.Response{StatusCode: http.StatusBadRequest, Body: http.NoBody}, nil
 	}
+	if request.Method == http.MethodGet {
+		return r.alertmanagerStatus(), nil
+	}
 	var list []notification
 	assert.NoError(r.t, json.NewDecoder(request.Body).Decode(&list))
 	r.mu.Lock()
@@ -146,6 +153,15 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	}
 	return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+}
+
+func (r *rig) alertmanagerStatus() *http.Response {
+	route := *cmp.Or(r.route.Load(), new("{receiver: pager}"))
+	if route == "" {
+		return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}
+	}
+	body := fmt.Sprintf(`{"config": {"original": %q}}`, "route: "+route)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}
 }
 
 // promisedRepeat reports whether an end says again the last word on its alert, as each node

@@ -77,9 +77,9 @@ type Alert struct {
 	Removed bool `json:"removed,omitempty"`
 }
 
-// hold returns for how long Alertmanager must have had an alert that has ended, before it is told so.
+// hold returns for how long Alertmanager would have had an alert that has ended, had it been sent on time.
 func (a Alert) hold() time.Duration {
-	return min(time.Duration(max(a.ResolvedAt-a.FiredAt+a.Carried, 0))*time.Millisecond, maxHold)
+	return time.Duration(max(a.ResolvedAt-a.FiredAt+a.Carried, 0)) * time.Millisecond
 }
 
 // replace makes up for what is left of the hold of an end with the same labels.

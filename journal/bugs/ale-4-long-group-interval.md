@@ -1,14 +1,19 @@
-# ALE-4: with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage can page nobody
+# ALE-4: with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 
-Status: open
+Status: fixed
 
-**How it shows.** Such an alert is sent as firing for as long as it really fired, but for at most 6 minutes (RUL-3). If its group in Alertmanager
-already exists and is looked at less often, the receiver may hear only of the end. No metric moves.
+**How it showed.** Such an alert was sent as firing for as long as it really fired, but for at most 6 minutes (RUL-3). If its group in Alertmanager
+already existed and was looked at less often, the receiver heard only of the end. No metric moved.
 
-**Cause.** Pail does not know the route's `group_interval`, and Alertmanager does not say whether it has notified.
+**Cause.** Alertmanager puts a new alert into its group, and looks at it only at the group's next turn. Pail did not know how often that is.
 
-**Tried.** A hold of up to a day. The package's tests pass with it, but for the one of an Alertmanager that restarts, which goes by the same limit.
-It was not kept: after a long outage, alerts that have ended would show as firing for hours more, and page again at each `repeat_interval`, for
-everybody who has the default settings. Any shorter limit leaves some `group_interval` out.
+**Fix.** When a hold of 6 minutes would cut an alert short, the node reads Alertmanager's routes from `/api/v2/status`, at most once a minute for a tenant.
+The hold may then last a minute more than their longest `group_interval` or `group_wait`. If the routes cannot be read, the alert is shown for as
+long as it really fired, up to a day.
 
-**Test.** `TestBugALateAlertOutlastsALongGroupInterval`. Meanwhile, keep `group_interval` at 5 minutes or less on the routes that page.
+**Tests.** `TestALateAlertOutlastsALongGroupInterval`, which failed before the fix, and now tells the test's Alertmanager its interval.
+`TestALateAlertIsHeldForAsLongAsTheSlowestRouteNeeds`, `TestTheEndOfAPunctualAlertIsNotHeldBack`.
+
+**Cost.** One slow route makes the ends of all late alerts come later, though never by more than they fired for. Behind a proxy that hides the status, they all do.
+
+**Tried before.** A hold of up to a day for everybody. Ended alerts would have shown as firing for hours at the default settings.

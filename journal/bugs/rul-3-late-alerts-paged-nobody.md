@@ -16,5 +16,4 @@ it, so the older test of that is unchanged.
 
 With a real node and Alertmanager at its default timings, an alert of 320 s that fell within an outage was announced.
 
-**Cost.** The end of a late alert comes up to 5 minutes later than before. A `group_interval` of over 6 minutes can still miss
-such an alert (ALE-4).
+**Cost.** The end of a late alert comes up to 5 minutes later than before. For a `group_interval` of over 6 minutes, see ALE-4.

@@ -1,0 +1,130 @@
+package rules
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"go.yaml.in/yaml/v3"
+)
+
+const (
+	// Alertmanager looks at a group of alerts once in its group_interval, which is 5 minutes by default. So a
+	// late alert is held as firing for up to holdMargin longer than that, and up to maxHold if that cannot be read.
+	holdMargin  = time.Minute
+	defaultHold = 5*time.Minute + holdMargin
+	maxHold     = 24 * time.Hour
+	// Its configuration is read at most once in askEvery, and only while defaultHold may be too short for some alert.
+	askEvery       = time.Minute
+	maxStatusBytes = 4 << 20
+)
+
+// knownHold is what an Alertmanager last said of its routes.
+type knownHold struct {
+	mu      sync.Mutex
+	hold    time.Duration // 0 if it has never said
+	askedAt time.Time
+}
+
+// longestHold returns how long the Alertmanager must have an alert, to be sure that it has looked at it.
+func (m *Alertmanager) longestHold(ctx context.Context, tenant string) time.Duration {
+	found, _ := m.holds.LoadOrStore(tenant, new(knownHold))
+	known := found.(*knownHold)
+	known.mu.Lock()
+	ask := time.Since(known.askedAt) >= askEvery
+	if ask {
+		known.askedAt = time.Now()
+	}
+	known.mu.Unlock()
+	var hold time.Duration
+	if ask {
+		hold, _ = m.readHold(ctx, tenant) // a proxy may let nothing but alerts through
+	}
+	known.mu.Lock()
+	defer known.mu.Unlock()
+	if hold != 0 {
+		known.hold = hold
+	}
+	if known.hold == 0 {
+		return maxHold
+	}
+	return known.hold
+}
+
+// route is the part of one of Alertmanager's routes that says when it looks at its groups.
+type route struct {
+	GroupWait     model.Duration `yaml:"group_wait"`
+	GroupInterval model.Duration `yaml:"group_interval"`
+	Routes        []route        `yaml:"routes"`
+}
+
+func (r route) longestWait() time.Duration {
+	longest := time.Duration(max(r.GroupWait, r.GroupInterval))
+	for _, child := range r.Routes {
+		longest = max(longest, child.longestWait())
+	}
+	return longest
+}
+
+func (m *Alertmanager) readHold(ctx context.Context, tenant string) (time.Duration, error) {
+	text, err := m.readConfig(ctx, tenant)
+	if err != nil {
+		return 0, err
+	}
+	var config struct{ Route *route }
+	if err := yaml.Unmarshal([]byte(text), &config); err != nil {
+		return 0, err
+	}
+	if config.Route == nil {
+		return 0, errors.New("its configuration has no route")
+	}
+	wait := min(config.Route.longestWait(), maxHold)
+	return max(wait+holdMargin, defaultHold), nil
+}
+
+func (m *Alertmanager) readConfig(ctx context.Context, tenant string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.status.String(), nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header.Set("X-Scope-OrgID", tenant)
+	response, err := m.client.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("%s answered %s", m.status.Redacted(), response.Status)
+	}
+	var status struct{ Config struct{ Original string } }
+	err = json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status)
+	return status.Config.Original, err
+}
+
+// needsLongHold reports whether an Alertmanager has yet to have some ended alert for much longer, were it held in full.
+func (o *outbox) needsLongHold(to int, now time.Time) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range o.alerts {
+		r := o.receipts[to][a.episode()]
+		if a.ResolvedAt == 0 || a.hold() <= defaultHold || r != nil && r.resolved {
+			continue
+		}
+		if r == nil && a.ToldAt == 0 || r.since(a).Add(a.hold()).Sub(now) > holdMargin {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *outbox) limitHolds(to int, longest time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.longestHolds[to] = longest
+}
