@@ -25,10 +25,23 @@ type age struct {
 	// Up to the time changed, the group had the interval before, or was not evaluated if that is 0.
 	changed int64
 	before  time.Duration
+	// edited is the time up to which the group had another text, or 0.
+	edited int64
 }
 
 // after returns the group's first evaluation time after t.
 func (g *Group) after(t int64) int64 {
+	for _, text := range g.past {
+		if t >= text.until {
+			continue
+		}
+		next := text.after(t)
+		ended := text.deleted && next > text.after(text.edited) // one evaluation ends all that it had
+		if next <= text.until && !ended {
+			return next
+		}
+		t = text.until
+	}
 	if t < g.changed && g.before != 0 {
 		if next := g.id.after(t, g.before); next <= g.changed {
 			return next
@@ -64,22 +77,27 @@ func (g *Group) remains(now int64) *Group {
 	left := namedGroup(g.Tenant, g.File, g.Name)
 	left.Interval = deletedInterval
 	left.QueryOffset = g.QueryOffset
-	left.age = age{created: g.created, changed: now}
+	left.age = age{created: g.created, changed: now, before: g.Interval, edited: now}
 	left.deleted = true
 	return left
 }
 
 // inherit gives a group that is loaded the age of the one that it replaces, which may be nil.
 func (g *Group) inherit(old *Group, now int64) {
-	switch {
-	case old == nil:
+	if old == nil {
 		g.age = age{created: now}
-	case old.deleted:
-		g.age = age{created: old.created, changed: now}
-	case old.Interval != g.Interval:
-		g.age = age{created: old.created, changed: now, before: old.Interval}
-	default:
-		g.age = old.age
+		return
+	}
+	g.age = old.age
+	if !g.sameText(old) {
+		g.edited = max(now, old.edited)
+	}
+	if old.deleted {
+		g.changed = now
+		g.before = 0
+	} else if old.Interval != g.Interval {
+		g.changed = now
+		g.before = old.Interval
 	}
 }
 
@@ -117,7 +135,7 @@ func (s *Shelf) deletedSince(earlier *Shelf, now int64) []*Group {
 		}
 	}
 	for _, g := range earlier.Groups() {
-		gone[g.key] = g.remains(now)
+		gone[g.key] = g.remains(max(now, g.edited))
 	}
 	for _, g := range s.Groups() {
 		delete(gone, g.key)
@@ -143,8 +161,15 @@ func (s *Shelf) storedAt(stored time.Time) {
 	for _, g := range slices.Concat(s.deleted, s.Groups()) {
 		pull(&g.created)
 		pull(&g.changed)
+		pull(&g.edited)
 		for _, r := range g.Rules {
 			pull(&r.since)
+		}
+	}
+	for i, t := range s.past {
+		pull(&s.past[i].until)
+		if t.group != nil {
+			pull(&t.group.until)
 		}
 	}
 }

@@ -4,16 +4,22 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/metrics/query"
 	"pail/internal/signal"
 )
 
@@ -49,10 +55,56 @@ func randomFile(random *rand.Rand) string {
 	return "groups: [" + strings.Join(groups, ", ") + "]"
 }
 
+// randomEdit returns a file with one change. It closes no cycle of groups, in which the order of equal times is left to chance.
+func randomEdit(t *testing.T, random *rand.Rand, text, first string) string {
+	var file struct{ Groups []rulefmt.RuleGroup }
+	assert.NoError(t, yaml.Unmarshal([]byte(text), &file))
+	if len(file.Groups) == 0 || random.IntN(8) == 0 {
+		return first
+	}
+	g := random.IntN(len(file.Groups))
+	group := &file.Groups[g]
+	i := random.IntN(len(group.Rules))
+	rule := &group.Rules[i]
+	switch edit := oneOf(random, "expr", "expr", "for", "labels", "interval", "remove", "move", "delete"); {
+	case edit == "expr":
+		rule.Expr = "(" + rule.Expr + oneOf(random, ") * 3", ") < 1", ") > 1")
+	case edit == "for" && rule.Alert != "":
+		rule.For = model.Duration(oneOf(random, 0, 30*time.Second))
+	case edit == "labels":
+		rule.Labels = map[string]string{"tag": fmt.Sprint(random.IntN(2))}
+	case edit == "interval":
+		group.Interval = model.Duration(oneOf(random, 5*time.Second, 20*time.Second, time.Minute))
+	case edit == "remove" && len(group.Rules) > 1:
+		group.Rules = slices.Delete(group.Rules, i, i+1)
+	case edit == "move":
+		group.Name += "m"
+	default:
+		file.Groups = slices.Delete(file.Groups, g, g+1)
+	}
+	edited, err := yaml.Marshal(file)
+	assert.NoError(t, err)
+	return string(edited)
+}
+
+// editAtRandom changes a file at times that no fault has a say in. After each change no node
+// can catch up until all have followed it, since it is left to chance which text they would use meanwhile.
+func editAtRandom(r *rig, seed uint64, first string, following *atomic.Int64) {
+	random, t0, text := rand.New(rand.NewPCG(seed, 1)), time.Now(), first
+	for second := random.IntN(100); second < playSeconds; second += 1 + random.IntN(100) {
+		time.Sleep(time.Until(plus(t0, second).Truncate(time.Second).Add(100 * time.Millisecond)))
+		text = randomEdit(r.t, random, text, first)
+		r.t.Log("edit at", second, "\n", text)
+		following.Store(time.Now().Add(pollEvery + time.Second).UnixNano())
+		assert.NoError(r.t, r.newLibrary().Change(r.t.Context(), tenant, map[string][]byte{"f": []byte(text)}))
+	}
+}
+
 // unreliable is a Backend whose calls fail in one way, until it is told another.
 type unreliable struct {
 	Backend
-	way *atomic.Value
+	way       *atomic.Value
+	following *atomic.Int64 // until when the nodes may not have seen an edit, in Unix nanoseconds
 }
 
 func (u unreliable) is(way string) bool { return u.way.Load() == way }
@@ -73,6 +125,8 @@ func (u unreliable) Commit(ctx context.Context, writes ...signal.Write) error {
 
 func (u unreliable) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
 	switch own := q.Tenant == tenant; {
+	case q.Consistency == signal.Strong && time.Now().UnixNano() < u.following.Load():
+		return nil, errDown
 	case u.is("no reads"), u.is("some reads") && rand.N(3) == 0:
 		return nil, errDown
 	case own && (u.is("no metrics") && q.Kind == signal.Metrics || u.is("no logs") && q.Kind == signal.Logs):
@@ -89,7 +143,7 @@ type outcome struct {
 	heard   map[string]bool // for each alert that Alertmanager had as firing, whether that was its last word
 }
 
-func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
+func play(t *testing.T, seed uint64, withFaults, withEdits bool) (o outcome) {
 	withRig(t, func(r *rig) {
 		random, t0 := rand.New(rand.NewPCG(seed, 0)), time.Now()
 		file := randomFile(random)
@@ -100,10 +154,14 @@ func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
 		for range 6 {
 			r.log(plus(t0, random.IntN(playSeconds)), "oops")
 		}
-		way := new(atomic.Value)
+		way, following := new(atomic.Value), new(atomic.Int64)
+		if withEdits {
+			first := file
+			r.nodes.Go(func() { editAtRandom(r, seed, first, following) })
+		}
 		start := func() func() {
 			node := r.newRuler()
-			node.store = store{unreliable{r, way}}
+			node.store = store{unreliable{r, way, following}}
 			return r.run(node)
 		}
 		kill := start()
@@ -122,7 +180,9 @@ func play(t *testing.T, seed uint64, withFaults bool) (o outcome) {
 				killRival = start()
 			case "edit":
 				file += "\n# nothing changes"
-				loadFile(r, file)
+				if !withEdits {
+					loadFile(r, file)
+				}
 			}
 			time.Sleep(time.Duration(random.Int64N(int64(150 * time.Second))))
 			killRival()
@@ -153,31 +213,33 @@ func (r *rig) outcome(at time.Time) outcome {
 	for _, status := range statuses {
 		for i, rule := range status.Rules {
 			assert.Empty(r.t, status.Results[i].Error, rule.Name)
-			series := rule.Name
-			if rule.Alerting {
-				series = fmt.Sprintf("ALERTS{alertname=%q}", rule.Name)
-			}
-			for _, function := range []string{"count_over_time", "sum_over_time"} {
-				found, err := store{r}.promQL(r.t.Context(), tenant, function+"("+series+"[1h])", at)
-				require.NoError(r.t, err)
-				for _, s := range found {
-					o.history = append(o.history, fmt.Sprint(function, rule.Name, s.Metric, s.F))
-				}
-			}
+		}
+	}
+	all, err := store{r}.readMetrics(r.t.Context(), tenant, query.Instant(`{__name__=~"r.+|ALERTS"}[1h]`, at))
+	require.NoError(r.t, err)
+	for _, series := range all.Value.(promql.Matrix) {
+		for _, point := range series.Floats {
+			o.history = append(o.history, fmt.Sprint(series.Metric, point.T, point.F))
 		}
 	}
 	return o
 }
 
-func sameWithFaults(t *testing.T, firstSeed, seeds uint64) {
+func sameWithFaults(t *testing.T, firstSeed, seeds uint64, withEdits bool) {
 	for seed := firstSeed; seed < firstSeed+seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			want, got := play(t, seed, false), play(t, seed, true)
+			want, got := play(t, seed, false, withEdits), play(t, seed, true, withEdits)
 			assert.Equal(t, want.heard, got.heard)
 			assert.ElementsMatch(t, want.history, got.history)
 		})
 	}
 }
 
-func TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded(t *testing.T) { sameWithFaults(t, 0, 12) }
+func TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded(t *testing.T) {
+	sameWithFaults(t, 0, 12, false)
+}
+
+func TestFaultsChangeNothingThoughRulesAreEditedMeanwhile(t *testing.T) {
+	sameWithFaults(t, 0, 12, true)
+}

@@ -21,7 +21,9 @@ const shelvesFolder = "rules/shelves/"
 
 var (
 	indexFormat = wire.Format{Magic: "PAILRULX", Version: 1}
-	shelfFormat = wire.Format{Magic: "PAILRULS", Version: 2}
+	shelfFormat = wire.Format{Magic: "PAILRULS", Version: 3}
+	// A shelf of the second version has no earlier texts, and does not say when its groups were edited.
+	secondShelfFormat = wire.Format{Magic: shelfFormat.Magic, Version: 2}
 	// A shelf of the first version has no deleted groups, and of a group's age only when it was created.
 	firstShelfFormat = wire.Format{Magic: shelfFormat.Magic, Version: 1}
 )
@@ -56,8 +58,10 @@ func decodeIndex(object bucket.Object) (index, error) {
 }
 
 func formatOfShelf(data []byte) wire.Format {
-	if at := len(shelfFormat.Magic); len(data) > at && data[at] == firstShelfFormat.Version {
-		return firstShelfFormat
+	for _, format := range []wire.Format{firstShelfFormat, secondShelfFormat} {
+		if at := len(format.Magic); len(data) > at && data[at] == format.Version {
+			return format
+		}
 	}
 	return shelfFormat
 }
@@ -83,12 +87,24 @@ func (f File) ages() []storedAge {
 	}
 	ages := make([]storedAge, len(f.Groups))
 	for i, g := range f.Groups {
-		ages[i].age = g.age
-		for _, r := range g.Rules {
-			ages[i].since = append(ages[i].since, r.since)
-		}
+		ages[i] = g.storedAge()
 	}
 	return ages
+}
+
+func (g *Group) storedAge() storedAge {
+	a := storedAge{age: g.age}
+	for _, r := range g.Rules {
+		a.since = append(a.since, r.since)
+	}
+	return a
+}
+
+func (g *Group) setAge(a storedAge) {
+	g.age = a.age
+	for i, since := range a.since[:min(len(g.Rules), len(a.since))] {
+		g.Rules[i].since = since
+	}
 }
 
 func (a storedAge) equal(b storedAge) bool { return a.age == b.age && slices.Equal(a.since, b.since) }
@@ -98,13 +114,25 @@ func (a storedAge) write(w *wire.Writer) {
 	w.Int(a.changed)
 	w.Uint(uint64(a.before))
 	wire.WriteList(w, a.since, func(t int64, w *wire.Writer) { w.Int(t) })
+	w.Int(a.edited)
 }
 
 func readAge(r *wire.Reader) storedAge {
-	a := storedAge{age: age{created: r.Int(), changed: r.Int(), before: time.Duration(r.Uint())}}
-	if a.before != 0 && a.before < time.Second {
+	a := readSecondAge(r)
+	a.edited = r.Int()
+	return a
+}
+
+func readInterval(r *wire.Reader) time.Duration {
+	interval := time.Duration(r.Uint())
+	if interval != 0 && interval < time.Second {
 		r.Fail()
 	}
+	return interval
+}
+
+func readSecondAge(r *wire.Reader) storedAge {
+	a := storedAge{age: age{created: r.Int(), changed: r.Int(), before: readInterval(r)}}
 	a.since = wire.ReadList(r, (*wire.Reader).Int)
 	return a
 }
@@ -125,7 +153,9 @@ func (s *Shelf) encode(tenant string) []byte {
 			w.Int(int64(g.QueryOffset))
 			w.Int(g.created)
 			w.Int(g.changed)
+			w.Uint(uint64(g.before))
 		})
+		wire.WriteList(w, s.past, pastText.write)
 	})
 }
 
@@ -133,8 +163,11 @@ func (s *Shelf) encode(tenant string) []byte {
 func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	shelf := &Shelf{key: key}
 	format, ageReader := formatOfShelf(data), readAge
-	if format == firstShelfFormat {
+	switch format {
+	case firstShelfFormat:
 		ageReader = readFirstAge
+	case secondShelfFormat:
+		ageReader = readSecondAge
 	}
 	err := format.Open(data, func(r *wire.Reader) {
 		if r.Text() != tenant {
@@ -147,8 +180,15 @@ func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 			shelf.deleted = wire.ReadList(r, func(r *wire.Reader) *Group {
 				g := &Group{Tenant: tenant, File: r.Text(), Name: r.Text(), QueryOffset: time.Duration(r.Int())}
 				g.created = r.Int()
-				return g.remains(r.Int())
+				deletedAt := r.Int()
+				if format == shelfFormat {
+					g.Interval = readInterval(r)
+				}
+				return g.remains(deletedAt)
 			})
+		}
+		if format == shelfFormat {
+			shelf.past = wire.ReadList(r, readPastText)
 		}
 	})
 	return shelf, err
@@ -184,6 +224,7 @@ func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRo
 		}
 		room -= shelf.Files[i].kept
 	}
+	shelf.parsePast(tenant, earlier, room)
 	return shelf, nil
 }
 
@@ -197,10 +238,7 @@ func (f File) parse(tenant string, room int64) (File, error) {
 		return File{}, errors.New("it does not have the groups that it had when it was loaded")
 	}
 	for i, g := range parsed.Groups {
-		g.age = f.unread[i].age
-		for j, since := range f.unread[i].since[:min(len(g.Rules), len(f.unread[i].since))] {
-			g.Rules[j].since = since
-		}
+		g.setAge(f.unread[i])
 	}
 	return parsed, nil
 }
@@ -211,6 +249,7 @@ func (f File) failing(tenant string, why error) File {
 	g.Interval = defaultInterval
 	g.created = time.Now().Add(-defaultInterval).UnixMilli()
 	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("none of the file's rules is evaluated: %.*s", maxErrorBytes/2, why)}}
+	g.byKey = map[string]*Rule{"file": g.Rules[0]}
 	f.Groups = []*Group{g}
 	f.kept = int64(len(f.Text)) + groupBytes
 	return f

@@ -51,7 +51,8 @@ type Library struct {
 type Shelf struct {
 	Files   []File // by name
 	key     string
-	deleted []*Group // what is left of those that were deleted lately
+	deleted []*Group   // what is left of those that were deleted lately
+	past    []pastText // in the order of the edits
 }
 
 // File is a rule file, as it was loaded.
@@ -230,6 +231,9 @@ func (s *Shelf) kept() (bytes int64) {
 	for _, f := range s.Files {
 		bytes += f.kept
 	}
+	for _, t := range s.past {
+		bytes += t.bytes() + t.kept
+	}
 	return bytes + groupBytes*int64(len(s.deleted))
 }
 
@@ -290,6 +294,7 @@ func (s *Shelf) with(files []File, now time.Time) (next *Shelf, changed bool) {
 		next.Files = append(next.Files, byName[name])
 	}
 	next.deleted = next.deletedSince(s, now.UnixMilli())
+	next.past = next.pastSince(s, now.UnixMilli())
 	return next, changed
 }
 
@@ -338,19 +343,20 @@ func (l *Library) firstIndex(ctx context.Context) (index, error) {
 }
 
 func (l *Library) putShelf(ctx context.Context, tenant string, shelf *Shelf) (key string, err error) {
-	data, rules := shelf.encode(tenant), 0
+	var size int64
+	rules := 0
 	for _, g := range shelf.Groups() {
 		rules += max(1, len(g.Rules))
 	}
-	size := int64(len(data))
 	for _, f := range shelf.Files {
 		size += f.growth
 	}
+	size += int64(len((&Shelf{Files: shelf.Files, deleted: shelf.deleted}).encode(tenant)))
 	if rules > maxTenantRules || size > maxTenantBytes {
 		return "", refusal.Invalid.Errorf("the tenant would pass the limit of %d rules or %d MiB of rule files, once expanded", maxTenantRules, maxTenantBytes>>20)
 	}
 	key = fmt.Sprintf("%s%016x%016x", shelvesFolder, l.random(), l.random())
-	_, err = l.client.Put(ctx, key, data, bucket.Condition{})
+	_, err = l.client.Put(ctx, key, shelf.encode(tenant), bucket.Condition{})
 	return key, err
 }
 

@@ -45,12 +45,15 @@ func (p *pass) makeUp(ctx context.Context) error {
 			break
 		}
 		p.templates = p.newExpander()
-		for _, r := range p.group.Rules {
+		for _, r := range p.rulesAt(at) {
 			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] {
 				continue
 			}
 			if err := p.turn(ctx, r, at); err != nil {
 				return err
+			}
+			if at <= p.group.edited && !r.removed && !p.stuck[r.key] { // the text of that time is not kept
+				p.missed++
 			}
 		}
 		p.state.dropSuperseded()
@@ -60,9 +63,9 @@ func (p *pass) makeUp(ctx context.Context) error {
 
 // firstOwed returns the earliest evaluation that is owed and has not failed in this pass, or 0.
 func (p *pass) firstOwed() (at int64) {
-	for _, r := range p.group.Rules {
-		if !p.stuck[r.key] {
-			at = earlier(at, p.state.Rules[r.key].Owed)
+	for key, result := range p.state.Rules {
+		if !p.stuck[key] {
+			at = earlier(at, result.Owed)
 		}
 	}
 	return at
@@ -78,7 +81,7 @@ func earlier(a, b int64) int64 {
 
 // owedAfter returns the first evaluation after a time that the group has gone past, or 0.
 func (p *pass) owedAfter(t int64) int64 {
-	if next := p.group.after(t); next <= p.state.At {
+	if next := p.latest.after(t); next <= p.state.At {
 		return next
 	}
 	return 0
@@ -91,6 +94,7 @@ func (p *pass) forgive(horizon int64) {
 		if result.Owed != 0 && result.Owed <= horizon {
 			p.missed += 1 + (horizon-result.Owed)/p.group.Interval.Milliseconds()
 			result.Owed = p.owedAfter(horizon)
+			result.Last = 0
 			p.state.Rules[key] = result
 		}
 	}
@@ -99,8 +103,16 @@ func (p *pass) forgive(horizon int64) {
 // pace is how a rule has kept up on this node.
 type pace struct {
 	// lost is how much longer its evaluations have taken than the time that they covered.
-	lost, lastLoss time.Duration
-	damagedSince   time.Time
+	lost, lastLoss             time.Duration
+	damagedSince, failingSince time.Time
+	givenUp                    string // an expression of an earlier text
+}
+
+func (c *pace) failingFor() time.Duration {
+	if c.failingSince.IsZero() {
+		return 0
+	}
+	return time.Since(c.failingSince)
 }
 
 // note adds a pass that took so long to cover some time. One stall alone does not make a rule slow.
@@ -126,27 +138,38 @@ func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) e
 		return err
 	}
 	c := p.paces[r.key]
-	if c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
+	if !r.removed && p.group != p.latest && c.givenUp == r.Expr {
+		p.missed++
+		return errTextGivenUp
+	}
+	if !r.removed && c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
 		p.missed++
 		return errTooSlow
 	}
 	err := p.evaluateRule(ctx, r, result, at)
+	if c.failingSince.IsZero() {
+		c.failingSince = time.Now()
+	}
 	switch {
 	case !mayPass(err):
 		c.damagedSince = time.Time{}
+		c.failingSince = time.Time{}
 		p.made[r.key]++
+	case p.isHopeless(ctx, r, at, c.failingFor()):
+		c.givenUp = r.Expr
+	case r.removed:
 	case refusal.Of(err) != refusal.Damaged:
 	case c.damagedSince.IsZero():
 		c.damagedSince = time.Now()
-	case time.Since(c.damagedSince) > damageTimeout && p.worksNow(ctx, r):
+	case time.Since(c.damagedSince) > damageTimeout && p.works(ctx, r, p.until):
 		p.missed++
 		return errPastLost
 	}
 	return err
 }
 
-func (p *pass) worksNow(ctx context.Context, r *Rule) bool {
-	_, err := p.store.evaluate(ctx, p.group.Tenant, r, p.dataTime(p.until))
+func (p *pass) works(ctx context.Context, r *Rule, at int64) bool {
+	_, err := p.store.evaluate(ctx, p.group.Tenant, r, p.dataTime(at))
 	return err == nil
 }
 

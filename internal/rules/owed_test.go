@@ -282,18 +282,3 @@ func TestOnlyAGroupThatStaysTooSlowLeavesEvaluationsOut(t *testing.T) {
 		})
 	}
 }
-
-func TestWhatARemovedRuleOwedIsCountedAsMissed(t *testing.T) {
-	withRig(t, func(r *rig) {
-		t0, refused := r.load(hot), new(atomic.Bool)
-		node := r.newRuler()
-		node.store = store{faulty{Backend: r, noMetrics: refused}}
-		r.run(node)
-		until(t0, 5)
-		refused.Store(true)
-		until(t0, 201)
-		r.load("alert: Other, expr: vector(1)")
-		until(t0, 260)
-		assert.EqualValues(r.t, 20, testutil.ToFloat64(node.meters.missed))
-	})
-}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,15 +43,16 @@ const (
 type pass struct {
 	store
 	throttle Throttle // may be nil
-	group    *Group
-	state    *state
+	// latest is the group as it is now, and group its text for the evaluation under way.
+	latest, group *Group
+	state         *state
 	// recorded holds, by rule, the series to mark stale if they do not come again.
 	recorded map[string][]labels.Labels
 	// lenient makes a query that is refused its rule's failure, and not the pass's.
 	lenient   bool
-	templates *expander          // of the evaluation under way
-	barriers  map[string]barrier // by rule
-	paces     map[string]*pace   // the runner's, by rule
+	templates *expander // of the evaluation under way
+	barriers  map[*Rule]barrier
+	paces     map[string]*pace // the runner's, by rule
 	// until is the time up to which evaluations are due, and ahead has, by rule, the answers read for some of them.
 	until int64
 	ahead map[string]*stretch
@@ -101,9 +103,10 @@ func (p *pass) newExpander() *expander {
 // fails only if it can make none, or a busy node would never catch up.
 func (p *pass) goOn(ctx context.Context, first int64) error {
 	budget := p.newBudget()
-	for at := first; at <= p.until && budget.left(); at = p.group.after(at) {
+	for at := first; at <= p.until && budget.left(); at = p.latest.after(at) {
 		sofar := p.fork()
 		if err := p.evaluate(ctx, at); err != nil {
+			sofar.group = p.group // which the answers read ahead belong to
 			*p = *sofar
 			if at == first {
 				return err
@@ -117,14 +120,17 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 
 // evaluate takes the group to its next time, in Unix milliseconds. A rule that owes earlier evaluations owes this one too.
 func (p *pass) evaluate(ctx context.Context, at int64) error {
-	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(p.group.Rules, func(r *Rule) bool {
+	rules := p.rulesAt(at)
+	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, func(r *Rule) bool {
 		return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0
 	}) {
 		return errWaiting
 	}
 	p.templates = p.newExpander()
-	p.endRemoved(at)
-	for _, r := range p.group.Rules {
+	if at <= p.group.edited { // the text of that time is not kept
+		p.missed += int64(max(len(rules), 1))
+	}
+	for _, r := range rules {
 		if p.state.Rules[r.key].Owed != 0 {
 			p.turns++
 			p.failures++
@@ -160,11 +166,13 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 		p.excused = p.excused || refused(err)
 		if result.Owed == 0 {
 			p.count(err)
+			result.Last = p.state.evaluated()
 		}
 		result.Owed = at
 	} else {
 		p.count(err)
 		result.Owed = p.owedAfter(at)
+		result.Last = min(at, result.Owed)
 		if err != nil {
 			_ = p.showAlerts(nil, result.Alerts, at) // they could be written before
 		} else if result.Owed != 0 {
@@ -177,6 +185,9 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 	}
 	result.Micros = time.Since(began).Microseconds()
 	p.state.Rules[r.key] = result
+	if r.removed && !mayPass(err) {
+		p.forgetRemoved(r.key, at)
+	}
 	return nil
 }
 
@@ -235,6 +246,8 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 	// A rule that ended its node would move on and end every other.
 	defer round.Catch(&err)
 	switch {
+	case r.removed:
+		return p.end(ctx, r, result, at)
 	case r.broken != nil:
 		return r.broken
 	case r.Alerting:
@@ -248,47 +261,10 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 	return p.record(ctx, r, at)
 }
 
-// endRemoved ends the alerts and series of the rules that the group no longer has.
-func (p *pass) endRemoved(at int64) {
-	kept := make(map[string]bool, len(p.group.Rules))
-	for _, r := range p.group.Rules {
-		kept[r.key] = true
-	}
-	for key, result := range p.state.Rules {
-		if kept[key] {
-			continue
-		}
-		if result.Owed != 0 {
-			p.missed += max(at-result.Owed, 0) / p.group.Interval.Milliseconds()
-		}
-		_, resolved := new(Rule).advance(result.Alerts, nil, at)
-		for _, a := range resolved {
-			a.Removed = true
-			p.state.Resolved = append(p.state.Resolved, a)
-		}
-		_ = p.showAlerts(result.Alerts, nil, at) // they could be written before
-		_ = p.write(nil, p.recorded[key], at)
-		delete(p.state.Rules, key)
-		delete(p.recorded, key)
-		clear(p.ahead) // they may hold those series
-	}
-}
-
 func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
-	before, known := p.recorded[r.key]
-	if _, evaluated := p.state.Rules[r.key]; evaluated && !known {
-		// Another node made the last evaluation. Making it again finds its series.
-		last := p.state.evaluated()
-		if last >= at {
-			last = at - p.group.Interval.Milliseconds()
-		}
-		err := p.findSamples(ctx, r, last, func(samples promql.Vector) error {
-			before = seriesOf(samples)
-			return nil
-		})
-		if mayPass(err) {
-			return err
-		}
+	before, err := p.recordedBefore(ctx, r.key, at)
+	if err != nil {
+		return err
 	}
 	return p.findSamples(ctx, r, at, func(samples promql.Vector) error {
 		if err := p.write(samples, before, at); err != nil {
@@ -297,6 +273,36 @@ func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 		p.recorded[r.key] = seriesOf(samples)
 		return nil
 	})
+}
+
+// recordedBefore returns the series of a rule's last evaluation. If another node made that, making it again finds them.
+func (p *pass) recordedBefore(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
+	before, known := p.recorded[key]
+	result, evaluated := p.state.Rules[key]
+	if known || !evaluated {
+		return before, nil
+	}
+	last := p.state.evaluated()
+	if last >= at {
+		last = cmp.Or(result.Last, at-p.group.Interval.Milliseconds())
+	}
+	text := p.latest.textAt(last)
+	r := text.rule(key)
+	if r == nil || r.Alerting || r.broken != nil {
+		return nil, nil
+	}
+	isPast := text != p.group
+	defer p.useText(p.group)
+	p.useText(text)
+	err := p.findSamples(ctx, r, last, func(samples promql.Vector) error {
+		before = seriesOf(samples)
+		return nil
+	})
+	// An earlier text may never work, and its series are out of sight by then.
+	if mayPass(err) && (!isPast || p.paces[key].failingFor() <= replacedTimeout) {
+		return nil, err
+	}
+	return before, nil
 }
 
 // findSamples gives keep a recording rule's samples, if the node has room for them.

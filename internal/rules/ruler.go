@@ -179,6 +179,7 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 		own.local.progress.Store(new(progress))
 		loaded.groups = append(loaded.groups, &own)
 	}
+	shelf.givePast(loaded.groups)
 	if !link(loaded.groups) {
 		r.Log.Error("too many rules read what other rules write, so some will not wait for those after a fault", "tenant", tenant)
 	}

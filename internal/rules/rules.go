@@ -58,6 +58,9 @@ type Group struct {
 	id  groupID
 	key groupKey
 	age
+	// until is 0, or for an earlier text of a group the last time at which it was in force.
+	until int64
+	byKey map[string]*Rule
 	// deleted marks what is left of a group while its alerts are resolved.
 	deleted bool
 	// stretches says that its rules can be answered for many times at once.
@@ -65,7 +68,8 @@ type Group struct {
 	readsLogs bool
 
 	// Only a Ruler's own copy of a group has these.
-	sources map[string][]source // by rule
+	past    []*Group           // its earlier texts, in order
+	sources map[*Rule][]source // of the rules of all its texts
 	local   *local
 }
 
@@ -100,6 +104,8 @@ type Rule struct {
 	queries bool
 	// broken says why a rule that is stored cannot be evaluated.
 	broken error
+	// removed marks what stands for a rule in a text that no longer has it.
+	removed bool
 }
 
 // selector is what is kept of one in PromQL: its matchers of the metric's name, and those of the others that are cheap to try.
@@ -278,6 +284,7 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		return g, err
 	}
 	seen := map[xxh3.Uint128]int{}
+	g.byKey = make(map[string]*Rule, len(from.Rules))
 	for _, f := range from.Rules {
 		r := &Rule{
 			Name: cmp.Or(f.Alert, f.Record), Alerting: f.Alert != "", Expr: strings.TrimSpace(f.Expr),
@@ -300,6 +307,7 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		}
 		g.readsLogs = g.readsLogs || r.logs != nil
 		g.Rules = append(g.Rules, r)
+		g.byKey[r.key] = r
 	}
 	g.stretches = takesStretches(g.Rules)
 	return g, nil

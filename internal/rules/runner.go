@@ -59,6 +59,7 @@ type runner struct {
 	reach         map[string]int64 // by rule, how long its next stretch may be
 	paces         map[string]*pace // by rule
 	wanted        int64            // the memory that its last pass needed
+	workedDeleted time.Duration    // since its group was deleted
 	startCouriers func()           // most groups never have anything to send
 	rooms
 }
@@ -80,17 +81,28 @@ func (r *runner) edit(g *Group) {
 	}
 }
 
-// untilDeleted returns a context that ends when a group is deleted, since its rules could go on for minutes.
-// Other edits end nothing, or a slow group whose tenant makes many would never be evaluated.
+// untilDeleted returns a context that ends when a group is deleted, since its rules could go on for minutes. They then
+// get deletedWork. Other edits end nothing, or a slow group whose tenant makes many would never be evaluated.
 func (r *runner) untilDeleted(ctx context.Context, g *Group) (context.Context, context.CancelFunc) {
-	ctx, stop := context.WithCancel(ctx)
-	if !g.deleted {
-		r.stopWork.Store(&stop)
+	if g.deleted && len(g.past) > 0 {
+		return context.WithTimeout(ctx, deletedWork-r.workedDeleted)
+	} else if g.deleted {
+		return context.WithCancel(ctx)
 	}
-	if !g.deleted && r.group.Load().deleted {
+	ctx, stop := context.WithCancel(ctx)
+	r.stopWork.Store(&stop)
+	if r.group.Load().deleted {
 		stop()
 	}
 	return ctx, stop
+}
+
+// noteWork counts the time since a group began to work, or to wait for the memory to.
+func (r *runner) noteWork(g *Group, began time.Time) {
+	r.workedDeleted += time.Since(began)
+	if !g.deleted {
+		r.workedDeleted = 0
+	}
 }
 
 // dismiss leaves the group, and the repeating of its alerts, to another node.
@@ -124,7 +136,7 @@ func (r *runner) run(ctx context.Context) {
 		case r.moved.Load():
 			r.leave(ctx, g)
 			return
-		case r.state != nil && g.deleted && r.state.empty():
+		case r.state != nil && g.deleted && g.isOver(progressOf(r.state)):
 			g.local.progress.Store(progressOf(r.state))
 			return
 		case wait > 0 && !r.canMakeUp(g):
@@ -170,7 +182,9 @@ func (r *runner) canMakeUp(g *Group) bool {
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
 func (r *runner) step(ctx context.Context, g *Group) error {
+	asked := time.Now()
 	memory, err := reserveForPass(ctx, g.Tenant, r.wanted, r.Account)
+	r.noteWork(g, asked)
 	if err != nil {
 		return err
 	}
@@ -244,21 +258,28 @@ func (r *runner) publish(g *Group, sureUntil time.Time) {
 }
 
 func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass, error) {
-	barriers, err := r.barriers(ctx, g, until)
+	if g.deleted && r.workedDeleted >= deletedWork {
+		g = g.withoutPast()
+	}
+	rules := g.rulesSince(r.state.lastOfAll())
+	barriers, err := r.barriers(ctx, g, rules, until)
 	if err != nil {
 		return nil, err
 	}
 	if r.untilDue(g) > -g.Interval && r.state.firstOwed() == 0 || r.reach == nil {
 		r.reach = map[string]int64{}
 	}
-	r.keepRoomFor(g.Rules)
-	paces := make(map[string]*pace, len(g.Rules))
-	for _, rule := range g.Rules {
+	r.keepRoomFor(rules)
+	paces := make(map[string]*pace, len(rules))
+	for _, rule := range rules {
 		paces[rule.key] = cmp.Or(r.paces[rule.key], new(pace))
+	}
+	for key := range r.state.Rules {
+		paces[key] = cmp.Or(r.paces[key], new(pace))
 	}
 	r.paces = paces
 	p := &pass{
-		store: r.store, throttle: r.Throttle, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
+		store: r.store, throttle: r.Throttle, latest: g, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: until.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers,
 		paces: paces, made: map[string]int{}, stuck: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
@@ -273,7 +294,8 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 
 // work fills a pass, and returns an error if that has nothing to commit.
 func (r *runner) work(ctx context.Context, p *pass) error {
-	g := p.group
+	g := p.latest
+	defer r.noteWork(g, time.Now())
 	ctx, stop := r.untilDeleted(ctx, g)
 	defer stop()
 	horizon := r.horizon(p)

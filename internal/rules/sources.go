@@ -27,8 +27,10 @@ const (
 // evaluations are in one order, by time and then by first, so no two wait for each other.
 type source struct {
 	group *Group
-	rule  *Rule
-	first bool // of two evaluations for one time, the source's comes before the reader's
+	rule  *Rule // as it was last written
+	// since is when its group first had it, and until when it last did, or 0.
+	since, until int64
+	first        bool // of two evaluations for one time, the source's comes before the reader's
 }
 
 // linker finds the sources of a tenant's rules.
@@ -41,22 +43,47 @@ type linker struct {
 func link(groups []*Group) (complete bool) {
 	l := linker{writers: map[string][]source{}}
 	for _, g := range groups {
-		for _, r := range g.Rules {
-			for _, name := range r.writes() {
-				l.writers[name] = append(l.writers[name], source{group: g, rule: r})
-			}
-		}
+		l.addWriters(g)
 	}
 	for _, g := range groups {
-		g.sources = map[string][]source{}
-		for _, r := range g.Rules {
-			if found := l.sourcesOf(r); len(found) > 0 {
-				g.sources[r.key] = found
-			}
+		g.sources = map[*Rule][]source{}
+		l.addReaders(g, g)
+	}
+	complete = !l.exhausted()
+	for _, g := range groups {
+		for _, text := range g.past {
+			l.addReaders(g, text)
 		}
 	}
 	order(groups)
-	return !l.exhausted()
+	return complete
+}
+
+func (l *linker) addWriters(g *Group) {
+	since := map[string]int64{}
+	for _, r := range slices.Backward(g.rulesSince(0)) {
+		since[r.key] = r.since
+	}
+	added := map[string]bool{}
+	for _, text := range slices.Backward(g.textsSince(0)) {
+		for _, r := range text.Rules {
+			if added[r.key] {
+				continue
+			}
+			added[r.key] = true
+			for _, name := range r.writes() {
+				l.writers[name] = append(l.writers[name], source{group: g, rule: r, since: since[r.key], until: text.until})
+			}
+		}
+	}
+}
+
+func (l *linker) addReaders(g, text *Group) {
+	for _, r := range text.Rules {
+		if found := l.sourcesOf(r); len(found) > 0 {
+			g.sources[r] = found
+		}
+	}
 }
 
 func (l *linker) exhausted() bool { return l.work > maxSourceWork || l.found > maxSources }
@@ -102,26 +129,57 @@ func (l *linker) metricsOf(s selector) (names []string) {
 // order marks the sources that come first: earlier rules of the reader's
 // group, and rules of other groups, unless that would close a cycle.
 func order(groups []*Group) {
+	ranks := rankGroups(groups, math.MaxInt64)
+	if ever := rankGroups(groups, 0); agree(groups, ranks, ever) {
+		ranks = ever
+	}
+	for _, g := range groups {
+		for _, text := range g.textsSince(0) {
+			for _, r := range text.Rules {
+				for i, s := range g.sources[r] {
+					own := text.rule(s.rule.key)
+					g.sources[r][i].first = ranks[s.group] < ranks[g] || s.group == g && (own == nil || own.place < r.place)
+				}
+			}
+		}
+	}
+}
+
+// rankGroups puts each group after those that its texts since some time read, as far as cycles allow.
+func rankGroups(groups []*Group, since int64) map[*Group]int {
 	begun := map[*Group]bool{}
-	ended := map[*Group]bool{}
+	ranks := map[*Group]int{}
 	var visit func(*Group)
 	visit = func(g *Group) {
 		if begun[g] {
 			return
 		}
 		begun[g] = true
-		for _, r := range g.Rules {
-			sources := g.sources[r.key]
-			for i, s := range sources {
+		for _, r := range g.rulesSince(since) {
+			for _, s := range g.sources[r] {
 				visit(s.group)
-				sources[i].first = ended[s.group] || s.group == g && s.rule.place < r.place
 			}
 		}
-		ended[g] = true
+		ranks[g] = len(ranks)
 	}
 	for _, g := range groups {
 		visit(g)
 	}
+	return ranks
+}
+
+// agree reports whether every source of the present rules that comes first by some ranks also does by others.
+func agree(groups []*Group, ranks, others map[*Group]int) bool {
+	for _, g := range groups {
+		for _, r := range g.Rules {
+			for _, s := range g.sources[r] {
+				if ranks[s.group] < ranks[g] && others[s.group] > others[g] {
+					return false
+				}
+			}
+		}
+	}
+	return true
 }
 
 // writes returns the metrics that a rule writes.
@@ -182,9 +240,12 @@ func (s source) clearUntil(g *Group) int64 {
 	known := s.group.local.progress.Load()
 	next, owes := known.owed[s.rule.key]
 	if !owes {
-		next = s.group.next(max(known.at, s.rule.since))
+		next = s.group.next(max(known.at, s.since))
 	}
-	unread := next - (s.group.QueryOffset - g.QueryOffset).Milliseconds() - 1
+	if s.until != 0 && known.at > s.until && !owes { // its series have been ended
+		return math.MaxInt64
+	}
+	unread := next - (s.group.textAt(next).QueryOffset - g.textAt(next).QueryOffset).Milliseconds() - 1
 	if s.first {
 		next--
 	}
@@ -201,13 +262,13 @@ type barrier struct {
 	until int64
 }
 
-// barriers returns, by rule, what keeps a group's rules from being evaluated up to
+// barriers returns, by rule, what keeps some of a group's rules from being evaluated up to
 // some time. The reads that follow see all that their sources wrote before that.
-func (r *runner) barriers(ctx context.Context, g *Group, until time.Time) (map[string]barrier, error) {
+func (r *runner) barriers(ctx context.Context, g *Group, rules []*Rule, until time.Time) (map[*Rule]barrier, error) {
 	linked, unsure := false, map[*Group]bool{}
 	var groups []*Group
-	for _, sources := range g.sources {
-		for _, s := range sources {
+	for _, reader := range rules {
+		for _, s := range g.sources[reader] {
 			linked = linked || s.group != g
 			if s.group != g && !unsure[s.group] && s.clearUntil(g) < until.UnixMilli() {
 				unsure[s.group] = true
@@ -222,35 +283,36 @@ func (r *runner) barriers(ctx context.Context, g *Group, until time.Time) (map[s
 		_ = r.store.readProgress(ctx, other) // its readers wait
 		return nil
 	})
-	found := map[string]barrier{}
-	for key, sources := range g.sources {
+	found := map[*Rule]barrier{}
+	for _, reader := range rules {
 		least := barrier{until: math.MaxInt64}
-		for _, s := range sources {
+		for _, s := range g.sources[reader] {
 			if s.group != g && s.clearUntil(g) < least.until {
 				least = barrier{s, s.clearUntil(g)}
 			}
 		}
-		found[key] = least
+		found[reader] = least
 	}
 	return found, r.store.catchUp(ctx)
 }
 
 // lastTime returns the last time for which the pass may evaluate a rule.
 func (p *pass) lastTime(r *Rule) int64 {
-	if b, there := p.barriers[r.key]; there {
-		return min(b.until, p.until)
+	last := earlier(p.until, p.group.until)
+	if b, there := p.barriers[r]; there {
+		return min(b.until, last)
 	}
-	return p.until
+	return last
 }
 
 // waitsFor returns an error if a rule's sources have not been evaluated as far as it needs.
 func (p *pass) waitsFor(r *Rule, at int64) error {
-	if b, there := p.barriers[r.key]; there && b.until < at {
+	if b, there := p.barriers[r]; there && b.until < at {
 		return b.errWaiting()
 	}
-	for _, s := range p.group.sources[r.key] {
+	for _, s := range p.latest.sources[r] {
 		owed := p.state.Rules[s.rule.key].Owed
-		if s.group == p.group && owed != 0 && (owed < at || owed == at && s.first) {
+		if s.group.key == p.group.key && owed != 0 && (owed < at || owed == at && s.first) {
 			return s.errWaiting()
 		}
 	}

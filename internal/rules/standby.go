@@ -127,7 +127,9 @@ func (g *Group) isDue(now time.Time) bool {
 }
 
 // isOver reports whether a group has been deleted, and has nothing left to say.
-func (g *Group) isOver(known *progress) bool { return g.deleted && known.empty }
+func (g *Group) isOver(known *progress) bool {
+	return g.deleted && known.empty && (g.before == 0 || known.at > g.edited)
+}
 
 // isReplaced reports whether a state shows that a node with a better claim evaluates the group.
 func (r *runner) isReplaced(g *Group, s *state) bool {

@@ -46,6 +46,9 @@ func (s *state) firstOwed() (at int64) {
 	return at
 }
 
+// lastOfAll returns the latest time up to which every rule has been evaluated.
+func (s *state) lastOfAll() int64 { return earlier(s.evaluated(), s.firstOwed()) }
+
 // Result is what a rule's last evaluation left.
 type Result struct {
 	// Error says why it failed. The alerts then stay as they were.
@@ -54,6 +57,8 @@ type Result struct {
 	Alerts []Alert `json:"alerts,omitempty"` // pending or firing, in the order of their labels
 	// Owed is the rule's next evaluation, if its group has gone past that. Alerts are as the one before left them.
 	Owed int64 `json:"owed,omitempty"`
+	// Last is the evaluation before the first that it owed, or the last that it has made up since.
+	Last int64 `json:"last,omitempty"`
 	// Recheck is nil unless some evaluations are to be made again, for late lines.
 	Recheck *recheck `json:"recheck,omitempty"`
 }

@@ -1,0 +1,317 @@
+package rules
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/rulefmt"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
+)
+
+// Each evaluation is made with the text that was in force at its time, however late. So a shelf
+// keeps the texts that its groups have had, for keepDeletedFor, and within these limits. The oldest go first.
+const (
+	maxPastBytes = 8 << 20
+	maxPastTexts = 32 // of one group
+)
+
+// pastText is a group as it was until an edit.
+type pastText struct {
+	file, name string
+	until      int64
+	data       []byte
+	// group is nil if the node has no room for it, and kept is the memory that it takes.
+	group *Group
+	kept  int64
+}
+
+func (t pastText) key() [2]string { return [2]string{t.file, t.name} }
+
+func (t pastText) bytes() int64 { return int64(len(t.file)+len(t.name)+len(t.data)) + entryBytes }
+
+func (t pastText) write(w *wire.Writer) {
+	w.Text(t.file)
+	w.Text(t.name)
+	w.Int(t.until)
+	w.Bytes(t.data)
+}
+
+func readPastText(r *wire.Reader) pastText {
+	return pastText{file: r.Text(), name: r.Text(), until: r.Int(), data: bytes.Clone(r.Bytes())}
+}
+
+func pastTextOf(g *Group, until int64) pastText {
+	w := new(wire.Writer)
+	w.Bool(g.deleted)
+	g.storedAge().write(w)
+	return pastText{file: g.File, name: g.Name, until: until, data: append(w.B, g.text()...)}
+}
+
+// text returns all that a file says of a group, in one spelling.
+func (g *Group) text() []byte {
+	w := new(wire.Writer)
+	w.Uint(uint64(g.Interval))
+	w.Uint(uint64(g.QueryOffset))
+	w.Int(int64(g.Limit))
+	wire.WriteList(w, g.Rules, func(r *Rule, w *wire.Writer) {
+		w.Bool(r.Alerting)
+		w.Text(r.Name)
+		w.Text(r.Expr)
+		w.Uint(uint64(r.For))
+		w.Uint(uint64(r.KeepFiringFor))
+		writeMap(w, r.Labels)
+		writeMap(w, r.Annotations)
+	})
+	return w.B
+}
+
+func readText(r *wire.Reader, name string) rulefmt.RuleGroup {
+	g := rulefmt.RuleGroup{Name: name, Interval: model.Duration(r.Uint()), QueryOffset: new(model.Duration(r.Uint())), Limit: int(r.Int())}
+	g.Rules = wire.ReadList(r, func(r *wire.Reader) (rule rulefmt.Rule) {
+		if r.Bool() {
+			rule.Alert = r.Text()
+		} else {
+			rule.Record = r.Text()
+		}
+		rule.Expr = r.Text()
+		rule.For = model.Duration(r.Uint())
+		rule.KeepFiringFor = model.Duration(r.Uint())
+		rule.Labels = readMap(r)
+		rule.Annotations = readMap(r)
+		return rule
+	})
+	return g
+}
+
+func writeMap(w *wire.Writer, m map[string]string) {
+	wire.WriteList(w, slices.Sorted(maps.Keys(m)), func(name string, w *wire.Writer) {
+		w.Text(name)
+		w.Text(m[name])
+	})
+}
+
+func readMap(r *wire.Reader) map[string]string {
+	m := map[string]string{}
+	for range r.Count() {
+		name := r.Text()
+		m[name] = r.Text()
+	}
+	return m
+}
+
+// parsed returns t with its group, unless that would take more than some room.
+func (t pastText) parsed(tenant string, room int64) pastText {
+	grown := growth{room: room}
+	if grown.keep(2*t.bytes()) != nil {
+		return t
+	}
+	r := wire.NewReader(t.data)
+	deleted, stored, text := r.Bool(), readAge(r), readText(r, t.name)
+	if r.Done() != nil {
+		return t
+	}
+	g, err := newGroup(tenant, t.file, text, &grown)
+	if err != nil {
+		return t
+	}
+	g.setAge(stored)
+	g.deleted = deleted
+	g.until = t.until
+	t.group = g
+	t.kept = grown.kept
+	return t
+}
+
+// parsePast parses as many of a shelf's past texts as fit in some room, the newest first, unless an earlier shelf has.
+func (s *Shelf) parsePast(tenant string, earlier *Shelf, room int64) {
+	known := map[[2]string][]pastText{}
+	for _, t := range earlier.past {
+		known[t.key()] = append(known[t.key()], t)
+	}
+	for i, t := range slices.Backward(s.past) {
+		room -= t.bytes()
+		same := slices.IndexFunc(known[t.key()], func(k pastText) bool {
+			return k.until == t.until && k.group != nil && k.kept <= room && bytes.Equal(k.data, t.data)
+		})
+		if same >= 0 {
+			s.past[i] = known[t.key()][same]
+		} else {
+			s.past[i] = t.parsed(tenant, room)
+		}
+		room -= s.past[i].kept
+	}
+}
+
+// pastSince returns the past texts of an earlier shelf, and those of its groups that s has changed.
+func (s *Shelf) pastSince(earlier *Shelf, now int64) []pastText {
+	present := map[groupKey]*Group{}
+	for _, g := range slices.Concat(s.deleted, s.Groups()) {
+		present[g.key] = g
+	}
+	past := slices.Clone(earlier.past)
+	for _, old := range slices.Concat(earlier.deleted, earlier.Groups()) {
+		g := present[old.key]
+		if g != nil && g != old && old.Name != "" && !g.sameText(old) {
+			past = append(past, pastTextOf(old, g.edited))
+		}
+	}
+	return newestTexts(past, now-keepDeletedFor.Milliseconds())
+}
+
+func (g *Group) sameText(o *Group) bool {
+	return g.deleted == o.deleted && bytes.Equal(g.text(), o.text())
+}
+
+// newestTexts returns those that were in force after some time, within the limits.
+func newestTexts(past []pastText, since int64) (kept []pastText) {
+	counts := map[[2]string]int{}
+	room := int64(maxPastBytes)
+	for _, t := range slices.Backward(past) {
+		counts[t.key()]++
+		if t.until > since && t.bytes() <= room && counts[t.key()] <= maxPastTexts {
+			kept = append(kept, t)
+			room -= t.bytes()
+		}
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// givePast gives each of a Ruler's own groups the texts that lead up to its present one without a gap.
+func (s *Shelf) givePast(groups []*Group) {
+	texts := map[groupKey][]*Group{}
+	for _, t := range s.past {
+		if t.group != nil {
+			texts[t.group.key] = append(texts[t.group.key], t.group)
+		}
+	}
+	for _, g := range groups {
+		past, edited := texts[g.key], g.edited
+		first := len(past)
+		for first > 0 && past[first-1].until == edited {
+			first--
+			edited = past[first].edited
+		}
+		g.past = past[first:]
+	}
+}
+
+// textsSince returns the group's texts that have been in force at or after some time, in order. The last is g.
+func (g *Group) textsSince(t int64) []*Group {
+	first := len(g.past)
+	for first > 0 && g.past[first-1].until >= t {
+		first--
+	}
+	return append(slices.Clip(g.past[first:]), g)
+}
+
+// textAt returns the text that was in force at some time, or the oldest that is kept.
+func (g *Group) textAt(t int64) *Group { return g.textsSince(t)[0] }
+
+// rulesSince returns the rules of all the texts since some time.
+func (g *Group) rulesSince(t int64) (rules []*Rule) {
+	for _, text := range g.textsSince(t) {
+		rules = append(rules, text.Rules...)
+	}
+	return rules
+}
+
+// rule returns the text's rule with a key, or nil.
+func (g *Group) rule(key string) *Rule { return g.byKey[key] }
+
+// hasRuleSince reports whether any text since some time has a rule with a key.
+func (g *Group) hasRuleSince(key string, t int64) bool {
+	return slices.ContainsFunc(g.textsSince(t), func(text *Group) bool { return text.rule(key) != nil })
+}
+
+// useText makes the pass go by one of its group's texts.
+func (p *pass) useText(text *Group) {
+	if p.group != text {
+		p.group = text
+		clear(p.ahead)
+	}
+}
+
+// rulesAt makes the pass go by the text of some time, and returns its rules. Before them come
+// those that the state has and the text has not, each as a rule that only ends its alerts and series.
+func (p *pass) rulesAt(at int64) (rules []*Rule) {
+	p.useText(p.latest.textAt(at))
+	for key := range p.state.Rules {
+		if p.group.rule(key) == nil {
+			rules = append(rules, &Rule{key: key, removed: true})
+		}
+	}
+	return append(rules, p.group.Rules...)
+}
+
+// end is the evaluation of a rule that has been removed.
+func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) error {
+	series, err := p.recordedBefore(ctx, r.key, at)
+	if err != nil {
+		return err
+	}
+	if result.Owed != 0 && !p.latest.hasRuleSince(r.key, 0) { // its text is not kept
+		p.missed += 1 + max(p.state.At-at, 0)/p.group.Interval.Milliseconds()
+	}
+	active, resolved := r.advance(result.Alerts, nil, at)
+	for _, a := range resolved {
+		a.Removed = true
+		p.state.Resolved = append(p.state.Resolved, a)
+	}
+	_ = p.showAlerts(result.Alerts, active, at) // they could be written before
+	_ = p.write(nil, series, at)
+	*result = Result{Alerts: active, Owed: result.Owed}
+	p.recorded[r.key] = nil
+	clear(p.ahead) // they may hold those series
+	return nil
+}
+
+// forgetRemoved drops a removed rule that has been ended, unless it owes the evaluations of a later text.
+func (p *pass) forgetRemoved(key string, at int64) {
+	result := p.state.Rules[key]
+	if len(result.Alerts) == 0 && (result.Owed == 0 || !p.latest.hasRuleSince(key, at)) {
+		delete(p.state.Rules, key)
+		delete(p.recorded, key)
+	}
+}
+
+const (
+	// An earlier text whose query keeps failing is given up after replacedTimeout
+	// if the rule that replaced it works, and after removedTimeout in any case.
+	replacedTimeout = 5 * time.Minute
+	removedTimeout  = time.Hour
+	// deletedWork is how long a deleted group may work on the evaluations from before that.
+	deletedWork = 30 * time.Second
+)
+
+var errTextGivenUp = refusal.OverLimit.Errorf("evaluations from before its last edit are left out, because their query keeps failing")
+
+// isHopeless reports whether the present should no longer wait for a rule of an earlier text, which has failed for so long.
+func (p *pass) isHopeless(ctx context.Context, r *Rule, at int64, failing time.Duration) bool {
+	if p.group == p.latest || r.removed || failing <= replacedTimeout {
+		return false
+	}
+	if present := p.latest.rule(r.key); present != nil && present.Expr == r.Expr {
+		return false
+	}
+	if failing <= removedTimeout {
+		i := slices.IndexFunc(p.latest.Rules, func(present *Rule) bool { return present.Name == r.Name })
+		if i < 0 || !p.works(ctx, p.latest.Rules[i], p.until) {
+			return false
+		}
+	}
+	return !p.works(ctx, r, at) // the fault may just have passed
+}
+
+// withoutPast returns the group as if its earlier texts were not kept.
+func (g *Group) withoutPast() *Group {
+	c := *g
+	c.past = nil
+	return &c
+}
