@@ -46,13 +46,13 @@ func (p *pass) makeUp(ctx context.Context) error {
 		}
 		p.templates = p.newExpander()
 		for _, r := range p.rulesAt(at) {
-			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] {
+			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] || p.postponed[r.key] {
 				continue
 			}
 			if err := p.turn(ctx, r, at); err != nil {
 				return err
 			}
-			if at <= p.group.edited && !r.removed && !p.stuck[r.key] { // the text of that time is not kept
+			if at <= p.group.edited && !r.removed && p.state.Rules[r.key].Owed != at { // the text of that time is not kept
 				p.missed++
 			}
 		}
@@ -64,7 +64,7 @@ func (p *pass) makeUp(ctx context.Context) error {
 // firstOwed returns the earliest evaluation that is owed and has not failed in this pass, or 0.
 func (p *pass) firstOwed() (at int64) {
 	for key, result := range p.state.Rules {
-		if !p.stuck[key] {
+		if !p.stuck[key] && !p.postponed[key] {
 			at = earlier(at, result.Owed)
 		}
 	}

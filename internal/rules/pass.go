@@ -71,6 +71,8 @@ type pass struct {
 
 	made                    map[string]int  // evaluations, by rule
 	stuck                   map[string]bool // the rules that have met a failure which may pass
+	postponed               map[string]bool // the rules that wait for its samples to be committed
+	unmade                  map[string]bool // the metrics that those write
 	wasted                  time.Duration   // on those failures
 	turns, failures, missed int64
 	first                   int64 // the first time that it took the group to, or 0
@@ -82,6 +84,8 @@ func (p *pass) fork() *pass {
 	c := *p
 	c.state = p.state.clone()
 	c.recorded = maps.Clone(p.recorded)
+	c.postponed = maps.Clone(p.postponed)
+	c.unmade = maps.Clone(p.unmade)
 	c.writes = slices.Clip(p.writes)
 	return &c
 }
@@ -122,7 +126,7 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 func (p *pass) evaluate(ctx context.Context, at int64) error {
 	rules := p.rulesAt(at)
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, func(r *Rule) bool {
-		return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0
+		return p.lastTime(r) < at && (p.state.Rules[r.key].Owed == 0 || p.postponed[r.key])
 	}) {
 		return errWaiting
 	}
@@ -131,6 +135,9 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 		p.missed += int64(max(len(rules), 1))
 	}
 	for _, r := range rules {
+		if p.postponed[r.key] {
+			continue
+		}
 		if p.state.Rules[r.key].Owed != 0 {
 			p.turns++
 			p.failures++
@@ -148,6 +155,10 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 
 // turn evaluates one rule for one time, and notes the outcome. Its error is the pass's.
 func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
+	if p.postpones(r, at) {
+		p.postpone(r, at)
+		return nil
+	}
 	if err := p.showEarlierResults(ctx, r); err != nil {
 		return err
 	}
@@ -201,6 +212,14 @@ func (p *pass) count(err error) {
 // showEarlierResults commits the samples so far if a rule might read them.
 func (p *pass) showEarlierResults(ctx context.Context, r *Rule) error {
 	if !r.mayRead(p.unwritten) {
+		return nil
+	}
+	return p.commitSamples(ctx)
+}
+
+// commitSamples lets the pass's later queries see its samples so far.
+func (p *pass) commitSamples(ctx context.Context) error {
+	if len(p.writes) == 0 {
 		return nil
 	}
 	if err := p.Commit(ctx, p.writes...); err != nil {

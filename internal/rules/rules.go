@@ -65,6 +65,8 @@ type Group struct {
 	deleted bool
 	// stretches says that its rules can be answered for many times at once.
 	stretches bool
+	// layered says that none of its rules reads itself, or a later one.
+	layered   bool
 	readsLogs bool
 
 	// Only a Ruler's own copy of a group has these.
@@ -310,6 +312,7 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		g.byKey[r.key] = r
 	}
 	g.stretches = takesStretches(g.Rules)
+	g.layered = isLayered(g.Rules)
 	return g, nil
 }
 

@@ -281,7 +281,8 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	p := &pass{
 		store: r.store, throttle: r.Throttle, latest: g, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: until.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers,
-		paces: paces, made: map[string]int{}, stuck: map[string]bool{}, rooms: r.rooms,
+		paces: paces, made: map[string]int{}, stuck: map[string]bool{},
+		postponed: map[string]bool{}, unmade: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
 	p.recheckTime = recheckTime(g, r.state)
@@ -303,13 +304,16 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	if err := p.makeUp(ctx); err != nil {
 		return err
 	}
-	madeUp := p.turns+p.missed > 0
 	next := g.next(r.state.At)
 	first := max(next, g.after(horizon))
 	err := p.goOn(ctx, first)
 	if errors.Is(err, errQuery) && r.refusedSince.IsZero() {
 		r.refusedSince = time.Now()
 	}
+	if err := p.makeUpPostponed(ctx); err != nil {
+		return err
+	}
+	madeUp := p.turns+p.missed > 0
 	switch {
 	case p.state.At != r.state.At:
 		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))
