@@ -23,12 +23,46 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 		return err
 	}
 	all, recheck := p.addLateAlerts(ctx, r, result.Recheck, found, at)
+	if p.keepWithReplayed(ctx, r, result, all, recheck, at) {
+		return nil
+	}
 	err = p.keepAlerts(r, result, all, recheck, at)
 	if err == nil || len(all) == len(found) {
 		return err
 	}
 	// The present must not fail for the past, and the next evaluation finds the late alerts again.
 	return p.keepAlerts(r, result, found, p.nextRecheck(r, result.Recheck, at).with(found, at), at)
+}
+
+// keepWithReplayed makes the replays that are due. If they give late alerts, and
+// there is room for those beside the ones that were found, it keeps all and says so.
+func (p *pass) keepWithReplayed(ctx context.Context, r *Rule, result *Result, found []Alert, recheck *recheck, at int64) (kept bool) {
+	if !p.latest.takesReplays(r) {
+		result.Replay = replay{}
+		return false
+	}
+	result.Replay = p.nextReplay(r, result.Replay, at)
+	next := result.Replay
+	late := p.replayRounds(ctx, r, &next, at)
+	if len(late) == 0 {
+		result.Replay = next
+		return false
+	}
+	written := len(p.writes)
+	if err := p.keepAlerts(r, result, withReplayed(found, late, at), recheck, at); err != nil {
+		for i := range next.Next {
+			if next.Next[i] != result.Replay.Next[i] {
+				p.paces[r.key].rounds[i].fail()
+			}
+		}
+		return false
+	}
+	// ALERTS must not show them unless the state has them, or no later replay would find them late.
+	p.lastWrites = append(p.lastWrites, p.writes[written:]...)
+	p.writes = p.writes[:written:written]
+	result.Replay = next
+	result.Recheck = recheck.with(late, at)
+	return true
 }
 
 // keepAlerts changes nothing if it fails.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/zeebo/xxh3"
 
-	"pail/internal/logs/logql"
+	"pail/internal/metrics/query"
 )
 
 const (
@@ -61,15 +62,17 @@ func (c *recheck) join(o *recheck) *recheck {
 
 // takesRechecks reports whether one evaluation alone fires the rule's alerts, and the same lines always give the same ones.
 func (r *Rule) takesRechecks() bool {
-	if r.logs == nil || r.For != 0 || mayQuery(r.Labels) {
-		return false
-	}
+	return r.logs != nil && r.For == 0 && r.repeatable && r.hasFixedLabels()
+}
+
+// hasFixedLabels reports whether an alert's labels follow from those of its series alone.
+func (r *Rule) hasFixedLabels() bool {
 	for _, text := range r.Labels {
 		if strings.Contains(text, "$value") || strings.Contains(text, ".Value") {
 			return false
 		}
 	}
-	return !strings.Contains(r.Expr, "topk") && !strings.Contains(r.Expr, "bottomk")
+	return !mayQuery(r.Labels)
 }
 
 // recheckTime returns how long a pass may spend on rechecks. A group that has no time to spare makes none.
@@ -115,8 +118,11 @@ func (c *recheck) see(alerts []Alert, at int64) {
 	}
 }
 
-// with returns c once it has seen some alerts, or nil if it has then seen too many.
+// with returns c once it has seen some alerts, or nil if it has then seen too many. c may be nil.
 func (c *recheck) with(alerts []Alert, at int64) *recheck {
+	if c == nil {
+		return nil
+	}
 	c.see(alerts, at)
 	if len(c.Seen) > maxSeen {
 		return nil
@@ -191,6 +197,10 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 
 // wholeAndShortAlert returns a sample's alert, and the one that an evaluation gives when it must cut long values.
 func (p *pass) wholeAndShortAlert(ctx context.Context, r *Rule, s promql.Sample, at int64) (whole, short Alert, err error) {
+	present := p.templates
+	defer func() { p.templates = present }()
+	p.lateTemplates = cmp.Or(p.lateTemplates, p.newExpander())
+	p.templates = p.lateTemplates
 	whole, err = p.newAlert(ctx, r, s, at)
 	samples := promql.Vector{s}
 	if err != nil || !shortenAll(samples) {
@@ -205,11 +215,8 @@ func (p *pass) evaluateAgain(ctx context.Context, r *Rule, from, to int64) (matr
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, p.recheckTime)
 	defer cancel()
-	steps := logql.Steps{Start: p.dataTime(from).UnixNano(), End: p.dataTime(to).UnixNano(), Step: int64(p.group.Interval)}
-	err = p.readLogs(ctx, p.group.Tenant, r.logs, func(ctx context.Context, reader logql.Reader) (err error) {
-		matrix, err = reader.Range(ctx, r.logs, steps)
-		return err
-	})
+	steps := query.Query{Start: p.dataTime(from).UnixMilli(), End: p.dataTime(to).UnixMilli(), Step: p.group.Interval.Milliseconds()}
+	matrix, err = p.logsRange(ctx, p.group.Tenant, r, steps)
 	p.recheckTime -= time.Since(began)
 	return matrix, err
 }

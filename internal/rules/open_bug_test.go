@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -10,16 +9,18 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugALineThatIsMinutesLateTripsItsAlert(t *testing.T) {
+// Its expression reads both a recorded series and one that a client writes.
+func TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries(t *testing.T) {
 	if known.Bug(t, "RUL-9") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, fmt.Sprintf(oops, 60, 60))
+		t0 := r.load("record: limit, expr: vector(5)", "alert: Hot, expr: heat > on() limit")
 		r.start()
 		until(t0, 300)
-		r.log(plus(t0, 58), "oops")
+		r.write(plus(t0, 58), 9, "heat")
+		r.write(plus(t0, 98), 0, "heat")
 		until(t0, 1200)
-		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
 }

@@ -105,6 +105,7 @@ type pace struct {
 	// lost is how much longer its evaluations have taken than the time that they covered.
 	lost, lastLoss             time.Duration
 	damagedSince, failingSince time.Time
+	rounds                     [len(replayAges)]backoff
 	givenUp                    string // an expression of an earlier text
 }
 

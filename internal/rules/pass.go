@@ -61,13 +61,17 @@ type pass struct {
 	readAhead, usesAhead bool
 	// recheckTime is what is left of its time to look for late lines.
 	recheckTime time.Duration
+	// lateTemplates are apart from the others, so that looking back does not use up the work of the present.
+	lateTemplates *expander
+	retention     time.Duration // the tenant's, or 0
 	rooms
 	memory *passMemory
 
-	writes    []signal.Write
-	rows      int
-	bytes     int             // of all its writes
-	unwritten map[string]bool // the metrics that have samples in writes
+	writes     []signal.Write
+	lastWrites []signal.Write // are committed only with the state
+	rows       int
+	bytes      int             // of all its writes
+	unwritten  map[string]bool // the metrics that have samples in writes
 
 	made                    map[string]int  // evaluations, by rule
 	stuck                   map[string]bool // the rules that have met a failure which may pass
@@ -75,6 +79,7 @@ type pass struct {
 	unmade                  map[string]bool // the metrics that those write
 	wasted                  time.Duration   // on those failures
 	turns, failures, missed int64
+	unreplayed              int64 // evaluations that a round of replays has left out
 	first                   int64 // the first time that it took the group to, or 0
 	excused                 bool  // a query was refused, and the pass went on
 }
@@ -87,6 +92,7 @@ func (p *pass) fork() *pass {
 	c.postponed = maps.Clone(p.postponed)
 	c.unmade = maps.Clone(p.unmade)
 	c.writes = slices.Clip(p.writes)
+	c.lastWrites = slices.Clip(p.lastWrites)
 	return &c
 }
 
@@ -240,7 +246,7 @@ func (p *pass) commit(ctx context.Context, before *state) error {
 	if err != nil {
 		return err
 	}
-	return p.Commit(ctx, append(p.writes, w)...)
+	return p.Commit(ctx, slices.Concat(p.writes, p.lastWrites, []signal.Write{w})...)
 }
 
 // dataTime is the time of the rows that an evaluation reads and writes.

@@ -269,10 +269,10 @@ func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) b
 }
 
 type meters struct {
-	groups, overdue, lastMissed               prometheus.Gauge
-	evaluations, failures, missed, unreadable prometheus.Counter
-	notifications, notificationFailures       prometheus.Counter
-	delay                                     prometheus.Histogram
+	groups, overdue, lastMissed                     prometheus.Gauge
+	evaluations, failures, missed, unreadable       prometheus.Counter
+	notifications, notificationFailures, unreplayed prometheus.Counter
+	delay                                           prometheus.Histogram
 }
 
 func newMeters(registerer prometheus.Registerer) meters {
@@ -287,6 +287,7 @@ func newMeters(registerer prometheus.Registerer) meters {
 		evaluations:          counter("evaluations", "Committed evaluations of a rule, failed ones included."),
 		failures:             counter("failed_evaluations", "Committed evaluations of a rule that failed."),
 		missed:               counter("missed_evaluations", "Evaluations of a rule that were left out, and will never be made."),
+		unreplayed:           counter("missed_replays", "Times that an evaluation of a rule could not be made again for late rows."),
 		unreadable:           counter("failed_polls", "Times that the rules could not be read from the bucket."),
 		notifications:        counter("notifications", "Alerts that an Alertmanager accepted, repeats included."),
 		notificationFailures: counter("failed_notifications", "Requests that an Alertmanager did not accept in full."),
@@ -299,6 +300,7 @@ func newMeters(registerer prometheus.Registerer) meters {
 func (m meters) count(p *pass) {
 	m.evaluations.Add(float64(p.turns))
 	m.failures.Add(float64(p.failures))
+	m.unreplayed.Add(float64(p.unreplayed))
 	if p.missed > 0 {
 		m.missed.Add(float64(p.missed))
 		m.lastMissed.SetToCurrentTime()

@@ -106,6 +106,9 @@ type Rule struct {
 	queries bool
 	// broken says why a rule that is stored cannot be evaluated.
 	broken error
+	// repeatable and reach are as isRepeatable gives them.
+	repeatable bool
+	reach      time.Duration
 	// removed marks what stands for a rule in a text that no longer has it.
 	removed bool
 }
@@ -347,6 +350,7 @@ func (r *Rule) compile(grown *growth) error {
 		}
 		if _, lines := logs.(*syntax.LogQuery); logsErr == nil && !lines {
 			r.logs, r.reads = logs, nil
+			r.repeatable, r.reach = isRepeatable(r.Expr, nil)
 			return nil
 		} else if err != nil && logsErr == nil {
 			return errors.New("it gives log lines, and a rule needs numbers: put it in count_over_time or rate")
@@ -357,6 +361,7 @@ func (r *Rule) compile(grown *growth) error {
 	if t := expr.Type(); t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return fmt.Errorf("it gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(t))
 	}
+	r.repeatable, r.reach = isRepeatable(r.Expr, expr)
 	return nil
 }
 

@@ -61,6 +61,7 @@ type Result struct {
 	Last int64 `json:"last,omitempty"`
 	// Recheck is nil unless some evaluations are to be made again, for late lines.
 	Recheck *recheck `json:"recheck,omitempty"`
+	Replay  replay   `json:"replay,omitzero"`
 }
 
 // Alert is one series of an alerting rule, from when it first appeared. Times are in Unix milliseconds.
@@ -117,15 +118,16 @@ func (a Alert) episode() episode { return episode{a.Labels.Hash(), a.FiredAt} }
 func byLabels(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) }
 
 // advance returns what becomes of a rule's alerts when its expression gives found
-// at a time. Both lists are in the order of their labels.
+// at a time. Both lists are in the order of their labels. One that is found as fired does not wait.
 func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Alert) {
 	for _, a := range found {
 		a.ActiveAt = at
+		replayed := a.FiredAt != 0
 		if i, known := slices.BinarySearchFunc(before, a, byLabels); known {
 			a.ActiveAt, a.FiredAt, a.ToldAt = before[i].ActiveAt, before[i].FiredAt, before[i].ToldAt
-			a.Carried = max(before[i].Carried, 0)
+			a.Carried = max(before[i].Carried, a.Carried)
 		}
-		if a.FiredAt == 0 && at-a.ActiveAt >= r.For.Milliseconds() {
+		if a.FiredAt == 0 && (replayed || at-a.ActiveAt >= r.For.Milliseconds()) {
 			a.FiredAt = at
 		}
 		active = append(active, a)

@@ -25,6 +25,20 @@ late or not, the rule failed for 2 minutes and lost the alerts of that time. Now
 are large, and those without room wait for a later evaluation. Tests: `TestRechecksOfLongLinesLoseNoAlertAndRepeatNone`, `TestLateAlertsWithoutRoomDoNotFailThePresent`.
 With no late line, 17 expressions under 340 seeds of edits, outages and rivals fired the same alerts with and without looking back.
 
-**Still open.** A line that is later than about 2 minutes is missed, and so is one over 15 s late by a recording rule, by a rule with `for`, and in the
-other cases that docs/rules.md lists. Recorded samples cannot be replaced, and a `for` would have to be played again from its start. Any bound on
-the looking back leaves later lines out. `TestBugALineThatIsMinutesLateTripsItsAlert` shows it. Meanwhile, set `query_offset` to the senders' lag.
+**Rows that are minutes or hours late.** Agents retry for many minutes after an outage, while the rules catch up at once on what is not there yet. That lost
+the alerts of samples too, and of rules with `for`. Now every alerting rule replays its evaluations at five ages, from 2 minutes to 6 hours after they were made (`rules/replay.go`).
+`ALERTS` says which alerts have fired since, so the state keeps only how far each round has come. A rule that reads only recorded series is answered from
+what their rules would record now, which is kept in memory (`rules/again.go`). A replay that cannot be made is counted in `pail_rules_missed_replays_total`.
+Tests: `TestALineThatIsMinutesLateTripsItsAlert`, which failed before, `TestLateRowsTripTheirAlertOnce`, `TestARowThatIsHoursLateTripsItsAlert`,
+`TestRowsThatComeSoonAfterALongOutageTripTheirAlertSoon`, `TestAReplayWaitsForAsLongAsTheRuleDoes`, `TestReplaysAloneFireNothing`, `TestAReplayThatCannotBeMadeIsCounted`.
+
+It costs each alerting rule about one range query a minute, which together read its rows five more times, one of them from blocks. The same goes for the recording rules
+that it reads, once for each reader. A state has about 100 more bytes for each alerting rule. A backfill adds no work.
+
+**Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
+write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
+would give two values for one time. For a rule that reads both recorded and other series, a replay on the stored recorded ones would fire falsely: `a unless b` holds
+wherever `a` was filled in and `b` was not. A copy of the other series in memory would lack their staleness markers.
+
+**Still open.** A row that is over 6 hours late is missed in silence, and so is any late row by the rules that docs/rules.md lists under "Late rows".
+`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. Meanwhile, set `query_offset` to the senders' lag.

@@ -1,0 +1,283 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
+	"pail/internal/logs/logql"
+	"pail/internal/metrics"
+	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/query"
+	"pail/internal/signal"
+)
+
+// A recorded sample is never replaced, so it lacks the rows that came after it. To make again
+// a rule that reads recorded series, their rules are made again too, into memory alone.
+const (
+	maxAgainDepth   = 4
+	maxAgainSources = 4
+	maxAgainNesting = 64
+	maxAgainReach   = time.Hour
+)
+
+var errAgainRows = refusal.OverLimit.Errorf("the series that it reads pass the limit of %d samples when they are made again", passRows)
+
+var negativeOffset = regexp.MustCompile(`(?i)offset\s*-`)
+
+// isRepeatable reports whether a range query gives what the rule's evaluations would, had they seen the same rows.
+// It also returns how far back the expression reads, at most.
+func isRepeatable(text string, expr parser.Expr) (repeatable bool, reach time.Duration) {
+	if expr == nil {
+		return !strings.Contains(text, "topk") && !strings.Contains(text, "bottomk") && !negativeOffset.MatchString(text), 0
+	}
+	repeatable = !calls(text, unlikeInRanges)
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
+		if _, isSelector := node.(*parser.VectorSelector); !isSelector {
+			return nil
+		}
+		if len(path) > maxAgainNesting {
+			repeatable = false
+			return nil
+		}
+		var sum time.Duration
+		for _, outer := range append(slices.Clip(path), node) {
+			back, plain := reachOf(outer)
+			sum += back
+			repeatable = repeatable && plain
+		}
+		reach = max(reach, sum)
+		return nil
+	})
+	return repeatable, reach
+}
+
+// reachOf returns how far back one node moves what is read below it, and whether it does nothing else to the times.
+func reachOf(node parser.Node) (back time.Duration, plain bool) {
+	switch n := node.(type) {
+	case *parser.VectorSelector:
+		return n.OriginalOffset, n.OriginalOffset >= 0 && n.Timestamp == nil && n.OriginalOffsetExpr == nil
+	case *parser.MatrixSelector:
+		return n.Range, n.RangeExpr == nil
+	case *parser.SubqueryExpr:
+		return n.Range + n.OriginalOffset, n.OriginalOffset >= 0 && n.Timestamp == nil && n.OriginalOffsetExpr == nil && n.RangeExpr == nil
+	}
+	return 0, true
+}
+
+// takesReplays reports whether the same rows always give an alerting rule the same alerts, also in a replay.
+func (g *Group) takesReplays(r *Rule) bool {
+	return r.hasFixedLabels() && g.canAnswerAgain(r, maxAgainDepth)
+}
+
+// canAnswerAgain reports whether a rule reads either nothing that rules write, or only what can be recorded again.
+func (g *Group) canAnswerAgain(r *Rule, depth int) bool {
+	if !r.repeatable {
+		return false
+	}
+	sources := g.presentSources(r)
+	if len(sources) == 0 {
+		return !slices.ContainsFunc(r.reads, func(s selector) bool { return s.selects(alertsMetric) || s.selects(forStateMetric) })
+	}
+	if depth == 0 || r.reach > maxAgainReach || len(sources) > maxAgainSources {
+		return false
+	}
+	for _, s := range r.reads {
+		name, _ := s.spelledName()
+		if !slices.ContainsFunc(sources, func(from source) bool { return from.rule.Name == name && from.rule.mayMatch(s.others) }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(sources, func(s source) bool {
+		inTime := s.first && s.group.QueryOffset <= g.QueryOffset // or a replay would see more of it than the evaluation did
+		return s.rule.Alerting || !inTime || !s.group.canAnswerAgain(s.rule, depth-1)
+	})
+}
+
+func (g *Group) presentSources(r *Rule) []source {
+	return slices.DeleteFunc(slices.Clone(g.sources[r]), func(s source) bool { return s.until != 0 })
+}
+
+// answerAgain answers a rule of some group for its evaluations from one time to another, with the rows that there are now.
+func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int64, held *loan) (matrix promql.Matrix, err error) {
+	offset := g.QueryOffset.Milliseconds()
+	asked := query.Query{Text: r.Expr, Start: from - offset, End: to - offset, Step: g.Interval.Milliseconds()}
+	switch {
+	case r.logs != nil:
+		matrix, err = p.logsRange(ctx, g.Tenant, r, asked)
+	case len(g.presentSources(r)) > 0:
+		matrix, err = p.answerFromSources(ctx, g, r, asked, held)
+	default:
+		var result query.Result
+		result, err = p.readMetrics(ctx, g.Tenant, asked)
+		matrix, _ = result.Value.(promql.Matrix)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if g.Limit > 0 && len(matrix) > g.Limit {
+		return nil, errNoReplay
+	}
+	return matrix, held.hold(int64(matrixBytes(matrix) + matrix.TotalSamples()*pointBytes))
+}
+
+const pointBytes = 16
+
+func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked query.Query) (matrix promql.Matrix, err error) {
+	const nanos = int64(time.Millisecond)
+	steps := logql.Steps{Start: asked.Start * nanos, End: asked.End * nanos, Step: asked.Step * nanos}
+	err = s.readLogs(ctx, tenant, r.logs, func(ctx context.Context, reader logql.Reader) (err error) {
+		matrix, err = reader.Range(ctx, r.logs, steps)
+		return err
+	})
+	return matrix, err
+}
+
+// answerFromSources answers a query from what the rules whose series it reads would record now.
+func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked query.Query, held *loan) (promql.Matrix, error) {
+	since := asked.Start - r.reach.Milliseconds()
+	b := chunk.NewBuilder(p.source(g.Tenant, signal.Metrics))
+	made := map[uint64]bool{}
+	rows := 0
+	for _, s := range g.sources[r] {
+		if s.until != 0 && s.until < since {
+			continue
+		}
+		matrix, err := p.recordAgain(ctx, s, since, asked.End, held)
+		if err != nil {
+			return nil, err
+		}
+		rows += matrix.TotalSamples()
+		if rows > passRows {
+			return nil, errAgainRows
+		}
+		for _, series := range matrix {
+			made[series.Metric.Hash()] = true
+			addRecorded(b, series, s.group.Interval.Milliseconds())
+		}
+	}
+	if err := p.checkNoOtherWriter(ctx, g.Tenant, r, since, asked.End, made); err != nil {
+		return nil, err
+	}
+	w, err := b.Finish()
+	if err != nil {
+		return nil, err
+	}
+	if err := held.hold(int64(rows * sampleBytes)); err != nil {
+		return nil, err
+	}
+	result, err := store{inMemory{p.store, w.Chunks}}.readMetrics(ctx, g.Tenant, asked)
+	matrix, _ := result.Value.(promql.Matrix)
+	return matrix, err
+}
+
+// recordAgain returns what a source would record now for the rows between two times, and in the last evaluation before them.
+func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, held *loan) (promql.Matrix, error) {
+	g := s.group
+	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
+	from := g.id.after(max(since+offset-interval, g.created, s.since), g.Interval)
+	if s.until != 0 || !g.hasAlwaysHad(s.rule, from) {
+		return nil, errNoReplay
+	}
+	if from > until+offset {
+		return nil, nil
+	}
+	matrix, err := p.answerAgain(ctx, g, s.rule, from, until+offset, held)
+	for i, series := range matrix {
+		one := promql.Vector{{Metric: series.Metric}}
+		_ = s.rule.relabel(one) // one series has no twin
+		matrix[i].Metric = one[0].Metric
+	}
+	if err == nil && matrix.ContainsSameLabelset() {
+		return nil, errSameLabels
+	}
+	return matrix, err
+}
+
+// hasAlwaysHad reports whether a group has evaluated one of its rules in the same way since some time.
+func (g *Group) hasAlwaysHad(r *Rule, since int64) bool {
+	texts := g.textsSince(since)
+	return texts[0].edited < since && !slices.ContainsFunc(texts, func(text *Group) bool {
+		own := text.rule(r.key)
+		return own == nil || own.Expr != r.Expr || text.Interval != g.Interval || text.QueryOffset != g.QueryOffset
+	})
+}
+
+// addRecorded adds a series as its rule would write it, with a staleness marker where it breaks off.
+func addRecorded(b *chunk.Builder, series promql.Series, interval int64) {
+	b.Series(series.Metric)
+	samples := samplesOf(series)
+	for i, s := range samples {
+		if s.H != nil {
+			b.Histogram(s.T, s.H)
+		} else {
+			b.Float(s.T, s.F)
+		}
+		if i == len(samples)-1 || samples[i+1].T != s.T+interval {
+			b.Float(s.T+interval, math.Float64frombits(value.StaleNaN))
+		}
+	}
+}
+
+// checkNoOtherWriter fails if a rule has read a series between two times that was not made again. A client may have written it.
+func (p *pass) checkNoOtherWriter(ctx context.Context, tenant string, r *Rule, since, until int64, made map[uint64]bool) error {
+	expr, err := query.Parser.ParseExpr(r.Expr)
+	if err != nil {
+		return err
+	}
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		selector := parser.VectorSelector{LabelMatchers: matchers}
+		stored, err := p.promQL(ctx, tenant, fmt.Sprintf("last_over_time(%s[%dms])", &selector, until-since+1), time.UnixMilli(until))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(stored, func(s promql.Sample) bool { return !made[s.Metric.Hash()] }) {
+			return errNoReplay
+		}
+	}
+	return nil
+}
+
+// inMemory is a Backend whose reads see only some chunks of metrics. They are admitted and charged as any other.
+type inMemory struct {
+	Backend
+	chunks []signal.Chunk
+}
+
+func (m inMemory) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	tail := metrics.New(m.Hasher()).NewTail(keys.All, nil)
+	if err := tail.Add(0, m.chunks); err != nil {
+		return nil, err
+	}
+	return m.Backend.Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) error {
+		return run(ctx, tailScanner{scanner, q.Tenant, tail})
+	})
+}
+
+type tailScanner struct {
+	signal.Scanner // which is only charged
+	tenant         string
+	tail           signal.Tail
+}
+
+func (tailScanner) Pieces(r keys.Range) []keys.Range { return []keys.Range{r} }
+
+func (s tailScanner) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	view := signal.View{
+		Tenant: s.tenant, Keys: r, Charge: s.Charge, Borrow: s.Charge,
+		Visible: func(signal.Ref) bool { return true },
+		Blocks:  func(int64, int64) []signal.Block { return nil },
+	}
+	reply, err := s.tail.Scan(ctx, view, request)
+	return [][]byte{reply}, err
+}

@@ -1,0 +1,305 @@
+package rules
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+)
+
+// replayAges are how long after an alerting rule's evaluations were made they are made again, for the rows that
+// have been acknowledged since. Each is a round of its own, which reads many evaluations with one range query.
+var replayAges = [...]time.Duration{2 * time.Minute, 6 * time.Minute, 18 * time.Minute, time.Hour, maxBehind}
+
+const (
+	// An alert that a replay gives is not late if it has fired since sameAlertWithin before that.
+	sameAlertWithin = time.Minute
+	// A round leaves out the evaluations that it is so far behind with.
+	maxReplayLag = 2 * maxBehind
+	// Each replay that fails doubles the wait for the next, and halves its span, up to so many times.
+	firstReplayRetry = 30 * time.Second
+	maxReplayShift   = 4
+)
+
+// errNoReplay says that evaluations cannot be made again so that only late rows would change them.
+var errNoReplay = refusal.Invalid.Errorf("its evaluations cannot be made again")
+
+// replay is how far a rule's evaluations have been made again.
+type replay struct {
+	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
+	Query uint32 `json:"query"`
+	From  int64  `json:"from"`
+	// Next has each round's next evaluation, and Held until when it waits because some were made late. Both count intervals after From.
+	Next [len(replayAges)]int64 `json:"next,omitzero"`
+	Held [len(replayAges)]int64 `json:"held,omitzero"`
+}
+
+// nextReplay moves a rule's replay on to an evaluation.
+func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
+	g := p.group
+	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
+	if c.From == 0 || c.Query != query {
+		c = replay{Query: query, From: at}
+	}
+	late := time.Duration(p.until-at) * time.Millisecond
+	for i, age := range replayAges {
+		if late > age/2 {
+			c.Held[i] = (p.until+age.Milliseconds()-c.From)/g.Interval.Milliseconds() + 1
+		} else if c.time(g, c.Held[i]) <= at {
+			c.Held[i] = 0
+		}
+	}
+	return c
+}
+
+func (c replay) time(g *Group, intervals int64) int64 {
+	return c.From + intervals*g.Interval.Milliseconds()
+}
+
+// intervalsTo returns the number of the last evaluation up to some time, or less than 0 if there is none.
+func (c replay) intervalsTo(g *Group, t int64) int64 {
+	if t < c.From {
+		return -1
+	}
+	return (t - c.From) / g.Interval.Milliseconds()
+}
+
+// replayRounds makes the rounds that are due, and returns the alerts that they give and no evaluation has.
+func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (late []Alert) {
+	if p.group != p.latest || p.until-at >= p.group.Interval.Milliseconds() {
+		return nil // the present comes first
+	}
+	for i := range replayAges {
+		first, last, due := p.dueIn(r, c, i, at)
+		backoff := &p.paces[r.key].rounds[i]
+		if !due || !p.hasTimeToReplay() || time.Now().Before(backoff.after) {
+			continue
+		}
+		found, err := p.replay(ctx, r, *c, first, last, at)
+		if backoff.note(err) {
+			continue
+		}
+		if err != nil {
+			p.unreplayed += last - first + 1
+		}
+		c.Next[i] = last + 1
+		late = append(late, found...)
+	}
+	return late
+}
+
+// dueIn returns the numbers of the evaluations that a round should make again now.
+func (p *pass) dueIn(r *Rule, c *replay, i int, at int64) (first, last int64, due bool) {
+	g, age := p.group, replayAges[i]
+	ripe := c.intervalsTo(g, at-age.Milliseconds())
+	if p.retention > 0 { // a rule may fire for rows that are absent
+		c.Next[i] = max(c.Next[i], c.intervalsTo(g, at-p.retention.Milliseconds()/2)+1)
+	}
+	if oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds()); c.Next[i] < oldest {
+		p.unreplayed += oldest - c.Next[i]
+		c.Next[i] = oldest
+	}
+	count := func(span time.Duration) int64 {
+		return max(int64(max(span, r.For/2)/g.Interval)>>p.paces[r.key].rounds[i].shift, 1)
+	}
+	first = c.Next[i]
+	last = min(ripe, first+count(maxStretch)-1)
+	return first, last, c.Held[i] == 0 && last-first+1 >= count(min(age, maxStretch))
+}
+
+// hasTimeToReplay lets replays begin for a quarter of the pass's time for looking back, since the alerts of the present wait for them.
+func (p *pass) hasTimeToReplay() bool {
+	return p.recheckTime > max(p.group.Interval, recheckEvery)*3/8
+}
+
+// backoff is how one round of a rule's replays has fared on this node.
+type backoff struct {
+	shift  int // rises with each failure, and falls once enough have worked
+	worked int
+	after  time.Time
+}
+
+func (b *backoff) fail() {
+	b.after = time.Now().Add(firstReplayRetry << b.shift)
+	b.shift = min(b.shift+1, maxReplayShift)
+	b.worked = 0
+}
+
+// note takes note of how a replay ended, and reports whether it should be tried again.
+func (b *backoff) note(err error) (again bool) {
+	tooMuch := err != nil && refusal.Of(err) == refusal.OverLimit && b.shift < maxReplayShift
+	if mayPass(err) || tooMuch || errors.Is(err, context.DeadlineExceeded) {
+		b.fail()
+		return true
+	}
+	b.worked++
+	if b.worked >= 1<<(2*b.shift) {
+		b.shift = max(b.shift-1, 0)
+		b.worked = 0
+	}
+	return false
+}
+
+// replay returns the alerts that some evaluations would fire now, and that have not fired since.
+func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at int64) (late []Alert, err error) {
+	defer round.Catch(&err)
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, p.recheckTime)
+	defer cancel()
+	defer func() { p.recheckTime -= time.Since(began) }()
+	held := loan{from: p.memory}
+	defer held.giveBack()
+
+	g := p.group
+	pending := int64((r.For + g.Interval - 1) / g.Interval)
+	from := c.time(g, max(first-pending, 0))
+	matrix, err := p.answerAgain(ctx, g, r, from, c.time(g, last), &held)
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), err)
+	}
+	spells, err := p.spellsIn(ctx, r, matrix, pending)
+	if err != nil || len(spells) == 0 {
+		return nil, err
+	}
+	fired, err := p.lastFired(ctx, r, from-sameAlertWithin.Milliseconds(), at)
+	if err != nil {
+		return nil, errors.Join(ctx.Err(), err)
+	}
+	return unfired(spells, fired), nil
+}
+
+// spell is the last time that a series fired in a replay.
+type spell struct {
+	whole, short Alert
+	since        int64
+}
+
+// spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that the state knows of.
+func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pending int64) (spells []spell, err error) {
+	interval, offset := p.group.Interval.Milliseconds(), p.group.QueryOffset.Milliseconds()
+	known := p.state.lastFired()
+	size := 0
+	for _, series := range matrix {
+		last, length := lastRun(samplesOf(series), interval, pending+1)
+		if length == 0 {
+			continue
+		}
+		shown := (length - pending - 1) * interval
+		s := spell{since: last.T + offset - shown - sameAlertWithin.Milliseconds()}
+		if s.whole, s.short, err = p.wholeAndShortAlert(ctx, r, last, last.T+offset); err != nil {
+			return nil, err
+		}
+		if max(known[s.whole.Labels.Hash()], known[s.short.Labels.Hash()]) >= s.since {
+			continue
+		}
+		s.whole.Carried = shown
+		s.short.Carried = shown
+		spells = append(spells, s)
+		size += alertBytes([]Alert{s.short})
+		if size > maxAlertBytes {
+			return nil, errAlertBytes
+		}
+	}
+	return spells, nil
+}
+
+func samplesOf(series promql.Series) (samples promql.Vector) {
+	for _, point := range series.Floats {
+		samples = append(samples, promql.Sample{Metric: series.Metric, T: point.T, F: point.F})
+	}
+	for _, point := range series.Histograms {
+		samples = append(samples, promql.Sample{Metric: series.Metric, T: point.T, H: point.H})
+	}
+	slices.SortFunc(samples, func(a, b promql.Sample) int { return int(a.T - b.T) })
+	return samples
+}
+
+// lastRun returns the end and the length of the last run of at least so many samples without a gap, or a length of 0.
+func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, length int64) {
+	var run int64
+	for i, s := range samples {
+		if i > 0 && s.T-samples[i-1].T != step {
+			run = 0
+		}
+		run++
+		if run >= least {
+			last = s
+			length = run
+		}
+	}
+	return last, length
+}
+
+// lastFired returns, by the hash of their labels, until when the alerts that a state knows of have fired.
+func (s *state) lastFired() map[uint64]int64 {
+	fired := map[uint64]int64{}
+	for _, a := range s.Resolved {
+		fired[a.Labels.Hash()] = a.ResolvedAt
+	}
+	for _, a := range s.firing() {
+		fired[a.Labels.Hash()] = math.MaxInt64
+	}
+	return fired
+}
+
+// lastFired returns when a rule's alerts last fired between two times, by the hash of their labels in ALERTS.
+func (p *pass) lastFired(ctx context.Context, r *Rule, from, before int64) (map[uint64]int64, error) {
+	text := fmt.Sprintf(`ts_of_last_over_time(%s{%s=%s, %s="firing"}[%dms])`, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
+	found, err := p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
+	fired := make(map[uint64]int64, len(found))
+	for _, s := range found {
+		fired[shownHash(s.Metric)] = int64(math.Round(s.F*1000)) + p.group.QueryOffset.Milliseconds()
+	}
+	return fired, err
+}
+
+// shownHash is the same for an alert's labels and for those of its series in ALERTS.
+func shownHash(set labels.Labels) uint64 {
+	return labels.NewBuilder(set).Del(addedToAlerts...).Labels().Hash()
+}
+
+// unfired returns the alerts of the spells that have not fired since they began.
+func unfired(spells []spell, fired map[uint64]int64) (late []Alert) {
+	size := 0
+	for _, s := range spells {
+		if max(fired[shownHash(s.whole.Labels)], fired[shownHash(s.short.Labels)]) >= s.since {
+			continue
+		}
+		a := s.whole
+		if size+alertBytes([]Alert{a}) > maxAlertBytes/2 {
+			a = s.short
+		}
+		late = append(late, a)
+		size += alertBytes([]Alert{a})
+	}
+	return late
+}
+
+// withReplayed adds late alerts to those that an evaluation has found. They fire at once, whatever the rule's for.
+func withReplayed(found, late []Alert, at int64) []Alert {
+	all := map[uint64]Alert{}
+	for _, a := range found {
+		all[a.Labels.Hash()] = a
+	}
+	for _, a := range late {
+		if present, there := all[a.Labels.Hash()]; there {
+			present.Carried = max(present.Carried, a.Carried)
+			a = present
+		}
+		a.FiredAt = at
+		all[a.Labels.Hash()] = a
+	}
+	return slices.SortedFunc(maps.Values(all), byLabels)
+}

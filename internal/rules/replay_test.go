@@ -1,0 +1,180 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/catalog"
+)
+
+func TestALineThatIsMinutesLateTripsItsAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, fmt.Sprintf(oops, 60, 60))
+		r.start()
+		until(t0, 300)
+		r.log(plus(t0, 58), "oops")
+		until(t0, 1200)
+		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+	})
+}
+
+const oopses = `count_over_time({service_name="shop"} |= "oops" [3m])`
+
+// lateRules each fire for a line, or for 3 minutes of heat.
+var lateRules = map[string]string{
+	"lines for":      "{alert: A, for: 2m, expr: '" + oopses + " > 0'}",
+	"samples":        "{alert: A, expr: heat > 5}",
+	"samples for":    "{alert: A, for: 2m, expr: heat > 5, labels: {at: '{{ $labels.oven }}'}}",
+	"recorded lines": "{record: a, expr: '" + oopses + "'}, {alert: A, expr: a > 0}",
+	"chain":          "{record: a, expr: heat}]}, {name: h, interval: 30s, rules: [{record: b, expr: 'max_over_time(a[2m])', labels: {x: y}}, {alert: A, for: 1m, expr: 'b{x=\"y\"} > 5'}",
+}
+
+func (r *rig) giveCause(at time.Time) {
+	r.log(at, "oops")
+	r.write(at, 9, "heat", "oven", "1")
+	r.write(plus(at, 180), 0, "heat", "oven", "1")
+}
+
+func TestLateRowsTripTheirAlertOnce(t *testing.T) {
+	for name, rules := range lateRules {
+		for _, late := range []int{0, 200, 500, 1500, 3000} {
+			t.Run(fmt.Sprint(name, late), func(t *testing.T) {
+				t.Parallel()
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+					kill := r.start()
+					until(t0, 100+late)
+					r.giveCause(plus(t0, 101))
+					kill()
+					r.start()
+					until(t0, 5000)
+					got := r.take()
+					require.Equal(r.t, 1, episodesIn(got))
+					assert.True(r.t, got[0].firing())
+					assert.False(r.t, got[len(got)-1].firing())
+					assert.Less(r.t, got[0].at.Sub(t0).Seconds(), float64(4*late+600))
+				})
+			})
+		}
+	}
+}
+
+func TestARowThatIsHoursLateTripsItsAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 2m, rules: [{alert: Hot, expr: heat > 5}]}]")
+		r.start()
+		until(t0, 5*3600)
+		r.giveCause(plus(t0, 100))
+		until(t0, 7*3600)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+// The nodes catch up at once, and the senders, who have been backing off, deliver a minute later.
+func TestRowsThatComeSoonAfterALongOutageTripTheirAlertSoon(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, for: 1m, expr: heat > 5}]}]")
+		until(t0, 7*3600)
+		r.start()
+		until(t0, 7*3600+60)
+		r.giveCause(plus(t0, 3700))
+		until(t0, 7*3600+1200)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+func TestAReplayWaitsForAsLongAsTheRuleDoes(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, for: 3m, expr: heat > 5}]}]")
+		r.start()
+		until(t0, 900)
+		r.giveCause(plus(t0, 100))
+		r.giveCause(plus(t0, 340))
+		until(t0, 5000)
+		assert.Empty(r.t, r.story())
+	})
+}
+
+// With every row on time, each alert fires as often as when no evaluation is made again.
+func TestReplaysAloneFireNothing(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			episodes := func(retention time.Duration) (count int) {
+				withRig(t, func(r *rig) {
+					random, t0 := rand.New(rand.NewPCG(seed, 0)), time.Now()
+					file := randomFile(random)
+					loadFile(r, strings.Replace(file, "groups: [", "groups: [{name: odd, interval: 20s, rules: ["+
+						"{record: warm, expr: heat > 0}, {alert: Gone, expr: absent(warm)}, {alert: Few, for: 40s, expr: 'count_over_time(warm[2m]) < 4'},"+
+						"{record: other, expr: vector(1) > 1}, {alert: Other, expr: absent(other)}, {alert: Ahead, expr: heat offset -1m > heat}]},", 1))
+					for s := 0; s < 1500; s += 100 {
+						r.write(plus(t0, s), 1, "other")
+					}
+					node := r.newRuler()
+					node.Members = keeping{node.Members, retention}
+					r.run(node)
+					for s := 0; s < 600; s += 1 + random.IntN(40) {
+						time.Sleep(time.Until(plus(t0, s).Add(time.Millisecond)))
+						r.write(time.Now(), float64(random.IntN(2)), "heat", "oven", fmt.Sprint(random.IntN(4)))
+						if random.IntN(4) == 0 {
+							r.log(time.Now(), "oops")
+						}
+					}
+					until(t0, 1500)
+					count = episodesIn(r.take())
+				})
+				return count
+			}
+			assert.Equal(t, episodes(time.Minute), episodes(catalog.DefaultRetention))
+		})
+	}
+}
+
+// keeping is the view of a node whose store has some retention.
+type keeping struct {
+	Members
+	retention time.Duration
+}
+
+func (k keeping) Current() *catalog.Checkpoint {
+	return &catalog.Checkpoint{Retention: catalog.Retention{Default: k.retention}}
+}
+
+func TestAReplayThatCannotBeMadeIsCounted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, limit: 1, rules: [{alert: Hot, expr: heat > 5}]}]")
+		node := r.newRuler()
+		r.run(node)
+		until(t0, 600)
+		require.Zero(r.t, testutil.ToFloat64(node.meters.unreplayed))
+		r.write(t0, 9, "heat", "oven", "1")
+		r.write(t0, 9, "heat", "oven", "2")
+		until(t0, 2000)
+		assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
+	})
+}
+
+// Each rule's templates take about two fifths of the group's work, and the first would take as much again to look back.
+func TestLookingBackUsesNoneOfThePresentsTemplateWork(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const rule = `alert: %s, annotations: {a: '{{ printf "%%300000s" "" | len }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} | logfmt [1m]))'`
+		t0 := r.load(fmt.Sprintf(rule, "A"), fmt.Sprintf(rule, "B"))
+		for i := range 100 {
+			r.log(plus(t0, 5), fmt.Sprint("m=", i))
+		}
+		r.start()
+		for s := 17; s < 60; s += 10 {
+			until(t0, s)
+			require.Empty(r.t, r.results()[1].Error, "after %d s", s)
+			require.Len(r.t, r.results()[1].Alerts, 100)
+		}
+	})
+}
