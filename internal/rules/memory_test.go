@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -89,6 +90,37 @@ func TestPassesPayForWhatTheyHoldAndWaitForRoom(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowJob is a Backend whose reads of all jobs take 50 s, and that asks the scheduler as a node does.
+type slowJob struct{ Backend }
+
+func (b slowJob) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Tenant == tenant && q.Keys == keys.All {
+		round.Sleep(ctx, 50*time.Second)
+	}
+	ctx, task := sched.Start(ctx, sched.ShortRead, sched.RulesOf(q.Tenant))
+	defer task.End()
+	return b.Backend.Read(ctx, q, run)
+}
+
+// The node has room for about a third of the slow groups at once.
+func TestAQuickGroupBehindItsTenantsSlowOnesLosesNoAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups:\n- {name: quick, interval: 10s, rules: [{alert: Hot, expr: 'heat{job=\"a\"} > 5'}]}\n"+
+			numbered(40, "- {name: g#, interval: 1m, rules: [{record: r#, expr: heat}]}\n"))
+		r.write(plus(t0, 600), 9, "heat", "job", "a")
+		r.write(plus(t0, 610), 0, "heat", "job", "a")
+		node := r.newRuler()
+		node.store = store{slowJob{r}}
+		s := sched.New(sched.Config{Cores: 2, Memory: 96 << 20})
+		r.nodes.Go(func() { node.Run(s.Context(r.t.Context())) })
+		until(t0, 1500)
+		got := r.take()
+		require.Equal(r.t, 1, episodesIn(got))
+		assert.Equal(r.t, plus(t0, 600), got[0].StartsAt)
+		r.t.Log("it was sent", got[0].at.Sub(got[0].StartsAt), "late")
+	})
 }
 
 func TestThePassOfADeletedGroupStops(t *testing.T) {

@@ -119,6 +119,7 @@ func (r *rig) Read(ctx context.Context, q signal.Query, run func(context.Context
 		return nil, errDown
 	} else if q.Consistency == signal.Strong {
 		r.strongReads.Add(1)
+		round.Pause(ctx)
 		r.reveal()
 	}
 	return nil, run(ctx, r.stores[q.Kind].Scanner(q.Tenant))

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"pail/internal/base/keys"
+	"pail/internal/sched"
 	"pail/internal/signal"
 )
 
@@ -189,6 +190,7 @@ func (s *scanner) Pieces(r keys.Range) (pieces []keys.Range) {
 }
 
 func (s *scanner) Scan(ctx context.Context, r keys.Range, request []byte) (replies [][]byte, err error) {
+	sched.Pause(ctx) // a scan that holds the lock may be waiting for this core
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, piece := range s.Pieces(r) {
