@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -93,21 +94,30 @@ func (s store) latest(ctx context.Context, g *Group, known *state) (*state, erro
 	return known, nil
 }
 
-// lastSince returns a group's latest state, or nil if that is before since.
+// lastSince returns a group's latest whole state, or nil if that is before since.
 func (s store) lastSince(ctx context.Context, g *Group, since int64) (*state, error) {
 	search := logql.Search{Start: time.UnixMilli(since).UnixNano(), End: math.MaxInt64 / 2, Limit: fewLines, Backward: true}
-	entries, err := s.lines(ctx, selectorOf(g, stateStream(g)), search)
-	if err != nil || len(entries) == 0 {
-		return nil, err
+	for search.Start < search.End {
+		entries, err := s.lines(ctx, selectorOf(g, stateStream(g)), search)
+		if err != nil || len(entries) == 0 {
+			return nil, err
+		}
+		at := entries[0].Time
+		var found *state
+		if len(entries) == fewLines && entries[fewLines-1].Time == at {
+			found, err = s.stateAt(ctx, g, time.Unix(0, at).UnixMilli())
+		} else {
+			found, err = joinStates(at, entries[:1])
+		}
+		if err != nil || found != nil {
+			return found, err
+		}
+		search.End = at
 	}
-	at := entries[0].Time
-	if len(entries) == fewLines && entries[fewLines-1].Time == at {
-		return s.stateAt(ctx, g, time.Unix(0, at).UnixMilli())
-	}
-	return joinStates(at, slices.DeleteFunc(entries, func(e logql.Entry) bool { return e.Time != at }))
+	return nil, nil
 }
 
-// stateAt returns all that has been committed for one of a group's times.
+// stateAt returns all that has been committed for one of a group's times, or nil if none of it is whole.
 func (s store) stateAt(ctx context.Context, g *Group, millis int64) (*state, error) {
 	at := time.UnixMilli(millis).UnixNano()
 	selector := selectorOf(g, stateStream(g))
@@ -145,24 +155,41 @@ func (s store) lines(ctx context.Context, text string, search logql.Search) (ent
 	return entries, err
 }
 
-// joinStates joins the states whose lines have one time.
-func joinStates(at int64, entries []logql.Entry) (*state, error) {
-	lines := make([]string, len(entries))
-	for i, e := range entries {
-		lines[i] = e.Line
-	}
-	slices.Sort(lines)
-	joined := (&state{At: time.Unix(0, at).UnixMilli()}).clone()
-	for lines = slices.Compact(lines); len(lines) > 0; {
-		var text []byte
-		for hash := lines[0][:min(hashBytes, len(lines[0]))]; len(lines) > 0 && strings.HasPrefix(lines[0], hash); lines = lines[1:] {
-			text = append(text, lines[0][min(headerBytes, len(lines[0])):]...)
+// joinStates joins the states whose lines have one time, and returns nil if none is whole.
+// A repair may have given up a block with some of a state's lines.
+func joinStates(at int64, entries []logql.Entry) (joined *state, err error) {
+	byHash := map[string][]string{}
+	for _, e := range entries {
+		if len(e.Line) >= headerBytes {
+			byHash[e.Line[:hashBytes]] = append(byHash[e.Line[:hashBytes]], e.Line)
 		}
+	}
+	for _, hash := range slices.Sorted(maps.Keys(byHash)) {
+		text := textOf(byHash[hash])
 		var one state
-		if err := json.Unmarshal(text, &one); err != nil || one.Version != stateVersion {
+		err := json.Unmarshal(text, &one)
+		if err != nil && !json.Valid(text) {
+			continue
+		}
+		if err != nil || one.Version != stateVersion {
 			return nil, fmt.Errorf("a rule group's state is not of version %d: finish the upgrade", stateVersion)
+		}
+		if joined == nil {
+			joined = (&state{At: time.Unix(0, at).UnixMilli()}).clone()
 		}
 		joined.join(&one)
 	}
 	return joined, nil
+}
+
+// textOf returns what some lines of one state have, up to the first that is missing.
+func textOf(lines []string) (text []byte) {
+	slices.Sort(lines)
+	for i, line := range slices.Compact(lines) {
+		if !strings.HasPrefix(line[hashBytes:], fmt.Sprintf(" %04x ", i)) {
+			break
+		}
+		text = append(text, line[headerBytes:]...)
+	}
+	return text
 }

@@ -78,6 +78,37 @@ func TestAnAlertOutlastsAnUpgradeAndAnotherTenantsGroupWithItsID(t *testing.T) {
 	})
 }
 
+// A flush may end a block between two lines of a state, and a repair may give up one of the blocks.
+func TestAStateThatHasLostALineDoesNotStopItsGroup(t *testing.T) {
+	for _, kept := range [][]int{{0}, {2}, {0, 1}, {1, 2}, {0, 2}} {
+		withRig(t, func(r *rig) {
+			t0 := r.load(hot)
+			r.write(plus(t0, 20), 9, "heat")
+			r.write(plus(t0, 40), 0, "heat")
+			kill := r.start()
+			until(t0, 5)
+			kill()
+			g := namedGroup(tenant, "f", "g")
+			at := plus(t0, 50).UnixMilli()
+			lines := []string{`{"version": 1, "rules": {"a": {"error": "`, "long", `"}}}`}
+			var values [][]string
+			for _, i := range kept {
+				values = append(values, []string{nanos(at), fmt.Sprintf(lineHeader, 1, i) + lines[i]})
+			}
+			push, err := json.Marshal(map[string]any{"streams": []any{stream(g, stateStream(g), values)}})
+			require.NoError(r.t, err)
+			w, err := logs.DecodeLokiJSON(store{r}.source(stateTenant, signal.Logs), push)
+			require.NoError(r.t, err)
+			r.accept(w)
+			until(t0, 55)
+			r.start()
+			until(t0, 205)
+			require.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()), "with the lines %v", kept)
+			assert.Empty(r.t, r.results()[0].Error)
+		})
+	}
+}
+
 func TestAStoredRuleThatIsNowRefusedFailsAlone(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const text = "groups: [{name: g, interval: 10s, rules: [{alert: Bad, expr: 'up +'}, {alert: Hot, expr: vector(1)}]}]"

@@ -110,6 +110,7 @@ func (s store) hear(ctx context.Context, g *Group, next *state, since int64) err
 				if told, err = s.stateAt(ctx, g, n.stateAt); err != nil {
 					return err
 				}
+				told = cmp.Or(told, &state{At: n.stateAt})
 			}
 			next.adopt(told, n.firedAt)
 		}

@@ -31,6 +31,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out
+- [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
