@@ -165,7 +165,7 @@ func TestAReplayThatCannotBeMadeIsCounted(t *testing.T) {
 // Each rule's templates take about two fifths of the group's work, and the first would take as much again to look back.
 func TestLookingBackUsesNoneOfThePresentsTemplateWork(t *testing.T) {
 	withRig(t, func(r *rig) {
-		const rule = `alert: %s, annotations: {a: '{{ printf "%%300000s" "" | len }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} | logfmt [1m]))'`
+		const rule = `alert: %s, annotations: {a: '{{ printf "%%500000s" "" | len }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} | logfmt [1m]))'`
 		t0 := r.load(fmt.Sprintf(rule, "A"), fmt.Sprintf(rule, "B"))
 		for i := range 100 {
 			r.log(plus(t0, 5), fmt.Sprint("m=", i))

@@ -35,6 +35,9 @@ func (r *rig) story() (told []string) {
 	return told
 }
 
+// hotOnce is a rule that is not replayed, so that only a rival's commit can tell of a sample that came late.
+const hotOnce = "alert: Hot, expr: 'topk(1, heat) > 5'"
+
 // Two nodes evaluate t0+10. The second is a second slower, and sees a sample that
 // no other evaluation can. Its commit lands after a while, and it never hears so.
 func TestAnAlertThatOnlyADeadRivalSawIsSent(t *testing.T) {
@@ -42,7 +45,7 @@ func TestAnAlertThatOnlyADeadRivalSawIsSent(t *testing.T) {
 		for _, survivor := range []string{"goes on", "is replaced before", "is replaced after"} {
 			t.Run(fmt.Sprint(lands, " ", survivor), func(t *testing.T) {
 				withRig(t, func(r *rig) {
-					t0 := r.load(hot)
+					t0 := r.load(hotOnce)
 					kill := r.start()
 					rival := r.newRuler()
 					rival.store = store{committing{frozen{r, plus(t0, 5), plus(t0, 11)}, func(ctx context.Context, writes []signal.Write) error {
@@ -214,7 +217,7 @@ func (c cutOff) Read(ctx context.Context, q signal.Query, run func(context.Conte
 func TestAnAlertInAVeryLateCommitIsSent(t *testing.T) {
 	withRig(t, func(r *rig) {
 		const lands = 1025
-		t0 := r.load(hot)
+		t0 := r.load(hotOnce)
 		r.start()
 		rival := r.newRuler()
 		rival.store = store{committing{frozen{r, plus(t0, 5), plus(t0, 11)}, func(ctx context.Context, writes []signal.Write) error {

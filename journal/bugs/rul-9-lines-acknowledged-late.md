@@ -23,6 +23,7 @@ Tests: `TestALineThatIsUpToTwoMinutesLateTripsItsAlertOnce`, `TestALateLinesAler
 **What the looking back broke.** Its alerts counted against the group's 4 MiB with the present ones, and their labels were never cut. After a burst of long lines,
 late or not, the rule failed for 2 minutes and lost the alerts of that time. Now an alert is known by its whole and its cut labels, late ones are cut if they
 are large, and those without room wait for a later evaluation. Tests: `TestRechecksOfLongLinesLoseNoAlertAndRepeatNone`, `TestLateAlertsWithoutRoomDoNotFailThePresent`.
+It also spent the work that a group's templates may do, so a later rule could fail. It now has an allowance of its own (`TestLookingBackUsesNoneOfThePresentsTemplateWork`, which fails without that).
 With no late line, 17 expressions under 340 seeds of edits, outages and rivals fired the same alerts with and without looking back.
 
 **Rows that are minutes or hours late.** Agents retry for many minutes after an outage, while the rules catch up at once on what is not there yet. That lost
@@ -34,6 +35,7 @@ Tests: `TestALineThatIsMinutesLateTripsItsAlert`, which failed before, `TestLate
 
 It costs each alerting rule about one range query a minute, which together read its rows five more times, one of them from blocks. The same goes for the recording rules
 that it reads, once for each reader. A state has about 100 more bytes for each alerting rule. A backfill adds no work.
+An alert that a replay has fired is announced once more if a rival's commit of it lands later still. Two tests of such commits relied on a sample that no later evaluation could see, and now use a rule that is not replayed.
 
 **Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
 write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
