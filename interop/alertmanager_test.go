@@ -21,15 +21,19 @@ import (
 )
 
 const alertmanagerConfig = `
-route: {receiver: pager, group_by: [alertname], group_wait: 0s, group_interval: 1s}
+route: %s
 receivers: [{name: pager, webhook_configs: [{url: %q, send_resolved: true}]}]
 `
 
 func TestAlertsReachAlertmanagersWebhookThoughEveryNodeIsKilled(t *testing.T) {
-	alerttest.Run(t, startAlertmanager)
+	alerttest.Run(t, alertmanagerWith("{receiver: pager, group_by: [alertname], group_wait: 0s, group_interval: 1s}"))
 }
 
-func startAlertmanager(t *testing.T, page func(alerttest.Page)) string {
+func alertmanagerWith(route string) alerttest.Receiver {
+	return func(t *testing.T, page func(alerttest.Page)) string { return startAlertmanager(t, route, page) }
+}
+
+func startAlertmanager(t *testing.T, route string, page func(alerttest.Page)) string {
 	webhook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var message struct{ Alerts []alerttest.Page }
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&message))
@@ -40,7 +44,7 @@ func startAlertmanager(t *testing.T, page func(alerttest.Page)) string {
 	t.Cleanup(webhook.Close)
 	dir := t.TempDir()
 	config := filepath.Join(dir, "alertmanager.yml")
-	require.NoError(t, os.WriteFile(config, fmt.Appendf(nil, alertmanagerConfig, webhook.URL), 0o600))
+	require.NoError(t, os.WriteFile(config, fmt.Appendf(nil, alertmanagerConfig, route, webhook.URL), 0o600))
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, free.Close())

@@ -198,10 +198,12 @@ func (s *stage) call(role launch.Role, method, path, body string) string {
 	return string(reply)
 }
 
-func (s *stage) write(celsius float64, at time.Time) {
+func (s *stage) write(celsius float64, at time.Time) { s.writeOven("bakery", celsius, at) }
+
+func (s *stage) writeOven(job string, celsius float64, at time.Time) {
 	s.call(launch.Ingest, "POST", "/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{
-		"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "bakery"}}]},
-		"scopeMetrics": [{"metrics": [{"name": "oven_celsius", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asDouble": %g}]}}]}]}]}`, at.UnixNano(), celsius))
+		"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": %q}}]},
+		"scopeMetrics": [{"metrics": [{"name": "oven_celsius", "gauge": {"dataPoints": [{"timeUnixNano": "%d", "asDouble": %g}]}}]}]}]}`, job, at.UnixNano(), celsius))
 }
 
 // committedAlert requires that a node which evaluates no rules shows the alert, and returns since when.
