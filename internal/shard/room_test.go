@@ -251,3 +251,18 @@ func TestAnnouncedCommitsKeepToTheRoomOfTheTails(t *testing.T) {
 		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes+2*rowBytes, "the limit is %d bytes, and a commit takes about %d", g.config.TailBytes, rowBytes)
 	})
 }
+
+// One commit can be a large part of a small node's tails.
+func TestASignalIsServedHoweverFarAnotherHasGonePastItsRoom(t *testing.T) {
+	for _, percent := range []int64{100, 111, 150, 300} {
+		play(t, func(t *testing.T, g *rig) {
+			g.config.TailBytes = 1000 * rowBytes
+			g.start()
+			g.memory.used[(kind+1)%signal.Kinds].Add(g.config.TailBytes * percent / 100)
+			for range 10 {
+				g.write()
+				g.sees(upTo(g.rows)...)
+			}
+		})
+	}
+}

@@ -13,4 +13,7 @@ The sixteenth that each other signal is left was only what remained, and nothing
 
 **Cost.** The tails may pass their limit by as much as that last commit took from the others, which is a tenth and a commit at most.
 
+**What that left.** A commit that took the tails more than a tenth over still had every read of the other signals refused. Now a signal always has a thirty-second besides.
+`TestASignalIsServedHoweverFarAnotherHasGonePastItsRoom` failed without that. After such a commit the tails may grow by two thirty-seconds more, and a commit of each.
+
 **Tries that failed.** Keeping excerpts out of the other signals' room. The step was that of a whole commit. A sixteenth without that bound let the tails grow past the bound of `TestHazard25NoCheckpointForAnHour`. Giving it only while the tails are within their limit did not mend the bug, and a thirty-second mended it in three runs of four.
