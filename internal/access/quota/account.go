@@ -46,7 +46,8 @@ type account struct {
 	added          int // since the last save began
 }
 
-func (a *account) key() string { return fmt.Sprintf("%s%016x", folder, xxh3.HashString(a.tenant)) }
+// key ends in the version of the series' identities. Those of another version would take places for the same series.
+func (a *account) key() string { return fmt.Sprintf("%s%016x.2", folder, xxh3.HashString(a.tenant)) }
 
 // account returns a tenant's account, once it holds what the bucket does.
 func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {

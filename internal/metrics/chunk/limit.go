@@ -18,7 +18,7 @@ func walk(c signal.Chunk, cursor *Cursor, visit func(job []byte, s *Section, ide
 		return err
 	}
 	for s := new(Section); r.Next(s); {
-		family := familyHash(r.Job, s.Name)
+		family := familyHash(r.Job, s.Name, r.seed)
 		for cursor.Reset(s.Body); cursor.Next(); {
 			if err := visit(r.Job, s, family^cursor.ID); err != nil {
 				return err
@@ -28,7 +28,10 @@ func walk(c signal.Chunk, cursor *Cursor, visit func(job []byte, s *Section, ide
 	return r.Err()
 }
 
-func familyHash(job, name []byte) uint64 { return xxh3.HashSeed(name, xxh3.Hash(job)) }
+// familyHash needs the tenant's secret seed, or any number of names could be chosen to have the same.
+func familyHash(job, name []byte, seed uint64) uint64 {
+	return xxh3.HashSeed(name, xxh3.HashSeed(job, seed))
+}
 
 // Identities returns a number for each series that has samples or exemplars in
 // some chunks, perhaps more than once. A series gets the same number in every write.
@@ -58,7 +61,7 @@ type Dropped struct {
 // Without returns w without the series that have the given Identities, and without
 // the metadata of those metrics of which it then has no series left.
 func Without(src signal.Source, w signal.Write, identities []uint64) (signal.Write, Dropped, error) {
-	f := filter{refused: make(map[uint64]struct{}, len(identities)), survives: map[uint64]bool{}}
+	f := filter{refused: make(map[uint64]struct{}, len(identities)), survives: map[uint64]bool{}, seed: src.Hasher.Seed(src.Tenant)}
 	for _, id := range identities {
 		f.refused[id] = struct{}{}
 	}
@@ -85,6 +88,7 @@ type filter struct {
 	refused map[uint64]struct{}
 	// survives says, for each name under which the write's series may be described, whether any of them is kept.
 	survives map[uint64]bool
+	seed     uint64
 	cursor   Cursor
 	scratch  labels.ScratchBuilder
 	out      *Builder
@@ -97,7 +101,7 @@ func (f *filter) noteFamily(job []byte, s *Section, identity uint64) error {
 	}
 	_, refused := f.refused[identity]
 	note := func(name []byte) {
-		family := familyHash(job, name)
+		family := familyHash(job, name, f.seed)
 		f.survives[family] = f.survives[family] || !refused
 	}
 	note(s.Name)
@@ -111,7 +115,7 @@ func (f *filter) noteFamily(job []byte, s *Section, identity uint64) error {
 
 func (f *filter) copySeries(job []byte, s *Section, identity uint64) error {
 	if s.Stream == series.Metadata {
-		if survives, sent := f.survives[familyHash(job, s.Name)]; sent && !survives {
+		if survives, sent := f.survives[familyHash(job, s.Name, f.seed)]; sent && !survives {
 			return nil
 		}
 	} else if _, refused := f.refused[identity]; refused {

@@ -1,10 +1,14 @@
 package chunk
 
 import (
+	"encoding/binary"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+	"unicode"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/exemplar"
@@ -13,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"pgregory.net/rapid"
 
 	"pail/internal/metrics/series"
@@ -101,4 +106,23 @@ func TestStaleHistogramsAreCountedAsSentAlsoAfterALimit(t *testing.T) {
 	counts, err := CountAsSent(w)
 	require.NoError(t, err)
 	require.Equal(t, Counts{Samples: 2, Histograms: 1}, counts)
+}
+
+// XXH3 multiplies a text's first two words, each XORed with a constant and its seed. Whoever knows the seed can make
+// the first factor zero, and then the second word does not count. The job is chosen so that those bytes are letters.
+func TestNamesCannotBeChosenToShareAPlace(t *testing.T) {
+	const firstConstant = 0xbe4ba423396cfeb8
+	var job, start string
+	for i := 0; start == "" || strings.ContainsFunc(start, func(r rune) bool { return r > unicode.MaxASCII || !unicode.IsLetter(r) }); i++ {
+		job = fmt.Sprint("job", i)
+		start = string(binary.LittleEndian.AppendUint64(nil, firstConstant+xxh3.HashString(job)))
+	}
+	var all []labels.Labels
+	for i := range 100 {
+		all = append(all, labels.FromStrings("__name__", fmt.Sprintf("%s%08d_sixteen_more_of", start, i), "job", job))
+	}
+	ids, err := Identities(writeOf(t, all).Chunks)
+	require.NoError(t, err)
+	slices.Sort(ids)
+	require.Len(t, slices.Compact(ids), len(all))
 }

@@ -51,7 +51,7 @@ func (b *Builder) staleHistogram(t int64, marker float64) {
 	b.expanded += len(name) + len(b.valueOf(b.place.job))
 	b.besides += entryBytes
 	if !b.full() {
-		b.stale[familyHash(b.valueOf(b.place.job), name)^b.currentID]++
+		b.stale[familyHash(b.valueOf(b.place.job), name, b.seed)^b.currentID]++
 	}
 }
 

@@ -1,0 +1,14 @@
+# SEC-24: metric names could be chosen to share one place in the series limit
+
+Status: fixed
+
+**How it showed.** 100 series with chosen names and job had one identity, so a tenant could store any number of series past its limit.
+
+**Cause.** The name and the job were hashed with XXH3 and no secret. With a known seed, eight chosen letters make it ignore the next eight.
+
+**Fix.** They are hashed with the tenant's secret seed, as the other labels are.
+
+**Test.** metrics/chunk `TestNamesCannotBeChosenToShareAPlace`, which found one identity before the fix.
+
+**Cost.** Every series has a new identity. So that none counts twice, the objects under `quota/` have a new name and the call about quotas a new number.
+At an upgrade the active series are counted anew, and a node whose keeper is of the other build judges by its own ledger. Mixed builds were not run.
