@@ -1,7 +1,9 @@
 package query_test
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,5 +37,30 @@ func TestHazard30AProofIsAsOldAsItsListing(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, proof.Frontier)
 		require.False(t, proof.Begun.After(acknowledged))
+	})
+}
+
+// stalledLender answers nothing, as the leader while the bucket stalls.
+type stalledLender struct{ calls atomic.Int64 }
+
+func (l *stalledLender) Borrow(ctx context.Context, _ bool) (query.Proof, error) {
+	l.calls.Add(1)
+	defer l.calls.Add(-1)
+	<-ctx.Done()
+	return query.Proof{}, query.ErrLeaveIt
+}
+
+// The leader holds the calls of all nodes, and they outlast their reads.
+func TestANodeHasFewCallsForAProofUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lender := new(stalledLender)
+		proofs := query.NewProofs(t.Context(), nil, lender, func(catalog.Snapshot) {}, slog.New(slog.DiscardHandler))
+		for range 2000 {
+			read, leave := context.WithTimeout(t.Context(), 30*time.Millisecond)
+			_, err := proofs.Fresh(read)
+			leave()
+			require.Error(t, err)
+			require.LessOrEqual(t, lender.calls.Load(), int64(64))
+		}
 	})
 }
