@@ -35,6 +35,11 @@ func (c *Cluster) Tidies(kind signal.Kind, s catalog.Shard) bool {
 	return len(replicas.Serving) > 0 && replicas.Serving[0] == c.Self.Node
 }
 
+// TidiesNext reports whether this node should merge a shard's blocks if the one that Tidies does not.
+func (c *Cluster) TidiesNext(kind signal.Kind, s catalog.Shard) bool {
+	return slices.Index(c.Catalog.Roster().Replicas(kind, s.Keys).Serving, c.Self.Node) > 0
+}
+
 // lastResort returns whom to ask for some keys when none of their replicas can be reached. The leader is
 // probably about to name one, so it waits a moment for that. If the leader does not, it sees no fault, or
 // cannot be reached either. Then the answer is the query node that all would pick, which loads the keys when it is asked.

@@ -40,6 +40,8 @@ const (
 type MergerOptions struct {
 	// Mine says whether this node should merge a shard's blocks. Any number may.
 	Mine func(signal.Kind, catalog.Shard) bool
+	// Standby, which may be nil, says whether this node should merge a shard's blocks once nobody else does. It needs Mine.
+	Standby func(signal.Kind, catalog.Shard) bool
 	// Meter, which may be nil, is told of the task of each merge, so that its CPU counts towards a shard's cost.
 	Meter      func(context.Context, signal.Kind, keys.Range)
 	Tiers      Tiers // DefaultTiers if zero
@@ -53,6 +55,7 @@ type Merger struct {
 	proposer *Proposer
 	signals  signal.Set
 	opt      MergerOptions
+	standby  standby
 
 	mu      sync.Mutex // guards resting while merges run
 	resting map[block.ID]rest
@@ -179,7 +182,15 @@ func (m *Merger) plan(ctx context.Context, cp *catalog.Checkpoint) []Merge {
 	}
 	m.damaged.Set(float64(damaged))
 	resting := func(b *catalog.Block) bool { _, ok := m.resting[b.ID]; return ok }
-	return Planner{Tiers: m.opt.Tiers, Memory: sched.From(ctx).TaskBytes(), Mine: m.opt.Mine, Unreadable: resting}.Plan(cp)
+	planner := Planner{Tiers: m.opt.Tiers, Memory: sched.From(ctx).TaskBytes(), Mine: m.opt.Mine, Unreadable: resting}
+	if m.opt.Standby != nil {
+		planner.Mine = m.opt.Standby
+		m.standby.watch(cp, planner)
+		planner.Mine = func(kind signal.Kind, s catalog.Shard) bool {
+			return m.opt.Mine(kind, s) || m.standby.neglected[shardID{kind, s.Keys}] && m.opt.Standby(kind, s)
+		}
+	}
+	return planner.Plan(cp)
 }
 
 // overtaken reports whether a rival has replaced any of the inputs.

@@ -145,6 +145,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-21](sec-21-a-saturated-connection-was-reset.md): a saturated HTTP/2 connection was reset, with the requests under way on it
 - [SEC-22](sec-22-replies-to-peers-were-unpaid.md): replies to other nodes were in no account
 - [SEC-23](sec-23-waiting-for-memory-cost-a-start.md): a query that had to wait for memory failed, and blamed compaction
+- [SEC-24](sec-24-chosen-names-shared-a-place.md): metric names could be chosen to share one place in the series limit
+- [SEC-25](sec-25-nobody-merged-a-shard.md): nobody merged the shards of a node that had lost a part of the bucket
+- [SEC-26](sec-26-calls-for-a-proof-piled-up.md): calls for a fresh proof piled up at the leader while the bucket stalled
 - [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
