@@ -68,20 +68,23 @@ func (p *pass) keepWithReplayed(ctx context.Context, r *Rule, result *Result, fo
 // keepAlerts changes nothing if it fails.
 func (p *pass) keepAlerts(r *Rule, result *Result, found []Alert, recheck *recheck, at int64) error {
 	active, resolved := r.advance(result.Alerts, found, at)
-	size := alertBytes(active)
-	if growth := size - alertBytes(result.Alerts); growth > 0 && growth+p.state.alertBytes() > maxAlertBytes {
-		return errAlertBytes
+	size := sizesOf(active)
+	if err := p.checkRoom(sizesOf(result.Alerts), size, slices.ContainsFunc(found, Alert.isLate)); err != nil {
+		return err
 	}
 	if len(resolved) > 0 && (alertBytes(p.state.Resolved) > maxEndBytes || !p.endRoom.hasRoom()) {
 		return errEndBytes
 	}
-	if err := p.alertRoom.hold(r.key, int64(size+recheck.bytes()), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
+	if err := p.alertRoom.hold(r.key, int64(size.present+recheck.bytes()), func() error { return p.showAlerts(result.Alerts, active, at) }); err != nil {
 		return err
 	}
 	result.Alerts = active
 	result.Recheck = recheck
 	if len(resolved) > 0 {
 		p.state.Resolved = append(p.state.Resolved, resolved...)
+	}
+	if len(resolved) > 0 || size.late > 0 {
+		p.state.Rules[r.key] = *result
 		p.chargeEnds(p.state)
 	}
 	return nil
@@ -92,11 +95,47 @@ var (
 	errEndBytes   = deferred{refusal.Busy.Errorf("it waits for room among the resolved alerts that are yet to be sent: see that Alertmanager takes them")}
 )
 
-func (s *state) alertBytes() (size int) {
-	for _, result := range s.Rules {
-		size += alertBytes(result.Alerts)
+// checkRoom refuses to let a rule's alerts grow past the group's limit. Late alerts get only the room that is
+// left, and the present ones need not leave them any. The node charges them as the ends that they soon are.
+func (p *pass) checkRoom(before, after alertSizes, addsLate bool) error {
+	if after.present <= before.present && !addsLate {
+		return nil
 	}
-	return size
+	group := p.state.alertSizes()
+	present := group.present + after.present - before.present
+	late := group.late + after.late - before.late
+	switch {
+	case after.present > before.present && present > maxAlertBytes, addsLate && present+late > maxAlertBytes:
+		return errAlertBytes
+	case addsLate && !p.endRoom.hasRoom():
+		return errEndBytes
+	}
+	return nil
+}
+
+// alertSizes are the bytes of some active alerts.
+type alertSizes struct{ present, late int }
+
+func (a Alert) isLate() bool { return a.Late }
+
+func sizesOf(alerts []Alert) (sizes alertSizes) {
+	for i, a := range alerts {
+		if a.Late {
+			sizes.late += alertBytes(alerts[i : i+1])
+		} else {
+			sizes.present += alertBytes(alerts[i : i+1])
+		}
+	}
+	return sizes
+}
+
+func (s *state) alertSizes() (sum alertSizes) {
+	for _, result := range s.Rules {
+		sizes := sizesOf(result.Alerts)
+		sum.present += sizes.present
+		sum.late += sizes.late
+	}
+	return sum
 }
 
 func alertBytes(alerts []Alert) (size int) {

@@ -185,6 +185,7 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 		if hash := a.Labels.Hash(); !given[hash] {
 			given[hash] = true
 			a.Carried = int64(len(series.Floats)-1) * interval // it fires for one evaluation, and is shown for all
+			a.Late = true
 			late = append(late, a)
 			size += alertBytes([]Alert{a})
 		}

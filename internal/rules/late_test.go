@@ -120,6 +120,26 @@ func TestLateAlertsWithoutRoomDoNotFailThePresent(t *testing.T) {
 	}
 }
 
+func TestLateAlertsOfOneRuleDoNotFailThePresentOfAnother(t *testing.T) {
+	for _, late := range []int{0, 100, 130} {
+		withRig(t, func(r *rig) {
+			rule := `alert: %s, annotations: {a: '{{ printf "%%30000s" "" }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} |= "%[1]s" | logfmt [10s]))'`
+			t0 := r.load(fmt.Sprintf(rule, "late"), strings.Replace(fmt.Sprintf(rule, "present"), "[10s]))", "[10s])) unless topk(1, vector(1))", 1)) // so it is not rechecked, like PromQL
+			for i := range 60 {
+				r.log(plus(t0, 65), fmt.Sprint("m=present", i))
+			}
+			r.start()
+			until(t0, 68)
+			for i := range late {
+				r.log(plus(t0, 25), fmt.Sprint("m=late", i))
+			}
+			until(t0, 77)
+			until(t0, 250)
+			assert.Equal(r.t, 60+late, episodesIn(r.take()))
+		})
+	}
+}
+
 func episodesIn(all []sent) int {
 	episodes := map[string]bool{}
 	for _, s := range all {

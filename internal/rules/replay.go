@@ -294,6 +294,7 @@ func withReplayed(found, late []Alert, at int64) []Alert {
 		all[a.Labels.Hash()] = a
 	}
 	for _, a := range late {
+		a.Late = true
 		if present, there := all[a.Labels.Hash()]; there {
 			present.Carried = max(present.Carried, a.Carried)
 			a = present

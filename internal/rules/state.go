@@ -79,6 +79,8 @@ type Alert struct {
 	// Carried is added to how long it is shown as firing. It has what earlier episodes
 	// with its labels were not shown for, less any time for which no evaluation saw it.
 	Carried int64 `json:"carried,omitempty"`
+	// Late says that only looking back has found it. It then takes none of the room of the present alerts.
+	Late bool `json:"late,omitempty"`
 	// Removed says that it ended with its rule. Another group may have that rule now, so the end is not repeated.
 	Removed bool `json:"removed,omitempty"`
 }

@@ -23,6 +23,7 @@ Tests: `TestALineThatIsUpToTwoMinutesLateTripsItsAlertOnce`, `TestALateLinesAler
 **What the looking back broke.** Its alerts counted against the group's 4 MiB with the present ones, and their labels were never cut. After a burst of long lines,
 late or not, the rule failed for 2 minutes and lost the alerts of that time. Now an alert is known by its whole and its cut labels, late ones are cut if they
 are large, and those without room wait for a later evaluation. Tests: `TestRechecksOfLongLinesLoseNoAlertAndRepeatNone`, `TestLateAlertsWithoutRoomDoNotFailThePresent`.
+One rule's late alerts could still take the room of a later rule's present ones. They no longer count against those (`TestLateAlertsOfOneRuleDoNotFailThePresentOfAnother`, which failed before).
 It also spent the work that a group's templates may do, so a later rule could fail. It now has an allowance of its own (`TestLookingBackUsesNoneOfThePresentsTemplateWork`, which fails without that).
 With no late line, 17 expressions under 340 seeds of edits, outages and rivals fired the same alerts with and without looking back.
 
