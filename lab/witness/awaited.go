@@ -17,6 +17,8 @@ const edgeTenant = "edge"
 // awaitedAlert is an alert named Awaited, which is known by its label "case".
 type awaitedAlert struct {
 	promise, about string
+	due            int64 // if it may come after the others
+	heard          int64 // when it first fired
 	forbidden      bool
 	fired          bool
 	firing         [len(deaf)]bool // as each receiver last heard
@@ -51,7 +53,10 @@ func forbid(name, format string, args ...any) {
 func hearAwaited(name string, to int, firing bool) {
 	locked(func() {
 		a := awaitedCase(name)
-		a.fired = a.fired || firing
+		if firing && !a.fired {
+			a.fired = true
+			a.heard = wallNow()
+		}
 		a.firing[to] = firing
 	})
 }
@@ -66,7 +71,22 @@ func stillAwaited(young bool) bool {
 	return false
 }
 
+// lateAlertsAreOpen says that the alert of a late line may still come, or has just come and not ended.
+func lateAlertsAreOpen() (open bool) {
+	locked(func() {
+		for _, a := range awaited {
+			coming := !a.fired && wallNow() < a.due
+			ending := a.due != 0 && a.open() && wallNow() < a.heard+4*60_000
+			open = open || coming || ending
+		}
+	})
+	return open
+}
+
 func checkAwaited() {
+	for lateAlertsAreOpen() {
+		time.Sleep(time.Second)
+	}
 	all := map[string]awaitedAlert{}
 	locked(func() {
 		for name, a := range awaited {
@@ -94,6 +114,9 @@ func loadFile(name, text string) bool {
 	hold("P86", err == nil || damageIsOn(), "pail rules load of %s: %v: %.300s", text, err, said)
 	return err == nil
 }
+
+// lateAlertsWithin is how long after a late line's time its alert may come, by docs/rules.md.
+const lateAlertsWithin = 30 * 60_000
 
 const lateLineRules = `groups:
 - name: plain
@@ -124,6 +147,7 @@ func sendLateLines(d dice) {
 		}
 		if retried(ctx, send) != "" {
 			await(name, "P89", "of a line that was acknowledged %d s after its time", (wallNow()-at)/1000)
+			locked(func() { awaited[name].due = at + lateAlertsWithin })
 		}
 	}
 }
