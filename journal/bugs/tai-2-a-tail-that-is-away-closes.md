@@ -17,8 +17,9 @@ A merge copies a full row group before it meets the other copies, so the writer 
 **Tests.** `TestALiveTailWaitsOutAPauseOfItsOwnNode` in lab/sim, which failed before, and there `TestLiveTailsGoOnFromAnyCursorThroughRandomMishaps`: tails that remember nothing but their cursor, through kills, pauses, retries and merges.
 `TestBlocksTellWhatAnyStepAddsThroughRetriesAndMerges` compares random steps over four lanes with a plain model.
 Three tests allowed or demanded the gap, and now demand the lines: `TestFollowerGoesOnFromBlocksWhateverItHasSentBefore`, `TestALiveTailWhoseCommitsAreSweptCatchesUp` and `TestALiveTailGoesOnAcrossARepair`.
+With real processes, the witness's fault `tailaway` (seed 402: a pause and an isolation of over 100 s each) broke nothing.
 
-**Cost.** Log blocks have a second key in the footer and a few bytes for each group, and a note in the catalog. Their columns are the same, and older blocks are read as before.
+**Cost.** Log blocks have a second key in the footer and about 5 bytes for each group (measured with a commit for each), and a note in the catalog. Their columns are the same, older blocks are read as before, and c82c954 can query the new ones.
 The step between nodes and the cursor have new encodings. A node of an older build refuses both, and its `pail fsck` takes the note for a wrong count. An older cursor is accepted.
 When a merge ends a block at a bound, the next may repeat some of its groups.
 

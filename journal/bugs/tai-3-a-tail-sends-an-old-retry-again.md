@@ -10,3 +10,4 @@ Status: fixed
 a write with copies on over 16 lanes, and a client that goes on at a node which has the retry and not yet the original.
 
 **Tests.** `TestFollowerLeavesOutAFlushedRetryOfALineFromLongAgo` in internal/logs/logql, which failed before. `TestFollowerReturnsEachLineOnce` now also resumes at random, which empties the tail's memory.
+With real processes, the witness's fault `lateretry` (seed 402, three times) broke nothing.
