@@ -12,6 +12,12 @@ import (
 	"pail/internal/signal"
 )
 
+// storeTimeout bounds all of a decoded write's waits for the bucket together. It is a little over
+// the wait for a commit alone, whose refusal says more, and well within the 20 s that clients allow.
+const storeTimeout = 15400 * time.Millisecond
+
+var errStoreSlow = refusal.Unavailable.Errorf("the bucket did not answer in time, so the write may not be stored: send it again")
+
 // Decoder turns an uncompressed body, which it must not keep, into a write.
 // An error that wraps errors.ErrUnsupported means a wrong content type.
 type Decoder = func(src signal.Source, h http.Header, body []byte) (signal.Write, error)
@@ -90,13 +96,18 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute
 	// Cutting a write down to its tenant's limits takes memory, as decoding it did.
 	src = signal.Source{Tenant: tenant, Hasher: src.Hasher, Cuts: s.Backend.Cuts(write.Kind), Memory: memory.yielding(ctx)}
 	sched.Pause(ctx)
-	write, err = s.Backend.Admit(ctx, src, write)
+	deadline := time.Now().Add(storeTimeout)
+	admitting, cancel := context.WithDeadlineCause(ctx, deadline, errStoreSlow)
+	defer cancel()
+	write, err = s.Backend.Admit(admitting, src, write)
 	if err != nil {
 		return write, "", err
 	}
 	memory.release(memory.charged)
 	sched.Pause(ctx)
-	token, err = s.Backend.Write(r.Context(), write, mode == "buffered")
+	storing, cancel := context.WithDeadlineCause(r.Context(), deadline, errStoreSlow)
+	defer cancel()
+	token, err = s.Backend.Write(storing, write, mode == "buffered")
 	return write, token, err
 }
 

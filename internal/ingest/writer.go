@@ -42,9 +42,8 @@ const (
 var (
 	errFull     = refusal.Busy.Errorf("the bucket is not keeping up with this node's writes: try again")
 	errDraining = refusal.Unavailable.Errorf("this node is shutting down: try another")
-	// ErrSlow is the refusal of a write that has waited for Timeout.
-	ErrSlow = refusal.Unavailable.Errorf("the bucket did not answer in time, so the write may not be stored: send it again")
-	errLong = refusal.Unavailable.Errorf("this large write did not reach the bucket within %s, so it may not be stored: "+
+	errSlow     = refusal.Unavailable.Errorf("the bucket did not answer in time, so the write may not be stored: send it again")
+	errLong     = refusal.Unavailable.Errorf("this large write did not reach the bucket within %s, so it may not be stored: "+
 		"send it again, and in smaller batches if the link to the bucket is slow", Timeout)
 )
 
@@ -229,7 +228,7 @@ func (w *Writer) add(wr *write) error {
 
 // await gives a write up when its caller does. It is then not sent again.
 func (w *Writer) await(ctx context.Context, wr *write) (commit.ID, error) {
-	err := ErrSlow
+	err := errSlow
 	if wr.large {
 		err = errLong
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"pail/internal/base/keys"
-	"pail/internal/ingest"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -30,9 +29,6 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 	if err := n.catalog.Current().CheckBacklog(w.Kind, w.Chunks); err != nil {
 		return "", err
 	}
-	// One deadline for all that waits for the bucket. The writer's own, which says more, comes first if it can.
-	ctx, cancel := context.WithTimeoutCause(ctx, ingest.Timeout+2*ingest.ReceiptAfter, ingest.ErrSlow)
-	defer cancel()
 	if err := n.stamper.Fix(ctx, w); err != nil {
 		return "", err
 	}

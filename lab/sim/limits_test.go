@@ -7,14 +7,18 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/access"
 	"pail/internal/api"
 	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
+	"pail/lab/check"
 )
 
 // limitSeries sets the series limit of the tenant "few", and waits until every node knows.
@@ -110,4 +114,33 @@ func TestHazard28AFloodReachesANewKeeperFirst(t *testing.T) {
 		}
 		s.evaluates(h, s.export(h, gauges(100, 1), 0), "count(count_over_time(depth[1h]) == 6)", 100)
 	})
+}
+
+// Its tenant's series are read from the bucket by the keeper, then by its own node, and only then is it committed.
+func TestAWriteThatWaitsForItsSeriesLimitIsRefusedInTime(t *testing.T) {
+	for _, held := range []time.Duration{9 * time.Second, 19 * time.Second, time.Minute} {
+		t.Run(held.String(), func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				hosts := []*Host{s.start(both), s.start(both), s.start(both)}
+				s.limitSeries(10)
+				defer s.Obstruct(Lose, requests(nil, "put", commit.CommitsFolder)).Lift()
+				lift := sync.OnceFunc(s.Obstruct(Hold, requests(nil, "get", "quota/")).Lift)
+				defer lift()
+				defer time.AfterFunc(held, lift).Stop()
+				header := http.Header{"Content-Type": {api.JSON}}
+				header.Set(api.HeaderTenant, "few")
+				var writes sync.WaitGroup
+				for _, h := range hosts {
+					writes.Go(func() {
+						request := check.Request{Path: "/v1/metrics", Header: header.Clone(), Body: []byte(gauges(1, 1))}
+						exchange, _, _ := s.Client.Do(s.life, h.Door(), http.MethodPost, request)
+						assert.Equal(t, http.StatusServiceUnavailable, exchange.Status, exchange.Text)
+						assert.Contains(t, exchange.Text, "bucket")
+						assert.Less(t, exchange.End-exchange.Start, 16*time.Second)
+					})
+				}
+				writes.Wait()
+			})
+		})
+	}
 }
