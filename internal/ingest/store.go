@@ -22,6 +22,7 @@ type built struct {
 	rows     segment.Slice
 	object   []byte
 	sections []segment.Section
+	outline  segment.Index // without a number
 }
 
 // attempt is the progress of one batch on one lane.
@@ -55,6 +56,7 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 			trying = append(trying, lane)
 			wanted = false
 			go w.try(ctx, lane, seg, progress)
+			seg.object = slices.Clip(seg.object) // the room for a label is that try's
 		}
 		select {
 		case <-ctx.Done():
@@ -93,7 +95,7 @@ func (w *Writer) build(ctx context.Context, rows segment.Slice) built {
 		}
 	}
 	object, sections := segment.Build(rows)
-	return built{rows, object, sections}
+	return built{rows, object, sections, segment.Index{Sections: sections}.Outline(object)}
 }
 
 // try takes the two steps of a commit on one lane.
@@ -107,14 +109,15 @@ func (w *Writer) try(ctx context.Context, lane *commit.Lane, seg built, progress
 	claim := lane.Claim()
 	claim.Copies = w.copies()
 	defer claim.Abandon()
-	winner, err := w.upload(ctx, lane.Lane, claim, seg.object)
+	winner, err := w.upload(ctx, lane.Lane, claim, segment.Labelled(seg.object, seg.outline, claim.Forecast()))
 	if err != nil {
 		report(attempt{lane: lane, err: fmt.Errorf("upload a segment: %w", err)})
 		return
 	}
 	report(attempt{lane: lane, uploaded: true})
 	index := segment.Index{Number: winner.Number, Sections: seg.sections}
-	id, err := claim.Commit(ctx, index.Encode(), note{index.Outline(seg.object), seg.rows})
+	seg.outline.Number = winner.Number
+	id, err := claim.Commit(ctx, index.Encode(), note{seg.outline, seg.rows})
 	report(attempt{lane: lane, id: id, err: err})
 }
 

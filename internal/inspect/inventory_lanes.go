@@ -173,7 +173,24 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 	for _, n := range objects.segments {
 		compacted.Done = min(compacted.Done, segment.Original(n))
 	}
-	return compacted, nil
+	var err error
+	compacted.Next, err = v.findLostBefore(ctx, commit.ID{Lane: lane.Lane, Seq: compacted.Next}, objects)
+	return compacted, err
+}
+
+// findLostBefore goes back from a slot over the empty ones whose segments are all there. Those were lost, and not swept.
+func (v *inventory) findLostBefore(ctx context.Context, slot commit.ID, objects *laneObjects) (first uint64, err error) {
+	for first = slot.Seq; first > 0 && len(objects.segments) > 0; first-- {
+		slot.Seq = first - 1
+		if _, taken := slices.BinarySearch(objects.slots, slot.Seq); taken {
+			break
+		}
+		recalled, err := recallTwice(ctx, v.client, slot, nil)
+		if err != nil || !recalled.Whole {
+			return first, err
+		}
+	}
+	return first, nil
 }
 
 // isStray reports whether more slots are missing than not, from the first of some to a lane's end.

@@ -35,12 +35,7 @@ func (m *mender) mendSlot(ctx context.Context, step Step, slot commit.ID) error 
 	case ok && !rec.Fence:
 		return m.salvage(ctx, step, rec)
 	default:
-		step.Action = "give up the commit"
-		loss, err := m.lostCommit(ctx, slot)
-		if err != nil {
-			return err
-		}
-		step.Losses = []Loss{loss}
+		return m.remakeRecord(ctx, step, slot)
 	}
 	return m.replaceSlot(ctx, step, commit.Record{ID: slot})
 }
@@ -121,7 +116,7 @@ func (m *mender) readIntact(ctx context.Context, id segment.ID, index segment.In
 }
 
 // lostCommit describes a commit whose record is gone, by the segments that its
-// neighbours leave for it. They cannot be saved: their checksums were in the record.
+// neighbours leave for it. Without labels they cannot be saved: their checksums were only in the record.
 func (m *mender) lostCommit(ctx context.Context, slot commit.ID) (Loss, error) {
 	const mostRead = 8
 	loss := Loss{What: "the writes of one flush", OtherTenants: true}

@@ -14,7 +14,7 @@ import (
 	"pail/internal/store/segment"
 )
 
-// lostAfter is how long a record must stay damaged before its commit becomes a hole.
+// lostAfter is how long a record must stay damaged before its commit becomes a hole that hides everything.
 const lostAfter = 20 * time.Second
 
 // damagedRecords says since when each record that is needed has been missing or corrupt.
@@ -42,14 +42,30 @@ func (d *damagedRecords) lost(cp *catalog.Checkpoint, id commit.ID) bool {
 func (s *Server) holesOfLost(ctx context.Context, id commit.ID, failure error) (segment.Holes, error) {
 	cp := s.Catalog.Current()
 	counted := cp.Frontier(cp.Epoch).Holds(id)
-	if refusal.Of(failure) != refusal.Damaged || !counted || s.Catalog.Damage() != nil || !s.damaged.lost(cp, id) {
+	if refusal.Of(failure) != refusal.Damaged || !counted || s.Catalog.Damage() != nil {
 		return nil, failure
 	}
+	lost := s.damaged.lost(cp, id)
 	why := segment.Missing
 	if flaw, ok := errors.AsType[commit.Flaw](failure); ok {
 		why = flaw.Why
 	}
-	return segment.HolesOfLost(ctx, s.Client, id, why)
+	recalled, err := segment.Recall(ctx, s.Client, id, cp.Positions(id.Lane))
+	switch {
+	case err != nil:
+		return nil, err
+	case recalled.Whole && s.stillDamaged(ctx, id):
+		return recalled.Holes(why), nil
+	case !recalled.Whole && lost:
+		return segment.HolesOfLost(ctx, s.Client, id, why)
+	}
+	return nil, failure
+}
+
+// stillDamaged reads a record again, since one reply may be wrong, and since the sweeper may have come by meanwhile.
+func (s *Server) stillDamaged(ctx context.Context, id commit.ID) bool {
+	_, err := s.readRecord(ctx, id)
+	return refusal.Of(s.explain(ctx, id, err)) == refusal.Damaged
 }
 
 // recordOrHoles is a record, or if that is lost, an empty one and holes for its rows.

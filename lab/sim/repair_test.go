@@ -98,6 +98,17 @@ func (r *ruin) segmentOf(slot int) string {
 	return segment.ID{Lane: id.Lane, Number: index.Number}.Key()
 }
 
+// loseCopiesOf erases the segment of a slot, and its losing copies.
+func (r *ruin) loseCopiesOf(slot int) {
+	segments := r.backUp(segment.Folder)
+	lost := segments[r.segmentOf(slot)]
+	for key, object := range segments {
+		if slices.Equal(object, lost) {
+			r.erase(key)
+		}
+	}
+}
+
 func (r *ruin) logBlocks() (keys []string) {
 	for b := range r.cp.Blocks() {
 		if b.Kind == signal.Logs {
@@ -124,7 +135,7 @@ func damages() map[string]damage {
 		"a corrupt witness":        {do: func(r *ruin) { r.corrupt(catalog.WitnessKey) }},
 		"a segment's header":       {do: func(r *ruin) { r.flip(r.segmentOf(4), func(int) int { return 0 }) }},
 		"a record in a fence slot": {do: func(r *ruin) { r.putBack(objects{r.fence().Key(): commit.Record{ID: r.fence()}.Encode()}) }},
-		"a fence in a record's slot": {lost: []int{5}, do: func(r *ruin) {
+		"a fence in a record's slot": {do: func(r *ruin) {
 			r.putBack(objects{r.commits[5].Key(): commit.Record{ID: r.commits[5], Fence: true}.Encode()})
 		}},
 		"a segment cut short": {lost: []int{4}, do: func(r *ruin) {
@@ -146,9 +157,17 @@ func damages() map[string]damage {
 			how + " page":             {do: func(r *ruin) { spoil(r, r.cp.Pages()[0].Key()) }},
 			how + " registration":     {do: func(r *ruin) { spoil(r, r.commits[4].Lane.Key()) }},
 			how + " fence":            {do: func(r *ruin) { spoil(r, r.fence().Key()) }},
-			how + " record":           {lost: []int{4}, do: func(r *ruin) { spoil(r, r.commits[4].Key()) }},
-			how + " uncounted record": {lost: []int{7}, do: func(r *ruin) { spoil(r, r.commits[7].Key()) }},
+			how + " record":           {do: func(r *ruin) { spoil(r, r.commits[4].Key()) }},
+			how + " uncounted record": {do: func(r *ruin) { spoil(r, r.commits[7].Key()) }},
 			how + " segment":          {lost: []int{5}, do: func(r *ruin) { spoil(r, r.segmentOf(5)) }},
+			how + " record without its segment": {lost: []int{4}, do: func(r *ruin) {
+				r.loseCopiesOf(4)
+				spoil(r, r.commits[4].Key())
+			}},
+			how + " uncounted record without its segment": {lost: []int{7}, do: func(r *ruin) {
+				r.loseCopiesOf(7)
+				spoil(r, r.commits[7].Key())
+			}},
 			how + " blocks": {lost: []int{0, 1, 2, 3}, do: func(r *ruin) {
 				for _, key := range r.logBlocks() {
 					spoil(r, key)

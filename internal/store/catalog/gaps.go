@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // These bound the requests with which a node looks for a contradiction. One is enough.
@@ -45,10 +46,13 @@ func gapsIn(cp *Checkpoint, slots []bucket.Entry) (gaps []gap) {
 	return gaps
 }
 
-// confirm drops the gaps that were only a listing's, which is not made in one moment.
-func (c *Catalog) confirm(ctx context.Context, gaps []gap) (confirmed []gap, err error) {
+// confirm drops the gaps that were only a listing's, which is not made in one moment, and those that the sweeper did not make.
+func (c *Catalog) confirm(ctx context.Context, cp *Checkpoint, gaps []gap) (confirmed []gap, err error) {
 	for _, g := range gaps[:min(len(gaps), samplePages)] {
 		rec, err := commit.ReadSlot(ctx, c.client, g.empty)
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = c.explain(ctx, cp, g)
+		}
 		switch {
 		case errors.Is(err, bucket.ErrNotFound) || err == nil && rec.Fence:
 			confirmed = append(confirmed, g)
@@ -57,6 +61,25 @@ func (c *Catalog) confirm(ctx context.Context, gaps []gap) (confirmed []gap, err
 		}
 	}
 	return confirmed, nil
+}
+
+// explain returns bucket.ErrNotFound, unless the gap is in an open lane and all its slots still have their segments.
+// Then its records were lost, and not swept with their segments. They are counted, and their rows become holes.
+func (c *Catalog) explain(ctx context.Context, cp *Checkpoint, g gap) error {
+	lane, _ := cp.Lane(g.empty.Lane)
+	if lane.Closed || lane.Kind == commit.Compaction || g.later.Seq-g.empty.Seq > sampleRecords {
+		return bucket.ErrNotFound
+	}
+	for slot := g.empty; slot != g.later; slot.Seq++ {
+		recalled, err := segment.Recall(ctx, c.client, slot, []commit.Position{lane.Position})
+		if err != nil {
+			return err
+		}
+		if !recalled.Whole {
+			return bucket.ErrNotFound
+		}
+	}
+	return nil
 }
 
 // bases returns the checkpoints that some of the proposals which cp has not judged were made from.

@@ -21,6 +21,16 @@ func (c *Checkpoint) KeepsSegment(id segment.ID) bool {
 	})
 }
 
+// Positions returns all that the checkpoint knows an ingest lane to have had.
+func (c *Checkpoint) Positions(id commit.LaneID) []commit.Position {
+	lane, _ := c.Lane(id)
+	positions := []commit.Position{lane.Position}
+	for e := range c.epochs.all() {
+		positions = append(positions, e.frontier.At(id))
+	}
+	return positions
+}
+
 // Mendable reports whether every shard of a hole has flushed past its commit.
 // Until then, a block with its rows could show them to a snapshot that is older.
 func (c *Checkpoint) Mendable(h segment.Hole) bool {

@@ -10,6 +10,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // recordsPerSurvey bounds what one survey reads of a compaction lane. The
@@ -40,6 +41,24 @@ func (sighting *Sighting) advance(next slot) (bool, error) {
 	return true, nil
 }
 
+// advance is Sighting.advance for an ingest lane. A slot that is corrupt counts as a record, whose rows then become
+// a hole, if a segment was meant for it. Otherwise it may have been the fence, and only a repair can go on.
+func (s *Survey) advance(ctx context.Context, sighting *Sighting, next slot) (bool, error) {
+	if refusal.Of(next.err) != refusal.Damaged {
+		return sighting.advance(next)
+	}
+	id := commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next}
+	recalled, err := segment.Recall(ctx, s.Catalog.client, id, []commit.Position{sighting.Position})
+	if err != nil {
+		return false, err
+	}
+	next = s.read(ctx, id.Lane, id.Seq) // one reply may be wrong
+	if recalled.Whole && refusal.Of(next.err) == refusal.Damaged {
+		next = slot{Record: commit.Record{ID: id}}
+	}
+	return sighting.advance(next)
+}
+
 // readAndList reads a slot and lists those after it. It does both at once, since reads wait for a survey.
 func (s *Survey) readAndList(ctx context.Context, id commit.ID) (found slot, later []bucket.Entry, err error) {
 	g, ctx := round.NewGroup(ctx)
@@ -61,9 +80,9 @@ func (s *Survey) probe(ctx context.Context, sighting *Sighting) error {
 	if err != nil {
 		return err
 	}
-	more, err := sighting.advance(next)
+	more, err := s.advance(ctx, sighting, next)
 	if more {
-		more, err = sighting.advance(s.read(ctx, sighting.Lane, sighting.Position.Next))
+		more, err = s.advance(ctx, sighting, s.read(ctx, sighting.Lane, sighting.Position.Next))
 	}
 	if err != nil || sighting.Fenced {
 		return err
@@ -92,7 +111,7 @@ func (s *Survey) skipToEnd(ctx context.Context, sighting *Sighting) error {
 		return err
 	}
 	sighting.Position.Next = last
-	_, err = sighting.advance(s.read(ctx, sighting.Lane, last))
+	_, err = s.advance(ctx, sighting, s.read(ctx, sighting.Lane, last))
 	return err
 }
 

@@ -38,6 +38,8 @@ type Lane struct {
 	queue    []*Claim
 	since    time.Time // when the put in flight began; zero if there is none
 	err      error
+
+	forecasts forecasts
 }
 
 // Observer is told of a lane's records, in order. It must not block.
@@ -58,6 +60,7 @@ type Claim struct {
 	// confirmation runs beside the claim's uploads, so that it adds nothing to their time.
 	confirmation confirmation
 	first        uint64
+	forecast     *Forecast // nil if none was asked for
 	entry        []byte
 	note         any
 	done         chan struct{}
@@ -175,14 +178,24 @@ func (l *Lane) nextRecord() (rec Record, claims []*Claim, err error) {
 	}
 	l.since = time.Now()
 	l.claims = slices.DeleteFunc(l.claims, func(c *Claim) bool { return slices.Contains(claims, c) })
-	rec = Record{ID: ID{l.Lane, l.position.Next}, Done: l.numbers}
-	if len(l.claims) > 0 {
-		rec.Done = l.claims[0].first
-	}
+	rec = Record{ID: ID{l.Lane, l.position.Next}, Done: l.done()}
 	for _, c := range claims {
 		rec.Entries = append(rec.Entries, c.entry)
 	}
+	if correction := l.forecasts.settle(rec, claims); correction != nil && l.err == nil {
+		go l.correct(l.numbers, *correction)
+		l.numbers++
+		rec.Done = l.done()
+	}
 	return rec, claims, l.err
+}
+
+// done returns the lowest number that an open claim may hold. l.mu must be held.
+func (l *Lane) done() uint64 {
+	if len(l.claims) > 0 {
+		return l.claims[0].first
+	}
+	return l.numbers
 }
 
 // put wins the record's slot or ends the lane. It never leaves a slot in doubt

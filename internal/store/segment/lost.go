@@ -15,8 +15,8 @@ import (
 // spareNumbers is how far past a lane's last stored segment a hole keeps those that are lost too, and may be put back.
 const spareNumbers = 64
 
-// HolesOfLost returns holes for a commit whose record is lost. They hide everything. The lane's segments cannot
-// narrow them: only the record said which are its own, and one that is lost too looks like a losing copy that was swept.
+// HolesOfLost returns holes for a commit whose record is lost, and cannot be recalled whole. They hide everything,
+// since a segment that is lost too looks like a losing copy that was swept.
 func HolesOfLost(ctx context.Context, c *bucket.Client, id commit.ID, why string) (holes Holes, err error) {
 	h := Hole{Commit: id, Keys: keys.All, Tenants: signal.AnyTenant, Flaw: commit.Flaw{Key: id.Key(), Why: why}}
 	h.First, err = doneBefore(ctx, c, id)

@@ -96,6 +96,7 @@ type run struct {
 	key      string
 	sections []Section
 	span     bucket.GetOptions
+	last     bool // it ends with the segment's last section
 }
 
 // runs returns the runs that hold the wanted sections. Each begins and ends with one.
@@ -111,6 +112,7 @@ func (x Index) runs(want Ranges) (runs []run) {
 			r := &runs[len(runs)-1]
 			r.sections = x.Sections[first : i+1]
 			r.span.Length = offset + s.Length - r.span.Offset
+			r.last = i == len(x.Sections)-1
 		}
 		offset += s.Length
 	}
@@ -154,12 +156,17 @@ func (r run) read(ctx context.Context, c *bucket.Client, want Ranges) (p part, e
 }
 
 // fetch returns the bytes of the run's sections, or says why none of them can be trusted.
+// The header and the label are checked with the sections beside them, so that damage to any byte is noticed.
 func (r run) fetch(ctx context.Context, c *bucket.Client) (data []byte, unreadable string, err error) {
 	span := r.span
 	skip := 0
 	if span.Offset == int64(len(header)) {
 		skip = len(header)
 		span = bucket.GetOptions{Length: span.Offset + span.Length}
+	}
+	end := span.Length
+	if r.last {
+		span.Length += labelRoom(span.Offset + span.Length)
 	}
 	span.Load = bucket.Segments
 	object, err := c.Get(ctx, r.key, span)
@@ -170,6 +177,11 @@ func (r run) fetch(ctx context.Context, c *bucket.Client) (data []byte, unreadab
 		return nil, "", fmt.Errorf("read %s: %w", r.key, err)
 	case len(object.Data) < skip || string(object.Data[:skip]) != header[:skip]:
 		return nil, "unknown header", nil
+	}
+	if int64(len(object.Data)) > end {
+		if _, intact := labelAtEnd(object.Data[end:]); !intact {
+			return nil, "its label is corrupt", nil
+		}
 	}
 	return object.Data[skip:], "", nil
 }

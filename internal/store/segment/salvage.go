@@ -14,6 +14,13 @@ const Salvaged = 1 << 48
 // Original returns the number that a segment's writer gave it. A salvaged copy is needed as long as that one would be.
 func Original(number uint64) uint64 { return number % Salvaged }
 
+// Replacement names the segment in which a repair gathers the rows. It is needed as long as the last of those that
+// were found. Neighbouring slots may share that, so each has a range of its own in which to be salvaged again.
+func (r Recalled) Replacement() ID {
+	const slots, salvages = 1024, 32
+	return ID{r.Lane, r.Last + Salvaged*salvages*(1+r.Seq%slots)}
+}
+
 // Lost is a section that cannot be read.
 type Lost struct {
 	Section

@@ -4,6 +4,7 @@
 //
 // A segment is a header and a run of sections. The index of the sections, with
 // their checksums, travels in the commit record, which a reader has anyway.
+// A label at the end repeats an outline of it, in case that record is lost.
 package segment
 
 import (
@@ -13,10 +14,11 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/signal"
+	"pail/internal/store/commit"
 )
 
 // Folder holds the segments.
-const Folder = "segments/"
+const Folder = commit.SegmentsFolder
 
 const (
 	header       = "PailSeg\x01"
@@ -40,7 +42,8 @@ type Section struct {
 
 // Build returns the segment that holds s, and its sections. It sorts s.
 func Build(s Slice) (object []byte, sections []Section) {
-	w := wire.Writer{B: append(make([]byte, 0, len(header)+s.EncodedSize()), header...)}
+	size := int64(len(header) + s.EncodedSize())
+	w := wire.Writer{B: append(make([]byte, 0, size+labelRoom(size)), header...)}
 	for kind, chunks := range s {
 		slices.SortStableFunc(chunks, func(a, b signal.Chunk) int { return cmp.Compare(a.Keys.Lo, b.Keys.Lo) })
 		for len(chunks) > 0 {
@@ -86,21 +89,25 @@ func (x Index) Outline(object []byte) Index {
 func (x Index) Encode() []byte {
 	var w wire.Writer
 	w.Uint(x.Number)
-	wire.WriteList(&w, x.Sections, func(s Section, w *wire.Writer) {
-		w.Byte(byte(s.Kind))
-		s.Keys.Encode(w)
-		w.Uint(uint64(s.Tenants))
-		w.Uint(uint64(s.Length))
-		w.Uint(uint64(s.Checksum))
-	})
+	wire.WriteList(&w, x.Sections, Section.encode)
 	return w.B
 }
 
 // DecodeIndex reads an entry.
 func DecodeIndex(entry []byte) (Index, error) {
 	r := wire.NewReader(entry)
-	x := Index{r.Uint(), wire.ReadList(r, func(r *wire.Reader) Section {
-		return Section{signal.ReadKind(r), keys.DecodeRange(r), signal.TenantSet(r.Uint()), int64(uint32(r.Uint())), uint32(r.Uint())}
-	})}
+	x := Index{r.Uint(), wire.ReadList(r, decodeSection)}
 	return x, r.Done()
+}
+
+func (s Section) encode(w *wire.Writer) {
+	w.Byte(byte(s.Kind))
+	s.Keys.Encode(w)
+	w.Uint(uint64(s.Tenants))
+	w.Uint(uint64(s.Length))
+	w.Uint(uint64(s.Checksum))
+}
+
+func decodeSection(r *wire.Reader) Section {
+	return Section{signal.ReadKind(r), keys.DecodeRange(r), signal.TenantSet(r.Uint()), int64(uint32(r.Uint())), uint32(r.Uint())}
 }
