@@ -1,15 +1,20 @@
-# WRI-19: rows older than the retention go early if nodes started while the bucket's clock was behind
+# WRI-19: rows older than the retention went early if nodes started while the bucket's clock was behind
 
-Status: open
+Status: fixed
 
 **How it showed.** The bucket's clock was 35 days behind, the node was restarted, and a line 33 days old was acknowledged. 75 minutes after the clock was put right, the line was gone.
-The same happened when no node had run for those 35 days. Rows whose own timestamps are within the retention are not affected, and 6aee70d lost all such late rows (WRI-7).
+The same happened when no node had run for those 35 days.
 
-**Cause.** A node that starts has only two clocks, and dates arrivals by the bucket's. So late rows are kept for less than the retention, by as much as that clock was behind.
+**Cause.** A node that starts has only two clocks, and dated arrivals by the bucket's. So late rows were kept for less than the retention, by as much as that clock was behind.
 
-**Test.** lab/sim: TestBugLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind.
+**Fix.** The checkpoint notes which dates were given while the bucket's clock was over a minute behind the leader's, and by how much (`lag` in internal/store/catalog).
+When the two clocks come closer, those dates move on by as much, but never past the present. So neither clock alone shortens a row's life, and no block is dated ahead, which would hold up merges and expiry.
 
-**Ways out, neither tried.** Arrival could go by the later of the two clocks. But merges go by it too, so one node with a fast clock would hold up merges and expiry for as long as it was ahead.
-The checkpoint could carry the steady clock while the bucket's is behind it. That would cover the restart, but not the outage.
+**Tests.** lab/sim: TestLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind and TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp. Both fail without the fix.
+internal/store/catalog: TestWhicheverClockWasWrongABlockIsDatedNeitherEarlyNorAhead.
 
-**Meanwhile.** Lengthen the retention to cover a backfill's timestamps before sending it.
+**Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
+
+**Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it.
+
+**Not taken.** Dating by the later clock would have let one leader with a fast clock keep its blocks for as long as it was ahead.

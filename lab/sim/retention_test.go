@@ -239,3 +239,71 @@ func TestExpiredRowsGoThoughNodesRunOnlyNowAndThen(t *testing.T) {
 		require.Empty(t, s.Keys(block.Folder))
 	})
 }
+
+func TestLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(writeCalm())
+		time.Sleep(time.Minute)
+		s.SetBucketClock(-35 * writeDay)
+		require.True(t, bucketPush(s, h, "timely"))
+		s.rest()
+		s.killAll()
+
+		h = s.start(writeCalm())
+		at := time.Now().Add(-33 * writeDay)
+		exchange, token := writePush(s, h, "backlog", "33 days old", at)
+		require.True(t, exchange.OK(), exchange.Text)
+		s.rest()
+		s.SetBucketClock(0)
+		time.Sleep(75 * time.Minute)
+		require.Equal(t, []string{"33 days old"}, writeLinesAround(s, h, "backlog", at, token))
+	})
+}
+
+// No node ran while the bucket's clock stood still. The late lines are merged, and the clock is put right in steps or while no node runs.
+func TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps   []time.Duration
+		restart bool
+	}{
+		"at once":            {steps: []time.Duration{0}},
+		"in steps":           {steps: []time.Duration{-3 * writeDay, -time.Hour, 0}},
+		"while no node runs": {steps: []time.Duration{0}, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				h := s.start(writeCalm())
+				require.True(t, bucketPush(s, h, "timely"))
+				s.rest()
+				s.killAll()
+				time.Sleep(35 * writeDay)
+				s.SetBucketClock(-35 * writeDay)
+
+				h = s.start(writeCalm())
+				at := time.Now().Add(-70 * writeDay)
+				for _, line := range []string{"one", "two"} {
+					exchange, _ := writePush(s, h, "backlog", line, at)
+					require.True(t, exchange.OK(), exchange.Text)
+					s.rest()
+				}
+				for _, behind := range c.steps {
+					if c.restart {
+						s.killAll()
+					}
+					s.SetBucketClock(behind)
+					if c.restart {
+						h = s.start(writeCalm())
+					}
+					time.Sleep(75 * time.Minute)
+					require.ElementsMatch(t, []string{"one", "two"}, writeLinesAround(s, h, "backlog", at))
+				}
+
+				s.killAll()
+				time.Sleep(31 * writeDay)
+				h = s.start(writeCalm())
+				time.Sleep(75 * time.Minute)
+				require.Empty(t, writeLinesAround(s, h, "backlog", at), "they expire in the end")
+			})
+		})
+	}
+}

@@ -58,6 +58,7 @@ type Checkpoint struct {
 	// storedClock is the steady clock of the checkpoint's writer, if that was worth storing, and clock is this node's.
 	storedClock, clock steadyClock
 	read               time.Time // by this node's wall clock
+	lag                lag
 }
 
 // Lane is what the catalog knows of a lane.

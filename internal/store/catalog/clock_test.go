@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/block"
 )
 
 const aYear = 365 * 24 * time.Hour
@@ -99,5 +101,35 @@ func TestTimeInWhichNoNodeRanIsBelievedOnceItHasLasted(t *testing.T) {
 		}
 		assert.Equal(t, m.right, m.known.Passed(), down)
 		assert.True(t, checkpointFormat.Begins(m.object), down)
+	}
+}
+
+// flush has the next checkpoint take in a block, and returns a function that gives its date.
+func (m *machine) flush() (date func() time.Time) {
+	id := block.ID{Lane: 1, N: uint64(m.right.Unix())}
+	m.known.blocks.add(Block{Meta: block.Meta{ID: id}, Arrived: m.known.dateBlock()})
+	return func() time.Time { return time.Unix(m.known.Block(id).Arrived, 0) }
+}
+
+func TestWhicheverClockWasWrongABlockIsDatedNeitherEarlyNorAhead(t *testing.T) {
+	for _, off := range [][2]time.Duration{{0, aYear}, {-aYear, 0}, {0, -aYear}, {-2 * time.Minute, 0}} {
+		m := newMachine(t)
+		before := m.flush()
+		dated := before()
+		m.run(time.Hour)
+		m.bucketOff = off[0]
+		m.nodeOff = off[1]
+		m.run(2 * time.Second)
+		m.restart()
+		date := m.flush()
+		flushed := m.right
+		m.run(10 * time.Minute)
+		assert.False(t, date().After(m.right), off)
+		m.restart()
+		m.setClocks(0)
+		m.run(2 * time.Hour)
+		assert.WithinRange(t, date(), flushed, flushed.Add(11*time.Minute), off)
+		assert.Equal(t, dated, before(), off)
+		assert.True(t, checkpointFormat.Begins(m.object), off)
 	}
 }

@@ -13,15 +13,20 @@ import (
 )
 
 // A checkpoint has clockedFormat only while it carries a steady clock, which follows the rest.
+// It has laggingFormat only while it has a lag, which comes before the clock, if there is one.
 var (
 	checkpointFormat = wire.Format{Magic: "PailCat", Version: 3}
 	clockedFormat    = wire.Format{Magic: "PailCat", Version: 4}
+	laggingFormat    = wire.Format{Magic: "PailCat", Version: 5}
 )
 
 // Encode returns the checkpoint as an object, without its pages.
 func (c *Checkpoint) Encode() []byte {
 	format := checkpointFormat
-	if !c.storedClock.shows.IsZero() {
+	clocked := !c.storedClock.shows.IsZero()
+	if c.lag.by > 0 {
+		format = laggingFormat
+	} else if clocked {
 		format = clockedFormat
 	}
 	return format.Seal(func(w *wire.Writer) {
@@ -42,7 +47,11 @@ func (c *Checkpoint) Encode() []byte {
 		c.epochs.encode(w)
 		c.blocks.encode(w)
 		c.retired.encode(w)
-		if format == clockedFormat {
+		if format == laggingFormat {
+			c.lag.encode(w)
+			w.Bool(clocked)
+		}
+		if clocked {
 			c.storedClock.encode(w)
 		}
 	})
@@ -56,6 +65,8 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 	format := checkpointFormat
 	if clockedFormat.Begins(object) {
 		format = clockedFormat
+	} else if laggingFormat.Begins(object) {
+		format = laggingFormat
 	}
 	return c, format.Open(object, func(r *wire.Reader) {
 		c.Generation, c.Leader, c.nonce, c.Epoch, c.Floor = r.Uint(), readNode(r), r.Fixed(), r.Uint(), r.Uint()
@@ -71,7 +82,12 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		c.epochs = decodeList(r, decodeEpoch)
 		c.blocks = decodeList(r, decodeBlock)
 		c.retired = decodeList(r, decodeRetiredLane)
-		if format == clockedFormat {
+		clocked := format == clockedFormat
+		if format == laggingFormat {
+			c.lag = decodeLag(r)
+			clocked = r.Bool()
+		}
+		if clocked {
 			c.storedClock = decodeSteadyClock(r)
 		}
 	})

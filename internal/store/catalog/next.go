@@ -56,6 +56,7 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 	for kind := range c.Shards {
 		c.Shards[kind] = slices.Clone(base.Shards[kind])
 	}
+	c.catchUp()
 	var closed []commit.LaneID
 	for _, s := range sightings {
 		lane := c.openLane(s.Registration)

@@ -92,7 +92,7 @@ func (c *Checkpoint) accept(at commit.Position, p Proposal, now int64) error {
 			return fmt.Errorf("block %s is not the proposal's own", out.ID.Key())
 		}
 	}
-	made := Block{Arrived: now}
+	var made Block
 	var err error
 	switch {
 	case p.Mends != nil:
@@ -104,6 +104,9 @@ func (c *Checkpoint) accept(at commit.Position, p Proposal, now int64) error {
 	}
 	if err != nil {
 		return err
+	}
+	if len(p.Inputs) == 0 && len(p.Outputs) > 0 {
+		made.Arrived = c.dateBlock()
 	}
 	for _, made.Meta = range p.Outputs {
 		c.blocks.add(made)
@@ -135,6 +138,7 @@ func (c *Checkpoint) removeInputs(p Proposal, now int64) (made Block, err error)
 		return made, errors.New("it expires rows by another clock or rule than the store's")
 	}
 	made.Expired = now
+	lagging := false
 	for i, id := range p.Inputs {
 		in := c.Block(id)
 		switch {
@@ -146,6 +150,10 @@ func (c *Checkpoint) removeInputs(p Proposal, now int64) (made Block, err error)
 			return made, fmt.Errorf("it drops its input %s, which has not expired", id.Key())
 		}
 		made = Block{Level: max(made.Level, in.Level+1), Arrived: max(made.Arrived, in.Arrived), Expired: min(made.Expired, in.Expired)}
+		lagging = lagging || c.lag.dates(in)
+	}
+	if lagging { // a later date is from before the bucket's clock went back, and would not be moved on
+		made.Arrived = min(made.Arrived, c.lag.to)
 	}
 	made.Expired = max(made.Expired, p.Expired)
 	for _, id := range p.Inputs {

@@ -44,6 +44,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	for _, old := range slices.Backward(r.All()) {
 		start = max(start, old.Generation+leap, old.Epoch+leap)
 		c.Shards = old.Shards
+		c.lag = old.lag
 	}
 	for kind, shards := range c.Shards {
 		c.Shards[kind] = nil

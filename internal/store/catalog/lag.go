@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"time"
+
+	"pail/internal/base/wire"
+)
+
+// lag notes that blocks were dated while the bucket's clock was behind the leader's. Either may have been the wrong one.
+// The blocks keep the bucket's dates for as long as that lasts, so that they age by the clock which they are judged by.
+// When the two clocks come closer, the dates move on by as much, but never past the present.
+type lag struct {
+	// from and to bound the dates, and by is how far behind they may be, or 0 if there are none. All are in seconds.
+	from, to, by int64
+}
+
+func (l lag) dates(b *Block) bool { return l.by > 0 && l.from <= b.Arrived && b.Arrived <= l.to }
+
+func (l lag) encode(w *wire.Writer) {
+	w.Int(l.from)
+	w.Int(l.to)
+	w.Int(l.by)
+}
+
+func decodeLag(r *wire.Reader) lag { return lag{r.Int(), r.Int(), r.Int()} }
+
+// lead returns by how many seconds the node's clock was ahead of arrival, or 0 if that is too little to matter.
+func (c *Checkpoint) lead() int64 {
+	if lead := c.read.Sub(c.arrival()); lead > leastJump {
+		return int64(lead / time.Second)
+	}
+	return 0
+}
+
+// dateBlock returns the date of rows that a candidate takes in. Its clocks are still those of its base.
+func (c *Checkpoint) dateBlock() int64 {
+	now := c.arrival().Unix()
+	switch lead := c.lead(); {
+	case c.lag.by > 0:
+		c.lag = lag{min(c.lag.from, now), max(c.lag.to, now), max(c.lag.by, lead)}
+	case lead > 0:
+		c.lag = lag{now, now, lead}
+	}
+	return now
+}
+
+// catchUp moves a candidate's dates on, if its lag has shrunk.
+func (c *Checkpoint) catchUp() {
+	lead := c.lead()
+	gain := c.lag.by - lead
+	if c.lag.by == 0 || c.read.IsZero() || lead > 0 && gain < int64(leastJump/time.Second) {
+		return
+	}
+	now := c.arrival().Unix()
+	moved := func(date int64) int64 { return max(date, min(date+gain, now)) }
+	var dated []Block
+	for b := range c.Blocks() {
+		if c.lag.dates(b) {
+			dated = append(dated, *b)
+		}
+	}
+	for _, b := range dated {
+		b.Arrived = moved(b.Arrived)
+		c.Drop(b.ID)
+		c.blocks.add(b)
+	}
+	c.lag = lag{moved(c.lag.from), moved(c.lag.to), lead}
+}
