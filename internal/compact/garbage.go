@@ -32,12 +32,12 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 	}
 	folder := key[:strings.IndexByte(key, '/')+1]
 	id, n, ok := commit.ParseKey(folder, key)
-	if !ok || key != id.Key() && key != commit.ObjectKey(folder, id, n) {
+	if !ok || key != id.KeyIn(folder) && key != commit.ObjectKey(folder, id, n) {
 		return false
 	}
 	lane, _ := cp.Lane(id)
 	switch folder {
-	case commit.LanesFolder:
+	case commit.LanesFolder, commit.WritersFolder:
 		return lane.Closed
 	case commit.CommitsFolder:
 		// A lane's last slot stays, so that the bucket alone shows how far it came.
@@ -88,7 +88,7 @@ type fate struct {
 }
 
 var (
-	ofCommits = fate{[]string{segment.Folder, commit.CommitsFolder, commit.LanesFolder, catalog.PagesFolder, ProbesFolder, stamp.Folder}, spentCommits}
+	ofCommits = fate{[]string{segment.Folder, commit.CommitsFolder, commit.LanesFolder, commit.WritersFolder, catalog.PagesFolder, ProbesFolder, stamp.Folder}, spentCommits}
 	ofBlocks  = fate{[]string{block.Folder}, spentBlocks}
 )
 
@@ -99,7 +99,7 @@ func spentCommits(from, to *catalog.Checkpoint) iter.Seq[string] {
 			is := Spent(to, lane.Lane)
 			if lane.Kind == commit.Ingest && !numbered(segment.Folder, lane.Lane, was.Done, is.Done, yield) ||
 				!numbered(commit.CommitsFolder, lane.Lane, max(was.Next, 1)-1, is.Next, yield) ||
-				!lane.Closed && !yield(lane.Lane.Key()) {
+				!lane.Closed && (!yield(lane.Lane.Key()) || !yield(lane.Lane.KeyIn(commit.WritersFolder))) {
 				return
 			}
 		}

@@ -195,7 +195,7 @@ func TestHazard12MissingCheckpointIsNotAnEmptyStore(t *testing.T) {
 		assert.Equal(t, refusal.Damaged, refusal.Of(err), err)
 		err = compact.NewSweeper(a.Client, a.Catalog, compact.SweeperOptions{}).Pass(t.Context())
 		assert.Equal(t, refusal.Damaged, refusal.Of(err), err)
-		assert.Equal(t, append(before, catalog.WitnessKey), b.Keys(""))
+		assert.ElementsMatch(t, append(before, catalog.WitnessKey), b.Keys(""))
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -37,6 +38,9 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 		if lane.Closed {
 			ends[id] = lane.Next + 1
 		} else {
+			if failure = c.checkSecondRegistration(ctx, id); failure != nil {
+				break
+			}
 			reg, err := commit.ReadRegistration(ctx, c.client, id)
 			if failure = c.blame(ctx, id.Key(), err); failure != nil {
 				break
@@ -57,6 +61,15 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 	return failure
 }
 
+// checkSecondRegistration lets it be missing, as it is from the lanes of earlier builds.
+func (c *checker) checkSecondRegistration(ctx context.Context, id commit.LaneID) error {
+	_, err := commit.ReadRegistrationIn(ctx, c.client, commit.WritersFolder, id)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	return c.blame(ctx, id.KeyIn(commit.WritersFolder), err)
+}
+
 // laneEnds returns, for each lane that there is any sign of, a slot below which all were won.
 func (c *checker) laneEnds(ctx context.Context, cp *catalog.Checkpoint) (map[commit.LaneID]uint64, error) {
 	ends := map[commit.LaneID]uint64{}
@@ -66,7 +79,7 @@ func (c *checker) laneEnds(ctx context.Context, cp *catalog.Checkpoint) (map[com
 	for fence := range cp.RetiredLanes() {
 		ends[fence.Lane] = fence.Seq
 	}
-	for _, folder := range []string{commit.LanesFolder, commit.CommitsFolder} {
+	for _, folder := range []string{commit.LanesFolder, commit.WritersFolder, commit.CommitsFolder} {
 		entries, err := c.client.ListAll(ctx, folder, "")
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %w", folder, err)

@@ -52,7 +52,7 @@ func (m *mender) mend(ctx context.Context, flaw commit.Flaw) error {
 		return m.mendSlot(ctx, step, m.checker.namedBy[flaw.Key])
 	case folder == commit.CommitsFolder:
 		return m.mendSlot(ctx, step, commit.ID{Lane: lane, Seq: n})
-	case folder == commit.LanesFolder:
+	case slices.Contains(commit.RegistrationFolders, folder):
 		return m.mendRegistration(ctx, step, lane)
 	case strings.HasPrefix(rules.IndexKey, folder) && folder != "":
 		return m.mendRules(ctx, step)

@@ -1,16 +1,20 @@
 # BUC-3: a lane whose registration vanished early was left out of strong reads
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** An ingester's registrations were deleted before a checkpoint listed them. Its writes were acknowledged for minutes, and a new query node's strong reads had none of them.
 
 **Cause.** Surveys find lanes only by their registrations, and nothing looked whether a lane had been taken in.
 
-**Fix.** A writer registers a lane again while no checkpoint lists it, every 6 s or so. If the writer is dead, the sweeper registers a lane whose first slot it meets and that neither a checkpoint nor `lanes/` knows.
+**Fix.** A lane is registered twice, in `lanes/` and in `writers/`, before its first commit, and a survey lists both at once. So no proof depends on one object, or on one folder.
+In case both vanish, a writer registers a lane again while no checkpoint lists it, every 6 s or so. If the writer is dead, the sweeper registers a lane whose first slot it meets and that nothing else knows.
 
-**Tests.** lab/sim: TestALaneWhoseRegistrationVanishedIsNotLeftOutOfReads, TestALaneWhoseRegistrationVanishedIsFoundAfterItsWriterDied.
+**Tests.** lab/sim/vanished_test.go. TestAStrongReadAtOnceSeesALaneWhoseRegistrationVanished and TestReadsAreAnsweredInFullWithoutEitherFolderOfRegistrations fail with a single registration.
 
-**Cost.** A GET when the sweeper meets a new lane.
+**Cost.** One more LIST for each survey, beside the first, so a proof waits for the slower of two. One more put and one more object for each lane. A GET when the sweeper meets a new lane.
+Earlier builds ignore `writers/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
 
-**What is left.** Until the lane is registered again, a strong read without a token can lack its writes: for some seconds with a live writer, and with a dead one until the sweeper's next listing, which on an idle store is up to ten minutes away.
-To close that, every survey would have to list all of `commits/`. TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationVanished shows it.
+**Limit.** If both copies vanish in the 2 s before a checkpoint lists the lane, a strong read without a token can lack its writes until it is registered again.
+
+**Tries that failed.** Registering again was the only fix at first. It left some seconds with a live writer, and up to ten minutes with a dead one.
+To acknowledge nothing until a checkpoint lists the lane was not tried: writes must go on while no checkpoint is written.

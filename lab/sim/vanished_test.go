@@ -141,3 +141,47 @@ func TestATokenForALanesOnlyRecordIsNeverAnsweredWithoutIt(t *testing.T) {
 		require.Empty(t, writeLinesAround(s, door, "shop", time.Now()), "reads without the token are answered")
 	})
 }
+
+func TestAStrongReadAtOnceSeesALaneWhoseRegistrationVanished(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		loseRegistrations(s, "kept")
+		defer s.Obstruct(Refuse, requests(nil, "put", commit.LanesFolder)).Lift() // as before the sweeper has come by
+		reader := s.start(querier)
+		if lines, exchange := bucketLines(s, reader); exchange.OK() {
+			require.Equal(t, []string{"kept"}, lines)
+		}
+	})
+}
+
+// With them go the registrations of all lanes that a checkpoint lists.
+func TestReadsAreAnsweredInFullWithoutEitherFolderOfRegistrations(t *testing.T) {
+	for _, folder := range commit.RegistrationFolders {
+		t.Run(folder, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.start(querier)
+				defer s.Obstruct(Refuse, requests(nil, "put", "catalog/")).Lift()
+				writer := s.start(ingester)
+				require.True(t, bucketPush(s, writer, "kept"))
+				s.killAll()
+				s.erase(s.Keys(folder)...)
+				defer s.Obstruct(Refuse, requests(nil, "put", folder)).Lift()
+				lines, exchange := bucketLines(s, s.start(querier))
+				require.Equal(t, []string{"kept"}, lines, exchange.Text)
+			})
+		})
+	}
+}
+
+func TestALaneIsFoundByItsFirstSlotIfBothRegistrationsVanished(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		loseRegistrations(s, "kept")
+		s.erase(slices.DeleteFunc(s.Keys(commit.WritersFolder), func(key string) bool {
+			id, _, _ := commit.ParseKey(commit.WritersFolder, key)
+			return slices.Contains(s.Keys(commit.LanesFolder), id.Key())
+		})...)
+		reader := s.start(querier)
+		time.Sleep(time.Minute)
+		lines, exchange := bucketLines(s, reader)
+		require.Equal(t, []string{"kept"}, lines, exchange.Text)
+	})
+}

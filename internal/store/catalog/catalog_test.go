@@ -250,8 +250,14 @@ func TestASurveyLooksAgainWhereTheSweeperHasPassedIt(t *testing.T) {
 		assert.True(t, cp.Snapshot(sightings...).Frontier.Holds(last))
 
 		r.remove(lane.Lane.Key())
+		last = r.write(lane, 1)
+		cp, sightings, err = slow.Run(r.ctx, commit.Ingest)
+		require.NoError(t, err)
+		assert.True(t, cp.Snapshot(sightings...).Frontier.Holds(last))
+
+		r.remove(lane.Lane.KeyIn(commit.WritersFolder))
 		_, _, err = slow.Run(r.ctx, commit.Ingest)
-		assert.ErrorContains(t, err, lane.Lane.Key(), "without its registration, its commits would be missed")
+		assert.ErrorContains(t, err, lane.Lane.Key(), "without its registrations, its commits would be missed")
 	})
 }
 

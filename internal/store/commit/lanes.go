@@ -51,10 +51,14 @@ func (l *Lane) Register(ctx context.Context) error {
 	return Register(ctx, l.client, l.Registration)
 }
 
-// Register stores a lane's registration.
+// Register stores both copies of a lane's registration.
 func Register(ctx context.Context, client *bucket.Client, reg Registration) error {
 	object := registrationFormat.Seal(reg.Encode)
-	if _, err := client.Put(ctx, reg.Lane.Key(), object, bucket.Condition{}); err != nil {
+	err := round.Each(ctx, RegistrationFolders, len(RegistrationFolders), func(ctx context.Context, folder string) error {
+		_, err := client.Put(ctx, reg.Lane.KeyIn(folder), object, bucket.Condition{})
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("register lane %s: %w", reg.Lane, err)
 	}
 	return nil

@@ -2,7 +2,9 @@ package commit
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,8 +16,13 @@ import (
 // The folders that this package writes.
 const (
 	LanesFolder   = "lanes/"
+	WritersFolder = "writers/"
 	CommitsFolder = "commits/"
 )
+
+// RegistrationFolders each hold every registration. Surveys find a lane by
+// nothing else, so they would leave it out unnoticed if it had only one, and that vanished.
+var RegistrationFolders = []string{LanesFolder, WritersFolder}
 
 var (
 	recordFormat       = wire.Format{Magic: "PailRec", Version: 1}
@@ -30,7 +37,7 @@ func ObjectKey(folder string, lane LaneID, n uint64) string {
 // ParseKey undoes ObjectKey, and the key of a registration, whose n is zero.
 func ParseKey(folder, key string) (lane LaneID, n uint64, ok bool) {
 	rest, ok := strings.CutPrefix(key, folder)
-	if folder == LanesFolder {
+	if slices.Contains(RegistrationFolders, folder) {
 		rest += "/0000000000000000"
 	}
 	if !ok || len(rest) != 33 || rest[16] != '/' {
@@ -153,7 +160,10 @@ type Registration struct {
 }
 
 // Key returns the key of a lane's registration.
-func (l LaneID) Key() string { return LanesFolder + l.String() }
+func (l LaneID) Key() string { return l.KeyIn(LanesFolder) }
+
+// KeyIn returns the key of a lane's registration in one of RegistrationFolders.
+func (l LaneID) KeyIn(folder string) string { return folder + l.String() }
 
 // Encode appends reg.
 func (reg Registration) Encode(w *wire.Writer) {
@@ -169,8 +179,26 @@ func DecodeRegistration(r *wire.Reader) Registration {
 }
 
 // ReadRegistration returns a lane's registration, or bucket.ErrNotFound.
-func ReadRegistration(ctx context.Context, c *bucket.Client, lane LaneID) (reg Registration, err error) {
-	object, err := c.Get(ctx, lane.Key(), bucket.GetOptions{})
+func ReadRegistration(ctx context.Context, c *bucket.Client, lane LaneID) (Registration, error) {
+	return ReadRegistrationIn(ctx, c, LanesFolder, lane)
+}
+
+// ReadEitherRegistration is ReadRegistration, but takes the second copy if the first is missing or corrupt.
+func ReadEitherRegistration(ctx context.Context, c *bucket.Client, lane LaneID) (Registration, error) {
+	reg, first := ReadRegistration(ctx, c, lane)
+	if !errors.Is(first, bucket.ErrNotFound) && refusal.Of(first) != refusal.Damaged {
+		return reg, first
+	}
+	reg, err := ReadRegistrationIn(ctx, c, WritersFolder, lane)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return reg, first
+	}
+	return reg, err
+}
+
+// ReadRegistrationIn reads the copy in one of RegistrationFolders.
+func ReadRegistrationIn(ctx context.Context, c *bucket.Client, folder string, lane LaneID) (reg Registration, err error) {
+	object, err := c.Get(ctx, lane.KeyIn(folder), bucket.GetOptions{})
 	if err != nil {
 		return reg, fmt.Errorf("read the registration of lane %s: %w", lane, err)
 	}
@@ -178,5 +206,5 @@ func ReadRegistration(ctx context.Context, c *bucket.Client, lane LaneID) (reg R
 	if err == nil && reg.Lane != lane {
 		err = fmt.Errorf("belongs to lane %s", reg.Lane)
 	}
-	return reg, Damage(lane.Key(), err)
+	return reg, Damage(lane.KeyIn(folder), err)
 }
