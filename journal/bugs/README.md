@@ -9,14 +9,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention go early if nodes started while the bucket's clock was behind
 
 ## Partly fixed
 
-- [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
-- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Unexplained
 
@@ -34,6 +31,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
+- [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
@@ -169,6 +167,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-15](wri-15-long-intervals.md): a long flush or compact interval got writes refused on an idle store
 - [WRI-17](wri-17-repair-on-one-reply.md): repair gave up an intact object on one wrong reply
 - [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM lost buffered writes if the bucket answered, but very slowly
+- [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention went early if nodes started while the bucket's clock was behind
 - [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
@@ -176,3 +175,4 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later
 - [WRI-8](wri-8-vanished-record.md): after a record vanished, reads answered 200 without acknowledged writes
+- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
