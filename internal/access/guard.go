@@ -77,35 +77,59 @@ func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Lo
 	g.confirmed.Store(new(time.Now()))
 	if err := g.refresh(ctx); err != nil {
 		return nil, err
-	} else if g.view.Load().etag == "" {
-		if _, err := Load(ctx, client); err != nil {
-			return nil, err
-		}
 	}
-	return g, g.view.Load().refusal
+	v := g.view.Load()
+	if v.Authentication {
+		_ = putMark(ctx, client, v.Version) // in case an earlier build stored the policy, or a command that was killed
+	}
+	return g, v.refusal
 }
 
 func (g *Guard) refresh(ctx context.Context) error {
 	old := g.view.Load()
 	p, etag, err := read(ctx, g.client, old.etag)
+	if errors.Is(err, bucket.ErrNotModified) {
+		p, etag, err = old.Policy, old.etag, nil
+	}
+	if err == nil && !p.Authentication {
+		p, etag, err = g.confirmOpen(ctx, p, etag)
+	}
 	switch {
-	case errors.Is(err, bucket.ErrNotModified) && old.refusal != errStale:
-		return nil
-	case errors.Is(err, bucket.ErrNotModified):
-		p, etag = old.Policy, old.etag
+	case refusal.Of(err) == refusal.Damaged && !old.Authentication:
+		return errors.Join(err, g.shutIfOutdated(ctx, old.Policy))
 	case err != nil:
 		return err
 	case etag == "" && old.Authentication:
 		return commit.Damage(Key, errLost)
-	case etag == "":
-		// It may have been put and lost since the last read. Then nobody gets in, as after a repair.
-		var lost bool
-		p, etag, lost, err = readMarked(ctx, g.client)
-		if err != nil {
-			return err
-		}
-		p.Authentication = p.Authentication || lost
+	case etag == "" || etag != old.etag || old.refusal == errStale:
+		g.adopt(p, etag)
 	}
+	return nil
+}
+
+// confirmOpen holds a policy that asks for no credentials against the mark. One that does may have come and gone since the last read.
+func (g *Guard) confirmOpen(ctx context.Context, p Policy, etag string) (Policy, string, error) {
+	m, err := readMark(ctx, g.client)
+	if err != nil || !m.outdates(p) {
+		return p, etag, err
+	}
+	p, etag, lost, err := readMarked(ctx, g.client)
+	if lost {
+		err = commit.Damage(Key, errLost)
+	}
+	return p, etag, err
+}
+
+// shutIfOutdated is for an open node that finds the policy damaged. If authentication was turned on meanwhile, nobody gets in, as after a repair.
+func (g *Guard) shutIfOutdated(ctx context.Context, known Policy) error {
+	m, err := readMark(ctx, g.client)
+	if err == nil && m.outdates(known) {
+		g.adopt(Policy{Authentication: true}, "")
+	}
+	return err
+}
+
+func (g *Guard) adopt(p Policy, etag string) {
 	v := &view{Policy: p, etag: etag, callers: map[[16]byte]*Caller{}}
 	for _, c := range p.Credentials {
 		v.callers[[16]byte(c.Hash)] = &Caller{c, []string{c.Tenant}}
@@ -113,10 +137,9 @@ func (g *Guard) refresh(ctx context.Context) error {
 	if g.exposed && !p.Authentication {
 		v.refusal = ErrExposed
 	}
-	if g.view.Store(v); etag != old.etag {
+	if old := g.view.Swap(v); etag != old.etag {
 		g.log.Info("read the access policy", "version", p.Version, "authentication", p.Authentication, "credentials", len(p.Credentials))
 	}
-	return nil
 }
 
 // Run keeps the copy fresh until ctx ends.
@@ -140,19 +163,22 @@ func (g *Guard) Run(ctx context.Context) {
 // Authenticates reports whether this node's copy of the policy asks for credentials.
 func (g *Guard) Authenticates() bool { return g != nil && g.view.Load().Authentication }
 
-// PeerAuthenticates notes that another node's copy does.
+// Behind reports whether authentication seems to have been turned on since this node lost sight of the policy.
+// The bucket has the last word, since the peer's copy may be the old one.
+func (g *Guard) Behind() bool {
+	if g == nil {
+		return false
+	}
+	rumoured := g.rumoured.Load()
+	confirmed := g.confirmed.Load()
+	return rumoured != nil && rumoured.After(*confirmed) && time.Since(*confirmed) > doubtAfter
+}
+
+// PeerAuthenticates notes that another node's copy asks for credentials.
 func (g *Guard) PeerAuthenticates() {
 	if g != nil {
 		g.rumoured.Store(new(time.Now()))
 	}
-}
-
-// behind reports whether authentication seems to have been turned on since this node lost sight of the policy.
-// The bucket has the last word, since the peer's copy may be the old one.
-func (g *Guard) behind() bool {
-	rumoured := g.rumoured.Load()
-	confirmed := g.confirmed.Load()
-	return rumoured != nil && rumoured.After(*confirmed) && time.Since(*confirmed) > doubtAfter
 }
 
 // Limits returns a tenant's limits.
@@ -170,7 +196,7 @@ func (g *Guard) Identify(authorization string) (*Caller, error) {
 		return nil, nil
 	}
 	v := g.view.Load()
-	if !v.Authentication && g.behind() {
+	if !v.Authentication && g.Behind() {
 		return nil, errBehind
 	}
 	if v.refusal != nil || !v.Authentication {

@@ -17,14 +17,10 @@ import (
 	"pail/internal/store/commit"
 )
 
-const (
-	// Key is the policy's key in the bucket. A store that never had one asks for no credentials.
-	Key = "access"
-	// markKey is put once authentication is on, and stays. It tells a lost policy from none.
-	markKey = "guarded"
-)
+// Key is the policy's key in the bucket. A store that never had one asks for no credentials.
+const Key = "access"
 
-var errLost = errors.New("it has been deleted: start a new one with `pail access add`")
+var errLost = errors.New("it has been deleted, or put back from before authentication was on: start a new one with `pail access add`")
 
 const (
 	saltBytes = 16
@@ -34,9 +30,8 @@ const (
 )
 
 var (
-	format     = wire.Format{Magic: "PailAccess", Version: 1}
-	markFormat = wire.Format{Magic: "PailGuarded", Version: 1}
-	validName  = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9!_.*'()-]{1,%d}$`, maxName))
+	format    = wire.Format{Magic: "PailAccess", Version: 1}
+	validName = regexp.MustCompile(fmt.Sprintf(`^[A-Za-z0-9!_.*'()-]{1,%d}$`, maxName))
 )
 
 // CheckName refuses what cannot be the name of a tenant or a credential.
@@ -167,18 +162,24 @@ func read(ctx context.Context, client *bucket.Client, unless string) (p Policy, 
 	return p, object.ETag, err
 }
 
-// readMarked is read, and also reports whether a policy that is not there once was.
+// readMarked is read, and also reports whether a policy that asked for credentials is lost: there is none, or only an older one
+// that asks for none. It then returns one that lets nobody in, and whose version is the lost one's.
 func readMarked(ctx context.Context, client *bucket.Client) (p Policy, etag string, lost bool, err error) {
-	if p, etag, err = read(ctx, client, ""); err != nil || etag != "" {
+	if p, etag, err = read(ctx, client, ""); err != nil || p.Authentication {
 		return p, etag, false, err
 	}
-	if _, err = client.Get(ctx, markKey, bucket.GetOptions{}); errors.Is(err, bucket.ErrNotFound) {
-		return p, "", false, nil
-	} else if err != nil {
-		return p, "", false, fmt.Errorf("see whether the store ever asked for credentials: %w", err)
+	m, err := readMark(ctx, client)
+	if err != nil || !m.outdates(p) {
+		return p, etag, false, err
 	}
 	p, etag, err = read(ctx, client, "") // both may have been put since the first read
-	return p, etag, etag == "", err
+	if err != nil || !m.outdates(p) {
+		return p, etag, false, err
+	}
+	p.Version = m.version
+	p.Authentication = true
+	p.Credentials = []Credential{}
+	return p, etag, true, nil
 }
 
 // Load returns the stored policy, which is empty if there never was one.
@@ -190,16 +191,26 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 	return p, err
 }
 
+// readForChange returns the policy with its next version. That is past the mark's, also if an older policy was put back.
+func readForChange(ctx context.Context, client *bucket.Client) (p Policy, etag string, err error) {
+	p, etag, _, err = readMarked(ctx, client)
+	if err != nil {
+		return p, "", err
+	}
+	m, err := readMark(ctx, client)
+	p.Version = max(p.Version, m.version) + 1
+	return p, etag, err
+}
+
 // Change stores what change makes of the policy, and loses no rival's change.
 // change may be called again on a policy that already shows its effect.
 func Change(ctx context.Context, client *bucket.Client, change func(*Policy) error) (Policy, error) {
 	for {
-		p, etag, lost, err := readMarked(ctx, client)
+		p, etag, err := readForChange(ctx, client)
 		if err != nil {
 			return p, err
 		}
-		p.Authentication = p.Authentication || lost
-		if p.Version++; etag == "" {
+		if etag == "" {
 			p.Salt = make([]byte, saltBytes)
 			_, _ = rand.Read(p.Salt) // it never fails
 		}
@@ -207,18 +218,15 @@ func Change(ctx context.Context, client *bucket.Client, change func(*Policy) err
 			return p, err
 		}
 		_, err = client.Put(ctx, Key, p.encode(), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
-		if err == nil && p.Authentication {
-			return p, mark(ctx, client)
-		} else if !errors.Is(err, bucket.ErrConflict) {
+		if errors.Is(err, bucket.ErrConflict) {
+			continue
+		}
+		if err != nil || !p.Authentication {
 			return p, err
 		}
+		if err := putMark(ctx, client, p.Version); err != nil {
+			return p, fmt.Errorf("the change is stored, but not the mark that the store asks for credentials: %w", err)
+		}
+		return p, nil
 	}
-}
-
-func mark(ctx context.Context, client *bucket.Client) error {
-	_, err := client.Put(ctx, markKey, markFormat.Seal(func(*wire.Writer) {}), bucket.Condition{IfAbsent: true})
-	if err != nil && !errors.Is(err, bucket.ErrConflict) {
-		return fmt.Errorf("the change is stored, but not the mark that the store asks for credentials: %w", err)
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 
+	"pail/internal/base/refusal"
 	"pail/internal/store/bucket"
 )
 
@@ -14,16 +15,20 @@ import (
 func Reset(ctx context.Context, client *bucket.Client) error {
 	object, err := client.Get(ctx, Key, bucket.GetOptions{})
 	if err == nil {
-		if _, err := decode(object.Data); err == nil {
-			return nil
+		if _, err := Load(ctx, client); refusal.Of(err) != refusal.Damaged {
+			return err
 		}
 	} else if !errors.Is(err, bucket.ErrNotFound) {
 		return err
 	}
-	if err := mark(ctx, client); err != nil {
+	m, err := readMark(ctx, client)
+	if err != nil {
 		return err
 	}
-	p := Policy{Version: 1, Authentication: true, Salt: make([]byte, saltBytes), Credentials: []Credential{}}
+	p := Policy{Version: m.version + 1, Authentication: true, Salt: make([]byte, saltBytes), Credentials: []Credential{}}
+	if err := putMark(ctx, client, p.Version); err != nil {
+		return err
+	}
 	_, _ = rand.Read(p.Salt) // it never fails
 	_, err = client.Put(ctx, Key, p.encode(), bucket.Condition{IfAbsent: object.ETag == "", IfMatch: object.ETag})
 	return err

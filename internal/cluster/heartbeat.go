@@ -193,6 +193,7 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 		Leaving:         c.draining.Load(),
 		Lanes:           c.positions(),
 		ScanNanoseconds: int64(c.oldestScan.age()),
+		Authentication:  c.Guard.Authenticates(),
 	}
 	if c.Shards != nil {
 		for _, r := range c.Shards.Reports() {
@@ -218,6 +219,9 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		return err
 	}
 	c.followers.record(heard, c.Catalog.Roster())
+	if in.Authentication {
+		c.Guard.PeerAuthenticates()
+	}
 	if len(in.Losers) > 0 && c.Discard != nil {
 		c.Discard(wire.ReadList(wire.NewReader(in.Losers), segment.DecodeID))
 	}
@@ -240,7 +244,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		}
 	}
 	out.Generation = c.Catalog.Current().Generation
-	out.Authentication = c.Guard.Authenticates()
+	out.Authentication = c.Guard.Authenticates() || c.Guard.Behind()
 	out.Behind = known.After(c.Catalog.Roster().RosterVersion)
 	return reply(appendFrame(nil, &out, nil))
 }

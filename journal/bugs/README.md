@@ -35,6 +35,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
+- [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
+- [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good

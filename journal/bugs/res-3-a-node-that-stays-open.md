@@ -14,4 +14,4 @@ A node that can read the bucket goes by that alone, so a leader with an old copy
 
 **Cost.** A new field in the reply to a heartbeat. A node of a store that never had a policy makes three requests every 10 s instead of one.
 
-**Limit.** A node that reaches neither the bucket nor any leader or standby that has read the policy stays open.
+**Limit.** A node that reaches neither the bucket nor a leader that has heard of the policy stays open. BUC-9 closed two more cases.

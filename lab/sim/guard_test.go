@@ -42,3 +42,25 @@ func TestANodeWithoutTheBucketLearnsFromItsPeersThatAuthenticationIsOn(t *testin
 		require.Equal(t, http.StatusOK, status())
 	})
 }
+
+// The first node leads, and goes on writing checkpoints.
+func TestALeaderThatCannotReadThePolicyLearnsFromItsFollowersThatAuthenticationIsOn(t *testing.T) {
+	readStage(t, func(s *stage) {
+		blind := []*Host{s.start(both), s.start(ingester)}
+		s.start(ingester)
+		for _, h := range blind {
+			s.Obstruct(Refuse, requests(h, "get", access.Key))
+		}
+		time.Sleep(time.Minute)
+		_, err := access.Change(s.life, bucket.NewClient(s.Store, bucket.ClientOptions{}), func(p *access.Policy) error {
+			p.Authentication = true
+			return nil
+		})
+		require.NoError(t, err)
+		time.Sleep(access.PollInterval + 5*time.Second)
+		for _, h := range blind {
+			reply, _ := readAsk(s, h, "GET", readLogsOf("vault"), "")
+			require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+		}
+	})
+}

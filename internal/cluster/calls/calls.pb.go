@@ -1151,8 +1151,10 @@ type Heartbeat struct {
 	Generation uint64 `protobuf:"varint,14,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For how long its oldest scan has been running, if that is a second or more.
 	ScanNanoseconds int64 `protobuf:"varint,15,opt,name=scan_nanoseconds,json=scanNanoseconds,proto3" json:"scan_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Its copy of the policy asks for credentials.
+	Authentication bool `protobuf:"varint,16,opt,name=authentication,proto3" json:"authentication,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1288,6 +1290,13 @@ func (x *Heartbeat) GetScanNanoseconds() int64 {
 		return x.ScanNanoseconds
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetAuthentication() bool {
+	if x != nil {
+		return x.Authentication
+	}
+	return false
 }
 
 // Replica is a shard.Report.
@@ -2022,7 +2031,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05Fetch\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12%\n" +
-	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"\xbe\x03\n" +
+	"\x04want\x18\x03 \x03(\v2\x11.pail.calls.RangeR\x04want\"\xe6\x03\n" +
 	"\tHeartbeat\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.pail.calls.NodeR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
@@ -2041,7 +2050,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x0e \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10scan_nanoseconds\x18\x0f \x01(\x03R\x0fscanNanoseconds\"\xd5\x01\n" +
+	"\x10scan_nanoseconds\x18\x0f \x01(\x03R\x0fscanNanoseconds\x12&\n" +
+	"\x0eauthentication\x18\x10 \x01(\bR\x0eauthentication\"\xd5\x01\n" +
 	"\aReplica\x12%\n" +
 	"\x04keys\x18\x01 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x10\n" +
