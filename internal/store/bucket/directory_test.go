@@ -76,3 +76,13 @@ func TestDirectoryKeepsKeysInside(t *testing.T) {
 		assert.ErrorIs(t, err, bucket.ErrDenied, key)
 	}
 }
+
+func TestADirectoryTakesWritesAfterItsFolderOfDraftsIsRemoved(t *testing.T) {
+	root := t.TempDir()
+	b := open(t, "file://"+root)
+	for range 2 {
+		_, err := b.Put(t.Context(), "key", nil, always)
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(filepath.Join(root, ".incoming")))
+	}
+}

@@ -21,7 +21,13 @@ func (d *directory) draft(write func(*os.File) error) (string, error) {
 		return "", err
 	}
 	name := filepath.Join(d.root, incoming, rand.Text())
-	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	create := func() (*os.File, error) { return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666) }
+	f, err := create()
+	if absent(err) {
+		// The root is not made again, since it may be a disk that is no longer mounted.
+		_ = os.Mkdir(filepath.Dir(name), 0o777) // if that fails, so does the next line
+		f, err = create()
+	}
 	if err != nil {
 		return "", err
 	}

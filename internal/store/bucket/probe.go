@@ -77,9 +77,25 @@ func (p probe) run(ctx context.Context) error {
 	if _, err := p.contest(ctx, replace); err != nil {
 		return err
 	}
-	late, err := p.putAll(ctx, "late", create, replace)
+	var both round.Group
+	both.Go(func() error { return p.checkLateWrites(ctx, create, replace) })
+	both.Go(func() error { return p.checkListing(ctx) })
+	return both.Wait()
+}
+
+func (p probe) checkLateWrites(ctx context.Context, stale ...Condition) error {
+	late, err := p.putAll(ctx, "late", stale...)
 	if err == nil && len(late) > 0 {
 		return fmt.Errorf("%w: it took a write whose %s no longer held", ErrUnfit, late[0].cond.header())
+	}
+	return err
+}
+
+// checkListing lists what follows the probe's own key, and begins with it.
+func (p probe) checkListing(ctx context.Context) error {
+	page, err := p.client.List(ctx, p.key, p.key)
+	if err == nil && len(page.Entries) > 0 {
+		return errors.New("the store's listings ignore start-after, so Pail could not find where a lane ends on it")
 	}
 	return err
 }

@@ -75,3 +75,17 @@ func TestProbeRefusesABadStore(t *testing.T) {
 		}
 	}
 }
+
+// startless lists from the first key, whatever it is told to start after.
+type startless struct{ bucket.Bucket }
+
+func (b startless) List(ctx context.Context, prefix, _ string) (bucket.Page, error) {
+	return b.Bucket.List(ctx, prefix, "")
+}
+
+func TestProbeRefusesAStoreWhoseListingsDoNotStartWhereTheyShould(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := bucket.Probe(t.Context(), newClient(t, startless{bucket.NewMemory()}, bucket.ClientOptions{}), "probes/")
+		assert.ErrorContains(t, err, "start-after")
+	})
+}
