@@ -347,3 +347,28 @@ func TestMergesRunTogetherAsFarAsCoresAndMemoryAllow(t *testing.T) {
 		})
 	}
 }
+
+func TestARetentionThatIsDatedAheadHasNoBlockRewrittenAgainAndAgain(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		now := time.Now().UnixMilli()
+		a.Write(row{Tenant: "x", Time: now}, row{Tenant: "y", Time: now})
+		a.Compact()
+		namesake := "t" // it keeps x's bit in the block's filter
+		for signal.TenantOf(namesake) != signal.TenantOf("x") {
+			namesake += "t"
+		}
+		a.Write(row{Tenant: namesake, Time: now}, row{Tenant: "y", Time: now})
+		a.Compact()
+		a.Checkpoint(func(next *catalog.Checkpoint) {
+			next.Retention = catalog.Retention{Version: 1, Changed: next.Stored.Add(365 * day).Unix(), Default: 30 * day, Tenants: map[string]time.Duration{"x": day}}
+		})
+		after(a, 3*day)
+		merges := 0
+		for range 20 {
+			merges += a.Merge()
+			after(a, time.Minute)
+		}
+		assert.LessOrEqual(t, merges, 4)
+		assert.Len(t, a.Rows(), 3)
+	})
+}

@@ -195,22 +195,15 @@ func ignoreFlaws(err error) error {
 // rebuild replaces the catalog. The next pass mends what the new one names, so
 // a plan that is not applied goes on with the candidate.
 func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals signal.Set, flaw commit.Flaw) error {
-	if r.Apply {
-		if err := catalog.Halt(ctx, r.client); err != nil {
-			return err
-		}
-	}
 	inv, err := r.takeInventory(ctx, signals, flaw)
-	if err == nil && r.Apply && !inv.complete {
-		// It may have taken in garbage that a sweeper has already asked to delete.
-		round.Sleep(ctx, longestRequest)
-		inv, err = r.takeInventory(ctx, signals, flaw)
+	if err == nil && r.Apply && !r.foreign(inv.unreadable) {
+		inv, err = r.haltAndTakeInventory(ctx, signals, flaw)
 	}
 	if err != nil {
 		return err
 	}
 	remains := inv.remains
-	if r.foreign(inv.unreadable) {
+	if len(r.plan.Unmendable) > 0 || r.foreign(inv.unreadable) {
 		return nil
 	}
 	next := remains.Rebuild(inv.found, r.Random)
@@ -237,6 +230,20 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	}
 	m := &mender{repairer: r, checker: found.checker, cp: next}
 	return m.mendAll(ctx)
+}
+
+// haltAndTakeInventory returns an inventory from which no sweeper deletes any more.
+func (r *repairer) haltAndTakeInventory(ctx context.Context, signals signal.Set, flaw commit.Flaw) (*inventory, error) {
+	if err := catalog.Halt(ctx, r.client); err != nil {
+		return nil, err
+	}
+	inv, err := r.takeInventory(ctx, signals, flaw)
+	if err != nil || inv.complete {
+		return inv, err
+	}
+	// It may have taken in garbage that a sweeper has already asked to delete.
+	round.Sleep(ctx, longestRequest)
+	return r.takeInventory(ctx, signals, flaw)
 }
 
 func (r *repairer) takeInventory(ctx context.Context, signals signal.Set, flaw commit.Flaw) (*inventory, error) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	endian "encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
 	"pail/internal/node"
 	"pail/internal/signal"
@@ -230,4 +232,35 @@ func TestRepairGivesUpNothingOnOneWrongReply(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The checkpoint is an old one, so nothing has looked at the blocks when the rebuild begins.
+func TestARebuildThatMeetsABlockOfAnotherVersionChangesNothing(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		h := s.start(both)
+		old := s.backUp(catalog.CheckpointKey)
+		s.send(h, s.batch(0, s.books[logsBook]))
+		s.rest()
+		s.killAll()
+		s.spoil(s.Keys(block.Folder), withLaterLabel)
+		s.erase(catalog.WitnessKey)
+		s.putBack(old)
+		before := s.backUp("")
+
+		plan, err := s.repairThrough(s.Store, true, 1)
+		require.NoError(t, err)
+		require.NotEmpty(t, plan.Unmendable)
+		require.Equal(t, before[catalog.CheckpointKey], s.backUp(catalog.CheckpointKey)[catalog.CheckpointKey])
+	})
+}
+
+// withLaterLabel gives a block's label the next format version, and a checksum that fits.
+func withLaterLabel(object []byte) []byte {
+	const magic = "PailLabel"
+	footer := 8 + int(endian.LittleEndian.Uint32(object[len(object)-8:]))
+	label := object[bytes.LastIndex(object, []byte(magic)) : len(object)-footer-4]
+	label[len(magic)]++
+	endian.LittleEndian.PutUint32(label[len(label)-4:], wire.Checksum(label[:len(label)-4]))
+	return object
 }

@@ -1,0 +1,10 @@
+# Suspicions about the store
+
+**All nodes are killed within 10 s of an emptying, and their writes have no secret.** It does not happen, since a record waits for `store` or the witness (BUC-1).
+In the simulation, kills 0.05, 0.3 and 1 s after an emptying left no write acknowledged, and a new node started. Kills after 3 and 9 s left a witness, and a repair kept all 56 and 176 writes.
+
+**A retention that is dated ahead has blocks rewritten again and again.** It did, until WRI-4's fix made such a change wait for its time.
+TestARetentionThatIsDatedAheadHasNoBlockRewrittenAgainAndAgain sees 21 merges without that condition, and at most 4 with it.
+
+The others became bugs: a vanished registration (BUC-3), a hedged part under SSE-KMS (BUC-6), writes to an emptied bucket (BUC-1), an old `access` (BUC-8),
+a removed `.incoming/` (BUC-10), S3 Express One Zone (BUC-11), and a checkpoint that a rebuild left halted (BUC-12).
