@@ -37,7 +37,7 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 	}
 	lane, _ := cp.Lane(id)
 	switch folder {
-	case commit.LanesFolder, commit.WritersFolder:
+	case commit.LanesFolder, commit.SecondLanesFolder:
 		return lane.Closed
 	case commit.CommitsFolder:
 		// A lane's last slot stays, so that the bucket alone shows how far it came.
@@ -88,7 +88,7 @@ type fate struct {
 }
 
 var (
-	ofCommits = fate{[]string{segment.Folder, commit.CommitsFolder, commit.LanesFolder, commit.WritersFolder, catalog.PagesFolder, ProbesFolder, stamp.Folder}, spentCommits}
+	ofCommits = fate{[]string{segment.Folder, commit.CommitsFolder, commit.LanesFolder, commit.SecondLanesFolder, catalog.PagesFolder, ProbesFolder, stamp.Folder}, spentCommits}
 	ofBlocks  = fate{[]string{block.Folder}, spentBlocks}
 )
 
@@ -99,7 +99,7 @@ func spentCommits(from, to *catalog.Checkpoint) iter.Seq[string] {
 			is := Spent(to, lane.Lane)
 			if lane.Kind == commit.Ingest && !numbered(segment.Folder, lane.Lane, was.Done, is.Done, yield) ||
 				!numbered(commit.CommitsFolder, lane.Lane, max(was.Next, 1)-1, is.Next, yield) ||
-				!lane.Closed && (!yield(lane.Lane.Key()) || !yield(lane.Lane.KeyIn(commit.WritersFolder))) {
+				!lane.Closed && (!yield(lane.Lane.Key()) || !yield(lane.Lane.KeyIn(commit.SecondLanesFolder))) {
 				return
 			}
 		}

@@ -63,11 +63,11 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 
 // checkSecondRegistration lets it be missing, as it is from the lanes of earlier builds.
 func (c *checker) checkSecondRegistration(ctx context.Context, id commit.LaneID) error {
-	_, err := commit.ReadRegistrationIn(ctx, c.client, commit.WritersFolder, id)
+	_, err := commit.ReadRegistrationIn(ctx, c.client, commit.SecondLanesFolder, id)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
 	}
-	return c.blame(ctx, id.KeyIn(commit.WritersFolder), err)
+	return c.blame(ctx, id.KeyIn(commit.SecondLanesFolder), err)
 }
 
 // laneEnds returns, for each lane that there is any sign of, a slot below which all were won.
@@ -79,7 +79,7 @@ func (c *checker) laneEnds(ctx context.Context, cp *catalog.Checkpoint) (map[com
 	for fence := range cp.RetiredLanes() {
 		ends[fence.Lane] = fence.Seq
 	}
-	for _, folder := range []string{commit.LanesFolder, commit.WritersFolder, commit.CommitsFolder} {
+	for _, folder := range []string{commit.LanesFolder, commit.SecondLanesFolder, commit.CommitsFolder} {
 		entries, err := c.client.ListAll(ctx, folder, "")
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %w", folder, err)

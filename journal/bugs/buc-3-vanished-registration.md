@@ -6,15 +6,16 @@ Status: fixed
 
 **Cause.** Surveys find lanes only by their registrations, and nothing looked whether a lane had been taken in.
 
-**Fix.** A lane is registered twice, in `lanes/` and in `writers/`, before its first commit, and a survey lists both at once. So no proof depends on one object, or on one folder.
+**Fix.** A lane is registered twice, in `lanes/` and in `lanes2/`, before its first commit, and a survey lists both with one request, by the prefix `lanes`. So no proof depends on one object, or on one folder.
 In case both vanish, a writer registers a lane again while no checkpoint lists it, every 6 s or so. If the writer is dead, the sweeper registers a lane whose first slot it meets and that nothing else knows.
 
 **Tests.** lab/sim/vanished_test.go. TestAStrongReadAtOnceSeesALaneWhoseRegistrationVanished and TestReadsAreAnsweredInFullWithoutEitherFolderOfRegistrations fail with a single registration.
 
-**Cost.** One more LIST for each survey, beside the first, so a proof waits for the slower of two. One more put and one more object for each lane. A GET when the sweeper meets a new lane.
-Earlier builds ignore `writers/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
+**Cost.** A survey's listing has twice the entries, and so takes a second page from 500 lanes on. Opening a lane takes two puts in a row, and leaves one more object. A GET when the sweeper meets a new lane.
+Earlier builds ignore `lanes2/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
 
 **Limit.** If both copies vanish in the 2 s before a checkpoint lists the lane, a strong read without a token can lack its writes until it is registered again.
 
 **Tries that failed.** Registering again was the only fix at first. It left some seconds with a live writer, and up to ten minutes with a dead one.
+A LIST of its own for the second folder made strong reads cost half as much again, which TestStrongReadsShareTheirBucketRequests refused. Putting both copies at once let a kill leave the second alone, which looked like damage.
 To acknowledge nothing until a checkpoint lists the lane was not tried: writes must go on while no checkpoint is written.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/faults"
 )
@@ -101,7 +102,11 @@ func (l link) Put(ctx context.Context, key string, data []byte, cond bucket.Cond
 }
 
 func (l link) List(ctx context.Context, prefix, after string) (bucket.Page, error) {
-	page, err := send(ctx, l, "list", prefix, func(ctx context.Context, b bucket.Bucket) (bucket.Page, error) { return b.List(ctx, prefix, after) })
+	folder := prefix
+	if prefix == commit.RegistrationsPrefix { // faults are aimed at folders
+		folder = commit.LanesFolder
+	}
+	page, err := send(ctx, l, "list", folder, func(ctx context.Context, b bucket.Bucket) (bucket.Page, error) { return b.List(ctx, prefix, after) })
 	for i, e := range page.Entries {
 		page.Entries[i].Modified = l.world.stamp(e.Modified).Add(l.Skew)
 	}

@@ -175,8 +175,8 @@ func TestReadsAreAnsweredInFullWithoutEitherFolderOfRegistrations(t *testing.T) 
 func TestALaneIsFoundByItsFirstSlotIfBothRegistrationsVanished(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		loseRegistrations(s, "kept")
-		s.erase(slices.DeleteFunc(s.Keys(commit.WritersFolder), func(key string) bool {
-			id, _, _ := commit.ParseKey(commit.WritersFolder, key)
+		s.erase(slices.DeleteFunc(s.Keys(commit.SecondLanesFolder), func(key string) bool {
+			id, _, _ := commit.ParseKey(commit.SecondLanesFolder, key)
 			return slices.Contains(s.Keys(commit.LanesFolder), id.Key())
 		})...)
 		reader := s.start(querier)

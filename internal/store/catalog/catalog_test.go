@@ -255,7 +255,7 @@ func TestASurveyLooksAgainWhereTheSweeperHasPassedIt(t *testing.T) {
 		require.NoError(t, err)
 		assert.True(t, cp.Snapshot(sightings...).Frontier.Holds(last))
 
-		r.remove(lane.Lane.KeyIn(commit.WritersFolder))
+		r.remove(lane.Lane.KeyIn(commit.SecondLanesFolder))
 		_, _, err = slow.Run(r.ctx, commit.Ingest)
 		assert.ErrorContains(t, err, lane.Lane.Key(), "without its registrations, its commits would be missed")
 	})

@@ -51,15 +51,13 @@ func (l *Lane) Register(ctx context.Context) error {
 	return Register(ctx, l.client, l.Registration)
 }
 
-// Register stores both copies of a lane's registration.
+// Register stores both copies of a lane's registration. They go in order, so a second without a first is damage.
 func Register(ctx context.Context, client *bucket.Client, reg Registration) error {
 	object := registrationFormat.Seal(reg.Encode)
-	err := round.Each(ctx, RegistrationFolders, len(RegistrationFolders), func(ctx context.Context, folder string) error {
-		_, err := client.Put(ctx, reg.Lane.KeyIn(folder), object, bucket.Condition{})
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("register lane %s: %w", reg.Lane, err)
+	for _, folder := range RegistrationFolders {
+		if _, err := client.Put(ctx, reg.Lane.KeyIn(folder), object, bucket.Condition{}); err != nil {
+			return fmt.Errorf("register lane %s: %w", reg.Lane, err)
+		}
 	}
 	return nil
 }

@@ -15,14 +15,17 @@ import (
 
 // The folders that this package writes.
 const (
-	LanesFolder   = "lanes/"
-	WritersFolder = "writers/"
-	CommitsFolder = "commits/"
+	LanesFolder       = "lanes/"
+	SecondLanesFolder = "lanes2/"
+	CommitsFolder     = "commits/"
 )
+
+// RegistrationsPrefix begins the names of both RegistrationFolders, so that one request lists them.
+const RegistrationsPrefix = "lanes"
 
 // RegistrationFolders each hold every registration. Surveys find a lane by
 // nothing else, so they would leave it out unnoticed if it had only one, and that vanished.
-var RegistrationFolders = []string{LanesFolder, WritersFolder}
+var RegistrationFolders = []string{LanesFolder, SecondLanesFolder}
 
 var (
 	recordFormat       = wire.Format{Magic: "PailRec", Version: 1}
@@ -189,7 +192,7 @@ func ReadEitherRegistration(ctx context.Context, c *bucket.Client, lane LaneID) 
 	if !errors.Is(first, bucket.ErrNotFound) && refusal.Of(first) != refusal.Damaged {
 		return reg, first
 	}
-	reg, err := ReadRegistrationIn(ctx, c, WritersFolder, lane)
+	reg, err := ReadRegistrationIn(ctx, c, SecondLanesFolder, lane)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return reg, first
 	}
