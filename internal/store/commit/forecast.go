@@ -69,7 +69,7 @@ type Correction struct {
 }
 
 func (c Correction) encode(w *wire.Writer) {
-	c.ID.Encode(w)
+	c.Encode(w)
 	wire.WriteList(w, c.Claims, func(claim uint64, w *wire.Writer) { w.Uint(claim) })
 	w.Uint(c.Corrected)
 }
