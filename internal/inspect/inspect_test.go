@@ -104,6 +104,27 @@ func TestFsckNamesEachDamagedObject(t *testing.T) {
 	})
 }
 
+func TestAWriterThatDiesBetweenItsTwoRegistrationsLeavesNoDamage(t *testing.T) {
+	for _, folder := range commit.RegistrationFolders {
+		synctest.Test(t, func(t *testing.T) {
+			n := compacttest.Start(t, bucket.NewMemory(), 1)
+			const lane = commit.LaneID(7)
+			require.NoError(t, commit.Register(t.Context(), n.Client, commit.Registration{Lane: lane}))
+			erase(t, n, lane.KeyIn(folder))
+			require.Empty(t, damaged(t, n), folder)
+			n.Checkpoint()
+			require.Empty(t, damaged(t, n), folder)
+			_, err := commit.Fence(t.Context(), n.Client, commit.ID{Lane: lane})
+			require.NoError(t, err)
+			require.Empty(t, damaged(t, n), folder)
+			n.Checkpoint()
+			n.Sweep()
+			require.NotContains(t, n.Keys(""), lane.Key())
+			require.NotContains(t, n.Keys(""), lane.KeyIn(commit.SecondLanesFolder))
+		})
+	}
+}
+
 // miscounting finds one row fewer in every block.
 type miscounting struct{ signal.Signal }
 

@@ -97,7 +97,7 @@ func (v *inventory) list(ctx context.Context) error {
 	v.lanes = map[commit.LaneID]*laneObjects{}
 	v.registered = map[commit.LaneID]bool{}
 	v.blocks = map[block.ID]bucket.Entry{}
-	for _, folder := range []string{commit.CommitsFolder, commit.LanesFolder, segment.Folder, block.Folder, catalog.CheckpointKey, catalog.WitnessKey} {
+	for _, folder := range []string{commit.CommitsFolder, commit.LanesFolder, commit.SecondLanesFolder, segment.Folder, block.Folder, catalog.CheckpointKey, catalog.WitnessKey} {
 		entries, err := v.client.ListAll(ctx, folder, "")
 		if err != nil {
 			return fmt.Errorf("list %s: %w", folder, err)
@@ -114,7 +114,7 @@ func (v *inventory) list(ctx context.Context) error {
 
 func (v *inventory) note(folder string, e bucket.Entry) {
 	id, n, ok := commit.ParseKey(folder, e.Key)
-	if !ok || e.Key != id.Key() && e.Key != commit.ObjectKey(folder, id, n) {
+	if !ok || e.Key != id.KeyIn(folder) && e.Key != commit.ObjectKey(folder, id, n) {
 		return
 	}
 	lane := v.objectsOf(id)
@@ -122,7 +122,7 @@ func (v *inventory) note(folder string, e bucket.Entry) {
 	case commit.CommitsFolder:
 		lane.slots = append(lane.slots, n)
 		v.slots = append(v.slots, e)
-	case commit.LanesFolder:
+	case commit.LanesFolder, commit.SecondLanesFolder:
 		v.registered[id] = true
 	case segment.Folder:
 		lane.segments = append(lane.segments, n)

@@ -93,7 +93,7 @@ func (v *inventory) findKind(ctx context.Context, lane *catalog.Lane, objects *l
 		return nil
 	}
 	if v.registered[lane.Lane] {
-		reg, err := agreed(func() (commit.Registration, error) { return commit.ReadRegistration(ctx, v.client, lane.Lane) })
+		reg, err := agreed(func() (commit.Registration, error) { return commit.ReadEitherRegistration(ctx, v.client, lane.Lane) })
 		if err == nil {
 			lane.Kind = reg.Kind
 			lane.Writer = reg.Node

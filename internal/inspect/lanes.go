@@ -41,7 +41,7 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 			if failure = c.checkSecondRegistration(ctx, id); failure != nil {
 				break
 			}
-			reg, err := commit.ReadRegistration(ctx, c.client, id)
+			reg, err := c.readRegistration(ctx, lane)
 			if failure = c.blame(ctx, id.Key(), err); failure != nil {
 				break
 			} else if !known && err != nil {
@@ -59,6 +59,19 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 		return err
 	}
 	return failure
+}
+
+// readRegistration lets the second copy do for a lane that has no record, since its writer may have died between the two puts.
+func (c *checker) readRegistration(ctx context.Context, lane catalog.Lane) (commit.Registration, error) {
+	reg, err := commit.ReadRegistration(ctx, c.client, lane.Lane)
+	if !errors.Is(err, bucket.ErrNotFound) || lane.Next > 0 {
+		return reg, err
+	}
+	first, err := commit.ReadSlot(ctx, c.client, commit.ID{Lane: lane.Lane})
+	if errors.Is(err, bucket.ErrNotFound) || first.Fence {
+		return commit.ReadEitherRegistration(ctx, c.client, lane.Lane)
+	}
+	return commit.ReadRegistration(ctx, c.client, lane.Lane) // it may have landed meanwhile
 }
 
 // checkSecondRegistration lets it be missing, as it is from the lanes of earlier builds.

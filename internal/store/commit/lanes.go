@@ -51,13 +51,15 @@ func (l *Lane) Register(ctx context.Context) error {
 	return Register(ctx, l.client, l.Registration)
 }
 
-// Register stores both copies of a lane's registration. They go in order, so a second without a first is damage.
+// Register stores both copies of a lane's registration. A lane that has no record may have only either.
 func Register(ctx context.Context, client *bucket.Client, reg Registration) error {
 	object := registrationFormat.Seal(reg.Encode)
-	for _, folder := range RegistrationFolders {
-		if _, err := client.Put(ctx, reg.Lane.KeyIn(folder), object, bucket.Condition{}); err != nil {
-			return fmt.Errorf("register lane %s: %w", reg.Lane, err)
-		}
+	err := round.Each(ctx, RegistrationFolders, len(RegistrationFolders), func(ctx context.Context, folder string) error {
+		_, err := client.Put(ctx, reg.Lane.KeyIn(folder), object, bucket.Condition{})
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("register lane %s: %w", reg.Lane, err)
 	}
 	return nil
 }
