@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"pail/internal/sched"
 )
@@ -17,6 +18,8 @@ const (
 	freeHeaderBytes = 16 << 10
 	// A stranger's headers are long once they cost more than longHeaders bytes of text.
 	longHeaders = 64 << 10
+	// turnLease is longer than a frame of headers takes to decode.
+	turnLease = 2 * time.Millisecond
 )
 
 // headerMeter is a listener whose connections pay for a handshake and for headers as they
@@ -101,3 +104,25 @@ func (c *meteredConn) pause() {
 }
 
 func (c *meteredConn) resume() { c.paused.Store(false) }
+
+// headerTurns bounds the HTTP/2 connections whose headers are being decoded. Strangers wait only for each other.
+type headerTurns struct{ known, strangers chan struct{} }
+
+func newHeaderTurns(atOnce int) headerTurns {
+	return headerTurns{make(chan struct{}, atOnce), make(chan struct{}, atOnce)}
+}
+
+// take waits for a turn. That ends by itself after turnLease, since the server may never read on.
+func (h headerTurns) take(known bool) (end func()) {
+	taken := h.strangers
+	if known {
+		taken = h.known
+	}
+	taken <- struct{}{}
+	lease := time.AfterFunc(turnLease, func() { <-taken })
+	return func() {
+		if lease.Stop() {
+			<-taken
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	answersInBatch, maxAnswers = 256, 10_000
 	answerBatchBytes           = answersInBatch * 128
 	frameHeaderSize            = 9
+	// A connection takes a turn to have headers decoded once it has sent headersInTurn bytes of them since its last.
+	headersInTurn = 4 << 10
 )
 
 // serveHTTP2 has a server speak HTTP/2 through an http2Conn.
@@ -40,9 +43,10 @@ func serveHTTP2(server *http.Server) error {
 	}
 	stopping, stop := context.WithCancel(context.Background())
 	server.RegisterOnShutdown(stop)
+	turns := newHeaderTurns(max(runtime.GOMAXPROCS(0)/4, 1))
 	for name := range server.TLSNextProto {
 		server.TLSNextProto[name] = func(_ *http.Server, conn *tls.Conn, h http.Handler) {
-			serveHTTP2Conn(stopping, server, conn, h)
+			serveHTTP2Conn(stopping, server, conn, h, turns)
 		}
 	}
 	return nil
@@ -51,9 +55,9 @@ func serveHTTP2(server *http.Server) error {
 // serveHTTP2Conn gives a connection a server of its own, since only a server's shutdown sends a client elsewhere in good order.
 //
 //nolint:staticcheck // as for serveHTTP2
-func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Conn, h http.Handler) {
+func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Conn, h http.Handler, turns headerTurns) {
 	ctx := h.(interface{ BaseContext() context.Context }).BaseContext()
-	c := newHTTP2Conn(connIn(ctx))
+	c := newHTTP2Conn(connIn(ctx), turns)
 	own := &http.Server{
 		MaxHeaderBytes: http2HeaderBytes, ErrorLog: server.ErrorLog,
 		ReadTimeout: server.ReadTimeout, WriteTimeout: server.WriteTimeout, IdleTimeout: server.IdleTimeout,
@@ -129,6 +133,7 @@ type http2Conn struct {
 	writing atomic.Bool
 	ending  atomic.Bool // the client has been told to go elsewhere, so the server ignores new streams
 	goAway  func()
+	turns   headerTurns
 
 	// These belong to the writer.
 	sentHeader  []byte // of the next frame, so far
@@ -141,13 +146,16 @@ type http2Conn struct {
 	opening  bool   // its headers are being read
 	opened   bool   // this frame is the last of them
 	straying bool   // the last stream did not reach a handler
+	headers  bool   // this frame has some
+	endTurn  func() // nil unless it has one
+	unpaced  int    // how many bytes of them have come since the last turn
 	answers  int    // about how many frames may wait for theirs
 }
 
-func newHTTP2Conn(meter *meteredConn) *http2Conn {
+func newHTTP2Conn(meter *meteredConn, turns headerTurns) *http2Conn {
 	meter.pause()
 	meter.Grow(http2Bytes)
-	meter.streams = &http2Conn{meter: meter, reached: make(chan struct{}, 1)}
+	meter.streams = &http2Conn{meter: meter, turns: turns, reached: make(chan struct{}, 1)}
 	return meter.streams
 }
 
@@ -183,10 +191,12 @@ func (c *http2Conn) watchForGoAway(sent []byte) {
 
 // Read never passes the end of a frame or of its header.
 func (c *http2Conn) Read(p []byte) (int, error) {
+	if c.endTurn != nil {
+		c.endTurn()
+		c.endTurn = nil
+	}
 	if c.payload > 0 {
-		n, err := c.Conn.Read(p[:min(len(p), c.payload)])
-		c.payload -= n
-		return n, err
+		return c.readPayload(p)
 	}
 	if c.opened {
 		c.opened = false
@@ -201,11 +211,27 @@ func (c *http2Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// readPayload lets only a few connections at a time have their headers decoded, which the server does before it reads on.
+// Otherwise hundreds would be ready to run, and each step of a peer's or a client's handshake would wait for them all.
+func (c *http2Conn) readPayload(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), c.payload)])
+	c.payload -= n
+	if c.headers {
+		c.unpaced += n
+	}
+	if c.payload == 0 && c.unpaced >= headersInTurn {
+		c.unpaced = 0
+		c.endTurn = c.turns.take(c.meter.Known())
+	}
+	return n, err
+}
+
 func (c *http2Conn) beginFrame() {
 	c.payload = int(binary.BigEndian.Uint32(c.header) >> 8)
 	kind := http2.FrameType(c.header[3])
 	flags := http2.Flags(c.header[4])
 	stream := binary.BigEndian.Uint32(c.header[5:]) &^ (1 << 31)
+	c.headers = kind == http2.FrameHeaders || kind == http2.FrameContinuation
 	if kind == http2.FrameHeaders && stream > c.stream {
 		c.stream = stream
 		c.opening = true

@@ -1,16 +1,20 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
 
 	"pail/internal/sched"
 )
@@ -127,4 +131,48 @@ func TestAConnectionWhoseHandlersAreAllTakenEndsInGoodOrder(t *testing.T) {
 	}
 	close(h.release)
 	asking.Wait()
+}
+
+// framesConn has a client's frames, and then nothing.
+type framesConn struct {
+	net.Conn
+	frames io.Reader
+}
+
+func (c framesConn) Read(p []byte) (int, error) { return c.frames.Read(p) }
+
+// None of them reads on after its headers, as when those are malformed.
+func TestFewConnectionsAtATimeHaveLongHeadersDecoded(t *testing.T) {
+	const conns, atOnce = 100, 2
+	var sent bytes.Buffer
+	require.NoError(t, http2.NewFramer(&sent, nil).WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: make([]byte, 5000)}))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { _ = listener.Close() }()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { _ = client.Close() }()
+	accepted, err := limitConns(sched.New(sched.Config{Memory: 1 << 30}), listener).Accept()
+	require.NoError(t, err)
+	defer func() { _ = accepted.Close() }()
+
+	synctest.Test(t, func(t *testing.T) {
+		turns := newHeaderTurns(atOnce)
+		var decoding atomic.Int64
+		for range conns {
+			c := &http2Conn{Conn: framesConn{frames: bytes.NewReader(sent.Bytes())}, meter: meterOf(accepted), turns: turns}
+			go func() {
+				_, err := http2.NewFramer(nil, c).ReadFrame()
+				assert.NoError(t, err)
+				decoding.Add(1)
+			}()
+		}
+		synctest.Wait()
+		assert.EqualValues(t, atOnce, decoding.Load())
+		began := time.Now()
+		turns.take(true)()
+		assert.Zero(t, time.Since(began), "a tenant does not wait for strangers")
+		time.Sleep(conns * turnLease)
+		assert.EqualValues(t, conns, decoding.Load())
+	})
 }

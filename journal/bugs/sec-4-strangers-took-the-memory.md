@@ -22,7 +22,7 @@ and a peer's handshake not at all. All requests drew on one pool, before their c
 **The flood test that failed on crowded cores.** `TestFloodsOfConnectionsLeaveRoomForPeers/streams` failed again on the old build, on two cores beside six busy loops:
 `pail status` could not read the node's meter in its 2 s. By reading, the node started a goroutine for each of 50,000 streams before it refused any, and a peer's
 unfinished handshake counted as an idle connection, which each admitted stream could close. Now a connection takes no stream after its first refusal, and no request closes a stranger.
-Under the same crowding it then passed six runs of six.
+Under the same crowding it then passed six runs of six. That was chance: the cause was [SEC-27](sec-27-a-flood-of-headers-kept-peers-waiting.md).
 
 **Tests.** cmd/pail/strangers_large_test.go, and internal/sched/conns_test.go. The two older tests in the latter now give each connection a credential first,
 and expect three quarters for one tenant where they expected seven eighths for all.
