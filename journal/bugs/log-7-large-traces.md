@@ -24,7 +24,7 @@ The numbers of a trace's processes are now forgotten after 65,536, since nothing
 Run once by hand, a node of 256 MiB returned 1,500,000 spans that start together, in 140 s on two shared cores.
 
 Its cost: two more verbs, which an older node refuses. Time grows with the square of the spans that start together, and the survey must end within a query's two minutes.
-A sketch tells about two late spans for each cell of a row: some 9,000 in each section of a trace of 300,000, and about 20 for each trace when an answer has 2,000. Beyond that the client must ask again.
+By calculation, a sketch tells about two late spans for each cell of a row: some 9,000 in each section of a trace of 300,000, and about 20 for each trace when an answer has 2,000. Beyond that the client must ask again.
 
 **Not taken.** Outlines paged by range of hash without a sketch: each page would be of another snapshot, and blocks do not record which write a span came from.
 

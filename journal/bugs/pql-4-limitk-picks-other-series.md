@@ -17,6 +17,8 @@ The exception that left small calls of `label_replace` to the engine is gone, wi
 **Tests.** `TestLimitkPicksTheSameSumsOfAlignedHistograms`, `TestLimitkPicksTheSameSeriesAboveALargeLabelReplace`, `TestRanksPickTheSameSeriesAboveAnyExpression` and
 `TestRanksAreThoseOfAPlainModelInAnyPieces` (random values, NaN, groups, a `k` that changes, one shard or several) were seen to fail without the fix. `TestAnInstantLimitkKeepsTheOrderOfASort` guards what worked before.
 
-**Cost.** One more pass over the operator's input. Among equal values, Pail may pick other series than Prometheus does. While nodes of an older build answer for some shards, their ties fall as before.
+**Cost.** One more pass over the operator's input. Over 5,000 series and 241 steps, `topk(10, m)` went from 185 to 238 ms, `topk by (g) (3, m)` from 258 to 373 ms, `limitk(5, m)` from 104 to 152 ms, and `topk(10, rate(m[5m]))` stayed at about 290 ms (best of seven, on a busy machine). Among equal values, Pail may pick other series than Prometheus does. While nodes of an older build answer for some shards, their ties fall as before.
 
 **Tried before.** Leaving small calls of `label_replace` to the engine only narrowed the bug. Sorting the input cannot work over several steps, since the engine gathers every function's results in a map.
+
+**Tried against the fix.** 9,000 queries without ties, with odd and changing `k`, subqueries and `@`, on one shard and on several, gave the answers and errors of the engine.
