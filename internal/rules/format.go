@@ -224,7 +224,8 @@ func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRo
 		}
 		room -= shelf.Files[i].kept
 	}
-	shelf.parsePast(tenant, earlier, room)
+	room = shelf.parsePast(tenant, earlier, room)
+	shelf.payForLinks(tenant, room)
 	return shelf, nil
 }
 

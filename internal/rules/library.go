@@ -49,10 +49,11 @@ type Library struct {
 
 // Shelf is all of one tenant's rule files. It never changes.
 type Shelf struct {
-	Files   []File // by name
-	key     string
-	deleted []*Group   // what is left of those that were deleted lately
-	past    []pastText // in the order of the edits
+	Files     []File // by name
+	key       string
+	deleted   []*Group   // what is left of those that were deleted lately
+	past      []pastText // in the order of the edits
+	linkBytes int64      // what the sources of its rules take once it is loaded
 }
 
 // File is a rule file, as it was loaded.
@@ -234,7 +235,7 @@ func (s *Shelf) kept() (bytes int64) {
 	for _, t := range s.past {
 		bytes += t.bytes() + t.kept
 	}
-	return bytes + groupBytes*int64(len(s.deleted))
+	return bytes + s.linkBytes + groupBytes*int64(len(s.deleted))
 }
 
 var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,199}$`)

@@ -129,7 +129,8 @@ func (t pastText) parsed(tenant string, room int64) pastText {
 }
 
 // parsePast parses as many of a shelf's past texts as fit in some room, the newest first, unless an earlier shelf has.
-func (s *Shelf) parsePast(tenant string, earlier *Shelf, room int64) {
+// It returns the room that is left.
+func (s *Shelf) parsePast(tenant string, earlier *Shelf, room int64) (left int64) {
 	known := map[[2]string][]pastText{}
 	for _, t := range earlier.past {
 		known[t.key()] = append(known[t.key()], t)
@@ -146,6 +147,7 @@ func (s *Shelf) parsePast(tenant string, earlier *Shelf, room int64) {
 		}
 		room -= s.past[i].kept
 	}
+	return room
 }
 
 // pastSince returns the past texts of an earlier shelf, and those of its groups that s has changed.

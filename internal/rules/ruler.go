@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,14 +171,11 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 	if before != nil && before.from.key == shelf.key {
 		return before
 	}
-	loaded := &loadedShelf{from: shelf}
-	for _, g := range slices.Concat(shelf.Groups(), shelf.deleted) {
-		own := *g
-		own.local = &local{shelf: loaded}
-		own.local.progress.Store(new(progress))
-		loaded.groups = append(loaded.groups, &own)
+	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups()}
+	for _, g := range loaded.groups {
+		g.local = &local{shelf: loaded}
+		g.local.progress.Store(new(progress))
 	}
-	shelf.givePast(loaded.groups)
 	if !link(loaded.groups) {
 		r.Log.Error("too many rules read what other rules write, so some will not wait for those after a fault", "tenant", tenant)
 	}

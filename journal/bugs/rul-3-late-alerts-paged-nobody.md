@@ -15,5 +15,7 @@ it, so the older test of that is unchanged.
 **Tests.** `TestALateAlertIsHeldUntilAlertmanagerHasLooked`, `TestALongAlertIsHeldThoughAShortOneFollowed`.
 
 With a real node and Alertmanager at its default timings, an alert of 320 s that fell within an outage was announced.
+`TestLongAlertsOfAnOutageReachTheWebhookAtDefaultTimings` in interop shows more, on three nodes that are all dead for 350 s: plain rules, `for`, another group's recorded series, a rule that is
+edited meanwhile, and samples that come only afterwards. It was run once, for 16 minutes. The webhook heard all 11 alerts fire and end, and no other.
 
 **Cost.** The end of a late alert comes up to 5 minutes later than before. For a `group_interval` of over 6 minutes, see ALE-4.
