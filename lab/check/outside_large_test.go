@@ -23,8 +23,6 @@ var (
 	outsideClocks = flag.Bool("outside-clocks", false, "also set their clocks, for which Pail and all its libraries are compiled again")
 )
 
-func TestMain(m *testing.M) { launchtest.Main(m) }
-
 // This is the check for separate machines, on one. The checker is given only addresses.
 // Another nemesis, of which it knows nothing, kills, pauses and cuts the nodes, and may set their clocks.
 func TestLargeOutsideNodesKeepThePromisesUnderFaults(t *testing.T) {

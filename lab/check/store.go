@@ -49,14 +49,19 @@ type switchboard struct {
 	links map[string]*Link
 }
 
-func (b *switchboard) open(w http.ResponseWriter, _ *http.Request) {
+// open makes a link to the store, or to the address that the parameter `to` names.
+func (b *switchboard) open(w http.ResponseWriter, r *http.Request) {
 	link, err := NewLink()
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	link.places = b.places
-	go link.forward(b.pipes.dial)
+	if target := r.URL.Query().Get("to"); target != "" {
+		go link.Forward(target)
+	} else {
+		link.places = b.places
+		go link.forward(b.pipes.dial)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.links[link.Address()] = link

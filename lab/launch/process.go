@@ -110,6 +110,13 @@ func (p *Process) Start() error {
 	return log.Close()
 }
 
+// Advertise has the node's later lives tell their peers to call another address than its own.
+func (p *Process) Advertise(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.command = append(p.command, "--advertise", address)
+}
+
 // Confine gives the process's later lives some cores, and reports whether those are other than it had.
 func (p *Process) Confine(cores []int) bool {
 	p.mu.Lock()

@@ -62,6 +62,12 @@ func (s Store) OpenLink(ctx context.Context) (address string, err error) {
 	return string(body), err
 }
 
+// OpenLinkTo is OpenLink for a link that leads to another host and port, and takes its descriptors from that stand-in.
+func (s Store) OpenLinkTo(ctx context.Context, target string) (address string, err error) {
+	body, err := call(ctx, http.MethodPost, s.URL+linksPath+"?to="+target, "")
+	return string(body), err
+}
+
 // SetLink cuts or mends such a link.
 func (s Store) SetLink(ctx context.Context, address, cut string) error {
 	_, err := call(ctx, http.MethodPut, s.URL+linksPath+"/"+address, cut)

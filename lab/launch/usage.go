@@ -43,6 +43,12 @@ func (p *Process) PeakRSS() (int64, error) {
 	return kibibytes << 10, err
 }
 
+// Descriptors returns how many files and connections a running process has open, or 0 where there is no /proc.
+func (p *Process) Descriptors() int {
+	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", p.PID()))
+	return len(open)
+}
+
 // OwnUsage returns the usage of the calling process.
 func OwnUsage() Usage { return readUsage(os.Getpid()) }
 
