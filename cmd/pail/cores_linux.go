@@ -24,6 +24,9 @@ func fitCores(ctx context.Context) { fitCoresTo(ctx, cpuTime) }
 
 func fitCoresTo(ctx context.Context, cpuTime func() time.Duration) {
 	most := runtime.GOMAXPROCS(0)
+	if most <= fewestCores {
+		return
+	}
 	var busy float64 // the recent peak, which fades
 	for cores, before, then := most, cpuTime(), time.Now(); round.Sleep(ctx, fitEvery); {
 		used := cpuTime()

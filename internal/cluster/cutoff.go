@@ -46,8 +46,13 @@ func (c *Cluster) watchReach(ctx context.Context) {
 		}
 		sample, others := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
 		pings := 0
-		if c.Health.Unheard() {
+		few := others < maxSides // and so they can afford to find their dead sooner
+		if c.Health.Unheard() && (few || !c.hearsLeader()) {
 			pings = reachSample / 4
+		}
+		check := c.Health.Recheck
+		if few {
+			check = c.Health.Check
 		}
 		reached := 1.0
 		for _, m := range sample {
@@ -56,12 +61,18 @@ func (c *Cluster) watchReach(ctx context.Context) {
 				reached += float64(others) / float64(len(sample))
 			}
 			if state == health.Alive && pings > 0 {
-				c.Health.Check(m.Writer)
+				check(m.Writer)
 				pings--
 			}
 		}
 		c.cutOff.Store(reached*maxSides < float64(others+1))
 	}
+}
+
+// hearsLeader reports whether another node leads, and answers the heartbeats in time.
+func (c *Cluster) hearsLeader() bool {
+	leader := c.Catalog.Roster().Leader
+	return leader != c.Self.Node && c.Health.State(leader) == health.Alive && c.standing.sinceReply() < lateAfter
 }
 
 // sampleOf returns the members that follow a node, and how many there are besides it. Ids are random, so that is a fair sample.

@@ -97,18 +97,26 @@ func (fs *followers) hungUp(f *follower) {
 	time.AfterFunc(health.SuspectAfter, fs.news.Notify)
 }
 
-// outnumber reports whether more nodes follow this one than are left to follow a rival.
-// A rival that has yet to miss this node may well be dead, and is not counted.
-func (fs *followers) outnumber(rival *catalog.Roster, self commit.NodeID) bool {
+// count returns how many nodes follow this one, and are on time.
+func (fs *followers) count() (following int) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	now := time.Now()
-	following := 0
 	for _, f := range fs.byID {
 		if f.onTime(now) {
 			following++
 		}
 	}
+	return following
+}
+
+// outnumber reports whether more nodes follow this one than are left to follow a rival.
+// A rival that has yet to miss this node may well be dead, and is not counted.
+func (fs *followers) outnumber(rival *catalog.Roster, self commit.NodeID) bool {
+	following := fs.count()
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	now := time.Now()
 	_, listed := rival.Member(self)
 	others := 0
 	for _, m := range rival.Members {
@@ -183,7 +191,7 @@ func (fs *followers) running(roster *catalog.Roster, self catalog.Member, detect
 			}
 		}
 		if !now.Before(f.due) {
-			detector.Check(f.Writer)
+			detector.Recheck(f.Writer)
 		}
 		nodes = append(nodes, placement.Node{Member: f.Member, State: f.state(now), Reports: f.reports})
 	}

@@ -50,7 +50,7 @@ func (c *Cluster) actingLeader() (acting commit.Writer, found bool) {
 		}
 		if state == health.Alive {
 			if doubted {
-				c.Health.Check(node)
+				c.Health.Recheck(node)
 			}
 			break
 		}
@@ -219,6 +219,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		return err
 	}
 	c.followers.record(heard, c.Catalog.Roster())
+	c.Health.Greeted(heard.Node)
 	if in.Authentication {
 		c.Guard.PeerAuthenticates()
 	}

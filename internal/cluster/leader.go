@@ -95,7 +95,7 @@ func (c *Cluster) arrange(ctx context.Context) {
 			if c.revise(roster) {
 				gap = revisionGap(roster)
 			}
-		case standby && ahead == 0 && c.leaderIsDead(roster) && !c.draining.Load() && c.followers.outnumber(roster, c.Self.Node):
+		case standby && ahead == 0 && c.leaderIsDead(roster) && !c.draining.Load() && c.mostHaveTurned(roster):
 			c.lead(c.succeeding(roster, roster.Term), "most members have turned to it")
 			continue
 		default:
@@ -119,6 +119,15 @@ func (c *Cluster) arrange(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// mostHaveTurned reports whether most members follow this node. If the leader has dropped it, so must most
+// that were dropped: when a cut of every link ends, each standby is soon followed by more than that leader has left.
+func (c *Cluster) mostHaveTurned(roster *catalog.Roster) bool {
+	if roster.IsAbsent(c.Self.Node) && 2*c.followers.count() <= len(roster.Absent) {
+		return false
+	}
+	return c.followers.outnumber(roster, c.Self.Node)
 }
 
 // isNext reports whether this node is a standby, and all that rank above it are suspect or dead.

@@ -17,9 +17,13 @@ import (
 
 var errNoLender = errors.New("no other node has a proof to lend")
 
+// spareLenders is how many query nodes an ingester asks for one proof, when it reaches neither the leader nor a standby.
+const spareLenders = 4
+
 // Borrow implements query.Lender. The leader surveys the lanes anyway, so the others borrow its proofs. If it
 // fails to make a fresh one, the standbys are asked in turn. So however large the cluster, only those few survey,
-// and any other node does so only when it can reach none of them.
+// and a query node does so only when it can reach none of them. An ingester then asks a query node,
+// which its read needs anyway. Each survey calls every writer, so those of all ingesters would connect every pair.
 func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	if err := c.standing.awaitKnown(ctx); err != nil {
 		return query.Proof{}, fmt.Errorf("%w: %w", query.ErrLeaveIt, err)
@@ -28,7 +32,7 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	switch {
 	case c.Proofs.Dear() && !c.reachesQueryNode(): // the read would be refused all the same
 		return query.Proof{}, fmt.Errorf("%w: %w", query.ErrLeaveIt, errNoQueryNode)
-	case !found || acting.Node == c.Self.Node:
+	case found && acting.Node == c.Self.Node, !found && !fresh:
 		return query.Proof{}, errNoLender
 	case !fresh:
 		return c.borrowFrom(ctx, acting, calls.Borrow_LATEST)
@@ -37,19 +41,44 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	if rank := slices.Index(lenders, c.Self.Writer); rank >= 0 {
 		lenders = lenders[:rank+1]
 	}
-	proof, err := health.Ask(ctx, c.kinds.proof, lenders, func(ctx context.Context, to commit.Writer) (query.Proof, error) {
-		return c.borrowFrom(ctx, to, calls.Borrow_FRESH)
-	})
-	if err != nil && !errors.Is(err, health.ErrUnreachable) {
+	proof, err := c.borrowFresh(ctx, lenders)
+	unreachable := errors.Is(err, health.ErrUnreachable)
+	if err == nil || unreachable && c.Self.Query {
+		return proof, err
+	}
+	if unreachable {
+		proof, err = c.borrowFromQueryNode(ctx)
+	}
+	if err != nil {
 		err = fmt.Errorf("%w: %w", query.ErrLeaveIt, err)
 	}
 	return proof, err
 }
 
-func (c *Cluster) reachesQueryNode() bool {
-	return c.Self.Query || slices.ContainsFunc(c.side(c.Catalog.Roster()), func(m catalog.Member) bool {
-		return m.Query && c.Health.State(m.Node) != health.Dead
+func (c *Cluster) borrowFresh(ctx context.Context, lenders []commit.Writer) (query.Proof, error) {
+	return health.Ask(ctx, c.kinds.proof, lenders, func(ctx context.Context, to commit.Writer) (query.Proof, error) {
+		return c.borrowFrom(ctx, to, calls.Borrow_FRESH)
 	})
+}
+
+func (c *Cluster) borrowFromQueryNode(ctx context.Context) (query.Proof, error) {
+	lenders := c.queryNodesInReach()
+	if len(lenders) == 0 {
+		return query.Proof{}, errNoQueryNode
+	}
+	return c.borrowFresh(ctx, lenders[:min(len(lenders), spareLenders)])
+}
+
+func (c *Cluster) reachesQueryNode() bool { return c.Self.Query || len(c.queryNodesInReach()) > 0 }
+
+// queryNodesInReach returns those of this node's side that are not known to be dead.
+func (c *Cluster) queryNodesInReach() (nodes []commit.Writer) {
+	for _, m := range c.side(c.Catalog.Roster()) {
+		if m.Query && c.Health.State(m.Node) != health.Dead {
+			nodes = append(nodes, m.Writer)
+		}
+	}
+	return nodes
 }
 
 // borrowFrom dates the proof from before the request was sent, so the time on

@@ -12,6 +12,9 @@ import (
 	"pail/internal/store/catalog"
 )
 
+// searchGap is about the time between two searches for a leader, of all the nodes together that have lost theirs.
+const searchGap = 5 * time.Millisecond
+
 // rosterLimit keeps a store that refuses the roster from being asked again and again by every node.
 var rosterLimit = bucket.Limit{Timeout: takeOverAfter, Failures: 2}
 
@@ -118,6 +121,9 @@ func (k *rosterKeeper) stagger() time.Duration {
 		return 0
 	}
 	spread := revisionGap(roster) << min(k.failures, 5)
+	if k.standing.known() {
+		spread = max(spread, time.Duration(len(roster.Members)+len(roster.Absent))*searchGap)
+	}
 	wait := time.Duration(k.Random() % uint64(spread))
 	if !k.Self.Ingest {
 		wait += spread + 2*health.SuspectAfter

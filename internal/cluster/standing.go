@@ -74,6 +74,12 @@ func (s *standing) stillFor() time.Duration {
 	return time.Since(s.moved)
 }
 
+func (s *standing) sinceReply() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.reply)
+}
+
 // known reports whether this node has seen a sign of a leader, or has tried in vain to become one.
 func (s *standing) known() bool {
 	s.mu.Lock()

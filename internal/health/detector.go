@@ -30,6 +30,11 @@ const (
 	tick = SuspectAfter / 3
 	// pingsPerTick bounds the pings of peers that are already suspect or dead, however many those are.
 	pingsPerTick = 4
+	// longestPingGap is the longest time between two pings of a peer that stays in doubt, unless many are dead.
+	longestPingGap = time.Second
+	// Then deadPerGap of those are pinged in each gap, but each at least once in longestDeadGap.
+	deadPerGap     = 2
+	longestDeadGap = 4 * time.Second
 )
 
 // ErrUnreachable means that a call failed on the way, that another process now has
@@ -56,6 +61,9 @@ func (s State) String() string { return [...]string{"alive", "suspect", "dead"}[
 // There are no heartbeats. The calls that a node makes anyway show that their peers are alive, and
 // a peer is pinged only when one has failed or waits in silence. So a node knows nothing of
 // the peers that it does not call, and pays nothing for them.
+//
+// The longer a peer stays in doubt, the less often it is pinged. Otherwise a node that is slow, or
+// a network that is, would get more to do from every node for as long as it stayed so.
 //
 // Silence is counted in ticks of the detector's own loop, and not by the clock. While this node
 // is paused or starved, its ticks are late too, and so it does not blame the others.
@@ -87,7 +95,11 @@ type peer struct {
 	heard   time.Duration // when it last answered, or began to be watched
 	probe   probe
 	pinged  time.Duration // when its last ping began
+	doubted time.Duration // when a call last began or was answered, or it ceased to be alive
+	asked   time.Time     // when its last ping began, by a clock that runs while no peer is watched too
 	watched bool
+	// unanswered means that it has been pinged since it last answered.
+	unanswered bool
 }
 
 // probe is the state of a peer's ping.
@@ -95,6 +107,7 @@ type probe uint8
 
 const (
 	probeIdle probe = iota
+	probeDue        // as soon as a tick has room for it
 	probeWanted
 	probeSent
 )
@@ -157,6 +170,24 @@ func (d *Detector) Check(to commit.Writer) {
 	d.check(d.peer(to))
 }
 
+// Recheck is Check for a doubt that lasts. It does nothing if the peer has been pinged lately.
+func (d *Detector) Recheck(to commit.Writer) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p := d.peer(to); time.Since(p.asked) >= longestPingGap {
+		d.check(p)
+	}
+}
+
+// Greeted notes that a peer has called this node. If it is dead, it is worth a ping now.
+func (d *Detector) Greeted(id commit.NodeID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if p := d.peers[id]; p != nil && p.state == Dead && p.probe == probeIdle {
+		p.probe = probeDue
+	}
+}
+
 // Call runs a call to a peer and learns from it. It ends the call if the peer dies, and makes none to one that is dead.
 func (d *Detector) Call(ctx context.Context, to commit.Writer, run func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -171,6 +202,7 @@ func (d *Detector) Call(ctx context.Context, to commit.Writer, run func(context.
 	}
 	d.watch(p)
 	p.calls = append(p.calls, c)
+	p.doubted = d.stamp()
 	answers := p.answers
 	d.mu.Unlock()
 
@@ -186,6 +218,7 @@ func (d *Detector) Call(ctx context.Context, to commit.Writer, run func(context.
 		d.set(p, max(p.state, Suspect))
 	case err == nil || ctx.Err() == nil:
 		d.hear(p)
+		p.doubted = d.stamp()
 	case p.answers == answers: // the caller gave up, and nothing has come since it began
 		d.check(p)
 	}
@@ -235,6 +268,7 @@ func (d *Detector) advance() {
 	d.now += d.step
 	d.step = 0
 	var again []*peer
+	dead := d.countDead()
 	for _, p := range d.watched {
 		silence := d.now - p.heard
 		switch {
@@ -242,10 +276,12 @@ func (d *Detector) advance() {
 			d.set(p, Dead)
 		case p.probe == probeSent && d.now-p.pinged >= suspectAfter:
 			d.set(p, max(p.state, Suspect))
-		case p.probe != probeIdle:
-		case p.state != Alive && d.now-p.pinged >= SuspectAfter:
+		case p.probe == probeDue:
 			again = append(again, p)
-		case p.state == Alive && len(p.calls) > 0 && silence >= suspectAfter:
+		case p.probe != probeIdle:
+		case p.state != Alive && d.now-p.pinged >= d.pingGap(p, dead):
+			again = append(again, p)
+		case p.state == Alive && len(p.calls) > 0 && silence >= max(suspectAfter, d.pingGap(p, dead)):
 			p.probe = probeWanted
 		}
 	}
@@ -271,7 +307,7 @@ func (d *Detector) takeWanted() (due []*peer, step time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range d.watched {
-		if p.probe != probeIdle || p.state != Alive {
+		if d.pressing(p) {
 			step = tick
 		}
 		step = cmp.Or(step, SuspectAfter)
@@ -284,8 +320,7 @@ func (d *Detector) takeWanted() (due []*peer, step time.Duration) {
 	}
 	for _, p := range d.watched {
 		if p.probe == probeWanted {
-			p.probe = probeSent
-			p.pinged = d.stamp()
+			d.notePing(p)
 			due = append(due, p)
 		}
 	}
@@ -317,6 +352,9 @@ func (d *Detector) probe(ctx context.Context, p *peer) {
 		d.hear(p)
 	default:
 		d.pings.Observe(took)
+		if p.state == Dead {
+			d.retryDead()
+		}
 		d.set(p, Alive)
 		d.hear(p)
 	}
@@ -326,6 +364,53 @@ func (d *Detector) probe(ctx context.Context, p *peer) {
 
 // stamp returns the time, rounded up.
 func (d *Detector) stamp() time.Duration { return d.now + d.step }
+
+func (d *Detector) notePing(p *peer) {
+	if !p.unanswered { // it was not silent while its ping was put off
+		putOff := d.pingGap(p, 0) - SuspectAfter
+		p.heard = max(p.heard, min(p.heard+putOff, d.now))
+	}
+	p.unanswered = true
+	p.probe = probeSent
+	p.pinged = d.stamp()
+	p.asked = time.Now()
+}
+
+// pingGap returns how long a peer's next ping waits. That is a third of the time for which it has been in doubt, within bounds.
+func (d *Detector) pingGap(p *peer, dead int) time.Duration {
+	gap := min(max((d.now-p.doubted)/3, SuspectAfter), longestPingGap)
+	if p.state == Dead {
+		return min(max(gap, gap*time.Duration(dead)/deadPerGap), longestDeadGap)
+	}
+	return gap
+}
+
+// pressing reports whether the next tick may have news of a peer. One that has long been dead can wait for a longer step.
+func (d *Detector) pressing(p *peer) bool {
+	if p.state != Dead {
+		return p.state == Suspect || p.probe != probeIdle
+	}
+	overdue := p.probe == probeIdle && d.now-p.pinged >= longestDeadGap
+	return overdue || p.probe == probeDue || d.now-p.doubted < DeadAfter
+}
+
+func (d *Detector) countDead() (dead int) {
+	for _, p := range d.watched {
+		if p.state == Dead {
+			dead++
+		}
+	}
+	return dead
+}
+
+// retryDead has each dead peer pinged once. When one is back, it may be the network that is.
+func (d *Detector) retryDead() {
+	for _, p := range d.watched {
+		if p.state == Dead && p.probe == probeIdle && time.Since(p.asked) >= longestPingGap {
+			p.probe = probeDue
+		}
+	}
+}
 
 func (d *Detector) peer(to commit.Writer) *peer {
 	p := d.peers[to.Node]
@@ -342,6 +427,7 @@ func (d *Detector) watch(p *peer) {
 	}
 	p.watched = true
 	p.heard = d.stamp()
+	p.doubted = d.stamp()
 	d.watched = append(d.watched, p)
 	if len(d.watched) == 1 {
 		d.wakeUp()
@@ -366,12 +452,16 @@ func (d *Detector) wakeUp() {
 func (d *Detector) hear(p *peer) {
 	d.heard = d.stamp()
 	p.answers++
+	p.unanswered = false
 	p.heard = d.stamp()
 }
 
 func (d *Detector) set(p *peer, state State) {
 	if p.state == state || p.Node == d.self {
 		return
+	}
+	if p.state == Alive {
+		p.doubted = d.stamp()
 	}
 	p.state = state
 	d.meter.changes[state].Inc()

@@ -217,3 +217,47 @@ func TestThreeHundredDeadPeersCostFewPingsAndNoneOnceForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestAPeerThatStaysInDoubtIsPingedEverLessOften(t *testing.T) {
+	for name, roundTrip := range map[string]time.Duration{"working": time.Millisecond, "dead": refuses} {
+		play(t, func(t *testing.T, n *network) {
+			n.set(2, roundTrip)
+			go func() { _ = n.call(n.ctx, node(2), time.Hour) }()
+			time.Sleep(time.Minute)
+			require.Less(t, n.pings.Load(), int64(70), name)
+
+			n.set(2, silent)
+			require.Less(t, n.until(2, Dead), longestPingGap+DeadAfter+SuspectAfter, name)
+		})
+	}
+}
+
+func TestANodeThatIsCutOffPingsLittleAndFindsAllItsPeersOnceOneIsBack(t *testing.T) {
+	play(t, func(t *testing.T, n *network) {
+		const peers = 16
+		for id := range peers {
+			n.set(2+id, refuses)
+			n.Check(node(2 + id))
+		}
+		time.Sleep(time.Minute)
+		require.Less(t, n.pings.Load(), int64(5*60))
+
+		for id := range peers {
+			n.set(2+id, time.Millisecond)
+		}
+		n.Greeted(node(2).Node)
+		require.Less(t, n.until(2, Alive), 2*SuspectAfter)
+		time.Sleep(longestDeadGap)
+		require.Equal(t, peers, n.count(Alive))
+	})
+}
+
+func TestRecheckPingsOnceASecond(t *testing.T) {
+	play(t, func(t *testing.T, n *network) {
+		for range 200 {
+			n.Recheck(node(2))
+			time.Sleep(tick)
+		}
+		require.EqualValues(t, 10, n.pings.Load())
+	})
+}

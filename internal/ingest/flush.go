@@ -44,7 +44,11 @@ func (c *collection) heard(from commit.NodeID) {
 // Turn answers the offer of a turn at once. If it takes it, it
 // returns when what it has collected is on its way to the store.
 func (w *Writer) Turn(turn Turn, answered func(Answer)) Collected {
-	w.lanes.want()
+	if turn.Dispatcher == w.Self {
+		w.lanes.wantFor(keepOwnLanes)
+	} else {
+		w.lanes.want()
+	}
 	c := &collection{awaited: map[commit.NodeID]bool{}}
 	w.mu.Lock()
 	answer := Answer{State: w.state(turn), Flights: w.flights}
@@ -198,7 +202,7 @@ func (w *Writer) fly(b batch) {
 		id, err := w.store(ctx, b.rows, uploaded)
 		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			w.Log.Warn("cannot commit a segment", "err", err)
-			w.lanes.end("the bucket did not answer its writer in time")
+			w.lanes.doubt()
 		}
 		uploaded()
 		w.mu.Lock()

@@ -15,12 +15,17 @@ const (
 	nextInLine = 2
 	// keepLanes is how long lanes stay open after there was last a reason for them.
 	keepLanes = 2 * time.Minute
+	// keepOwnLanes is that time after a turn that a node has given itself. Any number may do so while they are cut off, and every survey pays for their lanes.
+	keepOwnLanes = 5 * time.Second
+	// resumeWithin is how long a record that has hung through an outage has to land, once the store is back.
+	resumeWithin = time.Second
 )
 
 // lanePair is a writer's two lanes. The second is the spare.
 type lanePair struct {
 	mu      sync.Mutex
 	lanes   [2]*commit.Lane
+	doubted [2]bool   // a commit has timed out, and the store has not answered for this lane since
 	until   time.Time // they are wanted
 	changed round.Broadcast
 }
@@ -35,29 +40,38 @@ func (p *lanePair) set(i int, lane *commit.Lane) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.lanes[i] = lane
+	p.doubted[i] = false
 	p.changed.Notify()
 }
 
 // want has the lanes opened, or kept open.
-func (p *lanePair) want() {
+func (p *lanePair) want() { p.wantFor(keepLanes) }
+
+func (p *lanePair) wantFor(d time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
 	if !now.Before(p.until) {
 		p.changed.Notify()
 	}
-	p.until = now.Add(keepLanes)
+	if until := now.Add(d); until.After(p.until) {
+		p.until = until
+	}
 }
 
-// end gives the lanes up. The node then takes no turn until it has opened another, which shows that it reaches the store.
-func (p *lanePair) end(why string) {
-	lanes, _ := p.get()
-	for _, lane := range lanes {
-		if lane != nil {
-			lane.End(why)
-		}
-	}
+// doubt sets the lanes aside. The node then takes no turn until it has shown that it reaches the store.
+// To end them would leave two more for every survey to read, just when the store is slow.
+func (p *lanePair) doubt() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.doubted = [2]bool{true, true}
 	p.changed.Notify()
+}
+
+func (p *lanePair) inDoubt(i int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.doubted[i]
 }
 
 // choose returns the live lane, other than those given, on which a batch will
@@ -65,8 +79,8 @@ func (p *lanePair) end(why string) {
 func (p *lanePair) choose(except []*commit.Lane) (best *commit.Lane) {
 	var least time.Duration
 	lanes, _ := p.get()
-	for _, lane := range lanes {
-		if lane == nil || lane.Over() || slices.Contains(except, lane) {
+	for i, lane := range lanes {
+		if lane == nil || lane.Over() || p.inDoubt(i) || slices.Contains(except, lane) {
 			continue
 		}
 		// A record that is already slow, or a batch that has yet to put its own, may be in the way.
@@ -115,8 +129,11 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 		w.wantLanesIfFirst()
 		changed := w.lanes.changed.Next()
 		lanes, wanted := w.lanes.get()
+		wanted = wanted || w.flying()
 		open := lanes[i] != nil && !lanes[i].Over()
 		switch {
+		case open && wanted && w.lanes.inDoubt(i):
+			w.resumeLane(ctx, i, lanes[i])
 		case open == wanted:
 			round.Wait(ctx, changed, time.Second)
 		case open:
@@ -131,4 +148,35 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 			}
 		}
 	}
+}
+
+// resumeLane takes a lane back into use once the store answers, unless its record is stuck even then.
+func (w *Writer) resumeLane(ctx context.Context, i int, lane *commit.Lane) {
+	if err := lane.Register(ctx); err != nil {
+		if round.Sleep(ctx, time.Second) {
+			w.Log.Error("cannot resume a lane", "err", err)
+		}
+		return
+	}
+	stuck := func() bool {
+		_, putting := lane.Backlog()
+		return putting > Timeout/2
+	}
+	for until := time.Now().Add(resumeWithin); stuck() && time.Now().Before(until); {
+		if !round.Sleep(ctx, stuckAfter/4) {
+			return
+		}
+	}
+	if stuck() {
+		lane.End("its record is stuck, though the bucket answers")
+		return
+	}
+	w.lanes.set(i, lane)
+}
+
+// flying reports whether this node has segments on their way.
+func (w *Writer) flying() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.flights > 0
 }

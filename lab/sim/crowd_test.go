@@ -224,3 +224,25 @@ func TestAnIngesterThatHasLostItsPoolRefusesBeforeTheCheckpointTellsIt(t *testin
 		assert.ErrorContains(s.t, writer.Node().Room(""), "cut off")
 	})
 }
+
+// Each survey calls every writer, so surveys by all the ingesters would connect every pair of them.
+func TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes(t *testing.T) {
+	play(t, func(s *stage) {
+		c := s.crowd()
+		time.Sleep(5 * time.Second)
+		roster := c.leader().Node().Roster()
+		ranked := func(h *Host) bool {
+			return h.ID() == roster.Leader || slices.ContainsFunc(roster.Standbys, func(w commit.Writer) bool { return w.Node == h.ID() })
+		}
+		readers := slices.DeleteFunc(slices.Clone(c.ingesters), ranked)[:10]
+		defer s.Obstruct(Refuse, apart(slices.DeleteFunc(slices.Clone(s.Hosts()), ranked)...)).Lift()
+		time.Sleep(15 * time.Second)
+		s.write(readers[0], 0)
+
+		for _, h := range readers {
+			surveys := s.count(requests(h, "list", commit.LanesFolder))
+			s.sees(h, 1, check.Strong)
+			assert.Zero(s.t, surveys.Load())
+		}
+	})
+}

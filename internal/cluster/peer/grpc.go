@@ -35,6 +35,10 @@ const (
 	largeReply = 32 << 10
 	// forgetAfter is how long a connection outlives its last call.
 	forgetAfter = time.Minute
+	// A dial is soon begun afresh, since the kernel waits ever longer between its own tries. A handshake is
+	// not: a peer that is slow to make it would have to make it again, for each of its callers.
+	dialTimeout      = 5 * time.Second
+	handshakeTimeout = 30 * time.Second
 	// firstClassCode is the status of refusal.Class zero. gRPC's own are below it.
 	firstClassCode = 100
 )
@@ -211,7 +215,7 @@ func (c *caller) take(to commit.Writer) (*conn, error) {
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
-				MinConnectTimeout: 5 * time.Second,
+				MinConnectTimeout: handshakeTimeout,
 			}))
 		if err != nil {
 			return nil, err
@@ -246,7 +250,7 @@ func (c *caller) closeIdle(idle time.Duration) {
 }
 
 func dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -84,6 +84,7 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 			t.MaxConnsPerHost = maxConnections
 			t.IdleConnTimeout = 15 * time.Second // so that those of a burst do not stay for long
 			t.DisableCompression = true
+			t.DialContext = dialWhileWanted(t.DialContext)
 			// A hedge needs a connection of its own, which HTTP/2 would not give it.
 			t.Protocols = new(http.Protocols)
 			t.Protocols.SetHTTP1(true)

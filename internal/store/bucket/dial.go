@@ -1,0 +1,32 @@
+package bucket
+
+import (
+	"context"
+	"net"
+)
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+type attemptKey struct{}
+
+// markAttempt lets the dials that an attempt begins know when it has ended. net/http keeps only a context's values for them.
+func markAttempt(ctx context.Context) context.Context {
+	return context.WithValue(ctx, attemptKey{}, ctx)
+}
+
+// dialWhileWanted keeps what a node has open to a slow store within the attempts that it has under way.
+// A dial ends with its attempt, and a connection that is closed frees its port at once, and not a minute later.
+func dialWhileWanted(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if attempt, ok := ctx.Value(attemptKey{}).(context.Context); ok {
+			defer context.AfterFunc(attempt, cancel)()
+		}
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // without it the connection works all the same
+		}
+		return conn, err
+	}
+}

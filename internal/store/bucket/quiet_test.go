@@ -1,0 +1,57 @@
+package bucket_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// A thousand nodes that each make a call now and then must not together flood a store that is down or slow.
+
+func TestAQuietNodeSendsLittleToAStoreThatIsDown(t *testing.T) {
+	for name, outage := range map[string]func(context.Context) error{
+		"hangs for good": func(ctx context.Context) error { return sleep(ctx, time.Hour) },
+		"fails":          func(context.Context) error { return errors.New("refused") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const calls = 3
+			back := time.Now().Add(time.Minute)
+			var inFlight atomic.Int64
+			c := scripted(t, func(ctx context.Context, _ int64) error {
+				inFlight.Add(1)
+				defer inFlight.Add(-1)
+				if time.Now().Before(back) {
+					return outage(ctx)
+				}
+				return nil
+			})
+			var callers sync.WaitGroup
+			for range calls {
+				callers.Go(func() { put(t, c, "key", "", always) })
+			}
+			time.Sleep(25 * time.Second)
+			synctest.Wait()
+			assert.LessOrEqual(t, inFlight.Load(), int64(3*calls), name)
+			callers.Wait()
+			assert.Less(t, time.Since(back), time.Second, name)
+			assert.Less(t, c.Requests().Put, int64(110), name)
+		})
+	}
+}
+
+func TestANewNodeSoonStopsHedgingOnAStoreThatIsSlowForAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := scripted(t, func(ctx context.Context, _ int64) error { return sleep(ctx, 600*time.Millisecond) })
+		const calls = 10
+		for range calls {
+			put(t, c, "key", "", always)
+		}
+		assert.Less(t, c.Requests().Put, int64(calls*3/2))
+	})
+}

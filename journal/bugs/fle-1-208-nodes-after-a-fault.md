@@ -1,0 +1,43 @@
+# FLE-1: 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
+
+Status: fixed
+
+**How it showed.** `TestLongACrowdServesAgainWithinAMinute` in lab/check, on five cores. After 30 s without the store, all nodes served 78 s later. After a cut it took 102 s, or 115 s if the links were reset.
+The store had up to 13,269 descriptors open, which is 64 for each node. [The promises](../../docs/promises.md#hundreds-of-nodes) have every run.
+
+**Cause.** In several ways a node did more while others were slow, and so kept them slow. Each is small on one node.
+
+- A node pinged a peer every 150 ms for as long as it waited for it, or held it suspect or dead. That was 24 pings a second from each node during the outage.
+- The budget of hedges has one a second besides its fifth. For a node that makes a call every 2 s, that tripled the requests. A call that hung kept four connections, and looked at its clock every 15 to 60 ms.
+- An ingester that reached no lender surveyed the lanes itself, and so dialled every writer. Soon every pair of nodes was connected.
+- A commit that timed out ended both lanes, and two more were opened. A node that had flushed alone once kept its lanes for 2 minutes, and opened new ones as they were fenced. Every survey had to read them all.
+- All nodes without a leader raced for the stored roster within 250 ms. When the links came back, up to seven standbys took the lead at once, each with more followers than the leader had left.
+- A handshake was begun again after 5 s, so a busy peer had to make it twice.
+
+**Fix.**
+
+- A peer is pinged again after a third of the time that it has been in doubt, and within a second. Of many dead peers each waits up to 4 s, but it is pinged at once if it sends a heartbeat, or another is back.
+  In a cluster of over 32, a node whose heartbeats are answered does not ping its sample.
+- Hedges stop after four, until a request is answered in the usual time. Calls that fail in an outage take turns to probe, as those that hang do, and a probe replaces the last. A call that is held back sleeps until there is news.
+- An ingester borrows its proof from a query node, which its read needs anyway.
+- Lanes are set aside after a timeout, and used again once the store answers. Those of a node that gave itself its turn close after 5 s.
+- The searches for a leader are spread over 5 ms for each member. A standby that was dropped needs most of the dropped to follow it.
+- A handshake has 30 s.
+
+**Tests.** These fail without the fix, by the figures given.
+
+| Test | Without | Limit |
+|---|---|---|
+| `TestAPeerThatStaysInDoubtIsPingedEverLessOften`, internal/health | 300 pings | 70 |
+| `TestANodeThatIsCutOffPingsLittleAndFindsAllItsPeersOnceOneIsBack` | 4,804 pings | 300 |
+| `TestAQuietNodeSendsLittleToAStoreThatIsDown`, internal/store/bucket | 320 requests | 110 |
+| `TestANewNodeSoonStopsHedgingOnAStoreThatIsSlowForAll` | 25 requests | 15 |
+| `TestCommitsThatTimeOutLeaveNoLanesBehind`, internal/ingest | 12 lanes | 2 |
+| `TestAnIngesterThatFlushedAloneSoonClosesItsLanes` | 2 lanes | none |
+| `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes`, lab/sim | 6 surveys each | none |
+
+**Cost.** A peer that hangs during a call of seconds is found up to 1 s later. One that was dead is found alive up to 1 s later, or 4 s if many are dead. When the leader and a third of 300 nodes fall silent, the rest agree about 0.5 s later.
+An ingester that flushes alone now and then opens a lane each time, which takes one more request. No format or protocol changed.
+
+**Tries that failed.** Probes of a silent store that grew rarer, up to 5 s apart. A node must notice the store's return within about a second, so that was taken out.
+Two pings a second for all dead peers together: one of 300 that came back was not found within a minute.
