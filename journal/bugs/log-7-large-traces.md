@@ -29,3 +29,6 @@ By calculation, a sketch tells about two late spans for each cell of a row: some
 **Not taken.** Outlines paged by range of hash without a sketch: each page would be of another snapshot, and blocks do not record which write a span came from.
 
 **Tried against the fix.** On a node of 256 MiB, 60 clients that do not read and then 8 that do asked for a span of 900,000 events, and for 60,000 spans. Each reply to the 8 was whole, and the node's peak was 207 MiB.
+
+Seeds 1900134 and 2900220 of the simulation then showed a node that cut off every search, where it should have said 422. On a tiny node the outline and the largest span fitted, and a later page of one span did not. No survey was involved.
+A limit that is passed before any of the reply has been sent, which for JSON is its first 64 KiB, now gives its 422. `TestAPageThatPassesALimitBeforeAnythingIsSentGetsItsStatus` was seen to fail without that. Later in a reply, the connection is still cut.

@@ -2,6 +2,7 @@ package jaeger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -170,6 +171,34 @@ func TestAnAnswerInPagesFailsInTheOpen(t *testing.T) {
 			}
 			require.Error(t, err, "a part is not taken for the whole")
 			server.Close()
+		}
+	}
+}
+
+// The largest span fits, but the others are on a smaller node, or have a larger resource.
+func TestAPageThatPassesALimitBeforeAnythingIsSentGetsItsStatus(t *testing.T) {
+	f := newFixture(t)
+	f.send(t, someSpans(1, 0, 60))
+	for _, target := range []string{"/api/traces/1", "/api/traces?service=paged", "/api/traces?traceID=1", "/api/v3/traces/1"} {
+		for _, accept := range []string{api.JSON, api.Protobuf} {
+			reads := 0
+			server := httptest.NewServer(f.within(4000, func() error {
+				if reads++; reads > 3 { // after the whole, the outline and the largest span
+					return refusal.OverLimit.Errorf("the query passes the memory limit")
+				}
+				return nil
+			}))
+			t.Cleanup(server.Close)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+target, nil)
+			require.NoError(t, err)
+			request.Header.Set("Accept", accept)
+			reply, err := server.Client().Do(request)
+			require.NoError(t, err)
+			body, err := io.ReadAll(reply.Body)
+			require.NoError(t, cmp.Or(err, reply.Body.Close()))
+			require.Equal(t, http.StatusUnprocessableEntity, reply.StatusCode)
+			require.True(t, json.Valid(body))
+			require.Contains(t, string(body), "memory limit")
 		}
 	}
 }

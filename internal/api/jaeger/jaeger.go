@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -94,13 +95,41 @@ func read[T any](c *call, run func(context.Context, signal.Scanner) (T, error)) 
 	return result, err
 }
 
-// reply answers with what write writes. If that fails it is too late to say so, and the reply is cut off.
-func (c *call) reply(write func(*api.JSONWriter) error) {
-	c.w.Header().Set("Content-Type", api.JSON)
-	w := api.NewJSONWriter(c.w)
-	if write(w) != nil || w.Flush() != nil {
+// body notes whether any of a reply has been sent.
+type body struct {
+	to    io.Writer
+	begun bool
+}
+
+func (b *body) Write(p []byte) (int, error) {
+	b.begun = true
+	return b.to.Write(p)
+}
+
+// send answers with what write writes. If that passes a limit before it has sent anything, send
+// returns the error for the reply to say. After any other failure, the reply is cut off.
+func (c *call) send(contentType string, write func(io.Writer) error) error {
+	c.w.Header().Set("Content-Type", contentType)
+	b := &body{to: c.w}
+	err := write(b)
+	if !b.begun && refusal.Of(err) == refusal.OverLimit {
+		return err
+	}
+	if err != nil {
 		api.CutOff(c.w)
 	}
+	return nil
+}
+
+// reply is send for JSON.
+func (c *call) reply(write func(*api.JSONWriter) error) error {
+	return c.send(api.JSON, func(to io.Writer) error {
+		w := api.NewJSONWriter(to)
+		if err := write(w); err != nil {
+			return err
+		}
+		return w.Flush()
+	})
 }
 
 // find asks only the shards from the least of the traces' keys to the greatest.
@@ -139,19 +168,19 @@ func (c *call) findOne() (*answer, error) {
 
 func (c *call) trace() error {
 	a, err := c.findOne()
-	if err == nil {
-		c.replyWithTraces(a, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.replyWithTraces(a, nil)
 }
 
-func (c *call) replyWithTraces(a *answer, missing []traces.ID) {
+func (c *call) replyWithTraces(a *answer, missing []traces.ID) error {
 	defer a.free()
 	var failures []failure
 	for _, id := range missing {
 		failures = append(failures, failure{Message: errNotFound.Error(), TraceID: formatID(id)})
 	}
-	c.reply(func(w *api.JSONWriter) (err error) {
+	return c.reply(func(w *api.JSONWriter) (err error) {
 		writeEnvelope(w, func() {
 			var commas api.Commas
 			w.Raw("[")
@@ -172,10 +201,9 @@ func (c *call) writeOTLP() error {
 	}
 	defer a.free()
 	if strings.Contains(c.r.Header.Get("Accept"), "protobuf") {
-		c.writeProtobuf(a)
-		return nil
+		return c.send(api.Protobuf, func(to io.Writer) error { return writeProtobuf(to, a) })
 	}
-	c.reply(func(w *api.JSONWriter) error {
+	return c.reply(func(w *api.JSONWriter) error {
 		var commas api.Commas
 		w.Raw(`{"result":{"resourceSpans":[`)
 		for page, err := range a.pages(0) {
@@ -187,31 +215,29 @@ func (c *call) writeOTLP() error {
 		w.Raw("]}}\n")
 		return nil
 	})
-	return nil
 }
 
 // writeProtobuf writes a TracesData for each page. One after another they are one TracesData.
-func (c *call) writeProtobuf(a *answer) {
-	c.w.Header().Set("Content-Type", api.Protobuf)
+func writeProtobuf(to io.Writer, a *answer) error {
 	for page, err := range a.pages(0) {
-		if err == nil {
-			_, err = c.w.Write(page.OTLP())
-		}
 		if err != nil {
-			api.CutOff(c.w)
-			return
+			return err
+		}
+		if _, err := to.Write(page.OTLP()); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (c *call) search() error {
 	if ids := c.r.Form["traceID"]; len(ids) > 0 {
 		c.window = traces.AllTime // the UI sends its search's times along
 		a, missing, err := c.find(ids...)
-		if err == nil {
-			c.replyWithTraces(a, missing)
+		if err != nil {
+			return err
 		}
-		return err
+		return c.replyWithTraces(a, missing)
 	}
 	filter, limit, err := parseSearch(c.r.Form, c.window)
 	if err != nil {
@@ -228,14 +254,14 @@ func (c *call) search() error {
 			return traces.SearchSurveys(ctx, sc, filter, limit)
 		},
 	})
-	if err == nil {
-		c.replyWithTraces(a, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	return c.replyWithTraces(a, nil)
 }
 
-func replyWithList[T any](c *call, items []T, write func(*api.JSONWriter, T)) {
-	c.reply(func(w *api.JSONWriter) error {
+func replyWithList[T any](c *call, items []T, write func(*api.JSONWriter, T)) error {
+	return c.reply(func(w *api.JSONWriter) error {
 		writeEnvelope(w, func() {
 			api.WriteList(w, slices.Values(items), func(item T) { write(w, item) })
 		}, len(items), nil)
@@ -247,10 +273,10 @@ func (c *call) services() error {
 	services, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]string, error) {
 		return traces.Services(ctx, sc, c.window)
 	})
-	if err == nil {
-		replyWithList(c, services, (*api.JSONWriter).String)
+	if err != nil {
+		return err
 	}
-	return err
+	return replyWithList(c, services, (*api.JSONWriter).String)
 }
 
 func (c *call) operationsOf(service string) ([]traces.Operation, error) {
@@ -268,8 +294,7 @@ func (c *call) operationNames() error {
 		return err
 	}
 	all = slices.CompactFunc(all, func(a, b traces.Operation) bool { return a.Name == b.Name })
-	replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) { w.String(op.Name) })
-	return nil
+	return replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) { w.String(op.Name) })
 }
 
 func (c *call) operations() error {
@@ -279,12 +304,11 @@ func (c *call) operations() error {
 	}
 	kind := c.r.Form.Get("spanKind")
 	all = slices.DeleteFunc(all, func(op traces.Operation) bool { return kind != "" && kind != op.Kind })
-	replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) {
+	return replyWithList(c, all, func(w *api.JSONWriter, op traces.Operation) {
 		w.Raw(`{"name":`)
 		w.String(op.Name)
 		w.Raw(`,"spanKind":`)
 		w.String(op.Kind)
 		w.Raw("}")
 	})
-	return nil
 }
