@@ -14,6 +14,11 @@ long as it really fired, up to a day.
 **Tests.** `TestALateAlertOutlastsALongGroupInterval`, which failed before the fix, and now tells the test's Alertmanager its interval.
 `TestALateAlertIsHeldForAsLongAsTheSlowestRouteNeeds`, `TestTheEndOfAPunctualAlertIsNotHeldBack`.
 
+**On real processes.** With Alertmanager 0.25 and a `group_interval` of 7 minutes, an alert of 430 s fell within an outage. Before the fix the webhook heard only of its end.
+With the fix it was announced in two runs of three. In the other the webhook heard nothing at all of it, and the node's log had not been kept. The run was repeated 12 times up to just after the restart.
+Alertmanager had the alert in all 10 in which the node could start. In the other two another program had taken the node's port and answered `/ready` in its place.
+That fits the failed run, but was not shown for it.
+
 **Cost.** One slow route makes the ends of all late alerts come later, though never by more than they fired for. Behind a proxy that hides the status, they all do.
 
 **Tried before.** A hold of up to a day for everybody. Ended alerts would have shown as firing for hours at the default settings.
