@@ -17,7 +17,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Unexplained
 
-- [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
 
@@ -42,6 +41,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
+- [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
