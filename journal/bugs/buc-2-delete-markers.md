@@ -13,3 +13,4 @@ Status: fixed
 
 **Cost.** Where there are many markers, a node's sample of the slots sees less. The witness is checked as before. `pail fsck` and `pail repair` still pass every marker, and each survey passes those
 in `lanes/`, so docs/operating.md says how to expire them.
+A node that makes a new store in an emptied bucket passes every marker in `commits/` first, to be sure that it is empty. In the test's model that took 52 s for three days of one lane's markers, and 8.6 minutes for 30.
