@@ -5,6 +5,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
+- [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant can pass its rate while the node that keeps its count is slow
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
