@@ -15,7 +15,7 @@ import (
 const emptyCues = 2
 
 // askedAtOnce is how many ingesters must be silent before a sender flushes by itself.
-const askedAtOnce = 8
+const askedAtOnce = 6
 
 // doubtAfter is how far past its time a turn must be before a sender looks whether its dispatcher is at fault.
 const doubtAfter = time.Second

@@ -167,6 +167,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
+- [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
