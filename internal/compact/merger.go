@@ -211,7 +211,7 @@ func (m *Merger) settled(cp *catalog.Checkpoint, merge Merge, offered *[]keys.Ra
 	cache := block.NewCache(m.proposer.client, digestCacheBytes)
 	for _, b := range cp.BlocksIn(merge.Kind, r) {
 		if m.opt.Tiers.full(b) {
-			blocks = append(blocks, cache.Open(b.Dated()))
+			blocks = append(blocks, cache.Open(b.Meta))
 		}
 	}
 	return blocks
@@ -234,7 +234,7 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 		}
 		var inputs []signal.Block
 		for _, b := range merge.Inputs {
-			inputs = append(inputs, block.OpenUncached(m.proposer.client, b.Meta))
+			inputs = append(inputs, block.OpenUncached(m.proposer.client, b.Dated()))
 		}
 		err := round.Try(func() error {
 			s := m.signals[merge.Kind]

@@ -25,3 +25,8 @@ When a merge ends a block at a bound, the next may repeat some of its groups.
 
 **What no format can mend.** Rows that an older build flushed have no commits, and nor have those mended from a hole, whose epoch is forgotten. A cursor carries a time of the bucket's clock.
 If it needs blocks, and such rows were flushed since that time, the tail closes and says that there is a gap (`TestRowsWithoutAnOriginEndOnlyTheStepsThatBeganBeforeTheyWereFlushed`).
+
+**Tried against the fix.** The test that was marked fails on the commit before the fix, with "without a gap". What broke:
+
+- **A merge forgot that its inputs had rows without a commit.** It read the blocks' own notes, and not what the catalog adds for a block that has none. Once such a block was merged,
+  a tail that was behind skipped its lines and said nothing. `TestALiveTailSkipsNoLineOfAnOlderBuildInSilenceOnceItIsMerged` failed before the mend.

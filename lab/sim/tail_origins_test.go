@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/compact/compacttest"
+	"pail/internal/logs/logql"
+	"pail/internal/node"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+// resume makes the tail forget all but its cursor.
+func (l *liveTail) resume() { l.follower = logql.Resume(l.query, l.follower.Cursor()) }
+
+// sendUntilMerged sends lines from some number on until every log block that was there is merged away.
+func (s *stage) sendUntilMerged(h *Host, number int, at time.Time) {
+	before := s.checkpoint().BlocksIn(signal.Logs, keys.All)
+	s.until("the blocks are merged", func() bool {
+		s.sendTailed(h, number, at)
+		number++
+		time.Sleep(time.Second)
+		cp := s.checkpoint()
+		return !slices.ContainsFunc(before, func(b *catalog.Block) bool { return cp.Block(b.ID) != nil })
+	})
+}
+
+// flushWithoutOrigins flushes the logs as an older build does, while no node runs.
+func (s *stage) flushWithoutOrigins() {
+	n := compacttest.Start(s.t, s.Store, 1)
+	n.Checkpoint()
+	cp := n.Refresh()
+	low, _ := cp.Watermarks(signal.Logs, keys.All)
+	var chunks []signal.Chunk
+	for id := range cp.Frontier(cp.Epoch).Since(cp.Frontier(low)) {
+		rec, err := commit.ReadSlot(s.life, n.Client, id)
+		require.NoError(s.t, err)
+		rows, err := segment.Read(s.life, n.Client, rec, segment.Everything)
+		require.NoError(s.t, err)
+		chunks = append(chunks, rows[signal.Logs]...)
+	}
+	require.NotEmpty(s.t, chunks)
+	logs := node.Signals(keys.NewHasher(n.Catalog.Secret))[signal.Logs]
+	require.NoError(s.t, n.Proposer.Propose(s.life, signal.Logs, func(out signal.BlockSink) (catalog.Proposal, error) {
+		return catalog.Proposal{Keys: keys.All, From: low, To: cp.Epoch}, logs.Flush(s.life, keys.All, chunks, out)
+	}))
+	require.Empty(s.t, n.Checkpoint())
+}
+
+func TestALiveTailSkipsNoLineOfAnOlderBuildInSilenceOnceItIsMerged(t *testing.T) {
+	play(t, func(s *stage) {
+		at := time.Now()
+		writer, reader := s.start(ingester), s.start(querier)
+		away := s.openTail(reader)
+		reader.Kill()
+		s.sendTailed(writer, 0, at)
+		s.killAll()
+		s.flushWithoutOrigins()
+
+		h := s.start(both)
+		time.Sleep(5 * time.Second)
+		s.sendTailed(h, 1, at)
+		s.rest()
+		later := s.openTail(h)
+		s.sendUntilMerged(h, 2, at)
+		s.rest()
+
+		later.catchUp(h)
+		require.Subset(t, later.lines, []string{"0", "1", "2"})
+		require.ErrorContains(t, away.poll(h, signal.Strong), "without a gap")
+	})
+}
