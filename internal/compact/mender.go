@@ -39,7 +39,7 @@ func (m *Mender) Pass(ctx context.Context) (proposed int) {
 		if !m.Mine(h.Kind, cp.ShardsIn(h.Kind, h.Keys)[0]) || !cp.Mendable(h) {
 			continue
 		}
-		if m.mend(ctx, h) == nil { // or else it is still a hole, which the queries and the gauge report
+		if m.mend(ctx, h, cp.Origin(h.Commit)) == nil { // or else it is still a hole, which the queries and the gauge report
 			m.Log.Info("a damaged commit can be read again", "commit", h.Commit, "signal", h.Kind)
 			proposed++
 		}
@@ -47,7 +47,7 @@ func (m *Mender) Pass(ctx context.Context) (proposed int) {
 	return proposed
 }
 
-func (m *Mender) mend(ctx context.Context, h segment.Hole) error {
+func (m *Mender) mend(ctx context.Context, h segment.Hole, origin *signal.Origin) error {
 	p := m.Proposer
 	rec, err := commit.ReadSlot(ctx, p.client, h.Commit)
 	if err != nil {
@@ -61,6 +61,9 @@ func (m *Mender) mend(ctx context.Context, h segment.Hole) error {
 	slice, err := segment.Read(ctx, p.client, rec, want)
 	if err != nil {
 		return err
+	}
+	for i := range slice[h.Kind] {
+		slice[h.Kind][i].Origin = origin
 	}
 	return p.Propose(ctx, h.Kind, func(out signal.BlockSink) (catalog.Proposal, error) {
 		return catalog.Proposal{Keys: h.Keys, Mends: &h.Commit}, p.flush(ctx, h.Kind, h.Keys, slice[h.Kind], out)

@@ -38,7 +38,7 @@ func (e Epochs) Overlaps(o Epochs) bool {
 type Arrivals struct {
 	Epochs
 	// Unknown, unless it is zero, is when the last row without an origin was flushed, in Unix seconds by
-	// the bucket's clock. Such rows were flushed by an older build, or mended from a hole.
+	// the bucket's clock. Such rows were flushed by an older build, or mended from a hole whose epoch is forgotten.
 	Unknown int64
 }
 

@@ -23,10 +23,12 @@ With real processes, the witness's fault `tailaway` (seed 402: a pause and an is
 The step between nodes and the cursor have new encodings. A node of an older build refuses both, and its `pail fsck` takes the note for a wrong count. An older cursor is accepted.
 When a merge ends a block at a bound, the next may repeat some of its groups.
 
-**What no format can mend.** Rows that an older build flushed have no commits, and nor have those mended from a hole, whose epoch is forgotten. A cursor carries a time of the bucket's clock.
+**What no format can mend.** Rows that an older build flushed have no commits, and nor have those of a hole that an older build made, or that outlives a rebuilt catalog: the epoch is gone. A cursor carries a time of the bucket's clock.
 If it needs blocks, and such rows were flushed since that time, the tail closes and says that there is a gap (`TestRowsWithoutAnOriginEndOnlyTheStepsThatBeganBeforeTheyWereFlushed`).
 
 **Tried against the fix.** The test that was marked fails on the commit before the fix, with "without a gap". What broke:
 
 - **A merge forgot that its inputs had rows without a commit.** It read the blocks' own notes, and not what the catalog adds for a block that has none. Once such a block was merged,
   a tail that was behind skipped its lines and said nothing. `TestALiveTailSkipsNoLineOfAnOlderBuildInSilenceOnceItIsMerged` failed before the mend.
+- **A hole that was mended closed every tail that was behind,** or, once merged, was skipped. The checkpoint now keeps the two epochs that show when a log hole's commit came, in the format that it had,
+  and the mended rows get their origin. Both cases of `TestALiveTailGoesOnAcrossAHoleThatIsMended` failed before. It costs two frontiers in the checkpoint for each epoch that has such a hole.

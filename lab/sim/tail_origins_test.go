@@ -77,3 +77,52 @@ func TestALiveTailSkipsNoLineOfAnOlderBuildInSilenceOnceItIsMerged(t *testing.T)
 		require.ErrorContains(t, away.poll(h, signal.Strong), "without a gap")
 	})
 }
+
+func TestALiveTailGoesOnAcrossAHoleThatIsMended(t *testing.T) {
+	for name, merged := range map[string]bool{"as it is": false, "merged": true} {
+		t.Run(name, func(t *testing.T) { play(t, func(s *stage) { tailAcrossAHole(s, merged) }) })
+	}
+}
+
+// One tail has sent the line before its segment is damaged, and the other has not.
+func tailAcrossAHole(s *stage, merged bool) {
+	at := time.Now()
+	writer, reader := s.start(ingester), s.start(querier)
+	early, late := s.openTail(reader), s.openTail(reader)
+	unflushed := s.Obstruct(Refuse, requests(nil, "put", "blocks/"))
+	s.sendTailed(writer, 0, at)
+	damaged := s.Keys(segment.Folder)
+	late.catchUp(reader)
+	require.Equal(s.t, []string{"0"}, late.lines)
+	reader.Kill()
+	restore := s.spoil(damaged, nil)
+	unflushed.Lift()
+
+	reader = s.start(querier)
+	writer.Kill()
+	writer = s.start(ingester)
+	for number := 1; number < 4; number++ {
+		s.sendTailed(writer, number, at)
+		time.Sleep(5 * time.Second)
+	}
+	s.until("the hole's lane is retired", func() bool {
+		cp := s.checkpoint()
+		return len(cp.Holes) == 1 && cp.Retired(cp.Holes[0].Commit.Lane)
+	})
+	require.ErrorContains(s.t, early.poll(reader, signal.Strong), segment.Folder)
+
+	restore()
+	s.until("the hole is mended", func() bool { return len(s.checkpoint().Holes) == 0 })
+	if merged {
+		s.sendUntilMerged(writer, 4, at)
+	}
+	s.rest()
+	for _, tail := range []*liveTail{early, late} {
+		tail.resume()
+		tail.catchUp(reader)
+		slices.Sort(tail.lines)
+		require.Subset(s.t, tail.lines, []string{"0", "1", "2", "3"})
+	}
+	require.Equal(s.t, early.lines, late.lines)
+	require.Equal(s.t, early.lines, slices.Compact(late.lines))
+}

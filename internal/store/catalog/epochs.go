@@ -1,6 +1,9 @@
 package catalog
 
-import "pail/internal/store/commit"
+import (
+	"pail/internal/signal"
+	"pail/internal/store/commit"
+)
 
 const (
 	// epochCommits is about the most commits that one lane has in an epoch. A lane
@@ -44,4 +47,40 @@ func partWay(from, to commit.Frontier, step, steps uint64) commit.Frontier {
 		}
 	}
 	return between
+}
+
+// Origin returns the origin of a commit, or nil if its epoch is forgotten. That of a hole in the logs is kept.
+func (c *Checkpoint) Origin(id commit.ID) *signal.Origin {
+	for e := range c.epochs.all() {
+		if !e.frontier.Holds(id) {
+			continue
+		}
+		if before := c.epochs.find(sortKey{e.number - 1}); before != nil && !before.frontier.Holds(id) {
+			return &signal.Origin{Epoch: e.number, Lane: uint64(id.Lane), Seq: id.Seq}
+		}
+	}
+	return nil
+}
+
+// forgetEpochsBefore keeps the two epochs that show the Origin of each hole in the logs.
+func (c *Checkpoint) forgetEpochsBefore(end uint64) {
+	needed := map[uint64]bool{}
+	for _, h := range c.Holes {
+		if h.Kind != signal.Logs {
+			continue
+		}
+		if origin := c.Origin(h.Commit); origin != nil {
+			needed[origin.Epoch-1] = true
+			needed[origin.Epoch] = true
+		}
+	}
+	var unneeded []sortKey
+	for e := range c.epochs.all() {
+		if e.number < end && !needed[e.number] {
+			unneeded = append(unneeded, e.sortKey())
+		}
+	}
+	for _, key := range unneeded {
+		c.epochs.remove(key)
+	}
 }

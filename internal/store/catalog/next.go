@@ -79,7 +79,7 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 		c.Lanes[i].Closed = true
 		c.Lanes[i].ClosedIn = c.Epoch
 	}
-	c.forgetCompacted(base.LowWatermark())
+	c.forgetCompacted()
 	c.repage(random)
 	return &c, rejected
 }
@@ -132,12 +132,10 @@ func (c *Checkpoint) foldProposals(lane *Lane, records []commit.Record, now int6
 	return rejected
 }
 
-// forgetCompacted drops the epochs that no shard needs, and retires lanes.
-func (c *Checkpoint) forgetCompacted(oldLow uint64) {
+// forgetCompacted drops the epochs that nothing needs, and retires lanes.
+func (c *Checkpoint) forgetCompacted() {
 	low := c.LowWatermark()
-	for number := oldLow; number < low; number++ {
-		c.epochs.remove(sortKey{number})
-	}
+	c.forgetEpochsBefore(low)
 	kept := c.Lanes[:0]
 	for _, lane := range c.Lanes {
 		hasRows := lane.Kind == commit.Ingest && lane.Next > 0
