@@ -2,6 +2,7 @@ package query
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
@@ -15,6 +16,9 @@ import (
 const stepCommits = 256
 
 var errBehindCursor = refusal.Unavailable.Errorf("this node has yet to read the checkpoint that the tail needs: try again")
+
+// errUnproven makes a read start again as a strong one.
+var errUnproven = refusal.Unavailable.Errorf("this node has yet to hear of some commits that the tail has read: try again")
 
 // cursor is a set of commits: those up to the end of Epoch, and those of Frontier.
 // Frontier lists every commit that is past Floor.
@@ -69,6 +73,9 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	if err != nil {
 		return step, err
 	}
+	if !s.strong && s.lacksPartOf(since) {
+		return step, errUnproven
+	}
 	if since.Epoch < s.cp.Rebuilt { // its last epochs may have been counted twice
 		since.Epoch = since.Floor
 	}
@@ -88,6 +95,14 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	step.To = s.dated(until).encode()
 	s.take(since, until)
 	return step, nil
+}
+
+// lacksPartOf reports whether c has commits that the snapshot has not. The shards might then take their retries for new rows.
+// A strong snapshot lacks only commits that are lost or made up, and those are not waited for.
+func (s *session) lacksPartOf(c cursor) bool {
+	return slices.ContainsFunc(c.Frontier, func(p commit.Position) bool {
+		return s.request.Snapshot.Frontier.At(p.Lane).Next < p.Next && !s.cp.Retired(p.Lane)
+	})
 }
 
 func byEpochs(since cursor, flushed, most uint64) (until cursor, step signal.Step) {

@@ -61,6 +61,15 @@ type Reader struct {
 // Read calls run with a snapshot that satisfies q, and again, from the start,
 // if compaction overtakes that snapshot.
 func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error) {
+	warnings, err = r.read(ctx, q, run)
+	if errors.Is(err, errUnproven) {
+		q.Consistency = signal.Strong
+		return r.read(ctx, q, run)
+	}
+	return warnings, err
+}
+
+func (r *Reader) read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error) {
 	defer round.Catch(&err)
 	ctx, cancel := context.WithTimeoutCause(ctx, queryTimeout, errOutOfTime)
 	defer cancel()
@@ -113,6 +122,7 @@ func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Cont
 			}
 			request.Snapshot = snapshot
 			s = newSession(r.Shards, r.Catalog.Current(), r.Catalog.Roster(), request, task)
+			s.strong = q.Consistency == signal.Strong
 			defer s.watch.stop()
 			return run(ctx, s)
 		})
@@ -232,6 +242,7 @@ type session struct {
 	roster  *catalog.Roster
 	request shard.Request
 	watch   *stopwatch
+	strong  bool // whether the snapshot has every commit from before the read
 
 	// A query engine may hide the errors of its scans, so they are noted here.
 	mu        sync.Mutex

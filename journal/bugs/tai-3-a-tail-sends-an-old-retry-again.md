@@ -6,8 +6,12 @@ Status: fixed
 
 **Cause.** A shard could not look for the first copy in blocks that may hold the retry itself, since a block did not say which commit brought a row.
 
-**Fix.** Now it does: see [TAI-2](tai-2-a-tail-that-is-away-closes.md), also for the cost. The tail and the client still remember their last groups. That covers two cases in which the copies are moments apart:
-a write with copies on over 16 lanes, and a client that goes on at a node which has the retry and not yet the original.
+**Fix.** Now it does: see [TAI-2](tai-2-a-tail-that-is-away-closes.md), also for the cost. The tail and the client still remember their last groups. That covers a write with copies on over 16 lanes.
 
 **Tests.** `TestFollowerLeavesOutAFlushedRetryOfALineFromLongAgo` in internal/logs/logql, which failed before. `TestFollowerReturnsEachLineOnce` now also resumes at random, which empties the tail's memory.
 With real processes, the witness's fault `lateretry` (seed 402, three times) broke nothing.
+
+**Tried against the fix.** The test that was marked fails on the commit before the fix. What broke:
+
+- **A tail that went on at a node which had the retry, and not yet the original, sent the line again.** A read whose cursor has commits that its snapshot lacks now starts again as a strong one.
+  So a false cursor still waits for nothing. `TestALiveTailThatResumesAtANodeWithOnlyTheRetrySendsTheLineOnce` failed before. Such a poll costs a wait for the bucket, at any consistency.

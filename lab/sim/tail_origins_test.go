@@ -126,3 +126,29 @@ func tailAcrossAHole(s *stage, merged bool) {
 	require.Equal(s.t, early.lines, late.lines)
 	require.Equal(s.t, early.lines, slices.Compact(late.lines))
 }
+
+func TestALiveTailThatResumesAtANodeWithOnlyTheRetrySendsTheLineOnce(t *testing.T) {
+	play(t, func(s *stage) {
+		at := time.Now()
+		readers := []*Host{s.start(querier), s.start(querier)}
+		writers := []*Host{s.start(ingester), s.start(ingester)}
+		s.sendTailed(writers[0], 0, at)
+		s.sendTailed(writers[1], 1, at)
+		s.rest()
+		tail := s.openTail(readers[0])
+
+		// The second reader hears nothing of the first writer, but from the bucket.
+		defer s.Obstruct(Refuse, requests(nil, "put", "catalog/")).Lift()
+		defer s.Obstruct(Refuse, func(hop Hop) bool {
+			return calls(readers[1])(hop) && !calls(writers[1])(hop)
+		}).Lift()
+		s.sendTailed(writers[0], 2, at)
+		s.until("the line is sent", func() bool { return tail.poll(readers[0], signal.Bounded) == nil && len(tail.lines) == 3 })
+		s.sendTailed(writers[1], 2, at)
+		time.Sleep(time.Second)
+
+		tail.resume()
+		s.until("the tail goes on", func() bool { return tail.poll(readers[1], signal.Bounded) == nil })
+		require.ElementsMatch(t, []string{"0", "1", "2"}, tail.lines)
+	})
+}
