@@ -66,7 +66,10 @@ func (h *history) flush() {
 
 func (h *history) mergeSome() {
 	h.chance.Shuffle(len(h.blocks), func(i, j int) { h.blocks[i], h.blocks[j] = h.blocks[j], h.blocks[i] })
-	n := 1 + h.chance.IntN(len(h.blocks))
+	h.mergeFirst(1 + h.chance.IntN(len(h.blocks)))
+}
+
+func (h *history) mergeFirst(n int) {
 	var sink signaltest.Sink
 	require.NoError(h.t, New().Merge(h.t.Context(), h.blocks[:n], func(string) int64 { return 0 }, &sink))
 	for _, b := range sink.Blocks {
@@ -184,4 +187,62 @@ func TestRowsWithoutAnOriginEndOnlyTheStepsThatBeganBeforeTheyWereFlushed(t *tes
 	got, err := h.scanStep(step)
 	require.NoError(t, err)
 	require.Equal(t, []string{"1"}, got)
+}
+
+// commitOn commits a copy of a write as the first of a lane, in the same epoch as all others.
+func (h *history) commitOn(lane uint64, write int) {
+	origin := signal.Origin{Epoch: 1, Lane: lane}
+	for _, c := range h.writes[write] {
+		c.Origin = &origin
+		h.waiting = append(h.waiting, c)
+	}
+}
+
+// requireKnownFrom requires that nothing is new to a cursor that has only one lane's copies.
+func (h *history) requireKnownFrom(lane uint64) {
+	step := stepBetween(position{}, position{epoch: 1})
+	step.Until = func(signal.Origin) bool { return true }
+	step.Since = func(o signal.Origin) bool { return o.Lane == lane }
+	got, err := h.scanStep(step)
+	require.NoError(h.t, err)
+	require.Empty(h.t, got, "lane %d", lane)
+
+	step.Since = func(signal.Origin) bool { return false }
+	got, err = h.scanStep(step)
+	require.NoError(h.t, err)
+	require.Len(h.t, got, len(h.writes))
+}
+
+func TestBlocksKnowAWriteFromItsCopyOnAnyOfVeryManyLanes(t *testing.T) {
+	for name, c := range map[string]struct{ writes, rows, lanes, lanesInAFlush int }{
+		"in one flush":                      {3, 1, 1000, 1000},
+		"in merges":                         {3, 1, 200, 7},
+		"more than one row group may list":  {400, 1, 400, 100},
+		"in row groups that a merge copies": {41, 400, 40, 8},
+		"more than such a row group may":    {600, 27, 400, 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := &history{t: t, chance: rand.New(rand.NewPCG(1, 1)), epoch: 1}
+			for range c.writes {
+				h.write(c.rows)
+			}
+			h.waiting = nil
+			for lane := range c.lanes {
+				for write := range c.writes {
+					h.commitOn(uint64(lane), write)
+				}
+				if (lane+1)%c.lanesInAFlush == 0 {
+					h.flush()
+				}
+			}
+			h.flush()
+			mergeAll := func() { h.mergeFirst(len(h.blocks)) }
+			for _, change := range []func(){func() {}, h.mergeSome, mergeAll, mergeAll} {
+				change()
+				for _, lane := range []int{0, 16, c.lanes / 2, c.lanes - 1} {
+					h.requireKnownFrom(uint64(lane))
+				}
+			}
+		})
+	}
 }

@@ -60,6 +60,7 @@ type flush struct {
 	chunks []signal.Chunk
 	groups []groupRef
 	folder block.Folder
+	copies []signal.Origin // a buffer
 }
 
 // groupRef locates a group, and has what it takes to sort most of them.
@@ -73,20 +74,20 @@ func (f *flush) at(ref groupRef) (labels group.Stream, g group.Group) {
 	return group.At(f.chunks[ref.chunk].Data, int(ref.offset))
 }
 
-// copiesOfFirst returns the origins of the first of some sorted groups, and how many copies it has.
+// copiesOfFirst returns the origins of the first of some sorted groups, until the next call, and how many copies it has.
 func (f *flush) copiesOfFirst(groups []groupRef) (origins block.Origins, copies int) {
-	origins = f.originsOf(groups[0])
+	f.copies = append(f.copies[:0], f.originOf(groups[0]))
 	for copies = 1; copies < len(groups) && f.compare(groups[0], groups[copies]) == 0; copies++ {
-		origins = origins.Join(f.originsOf(groups[copies]))
+		f.copies = append(f.copies, f.originOf(groups[copies]))
 	}
-	return origins, copies
+	return block.Join(f.copies), copies
 }
 
-func (f *flush) originsOf(ref groupRef) block.Origins {
+func (f *flush) originOf(ref groupRef) signal.Origin {
 	if origin := f.chunks[ref.chunk].Origin; origin != nil {
-		return block.Origins{*origin}
+		return *origin
 	}
-	return nil
+	return signal.Origin{}
 }
 
 // gather lists the groups in r, copies included, and returns the median of their

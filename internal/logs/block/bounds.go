@@ -35,7 +35,7 @@ func (w *writer) rowGroupIsFull(stream *Stream, isNew bool, rows *logql.Batch) b
 		return false
 	}
 	mixesStreams := isNew || w.vectors[streamColumn].Strings.Len() > 1
-	if w.rows >= maxRows || mixesStreams && w.rows >= sharedRows {
+	if w.rows >= maxRows || w.origins.open.origins >= fullOrigins || mixesStreams && w.rows >= sharedRows {
 		return true
 	}
 	if string(w.vectors[tenantColumn].Strings.At(0)) != stream.Tenant {

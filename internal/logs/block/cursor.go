@@ -156,6 +156,9 @@ func (c *cursor) readOrigins(ctx context.Context) (stored storedOrigins, err err
 		return stored, fmt.Errorf("read the origins of a log block: %w", err)
 	}
 	c.origins, err = stored.decode()
+	for _, list := range c.origins {
+		stored.origins += len(list)
+	}
 	return stored, err
 }
 

@@ -45,6 +45,7 @@ type merge struct {
 	// copies of any other group come one after another, and last is enough for those.
 	unsorted writtenGroups
 	last     group.ID
+	copies   []signal.Origin // a buffer
 }
 
 // writtenGroups is some groups of the open block, by their stored ids.
@@ -111,14 +112,14 @@ func (m *merge) take(ctx context.Context, cursors []*cursor) error {
 		return nil
 	}
 	m.last = c.header.ID
-	origins := c.groupOrigins()
+	m.copies = c.groupOrigins().appendTo(m.copies[:0])
 	for _, other := range cursors[1:] {
 		if other.whole || other.header.ID != c.header.ID {
 			break
 		}
-		origins = origins.Join(other.groupOrigins())
+		m.copies = other.groupOrigins().appendTo(m.copies)
 	}
-	return m.rewriteGroup(ctx, c, origins)
+	return m.rewriteGroup(ctx, c, Join(m.copies))
 }
 
 // makeRoom ends the block if it is full.
@@ -146,11 +147,10 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 		return err
 	}
 	if first, found := m.unsorted.find(c.storedID()); found {
-		if int(first.rows) >= h.Rows {
-			m.out.current.origins.addCopy(int(first.number), origins)
+		if int(first.rows) >= h.Rows && m.out.current.origins.addCopy(int(first.number), origins) {
 			return nil
 		}
-		// An older build has cut the copy that was written, and a block holds a group once.
+		// The copy that was written has no room for more origins, or an older build has cut it. A block holds a group once.
 		if err := m.endBlock(ctx); err != nil {
 			return err
 		}

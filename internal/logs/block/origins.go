@@ -23,10 +23,14 @@ import (
 // filters do, and a key of their own in the footer says where. So SQL and older builds pass over them.
 const (
 	originsName = "pail.logs.origins"
-	// maxOrigins is the most lanes that are remembered of a group's copies.
-	maxOrigins = 16
+	// maxOrigins is how many of a group's first lanes are remembered. A cursor can hold a later
+	// one without any of those only if they all had a copy that was not flushed, at the same time.
+	maxOrigins = 4096
+	// A row group ends once it has fullOrigins, and a merge may add to it up to maxRowGroupOrigins.
+	fullOrigins        = 2 * maxRows
+	maxRowGroupOrigins = 4 * fullOrigins
 	// maxOriginsBytes bounds the lists of one row group before they are compressed.
-	maxOriginsBytes = (maxRows + group.MaxRows) * maxOrigins * 32
+	maxOriginsBytes = maxRowGroupOrigins * 32
 )
 
 var originsFormat = wire.Format{Magic: "origins", Version: 1}
@@ -37,21 +41,24 @@ var originsFormat = wire.Format{Magic: "origins", Version: 1}
 // Of one lane the first is enough, since a cursor that holds a later one holds that too.
 type Origins []signal.Origin
 
-// Join returns the origins of the copies of both. It may change o.
-func (o Origins) Join(p Origins) Origins {
-	if len(o) == 0 || len(p) == 0 {
+// Join returns the origins of a group, given those of its copies. A zero Origin stands for a copy that has none.
+// The result takes the place of copies.
+func Join(copies []signal.Origin) Origins {
+	if slices.Contains(copies, signal.Origin{}) {
 		return nil
 	}
-	all := append(slices.Clip(o), p...)
-	slices.SortFunc(all, signal.Origin.Compare)
-	first := all[:0]
-	for _, origin := range all {
-		sameLane := func(earlier signal.Origin) bool { return earlier.Lane == origin.Lane }
-		if len(first) < maxOrigins && !slices.ContainsFunc(first, sameLane) {
-			first = append(first, origin)
-		}
+	slices.SortFunc(copies, func(a, b signal.Origin) int { return cmp.Or(cmp.Compare(a.Lane, b.Lane), a.Compare(b)) })
+	first := slices.CompactFunc(copies, func(a, b signal.Origin) bool { return a.Lane == b.Lane })
+	slices.SortFunc(first, signal.Origin.Compare)
+	return first[:min(len(first), maxOrigins)]
+}
+
+// appendTo adds o to the copies for a Join.
+func (o Origins) appendTo(copies []signal.Origin) []signal.Origin {
+	if len(o) == 0 {
+		return append(copies, signal.Origin{})
 	}
-	return first
+	return append(copies, o...)
 }
 
 // Inside reports whether a cursor holds some copy.
@@ -61,13 +68,14 @@ func (o Origins) Inside(cursor func(signal.Origin) bool) bool {
 
 // originList gathers the origins of a row group.
 type originList struct {
-	plain  wire.Writer
-	epochs signal.Epochs
-	groups int
+	plain           wire.Writer
+	epochs          signal.Epochs
+	groups, origins int
 }
 
 func (l *originList) add(origins Origins) {
 	l.groups++
+	l.origins += len(origins)
 	l.plain.Count(len(origins))
 	for _, o := range origins {
 		l.plain.Uint(o.Epoch)
@@ -79,7 +87,7 @@ func (l *originList) add(origins Origins) {
 
 // finish empties l.
 func (l *originList) finish() storedOrigins {
-	stored := storedOrigins{epochs: l.epochs, groups: l.groups}
+	stored := storedOrigins{epochs: l.epochs, groups: l.groups, origins: l.origins}
 	if l.epochs.Last != 0 {
 		stored.bytes = slices.Clone(pack.Compress(nil, l.plain.B))
 	}
@@ -89,9 +97,10 @@ func (l *originList) finish() storedOrigins {
 
 // storedOrigins is the origins of one row group. It has no bytes if none is known.
 type storedOrigins struct {
-	bytes  []byte
-	epochs signal.Epochs
-	groups int
+	bytes   []byte
+	epochs  signal.Epochs
+	groups  int
+	origins int // in all lists; only a writer needs it
 }
 
 func (s storedOrigins) decode() ([]Origins, error) {
@@ -197,15 +206,19 @@ func (w *originsWriter) endRowGroup(stored storedOrigins) {
 	w.bytes += int64(len(stored.bytes))
 }
 
-// addCopy adds origins to a group of the last stream, whose row group has ended.
-func (w *originsWriter) addCopy(group int, origins Origins) {
-	if len(origins) == 0 {
-		origins = Origins{{}}
+// addCopy adds origins to a group of the last stream, whose row group has ended. It reports false if that has no room.
+func (w *originsWriter) addCopy(group int, origins Origins) bool {
+	h := &w.held[sort.Search(len(w.held), func(i int) bool { return w.held[i].first > group })-1]
+	added := origins.appendTo(nil)
+	if h.origins+len(added) > maxRowGroupOrigins {
+		return false
 	}
-	for _, o := range origins {
+	h.origins += len(added)
+	for _, o := range added {
 		w.later = append(w.later, laterCopy{group, o})
 		w.bytes += int64(unsafe.Sizeof(laterCopy{}))
 	}
+	return true
 }
 
 // write writes all that is held.
@@ -239,23 +252,17 @@ func (h heldOrigins) with(copies []laterCopy) (storedOrigins, error) {
 	if err != nil {
 		return storedOrigins{}, err
 	}
-	for _, c := range copies {
-		list := &lists[c.group-h.first]
-		*list = list.Join(OriginsOf(c.origin))
-	}
 	var joined originList
-	for _, list := range lists {
-		joined.add(list)
+	var all []signal.Origin
+	for i, list := range lists {
+		all = list.appendTo(all[:0])
+		for len(copies) > 0 && copies[0].group == h.first+i {
+			all = append(all, copies[0].origin)
+			copies = copies[1:]
+		}
+		joined.add(Join(all))
 	}
 	return joined.finish(), nil
-}
-
-// OriginsOf returns the Origins of one copy.
-func OriginsOf(o signal.Origin) Origins {
-	if o == (signal.Origin{}) {
-		return nil
-	}
-	return Origins{o}
 }
 
 // EachGroup calls visit for the groups that the query wants, which must have no hints. It gives

@@ -36,8 +36,8 @@ var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the 
 // further commits, or epochs if it is far behind. If those are too many for one query, the next polls take
 // smaller steps, and read a single commit or epoch in pages by time. Too many lines of one time are divided by their groups.
 //
-// The shards leave out the retries of rows from before the step. A block lists only so many
-// commits for one group, so the Follower also remembers the last groups that it has returned.
+// The shards leave out the retries of rows from before the step. The Follower also remembers
+// the last groups that it has returned, for the retries of rows that have expired or been lost.
 type Follower struct {
 	query   *syntax.LogQuery
 	backlog Search // of the first poll, unless there is a cursor
