@@ -118,6 +118,18 @@ func always() *logql.Selection { return between(math.MinInt64, math.MaxInt64) }
 // level, which most tests' rows have.
 func (s *store) read(tenant string, sel *logql.Selection) (found []line) {
 	var mu sync.Mutex
+	s.scan(tenant, keys.All, func(ctx context.Context, src *source) error {
+		some, err := readFrom(ctx, src, sel)
+		mu.Lock()
+		defer mu.Unlock()
+		found = append(found, some...)
+		return err
+	})
+	return wanted(found, sel)
+}
+
+func readFrom(ctx context.Context, src *source, sel *logql.Selection) (found []line, err error) {
+	var mu sync.Mutex
 	consume := func(_ context.Context, b *logql.Batch) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -136,10 +148,8 @@ func (s *store) read(tenant string, sel *logql.Selection) (found []line) {
 		}
 		return nil
 	}
-	s.scan(tenant, keys.All, func(ctx context.Context, src *source) error {
-		return src.Scan(ctx, sel, func() logql.Consumer { return consume })
-	})
-	return wanted(found, sel)
+	err = src.Scan(ctx, sel, func() logql.Consumer { return consume })
+	return found, err
 }
 
 // wanted is what a selection means: it filters lines, and leaves out of each what is not needed.

@@ -24,3 +24,6 @@ TestAMergePrefersTheWholeCopyOfAGroupToACutOne. Both held.
 
 TestACutGroupHidesNoLineOfItsWholeCopyFromAScan and TestACutGroupInAFullRowGroupHidesNoLineOfItsWholeCopyFromAMerge failed before. TestCopiesThatWereCutAnywhereAddUpToTheLongest has random cuts, filters and merges.
 The cost is a block that ends early, and is not merged again, for each busy stream in which this happens.
+
+**Tried against that.** The two tests that were marked fail on the commit before the fix. TestScansFindEachLineOnceInAnyMixtureOfBuildsAndMerges mixes whole and cut copies, with origins and without, in row groups that are copied or rewritten.
+It held for 50 seeds, and again with the bounds of a block made so small that merges end blocks all the time.
