@@ -32,3 +32,6 @@ If it needs blocks, and such rows were flushed since that time, the tail closes 
   a tail that was behind skipped its lines and said nothing. `TestALiveTailSkipsNoLineOfAnOlderBuildInSilenceOnceItIsMerged` failed before the mend.
 - **A hole that was mended closed every tail that was behind,** or, once merged, was skipped. The checkpoint now keeps the two epochs that show when a log hole's commit came, in the format that it had,
   and the mended rows get their origin. Both cases of `TestALiveTailGoesOnAcrossAHoleThatIsMended` failed before. It costs two frontiers in the checkpoint for each epoch that has such a hole.
+
+An older build throws no line away. With real processes, c82c954 ran `repair --apply` on new blocks (it only erased their notes), wrote and merged beside them, and rebuilt their catalog. This build then counted every line once.
+So the store need not be closed to it.

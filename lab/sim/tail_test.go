@@ -61,6 +61,14 @@ func (l *liveTail) catchUp(h *Host) {
 	})
 }
 
+// catchUpWithoutAnError allows one step by epochs, and one by commits.
+func (l *liveTail) catchUpWithoutAnError(h *Host) {
+	for range 2 {
+		require.NoError(l.t, l.poll(h, signal.Strong))
+	}
+	require.False(l.t, l.follower.Behind())
+}
+
 // sendTailed sends the line with some number, which is the same write each time.
 func (s *stage) sendTailed(h *Host, number int, at time.Time) {
 	body := fmt.Sprintf(`{"streams":[{"stream":{"kind":"tailed","service_name":"s%d"},"values":[["%d","%d"]]}]}`, number%7, at.UnixNano(), number)
@@ -147,12 +155,12 @@ func TestALiveTailWhoseCommitsAreSweptCatchesUp(t *testing.T) {
 				s.rest()
 				time.Sleep(15 * time.Second)
 				resumed := logql.Resume(tail.query, tail.follower.Cursor())
-				tail.catchUp(reader)
+				tail.catchUpWithoutAnError(reader)
 				require.Equal(t, []string{"0", "1"}, tail.lines)
 
 				tail.follower = resumed // which does not know what was sent before
 				tail.lines = nil
-				tail.catchUp(reader)
+				tail.catchUpWithoutAnError(reader)
 				require.Equal(t, []string{"0", "1"}, tail.lines)
 			})
 		})
