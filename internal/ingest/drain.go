@@ -48,6 +48,7 @@ func (w *Writer) Drain(ctx context.Context) error {
 			w.takeOwnTurn()
 		}
 		if int(time.Since(began)/entrustEvery) > entrusted {
+			w.lanes.doubtStuck() // a rescue has no timeout that would
 			w.entrust(entrusted)
 			entrusted++
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +15,7 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
 	"pail/lab/faults"
 )
 
@@ -147,4 +150,40 @@ func TestBufferedWritesAreDrainedWheneverTheStoreTurnsSlow(t *testing.T) {
 		}
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) { synctest.Test(t, c.run) })
 	}
+}
+
+// The bucket takes everything but the records that were first put during a stall, so only a new lane can commit.
+func TestBufferedWritesAreDrainedWhenBothLanesAreStuck(t *testing.T) {
+	for _, lead := range []time.Duration{0, time.Second, 6 * time.Second, 14 * time.Second} {
+		for _, stall := range []time.Duration{time.Second, 5 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint(lead, stall), func(t *testing.T) {
+				run(t, func(t *testing.T, r rig) {
+					_, err := r.Write(t.Context(), rowsOf("before", 100), false)
+					require.NoError(t, err)
+					r.store.loseRecordsUntil(time.Now().Add(lead + stall))
+					_, err = r.Write(t.Context(), rowsOf("owed", 100), true)
+					require.NoError(t, err)
+					time.Sleep(lead)
+					ctx, cancel := context.WithTimeout(t.Context(), 24*time.Second)
+					defer cancel()
+					require.NoError(t, r.Drain(ctx))
+				})
+			})
+		}
+	}
+}
+
+// loseRecordsUntil never answers a put of a record that was first put before a time.
+func (g *gated) loseRecordsUntil(end time.Time) {
+	var lost sync.Map
+	before := func(ctx context.Context, key string) error {
+		if strings.HasPrefix(key, commit.CommitsFolder) && time.Now().Before(end) {
+			lost.Store(key, true)
+		}
+		if _, is := lost.Load(key); is {
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
+	g.before.Store(&before)
 }

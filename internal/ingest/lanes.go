@@ -68,6 +68,24 @@ func (p *lanePair) doubt() {
 	p.changed.Notify()
 }
 
+// doubtStuck is doubt for the lanes whose records are stuck.
+func (p *lanePair) doubtStuck() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, lane := range p.lanes {
+		if lane != nil && stuck(lane) {
+			p.doubted[i] = true
+			p.changed.Notify()
+		}
+	}
+}
+
+// stuck reports whether a lane's record has taken longer than a put may, if a write is to be committed in time.
+func stuck(lane *commit.Lane) bool {
+	_, putting := lane.Backlog()
+	return putting > Timeout/2
+}
+
 func (p *lanePair) inDoubt(i int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -158,16 +176,12 @@ func (w *Writer) resumeLane(ctx context.Context, i int, lane *commit.Lane) {
 		}
 		return
 	}
-	stuck := func() bool {
-		_, putting := lane.Backlog()
-		return putting > Timeout/2
-	}
-	for until := time.Now().Add(resumeWithin); stuck() && time.Now().Before(until); {
+	for until := time.Now().Add(resumeWithin); stuck(lane) && time.Now().Before(until); {
 		if !round.Sleep(ctx, stuckAfter/4) {
 			return
 		}
 	}
-	if stuck() {
+	if stuck(lane) {
 		lane.End("its record is stuck, though the bucket answers")
 		return
 	}
