@@ -32,3 +32,6 @@ By calculation, a sketch tells about two late spans for each cell of a row: some
 
 Seeds 1900134 and 2900220 of the simulation then showed a node that cut off every search, where it should have said 422. On a tiny node the outline and the largest span fitted, and a later page of one span did not. No survey was involved.
 A limit that is passed before any of the reply has been sent, which for JSON is its first 64 KiB, now gives its 422. `TestAPageThatPassesALimitBeforeAnythingIsSentGetsItsStatus` was seen to fail without that. Later in a reply, the connection is still cut.
+
+A client of HTTP/1.0, as some proxies are, took a cut protobuf reply for a whole trace: that protocol ends a reply by closing the connection, and any number of pages is a valid message.
+Such a reply now ends with a byte that makes it malformed. `TestACutReplyIsMalformedForAClientOfHTTP10` was seen to fail without that.

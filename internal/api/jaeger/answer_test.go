@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -332,5 +333,35 @@ func TestAnAnswerInSectionsIsTheWholeAnswerOfOneSnapshot(t *testing.T) {
 	require.Len(t, large.Spans, spans)
 	for n, s := range large.Spans {
 		require.Equal(t, n%70_000, large.Processes[s.ProcessID].Tags[0].Value)
+	}
+}
+
+// Such a reply ends when its connection does, and some of a trace's pages are valid protobuf by themselves.
+func TestACutReplyIsMalformedForAClientOfHTTP10(t *testing.T) {
+	f := newFixture(t)
+	f.send(t, someSpans(1, 0, 200))
+	for _, accept := range []string{api.JSON, api.Protobuf} {
+		for failing := 8; failing < 16; failing++ {
+			reads := 0
+			server := httptest.NewServer(f.within(8000, func() error {
+				if reads++; reads == failing {
+					return refusal.Unavailable.Errorf("the bucket is down")
+				}
+				return nil
+			}))
+			t.Cleanup(server.Close)
+			conn, err := net.Dial("tcp", server.Listener.Addr().String())
+			require.NoError(t, err)
+			_, err = fmt.Fprintf(conn, "GET /api/v3/traces/1 HTTP/1.0\r\nAccept: %s\r\n\r\n", accept)
+			require.NoError(t, err)
+			reply, err := io.ReadAll(conn)
+			require.NoError(t, cmp.Or(err, conn.Close()))
+			_, body, begun := bytes.Cut(reply, []byte("\r\n\r\n"))
+			if begun {
+				_, err = new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+				require.Error(t, err, failing)
+				require.False(t, json.Valid(body), failing)
+			}
+		}
 	}
 }

@@ -115,10 +115,21 @@ func (c *call) send(contentType string, write func(io.Writer) error) error {
 	if !b.begun && refusal.Of(err) == refusal.OverLimit {
 		return err
 	}
-	if err != nil {
-		api.CutOff(c.w)
+	if err == nil {
+		return nil
 	}
+	if b.begun && !c.r.ProtoAtLeast(1, 1) {
+		spoil(c.w)
+	}
+	api.CutOff(c.w)
 	return nil
+}
+
+// spoil ends a reply with a byte that neither JSON nor protobuf can end with. In HTTP/1.0,
+// which some proxies speak, a connection that is cut looks like the end of the reply.
+func spoil(w http.ResponseWriter) {
+	_, _ = w.Write([]byte{0xff}) // if these fail, the client has gone
+	_ = http.NewResponseController(w).Flush()
 }
 
 // reply is send for JSON.
