@@ -99,6 +99,16 @@ type Room func(ctx context.Context, bytes int64) (leave func(), err error)
 // AnyRoom is the Room of work that has reserved its memory.
 func AnyRoom(context.Context, int64) (leave func(), err error) { return func() {}, nil }
 
+// Borrowed returns the Room of a scan that bounds by itself how many blocks it opens at once. It never waits.
+func Borrowed(v signal.View) Room {
+	return func(_ context.Context, bytes int64) (giveBack func(), err error) {
+		if err := v.Borrow(bytes); err != nil {
+			return nil, err
+		}
+		return func() { _ = v.Borrow(-bytes) }, nil // giving back cannot fail
+	}
+}
+
 // footerCost is about how many times its length a footer takes while it is read and decoded.
 const footerCost = 3
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/columns"
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
@@ -32,14 +33,6 @@ func (s *source) borrowing(bytes int64, f func() error) error {
 		return err
 	}
 	return cmp.Or(f(), s.view.Borrow(-bytes))
-}
-
-// room is a columns.Room that never waits, since a scan runs only as many tasks as its node has memory for.
-func (s *source) room(_ context.Context, bytes int64) (giveBack func(), err error) {
-	if err := s.view.Borrow(bytes); err != nil {
-		return nil, err
-	}
-	return func() { _ = s.view.Borrow(-bytes) }, nil // giving back cannot fail
 }
 
 // withVisible calls use with the selected groups of the tail, and charges for their list.
@@ -97,7 +90,7 @@ func (s *source) blockTasks(q *block.Query, visit indexVisitor) (tasks []task) {
 	minTime, maxTime := q.Window.Bounds()
 	for _, b := range s.view.Blocks(group.Millis(minTime), group.Millis(maxTime)) {
 		t := task{run: func(ctx context.Context) ([]task, error) {
-			f, err := block.OpenWithin(ctx, b, s.room)
+			f, err := block.OpenWithin(ctx, b, columns.Borrowed(s.view))
 			if err != nil {
 				return nil, err
 			}

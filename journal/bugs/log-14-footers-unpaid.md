@@ -13,3 +13,5 @@ Status: fixed
 **Cost.** Large footers that are not cached are read fewer at a time.
 
 **Tried against the fix.** Scans of logs opened their footers unpaid too: 64 MiB at once in `TestALogQueryPaysForTheFootersThatItOpens`, which was seen to fail. They now borrow that memory in the same way.
+
+So did scans of metrics: 64 MiB at once in `TestAMetricsQueryPaysForTheFootersThatItOpens`, which was seen to fail. They borrow it too.

@@ -100,8 +100,13 @@ type file struct {
 	extents []extent // by row group
 }
 
-func open(ctx context.Context, b signal.Block) (f file, err error) {
-	if f.File, err = columns.Open(ctx, b, schema); err != nil {
+func open(ctx context.Context, b signal.Block) (file, error) {
+	return openWithin(ctx, b, columns.AnyRoom)
+}
+
+// openWithin asks for room if it has to read the footer.
+func openWithin(ctx context.Context, b signal.Block, room columns.Room) (f file, err error) {
+	if f.File, err = columns.OpenWithin(ctx, b, schema, room); err != nil {
 		return f, err
 	}
 	memo, err := b.Memo(ctx, indexKey, func(context.Context) (any, int64, error) {

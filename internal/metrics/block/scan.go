@@ -7,6 +7,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
+	"pail/internal/columns"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
@@ -31,7 +32,7 @@ func Scan(ctx context.Context, h *keys.Hasher, memory int64, v signal.View, f *s
 }
 
 func scanBlock(ctx context.Context, h *keys.Hasher, b signal.Block, v signal.View, f *series.Filter, found func(*Row) error) error {
-	file, err := open(ctx, b)
+	file, err := openWithin(ctx, b, columns.Borrowed(v))
 	if err != nil {
 		return err
 	}
