@@ -111,6 +111,8 @@ func TestRanksPickTheSameSeriesAboveAnyExpression(t *testing.T) {
 	inputs := []string{
 		"abs(m)", "m * m", "m or b", "topk(20, m)", "limit_ratio(0.9, m)", `count_values("v", b)`,
 		`sort(count_values("v", b))`, "histogram_fraction(0, 1, b)", "last_over_time(abs(m)[3ms:1ms])",
+		`topk(1, m) or count_values("v", b)`, `count_values("v", b) or sort(m)`, `count_values("v", b) * on () group_left topk(1, m)`,
+		`topk(1, m) + fill (0) count_values("v", b)`,
 	}
 	for _, input := range inputs {
 		for _, op := range []string{"limitk", "topk", "bottomk by (job)"} {
@@ -142,6 +144,8 @@ func TestAnInstantLimitkKeepsTheOrderOfASort(t *testing.T) {
 	for _, text := range []string{
 		"limitk(1, sort_desc(m))", "limitk(1, (topk(4, m)))", "limitk(1, abs(sort_desc(m) * 2) and m)", `topk(1, sort_by_label_desc(m * 0, "at"))`,
 		`limitk(1, label_replace(sort_desc(m), "a", "b", "", ""))`,
+		"limitk(1, sort_desc(m) or vector(1))", "limitk(1, m > 100 or sort_desc(m))", "limitk(1, sort_desc(m) + m)",
+		"limitk(1, sort_desc(m) * on (job) group_left sum by (job) (m))", "limitk(1, sum by (job) (m) * on (job) group_right sort_desc(m))",
 	} {
 		require.Equal(t, "8", b.atEpoch(text)[0].Metric.Get("at"), text)
 	}

@@ -22,3 +22,7 @@ The exception that left small calls of `label_replace` to the engine is gone, wi
 **Tried before.** Leaving small calls of `label_replace` to the engine only narrowed the bug. Sorting the input cannot work over several steps, since the engine gathers every function's results in a map.
 
 **Tried against the fix.** 9,000 queries without ties, with odd and changing `k`, subqueries and `@`, on one shard and on several, gave the answers and errors of the engine.
+
+**Tried against the fix.** 10,000 random queries without ties gave the answers and notes of Prometheus's engine: nested ranks, subqueries, `@`, histograms among the floats, and parameters that vary by step or are no valid number.
+But an instant `limitk` no longer followed a sort through `or` or a join, as in `limitk(3, sort_desc(m) * on (job) group_left info)`. It does again, and the unsorted side of such an `or` goes by labels.
+`TestAnInstantLimitkKeepsTheOrderOfASort` has these cases, and was seen to fail.

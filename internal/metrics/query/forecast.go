@@ -161,6 +161,10 @@ func (t *term) look() {
 		if groups(n.VectorMatching) && t.steps > 1 {
 			t.countPairs(n)
 		}
+		if n.Op == parser.LOR && sorted(n) {
+			n.LHS = t.settle(n.LHS)
+			n.RHS = t.settle(n.RHS)
+		}
 		if adds(n) {
 			t.addsSeries(func() { t.alignSides(n) })
 		}
@@ -172,7 +176,7 @@ func (t *term) look() {
 			t.markAdded()
 		}
 		if sorts(n) {
-			t.sortFirst(n)
+			n.Args[0] = t.settle(n.Args[0])
 			t.watch(n, t.whileSorting)
 		}
 		if n.Func.Name == "info" && t.steps > 1 {

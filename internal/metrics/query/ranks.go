@@ -41,12 +41,13 @@ func chooses(op parser.ItemType) bool {
 
 func sorts(call *parser.Call) bool { return strings.HasPrefix(call.Func.Name, "sort") }
 
-// sortFirst has the input of a sort put in the order of its labels, so that equal values fall the same way each time.
-func (t *term) sortFirst(call *parser.Call) {
-	if t.steps > 1 || sorted(call.Args[0]) {
-		return
+// settle returns an expression whose series, at a single step, are in the order that
+// the query has asked for, or else in that of their labels. So they fall the same way each time.
+func (t *term) settle(expr parser.Expr) parser.Expr {
+	if t.steps > 1 || sorted(expr) {
+		return expr
 	}
-	call.Args[0] = t.filtered(call.Args[0], func(_ int64, samples, out promql.Vector) promql.Vector {
+	return t.filtered(expr, func(_ int64, samples, out promql.Vector) promql.Vector {
 		out = append(out, samples...)
 		sortVector(out)
 		return out
@@ -68,18 +69,21 @@ func sorted(expr parser.Expr) bool {
 		return sorts(n) || keepsOrder(n) && sorted(n.Args[0])
 	case *parser.BinaryExpr:
 		switch {
-		case n.VectorMatching == nil:
+		case n.VectorMatching == nil || n.Op == parser.LOR:
 			return sorted(n.LHS) || sorted(n.RHS)
-		case n.Op == parser.LAND || n.Op == parser.LUNLESS:
-			return sorted(n.LHS)
+		case n.VectorMatching.FillValues.LHS != nil || n.VectorMatching.FillValues.RHS != nil:
+			return false
+		case n.VectorMatching.Card == parser.CardOneToMany:
+			return sorted(n.RHS)
 		}
+		return sorted(n.LHS)
 	}
 	return false
 }
 
 func keepsOrder(call *parser.Call) bool {
 	switch call.Func.Name {
-	case regex.LabelReplace, "label_join":
+	case regex.LabelReplace, "label_join", observe:
 		return true
 	}
 	return len(call.Args) > 0 && slices.Contains(pointwise, call.Func.Name)
