@@ -16,6 +16,9 @@ import (
 	"pail/internal/store/commit"
 )
 
+// fewSuspects is how many writers a survey goes on without. Their lanes are few enough to be read all at once.
+const fewSuspects = 4
+
 // WriteCheckpoints writes them while this node leads, and steps in for a leader that does not, until ctx ends.
 func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer) {
 	for ctx.Err() == nil {
@@ -133,39 +136,50 @@ func hasMoreShards(roster *catalog.Roster, cp *catalog.Checkpoint) bool {
 // Reported returns the open lanes of the nodes whose heartbeats come to this one, as they were a moment ago.
 func (c *Cluster) Reported() commit.Frontier { return c.followers.lanes() }
 
-// Ask implements catalog.Writers. It does not wait for a writer that is suspect, since the bucket can answer for it.
-// A short timeout would not do: a node that is short of CPU would hear from nobody in time, and read every lane on top.
+// Ask implements catalog.Writers. It does not wait for a few writers that are suspect, since the bucket can answer for them.
+// When many are, it is more likely that all are slow, and so is the bucket. Then it waits until they answer or are dead.
 func (c *Cluster) Ask(ctx context.Context, writers []commit.Writer) commit.Frontier {
 	ctx, cancel := context.WithTimeout(ctx, health.DeadAfter)
 	defer cancel()
 	roster := c.Catalog.Roster()
 	writers = slices.DeleteFunc(slices.Clone(writers), func(to commit.Writer) bool {
-		return to.Addr == "" && to.Node != c.Self.Node || roster.IsAbsent(to.Node) || c.Health.State(to.Node) != health.Alive
+		return to.Addr == "" && to.Node != c.Self.Node || roster.IsAbsent(to.Node) || c.Health.State(to.Node) == health.Dead
 	})
 	answers := make([]commit.Frontier, len(writers))
 	ended := make([]chan struct{}, len(writers))
+	anyEnded := make(chan struct{}, len(writers))
 	var asking sync.WaitGroup
 	for i, to := range writers {
 		ended[i] = make(chan struct{})
 		asking.Go(func() {
-			defer close(ended[i])
-			var out calls.Positions
-			if _, err := c.invoke(ctx, to, methodPositions, new(calls.Empty), nil, &out); err != nil {
-				return
-			}
-			r := wire.NewReader(out.Lanes)
-			lanes := commit.DecodeFrontier(r)
-			if r.Done() == nil {
-				answers[i] = lanes
-			}
+			answers[i] = c.positionsOf(ctx, to)
+			close(ended[i])
+			anyEnded <- struct{}{}
 		})
 	}
 	for i, to := range writers {
 		c.Health.Wait(to, ended[i])
 	}
+	for range len(writers) - fewSuspects {
+		<-anyEnded
+	}
 	cancel()
 	asking.Wait()
 	return commit.NewFrontier(slices.Concat(answers...)...)
+}
+
+// positionsOf returns a writer's open lanes, or none if it does not answer.
+func (c *Cluster) positionsOf(ctx context.Context, to commit.Writer) commit.Frontier {
+	var out calls.Positions
+	if _, err := c.invoke(ctx, to, methodPositions, new(calls.Empty), nil, &out); err != nil {
+		return nil
+	}
+	r := wire.NewReader(out.Lanes)
+	lanes := commit.DecodeFrontier(r)
+	if r.Done() != nil {
+		return nil
+	}
+	return lanes
 }
 
 func (c *Cluster) servePositions(_ context.Context, _ *wire.Reader, reply func([]byte) error) error {

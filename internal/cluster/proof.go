@@ -7,12 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
 	"pail/internal/query"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+)
+
+const (
+	// lendersAtOnce is the leader and one standby. When both are slow or suspect, more are seldom quicker, and each asks every writer.
+	lendersAtOnce    = 2
+	moreLendersAfter = 2 * heartbeatEvery
 )
 
 var errNoLender = errors.New("no other node has a proof to lend")
@@ -37,11 +45,7 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	case !fresh:
 		return c.borrowFrom(ctx, acting, calls.Borrow_LATEST)
 	}
-	lenders := succession(c.Catalog.Roster())
-	if rank := slices.Index(lenders, c.Self.Writer); rank >= 0 {
-		lenders = lenders[:rank+1]
-	}
-	proof, err := c.borrowFresh(ctx, lenders)
+	proof, err := c.borrowFresh(ctx, c.lenders())
 	unreachable := errors.Is(err, health.ErrUnreachable)
 	if err == nil || unreachable && c.Self.Query {
 		return proof, err
@@ -55,10 +59,60 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	return proof, err
 }
 
+// borrowFresh asks the lenders a few at a time. It goes on when
+// those before have all failed, or every moreLendersAfter, since they may have lost the bucket.
 func (c *Cluster) borrowFresh(ctx context.Context, lenders []commit.Writer) (query.Proof, error) {
-	return health.Ask(ctx, c.kinds.proof, lenders, func(ctx context.Context, to commit.Writer) (query.Proof, error) {
-		return c.borrowFrom(ctx, to, calls.Borrow_FRESH)
-	})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	left := slices.Collect(slices.Chunk(lenders, lendersAtOnce))
+	loans := make(chan loan, len(left))
+	failure := health.ErrUnreachable
+	for asking := 0; asking > 0 || len(left) > 0; {
+		var more <-chan time.Time
+		if len(left) > 0 {
+			c.askLenders(ctx, left[0], loans)
+			left = left[1:]
+			asking++
+			more = time.After(moreLendersAfter)
+		}
+		select {
+		case <-more:
+		case l := <-loans:
+			if l.err == nil || ctx.Err() != nil || !refusal.Of(l.err).Retryable() {
+				return l.proof, l.err
+			}
+			asking--
+			if !errors.Is(l.err, health.ErrUnreachable) {
+				failure = l.err
+			}
+		}
+	}
+	return query.Proof{}, failure
+}
+
+// lenders returns the leader and the standbys that are not dead, as far as this node.
+func (c *Cluster) lenders() []commit.Writer {
+	lenders := slices.Clone(succession(c.Catalog.Roster()))
+	if rank := slices.Index(lenders, c.Self.Writer); rank >= 0 {
+		lenders = lenders[:rank+1]
+	}
+	return slices.DeleteFunc(lenders, func(w commit.Writer) bool { return c.Health.State(w.Node) == health.Dead })
+}
+
+type loan struct {
+	proof query.Proof
+	err   error
+}
+
+// askLenders sends one loan, which has the first proof that any of them makes.
+func (c *Cluster) askLenders(ctx context.Context, lenders []commit.Writer, loans chan<- loan) {
+	var proof query.Proof
+	round.Go(func() (err error) {
+		proof, err = health.Ask(ctx, c.kinds.proof, lenders, func(ctx context.Context, to commit.Writer) (query.Proof, error) {
+			return c.borrowFrom(ctx, to, calls.Borrow_FRESH)
+		})
+		return err
+	}, func(err error) { loans <- loan{proof, err} })
 }
 
 func (c *Cluster) borrowFromQueryNode(ctx context.Context) (query.Proof, error) {
