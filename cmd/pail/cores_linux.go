@@ -40,6 +40,8 @@ func fitCoresTo(ctx context.Context, cpuTime func() time.Duration) {
 	}
 }
 
+func cpuClock() func() time.Duration { return cpuTime }
+
 func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments

@@ -2,6 +2,11 @@
 
 package main
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 func fitCores(context.Context) {}
+
+func cpuClock() func() time.Duration { return nil }

@@ -104,6 +104,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		TLS:             secure,
 		Zone:            c.Zone,
 		Cores:           cores,
+		CPUTime:         cpuClock(),
 		CompactInterval: c.CompactInterval,
 		Sweep:           compact.DefaultSweepTimes,
 		Ingest:          slices.Contains(c.Roles, "ingest"),

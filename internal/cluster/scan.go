@@ -170,6 +170,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		Body:               req.Body,
 		Payer:              []byte(req.Sched.Payer),
 		Read:               req.Sched.ID,
+		Begun:              req.Sched.Begun,
 		Long:               req.Sched.Long,
 		MaxBytes:           req.Sched.MaxBytes,
 		Progress:           true,
@@ -188,7 +189,7 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Snapshot: catalog.DecodeSnapshot(snapshot),
 		Timeout:  time.Duration(in.TimeoutNanoseconds),
 		Body:     in.Body,
-		Sched:    sched.Read{Payer: string(in.Payer), ID: in.Read, Long: in.Long, MaxBytes: in.MaxBytes},
+		Sched:    sched.Read{Payer: string(in.Payer), ID: in.Read, Begun: in.Begun, Long: in.Long, MaxBytes: in.MaxBytes},
 	}
 	if len(snapshot.B) > 0 {
 		req.Step = shard.DecodeStep(snapshot)

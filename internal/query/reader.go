@@ -243,6 +243,8 @@ type session struct {
 	request shard.Request
 	watch   *stopwatch
 	strong  bool // whether the snapshot has every commit from before the read
+	// answered means that one call of Scan has had all its replies.
+	answered atomic.Bool
 
 	// A query engine may hide the errors of its scans, so they are noted here.
 	mu        sync.Mutex
@@ -302,6 +304,7 @@ func (s *session) Scan(ctx context.Context, r keys.Range, body []byte) ([][]byte
 			return nil, err
 		}
 	}
+	s.answered.Store(true)
 	return replies, sched.Yield(ctx)
 }
 
@@ -309,6 +312,7 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	req := s.request
 	req.Keys = piece
 	req.Body = body
+	req.Sched.Begun = s.answered.Load()
 	req.Sched.Long = s.task.Priority() == sched.LongRead
 	bill := &replyBill{charge: s.charge}
 	req.Expect = bill.expect
@@ -317,6 +321,7 @@ func (s *session) scan(ctx context.Context, piece keys.Range, body []byte) ([]by
 	s.watch.scanning(-1)
 	unpaid := bill.settle(int64(len(reply)))
 	if err != nil {
+		s.task.ScanFailed(err)
 		s.note(err)
 		return nil, err
 	}

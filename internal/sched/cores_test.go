@@ -269,3 +269,15 @@ func TestAWaitForACoreCountsWhileItLasts(t *testing.T) {
 		assert.Equal(t, lease/2, second.Usage().Delay)
 	})
 }
+
+func TestTheWarmingOfACacheGoesBeforeFlushes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		for range 4 {
+			b.hog(KeepUp, "", 2)
+		}
+		warming := b.hog(KeepUp, "", 2)
+		warming.Urge()
+		time.Sleep(2 * time.Second)
+		assert.Greater(t, warming.Usage().CPU, 3*time.Second)
+	})
+}

@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"pail/internal/base/keys"
@@ -40,6 +41,7 @@ type limiter struct {
 	limit    float64
 	until    time.Duration // when the limit lapses
 	slowed   time.Duration // until when its requests count as delayed
+	lingers  bool          // a timer will see whether it can be forgotten
 	waiting  []chan struct{}
 }
 
@@ -147,8 +149,30 @@ func (t *Task) leaveLimiter() {
 	}
 	t.limiter = nil
 	l.leave(t.usage.Delay, t.began, t.s.now())
-	if l.underWay == 0 {
-		delete(t.s.limiters, l.key)
+	t.s.forgetIfIdle(l)
+}
+
+// forgetIfIdle keeps a limit until it lapses. Where many nodes share the clients, each often has no request under way.
+func (s *Scheduler) forgetIfIdle(l *limiter) {
+	switch {
+	case l.underWay > 0 || l.lingers:
+	case s.now() >= l.until:
+		delete(s.limiters, l.key)
+	default:
+		l.lingers = true
+		time.AfterFunc(l.until-s.now(), func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			l.lingers = false
+			s.forgetIfIdle(l)
+		})
+	}
+}
+
+// ScanFailed takes a refusal for want of CPU as the longest of waits. Only its text comes back from another node.
+func (t *Task) ScanFailed(err error) {
+	if strings.HasSuffix(err.Error(), errOverloaded.Error()) {
+		t.Include(Usage{Delay: gain * targetDelay})
 	}
 }
 

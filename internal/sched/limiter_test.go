@@ -114,3 +114,30 @@ func TestStuckRequestsDoNotKeepTheirPlaces(t *testing.T) {
 		assert.Zero(t, b.offer("a", 5, 5*time.Second, 0).refused)
 	})
 }
+
+func TestALimitOutlastsAMomentWithoutRequestsAndIsThenForgotten(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		admit := func() (*Task, error) {
+			_, task, err := b.Admit(b.ctx, ShortRead, "a", Route{})
+			return task, err
+		}
+		for range 2 { // the shards refuse them after 5 s
+			task, err := admit()
+			assert.NoError(t, err)
+			task.ScanFailed(errOverloaded)
+			other, _ := admit()
+			other.ScanFailed(errOverloaded)
+			time.Sleep(5 * time.Second)
+			task.End()
+			other.End()
+		}
+		time.Sleep(time.Second)
+		first, err := admit()
+		assert.NoError(t, err)
+		_, err = admit()
+		assert.ErrorIs(t, err, errOverloaded)
+		first.End()
+		time.Sleep(time.Minute)
+		assert.Empty(t, b.limiters)
+	})
+}

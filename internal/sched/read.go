@@ -16,6 +16,8 @@ type Read struct {
 	Payer string
 	// ID, unless it is zero, is the same for all the scans of one query.
 	ID uint64
+	// Begun means that the query has had scans answered, whose work a refusal would waste.
+	Begun bool
 	// Long means that the query is already a long one.
 	Long bool
 	// MaxBytes, unless it is zero, is the tenant's limit on a query's memory.

@@ -93,3 +93,72 @@ func TestATenantsShortReadsGoOnBesideItsFloodOfLongOnes(t *testing.T) {
 		assert.Zero(t, refused)
 	})
 }
+
+// Scans are long while a cache is cold. Those that have places then get little CPU, so none ends and makes room.
+func TestScansThatHaveBecomeShortAreNoLongerHeldBack(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var cold sync.WaitGroup
+		defer cold.Wait()
+		cold.Go(func() {
+			b.scans(250, 20*time.Millisecond, func(i uint64) error { return b.scan(Read{Payer: "a", ID: i}, time.Second, 0) })
+		})
+		time.Sleep(5 * time.Second)
+		refused := b.scans(500, 20*time.Millisecond, func(i uint64) error { return b.scan(Read{Payer: "a", ID: 1000 + i}, quantum, 0) })
+		assert.Less(t, refused, int64(15))
+	})
+}
+
+func TestShortReadsBeyondWhatANodeCanDoAreRefusedAtOnceButNotAnotherTenants(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var late, modest atomic.Int64
+		refused := b.scans(12_000, 2500*time.Microsecond, func(i uint64) error {
+			r := Read{Payer: "flood", ID: i}
+			if i%50 == 0 {
+				r.Payer = "modest"
+			}
+			began := time.Now()
+			err := b.scan(r, 5*quantum, 0)
+			if time.Since(began) > 4*time.Second {
+				late.Add(1)
+			}
+			if err != nil && r.Payer == "modest" {
+				modest.Add(1)
+			}
+			return err
+		})
+		assert.InDelta(t, 5700, refused, 300, "of 12,000, where the cores can do 6,000")
+		assert.Zero(t, late.Load())
+		assert.Zero(t, modest.Load())
+	})
+}
+
+func TestABurstOfShortReadsIsLetInWhole(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		assert.Zero(t, b.scans(2000, time.Millisecond, func(i uint64) error { return b.scan(Read{Payer: "a", ID: i}, 5*quantum, 0) }))
+	})
+}
+
+func TestTheLaterScansOfAReadAreNotRefusedForABacklog(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		refused := b.scans(4000, 2500*time.Microsecond, func(i uint64) error {
+			err := b.scan(Read{Payer: "a", ID: i, Begun: i%10 == 0}, 5*quantum, 0)
+			assert.False(t, err != nil && i%10 == 0)
+			return err
+		})
+		assert.Greater(t, refused, int64(1000))
+	})
+}
+
+func TestReadsThatAreBarelyLongAreFinishedInABacklogOfShortOnes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var answered [2]atomic.Int64
+		b.scans(6000, 5*time.Millisecond, func(i uint64) error {
+			cpu := [2]time.Duration{5 * quantum, 3 * longAfter}[i%2]
+			if b.scan(Read{Payer: "a", ID: i}, cpu, 0) == nil && i > 2000 {
+				answered[i%2].Add(1)
+			}
+			return nil
+		})
+		assert.Greater(t, answered[1].Load(), answered[0].Load()/2, "as many of each were sent")
+	})
+}

@@ -133,7 +133,9 @@ func (s *Server) warm(r *replica) {
 		v := r.versions[0] // its blocks are the newest that are inside every scan's snapshot
 		r.mu.Unlock()
 		ctx, task := sched.Start(r.life, sched.KeepUp, "")
-		task.Urge() // reads are long until it is done
+		if len(s.Catalog.Roster().Replicas(r.kind, r.keys).Serving) == 0 {
+			task.Urge() // reads have no other replica, and are long until it is done
+		}
 		err := round.Try(func() error { return w.Warm(ctx, v.open(s.Blocks.OpenUncached)) })
 		task.End()
 		if err == nil || !round.Sleep(r.life, reviewEvery) {

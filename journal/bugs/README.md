@@ -15,7 +15,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Partly fixed
 
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
-- [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 
 ## Unexplained
 
@@ -85,6 +84,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
 - [MET-9](met-9-gauge-exemplars-dropped.md): the exemplars of an OTLP gauge were acknowledged and dropped
 - [OVE-2](ove-2-one-signal-took-the-others-room.md): one commit could take a stuck signal into the room of the others, whose reads were then refused
+- [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a node handed out cores that it did not have, and starved the store and its peers
+- [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
+- [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
@@ -164,6 +166,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return
+- [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out

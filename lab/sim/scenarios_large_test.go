@@ -2,11 +2,7 @@
 
 package sim
 
-import (
-	"testing"
-
-	"pail/lab/known"
-)
+import "testing"
 
 // Those that take many minutes each are in TestLongScenarios.
 func TestLargeScenarios(t *testing.T) {
@@ -15,9 +11,6 @@ func TestLargeScenarios(t *testing.T) {
 }
 
 func TestLargeReplacingEveryQueryNodeMeetsItsTarget(t *testing.T) {
-	if known.Bug(t, "TES-2") {
-		return
-	}
 	playScenarios(t, 12, "queriers")
 	playScenarios(t, 48, "queriers")
 }

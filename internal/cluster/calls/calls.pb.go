@@ -1760,6 +1760,7 @@ type Scan struct {
 	Long     bool   `protobuf:"varint,7,opt,name=long,proto3" json:"long,omitempty"`
 	MaxBytes int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	Read     uint64 `protobuf:"fixed64,14,opt,name=read,proto3" json:"read,omitempty"`
+	Begun    bool   `protobuf:"varint,13,opt,name=begun,proto3" json:"begun,omitempty"`
 	// The caller takes a Scanned that is RUNNING or STUCK for each second that the scan lasts, and one that is LARGE.
 	Progress      bool `protobuf:"varint,15,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1857,6 +1858,13 @@ func (x *Scan) GetRead() uint64 {
 		return x.Read
 	}
 	return 0
+}
+
+func (x *Scan) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
 }
 
 func (x *Scan) GetProgress() bool {
@@ -2104,7 +2112,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fBucketPutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x14\n" +
-	"\x12_proof_age_seconds\"\x9d\x02\n" +
+	"\x12_proof_age_seconds\"\xb3\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2114,7 +2122,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x05payer\x18\x06 \x01(\fR\x05payer\x12\x12\n" +
 	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x12\n" +
-	"\x04read\x18\x0e \x01(\x06R\x04read\x12\x1a\n" +
+	"\x04read\x18\x0e \x01(\x06R\x04read\x12\x14\n" +
+	"\x05begun\x18\r \x01(\bR\x05begun\x12\x1a\n" +
 	"\bprogress\x18\x0f \x01(\bR\bprogress\"\xce\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +

@@ -1,0 +1,81 @@
+package sched
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// machine has some cores, which the goroutines that compute share equally with the threads of other processes.
+type machine struct {
+	cores           int64
+	others, working atomic.Int64
+	used            atomic.Int64
+}
+
+func (b *bench) onMachine(cores, others int64) *machine {
+	m := &machine{cores: cores}
+	m.others.Store(others)
+	b.Scheduler = New(Config{Cores: int(cores), Memory: 1 << 30, CPUTime: func() time.Duration { return time.Duration(m.used.Load()) }})
+	return m
+}
+
+func (m *machine) compute(ctx context.Context, cpu time.Duration) {
+	for ; cpu > 0 && Yield(ctx) == nil; cpu -= time.Millisecond {
+		threads := m.working.Add(1) + m.others.Load()
+		time.Sleep(time.Millisecond * time.Duration(max(threads, m.cores)) / time.Duration(m.cores))
+		m.working.Add(-1)
+		m.used.Add(int64(time.Millisecond))
+	}
+}
+
+func (b *bench) hogMachine(m *machine, tasks int) {
+	for range tasks {
+		ctx, task := b.Start(b.ctx, LongRead, "a")
+		b.jobs.Go(func() {
+			defer task.End()
+			m.compute(ctx, time.Hour)
+		})
+	}
+}
+
+// meanWorking returns how many goroutines compute at once over a few seconds.
+func (m *machine) meanWorking() (mean float64) {
+	for range 300 {
+		time.Sleep(10*time.Millisecond + time.Microsecond)
+		mean += float64(m.working.Load()) / 300
+	}
+	return mean
+}
+
+func TestFewerCoresAreHandedOutOnlyWhileOtherProcessesTakeMostOfThem(t *testing.T) {
+	withBench(t, 4, func(b *bench) {
+		m := b.onMachine(4, 0)
+		b.hogMachine(m, 16)
+		for _, c := range []struct {
+			others  int64
+			working float64
+		}{{0, 4}, {2, 4}, {20, 1}, {0, 4}} {
+			m.others.Store(c.others)
+			time.Sleep(2 * time.Second)
+			assert.InDelta(t, c.working, m.meanWorking(), 0.1, "beside %d other threads", c.others)
+		}
+	})
+}
+
+func TestAReadIsNotLongForTheTimeThatOtherProcessesHadItsCore(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		m := b.onMachine(2, 10)
+		b.hogMachine(m, 2)
+		time.Sleep(2 * time.Second)
+		for cpu, want := range map[time.Duration]Priority{longAfter / 2: ShortRead, 2 * longAfter: LongRead} {
+			ctx, task := b.Start(b.ctx, ShortRead, "b")
+			m.compute(ctx, cpu)
+			assert.Equal(t, want, task.Priority(), cpu)
+			task.End()
+		}
+	})
+}
