@@ -57,6 +57,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
 - [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
+- [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
 - [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice
 - [LOG-11](log-11-number-label.md): one label that was a number cost a Loki push all its streams

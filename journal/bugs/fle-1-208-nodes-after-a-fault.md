@@ -24,7 +24,9 @@ The store had up to 13,269 descriptors open, which is 64 for each node. [The pro
 - The searches for a leader are spread over 5 ms for each member. A standby that was dropped needs most of the dropped to follow it.
 - A handshake has 30 s.
 
-**Tests.** These fail without the fix, by the figures given.
+With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to watch: it took 17 s in another run. When the links return, the standbys and the query nodes survey together, and the stand-in is short of CPU for half a minute.
+
+**Tests.** The rule for standbys, the spread of the searches and the time for a handshake have no small test. These fail without the fix, by the figures given.
 
 | Test | Without | Limit |
 |---|---|---|
@@ -41,3 +43,4 @@ An ingester that flushes alone now and then opens a lane each time, which takes 
 
 **Tries that failed.** Probes of a silent store that grew rarer, up to 5 s apart. A node must notice the store's return within about a second, so that was taken out.
 Two pings a second for all dead peers together: one of 300 that came back was not found within a minute.
+Counting a peer's silence only from its ping found the dead 0.3 s later, which a test of the simulation caught. Now only the time by which the ping was put off is left out.

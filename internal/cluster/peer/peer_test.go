@@ -155,6 +155,6 @@ func TestALargeReplyHoldsItsHandlerUntilTheCallerTakesIt(t *testing.T) {
 			return errLeft
 		})
 		require.Equal(t, takes, err == nil, err)
-		_ = <-sent // whatever it says, the handler has gone on
+		<-sent // whatever it says, the handler has gone on
 	}
 }
