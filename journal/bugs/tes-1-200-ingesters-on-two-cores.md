@@ -15,4 +15,13 @@ Each commit that times out ends two lanes and opens two more.
 - Waiting for writers that are slow, when they are many, instead of reading their lanes. The run collapsed as before and was stopped, so that was taken out again.
 - The first sketch of those fixes on 6aee70d, which had once passed in 120 s. On the same two cores of a busy machine it lost fewer commits, but had not ended when it was stopped after about 160 s.
 
-**Not tried.** A longer time for handshakes, fewer new connections while all peers are slow, and letting a writer fence the lanes that it ends. The test was not run on more cores.
+- All of [FLE-1](fle-1-208-nodes-after-a-fault.md): 30 s for a handshake, fewer pings and hedges, and lanes that outlive a commit that timed out. The test was run twice with those, and failed both times, giving up 753 and 1,614 of 1,920 writes.
+  The lanes no longer pile up: about 420 were registered, for the 400 that are needed. No answer was wrong.
+
+**What is left.** 200 idle nodes take 0.7 to 0.9 of the two cores. The collapse begins while they start, before any load. The leader must hear 200 heartbeats a second and call 200 writers for each checkpoint, and the kernel gives it about a twentieth of a core,
+as it does the stand-in. So its pings take over 3 s, it is taken for dead, and its successor begins with 400 handshakes: there were six terms in 90 s. Under load the leader then fences the lanes of writers that it cannot hear.
+In a profile, handshakes had 5% of the CPU, requests to the store 11%, gRPC 16%, and Go's own scheduling 29%.
+
+**A thousand nodes on five cores** have the same 100 or more nodes for each core, and do not finish starting. [The runs](../../docs/promises.md#hundreds-of-nodes) say what they would need.
+
+**Not tried.** Giving a leader longer than 3 s while it is known to be slow, not fencing a lane whose writer is still a member, and proofs that need no call to every writer. The test was not run on more cores.
