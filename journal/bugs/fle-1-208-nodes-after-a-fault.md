@@ -38,7 +38,7 @@ With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to
 | `TestAnIngesterThatFlushedAloneSoonClosesItsLanes` | 2 lanes | none |
 | `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes`, lab/sim | 6 surveys each | none |
 
-**Cost.** A peer that hangs during a call of seconds is found up to 1 s later. One that was dead is found alive up to 1 s later, or 4 s if many are dead. When the leader and a third of 300 nodes fall silent, the rest agree about 0.5 s later.
+**Cost.** A peer that hangs during a call of seconds is found up to 1 s later. One that was dead is found alive up to 1 s later, or 4 s if many are dead.
 An ingester that flushes alone now and then opens a lane each time, which takes one more request. No format or protocol changed.
 
 **Tries that failed.** Probes of a silent store that grew rarer, up to 5 s apart. A node must notice the store's return within about a second, so that was taken out.
