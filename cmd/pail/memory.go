@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -25,6 +26,9 @@ const (
 	// While it is filling fast it may grow by what the last burstPaces took, up to double.
 	paceEvery  = 500 * time.Millisecond
 	burstPaces = 8
+	// The heap's profile samples one allocation in profileEvery bytes, until its records take one part in profilePart of the memory.
+	profileEvery = 4 << 20
+	profilePart  = 64
 )
 
 // memoryLimit returns the size that the flag gives, or else the cgroup's limit or the machine's memory.
@@ -69,6 +73,19 @@ func paceCollector(ctx context.Context, limit int64) {
 		if settled || percent > was+was/4 || percent < was-was/4 {
 			debug.SetGCPercent(percent)
 			was = percent
+		}
+	}
+}
+
+// boundHeapProfile stops the sampling of allocations once its records pass their part of the memory. Go keeps one for
+// ever for each stack and size that it has seen, and a client chooses both. It returns then, or when ctx ends.
+func boundHeapProfile(ctx context.Context, limit int64) {
+	records := []metrics.Sample{{Name: "/memory/classes/profiling/buckets:bytes"}}
+	for round.Sleep(ctx, time.Second) {
+		metrics.Read(records)
+		if records[0].Value.Uint64() > uint64(limit/profilePart) {
+			runtime.MemProfileRate = 0
+			return
 		}
 	}
 }

@@ -45,3 +45,33 @@ func TestTheHeapGrowsByAQuarterUnlessItIsSmallOrFillingFast(t *testing.T) {
 	})
 	debug.FreeOSMemory()
 }
+
+// allocateBelow allocates at the end of one of very many paths through the stack, as a nested query does.
+func allocateBelow(path uint) []byte {
+	switch {
+	case path == 1:
+		return make([]byte, 1<<10)
+	case path%2 == 0:
+		return allocateBelow(path / 2)
+	}
+	return allocateBelow(path / 2)[1:]
+}
+
+func TestTheHeapsProfileStopsGrowing(t *testing.T) {
+	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
+	records := func() int64 {
+		sample := []metrics.Sample{{Name: "/memory/classes/profiling/buckets:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64())
+	}
+	synctest.Test(t, func(t *testing.T) {
+		most := records() + 4<<20
+		runtime.MemProfileRate = 1
+		go boundHeapProfile(t.Context(), most*profilePart)
+		for path := uint(1); path < 100_000; path++ {
+			allocateBelow(path)
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, records(), most+2<<20)
+	})
+}

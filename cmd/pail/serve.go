@@ -69,6 +69,8 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		go fitCores(ctx)
 	}
 	go paceCollector(ctx, memory)
+	runtime.MemProfileRate = profileEvery
+	go boundHeapProfile(ctx, memory)
 	alertmanagers := make([]*rules.Alertmanager, len(c.Alertmanager))
 	for i, url := range c.Alertmanager {
 		if alertmanagers[i], err = rules.NewAlertmanager(url); err != nil {

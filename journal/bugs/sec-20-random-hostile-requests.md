@@ -19,7 +19,7 @@ A pass that finds no room gives all back, and the next waits for twice as much b
 **Seed 105** reached 502 MiB, with 140 MB in the lists of records that metric scans pin in the tail. A scan now borrows that memory. Test: metrics `TestAScanPaysForWhatItPinsOfTheTail`.
 
 **The generator was too narrow.** It had no reads of traces, no listings, no tails, four of the ten ways to write, and every client read its reply. Two more clients now send all of those,
-over HTTP/1 and HTTP/2, and may stop amid a body or never read. The first four send what they did. The wider test found three more causes.
+over HTTP/1 and HTTP/2, and may stop amid a body or never read. The first four send what they did. The wider test found four more causes.
 
 **Seed 2001** reached 505 MiB with 345 live. Go gives up on its memory limit once the collector needs half of the cores. Now the scheduler gives out no cores while the process is past that limit,
 until the garbage is collected. What is past the limit even then is taken from the budget for 5 s. Test: sched `TestGarbageCannotOutrunTheCollector`.
@@ -30,8 +30,13 @@ always have some room between them. Test: sched `TestAModestTenantHasRoomWhileOt
 **Seed 2002** reached 510 MiB, with 174 MB in the decoders of log blocks. A scan paid for its own row groups, but held the buffers that the largest earlier scan had left in a pool,
 also while it waited. Now it drops what is far larger than it has paid for. Test: logs `TestAScanHoldsNoLargeBuffersOfEarlierScans`, seen to fail without the fix.
 
+**Seed 2003** lasted 38 minutes, on cores that it shared with other tests, and then reached 515 MiB. The records of Go's heap profile had grown steadily to 45 MiB:
+it keeps one for ever for each stack and size. A node now samples an eighth as often, and stops once they take 1/64 of its memory. Test: cmd/pail `TestTheHeapsProfileStopsGrowing`.
+The profile was also fetched every 10 s in that run, which takes memory of its own.
+
 **Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
 
-**Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again. No format or protocol changed.
+**Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again.
+A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its heap's profile is coarser, and may stop. No format or protocol changed.
 
 **Other seeds.** Before passes paid for their alerts, seeds 1 to 5 and 7 passed once each, at 430 to 472 MiB. With seed 6 the node was not idle within a minute. Afterwards that seed passed once, at 431 MiB.
