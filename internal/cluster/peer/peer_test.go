@@ -135,10 +135,11 @@ func TestALargeReplyHoldsItsHandlerUntilTheCallerTakesIt(t *testing.T) {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer func() { _ = l.Close() }()
-		sent := make(chan error, 1)
+		sent := make(chan struct{}, 1)
 		_, err = NewTCP(l).Join(t.Context(), 2, []byte("secret"), func(_ context.Context, _ []byte, reply func([]byte) error) error {
 			_ = reply(nil)
-			sent <- reply(make([]byte, 4*window))
+			_ = reply(make([]byte, 4*window))
+			sent <- struct{}{}
 			return nil
 		})
 		require.NoError(t, err)
@@ -155,6 +156,6 @@ func TestALargeReplyHoldsItsHandlerUntilTheCallerTakesIt(t *testing.T) {
 			return errLeft
 		})
 		require.Equal(t, takes, err == nil, err)
-		<-sent // whatever it says, the handler has gone on
+		<-sent
 	}
 }
