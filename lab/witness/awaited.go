@@ -50,12 +50,13 @@ func forbid(name, format string, args ...any) {
 	locked(func() { awaited[name].forbidden = true })
 }
 
-func hearAwaited(name string, to int, firing bool) {
+func hearAwaited(name string, to int, firing bool, startsAt time.Time) {
 	locked(func() {
 		a := awaitedCase(name)
 		if firing && !a.fired {
 			a.fired = true
 			a.heard = wallNow()
+			say("the alert %s came, and starts at %s", name, sec(startsAt.UnixMilli()))
 		}
 		a.firing[to] = firing
 	})
@@ -194,7 +195,7 @@ func editInOutage(d dice, killQueryNodes func()) {
 		}
 	}
 	await(name, "P76", "of a cause that came and went in an outage, after which its rule met these edits: %s", strings.Join(made, ", "))
-	forbid("new-"+id, "of a rule that was loaded after its cause had gone")
+	forbid("new-"+id, "of a rule that was loaded after its cause had gone at %s, by these edits: %s", sec(low), strings.Join(made, ", "))
 }
 
 func writeSamples(d dice, body []byte) bool {

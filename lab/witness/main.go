@@ -67,6 +67,7 @@ type History struct {
 	Seed                           uint64
 	Profile                        string
 	Began, Loaded, Calm, End, Done int64 // the nodes start; the load starts; the faults end; the last kill; the audit ends
+	Settled                        int64 // when the wait for alerts ended
 	Books                          []*Book
 	Attempts                       []*Attempt
 	Reads                          []*Read
@@ -358,6 +359,7 @@ func run() {
 	auditRules()
 	auditProbes()
 	retryOldWrites()
+	awaitEnds()
 	text, err := pail("fsck")
 	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
 	locked(func() { history.Done = now() })
