@@ -153,49 +153,57 @@ func sendLateLines(d dice) {
 	}
 }
 
-// editInOutage stores a cause that comes and goes while every query node is dead, and changes its rule before they return.
-// The old rule's alert must be sent. The new rule was not loaded then, so its alert must not.
+// editInOutage stores a cause that comes and goes while every query node is dead, and changes its rules before they return.
 func editInOutage(d dice, killQueryNodes func()) {
-	id := fmt.Sprint(d.Uint32())
-	file := "edited" + id
-	rule := func(group, interval, expr, name string) string {
-		return fmt.Sprintf("groups: [{name: %s, interval: %s, rules: [{alert: Awaited, expr: '%s', labels: {case: %s}}]}]", group, interval, expr, name)
+	cause := fmt.Sprint("cause_", d.Uint32())
+	var files []string
+	for range 6 {
+		file := fmt.Sprint("edited", d.Uint32())
+		if loadFile(file, awaitedRule("g", "1s", cause+" > 0", "old-"+file)) {
+			files = append(files, file)
+		}
 	}
-	cause := "cause_" + id
-	name := "old-" + id
-	if !loadFile(file, rule("g", "1s", cause+" > 0", name)) {
-		return
-	}
-	if !d.oneIn(3) { // otherwise no node may ever have seen the rule
+	if !d.oneIn(3) { // otherwise no node may ever have seen the rules
 		time.Sleep(8 * time.Second)
 	}
 	high := wallNow() + 8000
 	low := high + 5000
-	if !writeSamples(d, slices.Concat(series(sample(1, high), "__name__", cause), series(sample(0, low), "__name__", cause))) || wallNow() > high {
+	body := slices.Concat(series(sample(1, high), "__name__", cause), series(sample(0, low), "__name__", cause))
+	if !writeSamples(d, body) || wallNow() > high {
 		return
 	}
 	killQueryNodes()
 	time.Sleep(time.Duration(low+5000-wallNow()) * time.Millisecond)
+	for _, file := range files {
+		edits := editFile(d, file, cause)
+		await("old-"+file, "P76", "of a cause that came and went in an outage, after which its rule met these edits: %s", edits)
+		forbid("new-"+file, "of a rule that was loaded after its cause had gone at %s, by these edits: %s", sec(low), edits)
+	}
+}
 
-	edits := map[string]string{
-		"expression": rule("g", "1s", cause+" > 5", name),
-		"group":      rule("other", "1s", cause+" > 0", name),
-		"interval":   rule("g", "1h", cause+" > 0", name),
-		"labels":     rule("g", "1s", cause+" > 0", "new-"+id),
-		"deletion":   "",
+func awaitedRule(group, interval, expr, name string) string {
+	return fmt.Sprintf("groups: [{name: %s, interval: %s, rules: [{alert: Awaited, expr: '%s', labels: {case: %s}}]}]", group, interval, expr, name)
+}
+
+// editFile makes one edit or three, and names them.
+func editFile(d dice, file, cause string) string {
+	texts := map[string]string{
+		"expression": awaitedRule("g", "1s", cause+" > 5", "old-"+file),
+		"group":      awaitedRule("other", "1s", cause+" > 0", "old-"+file),
+		"interval":   awaitedRule("g", "1h", cause+" > 0", "old-"+file),
+		"labels":     awaitedRule("g", "1s", cause+" > 0", "new-"+file),
 	}
 	var made []string
 	for range pick(d, 1, 1, 3) {
-		edit := pick(d, slices.Sorted(maps.Keys(edits))...)
+		edit := pick(d, "deletion", "expression", "group", "interval", "labels", "labels")
 		made = append(made, edit)
 		if edit == "deletion" {
 			pail("rules", "delete", "--tenant", edgeTenant, file)
 		} else {
-			loadFile(file, edits[edit])
+			loadFile(file, texts[edit])
 		}
 	}
-	await(name, "P76", "of a cause that came and went in an outage, after which its rule met these edits: %s", strings.Join(made, ", "))
-	forbid("new-"+id, "of a rule that was loaded after its cause had gone at %s, by these edits: %s", sec(low), strings.Join(made, ", "))
+	return strings.Join(made, ", ")
 }
 
 func writeSamples(d dice, body []byte) bool {

@@ -332,11 +332,11 @@ func run() {
 	say("load and faults for %ds, seed %d, store %s", *seconds, *seed, *profile)
 	length := time.Duration(*seconds) * time.Second
 	if *older != "" {
-		makeFaults(length / 3)
+		makeFaults(length/3, 50)
 		length -= length / 3
 		fault(newDice(5), "upgrade")
 	}
-	makeFaults(length)
+	makeFaults(length, 10)
 	locked(func() { history.Calm = now() })
 	var sweep sync.WaitGroup
 	sweep.Go(awaitSweep)
