@@ -13,3 +13,6 @@ Such a histogram contradicts itself, since its zero bucket should hold that obse
 `rate`, `irate`, `increase`, `delta` and `idelta` among them. All three were seen to fail without the fix.
 
 **Cost.** A look at the first bucket of each side, for every histogram that is added. No format changed.
+
+**Tried against the fix.** It also moved the counts where only a number was added, so `histogram_quantile(0.5, h)` was 2.83 and its `sum` was 0. Now it stops at the `histogram_` functions.
+`TestAddingANumberTakenFromAHistogramDoesNotChangeIt` was seen to fail without that.

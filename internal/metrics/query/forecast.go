@@ -194,8 +194,10 @@ func (t *term) addsSeries(align func()) {
 	}
 }
 
+// markAdded stops at a function that makes numbers of histograms, since only those are then added.
 func (t *term) markAdded() {
-	if t.added {
+	call, isCall := t.expr.(*parser.Call)
+	if t.added || isCall && strings.HasPrefix(call.Func.Name, "histogram_") {
 		return
 	}
 	t.added = true
