@@ -35,3 +35,5 @@ A limit that is passed before any of the reply has been sent, which for JSON is 
 
 A client of HTTP/1.0, as some proxies are, took a cut protobuf reply for a whole trace: that protocol ends a reply by closing the connection, and any number of pages is a valid message.
 Such a reply now ends with a byte that makes it malformed. `TestACutReplyIsMalformedForAClientOfHTTP10` was seen to fail without that.
+
+For 50 s, two clients read about 100,000 spans of three traces in sections, by search and by ids, while writes, retries, flushes and merges went on. In all 47 answers each write was whole or absent, and none that had been acknowledged before was absent.
