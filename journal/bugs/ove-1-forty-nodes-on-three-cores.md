@@ -3,24 +3,34 @@
 Status: open
 
 **How it shows.** `pail-lab check --seconds 360 --seed 1457122988 --ingesters 34 --queriers 4 --both 2 --memory 512MiB --node-arg=--compact-interval=5s`, on three cores.
-`TestLongFortyNodesPassTheCheckOnThreeCores` in e2e has that command, under the tag `long`, since it is too long for CI. Each row is one run, and the last two were on a machine that was busy with other work.
+`TestLongFortyNodesPassTheCheckOnThreeCores` in e2e has that command, under the tag `long`, since it is too long for CI. Each row is one run. All but the first were on a machine whose other cores were busy.
 
 | Build | Writes acknowledged | Reads answered | Violations |
 |---|---|---|---|
 | 6aee70d | 16% | 21% | 5 `incident`, 4 `too-few` |
-| With COL-1 to COL-4 fixed | 69% | 51% | 39 `incident` |
-| With COL-5 too, and surveys that wait for slow writers, which was taken out again | 70% | 58% | 19 `incident` |
+| The first sketch of COL-1 to COL-7 on 6aee70d, which had once passed with 90% | 71% | 39% | 32 `incident` |
+| c82c954 | 57% | 33% | 40 `incident` |
+| With OVE-3, OVE-5 and a plain refusal of short scans | 66% | 41% | 37 `incident` |
+| With most of OVE-4 | 69% | 47% | 5 `incident` |
+| With OVE-4's short queue too | 66% | 36% | 40 `incident` |
 
-No write was lost and no answer was wrong, and some writes were acknowledged in every 20 s. The incidents that were looked at are nodes that had not answered a strong read a minute after the last fault,
-and one request of the checker to its own links that timed out. The first sketch of those fixes once passed with 90% of writes, so these figures may also show that the fixes do less than it did. The two were not compared by turns.
+In these runs no write was lost and no answer was wrong. The incidents that were looked at are nodes that had not answered a strong read of each signal a minute after the last fault.
+The sketch fails too, so its pass was probably owed to a quicker machine. The faults wait for each other, so runs differ: the last row's last fault ended 2 s after a restart of all nodes, and the row before had 36 s more.
+No run on three cores has the code as it stands, with FLE-1. The script of forty nodes passes with it: all 34 ingesters took a write 15 s after the last cut.
 
-**Cause, as far as it is known.** The cores are busy throughout, calm spells included. After the last fault the query nodes take over half of them and the store a twentieth, and reads time out or get 429.
-So it is no longer the store that is overloaded. A profile of the ingesters showed no one thing that takes the time. The query nodes were not profiled.
+**What was mended.** Profiles and dumps of the nodes showed three states that kept themselves going: [OVE-3](ove-3-cores-that-other-processes-have.md),
+[OVE-4](ove-4-short-reads-through-many-nodes.md) and [OVE-5](ove-5-suspicion-multiplied-surveys.md). In the best run's last minute 50 to 105 reads a second were answered, against 10 to 40 at c82c954.
 
-After a cut of every link, or a restart of all nodes, few reads are answered for 40 to 60 s. Most are refused for want of a proof, while the lanes of the dead wait to be fenced.
+**What is left.**
+
+- The check offers about 150 reads a second, and the cores can do about half. So it passes only if each of 120 probes gets through an overload in a minute, which takes quick refusals.
+- About 50 threads wait for the three cores. The checker carries every link between nodes, and gets a quarter of a core. So even a refusal took from 2 to 16 s to arrive, and a write up to 11 s.
+- A restart of all nodes left about 350 lanes to fence, and few reads had a proof for 40 to 70 s. That was before FLE-1, since which a writer keeps its lanes after a timeout.
+
+**Tried, and not taken.** While a node is down to one core and is refusing reads, let its reads rest for up to three quarters of the time.
+In one run, with FLE-1, writes then took under a second and most refusals one or two. But only 20 to 45 reads a second were answered, and there were 29 `incident`. A minute after the last fault
+proofs and writes failed again, which was not explained. Its audit shared its cores with another check and ran out of time, so that run says nothing about lost writes.
+It would cost a node beside a greedy neighbour most of its reads in an overload.
 
 **The marked test.** `TestLargeTwentyNodesPassAShortCheckOnOneCore` is the same check with twenty nodes on one core for 60 s. Forty nodes take more than the 6 GiB that a marked test may have.
-On a very busy machine neither it nor a check of forty nodes for 120 s had ended after five minutes. So it may fail by that bound, and it has not been seen to report the `incident` violations themselves.
-
-**Not tried.** The long check since the window of COL-1 was mended, which had left a node 4 calls of each kind whenever busy cores made the store seem slow.
-Letting a bounded read borrow the leader's latest proof before it asks for a fresh one, and the check on six cores.
+Its command had again not ended after 290 s, on a core that was shared. So it may fail by its bound of time, and it has still not been seen to report the `incident` violations themselves.
