@@ -14,6 +14,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Partly fixed
 
+- [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 
 ## Unexplained
@@ -56,7 +57,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [DOC-3](doc-3-runbook-names-no-pod.md): the runbook named a pod that does not exist
 - [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
 - [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
-- [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
 - [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice

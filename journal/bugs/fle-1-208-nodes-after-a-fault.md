@@ -1,6 +1,6 @@
 # FLE-1: 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** `TestLongACrowdServesAgainWithinAMinute` in lab/check, on five cores. After 30 s without the store, all nodes served 78 s later. After a cut it took 102 s, or 115 s if the links were reset.
 The store had up to 13,269 descriptors open, which is 64 for each node. [The promises](../../docs/promises.md#hundreds-of-nodes) have every run.
@@ -25,6 +25,10 @@ The store had up to 13,269 descriptors open, which is 64 for each node. [The pro
 - A handshake has 30 s.
 
 With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to watch: it took 17 s in another run. When the links return, the standbys and the query nodes survey together, and the stand-in is short of CPU for half a minute.
+
+**What is left.** The next run, at 132fcea, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6, but the build had other changes too, and the two were not told apart.
+Commits kept timing out, at about five a second, and most overdue requests were registrations of lanes. So ever more ingesters still become flushers once the store is short of CPU, and keep it so. Bounding those is untried.
+The long test is too long for a mark, so the mark is on the test of [TES-1](tes-1-200-ingesters-on-two-cores.md), in which commits time out in the same way.
 
 **Tests.** The rule for standbys, the spread of the searches and the time for a handshake have no small test. These fail without the fix, by the figures given.
 
