@@ -18,6 +18,9 @@ In these runs no write was lost and no answer was wrong. The incidents that were
 The sketch fails too, so its pass was probably owed to a quicker machine. The faults wait for each other, so runs differ: the last row's last fault ended 2 s after a restart of all nodes, and the row before had 36 s more.
 No run on three cores has the code as it stands, with FLE-1. The script of forty nodes passes with it: all 34 ingesters took a write 15 s after the last cut.
 
+**It fails on six cores too.** One run of the code as it stands acknowledged 61% of its writes and answered 30% of its reads, with 34 `incident` and 1 `too-few`. Two other checks shared those cores for its first four minutes,
+but not for the minute after its last fault, in which probes got 429. 6aee70d came through on six idle cores, so it is not ruled out that OVE-3 or OVE-4 refuse too much there. That is the next thing to compare.
+
 **What was mended.** Profiles and dumps of the nodes showed three states that kept themselves going: [OVE-3](ove-3-cores-that-other-processes-have.md),
 [OVE-4](ove-4-short-reads-through-many-nodes.md) and [OVE-5](ove-5-suspicion-multiplied-surveys.md). In the best run's last minute 50 to 105 reads a second were answered, against 10 to 40 at c82c954.
 
