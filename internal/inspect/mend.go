@@ -119,7 +119,11 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	m.name(&loss, live.Tenants)
 	step.Action = "drop it from the catalog"
 	step.Losses = []Loss{loss}
-	return m.take(step, func() error { return m.edit(ctx, func(c *catalog.Checkpoint) { c.Drop(id) }) })
+	drop := func(c *catalog.Checkpoint) {
+		c.Drop(id)
+		c.NoteLoss()
+	}
+	return m.take(step, func() error { return m.edit(ctx, drop) })
 }
 
 // edit stores a checkpoint that differs from the last by one change. It keeps its leader, who goes on to write the next.

@@ -8,6 +8,7 @@ import (
 	"pail/internal/access"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -45,6 +46,11 @@ func (m *mender) mendSlot(ctx context.Context, step Step, slot commit.ID) error 
 func (m *mender) replaceSlot(ctx context.Context, step Step, rec commit.Record) error {
 	m.done[rec.Key()] = true
 	return m.take(step, func() error {
+		if len(step.Losses) > 0 {
+			if err := m.edit(ctx, (*catalog.Checkpoint).NoteLoss); err != nil {
+				return err
+			}
+		}
 		_, err := m.client.Put(ctx, rec.Key(), rec.Encode(), bucket.Condition{})
 		return err
 	})

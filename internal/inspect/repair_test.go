@@ -20,6 +20,7 @@ import (
 	"pail/internal/inspect"
 	"pail/internal/rules"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -74,6 +75,27 @@ func TestRepairMendsEachObjectThatFsckNames(t *testing.T) {
 				assert.GreaterOrEqual(t, len(slices.Compact(n.Rows())), 59, key)
 				assert.Empty(t, damaged(t, n), key)
 			}
+		})
+	}
+}
+
+// Alerting rules go by it, and replay no evaluation that may have seen the rows.
+func TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention(t *testing.T) {
+	for _, folder := range []string{segment.Folder, block.Folder} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(compacttest.Row{Tenant: "a", Key: 1, Time: time.Now().UnixMilli()})
+			n.Checkpoint()
+			if folder == block.Folder {
+				n.Compact()
+			}
+			before := n.Catalog.Current().Retention
+			erase(t, n, n.Keys(folder)...)
+
+			require.NotEmpty(t, repair(t, n).Losses())
+			after, err := n.Catalog.Refresh(t.Context())
+			require.NoError(t, err)
+			assert.Greater(t, after.Retention.Version, before.Version, folder)
+			assert.Equal(t, before.Default, after.Retention.Default)
 		})
 	}
 }

@@ -4,9 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
@@ -16,6 +14,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
 	"pail/internal/metrics"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
@@ -29,18 +28,15 @@ const (
 	maxAgainSources = 4
 	maxAgainNesting = 64
 	maxAgainReach   = time.Hour
+	// lookback is for how long PromQL sees a sample.
+	lookback = 5 * time.Minute
 )
 
 var errAgainRows = refusal.OverLimit.Errorf("the series that it reads pass the limit of %d samples when they are made again", passRows)
 
-var negativeOffset = regexp.MustCompile(`(?i)offset\s*-`)
-
 // isRepeatable reports whether a range query gives what the rule's evaluations would, had they seen the same rows.
 // It also returns how far back the expression reads, at most.
 func isRepeatable(text string, expr parser.Expr) (repeatable bool, reach time.Duration) {
-	if expr == nil {
-		return !strings.Contains(text, "topk") && !strings.Contains(text, "bottomk") && !negativeOffset.MatchString(text), 0
-	}
 	repeatable = !calls(text, unlikeInRanges)
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if _, isSelector := node.(*parser.VectorSelector); !isSelector {
@@ -62,6 +58,24 @@ func isRepeatable(text string, expr parser.Expr) (repeatable bool, reach time.Du
 	return repeatable, reach
 }
 
+// isRepeatableInLogs is isRepeatable for LogQL.
+func isRepeatableInLogs(expr syntax.Expr) (repeatable bool, reach time.Duration) {
+	switch e := expr.(type) {
+	case *syntax.RangeAggregation:
+		return e.Offset >= 0, e.Range + e.Offset
+	case *syntax.VectorAggregation:
+		repeatable, reach = isRepeatableInLogs(e.Arg)
+		return repeatable && !slices.Contains([]string{"topk", "bottomk", "approx_topk"}, e.Op), reach
+	case *syntax.LabelReplace:
+		return isRepeatableInLogs(e.Arg)
+	case *syntax.Binary:
+		left, leftReach := isRepeatableInLogs(e.Left)
+		right, rightReach := isRepeatableInLogs(e.Right)
+		return left && right, max(leftReach, rightReach)
+	}
+	return true, 0
+}
+
 // reachOf returns how far back one node moves what is read below it, and whether it does nothing else to the times.
 func reachOf(node parser.Node) (back time.Duration, plain bool) {
 	switch n := node.(type) {
@@ -79,6 +93,20 @@ func reachOf(node parser.Node) (back time.Duration, plain bool) {
 func (g *Group) takesReplays(r *Rule) bool {
 	return r.hasFixedLabels() && g.canAnswerAgain(r, maxAgainDepth)
 }
+
+// readsBack returns the age, at most, of the rows that it takes to make one of a rule's evaluations again.
+func (g *Group) readsBack(r *Rule, depth int) time.Duration {
+	var below time.Duration
+	for _, s := range g.presentSources(r) {
+		if depth > 0 {
+			below = max(below, s.group.Interval+s.group.readsBack(s.rule, depth-1))
+		}
+	}
+	return g.QueryOffset + min(r.reach, maxReach) + lookback + below
+}
+
+// maxReach keeps a sum of reaches from overflowing.
+const maxReach = 30 * 365 * 24 * time.Hour
 
 // canAnswerAgain reports whether a rule reads either nothing that rules write, or only what can be recorded again.
 func (g *Group) canAnswerAgain(r *Rule, depth int) bool {
@@ -166,7 +194,7 @@ func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked q
 			addRecorded(b, series, s.group.Interval.Milliseconds())
 		}
 	}
-	if err := p.checkNoOtherWriter(ctx, g.Tenant, r, since, asked.End, made); err != nil {
+	if err := p.checkNoOtherWriter(ctx, g, r, since, asked.End, made); err != nil {
 		return nil, err
 	}
 	w, err := b.Finish()
@@ -229,23 +257,59 @@ func addRecorded(b *chunk.Builder, series promql.Series, interval int64) {
 	}
 }
 
-// checkNoOtherWriter fails if a rule has read a series between two times that was not made again. A client may have written it.
-func (p *pass) checkNoOtherWriter(ctx context.Context, tenant string, r *Rule, since, until int64, made map[uint64]bool) error {
+// checkNoOtherWriter fails if a rule has read, between two times, a sample that its sources
+// have not recorded or a series that was not made again. A client may have written those.
+func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since, until int64, made map[uint64]bool) error {
 	expr, err := query.Parser.ParseExpr(r.Expr)
 	if err != nil {
 		return err
 	}
+	sources := g.presentSources(r)
 	for _, matchers := range parser.ExtractSelectors(expr) {
-		selector := parser.VectorSelector{LabelMatchers: matchers}
-		stored, err := p.promQL(ctx, tenant, fmt.Sprintf("last_over_time(%s[%dms])", &selector, until-since+1), time.UnixMilli(until))
+		selector := &parser.VectorSelector{LabelMatchers: matchers}
+		text := fmt.Sprintf("%s[%dms]", selector, until-since+lookback.Milliseconds())
+		result, err := p.readMetrics(ctx, g.Tenant, query.Instant(text, time.UnixMilli(until)))
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(stored, func(s promql.Sample) bool { return !made[s.Metric.Hash()] }) {
+		stored, _ := result.Value.(promql.Matrix)
+		earlier := false
+		for _, series := range stored {
+			samples := samplesOf(series)
+			isMade := made[series.Metric.Hash()]
+			if !areRecordedBy(sources, samples) || !isMade && samples[len(samples)-1].T >= since {
+				return errNoReplay
+			}
+			earlier = earlier || !isMade
+		}
+		if !earlier {
+			continue
+		}
+		// Only an instant query tells whether such a series had been marked stale.
+		seen, err := p.promQL(ctx, g.Tenant, selector.String(), time.UnixMilli(since))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(seen, func(s promql.Sample) bool { return !made[s.Metric.Hash()] }) {
 			return errNoReplay
 		}
 	}
 	return nil
+}
+
+// areRecordedBy reports whether each sample has the time of an evaluation of one of some sources.
+func areRecordedBy(sources []source, samples promql.Vector) bool {
+	for _, sample := range samples {
+		recorded := slices.ContainsFunc(sources, func(s source) bool {
+			g := s.group
+			at := sample.T + g.QueryOffset.Milliseconds()
+			return at > max(g.created, s.since) && g.id.after(at-1, g.Interval) == at
+		})
+		if !recorded {
+			return false
+		}
+	}
+	return true
 }
 
 // inMemory is a Backend whose reads see only some chunks of metrics. They are admitted and charged as any other.

@@ -18,6 +18,7 @@ const annotationsOverhead = 350
 
 // alert evaluates an alerting rule, and keeps the outcome if there is room for it.
 func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) error {
+	result.Replay = p.nextReplay(r, result.Replay, at)
 	found, err := p.findAlerts(ctx, r, at)
 	if err != nil {
 		return err
@@ -37,11 +38,9 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 // keepWithReplayed makes the replays that are due. If they give late alerts, and
 // there is room for those beside the ones that were found, it keeps all and says so.
 func (p *pass) keepWithReplayed(ctx context.Context, r *Rule, result *Result, found []Alert, recheck *recheck, at int64) (kept bool) {
-	if !p.latest.takesReplays(r) {
-		result.Replay = replay{}
+	if result.Replay.From == 0 {
 		return false
 	}
-	result.Replay = p.nextReplay(r, result.Replay, at)
 	next := result.Replay
 	late := p.replayRounds(ctx, r, &next, at)
 	if len(late) == 0 {

@@ -41,17 +41,44 @@ type replay struct {
 	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
 	Query uint32 `json:"query"`
 	From  int64  `json:"from"`
+	// Retention is the version of the store's retention then. With another, rows that the evaluations saw may be gone.
+	Retention uint64 `json:"retention,omitempty"`
 	// Next has each round's next evaluation, and Held until when it waits because some were made late. Both count intervals after From.
 	Next [len(replayAges)]int64 `json:"next,omitzero"`
 	Held [len(replayAges)]int64 `json:"held,omitzero"`
 }
 
+// replayHorizon returns the age up to which a rule's evaluations can be made again, or 0 if they cannot.
+// A rule may fire for rows that are absent, so none that an evaluation saw may have expired.
+func (p *pass) replayHorizon(r *Rule) time.Duration {
+	g := p.group
+	if !p.latest.takesReplays(r) {
+		return 0
+	}
+	if p.retention == 0 {
+		return maxReach
+	}
+	horizon := min(p.retention/2, p.retention-p.latest.readsBack(r, maxAgainDepth)-r.For-2*g.Interval)
+	if horizon <= replayAges[0] {
+		return 0
+	}
+	return horizon
+}
+
 // nextReplay moves a rule's replay on to an evaluation.
 func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	g := p.group
+	horizon := p.replayHorizon(r)
 	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
-	if c.From == 0 || c.Query != query {
-		c = replay{Query: query, From: at}
+	if c.From != 0 && (horizon == 0 || c.Query != query || c.Retention < p.retentionVersion) {
+		p.unreplayed += max(c.intervalsTo(g, at-1)+1-slices.Min(c.Next[:]), 0)
+		c = replay{}
+	}
+	if horizon == 0 {
+		return c
+	}
+	if c.From == 0 {
+		c = replay{Query: query, From: at, Retention: p.retentionVersion}
 	}
 	late := time.Duration(p.until-at) * time.Millisecond
 	for i, age := range replayAges {
@@ -59,6 +86,11 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 			c.Held[i] = (p.until+age.Milliseconds()-c.From)/g.Interval.Milliseconds() + 1
 		} else if c.time(g, c.Held[i]) <= at {
 			c.Held[i] = 0
+		}
+		c.Next[i] = max(c.Next[i], c.intervalsTo(g, at-horizon.Milliseconds())+1)
+		if oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds()); c.Next[i] < oldest {
+			p.unreplayed += oldest - c.Next[i]
+			c.Next[i] = oldest
 		}
 	}
 	return c
@@ -104,13 +136,6 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 func (p *pass) dueIn(r *Rule, c *replay, i int, at int64) (first, last int64, due bool) {
 	g, age := p.group, replayAges[i]
 	ripe := c.intervalsTo(g, at-age.Milliseconds())
-	if p.retention > 0 { // a rule may fire for rows that are absent
-		c.Next[i] = max(c.Next[i], c.intervalsTo(g, at-p.retention.Milliseconds()/2)+1)
-	}
-	if oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds()); c.Next[i] < oldest {
-		p.unreplayed += oldest - c.Next[i]
-		c.Next[i] = oldest
-	}
 	count := func(span time.Duration) int64 {
 		return max(int64(max(span, r.For/2)/g.Interval)>>p.paces[r.key].rounds[i].shift, 1)
 	}

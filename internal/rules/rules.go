@@ -350,7 +350,7 @@ func (r *Rule) compile(grown *growth) error {
 		}
 		if _, lines := logs.(*syntax.LogQuery); logsErr == nil && !lines {
 			r.logs, r.reads = logs, nil
-			r.repeatable, r.reach = isRepeatable(r.Expr, nil)
+			r.repeatable, r.reach = isRepeatableInLogs(logs)
 			return nil
 		} else if err != nil && logsErr == nil {
 			return errors.New("it gives log lines, and a rule needs numbers: put it in count_over_time or rate")

@@ -286,7 +286,9 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
 	p.recheckTime = recheckTime(g, r.state)
-	p.retention = r.Members.Current().Retention.Of(g.Tenant)
+	retention := r.Members.Current().Retention
+	p.retention = retention.Of(g.Tenant)
+	p.retentionVersion = retention.Version
 	p.state.By = []commit.NodeID{r.Node}
 	p.state.Generation = g.local.shelf.generation.Load()
 	r.outbox.note(p.state, r.latestNow(), r.endRoom.hasRoom())

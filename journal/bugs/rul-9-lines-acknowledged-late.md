@@ -38,6 +38,17 @@ It costs each alerting rule about one range query a minute, which together read 
 that it reads, once for each reader. A state has about 100 more bytes for each alerting rule. A backfill adds no work.
 An alert that a replay has fired is announced once more if a rival's commit of it lands later still. Two tests of such commits relied on a sample that no later evaluation could see, and now use a rule that is not replayed.
 
+**False alerts that the replays gave, with no late row.** Each test failed before its mend.
+
+- A range nearly as long as the retention had lost rows by the time of its replay, so `absent_over_time(backup[1d])` fired. A rule is now replayed only while
+  all that it and its sources read is within the retention (`TestAReplayDoesNotFireForRowsThatHaveExpired`).
+- After a repair had given rows up, `absent()` fired for them, and alerts whose `ALERTS` were lost fired again. Such a repair now raises the retention's version, and with a new version
+  replays begin afresh (`TestAReplayDoesNotFireForRowsThatARepairGaveUp`, `TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention`). So any change of a retention also ends the replays that are to come. They are counted as missed.
+- A client's samples of a recorded series were overlooked if they were a backfill, or minutes apart (`TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries`). Each stored sample must now have the time of an evaluation.
+- An expression that was replaced by one that failed, and then put back, was asked of the time between (`TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce`).
+
+Sixty random files from 29 expressions, with `for`, `keep_firing_for`, staleness markers, subqueries, `time()`, chains, unequal intervals and offsets, restarts and edits, fired the same alerts with replays as without.
+
 **Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
 write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
 would give two values for one time. For a rule that reads both recorded and other series, a replay on the stored recorded ones would fire falsely: `a unless b` holds

@@ -97,6 +97,9 @@ func (r *Remains) Replace(ctx context.Context, client *bucket.Client, next *Chec
 // Drop gives up a live block, in a candidate.
 func (c *Checkpoint) Drop(id block.ID) { c.blocks.remove(sortKey{id.Lane, id.N}) }
 
+// NoteLoss has a candidate say that rows have been given up.
+func (c *Checkpoint) NoteLoss() { c.Retention.Version++ }
+
 // Correct replaces what a candidate says of a live block.
 func (c *Checkpoint) Correct(m block.Meta) {
 	if live := c.Block(m.ID); live != nil {

@@ -15,6 +15,7 @@ const DefaultRetention = 30 * 24 * time.Hour
 // Retention says how long rows are kept, by their event time.
 type Retention struct {
 	// Version changes with every change, so that nothing expires by an old rule.
+	// It also does when a repair gives rows up, so that alerting rules do not take them for absent.
 	Version uint64
 	// Changed is when this version was made, in Unix seconds by the bucket's
 	// clock. A block's Expired up to then says nothing about these rules.

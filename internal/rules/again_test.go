@@ -1,0 +1,133 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/base/keys"
+	"pail/internal/logs"
+	"pail/internal/metrics"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+	"pail/internal/store/catalog"
+)
+
+// forget takes away all rows of one signal.
+func (r *rig) forget(kind signal.Kind) {
+	r.reveal()
+	r.stores[kind] = signaltest.New(logs.New(), nil)
+	if kind == signal.Metrics {
+		r.stores[kind] = signaltest.New(metrics.New(signaltest.Hasher), keys.Cuts{1 << 63})
+	}
+}
+
+// The backup is there for each evaluation that is made, and expires after the last that needs it.
+func TestAReplayDoesNotFireForRowsThatHaveExpired(t *testing.T) {
+	for name, rules := range map[string]string{
+		"range":  "{alert: A, expr: 'absent_over_time(backup[1d])'}",
+		"offset": "{alert: A, expr: 'absent_over_time(backup[1h] offset 23h) unless on() backup'}",
+		"lines":  `{alert: A, expr: 'absent_over_time({service_name="shop"}[1d])', for: 1m}`,
+		"source": "{record: a, expr: 'count_over_time(backup[1d])'}, {alert: A, expr: absent(a)}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+				r.write(plus(t0, 650-24*3600), 1, "backup")
+				r.log(plus(t0, 650-24*3600), "backup")
+				node := r.newRuler()
+				node.Members = keeping{node.Members, 24 * time.Hour}
+				r.run(node)
+				until(t0, 651)
+				r.forget(signal.Metrics)
+				r.forget(signal.Logs)
+				for s := 651; s < 2400; s += 100 {
+					r.write(plus(t0, s), 1, "backup")
+					r.log(plus(t0, s), "backup")
+				}
+				until(t0, 2400)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
+}
+
+// repaired is the view of a node whose store may be repaired.
+type repaired struct {
+	Members
+	checkpoint *atomic.Pointer[catalog.Checkpoint]
+}
+
+func (m repaired) Current() *catalog.Checkpoint { return m.checkpoint.Load() }
+
+// The repair gives up the heartbeats, and the samples that show that the oven's alert has fired.
+func TestAReplayDoesNotFireForRowsThatARepairGaveUp(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Gone, expr: absent(beat)}, {alert: Hot, expr: heat > 5}]}]")
+		beat := func(from int) {
+			for s := from; s < 2400; s += 100 {
+				r.write(plus(t0, s), 1, "beat")
+			}
+			r.giveCause(plus(t0, 101))
+		}
+		beat(0)
+		node := r.newRuler()
+		checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+		checkpoint.Store(new(catalog.Checkpoint))
+		node.Members = repaired{node.Members, checkpoint}
+		r.run(node)
+		until(t0, 890)
+		r.forget(signal.Metrics)
+		beat(800)
+		checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
+		until(t0, 2400)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+		assert.EqualValues(r.t, 2*15, testutil.ToFloat64(node.meters.unreplayed))
+	})
+}
+
+func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules           string
+		from, to, every int
+	}{
+		"seldom":   {"{record: a, expr: heat}, {alert: A, expr: absent(a)}", -60, 1500, 240},
+		"backfill": {"{record: a, expr: vector(1)}, {alert: A, expr: 'count_over_time(a[30m]) < 20'}", -3610, -60, 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+c.rules+"]}]")
+				for s := c.from; s < c.to; s += c.every {
+					r.write(plus(t0, s), 1, "a")
+				}
+				r.start()
+				until(t0, 1500)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
+}
+
+func TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const file = "groups: [{name: g, interval: 1m, limit: 1, rules: [{alert: Hot, expr: '%s'}]}]"
+		t0 := loadFile(r, fmt.Sprintf(file, "heat > 5"))
+		r.giveCause(plus(t0, 201))
+		r.write(plus(t0, 100), 0, "heat", "oven", "2")
+		r.write(plus(t0, 350), 0, "heat", "oven", "2")
+		r.write(plus(t0, 100), 0, "heat", "oven", "3")
+		r.write(plus(t0, 350), 0, "heat", "oven", "3")
+		r.start()
+		until(t0, 130)
+		loadFile(r, fmt.Sprintf(file, "heat == 0")) // which passes the limit
+		until(t0, 490)
+		loadFile(r, fmt.Sprintf(file, "heat > 5"))
+		until(t0, 2400)
+		assert.Empty(r.t, r.story())
+	})
+}
