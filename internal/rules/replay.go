@@ -108,43 +108,19 @@ func (c replay) intervalsTo(g *Group, t int64) int64 {
 	return (t - c.From) / g.Interval.Milliseconds()
 }
 
-// replayRounds makes the rounds that are due, and returns the alerts that they give and no evaluation has.
-func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (late []Alert) {
-	if p.group != p.latest || p.until-at >= p.group.Interval.Milliseconds() {
-		return nil // the present comes first
-	}
-	for i := range replayAges {
-		first, last, due := p.dueIn(r, c, i, at)
-		backoff := &p.paces[r.key].rounds[i]
-		if !due || !p.hasTimeToReplay() || time.Now().Before(backoff.after) {
-			continue
-		}
-		found, err := p.replay(ctx, r, *c, first, last, at)
-		if backoff.note(err) {
-			continue
-		}
-		if err != nil {
-			p.unreplayed += last - first + 1
-		}
-		c.Next[i] = last + 1
-		late = append(late, found...)
-	}
-	return late
-}
-
 // dueIn returns the numbers of the evaluations that a round should make again now.
-func (p *pass) dueIn(r *Rule, c *replay, i int, at int64) (first, last int64, due bool) {
+func (p *pass) dueIn(r *Rule, c replay, i int, at int64) (first, last int64, due bool) {
 	g, age := p.group, replayAges[i]
 	ripe := c.intervalsTo(g, at-age.Milliseconds())
 	count := func(span time.Duration) int64 {
 		return max(int64(max(span, r.For/2)/g.Interval)>>p.paces[r.key].rounds[i].shift, 1)
 	}
 	first = c.Next[i]
-	last = min(ripe, first+count(maxStretch)-1)
+	last = min(ripe, first+count(max(maxStretch, 2*g.Interval))-1) // with only one, it would never catch up
 	return first, last, c.Held[i] == 0 && last-first+1 >= count(min(age, maxStretch))
 }
 
-// hasTimeToReplay lets replays begin for a quarter of the pass's time for looking back, since the alerts of the present wait for them.
+// hasTimeToReplay lets replays begin for a quarter of the pass's time for looking back, so that the last has time to end.
 func (p *pass) hasTimeToReplay() bool {
 	return p.recheckTime > max(p.group.Interval, recheckEvery)*3/8
 }
@@ -154,12 +130,14 @@ type backoff struct {
 	shift  int // rises with each failure, and falls once enough have worked
 	worked int
 	after  time.Time
+	tried  trial
 }
 
 func (b *backoff) fail() {
 	b.after = time.Now().Add(firstReplayRetry << b.shift)
 	b.shift = min(b.shift+1, maxReplayShift)
 	b.worked = 0
+	b.tried = trial{}
 }
 
 // note takes note of how a replay ended, and reports whether it should be tried again.

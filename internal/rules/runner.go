@@ -207,14 +207,15 @@ func (r *runner) step(ctx context.Context, g *Group) error {
 	sureUntil := r.latestNow().Add(g.Interval + doubtAfter - time.Since(began))
 	r.publish(g, sureUntil)
 	defer func() { r.chargeEnds(r.state) }()
-	if g.next(r.state.At) > until.UnixMilli() && !r.canMakeUp(g) {
-		return nil
-	}
 	p, err := r.newPass(ctx, g, until)
 	if err != nil {
 		return err
 	}
 	p.memory = memory
+	if g.next(r.state.At) > until.UnixMilli() && !r.canMakeUp(g) {
+		r.tryReplays(ctx, p)
+		return nil
+	}
 	err = r.work(ctx, p)
 	r.wanted = memory.wanted
 	if errors.Is(err, errOutgrown) {
@@ -229,6 +230,7 @@ func (r *runner) step(ctx context.Context, g *Group) error {
 	}
 	r.keep(p, time.Since(began))
 	r.publish(g, sureUntil)
+	r.tryReplays(ctx, p)
 	return nil
 }
 

@@ -49,6 +49,10 @@ An alert that a replay has fired is announced once more if a rival's commit of i
 
 Sixty random files from 29 expressions, with `for`, `keep_firing_for`, staleness markers, subqueries, `time()`, chains, unequal intervals and offsets, restarts and edits, fired the same alerts with replays as without.
 
+**Replays held up the present.** They ran within an evaluation, so a slow one delayed the group's new alerts by half an interval, at every second evaluation (`TestSlowReplaysDoNotDelayThePresent`, which failed before).
+They are now tried between evaluations (`rules/trial.go`), and the next evaluation repeats only one that gave alerts. That makes a late alert one interval later.
+In a group of over 5 minutes a replay had one evaluation, so each outage left the rounds behind for good (`TestTheReplaysOfASeldomGroupCatchUpAfterAnOutage`, which failed before). It now has up to two.
+
 **Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
 write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
 would give two values for one time. For a rule that reads both recorded and other series, a replay on the stored recorded ones would fire falsely: `a unless b` holds
