@@ -32,6 +32,7 @@ type Alertmanager struct {
 	client      http.Client
 	sends       sync.Map // a lock for each tenant
 	holds       sync.Map // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
+	asking      lock
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.
@@ -42,7 +43,7 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 	}
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxSends, MaxIdleConnsPerHost: maxSends, IdleConnTimeout: 2 * resendEvery}
 	client := http.Client{Transport: transport, Timeout: sendTimeout, CheckRedirect: sameMethod}
-	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), status: u.JoinPath("api/v2/status"), client: client}, nil
+	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), status: u.JoinPath("api/v2/status"), client: client, asking: newLock(1)}, nil
 }
 
 // sameMethod keeps a POST from being repeated as a GET, whose 200 would pass for a receipt.

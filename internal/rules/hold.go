@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -23,6 +24,8 @@ const (
 	// Its configuration is read at most once in askEvery, and only while defaultHold may be too short for some alert.
 	askEvery       = time.Minute
 	maxStatusBytes = 4 << 20
+	// A parsed configuration takes 25 times its size, so tenants take turns. One that has waited askWait goes without.
+	askWait = time.Second
 )
 
 // knownHold is what an Alertmanager last said of its routes.
@@ -36,25 +39,35 @@ type knownHold struct {
 func (m *Alertmanager) longestHold(ctx context.Context, tenant string) time.Duration {
 	found, _ := m.holds.LoadOrStore(tenant, new(knownHold))
 	known := found.(*knownHold)
-	known.mu.Lock()
-	ask := time.Since(known.askedAt) >= askEvery
-	if ask {
-		known.askedAt = time.Now()
+	if _, due := known.get(); due {
+		m.ask(ctx, tenant, known)
 	}
-	known.mu.Unlock()
-	var hold time.Duration
-	if ask {
-		hold, _ = m.readHold(ctx, tenant) // a proxy may let nothing but alerts through
+	hold, _ := known.get()
+	return hold
+}
+
+func (k *knownHold) get() (hold time.Duration, due bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return cmp.Or(k.hold, maxHold), time.Since(k.askedAt) >= askEvery
+}
+
+func (m *Alertmanager) ask(ctx context.Context, tenant string, known *knownHold) {
+	waiting, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	release, err := m.asking.take(waiting)
+	if err != nil {
+		return
 	}
+	defer release()
+	if _, due := known.get(); !due {
+		return
+	}
+	hold, _ := m.readHold(ctx, tenant) // a proxy may let nothing but alerts through
 	known.mu.Lock()
 	defer known.mu.Unlock()
-	if hold != 0 {
-		known.hold = hold
-	}
-	if known.hold == 0 {
-		return maxHold
-	}
-	return known.hold
+	known.hold = cmp.Or(hold, known.hold)
+	known.askedAt = time.Now()
 }
 
 // route is the part of one of Alertmanager's routes that says when it looks at its groups.

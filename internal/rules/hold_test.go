@@ -1,7 +1,11 @@
 package rules
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,5 +68,42 @@ func TestTheEndOfAPunctualAlertIsNotHeldBack(t *testing.T) {
 		r.start()
 		until(t0, 901)
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+// slowStatus is an Alertmanager that takes a moment to give its status, and notes if it is asked meanwhile.
+type slowStatus struct {
+	*rig
+	busy, crowded atomic.Bool
+}
+
+func (s *slowStatus) RoundTrip(*http.Request) (*http.Response, error) {
+	if s.busy.Swap(true) {
+		s.crowded.Store(true)
+	}
+	defer s.busy.Store(false)
+	time.Sleep(30 * time.Millisecond)
+	return s.alertmanagerStatus(), nil
+}
+
+func TestTenantsTakeTurnsToReadTheRoutesAndNoneWaitsLong(t *testing.T) {
+	withRig(t, func(r *rig) {
+		m, err := NewAlertmanager("http://pager")
+		require.NoError(r.t, err)
+		status := &slowStatus{rig: r}
+		m.client.Transport = status
+		for range 2 {
+			began := time.Now()
+			var all sync.WaitGroup
+			for i := range 60 {
+				all.Go(func() { assert.GreaterOrEqual(r.t, m.longestHold(r.t.Context(), fmt.Sprint(i)), defaultHold) })
+			}
+			all.Wait()
+			assert.Less(r.t, time.Since(began), 2*time.Second)
+		}
+		assert.False(r.t, status.crowded.Load())
+		for i := range 60 {
+			assert.Equal(r.t, defaultHold, m.longestHold(r.t.Context(), fmt.Sprint(i)))
+		}
 	})
 }
