@@ -41,11 +41,15 @@ const hotOnce = "alert: Hot, expr: 'topk(1, heat) > 5'"
 // Two nodes evaluate t0+10. The second is a second slower, and sees a sample that
 // no other evaluation can. Its commit lands after a while, and it never hears so.
 func TestAnAlertThatOnlyADeadRivalSawIsSent(t *testing.T) {
-	for _, lands := range []int{11, 25, 305} {
+	for _, c := range []struct {
+		rule  string
+		lands int
+	}{{hot, 11}, {hot, 25}, {hotOnce, 11}, {hotOnce, 25}, {hotOnce, 305}} {
+		lands := c.lands
 		for _, survivor := range []string{"goes on", "is replaced before", "is replaced after"} {
 			t.Run(fmt.Sprint(lands, " ", survivor), func(t *testing.T) {
 				withRig(t, func(r *rig) {
-					t0 := r.load(hotOnce)
+					t0 := r.load(c.rule)
 					kill := r.start()
 					rival := r.newRuler()
 					rival.store = store{committing{frozen{r, plus(t0, 5), plus(t0, 11)}, func(ctx context.Context, writes []signal.Write) error {
