@@ -131,3 +131,14 @@ func TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce(t *testing.
 		assert.Empty(r.t, r.story())
 	})
 }
+
+func TestRulesThatAreNotReplayedShowInAMetric(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot, "record: limit, expr: vector(5)", "alert: Mixed, expr: heat > on() limit", "alert: Long, expr: 'changes(heat[30d]) > 9'")
+		node := r.newRuler()
+		node.Members = keeping{node.Members, catalog.DefaultRetention}
+		r.run(node)
+		until(t0, 30)
+		assert.EqualValues(r.t, 2, testutil.ToFloat64(node.meters.notReplayed))
+	})
+}

@@ -96,6 +96,16 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	return c
 }
 
+// notReplayed counts a group's alerting rules that have been evaluated, and take no replays.
+func (s *state) notReplayed(g *Group) (count int64) {
+	for _, r := range g.Rules {
+		if result, evaluated := s.Rules[r.key]; evaluated && r.Alerting && result.Replay.From == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func (c replay) time(g *Group, intervals int64) int64 {
 	return c.From + intervals*g.Interval.Milliseconds()
 }

@@ -265,7 +265,7 @@ func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) b
 }
 
 type meters struct {
-	groups, overdue, lastMissed                     prometheus.Gauge
+	groups, overdue, lastMissed, notReplayed        prometheus.Gauge
 	evaluations, failures, missed, unreadable       prometheus.Counter
 	notifications, notificationFailures, unreplayed prometheus.Counter
 	delay                                           prometheus.Histogram
@@ -280,6 +280,7 @@ func newMeters(registerer prometheus.Registerer) meters {
 		groups:               with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_groups", Help: "Rule groups that this node evaluates."}),
 		overdue:              with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_overdue_seconds", Help: "How long the latest of this node's groups has been due without a commit."}),
 		lastMissed:           with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_last_missed_timestamp_seconds", Help: "When this node last left an evaluation out, or 0."}),
+		notReplayed:          with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_not_replayed", Help: "Alerting rules on this node that are never evaluated again for late rows."}),
 		evaluations:          counter("evaluations", "Committed evaluations of a rule, failed ones included."),
 		failures:             counter("failed_evaluations", "Committed evaluations of a rule that failed."),
 		missed:               counter("missed_evaluations", "Evaluations of a rule that were left out, and will never be made."),
@@ -312,9 +313,12 @@ func (m meters) watch(runners map[groupKey]*runner, now, crowdedSince time.Time)
 	if !crowdedSince.IsZero() {
 		overdue = time.Since(crowdedSince)
 	}
+	var notReplayed int64
 	for _, n := range runners {
+		notReplayed += n.notReplayed.Load()
 		overdue = max(overdue, now.Sub(time.UnixMilli(n.dueAt.Load())))
 	}
 	m.groups.Set(float64(len(runners)))
+	m.notReplayed.Set(float64(notReplayed))
 	m.overdue.Set(overdue.Seconds())
 }

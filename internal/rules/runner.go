@@ -47,8 +47,10 @@ type runner struct {
 	moved    atomic.Bool          // the group is another node's
 	finished atomic.Bool
 	dueAt    atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
-	outbox   outbox
-	stopWork atomic.Pointer[context.CancelFunc] // of its latest pass, or nil
+	// notReplayed counts its alerting rules that take no replays.
+	notReplayed atomic.Int64
+	outbox      outbox
+	stopWork    atomic.Pointer[context.CancelFunc] // of its latest pass, or nil
 
 	// Only run uses these.
 	state         *state // the last one committed, with what others have since; nil until it has been read
@@ -250,6 +252,7 @@ const alwaysRestore = -2 * maxInterval
 // publish tells Alertmanagers and this node's other groups of the committed state.
 func (r *runner) publish(g *Group, sureUntil time.Time) {
 	g.local.progress.Store(progressOf(r.state))
+	r.notReplayed.Store(r.state.notReplayed(g))
 	episodes := r.state.episodes()
 	if len(episodes) > 0 {
 		r.startCouriers()

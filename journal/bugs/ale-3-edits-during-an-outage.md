@@ -19,3 +19,6 @@ For the limits: `TestEvaluationsWhoseTextIsNotKeptAreCountedAsMissed`, `TestAnEa
 
 **Cost.** Shelves are version 3, and up to 8 MiB larger. Versions 1 and 2 are still read, but an older node cannot read rules that a newer one has changed, so finish an upgrade before editing.
 A result in a state has one more optional field. An edit that mends a rule whose query is always refused takes 5 minutes to show, and a removed rule that owes evaluations keeps its alerts for up to an hour.
+
+**Across an upgrade.** Real builds of 6aee70d and c82c954 each wrote a store with firing alerts and were killed. The new build sent the alerts of the outage, and after an edit, a deletion and another kill it
+ended the old alerts under their old start times. It fired none twice or falsely in the next 6 minutes.

@@ -22,3 +22,7 @@ That fits the failed run, but was not shown for it.
 **Cost.** One slow route makes the ends of all late alerts come later, though never by more than they fired for. Behind a proxy that hides the status, they all do.
 
 **Tried before.** A hold of up to a day for everybody. Ended alerts would have shown as firing for hours at the default settings.
+
+**Tried against it.** Replies with alias bombs, cycles, nesting 200,000 deep, and negative or overflowing durations each ended within 0.1 s, with the longest hold.
+But 60 tenants that read a configuration of 1 MB at once took 1.5 GiB, in no budget. They now take turns, and the same run took 74 MiB. One that has waited a second
+goes on with the hold that it knows, or the longest (`TestTenantsTakeTurnsToReadTheRoutesAndNoneWaitsLong`, which failed before).

@@ -14,3 +14,6 @@ A group in which a rule reads itself or a later one goes on as before, since run
 and the random tests, whose files have such chains.
 
 **Cost.** None that was seen.
+
+**Tried against it.** A chain of five rules, 5 minutes behind, was killed just before and just after each of its first six commits. Its samples and alerts
+were those of a run with no fault (`TestAChainThatIsKilledBetweenItsCommitsRecordsTheSame`).

@@ -59,4 +59,4 @@ would give two values for one time. For a rule that reads both recorded and othe
 wherever `a` was filled in and `b` was not. A copy of the other series in memory would lack their staleness markers.
 
 **Still open.** A row that is over 6 hours late is missed in silence, and so is any late row by the rules that docs/rules.md lists under "Late rows".
-`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. Meanwhile, set `query_offset` to the senders' lag.
+`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
