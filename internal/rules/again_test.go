@@ -68,7 +68,7 @@ func (m repaired) Current() *catalog.Checkpoint { return m.checkpoint.Load() }
 // The repair gives up the heartbeats, and the samples that show that the oven's alert has fired.
 func TestAReplayDoesNotFireForRowsThatARepairGaveUp(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Gone, expr: absent(beat)}, {alert: Hot, expr: heat > 5}]}]")
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Gone, expr: absent(beat)}, {alert: Hot, for: 1m, expr: heat > 5}]}]")
 		beat := func(from int) {
 			for s := from; s < 2400; s += 100 {
 				r.write(plus(t0, s), 1, "beat")
@@ -89,6 +89,35 @@ func TestAReplayDoesNotFireForRowsThatARepairGaveUp(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 		assert.EqualValues(r.t, 2*15, testutil.ToFloat64(node.meters.unreplayed))
 	})
+}
+
+func TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule(t *testing.T) {
+	repair, change := catalog.Retention{Version: 1}, catalog.Retention{Version: 1, Changed: 1}
+	for name, rules := range lateRules {
+		for _, retention := range []catalog.Retention{repair, change} {
+			t.Run(fmt.Sprint(name, retention.Changed), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+					node := r.newRuler()
+					checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+					checkpoint.Store(new(catalog.Checkpoint))
+					node.Members = repaired{node.Members, checkpoint}
+					r.run(node)
+					until(t0, 600)
+					checkpoint.Store(&catalog.Checkpoint{Retention: retention})
+					until(t0, 700)
+					r.giveCause(plus(t0, 101))
+					until(t0, 2400)
+					if retention.Changed == 0 && (name == "samples for" || name == "chain") {
+						assert.Empty(r.t, r.story())
+						assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
+					} else {
+						assert.Equal(r.t, 1, episodesIn(r.take()))
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {

@@ -63,9 +63,8 @@ type pass struct {
 	recheckTime time.Duration
 	// lateTemplates are apart from the others, so that looking back does not use up the work of the present.
 	lateTemplates *expander
-	// retention is the tenant's, or 0. Its version also rises when a repair gives rows up.
-	retention        time.Duration
-	retentionVersion uint64
+	retention     time.Duration // the tenant's, or 0
+	edition       edition
 	rooms
 	memory *passMemory
 

@@ -41,8 +41,8 @@ type replay struct {
 	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
 	Query uint32 `json:"query"`
 	From  int64  `json:"from"`
-	// Retention is the version of the store's retention then. With another, rows that the evaluations saw may be gone.
-	Retention uint64 `json:"retention,omitempty"`
+	// Edition is the latest that the rule has been evaluated in.
+	Edition edition `json:"edition,omitzero"`
 	// Next has each round's next evaluation, and Held until when it waits because some were made late. Both count intervals after From.
 	Next [len(replayAges)]int64 `json:"next,omitzero"`
 	Held [len(replayAges)]int64 `json:"held,omitzero"`
@@ -70,7 +70,7 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	g := p.group
 	horizon := p.replayHorizon(r)
 	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
-	if c.From != 0 && (horizon == 0 || c.Query != query || c.Retention < p.retentionVersion) {
+	if c.From != 0 && (horizon == 0 || c.Query != query || p.edition.lostSince(c.Edition) && !p.latest.firesOnlyForRows(r)) {
 		p.unreplayed += max(c.intervalsTo(g, at-1)+1-slices.Min(c.Next[:]), 0)
 		c = replay{}
 	}
@@ -78,7 +78,10 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 		return c
 	}
 	if c.From == 0 {
-		c = replay{Query: query, From: at, Retention: p.retentionVersion}
+		c = replay{Query: query, From: at}
+	}
+	if p.edition.Version > c.Edition.Version {
+		c.Edition = p.edition
 	}
 	late := time.Duration(p.until-at) * time.Millisecond
 	for i, age := range replayAges {

@@ -293,7 +293,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	p.recheckTime = recheckTime(g, r.state)
 	retention := r.Members.Current().Retention
 	p.retention = retention.Of(g.Tenant)
-	p.retentionVersion = retention.Version
+	p.edition = edition{Version: retention.Version, Changed: retention.Changed}
 	p.state.By = []commit.NodeID{r.Node}
 	p.state.Generation = g.local.shelf.generation.Load()
 	r.outbox.note(p.state, r.latestNow(), r.endRoom.hasRoom())

@@ -43,7 +43,8 @@ An alert that a replay has fired is announced once more if a rival's commit of i
 - A range nearly as long as the retention had lost rows by the time of its replay, so `absent_over_time(backup[1d])` fired. A rule is now replayed only while
   all that it and its sources read is within the retention (`TestAReplayDoesNotFireForRowsThatHaveExpired`).
 - After a repair had given rows up, `absent()` fired for them, and alerts whose `ALERTS` were lost fired again. Such a repair now raises the retention's version, and with a new version
-  replays begin afresh (`TestAReplayDoesNotFireForRowsThatARepairGaveUp`, `TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention`). So any change of a retention also ends the replays that are to come. They are counted as missed.
+  replays begin afresh (`TestAReplayDoesNotFireForRowsThatARepairGaveUp`, `TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention`). The replays that this ends are counted as missed.
+  Rules that cannot fire for absent rows keep theirs (`rules/losses.go`), though they may then page twice, and all do at a plain change of the retention (`TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule`).
 - A client's samples of a recorded series were overlooked if they were a backfill, or minutes apart (`TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries`). Each stored sample must now have the time of an evaluation.
 - An expression that was replaced by one that failed, and then put back, was asked of the time between (`TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce`).
 

@@ -1,0 +1,65 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"pail/internal/logs/logql/syntax"
+	"pail/internal/metrics/query"
+)
+
+// Most rules can fire for rows that are absent: absent(up), sum(up) < 3, errors / requests > 0.1.
+// So once a repair has given rows up, their earlier evaluations are not made again.
+
+// edition tells whether the store may have lost rows that had not expired. It is of the store's retention.
+type edition struct {
+	Version uint64 `json:"version,omitempty"`
+	Changed int64  `json:"changed,omitempty"`
+}
+
+// lostSince reports whether more has happened than one change of the retention. A repair raises only the version.
+func (e edition) lostSince(old edition) bool {
+	return e.Version > old.Version+1 || e.Version > old.Version && e.Changed == old.Changed
+}
+
+// firesOnlyForRows reports whether a rule that takes replays is known to give no more alerts for having fewer rows.
+func (g *Group) firesOnlyForRows(r *Rule) bool {
+	if r.logs != nil {
+		return growsWithLines(r.logs)
+	}
+	expr, err := query.Parser.ParseExpr(r.Expr)
+	if err != nil {
+		return false
+	}
+	compared, ok := expr.(*parser.BinaryExpr)
+	if !ok || compared.ReturnBool || !compared.Op.IsComparisonOperator() {
+		return false
+	}
+	if _, ok := compared.LHS.(*parser.VectorSelector); !ok {
+		return false
+	}
+	if _, ok := compared.RHS.(*parser.NumberLiteral); !ok {
+		return false
+	}
+	sources := g.presentSources(r)
+	if len(sources) == 0 {
+		return r.For == 0 // a sample stands for longer once the next is lost
+	}
+	above := compared.Op == parser.GTR || compared.Op == parser.GTE
+	return above && !slices.ContainsFunc(sources, func(s source) bool { return !growsWithLines(s.rule.logs) })
+}
+
+// growsWithLines reports whether more lines never take a series from an answer, or lower its value.
+func growsWithLines(expr syntax.Expr) bool {
+	switch e := expr.(type) {
+	case *syntax.RangeAggregation:
+		return e.Query.Unwrap() == nil && slices.Contains([]string{"count_over_time", "rate", "bytes_over_time", "bytes_rate"}, e.Op)
+	case *syntax.VectorAggregation:
+		return slices.Contains([]string{"sum", "max", "count"}, e.Op) && growsWithLines(e.Arg)
+	case *syntax.Binary:
+		_, number := e.Right.(syntax.Number)
+		return number && !e.Bool && (e.Op == ">" || e.Op == ">=") && growsWithLines(e.Left)
+	}
+	return false
+}
