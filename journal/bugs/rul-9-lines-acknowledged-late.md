@@ -54,10 +54,14 @@ Sixty random files from 29 expressions, with `for`, `keep_firing_for`, staleness
 They are now tried between evaluations (`rules/trial.go`), and the next evaluation repeats only one that gave alerts. That makes a late alert one interval later.
 In a group of over 5 minutes a replay had one evaluation, so each outage left the rounds behind for good (`TestTheReplaysOfASeldomGroupCatchUpAfterAnOutage`, which failed before). It now has up to two.
 
+**What the replays cost, measured.** With all five rounds under way, an alerting rule of 1 minute makes 1.95 queries a minute, where it made 1, and one of 15 s makes 4.85 for 4.
+A recording rule of 1 minute with an alert on it makes 4.87 for 2. A real node with 2,000 such rules of 1 minute used 120 s of CPU in its first 20 minutes, and c82c954 used 99 s beside it.
+Only the first two rounds had begun by then, so the lasting cost is higher. It was run before replays were moved between evaluations.
+
 **Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
 write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
 would give two values for one time. For a rule that reads both recorded and other series, a replay on the stored recorded ones would fire falsely: `a unless b` holds
 wherever `a` was filled in and `b` was not. A copy of the other series in memory would lack their staleness markers.
 
 **Still open.** A row that is over 6 hours late is missed in silence, and so is any late row by the rules that docs/rules.md lists under "Late rows".
-`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
+`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. A replay cannot know of an edit that an older build stored. So for up to an hour after an upgrade it may ask a recording rule's new expression of the time before; that was read from the code, and not run. Meanwhile, set `query_offset` to the senders' lag.
