@@ -186,7 +186,7 @@ func (v *inventory) findLostBefore(ctx context.Context, slot commit.ID, objects 
 			break
 		}
 		recalled, err := recallTwice(ctx, v.client, slot, nil)
-		if err != nil || !recalled.Whole {
+		if err != nil || !recalled.Found {
 			return first, err
 		}
 	}

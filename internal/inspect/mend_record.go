@@ -2,7 +2,6 @@ package inspect
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"pail/internal/store/bucket"
@@ -59,12 +58,7 @@ func recallTwice(ctx context.Context, client *bucket.Client, slot commit.ID, kno
 
 func (m *mender) recall(ctx context.Context, slot commit.ID) (segment.Recalled, error) {
 	recalled, err := recallTwice(ctx, m.client, slot, m.cp.Positions(slot.Lane))
-	// A hole may have been made by what has been swept since.
-	found := recalled.Holes("")
-	if slices.ContainsFunc(m.cp.Holes, func(h segment.Hole) bool { return h.Commit == slot && !found.Cover(h) }) {
-		recalled.Whole = false
-	}
-	return recalled, err
+	return recalled.Given(m.cp.Holes), err
 }
 
 // readBestCopy reads the first copy of a segment that is intact, or else the one that has lost the least.

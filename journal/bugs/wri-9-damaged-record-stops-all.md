@@ -13,14 +13,22 @@ or empty before a taken one. A repair copies the intact sections into a new segm
 **Tests.** lab/sim/lost_records_test.go. Its first two failed under their marks before the fix, and TestRepairKeepsTheRowsOfARecordThatVanishedBeforeItWasCounted failed until the rebuild was mended.
 internal/store/segment/recall_test.go loses each record of 60 lanes whose uploads overlap, alone and with every other object and pair of objects. The tests of the earlier tries are unchanged.
 
-**Cost.** About 70 bytes in each segment, which a read of its last section fetches and checks. One more put for a record whose forecast was wrong, and none where uploads do not overlap and are not hedged late.
-Earlier builds read the new segments and sweep the corrections. A repair may make a write visible that was uploaded and never acknowledged.
+**Cost.** About 70 bytes in each segment, which a read of its last section fetches and checks. One more put for a record whose forecast was wrong or that ends a run of overlapping uploads, and none where uploads do not overlap and are not hedged late.
+Earlier builds read the new segments and sweep the corrections.
 
-**Limits.**
+**What broke the first form of the fix.** It believed a forecast unless something spoke against it. But no write waits for a correction, so a kill may leave none.
+If the record and one of its two segments were then lost, the holes covered only the other, and reads answered 200 without acknowledged rows, which c82c954 had refused.
+TestNoSegmentIsLeftOutUnnoticedWhicheverObjectsAreLostWithTheRecord loses random subsets, and failed for 156 of 200 lanes.
+Now a forecast must be confirmed: by a later label or correction, which the hole keeps, or by the record's `Done` in the checkpoint. The writer gives no other record a `Done` that would confirm it,
+and ends a run of overlapping uploads with a correction. So the segments are known exactly, and a repair brings in no neighbour's or abandoned upload with them.
+Two older tests asked for the unproven answer, and were replaced: a last record recalled with no position, and "the last is corrupt".
 
-- A record that is lost together with one of its segments, or whose segments an earlier build wrote, still becomes a hole for everything after 20 s. Nothing is left to say whose rows they were.
-- A slot that is corrupt before it is counted, and for which no segment was meant, may have been a fence. It stops the surveys of its lane until a repair.
-- Rows can go unnoticed if a record, its correction and a segment are all lost, an abandoned or overtaken upload was meant for the slot, and nothing that the lane wrote later is left. The checkpoint's `Done` shows most such cases.
+**Limits.** In these cases every read fails, after 20 s by a hole for everything, until the record is put back or repaired. No fix is possible, since the bucket looks just as if the record had named any other tenant's rows.
+A repair keeps the segments that may be the record's, and reports a loss. Those may include an upload that was never acknowledged.
+
+- The record is lost together with one of its segments or with its correction, or an earlier build wrote its segments.
+- It is a dead writer's last record, and is corrupt before a checkpoint has counted it.
+- It is corrupt before it is counted, and no segment was meant for it. It may have been a fence, so it stops the surveys of its lane.
 
 **Tries that failed.** The holes were first narrowed to the lane's segments that no other record names. That was undone, because any other unnamed segment passed for a lost one: that of a neighbouring lost record, or an abandoned upload
 (internal/store/segment/lost_test.go). A label alone has the same flaw, since an upload cannot know of a later one that will share its record. Hence the corrections.

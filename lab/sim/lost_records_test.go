@@ -58,7 +58,7 @@ func TestARecordThatIsDamagedBeforeItIsCountedStopsNoOtherTenantAndLosesNothing(
 		slot   int
 		change func([]byte) []byte
 	}{
-		"the first is corrupt": {0, emptied}, "the second is corrupt": {1, emptied}, "the third is corrupt": {2, emptied}, "the last is corrupt": {3, emptied},
+		"the first is corrupt": {0, emptied}, "the second is corrupt": {1, emptied}, "the third is corrupt": {2, emptied},
 		"the first is missing": {0, nil}, "the second is missing": {1, nil}, "the third is missing": {2, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,6 +79,25 @@ func TestARecordThatIsDamagedBeforeItIsCountedStopsNoOtherTenantAndLosesNothing(
 			})
 		})
 	}
+}
+
+// The bucket would look the same if the record had named another tenant's segment too, and that was lost with the correction.
+func TestADeadWritersLastRecordThatIsCorruptBeforeItIsCountedFailsEveryReadUntilItIsRepaired(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		lines := []string{"first", "second", "third", "fourth"}
+		tokens, commits := writeUncounted(s, lines...)
+		s.spoil([]string{commits[3].Key()}, func([]byte) []byte { return []byte{} })
+		reader := s.start(both)
+		others := s.send(reader, s.batch(0, s.books[0]))
+		for range 20 {
+			require.False(t, s.ask(reader, s.books[0], check.Whole, check.Strong, others...).OK())
+			time.Sleep(5 * time.Second)
+		}
+		s.repair()
+		s.until("the holes are mended", func() bool { return len(s.checkpoint().Holes) == 0 })
+		require.ElementsMatch(t, lines, writeLinesAround(s, reader, "shop", time.Now(), tokens...))
+		s.shows(s.ask(reader, s.books[0], check.Whole, check.Strong, others...), 1)
+	})
 }
 
 func TestRepairKeepsTheRowsOfARecordThatVanishedBeforeItWasCounted(t *testing.T) {

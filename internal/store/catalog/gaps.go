@@ -75,7 +75,7 @@ func (c *Catalog) explain(ctx context.Context, cp *Checkpoint, g gap) error {
 		if err != nil {
 			return err
 		}
-		if !recalled.Whole {
+		if !recalled.Found {
 			return bucket.ErrNotFound
 		}
 	}

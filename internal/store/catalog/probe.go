@@ -53,7 +53,7 @@ func (s *Survey) advance(ctx context.Context, sighting *Sighting, next slot) (bo
 		return false, err
 	}
 	next = s.read(ctx, id.Lane, id.Seq) // one reply may be wrong
-	if recalled.Whole && refusal.Of(next.err) == refusal.Damaged {
+	if recalled.Found && refusal.Of(next.err) == refusal.Damaged {
 		next = slot{Record: commit.Record{ID: id}}
 	}
 	return sighting.advance(next)

@@ -22,6 +22,7 @@ var correctionFormat = wire.Format{Magic: "PailFix", Version: 1}
 //
 // It is made before the upload, when the slot is not yet certain. Nearly always the slot's record then
 // holds that entry alone. Beside any other record the lane puts a Correction.
+// That may be lost too, so a forecast is believed only if a later label, a later correction or the record's Done confirms it.
 type Forecast struct {
 	// ID is the slot that is expected.
 	ID
@@ -33,7 +34,7 @@ type Forecast struct {
 	Corrected uint64
 	// Floor is an object number below which no record from Earliest on names anything.
 	Floor uint64
-	// Ceiling is the most that the record's Done will be, if the forecast comes true.
+	// Ceiling bounds the record's Done. Up to the slot, no other record has a Done that is above the claim's numbers and not above this.
 	Ceiling uint64
 }
 
@@ -52,13 +53,22 @@ func DecodeForecast(r *wire.Reader) Forecast {
 	return Forecast{DecodeID(r), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()}
 }
 
-// SaysCorrected reports whether f shows that a slot before Earliest has a correction. It knows of the last 64.
-func (f Forecast) SaysCorrected(seq uint64) bool { return hasBit(f.Corrected, f.Earliest, seq) }
+// Past returns what f knows of earlier slots.
+func (f Forecast) Past() Past { return Past{f.Earliest, f.Corrected} }
 
-// SaysCorrected reports whether c shows that an earlier slot has a correction too.
-func (c Correction) SaysCorrected(seq uint64) bool { return hasBit(c.Corrected, c.Seq, seq) }
+// Past returns what c knows of earlier slots.
+func (c Correction) Past() Past { return Past{c.Seq, c.Corrected} }
 
-func hasBit(slots, end, seq uint64) bool { return seq < end && slots>>(end-1-seq)&1 == 1 }
+// Past knows which of the 64 slots before some slot have a correction.
+type Past struct{ end, corrected uint64 }
+
+// Corrected reports whether a slot has a correction, if that is known.
+func (p Past) Corrected(seq uint64) (corrected, known bool) {
+	if seq >= p.end || p.end-seq > 64 {
+		return false, false
+	}
+	return p.corrected>>(p.end-1-seq)&1 == 1, true
+}
 
 // Correction lists the claims whose entries a record holds.
 type Correction struct {
@@ -84,11 +94,14 @@ func DecodeCorrection(object []byte) (c Correction, ok bool) {
 
 // forecasts is what a lane has foretold. The lane's mu guards it.
 type forecasts struct {
-	made      uint64         // how many
-	next      uint64         // the first slot whose record has yet to be made
-	corrected uint64         // as in Forecast
-	expected  map[uint64]int // how many forecasts name each slot from next on
+	made      uint64   // how many
+	next      uint64   // the first slot whose record has yet to be made
+	corrected uint64   // as in Forecast
+	pending   []expect // the forecasts for the slots from next on
 }
+
+// expect is a forecast's slot, and the values of Done that would confirm it.
+type expect struct{ claim, seq, above, ceiling uint64 }
 
 // Forecast returns the claim's forecast. It may be called once, after Copies is set and before any Number.
 func (c *Claim) Forecast() Forecast {
@@ -106,34 +119,65 @@ func (c *Claim) Forecast() Forecast {
 		Ceiling:   l.numbers + uint64(max(c.Copies, 1)),
 	}
 	f.made++
-	if f.expected == nil {
-		f.expected = map[uint64]int{}
-	}
-	f.expected[c.forecast.Seq]++
+	f.pending = append(f.pending, expect{c.forecast.Claim, c.forecast.Seq, c.first, c.forecast.Ceiling})
 	return *c.forecast
 }
 
-// cameTrue reports whether a record is just what the only forecast for its slot said.
-func (f *forecasts) cameTrue(rec Record, claims []*Claim) bool {
+// needsCorrection reports whether the labels alone would not show what a record holds. l.mu must be held.
+func (l *Lane) needsCorrection(seq uint64, claims []*Claim) bool {
+	if slices.ContainsFunc(claims, func(c *Claim) bool { return c.forecast == nil }) {
+		return false
+	}
 	only := claims[0].forecast
-	return len(claims) == 1 && f.expected[rec.Seq] == 1 && only.ID == rec.ID && rec.Done <= only.Ceiling
+	if len(claims) > 1 || only.Seq != seq || l.done() > only.Ceiling {
+		return true
+	}
+	rival := func(e expect) bool { return e.seq == seq && e.claim != only.Claim }
+	if slices.ContainsFunc(l.forecasts.pending, rival) {
+		return true
+	}
+	// No label confirms the records that were made during this upload, and the lane may write no more.
+	return only.Earliest < seq && len(l.claims) == 0
 }
 
-// settle notes that a record has been made of some claims, and returns the correction that it needs, if any.
-func (f *forecasts) settle(rec Record, claims []*Claim) (needed *Correction) {
-	foretold := !slices.ContainsFunc(claims, func(c *Claim) bool { return c.forecast == nil })
-	before := f.corrected
-	f.next = rec.Seq + 1
+// settle notes that a record is being made of some claims, and starts the correction that it needs, if any.
+// It returns the record's Done. l.mu must be held.
+func (l *Lane) settle(id ID, claims []*Claim) (done uint64) {
+	f := &l.forecasts
+	correction := Correction{ID: id, Corrected: f.corrected}
+	f.next = id.Seq + 1
 	f.corrected <<= 1
-	if foretold && !f.cameTrue(rec, claims) {
+	if l.needsCorrection(id.Seq, claims) {
 		f.corrected |= 1
-		needed = &Correction{ID: rec.ID, Corrected: before}
 		for _, c := range claims {
-			needed.Claims = append(needed.Claims, c.forecast.Claim)
+			correction.Claims = append(correction.Claims, c.forecast.Claim)
 		}
+		for _, e := range f.pending {
+			l.numbers = max(l.numbers, e.ceiling)
+		}
+		go l.correct(l.numbers, correction)
+		l.numbers++
+	} else {
+		f.forget(id.Seq)
 	}
-	delete(f.expected, rec.Seq)
-	return needed
+	done = f.confirmingNone(l.done())
+	f.forget(id.Seq)
+	return done
+}
+
+func (f *forecasts) forget(seq uint64) {
+	f.pending = slices.DeleteFunc(f.pending, func(e expect) bool { return e.seq == seq })
+}
+
+// confirmingNone lowers a Done until it confirms no pending forecast.
+func (f *forecasts) confirmingNone(done uint64) uint64 {
+	for {
+		i := slices.IndexFunc(f.pending, func(e expect) bool { return e.above < done && done <= e.ceiling })
+		if i < 0 {
+			return done
+		}
+		done = f.pending[i].above
+	}
 }
 
 // correct stores a correction beside the put of its record. It is swept like a segment of that record.

@@ -22,7 +22,7 @@ var ErrLaneOver = errors.New("the lane is over")
 //  3. One record takes all queued entries to the next slot. Only when that
 //     slot is known to hold the record is the next one tried.
 //
-// A record's Done is the lowest number that an open claim holds, so the sweeper
+// A record's Done is at most the lowest number that an open claim holds, so the sweeper
 // can remove hedge losers and abandoned uploads while the lane lives.
 type Lane struct {
 	Registration
@@ -178,14 +178,12 @@ func (l *Lane) nextRecord() (rec Record, claims []*Claim, err error) {
 	}
 	l.since = time.Now()
 	l.claims = slices.DeleteFunc(l.claims, func(c *Claim) bool { return slices.Contains(claims, c) })
-	rec = Record{ID: ID{l.Lane, l.position.Next}, Done: l.done()}
+	rec = Record{ID: ID{l.Lane, l.position.Next}}
 	for _, c := range claims {
 		rec.Entries = append(rec.Entries, c.entry)
 	}
-	if correction := l.forecasts.settle(rec, claims); correction != nil && l.err == nil {
-		go l.correct(l.numbers, *correction)
-		l.numbers++
-		rec.Done = l.done()
+	if l.err == nil {
+		rec.Done = l.settle(rec.ID, claims)
 	}
 	return rec, claims, l.err
 }

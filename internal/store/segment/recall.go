@@ -24,10 +24,36 @@ type Recalled struct {
 	// Segments has the stored copies of each segment that the record may have named.
 	// Unless it is certain which those were, there are some more: a neighbour's, or an abandoned upload.
 	Segments [][]Index
-	// Whole means that the record named no others.
+	// Found means that the slot was meant for some of them, and that nothing shows another to be missing.
+	Found bool
+	// Whole means that it is proven that the record named no others.
 	Whole bool
-	// First and Last bound the numbers of the objects that say so.
+	// First and Last bound the numbers of the segments and their correction.
 	First, Last uint64
+	// witness is the number of a later object that is part of the proof, if there is one.
+	witness uint64
+	// ceiling is that of the slot's forecast, if nothing confirms it.
+	ceiling uint64
+}
+
+// Given takes in the holes that were made of the commit earlier, from objects and positions that may be gone since.
+func (r Recalled) Given(holes Holes) Recalled {
+	covered := true
+	for _, h := range holes {
+		if h.Commit != r.ID {
+			continue
+		}
+		// Of a segment that the record did not name, only the rows in the hole would be read.
+		within := func(x Index) bool { return h.First <= x.Number && x.Number <= h.Last }
+		r.Segments = slices.DeleteFunc(slices.Clone(r.Segments), func(copies []Index) bool { return !slices.ContainsFunc(copies, within) })
+		// The holes of a record that has a correction reach past the ceiling, as do those that hide everything.
+		confirmed := r.Found && h.Flaw.Key == r.Key() && h.Last < r.ceiling
+		r.Whole = r.Whole || confirmed
+		covered = covered && r.Holes("").Cover(h)
+		r.Last = min(r.Last, h.Last) // so that the hole keeps the Replacement
+	}
+	r.Whole = r.Whole && covered
+	return r
 }
 
 // Holes returns holes for all the rows of the segments.
@@ -36,7 +62,7 @@ func (r Recalled) Holes(why string) (holes Holes) {
 		for _, s := range copies[0].Sections {
 			holes.Add(Hole{
 				Commit: r.ID, Kind: s.Kind, Keys: s.Keys, Tenants: s.Tenants,
-				First: r.First, Last: r.Last, Flaw: commit.Flaw{Key: r.Key(), Why: why},
+				First: r.First, Last: max(r.Last, r.witness), Flaw: commit.Flaw{Key: r.Key(), Why: why},
 			})
 		}
 	}
@@ -50,7 +76,7 @@ func Recall(ctx context.Context, c *bucket.Client, id commit.ID, known []commit.
 		if p.Next <= id.Seq {
 			t.floor = max(t.floor, p.Done)
 		} else if p.Next == id.Seq+1 {
-			t.done = max(t.done, p.Done)
+			t.dones = append(t.dones, p.Done)
 		}
 	}
 	if err := t.gather(ctx, c); err != nil {
@@ -62,13 +88,16 @@ func Recall(ctx context.Context, c *bucket.Client, id commit.ID, known []commit.
 // traces is what the bucket and the catalog hold of one slot, beside its record.
 type traces struct {
 	slot commit.ID
-	// The record named no number below floor, and its Done was at least done.
-	floor, done uint64
+	// The record named no number below floor.
+	floor uint64
+	// Each of dones is the record's Done, or that of an earlier one.
+	dones []uint64
 
 	earlier    []ending // the segments that were begun before the record was made
 	correction *ending
-	corrected  bool // another object says that there was a correction
-	illegible  bool // some object says nothing
+	corrected  bool    // a later object says that there was a correction
+	witness    *ending // a later object that says that there was none
+	illegible  bool    // some object says nothing
 }
 
 // ending is what one of a lane's numbered objects ends with.
@@ -131,16 +160,16 @@ func (t *traces) take(endings []ending) (more bool) {
 		switch {
 		case e.gone:
 			more = true
-		case e.correction != nil:
+		case e.correction != nil && e.correction.Lane == t.slot.Lane:
 			more = true
-			t.corrected = t.corrected || e.correction.SaysCorrected(t.slot.Seq)
+			t.hear(e, e.correction.Past())
 			if e.correction.ID == t.slot {
 				t.correction = &e
 			}
 		case e.label == nil || e.label.Lane != t.slot.Lane:
 			t.illegible = true
 		case e.label.Earliest > t.slot.Seq:
-			t.corrected = t.corrected || e.label.SaysCorrected(t.slot.Seq)
+			t.hear(e, e.label.Past())
 			return false
 		default:
 			more = true
@@ -150,12 +179,22 @@ func (t *traces) take(endings []ending) (more bool) {
 	return more
 }
 
+func (t *traces) hear(e ending, past commit.Past) {
+	corrected, known := past.Corrected(t.slot.Seq)
+	if corrected {
+		t.corrected = true
+	} else if known && t.witness == nil {
+		t.witness = &e
+	}
+}
+
 // recall goes by the slot's correction, or else by its forecast.
 func (t *traces) recall() Recalled {
 	if t.correction != nil {
 		claims := t.correction.correction.Claims
 		r := t.segments(func(e ending) bool { return slices.Contains(claims, e.label.Claim) })
 		r.Whole = len(r.Segments) == len(claims)
+		r.Found = r.Whole
 		r.Last = max(r.Last, t.correction.number)
 		return r
 	}
@@ -163,10 +202,22 @@ func (t *traces) recall() Recalled {
 	if i < 0 {
 		return t.segments(func(ending) bool { return true })
 	}
-	// The correction may be lost too, so whatever else could have gone into the slot is taken with it.
-	forecast := t.earlier[i].label.Forecast
-	r := t.segments(func(e ending) bool { return e.number >= forecast.Floor })
-	r.Whole = !t.corrected && !t.illegible && t.done <= forecast.Ceiling
+	meant := t.earlier[i]
+	confirms := func(done uint64) bool { return meant.number < done && done <= meant.label.Ceiling }
+	if t.corrected || t.witness == nil && !slices.ContainsFunc(t.dones, confirms) {
+		// A correction may be lost, so whatever else could have gone into the slot is taken with it.
+		r := t.segments(func(e ending) bool { return e.number >= meant.label.Floor })
+		beyond := slices.ContainsFunc(t.dones, func(done uint64) bool { return done > meant.label.Ceiling })
+		r.Found = !t.corrected && !t.illegible && !beyond
+		r.ceiling = meant.label.Ceiling
+		return r
+	}
+	r := t.segments(func(e ending) bool { return e.label.Claim == meant.label.Claim })
+	r.Found = true
+	r.Whole = true
+	if !slices.ContainsFunc(t.dones, confirms) {
+		r.witness = t.witness.number
+	}
 	return r
 }
 

@@ -142,7 +142,7 @@ func eachHistory(t *testing.T, check func(h *history, seq uint64)) {
 
 func TestAnyRecordIsRecalledWholeFromItsLanesSegments(t *testing.T) {
 	eachHistory(t, func(h *history, seq uint64) {
-		require.True(h, h.recall(seq, nil))
+		require.True(h, h.recall(seq, nil) || seq == h.lane.Position().Next-1, "only its own Done can confirm the last")
 		require.True(h, h.recall(seq, []commit.Position{h.lane.Position()}))
 	})
 }
