@@ -23,6 +23,9 @@ Now a forecast must be confirmed: by a later label or correction, which the hole
 and ends a run of overlapping uploads with a correction. So the segments are known exactly, and a repair brings in no neighbour's or abandoned upload with them.
 Two older tests asked for the unproven answer, and were replaced: a last record recalled with no position, and "the last is corrupt".
 
+A writer also took any record with entries in its slot for its own. Once a repair could make one of an abandoned upload, in place of a corrupt fence, a paused writer would have acknowledged rows that no record names.
+It now compares the entries (TestALaneEndsAtASlotThatItDoesNotWin, which failed without that).
+
 **Limits.** In these cases every read fails, after 20 s by a hole for everything, until the record is put back or repaired. No fix is possible, since the bucket looks just as if the record had named any other tenant's rows.
 A repair keeps the segments that may be the record's, and reports a loss. Those may include an upload that was never acknowledged.
 

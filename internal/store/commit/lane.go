@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -215,6 +216,8 @@ func (l *Lane) put(rec Record, claims []*Claim) error {
 		err = errors.New("it was fenced")
 	case len(held.Entries) == 0:
 		err = errors.New("a repair gave up the slot")
+	case !slices.EqualFunc(held.Entries, rec.Entries, bytes.Equal):
+		err = errors.New("a repair filled the slot")
 	}
 	if err != nil {
 		l.End(err.Error())

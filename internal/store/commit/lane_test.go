@@ -199,6 +199,9 @@ func TestALaneEndsAtASlotThatItDoesNotWin(t *testing.T) {
 		"it was fenced":             func(id commit.ID) []byte { return commit.Record{ID: id, Fence: true}.Encode() },
 		"a repair gave up the slot": func(id commit.ID) []byte { return commit.Record{ID: id}.Encode() },
 		"is damaged":                func(commit.ID) []byte { return []byte("noise") },
+		"a repair filled the slot": func(id commit.ID) []byte {
+			return commit.Record{ID: id, Entries: [][]byte{[]byte("another upload")}}.Encode()
+		},
 	} {
 		withRig(t, func(t *testing.T, r *rig) {
 			var seen diary
