@@ -8,10 +8,14 @@ The same happened when no node had run for those 35 days.
 **Cause.** A node that starts has only two clocks, and dated arrivals by the bucket's. So late rows were kept for less than the retention, by as much as that clock was behind.
 
 **Fix.** The checkpoint notes which dates were given while the bucket's clock was over a minute behind the leader's, and by how much (`lag` in internal/store/catalog).
-When the two clocks come closer, those dates move on by as much, but never past the present. So neither clock alone shortens a row's life, and no block is dated ahead, which would hold up merges and expiry.
+When the bucket's clock jumps toward the leader's, or the two agree, those dates move on by as much, but never past the present. So neither clock alone shortens a row's life, and no block is dated ahead, which would hold up merges and expiry.
 
 **Tests.** lab/sim: TestLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind and TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp. Both fail without the fix.
 internal/store/catalog: TestWhicheverClockWasWrongABlockIsDatedNeitherEarlyNorAhead.
+
+**What broke the first form of the fix.** It moved the dates whenever the leader's lead shrank. Leaders whose clocks were fast by different amounts, by turns, kept blocks young for ever.
+A leader with a slow clock made it forget the lag without moving any date, so the rows went early after all.
+TestLeadersWhoseClocksAreFastByTurnsDoNotKeepABlockYoung and TestALeaderWhoseClockIsSlowDoesNotForgetThatTheBucketsWasBehind failed until the lag also noted the bucket's last reading.
 
 **Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
 

@@ -133,3 +133,40 @@ func TestWhicheverClockWasWrongABlockIsDatedNeitherEarlyNorAhead(t *testing.T) {
 		assert.True(t, checkpointFormat.Begins(m.object), off)
 	}
 }
+
+// lead has another node take over, whose clock is off by so much.
+func (m *machine) lead(off, d time.Duration) {
+	m.run(2 * time.Second)
+	m.nodeOff = off
+	m.restart()
+	m.run(d)
+}
+
+func TestLeadersWhoseClocksAreFastByTurnsDoNotKeepABlockYoung(t *testing.T) {
+	m := newMachine(t)
+	m.lead(aYear, time.Minute)
+	date := m.flush()
+	flushed := m.right
+	for range 10 {
+		m.lead(time.Hour, 10*time.Minute)
+		m.lead(aYear, 10*time.Minute)
+		m.flush()
+	}
+	assert.WithinDuration(t, flushed, date(), time.Minute)
+}
+
+func TestALeaderWhoseClockIsSlowDoesNotForgetThatTheBucketsWasBehind(t *testing.T) {
+	for name, off := range map[string]time.Duration{"the first leads again": 0, "the slow one leads on": -aYear} {
+		m := newMachine(t)
+		m.bucketOff = -35 * 24 * time.Hour
+		m.run(2 * time.Second)
+		m.lead(0, time.Minute)
+		date := m.flush()
+		flushed := m.right
+		m.lead(-aYear, 10*time.Minute)
+		m.lead(off, 10*time.Minute)
+		m.bucketOff = 0
+		m.run(10 * time.Second)
+		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, name)
+	}
+}

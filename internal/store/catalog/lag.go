@@ -8,10 +8,12 @@ import (
 
 // lag notes that blocks were dated while the bucket's clock was behind the leader's. Either may have been the wrong one.
 // The blocks keep the bucket's dates for as long as that lasts, so that they age by the clock which they are judged by.
-// When the two clocks come closer, the dates move on by as much, but never past the present.
+// The dates move on when the bucket's clock jumps toward the leader's, or once the two agree, but never past the present.
 type lag struct {
 	// from and to bound the dates, and by is how far behind they may be, or 0 if there are none. All are in seconds.
 	from, to, by int64
+	// seen is what the bucket's clock showed at the checkpoint before.
+	seen int64
 }
 
 func (l lag) dates(b *Block) bool { return l.by > 0 && l.from <= b.Arrived && b.Arrived <= l.to }
@@ -20,9 +22,10 @@ func (l lag) encode(w *wire.Writer) {
 	w.Int(l.from)
 	w.Int(l.to)
 	w.Int(l.by)
+	w.Int(l.seen)
 }
 
-func decodeLag(r *wire.Reader) lag { return lag{r.Int(), r.Int(), r.Int()} }
+func decodeLag(r *wire.Reader) lag { return lag{r.Int(), r.Int(), r.Int(), r.Int()} }
 
 // lead returns by how many seconds the node's clock was ahead of arrival, or 0 if that is too little to matter.
 func (c *Checkpoint) lead() int64 {
@@ -37,21 +40,36 @@ func (c *Checkpoint) dateBlock() int64 {
 	now := c.arrival().Unix()
 	switch lead := c.lead(); {
 	case c.lag.by > 0:
-		c.lag = lag{min(c.lag.from, now), max(c.lag.to, now), max(c.lag.by, lead)}
+		c.lag = lag{min(c.lag.from, now), max(c.lag.to, now), max(c.lag.by, lead), c.lag.seen}
 	case lead > 0:
-		c.lag = lag{now, now, lead}
+		c.lag = lag{now, now, lead, c.Stored.Unix()}
 	}
 	return now
 }
 
+// gain returns how much of the lag has been made up. Another leader with another wrong clock makes up none.
+func (c *Checkpoint) gain() int64 {
+	if c.read.Sub(c.arrival()).Abs() <= leastJump {
+		return c.lag.by
+	}
+	gain := min(c.lag.by-c.lead(), c.Stored.Unix()-c.lag.seen)
+	if gain < int64(leastJump/time.Second) {
+		return 0
+	}
+	return gain
+}
+
 // catchUp moves a candidate's dates on, if its lag has shrunk.
 func (c *Checkpoint) catchUp() {
-	lead := c.lead()
-	gain := c.lag.by - lead
-	if c.lag.by == 0 || c.read.IsZero() || lead > 0 && gain < int64(leastJump/time.Second) {
+	if c.lag.by == 0 || c.read.IsZero() {
 		return
 	}
-	now := c.arrival().Unix()
+	gain := c.gain()
+	c.lag.seen = c.Stored.Unix()
+	if gain == 0 {
+		return
+	}
+	now := max(c.arrival().Unix(), c.lag.seen)
 	moved := func(date int64) int64 { return max(date, min(date+gain, now)) }
 	var dated []Block
 	for b := range c.Blocks() {
@@ -64,5 +82,5 @@ func (c *Checkpoint) catchUp() {
 		c.Drop(b.ID)
 		c.blocks.add(b)
 	}
-	c.lag = lag{moved(c.lag.from), moved(c.lag.to), lead}
+	c.lag = lag{moved(c.lag.from), moved(c.lag.to), c.lag.by - gain, c.lag.seen}
 }
