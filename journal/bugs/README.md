@@ -5,6 +5,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
+- [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
+- [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant can pass its rate while the node that keeps its count is slow
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault

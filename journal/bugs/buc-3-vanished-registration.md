@@ -14,7 +14,7 @@ In case both vanish, a writer registers a lane again while no checkpoint lists i
 **Cost.** A survey's listing has twice the entries, and so takes a second page from 500 lanes on. Opening a lane takes two puts at once, and leaves one more object. A GET when the sweeper meets a new lane.
 Earlier builds ignore `lanes2/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
 
-**Limit.** If both copies vanish in the 2 s before a checkpoint lists the lane, a strong read without a token can lack its writes until it is registered again.
+**Limit.** If both copies vanish in the 2 s before a checkpoint lists the lane, a strong read without a token can lack its writes until it is registered again (BUC-14).
 
 **Tries that failed.** Registering again was the only fix at first. It left some seconds with a live writer, and up to ten minutes with a dead one.
 A LIST of its own for the second folder made strong reads cost half as much again, which TestStrongReadsShareTheirBucketRequests refused. Putting the copies one after the other lost buffered writes in a drain on a slow store.

@@ -11,6 +11,8 @@ A node that listens beyond loopback without `--insecure` refused all requests in
 
 **Tests.** internal/access: TestAPolicyFromBeforeAuthenticationOpensNothingWhenItIsPutBack, which failed without the fix, and TestANodeBringsTheMarkOfAnEarlierBuildUpToDate.
 
+Real commands and nodes also turned authentication off and on, and recovered from a deleted policy, an old one and a corrupt mark, in stores whose first policy 6aee70d, c82c954 or this build wrote.
+
 **Cost.** `guarded` has a new format, which earlier builds do not look into. A node reads it every 10 s while authentication is off.
 
 **Limit.** An old copy that has authentication on is taken as it is, since that is how a lost policy is restored. It brings back credentials that were revoked since.

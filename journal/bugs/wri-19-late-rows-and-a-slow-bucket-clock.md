@@ -19,6 +19,6 @@ TestLeadersWhoseClocksAreFastByTurnsDoNotKeepABlockYoung and TestALeaderWhoseClo
 
 **Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
 
-**Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it.
+**Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it (BUC-15).
 
 **Not taken.** Dating by the later clock would have let one leader with a fast clock keep its blocks for as long as it was ahead.

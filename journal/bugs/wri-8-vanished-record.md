@@ -13,4 +13,4 @@ Status: fixed
 **Cost.** One LIST for each open lane whose writer does not answer, in each survey, until the lane is fenced. It runs beside the GET of the slot, so a survey takes no more steps than before.
 Listing a lane only once would not do: a writer that no peer can reach may still be committing. Such a token gets 500 for good.
 
-**What is left.** A read without a token cannot miss what has left no trace: a dead writer's last record that something deleted before any node heard of it.
+**What is left.** A read without a token cannot miss what has left no trace: a dead writer's last record that something deleted before any node heard of it (BUC-13).

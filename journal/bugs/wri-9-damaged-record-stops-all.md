@@ -14,6 +14,7 @@ or empty before a taken one. A repair copies the intact sections into a new segm
 internal/store/segment/recall_test.go loses each record of 60 lanes whose uploads overlap, alone and with every other object and pair of objects. The tests of the earlier tries are unchanged.
 
 **Cost.** About 70 bytes in each segment, which a read of its last section fetches and checks. One more put for a record whose forecast was wrong or that ends a run of overlapping uploads, and none where uploads do not overlap and are not hedged late.
+That was 10 of 520 records in the benchmark at scale 0.02 with the profile `stalls`, and 4 of 496 with `s3`.
 Earlier builds read the new segments and sweep the corrections.
 
 **What broke the first form of the fix.** It believed a forecast unless something spoke against it. But no write waits for a correction, so a kill may leave none.
@@ -21,6 +22,7 @@ If the record and one of its two segments were then lost, the holes covered only
 TestNoSegmentIsLeftOutUnnoticedWhicheverObjectsAreLostWithTheRecord loses random subsets, and failed for 156 of 200 lanes.
 Now a forecast must be confirmed: by a later label or correction, which the hole keeps, or by the record's `Done` in the checkpoint. The writer gives no other record a `Done` that would confirm it,
 and ends a run of overlapping uploads with a correction. So the segments are known exactly, and a repair brings in no neighbour's or abandoned upload with them.
+lab/sim/lost_subsets_test.go loses random subsets under whole nodes, and then puts them back one by one, or repairs.
 Two older tests asked for the unproven answer, and were replaced: a last record recalled with no position, and "the last is corrupt".
 
 A writer also took any record with entries in its slot for its own. Once a repair could make one of an abandoned upload, in place of a corrupt fence, a paused writer would have acknowledged rows that no record names.

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/commit"
+	"pail/lab/known"
+)
+
+func TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted(t *testing.T) {
+	if known.Bug(t, "BUC-13") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		_, commits := writeUncounted(s, "first", "last")
+		s.erase(commits[1].Key())
+		if lines, exchange := bucketLines(s, s.start(querier)); exchange.OK() {
+			require.Equal(t, []string{"first", "last"}, lines)
+		}
+	})
+}
+
+func TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationsBothVanished(t *testing.T) {
+	if known.Bug(t, "BUC-14") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		loseRegistrations(s, "kept")
+		s.erase(slices.DeleteFunc(s.Keys(commit.SecondLanesFolder), func(key string) bool {
+			id, _, _ := commit.ParseKey(commit.SecondLanesFolder, key)
+			return slices.Contains(s.Keys(commit.LanesFolder), id.Key())
+		})...)
+		defer s.Obstruct(Refuse, requests(nil, "put", commit.RegistrationsPrefix)).Lift() // as before the sweeper has come by
+		if lines, exchange := bucketLines(s, s.start(querier)); exchange.OK() {
+			require.Equal(t, []string{"kept"}, lines)
+		}
+	})
+}
