@@ -7,6 +7,7 @@ import (
 	"encoding/xml"
 	"flag"
 	"net/http"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -40,6 +41,9 @@ type rig struct {
 
 func start(t *testing.T, config launch.Config) rig {
 	config.Bucket = *otherBucket
+	if config.Bucket != "" { // only the stand-in takes each node's name for its key
+		config.NodeEnv = append(config.NodeEnv, "AWS_ACCESS_KEY_ID="+os.Getenv("AWS_ACCESS_KEY_ID"))
+	}
 	return rig{launchtest.Start(t, config), t, check.NewClient()}
 }
 
