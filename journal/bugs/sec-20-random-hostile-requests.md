@@ -19,7 +19,7 @@ A pass that finds no room gives all back, and the next waits for twice as much b
 **Seed 105** reached 502 MiB, with 140 MB in the lists of records that metric scans pin in the tail. A scan now borrows that memory. Test: metrics `TestAScanPaysForWhatItPinsOfTheTail`.
 
 **The generator was too narrow.** It had no reads of traces, no listings, no tails, four of the ten ways to write, and every client read its reply. Two more clients now send all of those,
-over HTTP/1 and HTTP/2, and may stop amid a body or never read. The first four send what they did. The wider test found four more causes.
+over HTTP/1 and HTTP/2, and may stop amid a body or never read. The first four send what they did. The wider test found five more causes.
 
 **Seed 2001** reached 505 MiB with 345 live. Go gives up on its memory limit once the collector needs half of the cores. Now the scheduler gives out no cores while the process is past that limit,
 until the garbage is collected. What is past the limit even then is taken from the budget for 5 s. Test: sched `TestGarbageCannotOutrunTheCollector`.
@@ -33,6 +33,12 @@ also while it waited. Now it drops what is far larger than it has paid for. Test
 **Seed 2003** lasted 38 minutes, on cores that it shared with other tests, and then reached 515 MiB. The records of Go's heap profile had grown steadily to 45 MiB:
 it keeps one for ever for each stack and size. A node now samples an eighth as often, and stops once they take 1/64 of its memory. Test: cmd/pail `TestTheHeapsProfileStopsGrowing`.
 The profile was also fetched every 10 s in that run, which takes memory of its own.
+
+With that mended, seed 2003 reached 548 MiB after 16 minutes, again beside other tests. A scan encoded a list of 20 MB of streams into a buffer that grew by quarters: 100 MB in one step that does not yield.
+It did so even after it had been refused. The list's room is now made once. Test: wire `TestALongListOfTextsLeavesNoGarbage`.
+
+**What is left.** No run has lasted the hour, and none was long after that last fix. Other replies are built in the same way: `series.WriteLabels`, and the entries of LogQL.
+So is the past of a tenant's rules (`pastText.write`). They made the most such garbage in that run, and are where to look next.
 
 **Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
 

@@ -6,6 +6,8 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
+	"slices"
 )
 
 // ErrMalformed means that the bytes ended early or held an impossible value.
@@ -44,8 +46,18 @@ func (w *Writer) Bytes(v []byte) { w.Count(len(v)); w.B = append(w.B, v...) }
 // Text appends v after its length.
 func (w *Writer) Text(v string) { w.Count(len(v)); w.B = append(w.B, v...) }
 
-// Texts appends a list of strings.
-func (w *Writer) Texts(v []string) { WriteList(w, v, func(s string, w *Writer) { w.Text(s) }) }
+// Texts appends a list of strings. It makes room once: a buffer that grows by itself leaves four times its size in garbage.
+func (w *Writer) Texts(v []string) {
+	size := countBytes(len(v))
+	for _, s := range v {
+		size += countBytes(len(s)) + len(s)
+	}
+	w.B = slices.Grow(w.B, size)
+	WriteList(w, v, func(s string, w *Writer) { w.Text(s) })
+}
+
+// countBytes returns how many bytes Count appends.
+func countBytes(n int) int { return (bits.Len(uint(n)|1) + 6) / 7 }
 
 // WriteList appends the length of items, then each item.
 func WriteList[T any](w *Writer, items []T, write func(T, *Writer)) {

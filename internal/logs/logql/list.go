@@ -53,9 +53,12 @@ func (s *scan) list(ctx context.Context) ([]byte, error) {
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	w := &wire.Writer{}
 	w.Texts(slices.Collect(maps.Keys(found)))
-	return w.B, err
+	return w.B, nil
 }
 
 // Names returns, in order, the names of the labels of the streams that match
