@@ -20,6 +20,9 @@ var errBehindCursor = refusal.Unavailable.Errorf("this node has yet to read the 
 // errUnproven makes a read start again as a strong one.
 var errUnproven = refusal.Unavailable.Errorf("this node has yet to hear of some commits that the tail has read: try again")
 
+// errOtherCheckpoint makes a read start again with the stored checkpoint.
+var errOtherCheckpoint = refusal.Unavailable.Errorf("this node's checkpoint does not descend from that of the tail: try again")
+
 // cursor is a set of commits: those up to the end of Epoch, and those of Frontier.
 // Frontier lists every commit that is past Floor.
 //
@@ -27,9 +30,11 @@ var errUnproven = refusal.Unavailable.Errorf("this node has yet to hear of some 
 type cursor struct {
 	catalog.Snapshot
 	time int64 // see signal.Flushed
+	// counted is the checkpoint that numbered the epochs. If an older one is put back, they are numbered anew.
+	counted catalog.Version
 }
 
-// A cursor of version 1 has no time.
+// A cursor of version 1 has only its snapshot.
 const cursorVersion = 2
 
 func (c cursor) encode() signal.Cursor {
@@ -37,6 +42,8 @@ func (c cursor) encode() signal.Cursor {
 	w.Byte(cursorVersion)
 	c.Encode(w)
 	w.Int(c.time)
+	w.Uint(c.counted.Generation)
+	w.Fixed(c.counted.Term)
 	return signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B))
 }
 
@@ -47,6 +54,7 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 	c := cursor{Snapshot: catalog.DecodeSnapshot(r)}
 	if version != 1 {
 		c.time = r.Int()
+		c.counted = catalog.Version{Generation: r.Uint(), Term: r.Fixed()}
 	}
 	if err != nil || version < 1 || version > cursorVersion || r.Done() != nil {
 		return c, refusal.Invalid.Errorf("the cursor is not one that a tail has sent")
@@ -54,8 +62,19 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 	return c, nil
 }
 
-// dated gives c the time of the checkpoint, if it holds all that the checkpoint's blocks do.
+// open decodes a cursor whose epochs are those of the session's checkpoint.
+func (s *session) open(text signal.Cursor) (cursor, error) {
+	c, err := decodeCursor(text)
+	if err == nil && !s.cp.Descends(c.counted) {
+		return c, errOtherCheckpoint
+	}
+	return c, err
+}
+
+// dated counts c's epochs by the checkpoint. It gives c the time of that, if c holds all that its blocks do.
 func (s *session) dated(c cursor) cursor {
+	c.counted = s.cp.Version()
+	c.Epoch = max(c.Floor, min(c.Epoch, s.cp.Epoch))
 	_, high := s.cp.Watermarks(s.request.Kind, s.request.Keys)
 	if s.cp.Inside(high, c.Snapshot) {
 		c.time = s.cp.Stored.Unix()
@@ -69,14 +88,14 @@ func (s *session) Now() signal.Cursor { return s.dated(cursor{Snapshot: s.reques
 // Advance implements signal.History. The checkpoint forgets which commits an epoch
 // had once that is flushed. So a cursor moves by epochs that far, and by commits from there.
 func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err error) {
-	since, err := decodeCursor(from)
+	since, err := s.open(from)
 	if err != nil {
 		return step, err
 	}
 	if !s.strong && s.lacksPartOf(since) {
 		return step, errUnproven
 	}
-	if since.Epoch < s.cp.Rebuilt { // its last epochs may have been counted twice
+	if since.Epoch < s.cp.Rebuilt || !s.cp.SurelyDescends(since.counted) { // its last epochs may have been counted twice
 		since.Epoch = since.Floor
 	}
 	var until cursor
@@ -117,7 +136,7 @@ func (s *session) byCommits(since cursor, most uint64) (until cursor, step signa
 	now := s.request.Snapshot
 	ahead, commits := lanesAhead(s.cp, since.Snapshot, now)
 	step = signal.Step{Size: int(min(commits, most)), Last: commits <= most}
-	until = cursor{catalog.Snapshot{Epoch: since.Epoch, Floor: max(since.Floor, s.cp.Floor)}, since.time}
+	until = cursor{Snapshot: catalog.Snapshot{Epoch: since.Epoch, Floor: max(since.Floor, s.cp.Floor)}, time: since.time}
 	if step.Last {
 		until.Epoch = max(now.Epoch, min(since.Epoch, s.cp.Epoch))
 	} else {
@@ -137,7 +156,7 @@ func (s *session) Repeat(step signal.Step) error {
 	if err != nil {
 		return err
 	}
-	until, err := decodeCursor(step.To)
+	until, err := s.open(step.To)
 	s.take(since, until)
 	return err
 }

@@ -62,9 +62,18 @@ type Reader struct {
 // if compaction overtakes that snapshot.
 func (r *Reader) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) (warnings []string, err error) {
 	warnings, err = r.read(ctx, q, run)
+	if errors.Is(err, errOtherCheckpoint) {
+		if _, err := r.Catalog.Refresh(ctx); err != nil {
+			return nil, err
+		}
+		warnings, err = r.read(ctx, q, run)
+	}
 	if errors.Is(err, errUnproven) {
 		q.Consistency = signal.Strong
-		return r.read(ctx, q, run)
+		warnings, err = r.read(ctx, q, run)
+	}
+	if errors.Is(err, errOtherCheckpoint) { // the stored one does not descend from the cursor's either
+		return nil, signal.ErrGap
 	}
 	return warnings, err
 }

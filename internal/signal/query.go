@@ -67,4 +67,5 @@ type Step struct {
 }
 
 // ErrGap means that rows without an Origin have been flushed since a cursor, so they cannot be told from those before it.
+// Or else an older checkpoint has been put back since, and the epochs have been counted twice.
 var ErrGap = refusal.Invalid.Errorf("after an upgrade or damage the tail cannot go on without a gap: query for its lines, older ones too, and start a new one")

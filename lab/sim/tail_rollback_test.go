@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
+	"pail/internal/compact"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+)
+
+// Nothing was swept since the copy was made, so no node notices, and the epochs are counted a second time.
+func TestALiveTailSkipsNoLineInSilenceWhenEpochsAreCountedTwice(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Minute} {
+		t.Run(fmt.Sprint("away ", away), func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailOnAnotherBranch(s, away) })
+		})
+	}
+}
+
+func tailOnAnotherBranch(s *stage, away time.Duration) {
+	at := time.Now()
+	slow := both
+	slow.CompactInterval = time.Hour
+	slow.NoHedging = true
+	slow.Sweep = compact.SweepTimes{Every: time.Second, Grace: time.Hour, BlockGrace: time.Hour}
+	h := s.start(slow)
+	tail := s.openTail(h)
+	old := s.backUp("catalog/")
+	for number := range 3 {
+		s.sendTailed(h, number, at)
+		time.Sleep(5 * time.Second)
+	}
+	tail.catchUp(h)
+	s.killAll()
+	s.putBack(old)
+	require.NoError(s.t, s.Fsck(), "nothing in the bucket shows it")
+
+	h = s.start(both)
+	s.sendTailed(h, 3, at)
+	time.Sleep(5*time.Second + away)
+	var err error
+	s.until("the tail has caught up or ended", func() bool {
+		s.sendTailed(h, 4, at)
+		err = tail.poll(h, signal.Strong)
+		return !refusal.Of(err).Retryable() || err == nil && !tail.follower.Behind()
+	})
+	if err != nil {
+		require.ErrorContains(s.t, err, "without a gap")
+		return
+	}
+	require.ElementsMatch(s.t, []string{"0", "1", "2", "3", "4"}, tail.lines)
+}
+
+func TestLiveTailsGoOnAcrossARollbackAndItsRepair(t *testing.T) {
+	for what, prefixes := range map[string][]string{"alone": {catalog.CheckpointKey}, "with its witness": {"catalog/", catalog.WitnessKey}} {
+		t.Run(what, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailsAcrossARollback(s, prefixes) })
+		})
+	}
+}
+
+// One tail stops in each phase, and all go on at the end.
+func tailsAcrossARollback(s *stage, prefixes []string) {
+	c := &tailedCluster{stage: s, chance: rand.New(rand.NewPCG(1, 13))}
+	c.startPair(0)
+	c.startPair(1)
+	var old objects
+	phases := []func(){
+		func() {},
+		func() { old = s.backUp(prefixes...) },
+		func() { c.writeFor(time.Minute) },
+		func() {
+			c.writers[0].Kill()
+			c.writers[0] = c.startReal(ingester)
+			c.writeFor(time.Minute)
+		},
+	}
+	var tails []*liveTail
+	for range phases {
+		tails = append(tails, s.openTail(c.readers[0]))
+	}
+	for i, phase := range phases {
+		phase()
+		c.writeFor(7 * time.Second)
+		for _, tail := range tails[i:] {
+			tail.catchUp(c.readers[0])
+		}
+	}
+	c.writeFor(5 * time.Second)
+	s.killAll()
+	s.putBack(old)
+	require.Empty(s.t, s.repair().Losses())
+	c.startPair(0)
+	c.startPair(1)
+	c.writeFor(25 * time.Second)
+	for _, tail := range tails {
+		tail.resume()
+		tail.catchUp(c.readers[1])
+		require.ElementsMatch(s.t, c.allLines(), tail.lines)
+	}
+}
