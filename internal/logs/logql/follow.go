@@ -24,6 +24,8 @@ const (
 	// firstStep is that of a resumed Follower, whose client is waiting for the first poll.
 	firstStep = 16
 	maxStep   = math.MaxInt / 2
+	// rememberedGroups is small, since a tail holds them for as long as it is open, and outside every account.
+	rememberedGroups = 256
 )
 
 var errOneTime = refusal.OverLimit.Errorf("one write has more lines of one time than a query may return: add a filter to the tail")
@@ -49,7 +51,7 @@ type Follower struct {
 	unsentFrom int64
 
 	returned recent.Set // the groups of the finished steps
-	pending  []uint64   // and those of the present one
+	pending  []uint64   // and the last of the present one
 }
 
 // page is the first entries of a step from some time on, of some groups or all.
@@ -62,12 +64,15 @@ type page struct {
 
 // Follow returns a Follower whose first poll has the last backlog entries since start, and those that are stamped ahead.
 func Follow(query *syntax.LogQuery, start int64, backlog int) *Follower {
-	return &Follower{query: query, backlog: Search{Start: start, Limit: backlog, Backward: true}, size: usualStep}
+	return &Follower{
+		query: query, backlog: Search{Start: start, Limit: backlog, Backward: true},
+		size: usualStep, returned: recent.Set{Size: rememberedGroups},
+	}
 }
 
 // Resume returns a Follower that goes on from the Cursor of another.
 func Resume(query *syntax.LogQuery, cursor signal.Cursor) *Follower {
-	f := &Follower{query: query, cursor: cursor, size: firstStep}
+	f := &Follower{query: query, cursor: cursor, size: firstStep, returned: recent.Set{Size: rememberedGroups}}
 	commits, suffix, _ := strings.Cut(string(cursor), ".")
 	if unsentFrom, err := strconv.ParseInt(suffix, 10, 64); err == nil {
 		f.cursor = signal.Cursor(commits)
@@ -248,7 +253,12 @@ func (f *Follower) askForLess(p page, failure error) error {
 
 func (f *Follower) note(entries []Entry) {
 	for _, e := range entries {
-		f.pending = append(f.pending, e.Group)
+		if len(f.pending) == 2*rememberedGroups {
+			f.pending = slices.Delete(f.pending, 0, rememberedGroups)
+		}
+		if len(f.pending) == 0 || f.pending[len(f.pending)-1] != e.Group {
+			f.pending = append(f.pending, e.Group)
+		}
 	}
 }
 

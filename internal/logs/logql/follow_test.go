@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -317,4 +318,37 @@ func TestAResumedFollowerCatchesUpWithMoreLinesOfOneTimeThanTwoQueriesReturn(t *
 	follower = logql.Resume(mustParse(t, `{service_name="api"}`).(*syntax.LogQuery), follower.Cursor())
 	got := len(drain(t, follower, s.read))
 	require.Equal(t, lines, got)
+}
+
+// Nobody pays for what a Follower holds between its polls, and a node may have thousands.
+func TestAFollowerHoldsLittleHoweverManyLinesItHasSent(t *testing.T) {
+	s := newStore(nil)
+	followers := make([]*logql.Follower, 10)
+	for i := range followers {
+		followers[i] = followAll(t, 1)
+		drain(t, followers[i], s.read)
+	}
+	rows := make([]row, 1024) // each is a group
+	for write := range 32 {
+		for i := range rows {
+			stream := labels.FromStrings(logql.ServiceLabel, "api", "pod", fmt.Sprint(i))
+			rows[i] = row{stream: stream, time: epoch + int64(write), line: "line"}
+		}
+		s.write(t, rows...)
+	}
+	for _, follower := range followers {
+		require.Len(t, drain(t, follower, s.read), 32*len(rows))
+	}
+	with := liveBytes()
+	clear(followers)
+	require.Less(t, (with-liveBytes())/int64(len(followers)), int64(32<<10))
+	runtime.KeepAlive(s)
+}
+
+func liveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // for the pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

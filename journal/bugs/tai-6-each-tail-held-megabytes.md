@@ -1,0 +1,13 @@
+# TAI-6: each live tail came to hold megabytes that were in no account
+
+Status: fixed
+
+**How it showed.** A follower that had sent 32,768 groups held 1.1 MiB between its polls. That grows eightfold, so some hundred busy tails would take a node past its memory. No node was run until it died.
+
+**Cause.** It remembered up to 262,144 groups, to leave out their retries. The shards have done that since blocks list their commits.
+
+**Fix.** It remembers the last 256, and at most twice that.
+
+**Test.** logql `TestAFollowerHoldsLittleHoweverManyLinesItHasSent`, which failed before the fix.
+
+**Cost.** If a line is lost from the store and then written again, a tail may send it again, unless it is among those last groups. `Follow` still remembers as many as before, in the client.
