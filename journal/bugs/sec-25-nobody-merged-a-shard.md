@@ -12,3 +12,5 @@ Such blocks do not expire either. A node that loses all of the bucket stops serv
 **Test.** lab/sim `TestTheShardsOfANodeWithoutTheBucketAreMerged`. Two of its three cases failed before the fix.
 
 **Cost.** One more plan every 3 minutes. If a shard's first replica finishes none of its merges for that long, both may make the same one.
+
+**Tried against the fix.** In the simulator the first replica's gets or puts of blocks were held or refused for six minutes, and then let through. Reads, a tail and `fsck` were right in all four cases.

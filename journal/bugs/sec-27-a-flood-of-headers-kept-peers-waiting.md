@@ -14,3 +14,6 @@ A turn ends by itself after 2 ms, since the server reads no more after malformed
 **Tests.** That one, and internal/node `TestFewConnectionsAtATimeHaveLongHeadersDecoded`. Under the same load the flood test then passed 24 runs of 24, and that call took 13 to 97 ms.
 
 **Cost.** Beside such a flood, a connection waits for the others once in each 4 KiB of its headers.
+
+**Tried against the fix.** On a real node, 20 gRPC exporters with 3 KB of headers ran beside 200 clients that left long headers unfinished, sent malformed ones or never read. No export failed, and the slowest took 0.42 s.
+Nor did one fail with 600 at once on one connection.

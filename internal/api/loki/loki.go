@@ -17,6 +17,7 @@ const prefix = "/loki/api/v1/"
 
 // Register adds the routes of the Loki API.
 func Register(s *api.Server) {
+	catchingUp := &turns{queues: map[string]*queue{}}
 	for path, handler := range map[string]func(*call) (any, error){
 		"query":                        instantQuery,
 		"query_range":                  rangeQuery,
@@ -38,7 +39,7 @@ func Register(s *api.Server) {
 			s.Handle(method+prefix+path, api.Read, serve(s, handler))
 		}
 	}
-	s.Handle("GET "+prefix+"tail", api.Read, func(w http.ResponseWriter, r *http.Request) { tail(s, w, r) })
+	s.Handle("GET "+prefix+"tail", api.Read, func(w http.ResponseWriter, r *http.Request) { tail(s, catchingUp, w, r) })
 	s.HandleWrite("POST "+prefix+"push", push)
 }
 

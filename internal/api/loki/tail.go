@@ -37,6 +37,8 @@ type tailer struct {
 	*call
 	follower *logql.Follower
 	delay    time.Duration
+	turns    *turns
+	lagging  bool // so its next poll may be large, and needs a turn
 	// A resumable tail tells its client the cursors, and the group of each line.
 	resumable bool
 	told      signal.Cursor
@@ -50,7 +52,7 @@ type polled struct {
 	unsent  sched.Unsent
 }
 
-func newTailer(c *call) *tailer {
+func newTailer(c *call, turns *turns) *tailer {
 	q := c.logQuery(c.get("query"))
 	c.narrow(q)
 	cursor := c.get("cursor")
@@ -61,18 +63,19 @@ func newTailer(c *call) *tailer {
 	if delay > 0 && cursor != "" {
 		c.wrong("delay_for", "0 if there is a cursor")
 	}
-	t := &tailer{call: c, delay: time.Duration(delay) * time.Second, resumable: cursor != ""}
+	t := &tailer{call: c, delay: time.Duration(delay) * time.Second, turns: turns, resumable: cursor != ""}
 	if cursor == "" || cursor == firstCursor {
 		t.follower = logql.Follow(q, c.time("start", c.now-int64(time.Hour)), c.limit("limit", 100))
 	} else {
 		t.follower = logql.Resume(q, signal.Cursor(cursor))
+		t.lagging = true
 	}
 	return t
 }
 
 // tail polls once before it accepts the websocket, so that most errors get a status.
-func tail(s *api.Server, w http.ResponseWriter, r *http.Request) {
-	t := newTailer(newCall(s, w, r))
+func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
+	t := newTailer(newCall(s, w, r), turns)
 	defer func() {
 		for _, p := range t.waiting {
 			p.unsent.Free()
@@ -105,6 +108,13 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 	} else if tenant, _ := t.server.Tenant(t.request.Header); tenant != t.snapshot.Tenant {
 		return refusal.Forbidden.Errorf("the credential is now for another tenant")
 	}
+	if t.lagging {
+		end, err := t.turns.take(ctx, t.snapshot.Tenant)
+		if err != nil {
+			return err
+		}
+		defer end()
+	}
 	p := &polled{at: time.Now()}
 	t.waiting = append(t.waiting, p)
 	ctx, cancel := context.WithTimeout(p.unsent.Context(ctx), tailTimeout)
@@ -115,6 +125,7 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 		})
 		return err
 	}, p.at.UnixNano())
+	t.lagging = err != nil || t.follower.Behind()
 	return err
 }
 

@@ -1,0 +1,16 @@
+# TAI-7: tails that caught up all at once hardly got on
+
+Status: fixed
+
+**How it showed.** 80 tails resumed on a real node of 256 MiB, each 80,000 lines behind. After about 230 s on crowded cores they had been sent 0.4 million of the 6.4 million lines, and none had caught up.
+The node stayed within its memory.
+
+**Cause.** Their polls waited for memory and cores side by side, and ran out of their 30 s together. The work was lost, and a tail whose first poll failed began again with as large a step.
+
+**Fix.** On a node, four of a tenant's tails at a time may poll while they resume, are behind, or have just failed. A poll's time begins with its turn.
+Run beside the other on the same cores, this build had sent 5.3 million lines by then.
+
+**Test.** api/loki `TestTailsThatAllResumeAtOnceGetOnAsFastAsTheNodeCanServeThem`. Without the fix, 1 of its 100 tails was served.
+
+**Cost.** A tail that resumes waits for those before it, and gets 429 after 30 s. So four slow polls hold up their tenant's other tails that are behind, on that node. Tails that keep up take no turn.
+The tails of very many tenants could still crowd each other. That was not run.
