@@ -170,6 +170,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return
+- [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md): after a rollback that nobody could notice, a live tail skipped lines in silence
+- [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
+- [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
