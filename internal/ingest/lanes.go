@@ -156,7 +156,7 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 			round.Wait(ctx, changed, time.Second)
 		case open:
 			w.lanes.set(i, nil)
-			_ = lanes[i].Close(ctx) // if its fence is not put, the lane is fenced for being silent
+			w.tasks.Go(func() { closeLane(ctx, lanes[i]) })
 		default:
 			lane, err := w.Lanes.Open(ctx, commit.Ingest, watcher)
 			if err == nil {
@@ -166,6 +166,13 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 			}
 		}
 	}
+}
+
+// closeLane may take long, since a fence can be stuck as any record can. If none is put, the lane is fenced for being silent.
+func closeLane(ctx context.Context, lane *commit.Lane) {
+	ctx, cancel := context.WithTimeout(ctx, keepLanes)
+	defer cancel()
+	_ = lane.Close(ctx)
 }
 
 // resumeLane takes a lane back into use once the store answers, unless its record is stuck even then.
