@@ -134,7 +134,7 @@ func (m *member) Call(ctx context.Context, to commit.Writer, request []byte, eac
 	}
 	if m.crowd.silent {
 		<-ctx.Done()
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 	return health.ErrUnreachable
 }

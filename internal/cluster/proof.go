@@ -25,7 +25,7 @@ const (
 
 var errNoLender = errors.New("no other node has a proof to lend")
 
-// spareLenders is how many query nodes an ingester asks for one proof, when it reaches neither the leader nor a standby.
+// spareLenders is how many query nodes an ingester asks at a time, when it reaches neither the leader nor a standby.
 const spareLenders = 4
 
 // Borrow implements query.Lender. The leader surveys the lanes anyway, so the others borrow its proofs. If it
@@ -115,12 +115,16 @@ func (c *Cluster) askLenders(ctx context.Context, lenders []commit.Writer, loans
 	}, func(err error) { loans <- loan{proof, err} })
 }
 
-func (c *Cluster) borrowFromQueryNode(ctx context.Context) (query.Proof, error) {
-	lenders := c.queryNodesInReach()
-	if len(lenders) == 0 {
-		return query.Proof{}, errNoQueryNode
+// borrowFromQueryNode goes on to further nodes only if it has reached none so far, and so has started no survey.
+func (c *Cluster) borrowFromQueryNode(ctx context.Context) (proof query.Proof, err error) {
+	err = errNoQueryNode
+	for lenders := range slices.Chunk(c.queryNodesInReach(), spareLenders) {
+		proof, err = c.borrowFresh(ctx, lenders)
+		if !errors.Is(err, health.ErrUnreachable) {
+			break
+		}
 	}
-	return c.borrowFresh(ctx, lenders[:min(len(lenders), spareLenders)])
+	return proof, err
 }
 
 func (c *Cluster) reachesQueryNode() bool { return c.Self.Query || len(c.queryNodesInReach()) > 0 }
