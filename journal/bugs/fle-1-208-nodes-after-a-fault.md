@@ -26,11 +26,21 @@ The store had up to 13,269 descriptors open, which is 64 for each node. [The pro
 
 With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to watch: it took 17 s in another run. When the links return, the standbys and the query nodes survey together, and the stand-in is short of CPU for half a minute.
 
-**What is left.** The next run, at 132fcea, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6, but the build had other changes too, and the two were not told apart.
+**What is left.** The next run, at 132fcea, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6.
+Under such load 64baaa5 failed in the same way, and so did f942397, which had passed. So the later changes are not needed for the collapse.
+At 64baaa5, 195 nodes logged an overdue registration, of 488 lanes in all, and 145 a commit that had timed out. The lead changed about every 15 s, and all 208 failed to use the stored roster.
 Commits kept timing out, at about five a second, and most overdue requests were registrations of lanes. So ever more ingesters still become flushers once the store is short of CPU, and keep it so. Bounding those is untried.
 The long test is too long for a mark, so the mark is on the test of [TES-1](tes-1-200-ingesters-on-two-cores.md), in which commits time out in the same way.
 
-**Tests.** The rule for standbys, the spread of the searches and the time for a handshake have no small test. These fail without the fix, by the figures given.
+**What broke in the fix, and was mended.**
+
+- A lane was closed before the next could be opened. If its fence was stuck, an ingester that flushed alone refused every write for as long. That had needed 2 idle minutes, and now needed 5 s. Lanes now close on the side.
+- An ingester that reached no leader asked only the first four query nodes. The health of dropped nodes is not kept, so those stayed the first though they were dead, and its reads were refused beside a fifth that it could reach.
+  It now goes on while it has reached none.
+
+[Other attacks](../suspicions/fleet.md) found no loss.
+
+**Tests.** These fail without the fix, by the figures given.
 
 | Test | Without | Limit |
 |---|---|---|
@@ -41,6 +51,11 @@ The long test is too long for a mark, so the mark is on the test of [TES-1](tes-
 | `TestCommitsThatTimeOutLeaveNoLanesBehind`, internal/ingest | 12 lanes | 2 |
 | `TestAnIngesterThatFlushedAloneSoonClosesItsLanes` | 2 lanes | none |
 | `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes`, lab/sim | 6 surveys each | none |
+| `TestALaneWhoseFenceIsStuckDoesNotKeepAnotherFromOpening`, internal/ingest | a timeout | |
+| `TestAnIngesterBorrowsFromTheOneQueryNodeThatItReachesAmongTheDropped`, internal/cluster | a refusal | |
+| `TestAStandbyThatWasDroppedLeadsOnlyWithMostOfTheDropped` | leads with too few | 11 of 20 |
+| `TestTheSearchesOfManyThatHaveLostTheLeaderAreSpreadOut` | too many at once | 250 a second |
+| `TestAPeerThatIsSlowToShakeHandsHasToDoSoOnlyOnce`, internal/cluster/peer | given up after 5 s | |
 
 **Cost.** A peer that hangs during a call of seconds is found up to 1 s later. One that was dead is found alive up to 1 s later, or 4 s if many are dead.
 An ingester that flushes alone now and then opens a lane each time, which takes one more request. No format or protocol changed.

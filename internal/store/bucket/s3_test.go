@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -94,5 +95,28 @@ func TestS3BodyCutAnywhereIsAnError(t *testing.T) {
 		require.Error(t, err, cut)
 		_, err = b.List(t.Context(), "", "")
 		require.Error(t, err, cut)
+	}
+}
+
+// The reset of a connection throws away what it has yet to send.
+func TestAPutThatIsGivenUpMidwayNeverPassesForAShorterOne(t *testing.T) {
+	const size = 16 << 20
+	for _, taken := range []int64{0, 1, 1 << 20, size - 1} {
+		ctx, giveUp := context.WithCancel(t.Context())
+		returned := make(chan struct{})
+		ended := make(chan struct{})
+		b := served(t, func(_ http.ResponseWriter, r *http.Request) {
+			defer close(ended)
+			_, _ = io.CopyN(io.Discard, r.Body, taken)
+			giveUp()
+			<-returned
+			if rest, err := io.Copy(io.Discard, r.Body); err == nil {
+				assert.EqualValues(t, size, taken+rest)
+			}
+		})
+		_, err := b.Put(ctx, "key", make([]byte, size), always)
+		close(returned)
+		<-ended
+		require.Error(t, err)
 	}
 }

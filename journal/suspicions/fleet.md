@@ -1,0 +1,12 @@
+# Suspicions about many nodes
+
+**A lane that was fenced while it was set aside acknowledges a write.** It does not: its record loses the slot, and the write goes on a new lane (TestLanesThatWereFencedWhileInDoubtAcknowledgeNothing).
+
+**A node that shuts down in an outage loses what it owes, though the store comes back.** Not in 66 outages of 1 to 38 s, in which all puts, segments or records hung or failed.
+Each drain ended within 5 s of the store's return (TestADrainOutlastsAnOutageOfAnyKindAndLength).
+
+**A reset cuts a put's body, and the store keeps the part.** A put states its length and checksum, and a server that reads a cut one gets an error (TestAPutThatIsGivenUpMidwayNeverPassesForAShorterOne).
+
+**Calls that fail for good take every probe, and keep a sound one from the store.** They only delay it, and only while the node begins no new call that is answered.
+Beside 1 or 4 such puts a sound one ended up to 4 s after the store's return, and beside 32 after 22 to 36 s.
+A retry out of turn after 5 s bounded that, but sent a store that is down more than TestAQuietNodeSendsLittleToAStoreThatIsDown allows, so it was taken out.
