@@ -59,24 +59,25 @@ func (c *Cluster) Borrow(ctx context.Context, fresh bool) (query.Proof, error) {
 	return proof, err
 }
 
-// borrowFresh asks the lenders a few at a time. It goes on when
-// those before have all failed, or every moreLendersAfter, since they may have lost the bucket.
+// borrowFresh asks the lenders a few at a time. It goes on when those before have all failed. It also does every
+// moreLendersAfter, since they may have lost the bucket, but pays for that from a budget, since all may be as slow.
 func (c *Cluster) borrowFresh(ctx context.Context, lenders []commit.Writer) (query.Proof, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	left := slices.Collect(slices.Chunk(lenders, lendersAtOnce))
 	loans := make(chan loan, len(left))
 	failure := health.ErrUnreachable
+	paid := 0.0
 	for asking := 0; asking > 0 || len(left) > 0; {
-		var more <-chan time.Time
-		if len(left) > 0 {
-			c.askLenders(ctx, left[0], loans)
+		price := float64(min(asking, 1) * lendersAtOnce)
+		if len(left) > 0 && c.lending.Spend(price) {
+			paid += price
+			c.askLenders(ctx, left[0], paid, loans)
 			left = left[1:]
 			asking++
-			more = time.After(moreLendersAfter)
 		}
 		select {
-		case <-more:
+		case <-time.After(moreLendersAfter):
 		case l := <-loans:
 			if l.err == nil || ctx.Err() != nil || !refusal.Of(l.err).Retryable() {
 				return l.proof, l.err
@@ -104,13 +105,16 @@ type loan struct {
 	err   error
 }
 
-// askLenders sends one loan, which has the first proof that any of them makes.
-func (c *Cluster) askLenders(ctx context.Context, lenders []commit.Writer, loans chan<- loan) {
+// askLenders sends one loan, which has the first proof that any of them makes. If there is one, what was paid to get it is refunded.
+func (c *Cluster) askLenders(ctx context.Context, lenders []commit.Writer, paid float64, loans chan<- loan) {
 	var proof query.Proof
 	round.Go(func() (err error) {
 		proof, err = health.Ask(ctx, c.kinds.proof, lenders, func(ctx context.Context, to commit.Writer) (query.Proof, error) {
 			return c.borrowFrom(ctx, to, calls.Borrow_FRESH)
 		})
+		if err == nil {
+			c.lending.Add(paid)
+		}
 		return err
 	}, func(err error) { loans <- loan{proof, err} })
 }

@@ -14,3 +14,8 @@ Both suit one slow peer. When all are slow they only add load.
 **Cost.** If the leader and the first standby both hang, a strong read waits 2 s instead of about one. When more than four writers die silently, it waits up to 3 s, until they count as dead.
 
 **Tries that failed.** Never asking more than two lenders that can be reached. Strong reads then failed when both had lost the bucket (`TestWritesGoOnWhenOnlyTheFlushersAreCutOffFromTheStore`).
+
+**Tried against the fix.** It broke the rule that what is sent to a slow peer is bounded. The step to the next two lenders was paid from no budget, so once a survey took 8 s, every request for a proof went to all nine,
+and the standbys passed theirs on to the leader. In the check of forty nodes, the leader held about 7,000 such calls. In the simulation, 600 strong reads on a slow store made 2,533 calls from their node,
+against 1,289 with the one budgeted round of c82c954. Now that step is paid from a budget, and refunded if it brings the proof: about 1,300 calls.
+`TestSlowSurveysDoNotMultiplyTheRequestsForProofs` was seen to fail without that.

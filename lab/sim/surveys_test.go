@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,8 +13,11 @@ import (
 	"pail/lab/check"
 )
 
-// pingCall is the Key of a ping's Hop.
-const pingCall = "0"
+// These are the Keys of the Hops of a ping, and of a request for a proof.
+const (
+	pingCall  = "0"
+	proofCall = "6"
+)
 
 // startWriters returns a query node, which leads, and some ingesters that each have lanes.
 func startWriters(s *stage, writers int) []*Host {
@@ -66,5 +71,36 @@ func TestASurveyWaitsForWritersWhenManyAreSlow(t *testing.T) {
 		assert.Greater(s.t, surveys.Load(), int64(10))
 		assert.LessOrEqual(s.t, probes.Load(), 10*surveys.Load(), "of 40 lanes")
 		s.sees(hosts[5], 1, check.Strong)
+	})
+}
+
+// While the store is slow for all, no standby is quicker than the leader. Calls to each of them only take the CPU that the survey needs.
+func TestSlowSurveysDoNotMultiplyTheRequestsForProofs(t *testing.T) {
+	play(t, func(s *stage) {
+		const reads = 600
+		hosts := startWriters(s, 11)
+		standbys := hosts[0].Node().Roster().Standbys
+		others := slices.DeleteFunc(slices.Clone(hosts[1:]), func(h *Host) bool {
+			return slices.ContainsFunc(standbys, func(w commit.Writer) bool { return w.Addr == h.Name })
+		})
+		asker := others[0]
+		defer s.Obstruct(Crawl, func(hop Hop) bool { return hop.Callee == Bucket }).Lift()
+		calls := s.count(func(hop Hop) bool {
+			return hop.Op == "call" && hop.Key == proofCall && hop.Caller == asker.Name && !hop.Reply
+		})
+		var reading sync.WaitGroup
+		var answered atomic.Int64
+		for range reads {
+			reading.Go(func() {
+				if s.ask(asker, s.books[1], check.Summed, check.Strong).OK() {
+					answered.Add(1)
+				}
+			})
+			time.Sleep(time.Second / 10)
+		}
+		reading.Wait()
+		s.t.Logf("%d calls for %d answers", calls.Load(), answered.Load())
+		assert.Less(s.t, calls.Load(), int64(3*reads))
+		assert.Greater(s.t, answered.Load(), int64(reads/3))
 	})
 }
