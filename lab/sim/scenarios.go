@@ -149,21 +149,25 @@ func loseThird(f *fleet, s Scenario) error {
 	return recoveredWithin(20*time.Second, f.lose(victims, s.Silent))
 }
 
-// loseZone kills the leader's zone. The balancer takes as long as the limit to leave a silent host, so that time does
-// not count. In return, none of the jobs that it left with one may pass the limit, where one in a hundred of the others may.
+// loseZone kills the leader's zone. The limit holds for the p99 that clients see. It also holds for
+// every job that the balancer left with a dead host, without the time for which it did.
 func loseZone(f *fleet, s Scenario) error {
 	const limit = 600 * time.Millisecond
 	name := f.leader().Zone
 	victims := slices.DeleteFunc(f.Hosts(), func(h *Host) bool { return h.Zone != name })
-	var worst time.Duration
+	var worst, worstLive time.Duration
 	var givenUp int
 	for _, w := range f.lose(victims, s.Silent) {
-		worst = max(worst, p99(w.live), w.worstHeld)
+		worst = max(worst, w.P99())
+		worstLive = max(worstLive, p99(w.live), w.worstHeld)
 		givenUp += w.GivenUp
 	}
-	_, _ = fmt.Fprintf(f.score.out, "without the balancer's time at dead hosts, the worst was %s ms\n", millis(worst))
+	_, _ = fmt.Fprintf(f.score.out, "without the balancer's time at dead hosts, the worst was %s ms\n", millis(worstLive))
 	if worst > limit || givenUp > 0 {
 		return fmt.Errorf("the worst p99 was %s ms and %d were given up, and should be %s and none", millis(worst), givenUp, limit)
+	}
+	if worstLive > limit {
+		return fmt.Errorf("a job took %s ms at live hosts, and should take at most %s", millis(worstLive), limit)
 	}
 	return nil
 }
