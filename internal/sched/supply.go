@@ -6,11 +6,9 @@ import "time"
 const supplyEvery = 10 * lease
 
 // supply is what the kernel makes of the cores that the scheduler hands out. Other processes may want the
-// same ones. More goroutines at work then only take longer each, and starve whatever this node is waiting for.
+// same ones, and a task is not charged for the time that they had. To hand out fewer would only give them more.
 type supply struct {
 	cpuTime func() time.Duration // or nil
-	// slots is how many cores are handed out.
-	slots int
 	// worth is the CPU that a goroutine gets, for the time that it holds a core.
 	worth float64
 
@@ -20,29 +18,23 @@ type supply struct {
 }
 
 // note takes a piece of work, and returns the CPU that it is likely to have had.
-func (p *supply) note(piece, now time.Duration, cores int) time.Duration {
+func (p *supply) note(piece, now time.Duration) time.Duration {
 	if p.cpuTime == nil {
 		return piece
 	}
 	p.held += piece
 	if now-p.looked >= supplyEvery {
-		p.look(now, cores)
+		p.look(now)
 	}
 	return time.Duration(float64(piece) * p.worth)
 }
 
 // look errs toward plenty, since the process also uses CPU for which no core is handed out.
-func (p *supply) look(now time.Duration, cores int) {
+func (p *supply) look(now time.Duration) {
 	used := p.cpuTime()
 	p.worth = 1
-	if p.held > (now-p.looked)/4 { // less says little, and crowds nobody
+	if p.held > (now-p.looked)/4 { // less says little
 		p.worth = min(float64(used-p.used)/float64(p.held), 1)
-	}
-	switch {
-	case p.worth < 1./2:
-		p.slots = max(p.slots/2, 1)
-	case p.worth > 3./4:
-		p.slots = min(2*p.slots, cores)
 	}
 	p.looked = now
 	p.used = used

@@ -51,17 +51,15 @@ func (m *machine) meanWorking() (mean float64) {
 	return mean
 }
 
-func TestFewerCoresAreHandedOutOnlyWhileOtherProcessesTakeMostOfThem(t *testing.T) {
+// The kernel shares cores by threads, so a node that ran fewer would lose its part to a neighbour that does not give way.
+func TestEveryCoreIsHandedOutWhateverOtherProcessesTake(t *testing.T) {
 	withBench(t, 4, func(b *bench) {
 		m := b.onMachine(4, 0)
 		b.hogMachine(m, 16)
-		for _, c := range []struct {
-			others  int64
-			working float64
-		}{{0, 4}, {2, 4}, {20, 1}, {0, 4}} {
-			m.others.Store(c.others)
+		for _, others := range []int64{0, 2, 20, 0} {
+			m.others.Store(others)
 			time.Sleep(2 * time.Second)
-			assert.InDelta(t, c.working, m.meanWorking(), 0.1, "beside %d other threads", c.others)
+			assert.InDelta(t, 4, m.meanWorking(), 0.1, "beside %d other threads", others)
 		}
 	})
 }

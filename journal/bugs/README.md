@@ -88,7 +88,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
 - [MET-9](met-9-gauge-exemplars-dropped.md): the exemplars of an OTLP gauge were acknowledged and dropped
 - [OVE-2](ove-2-one-signal-took-the-others-room.md): one commit could take a stuck signal into the room of the others, whose reads were then refused
-- [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a node handed out cores that it did not have, and starved the store and its peers
+- [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a read was charged for the time that other processes had its core
 - [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
 - [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL

@@ -1,16 +1,18 @@
-# OVE-3: on a crowded machine a node handed out cores that it did not have, and starved the store and its peers
+# OVE-3: on a crowded machine a read was charged for the time that other processes had its core
 
 Status: fixed
 
 **How it showed.** In the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md), the query nodes held their cores for 155 s in half a minute, and got 30 s of CPU.
-Whenever reads ran, a request to the store took 2 s, proofs failed, and with them the reads. Then the store caught up, and it began again.
 
-**Cause.** Each scheduler took all the cores that it saw for its own. Its threads only made the kernel's queue longer for everybody.
-It also measured CPU by the time that a core was held, so a scan of 4 ms passed for a long one.
+**Cause.** The scheduler measured CPU by the time that a core was held, so a scan of 4 ms passed for a long one.
 
-**Fix** (sched/supply.go). Twice a second it compares that time with the CPU of the process. Below a half it halves the cores that it hands out, and above three quarters it doubles them again.
-Tasks are charged in that proportion.
+**Fix** (sched/supply.go). Twice a second it compares that time with the CPU of the process, and tasks are charged in that proportion.
 
-**Tests.** internal/sched/supply_test.go, seen to fail without the fix.
+**Tests.** `TestAReadIsNotLongForTheTimeThatOtherProcessesHadItsCore`, seen to fail without the fix.
 
-**Cost.** Beside a neighbour that takes over half of its cores and does not give way, a node gets less of them than before. Only Linux has this. The simulation does not see it.
+**Cost.** None is known. Only Linux has this. The simulation does not see it.
+
+**Tried, and taken out again.** The nodes' threads also starve the store, when it shares their cores. That is still so, and is part of OVE-1. For it, the scheduler halved the cores that it handed out while they were worth less than half.
+But the kernel shares cores by threads, so what a node gives up goes to any neighbour that does not, and the node stays at one. On six real cores beside 18 busy threads, a scheduler
+then did 414 pieces of work in 2 s, against 3,083 without. Work that waits without giving back its core can look the same. And the check of forty nodes still failed.
+`TestEveryCoreIsHandedOutWhateverOtherProcessesTake` now holds the opposite of what that form's test did.
