@@ -41,6 +41,7 @@ type limiter struct {
 	limit    float64
 	until    time.Duration // when the limit lapses
 	slowed   time.Duration // until when its requests count as delayed
+	ended    time.Duration // when its last request did
 	lingers  bool          // a timer will see whether it can be forgotten
 	waiting  []chan struct{}
 }
@@ -152,15 +153,17 @@ func (t *Task) leaveLimiter() {
 	t.s.forgetIfIdle(l)
 }
 
-// forgetIfIdle keeps a limit until it lapses. Where many nodes share the clients, each often has no request under way.
+// forgetIfIdle keeps a limit until it lapses, but for no more than burstTime after its last request.
+// Where many nodes share the clients, each often has no request under way.
 func (s *Scheduler) forgetIfIdle(l *limiter) {
+	left := min(l.until, l.ended+burstTime) - s.now()
 	switch {
 	case l.underWay > 0 || l.lingers:
-	case s.now() >= l.until:
+	case left <= 0:
 		delete(s.limiters, l.key)
 	default:
 		l.lingers = true
-		time.AfterFunc(l.until-s.now(), func() {
+		time.AfterFunc(left, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			l.lingers = false
@@ -190,6 +193,7 @@ func (l *limiter) leave(delay, began, now time.Duration) {
 	}
 	l.limit = max(l.limit+float64(targetDelay-delay)/float64(gain*targetDelay), 1)
 	l.underWay--
+	l.ended = now
 	for last := len(l.waiting) - 1; last >= 0 && !l.full(now); last-- {
 		close(l.waiting[last])
 		l.waiting = l.waiting[:last]

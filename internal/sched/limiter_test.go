@@ -141,3 +141,21 @@ func TestALimitOutlastsAMomentWithoutRequestsAndIsThenForgotten(t *testing.T) {
 		assert.Empty(t, b.limiters)
 	})
 }
+
+// The last reads of an overload took long. That says nothing about a dashboard that is opened once the node is idle.
+func TestADashboardIsLetInWholeSoonAfterAnOverload(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		read := func(took time.Duration, outcome func(*Task)) error {
+			_, task, err := b.Admit(b.ctx, ShortRead, "a", Route{})
+			if err == nil {
+				time.Sleep(took)
+				outcome(task)
+				task.End()
+			}
+			return err
+		}
+		b.scans(20, 0, func(uint64) error { return read(30*time.Second, func(t *Task) { t.ScanFailed(errOverloaded) }) })
+		time.Sleep(5 * time.Second)
+		assert.Zero(t, b.scans(30, 0, func(uint64) error { return read(time.Second, func(*Task) {}) }), "of 30 panels were refused")
+	})
+}

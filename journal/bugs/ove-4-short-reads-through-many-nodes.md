@@ -20,3 +20,6 @@ In a backlog a scan is short until 100 ms. A limit is kept until it lapses, and 
 **Cost.** A scan has a new field, `begun`, which older nodes ignore. A tenant whose reads have waited a second on a query node may get 429 where it would have waited longer.
 
 **Tries that failed.** To refuse only after a scan had its snapshot: a refusal took 5 to 10 s. To refuse until the oldest scan had waited under a second: that lets the queue run dry, and the next 3 s are let in as a burst.
+
+**Tried against the fix.** A limit was kept for as long as the overload's last read had taken, which may be 30 s. A dashboard that was opened 5 s after it, on an idle node, had 11 of 30 panels refused.
+Now a limit is forgotten 3 s after its last request at the latest. `TestADashboardIsLetInWholeSoonAfterAnOverload` was seen to fail without that.
