@@ -42,5 +42,7 @@ At 48 nodes it passed at 594 ms of 600 with seed 1, and missed with seeds 2 and 
 sent to a dead host by the scenario's own balancer, which takes 600 ms to notice one. The second attempt then took the usual 200 to 300 ms.
 So a job that meets a dead host in the first quarter of a second must miss, whatever Pail does, and the p99 of a window allows two or three. How many do is drawn anew by any change of timing.
 
-The scenario now leaves out the time for which the balancer held a job at a dead host. In return every job that met one must be within 600 ms, and not 99 in 100.
-The limit, the load and the seed are the same. The worst of seed 3 is then 336 ms.
+So the scenario got a second rule. Without the time for which the balancer held it at a dead host, every job that met one must be within 600 ms. The worst of seed 3 was then 336 ms.
+
+For a while that rule stood alone, but it is not as strict. With 100 ms added to each put for 2 s after the deaths, seed 1 has a p99 of 673 ms, and passes the second rule at 509.
+So both rules hold now. Seeds 1 to 3 meet the first at 542, 570 and 594 ms. A change of timing can still tip it, and the line about the balancer's time then shows whether Pail became slower: it is 325 to 339 ms.
