@@ -63,3 +63,6 @@ An ingester that flushes alone now and then opens a lane each time, which takes 
 **Tries that failed.** Probes of a silent store that grew rarer, up to 5 s apart. A node must notice the store's return within about a second, so that was taken out.
 Two pings a second for all dead peers together: one of 300 that came back was not found within a minute.
 Counting a peer's silence only from its ping found the dead 0.3 s later, which a test of the simulation caught. Now only the time by which the ping was put off is left out.
+
+**A test that failed now and then.** `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes` twice saw an ingester make 6 or 7 surveys. A planted stall of the checkpoints gave the same in 3 runs of 8:
+one of its readers had become the leader of its side, as it should, and a leader surveys. The test now keeps the nodes that are cut off from storing a roster, so that they do have no leader. Its assertions are the same.
