@@ -131,12 +131,15 @@ func (k *rosterKeeper) stagger() time.Duration {
 	return wait
 }
 
+// takeOver claims the lead only if that was due before the checkpoint was read. Otherwise it is
+// this node's copy that has stood still, and the next search will tell.
 func (k *rosterKeeper) takeOver(ctx context.Context) error {
 	due := func() bool {
 		roster := k.Catalog.Roster()
 		return roster.Leader != k.Self.Node && k.leaderIsDead(roster) && k.mayStepIn(roster)
 	}
-	if due() && k.standing.known() {
+	wasDue := due()
+	if wasDue && k.standing.known() {
 		if _, err := k.Catalog.Refresh(ctx); err != nil {
 			return err
 		}
@@ -145,7 +148,7 @@ func (k *rosterKeeper) takeOver(ctx context.Context) error {
 		return err
 	}
 	k.Catalog.Adopt(k.stored.Roster)
-	if !due() {
+	if !due() || !wasDue {
 		return nil
 	}
 	roster := k.Catalog.Roster()

@@ -373,3 +373,18 @@ func TestNodesThatDrainTogetherHandOnTheirLastReplicas(t *testing.T) {
 		}
 	})
 }
+
+// A node may come to think that the checkpoint stands still while it is reading the roster.
+func TestANodeThatIsCutOffReadsTheCheckpointBeforeItTakesTheLead(t *testing.T) {
+	play(t, func(s *stage) {
+		ingesters, _ := s.team()
+		before := s.roster()
+		lonely := without(ingesters, s.leaders()...)
+		for _, h := range lonely[:2] {
+			defer s.Obstruct(Refuse, calls(h)).Lift()
+			defer s.Obstruct(Crawl, requests(h, "get", catalog.RosterKey)).Lift()
+		}
+		time.Sleep(2 * time.Minute)
+		require.Equal(s.t, before.Term, s.roster().Term)
+	})
+}
