@@ -23,6 +23,10 @@ const (
 	slightLoad   = 256 << 10
 )
 
+// noiseShare of a slight cost counts as none. Shards of equal widths often put a node
+// exactly on a bound, and a few bytes would then move one, at any time.
+const noiseShare = 1.0 / 256
+
 // cost is what a shard takes of its nodes.
 type cost struct {
 	// measured is the most that any of its replicas reports.
@@ -49,6 +53,7 @@ func (p *decision) weigh() {
 	var load [signal.Kinds]float64
 	for _, s := range p.shards {
 		s.measure()
+		s.dropNoise()
 		cpu += s.measured.CPU + s.measured.ChoreCPU
 		memory += float64(s.measured.Memory)
 		load[s.kind] += float64(s.measured.Load)
@@ -80,6 +85,20 @@ func (s *placed) measure() {
 		s.measured.CPU = max(s.measured.CPU, part.CPU)
 		s.measured.ChoreCPU = max(s.measured.ChoreCPU, part.ChoreCPU)
 		s.measured.Memory = max(s.measured.Memory, part.Memory)
+	}
+}
+
+func (s *placed) dropNoise() {
+	m := &s.measured
+	if m.CPU+m.ChoreCPU < noiseShare*slightCPU {
+		m.CPU = 0
+		m.ChoreCPU = 0
+	}
+	if m.Memory < noiseShare*slightMemory {
+		m.Memory = 0
+	}
+	if m.Load < noiseShare*slightLoad {
+		m.Load = 0
 	}
 }
 

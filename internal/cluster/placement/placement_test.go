@@ -392,3 +392,29 @@ func TestPlacementComesToRest(t *testing.T) {
 		})
 	}
 }
+
+// Shards of equal widths often put a node exactly on a bound.
+func TestAFewBytesMoveNothingInAnIdleCluster(t *testing.T) {
+	for seed := range uint64(8) {
+		w := newWorld(0, 1)
+		w.random = rand.New(rand.NewPCG(seed, seed))
+		w.writes = [signal.Kinds][]uint64{}
+		for i := range 6 + 6*(seed%2) {
+			w.add(fmt.Sprint(i % 3))
+			w.run(time.Duration(w.random.IntN(3)) * time.Second)
+		}
+		w.settle(t)
+		for range 20 {
+			for _, n := range w.nodes {
+				for i := range n.Reports {
+					n.Reports[i].Memory = w.random.Int64N(1000)
+					n.Reports[i].Load = w.random.Int64N(100)
+					n.Reports[i].CPU = w.random.Float64() / 1e6
+					n.Reports[i].ChoreCPU = w.random.Float64() / 1e6
+				}
+			}
+			next := Next(Facts{Roster: w.roster, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now, Phase: Steady})
+			require.True(t, next.Same(w.roster), "seed %d", seed)
+		}
+	}
+}

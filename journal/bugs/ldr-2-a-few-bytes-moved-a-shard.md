@@ -1,0 +1,15 @@
+# LDR-2: a few bytes of cached rows moved a shard in an idle cluster
+
+Status: fixed
+
+**How it showed.** `TestAStandbyReplacesTheLeader` failed once, because a shard had another second owner at the end.
+That failure did not come again in about 90 runs. But in three of the 45 or so whose moves were logged, a shard moved, after more than a minute at rest, when no replica had 300 bytes or had used any CPU.
+
+**Cause.** In an idle cluster a shard weighs by its width, and widths are powers of two. So a node is often exactly an eighth from the mean, which is the bound.
+Any cost, however small, then decided, and the test's own reads change what is cached.
+
+**Fix.** A shard's cost counts as none below a 256th of what is slight: 128 KiB of memory, 1 KiB of recent writes, or 78 µs of CPU a second.
+
+**Test.** `TestAFewBytesMoveNothingInAnIdleCluster` in internal/cluster/placement, which failed without the fix.
+
+**Cost.** None known. No format or protocol changed.
