@@ -14,3 +14,5 @@ A run that is itself an address, such as `add:2001:db8::1` or `2001:db8::1:80`, 
 **Cost.** Up to four tries for a run, in place of one.
 
 **Tried against the fix.** It still missed an address beside a word of hex letters (`added:2001:db8::1`, `2001:db8::1:added`), or beside dots (`source.2001:db8::1`, `2001:db8::1...done`). Now a dot belongs to a run only between digits, and what is too long for a group is a word. `TestAnIPv6AddressIsFoundAmongPunctuation` has these cases, and was seen to fail on them.
+
+That in turn missed an address beside a dotted name whose nearest part is hex (`host.db:2001:db8::1`, `2001:db8::1:db.host`). A word may now go on across one dot. The same test has these cases, and failed on them.

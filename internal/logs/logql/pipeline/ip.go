@@ -60,9 +60,9 @@ func (r ipRange) isInRun(line string, start, end int) bool {
 	if r.first.Is4() {
 		return r.isSpelledBy(run, true)
 	}
-	wordFollows := end < len(line) && isLetter(line[end])
+	wordFollows := wordGoesOn(line, end)
 	before, rest, _ := strings.Cut(run, ":")
-	wordPrecedes := before == "" || len(before) > groupDigits || start > 0 && isLetter(line[start-1])
+	wordPrecedes := before == "" || len(before) > groupDigits || wordBeganBefore(line, start)
 	return r.beginsWithIPv6(run, wordFollows) || wordPrecedes && r.beginsWithIPv6(rest, wordFollows)
 }
 
@@ -78,6 +78,22 @@ func (r ipRange) beginsWithIPv6(run string, wordFollows bool) bool {
 	_, err := netip.ParseAddr(run)
 	isPort := err != nil && strings.Trim(run[last+1:], "0123456789") == ""
 	return wordFollows || isPort || err != nil && len(run[last+1:]) > groupDigits
+}
+
+// wordBeganBefore reports whether the run that starts at i may end a word, such as source or host.db.
+func wordBeganBefore(line string, i int) bool {
+	if i > 1 && line[i-1] == '.' {
+		return isLetter(line[i-2]) || isDecimal(line[i-2])
+	}
+	return i > 0 && isLetter(line[i-1])
+}
+
+// wordGoesOn reports whether the run that ends before i may begin a word, such as failed or db.host.
+func wordGoesOn(line string, i int) bool {
+	if i+1 < len(line) && line[i] == '.' {
+		return isLetter(line[i-1]) && isLetter(line[i+1])
+	}
+	return i < len(line) && isLetter(line[i])
 }
 
 func isLetter(c byte) bool { return c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z' }

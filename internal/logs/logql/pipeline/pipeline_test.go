@@ -109,8 +109,8 @@ func TestAJSONPathFindsAValueBeforeTheCutOfALine(t *testing.T) {
 
 func TestAnIPv6AddressIsFoundAmongPunctuation(t *testing.T) {
 	p := compile(t, `|= ip("2001:db8::1")`)
-	for _, before := range []string{"", " ", "[", "=", ":", "peer:", "source:", "ip6:", "a: ", "added:", "peer.added:", "source.", "failed..."} {
-		for _, after := range []string{"", ".", "]:80", ":", ": 11", ":failed", ":54321", ".443", "%eth0", "/64", ":added", "...done", ".Failed"} {
+	for _, before := range []string{"", " ", "[", "=", ":", "peer:", "source:", "ip6:", "a: ", "added:", "peer.added:", "source.", "failed...", "host.db:", "node1.db:", "web.01:"} {
+		for _, after := range []string{"", ".", "]:80", ":", ": 11", ":failed", ":54321", ".443", "%eth0", "/64", ":added", "...done", ".Failed", ":db.host"} {
 			for _, address := range []string{"2001:db8::1", "2001:DB8:0:0:0:0:0:1"} {
 				_, kept := run(t.Context(), p, before+address+after)
 				assert.True(t, kept, before+address+after)
