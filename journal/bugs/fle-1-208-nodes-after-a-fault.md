@@ -66,3 +66,4 @@ Counting a peer's silence only from its ping found the dead 0.3 s later, which a
 
 **A test that failed now and then.** `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes` twice saw an ingester make 6 or 7 surveys. A planted stall of the checkpoints gave the same in 3 runs of 8:
 one of its readers had become the leader of its side, as it should, and a leader surveys. The test now keeps the nodes that are cut off from storing a roster, so that they do have no leader. Its assertions are the same.
+The failure that was then caught without a planted stall had another cause, a fault of the system: [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md), which has its own test.
