@@ -147,6 +147,7 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 	defer o.mu.Unlock()
 	wait = idle
 	for _, a := range o.alerts {
+		o.handOver(to, a)
 		r, at := o.receipts[to][a.episode()], now
 		switch {
 		case a.ResolvedAt != 0 && r != nil && r.resolved:
@@ -170,6 +171,31 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 	}
 	return alerts, wait
 }
+
+// handOver has an Alertmanager that never had an alert treated as one that has lost it, if all that had it may have lost it.
+func (o *outbox) handOver(to int, a Alert) {
+	e := a.episode()
+	if len(o.receipts) == 1 || o.receipts[to][e].hasHad() {
+		return
+	}
+	delete(o.receipts[to], e)
+	var lost *receipt
+	for _, receipts := range o.receipts {
+		r := receipts[e]
+		if !r.hasHad() {
+			continue
+		}
+		if !r.lost {
+			return
+		}
+		lost = r
+	}
+	if lost != nil {
+		o.receipts[to][e] = &receipt{first: lost.first, lost: true}
+	}
+}
+
+func (r *receipt) hasHad() bool { return r != nil && !r.last.IsZero() }
 
 // held returns what to send next of an alert that has ended and has been announced, and when. While its
 // end is held back it is repeated, since Alertmanager forgets its alerts when it restarts. r may be nil.

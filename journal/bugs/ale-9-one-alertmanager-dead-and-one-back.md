@@ -1,0 +1,13 @@
+# ALE-9: an alert paged nobody if the only Alertmanager that had it died
+
+Status: fixed
+
+**How it showed.** Of two Alertmanagers, one was down. The other took an alert, and died for good within its `group_wait`. The first came back after the alert had ended, and was sent only the end.
+
+**Cause.** Any receipt counted as the alert having been announced. ALE-1 announced it again only to the same Alertmanager.
+
+**Fix.** While all that had an alert may have lost it, one that never had it is treated as if it had lost it too. As in ALE-1, only the running node remembers that.
+
+**Tests.** `TestAnAlertThatOnlyADeadAlertmanagerHadIsAnnouncedToAnother`, which failed before, and `TestAnAlertmanagerThatComesBackDoesNotPageForWhatAnotherHasAnnounced`. No real Alertmanager was run.
+
+**Cost.** If the dead one had paged after all, the alert pages twice.
