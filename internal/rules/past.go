@@ -288,8 +288,6 @@ const (
 	// if the rule that replaced it works, and after removedTimeout in any case.
 	replacedTimeout = 5 * time.Minute
 	removedTimeout  = time.Hour
-	// deletedWork is how long a deleted group may work on the evaluations from before that.
-	deletedWork = 30 * time.Second
 )
 
 var errTextGivenUp = refusal.OverLimit.Errorf("evaluations from before its last edit are left out, because their query keeps failing")

@@ -56,6 +56,7 @@ type Ruler struct {
 	meters      meters
 	shown       shownStates
 	bucketClock bucketClock
+	stalls      atomic.Int64 // of the store, that any group has met
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
 	series, alerts, ends *budget
 	runners              *budget

@@ -61,14 +61,15 @@ type runner struct {
 	reach         map[string]int64 // by rule, how long its next stretch may be
 	paces         map[string]*pace // by rule
 	wanted        int64            // the memory that its last pass needed
-	workedDeleted time.Duration    // since its group was deleted
-	startCouriers func()           // most groups never have anything to send
+	grace         grace
+	startCouriers func() // most groups never have anything to send
 	rooms
 }
 
 func (r *Ruler) newRunner(g *Group) *runner {
 	n := &runner{Ruler: r, store: r.storeOf(g), outbox: newOutbox(len(r.Alertmanagers))}
 	n.rooms = rooms{r.series.account(g.Tenant), r.alerts.account(g.Tenant), r.ends.account(g.Tenant)}
+	n.grace.stalls = r.stalls.Load()
 	n.dueAt.Store(r.now().UnixMilli())
 	n.edit(g)
 	return n
@@ -87,7 +88,7 @@ func (r *runner) edit(g *Group) {
 // get deletedWork. Other edits end nothing, or a slow group whose tenant makes many would never be evaluated.
 func (r *runner) untilDeleted(ctx context.Context, g *Group) (context.Context, context.CancelFunc) {
 	if g.deleted && len(g.past) > 0 {
-		return context.WithTimeout(ctx, deletedWork-r.workedDeleted)
+		return context.WithTimeout(ctx, deletedWork-r.grace.used)
 	} else if g.deleted {
 		return context.WithCancel(ctx)
 	}
@@ -97,14 +98,6 @@ func (r *runner) untilDeleted(ctx context.Context, g *Group) (context.Context, c
 		stop()
 	}
 	return ctx, stop
-}
-
-// noteWork counts the time since a group began to work, or to wait for the memory to.
-func (r *runner) noteWork(g *Group, began time.Time) {
-	r.workedDeleted += time.Since(began)
-	if !g.deleted {
-		r.workedDeleted = 0
-	}
 }
 
 // dismiss leaves the group, and the repeating of its alerts, to another node.
@@ -263,7 +256,7 @@ func (r *runner) publish(g *Group, sureUntil time.Time) {
 }
 
 func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass, error) {
-	if g.deleted && r.workedDeleted >= deletedWork {
+	if g.deleted && !r.grace.isLeft(r.stalls.Load()) {
 		g = g.withoutPast()
 	}
 	rules := g.rulesSince(r.state.lastOfAll())
@@ -284,7 +277,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	}
 	r.paces = paces
 	p := &pass{
-		store: r.store, throttle: r.Throttle, latest: g, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
+		store: store{watched{r.store.Backend, r}}, throttle: r.Throttle, latest: g, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: until.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers,
 		paces: paces, made: map[string]int{}, stuck: map[string]bool{},
 		postponed: map[string]bool{}, unmade: map[string]bool{}, rooms: r.rooms,
@@ -372,7 +365,9 @@ func (r *runner) keep(p *pass, took time.Duration) {
 func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration) (err error) {
 	defer round.Catch(&err)
 	began := time.Now()
-	if err := r.store.catchUp(ctx); err != nil {
+	err = r.store.catchUp(ctx)
+	r.noteStall(began, err)
+	if err != nil {
 		return err
 	}
 	known := cmp.Or(r.state, &state{})
