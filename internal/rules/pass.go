@@ -59,8 +59,8 @@ type pass struct {
 	reach map[string]int64 // the runner's
 	// readAhead says that it has read such answers, and usesAhead that it was given time to use them.
 	readAhead, usesAhead bool
-	// recheckTime is what is left of its time to look for late lines.
-	recheckTime time.Duration
+	// recheckTime is what is left of its time to look for late lines, and replayTime of that for replays.
+	recheckTime, replayTime time.Duration
 	// lateTemplates are apart from the others, so that looking back does not use up the work of the present.
 	lateTemplates *expander
 	retention     time.Duration // the tenant's, or 0

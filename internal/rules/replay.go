@@ -133,9 +133,9 @@ func (p *pass) dueIn(r *Rule, c replay, i int, at int64) (first, last int64, due
 	return first, last, c.Held[i] == 0 && last-first+1 >= count(min(age, maxStretch))
 }
 
-// hasTimeToReplay lets replays begin for a quarter of the pass's time for looking back, so that the last has time to end.
+// hasTimeToReplay lets replays begin for a quarter of the pass's time for them, so that the last has time to end.
 func (p *pass) hasTimeToReplay() bool {
-	return p.recheckTime > max(p.group.Interval, recheckEvery)*3/8
+	return p.replayTime > max(p.group.Interval, recheckEvery)*3/8
 }
 
 // backoff is how one round of a rule's replays has fared on this node.
@@ -172,9 +172,9 @@ func (b *backoff) note(err error) (again bool) {
 func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at int64) (late []Alert, err error) {
 	defer round.Catch(&err)
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, p.recheckTime)
+	ctx, cancel := context.WithTimeout(ctx, p.replayTime)
 	defer cancel()
-	defer func() { p.recheckTime -= time.Since(began) }()
+	defer func() { p.replayTime -= time.Since(began) }()
 	held := loan{from: p.memory}
 	defer held.giveBack()
 

@@ -284,6 +284,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
 	p.recheckTime = recheckTime(g, r.state)
+	p.replayTime = p.recheckTime
 	retention := r.Members.Current().Retention
 	p.retention = retention.Of(g.Tenant)
 	p.edition = edition{Version: retention.Version, Changed: retention.Changed}

@@ -33,7 +33,7 @@ func (r *runner) tryReplays(ctx context.Context, p *pass) {
 	r.dueAt.Store(r.now().Add(wait).UnixMilli())
 	p.useText(g)
 	p.lateTemplates = nil
-	p.recheckTime = min(recheckTime(g, p.state), max(wait, recheckEvery/2))
+	p.replayTime = min(recheckTime(g, p.state), max(wait, recheckEvery/2))
 	for _, rule := range g.Rules {
 		result := p.state.Rules[rule.key]
 		if result.Replay.From == 0 || result.Error != "" {

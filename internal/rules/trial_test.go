@@ -73,3 +73,15 @@ func TestTheReplaysOfASeldomGroupCatchUpAfterAnOutage(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
 }
+
+// Each evaluation spends 1.5 s on looking back at the last 2 minutes, and the group has most of its interval to spare.
+func TestSlowRechecksLeaveTimeForTheReplayThatGaveAnAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, fmt.Sprintf(oops, 10, 60))
+		startWith(r, faulty{readTakes: 1500 * time.Millisecond})
+		until(t0, 300)
+		r.log(plus(t0, 58), "oops")
+		until(t0, 1200)
+		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+	})
+}

@@ -54,6 +54,12 @@ Sixty random files from 29 expressions, with `for`, `keep_firing_for`, staleness
 They are now tried between evaluations (`rules/trial.go`), and the next evaluation repeats only one that gave alerts. That makes a late alert one interval later.
 In a group of over 5 minutes a replay had one evaluation, so each outage left the rounds behind for good (`TestTheReplaysOfASeldomGroupCatchUpAfterAnOutage`, which failed before). It now has up to two.
 
+**Slow rechecks starved the replays.** The two shared one allowance in an evaluation. If looking back at the last 2 minutes took an eighth of the interval, a replay that had found an alert was never
+repeated, and the alert was lost. Each now has its own (`TestSlowRechecksLeaveTimeForTheReplayThatGaveAnAlert`, which failed before). An evaluation that has late alerts to fire can take that much longer.
+
+**A retention that was raised during an outage.** Replays went by the new one, and `absent()` fired for rows that had expired under the old. A state now keeps the retention that it went by,
+in one more optional field (`TestAReplayDoesNotFireForRowsThatExpiredUnderAnEarlierRetention`, which failed before).
+
 **What the replays cost, measured.** With all five rounds under way, an alerting rule of 1 minute makes 1.95 queries a minute, where it made 1, and one of 15 s makes 4.85 for 4.
 A recording rule of 1 minute with an alert on it makes 4.87 for 2. A real node with 2,000 such rules of 1 minute used 120 s of CPU in its first 20 minutes, and c82c954 used 99 s beside it.
 Only the first two rounds had begun by then, so the lasting cost is higher. It was run before replays were moved between evaluations.
