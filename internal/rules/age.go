@@ -158,6 +158,11 @@ func (s *Shelf) storedAt(stored time.Time) {
 			*t = limit
 		}
 	}
+	for _, g := range s.Groups() {
+		if s.undated && g.edited == 0 {
+			g.edited = limit // for all that is known
+		}
+	}
 	for _, g := range slices.Concat(s.deleted, s.Groups()) {
 		pull(&g.created)
 		pull(&g.changed)

@@ -163,6 +163,7 @@ func (s *Shelf) encode(tenant string) []byte {
 func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	shelf := &Shelf{key: key}
 	format, ageReader := formatOfShelf(data), readAge
+	shelf.undated = format != shelfFormat
 	switch format {
 	case firstShelfFormat:
 		ageReader = readFirstAge

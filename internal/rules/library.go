@@ -53,6 +53,8 @@ type Shelf struct {
 	key       string
 	deleted   []*Group   // what is left of those that were deleted lately
 	past      []pastText // in the order of the edits
+	undated   bool       // it does not say when its groups were edited
+	reduced   bool       // it is not stored yet, and only lacks some files of the one that is
 	linkBytes int64      // what the sources of its rules take once it is loaded
 }
 
@@ -290,7 +292,7 @@ func (s *Shelf) with(files []File, now time.Time) (next *Shelf, changed bool) {
 			delete(byName, f.Name)
 		}
 	}
-	next = &Shelf{}
+	next = &Shelf{reduced: !slices.ContainsFunc(files, func(f File) bool { return f.Text != nil })}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		next.Files = append(next.Files, byName[name])
 	}
@@ -353,7 +355,7 @@ func (l *Library) putShelf(ctx context.Context, tenant string, shelf *Shelf) (ke
 		size += f.growth
 	}
 	size += int64(len((&Shelf{Files: shelf.Files, deleted: shelf.deleted}).encode(tenant)))
-	if rules > maxTenantRules || size > maxTenantBytes {
+	if !shelf.reduced && (rules > maxTenantRules || size > maxTenantBytes) {
 		return "", refusal.Invalid.Errorf("the tenant would pass the limit of %d rules or %d MiB of rule files, once expanded", maxTenantRules, maxTenantBytes>>20)
 	}
 	key = fmt.Sprintf("%s%016x%016x", shelvesFolder, l.random(), l.random())

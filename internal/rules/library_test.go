@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -155,5 +156,24 @@ func TestALostIndexIsRebuilt(t *testing.T) {
 		require.NoError(r.t, mending.Apply(ctx, r.client))
 		assert.NoError(r.t, Check(ctx, r.client))
 		assert.Len(r.t, r.results(), 1)
+	})
+}
+
+// What is kept of each deleted group has its file's name, and so is larger than the group was.
+func TestATenantAtItsLimitCanDeleteAnyFile(t *testing.T) {
+	withRig(t, func(r *rig) {
+		name, text := strings.Repeat("n", 200), "groups:\n"
+		for i := range 100 {
+			text += fmt.Sprintf("- name: g%d\n", i)
+		}
+		require.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{name: []byte(text)}))
+		in, err := r.library.refresh.Join(r.t.Context())
+		require.NoError(r.t, err)
+		shelf, err := r.library.Shelf(r.t.Context(), tenant)
+		require.NoError(r.t, err)
+		shelf.Files = append(shelf.Files, File{Name: "other", growth: maxTenantBytes - 10_000})
+		next, _ := shelf.with([]File{{Name: name}}, time.Now())
+		_, won, err := r.library.replace(r.t.Context(), in, tenant, next)
+		assert.True(r.t, won, err)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 )
 
 func TestAnEditDuringAnOutageLosesNoAlert(t *testing.T) {
@@ -194,5 +195,42 @@ func TestEarlierTextsTakeNoRoomFromThePresent(t *testing.T) {
 		assert.NoError(r.t, small.Groups()[0].Rules[0].broken)
 		assert.False(r.t, slices.ContainsFunc(small.past, func(t pastText) bool { return t.group != nil }))
 		assert.Equal(r.t, data, small.encode(tenant), "a small node keeps them for the others")
+	})
+}
+
+// The heat was never over 5 by the expression of its time.
+func TestAReplayDoesNotAskARecordingRuleOfTheTimeBeforeAnOlderBuildEditedIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const file = "groups: [{name: g, interval: 1m, rules: [{record: a, expr: '%s'}, {alert: Hot, expr: 'max_over_time(a[30m]) > 5'}]}]"
+		t0 := loadFile(r, fmt.Sprintf(file, "heat / 10"))
+		r.giveCause(plus(t0, 101))
+		for s := 400; s < 3000; s += 100 {
+			r.write(plus(t0, s), 0, "heat", "oven", "1")
+		}
+		until(t0, 600)
+		shelf, err := r.library.Shelf(r.t.Context(), tenant)
+		require.NoError(r.t, err)
+		edited := firstShelfFormat.Seal(func(w *wire.Writer) {
+			w.Text(tenant)
+			w.Count(1)
+			w.Text("f")
+			w.Text(fmt.Sprintf(file, "heat"))
+			w.Count(1)
+			w.Int(shelf.Groups()[0].created)
+		})
+		kill := r.start()
+		until(t0, 610)
+		kill()
+		in := index{generation: 9, shelves: map[string]string{tenant: shelvesFolder + "1"}}
+		for key, data := range map[string][]byte{IndexKey: in.encode(), in.shelves[tenant]: edited} {
+			_, err := r.client.Put(r.t.Context(), key, data, bucket.Condition{})
+			require.NoError(r.t, err)
+		}
+		until(t0, 620)
+		r.start()
+		until(t0, 700)
+		require.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{"other": []byte("groups: []")}))
+		until(t0, 3000)
+		assert.Empty(r.t, r.story())
 	})
 }
