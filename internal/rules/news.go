@@ -112,7 +112,7 @@ func (s store) hear(ctx context.Context, g *Group, next *state, since int64) err
 				}
 				told = cmp.Or(told, &state{At: n.stateAt})
 			}
-			next.adopt(told, n.firedAt)
+			next.adopt(told.without(s.firedLate(ctx, g, all, next.Heard, n)), n.firedAt)
 		}
 		next.Heard[n.id] = max(next.Heard[n.id], n.stamp)
 	}

@@ -43,6 +43,8 @@ type replay struct {
 	From  int64  `json:"from"`
 	// Edition is the latest that the rule has been evaluated in.
 	Edition edition `json:"edition,omitzero"`
+	// LostAt is the last evaluation that found rows given up. ALERTS may lack what fired before it.
+	LostAt int64 `json:"lost_at,omitempty"`
 	// Next has each round's next evaluation, and Held until when it waits because some were made late. Both count intervals after From.
 	Next [len(replayAges)]int64 `json:"next,omitzero"`
 	Held [len(replayAges)]int64 `json:"held,omitzero"`
@@ -79,6 +81,8 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	}
 	if c.From == 0 {
 		c = replay{Query: query, From: at}
+	} else if p.edition.lostSince(c.Edition) {
+		c.LostAt = at
 	}
 	if p.edition.Version > c.Edition.Version {
 		c.Edition = p.edition
@@ -193,7 +197,12 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	return unfired(spells, fired), nil
+	late = unfired(spells, fired)
+	if len(late) > 0 && from <= c.LostAt {
+		p.addFiredInStates(ctx, fired, from)
+		late = unfired(spells, fired)
+	}
+	return late, nil
 }
 
 // spell is the last time that a series fired in a replay.

@@ -1,0 +1,67 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+)
+
+// A replay finds the rival's sample, and its alert has come and gone when the rival's commit lands.
+func TestARivalsLateCommitDoesNotPageForWhatAReplayHasFired(t *testing.T) {
+	for _, lands := range []int{305, 700, 1025, 4000} {
+		t.Run(fmt.Sprint(lands), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				r.start()
+				rival := r.newRuler()
+				rival.store = store{committing{frozen{r, plus(t0, 5), plus(t0, 11)}, func(ctx context.Context, writes []signal.Write) error {
+					if time.Now().Before(plus(t0, 5)) {
+						return r.Commit(ctx, writes...)
+					}
+					time.Sleep(time.Until(plus(t0, lands)))
+					r.accept(writes...)
+					<-ctx.Done()
+					return ctx.Err()
+				}}}
+				r.run(rival)
+				until(t0, 10)
+				r.write(plus(t0, 9), 9, "heat")
+				r.write(plus(t0, 12), 0, "heat")
+				until(t0, lands+400)
+				assert.Equal(r.t, []string{"Hot true", "Hot false"}, r.story())
+			})
+		})
+	}
+}
+
+// The repair gives up a block of metrics with the ALERTS, and the line that was their cause is still there.
+func TestAnAlertWhoseSeriesARepairGaveUpDoesNotPageAgain(t *testing.T) {
+	for _, window := range []string{"1m", "14m"} {
+		for _, late := range []int{0, 200} {
+			t.Run(fmt.Sprint(window, late), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'count_over_time({service_name="shop"}[`+window+`]) > 0'}]}]`)
+					node := r.newRuler()
+					checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+					checkpoint.Store(new(catalog.Checkpoint))
+					node.Members = repaired{node.Members, checkpoint}
+					r.run(node)
+					until(t0, 100+late)
+					r.log(plus(t0, 101), "oops")
+					until(t0, 1400)
+					r.forget(signal.Metrics)
+					checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
+					until(t0, 5400)
+					assert.Equal(r.t, 1, episodesIn(r.take()))
+				})
+			})
+		}
+	}
+}
