@@ -171,3 +171,28 @@ func TestRulesThatAreNotReplayedShowInAMetric(t *testing.T) {
 		assert.EqualValues(r.t, 2, testutil.ToFloat64(node.meters.notReplayed))
 	})
 }
+
+// The rows up to 700 s expire while no node runs, and then the retention is raised.
+func TestAReplayDoesNotFireForRowsThatExpiredUnderAnEarlierRetention(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Gone, expr: absent(beat)}]}]")
+		runWith := func(from int, retention catalog.Retention) (kill func()) {
+			r.forget(signal.Metrics)
+			for s := from; s < 6000; s += 100 {
+				r.write(plus(t0, s), 1, "beat")
+			}
+			node := r.newRuler()
+			checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+			checkpoint.Store(&catalog.Checkpoint{Retention: retention})
+			node.Members = repaired{node.Members, checkpoint}
+			return r.run(node)
+		}
+		kill := runWith(0, catalog.Retention{Default: time.Hour})
+		until(t0, 2000)
+		kill()
+		until(t0, 4400)
+		runWith(700, catalog.Retention{Version: 1, Changed: plus(t0, 4300).Unix(), Default: 24 * time.Hour})
+		until(t0, 6000)
+		assert.Empty(r.t, r.story())
+	})
+}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -16,6 +17,17 @@ import (
 type edition struct {
 	Version uint64 `json:"version,omitempty"`
 	Changed int64  `json:"changed,omitempty"`
+	// Keep is the tenant's retention, in seconds.
+	Keep int64 `json:"keep,omitempty"`
+}
+
+// keptFrom returns the first of a rule's evaluations whose rows had not expired when an earlier edition ended.
+func (p *pass) keptFrom(r *Rule, c replay) int64 {
+	keep := time.Duration(c.Edition.Keep) * time.Second
+	if keep == 0 || p.edition.Version <= c.Edition.Version {
+		return 0
+	}
+	return c.intervalsTo(p.group, p.edition.Changed*1000-p.horizonWithin(r, keep).Milliseconds()) + 1
 }
 
 // lostSince reports whether more has happened than one change of the retention. A repair raises only the version.

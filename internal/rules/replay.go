@@ -53,18 +53,21 @@ type replay struct {
 // replayHorizon returns the age up to which a rule's evaluations can be made again, or 0 if they cannot.
 // A rule may fire for rows that are absent, so none that an evaluation saw may have expired.
 func (p *pass) replayHorizon(r *Rule) time.Duration {
-	g := p.group
 	if !p.latest.takesReplays(r) {
 		return 0
 	}
 	if p.retention == 0 {
 		return maxReach
 	}
-	horizon := min(p.retention/2, p.retention-p.latest.readsBack(r, maxAgainDepth)-r.For-2*g.Interval)
+	horizon := p.horizonWithin(r, p.retention)
 	if horizon <= replayAges[0] {
 		return 0
 	}
 	return horizon
+}
+
+func (p *pass) horizonWithin(r *Rule, keep time.Duration) time.Duration {
+	return min(keep/2, keep-p.latest.readsBack(r, maxAgainDepth)-r.For-2*p.group.Interval)
 }
 
 // nextReplay moves a rule's replay on to an evaluation.
@@ -84,7 +87,8 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	} else if p.edition.lostSince(c.Edition) {
 		c.LostAt = at
 	}
-	if p.edition.Version > c.Edition.Version {
+	kept := p.keptFrom(r, c)
+	if p.edition.Version >= c.Edition.Version {
 		c.Edition = p.edition
 	}
 	late := time.Duration(p.until-at) * time.Millisecond
@@ -94,7 +98,7 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 		} else if c.time(g, c.Held[i]) <= at {
 			c.Held[i] = 0
 		}
-		c.Next[i] = max(c.Next[i], c.intervalsTo(g, at-horizon.Milliseconds())+1)
+		c.Next[i] = max(c.Next[i], kept, c.intervalsTo(g, at-horizon.Milliseconds())+1)
 		if oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds()); c.Next[i] < oldest {
 			p.unreplayed += oldest - c.Next[i]
 			c.Next[i] = oldest

@@ -287,7 +287,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	p.replayTime = p.recheckTime
 	retention := r.Members.Current().Retention
 	p.retention = retention.Of(g.Tenant)
-	p.edition = edition{Version: retention.Version, Changed: retention.Changed}
+	p.edition = edition{Version: retention.Version, Changed: retention.Changed, Keep: int64(p.retention / time.Second)}
 	p.state.By = []commit.NodeID{r.Node}
 	p.state.Generation = g.local.shelf.generation.Load()
 	r.outbox.note(p.state, r.latestNow(), r.endRoom.hasRoom())
