@@ -36,7 +36,7 @@ Tests: `TestALineThatIsMinutesLateTripsItsAlert`, which failed before, `TestLate
 
 It costs each alerting rule about one range query a minute, which together read its rows five more times, one of them from blocks. The same goes for the recording rules
 that it reads, once for each reader. A state has about 100 more bytes for each alerting rule. A backfill adds no work.
-An alert that a replay has fired is announced once more if a rival's commit of it lands later still. Two tests of such commits relied on a sample that no later evaluation could see, and now use a rule that is not replayed.
+Two tests of a rival's late commit relied on a sample that no later evaluation could see, and now use a rule that is not replayed.
 
 **False alerts that the replays gave, with no late row.** Each test failed before its mend.
 
@@ -44,7 +44,7 @@ An alert that a replay has fired is announced once more if a rival's commit of i
   all that it and its sources read is within the retention (`TestAReplayDoesNotFireForRowsThatHaveExpired`).
 - After a repair had given rows up, `absent()` fired for them, and alerts whose `ALERTS` were lost fired again. Such a repair now raises the retention's version, and with a new version
   replays begin afresh (`TestAReplayDoesNotFireForRowsThatARepairGaveUp`, `TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention`). The replays that this ends are counted as missed.
-  Rules that cannot fire for absent rows keep theirs (`rules/losses.go`), though they may then page twice, and all do at a plain change of the retention (`TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule`).
+  Rules that cannot fire for absent rows keep theirs (`rules/losses.go`) (see ALE-10 and ALE-13), and all do at a plain change of the retention (`TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule`).
 - A client's samples of a recorded series were overlooked if they were a backfill, or minutes apart (`TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries`). Each stored sample must now have the time of an evaluation.
 - An expression that was replaced by one that failed, and then put back, was asked of the time between (`TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce`).
 
@@ -70,4 +70,4 @@ would give two values for one time. For a rule that reads both recorded and othe
 wherever `a` was filled in and `b` was not. A copy of the other series in memory would lack their staleness markers.
 
 **Still open.** A row that is over 6 hours late is missed in silence, and so is any late row by the rules that docs/rules.md lists under "Late rows".
-`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. A replay cannot know of an edit that an older build stored. So for up to an hour after an upgrade it may ask a recording rule's new expression of the time before; that was read from the code, and not run. Meanwhile, set `query_offset` to the senders' lag.
+`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
