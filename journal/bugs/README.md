@@ -5,6 +5,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
@@ -28,12 +29,17 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Fixed
 
 - [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
+- [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
+- [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit
+- [ALE-12](ale-12-deleting-from-a-full-shelf.md): a tenant at its limit could be refused the deletion of a file
 - [ALE-2](ale-2-rivals-that-owe-evaluations.md): two nodes that owed evaluations of one group kept a series or an alert alive too long
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
+- [ALE-8](ale-8-a-deleted-group-and-a-stall.md): a deleted group lost its last alerts to a stall of the store
+- [ALE-9](ale-9-one-alertmanager-dead-and-one-back.md): an alert paged nobody if the only Alertmanager that had it died
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
