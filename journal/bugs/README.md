@@ -54,6 +54,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
+- [CHK-7](chk-7-an-upgrade-forgot-the-active-series.md): an upgrade forgot which series had a place
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [COL-3](col-3-leaders-stay-apart.md): after a partition, several leaders stayed apart while the store was busy, and kept it busy

@@ -37,7 +37,8 @@ The profile was also fetched every 10 s in that run, which takes memory of its o
 With that mended, seed 2003 reached 548 MiB after 16 minutes, again beside other tests. A scan encoded a list of 20 MB of streams into a buffer that grew by quarters: 100 MB in one step that does not yield.
 It did so even after it had been refused. The list's room is now made once. Test: wire `TestALongListOfTextsLeavesNoGarbage`.
 
-**What is left.** No run has lasted the hour, and none was long after that last fix. Other replies are built in the same way: `series.WriteLabels`, and the entries of LogQL.
+**What is left.** No run has lasted the hour. After that last fix, seed 2003 stayed within 474 MiB for 13 minutes. Then compilers took most of its cores, and a search of the quiet tenant
+had no answer in 20 s. A minute after the clients had left and the rule files were deleted, the node still ran short reads. Neither cause was traced. Other replies are built in the same way: `series.WriteLabels`, and the entries of LogQL.
 So is the past of a tenant's rules (`pastText.write`). They made the most such garbage in that run, and are where to look next.
 
 **Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.

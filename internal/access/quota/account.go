@@ -41,13 +41,18 @@ type account struct {
 
 	mu     sync.Mutex
 	active activeSeries
+	former formerSeries
 	// changes counts the series that were added or renewed here, and saved how many of those the bucket has.
 	changes, saved int
 	added          int // since the last save began
 }
 
 // key ends in the version of the series' identities. Those of another version would take places for the same series.
-func (a *account) key() string { return fmt.Sprintf("%s%016x.2", folder, xxh3.HashString(a.tenant)) }
+func (a *account) key() string { return a.formerKey() + ".2" }
+
+func (a *account) formerKey() string {
+	return fmt.Sprintf("%s%016x", folder, xxh3.HashString(a.tenant))
+}
 
 // account returns a tenant's account, once it holds what the bucket does.
 func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {
@@ -84,13 +89,14 @@ func (l *Ledger) use(tenant string) *account {
 	return a
 }
 
-func (a *account) admit(ids []uint64, limit int64) (refused []uint64) {
+func (a *account) admit(req Request) (refused []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.active.advance(time.Now())
 	all := a.active.len()
 	recent := len(a.active.recent)
-	refused = a.active.admit(ids, limit)
+	a.former.handOver(&a.active, req)
+	refused = a.active.admit(req.Series, req.MaxSeries-a.former.places())
 	a.changes += len(a.active.recent) - recent
 	a.added += a.active.len() - all
 	if a.added*unsavedShare > a.active.len() {
@@ -111,6 +117,9 @@ func (a *account) unsaved() bool {
 // keep loads an account, and keeps it and the bucket in step for as long as it is used.
 func (l *Ledger) keep(a *account) {
 	a.loadErr = l.sync(l.life, a)
+	if a.loadErr == nil {
+		a.loadErr = l.readFormer(l.life, a)
+	}
 	if a.loadErr != nil {
 		l.mu.Lock()
 		delete(l.accounts, a.tenant)

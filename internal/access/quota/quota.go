@@ -32,6 +32,8 @@ type Request struct {
 	Rows               int64
 	// Series identifies the write's series, perhaps with repeats.
 	Series []uint64
+	// Former is empty, or has for each of Series the number by which earlier builds knew it.
+	Former []uint64
 }
 
 // Encode appends c.
@@ -41,11 +43,12 @@ func (req Request) Encode(w *wire.Writer) {
 	w.Int(req.MaxSeries)
 	w.Int(req.Rows)
 	WriteSeries(w, req.Series)
+	WriteSeries(w, req.Former)
 }
 
 // DecodeRequest reads what Encode wrote.
 func DecodeRequest(r *wire.Reader) Request {
-	return Request{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r)}
+	return Request{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r), Former: ReadSeries(r)}
 }
 
 // WriteSeries appends a list of series.
@@ -102,7 +105,7 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		return nil, refusal.Busy.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		refused = a.admit(req.Series, req.MaxSeries)
+		refused = a.admit(req)
 		// A flood of refused series must not use up the rate of the others.
 		r.giveBack(int64(len(refused)))
 	}

@@ -123,6 +123,10 @@ func TestNamesCannotBeChosenToShareAPlace(t *testing.T) {
 	}
 	ids, err := Identities(writeOf(t, all).Chunks)
 	require.NoError(t, err)
+	former, err := FormerIdentities(writeOf(t, all).Chunks)
+	require.NoError(t, err)
+	require.Len(t, former, len(ids))
+	require.Len(t, slices.Compact(former), 1)
 	slices.Sort(ids)
 	require.Len(t, slices.Compact(ids), len(all))
 }

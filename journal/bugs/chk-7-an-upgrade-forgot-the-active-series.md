@@ -1,0 +1,14 @@
+# CHK-7: an upgrade forgot which series had a place
+
+Status: fixed
+
+**How it showed.** The witness upgraded from c82c954 while a tenant at its series limit kept sending new series. From then on 20 of its 60 established series were refused.
+
+**Cause.** The fix of [SEC-24](sec-24-chosen-names-shared-a-place.md) gave every series a new identity, and counted them anew. The flood took the places first.
+
+**Fix.** A write brings each series' former identity too. A keeper reads the earlier build's object once, and its series hold their places for as long as they would have been active.
+One that is written again takes its place along. A former identity gives only one place, so chosen names gain no more than one each (quota/former.go).
+
+**Test.** quota `TestSeriesKeepTheirPlacesThroughAnUpgrade`, seen to fail without the fix.
+
+**Cost.** 16 bytes a series in the call about quotas, where it was 8, and one more read when a keeper takes up a tenant.
