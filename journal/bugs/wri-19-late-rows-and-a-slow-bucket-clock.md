@@ -17,8 +17,11 @@ internal/store/catalog: TestWhicheverClockWasWrongABlockIsDatedNeitherEarlyNorAh
 A leader with a slow clock made it forget the lag without moving any date, so the rows went early after all.
 TestLeadersWhoseClocksAreFastByTurnsDoNotKeepABlockYoung and TestALeaderWhoseClockIsSlowDoesNotForgetThatTheBucketsWasBehind failed until the lag also noted the bucket's last reading.
 
+The second form missed a jump of the bucket's clock under a later leader whose own was fast, unless that leader had flushed. Rows went early by as much as it was fast, in 30 of 400 random runs of clocks and leaders.
+The lag now takes in the lead of every leader, from its second checkpoint on. TestDatesMoveOnThoughTheBucketsClockCatchesUpUnderAFastLeader failed without that.
+
 **Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
 
-**Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it (BUC-15).
+**Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it (BUC-15). Nor does anything if the bucket's clock catches up while no node leads, and the next leader's is fast.
 
 **Not taken.** Dating by the later clock would have let one leader with a fast clock keep its blocks for as long as it was ahead.

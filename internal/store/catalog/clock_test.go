@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/block"
+	"pail/internal/store/commit"
 )
 
 const aYear = 365 * 24 * time.Hour
@@ -21,6 +22,7 @@ type machine struct {
 	object []byte
 	stored time.Time
 	known  *Checkpoint
+	leader commit.NodeID
 }
 
 func newMachine(t *testing.T) *machine {
@@ -46,6 +48,7 @@ func (m *machine) read() {
 }
 
 func (m *machine) restart() {
+	m.leader++
 	m.known = new(Checkpoint)
 	m.read()
 }
@@ -54,7 +57,7 @@ func (m *machine) restart() {
 func (m *machine) run(d time.Duration) (ahead time.Duration) {
 	for range d / (2 * time.Second) {
 		m.right = m.right.Add(2 * time.Second)
-		next := Amend(m.known, 0, func() uint64 { return 1 })
+		next := Amend(m.known, m.leader, func() uint64 { return 1 })
 		next.storedClock = m.known.clock.worthStoring(m.now())
 		m.object = next.Encode()
 		m.stored = m.right.Add(m.bucketOff)
@@ -169,4 +172,33 @@ func TestALeaderWhoseClockIsSlowDoesNotForgetThatTheBucketsWasBehind(t *testing.
 		m.run(10 * time.Second)
 		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, name)
 	}
+}
+
+func TestDatesMoveOnThoughTheBucketsClockCatchesUpUnderAFastLeader(t *testing.T) {
+	for _, off := range []time.Duration{time.Hour, aYear} {
+		m := newMachine(t)
+		m.bucketOff = -35 * 24 * time.Hour
+		m.run(2 * time.Second)
+		m.lead(0, time.Minute)
+		date := m.flush()
+		flushed := m.right
+		m.lead(off, time.Minute)
+		m.bucketOff = 0
+		m.run(10 * time.Second)
+		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, off)
+	}
+}
+
+func TestBlocksAgeWhileNoNodeRunsThoughTheLeadersClockIsFast(t *testing.T) {
+	m := newMachine(t)
+	m.lead(5*time.Minute, time.Minute)
+	date := m.flush()
+	flushed := m.right
+	m.run(time.Minute)
+	for range 5 {
+		m.right = m.right.Add(24 * time.Hour)
+		m.restart()
+		m.run(time.Minute)
+	}
+	assert.WithinDuration(t, flushed, date(), time.Minute)
 }

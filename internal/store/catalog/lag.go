@@ -47,6 +47,13 @@ func (c *Checkpoint) dateBlock() int64 {
 	return now
 }
 
+// noteLead has a lag take in the leader's lead, so that a jump of the bucket's clock shows as a gain on it.
+func (c *Checkpoint) noteLead() {
+	if c.lag.by > 0 {
+		c.lag.by = max(c.lag.by, c.lead())
+	}
+}
+
 // gain returns how much of the lag has been made up. Another leader with another wrong clock makes up none.
 func (c *Checkpoint) gain() int64 {
 	if c.read.Sub(c.arrival()).Abs() <= leastJump {

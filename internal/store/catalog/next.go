@@ -57,6 +57,9 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 		c.Shards[kind] = slices.Clone(base.Shards[kind])
 	}
 	c.catchUp()
+	if base.Leader == leader { // another's checkpoint may be old, which looks like a lead
+		c.noteLead()
+	}
 	var closed []commit.LaneID
 	for _, s := range sightings {
 		lane := c.openLane(s.Registration)
