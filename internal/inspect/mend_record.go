@@ -44,6 +44,9 @@ func (m *mender) remakeRecord(ctx context.Context, step Step, slot commit.ID) er
 		}
 	}
 	step.Action = "make the record again from its segments"
+	if !recalled.Whole {
+		step.Advice = []string{"Some of those may be uploads that were never acknowledged. All or part of their rows become visible."}
+	}
 	return m.replaceSlot(ctx, step, commit.Record{ID: slot, Entries: [][]byte{segment.Index{Number: id.Number, Sections: sections}.Encode()}})
 }
 

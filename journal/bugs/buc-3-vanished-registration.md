@@ -11,6 +11,9 @@ In case both vanish, a writer registers a lane again while no checkpoint lists i
 
 **Tests.** lab/sim/vanished_test.go. TestAStrongReadAtOnceSeesALaneWhoseRegistrationVanished and TestReadsAreAnsweredInFullWithoutEitherFolderOfRegistrations fail with a single registration.
 
+With real binaries, a leader of 6aee70d or c82c954 beside a newer ingester, and the reverse, read every write, and so did a newer node afterwards, also without `lanes2/`.
+Without `lanes/`, where the older build's lanes have their only copy, reads were refused until a repair.
+
 **Cost.** A survey's listing has twice the entries, and so takes a second page from 500 lanes on. Opening a lane takes two puts at once, and leaves one more object. A GET when the sweeper meets a new lane.
 Earlier builds ignore `lanes2/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
 

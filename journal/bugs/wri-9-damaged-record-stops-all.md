@@ -29,11 +29,15 @@ A writer also took any record with entries in its slot for its own. Once a repai
 It now compares the entries (TestALaneEndsAtASlotThatItDoesNotWin, which failed without that).
 
 **Limits.** In these cases every read fails, after 20 s by a hole for everything, until the record is put back or repaired. No fix is possible, since the bucket looks just as if the record had named any other tenant's rows.
-A repair keeps the segments that may be the record's, and reports a loss. Those may include an upload that was never acknowledged.
+A repair keeps the segments that may be the record's, and reports a loss. Those may include an upload that was never acknowledged, and the step now says so (TestARepairThatBringsInAnUnacknowledgedWriteSaysSo).
+By the code, only part of it becomes visible if some shards had flushed the record before it was lost. A damaged section cut no write in two, for writes of 150 KB to 1.5 MB: each lay in one section.
 
 - The record is lost together with one of its segments or with its correction, or an earlier build wrote its segments.
 - It is a dead writer's last record, and is corrupt before a checkpoint has counted it.
 - It is corrupt before it is counted, and no segment was meant for it. It may have been a fence, so it stops the surveys of its lane.
+
+**Also tried.** In 80 lanes with late hedges, interleaved numbers and losing copies, under 3,200 random losses, a recall that called itself whole had just the record's segments.
+Eight records of cmd/pail/testdata/old-store were each removed and corrupted. Reads were right or refused, and every row that a repair gave up was under a reported loss.
 
 **Tries that failed.** The holes were first narrowed to the lane's segments that no other record names. That was undone, because any other unnamed segment passed for a lost one: that of a neighbouring lost record, or an abandoned upload
 (internal/store/segment/lost_test.go). A label alone has the same flaw, since an upload cannot know of a later one that will share its record. Hence the corrections.

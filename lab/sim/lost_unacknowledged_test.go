@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+// uploadOnly has a writer upload a write, and die before it is committed. It returns the slot that it was meant for.
+func uploadOnly(s *stage, line string) commit.ID {
+	writer := s.start(ingester)
+	s.lanesOf(writer)
+	defer s.Obstruct(Refuse, requests(writer, "put", commit.CommitsFolder)).Lift()
+	pushed := meanwhile(func() bool {
+		exchange, _ := writePush(s, writer, "shop", line, time.Now())
+		return exchange.OK()
+	})
+	s.until("it is uploaded", func() bool { return len(s.Keys(segment.Folder)) > 0 })
+	writer.Kill()
+	require.False(s.t, pushed())
+	lane, _, _ := commit.ParseKey(segment.Folder, s.Keys(segment.Folder)[0])
+	return commit.ID{Lane: lane}
+}
+
+// The slot held the lane's fence, but looks just like a corrupt record of the upload.
+func TestARepairThatBringsInAnUnacknowledgedWriteSaysSo(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		slot := uploadOnly(s, "unacknowledged")
+		_, err := s.Store.Put(s.life, slot.Key(), []byte("noise"), bucket.Condition{})
+		require.NoError(t, err)
+		steps := s.repair().Steps
+		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, s.start(querier), "shop", time.Now()))
+		require.Len(t, steps, 1)
+		require.Len(t, steps[0].Advice, 1)
+		require.Contains(t, steps[0].Advice[0], "never acknowledged")
+	})
+}
