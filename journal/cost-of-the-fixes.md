@@ -15,3 +15,19 @@ on a machine of 32 cores that ran nothing else. The command was `pail-lab bench 
 
 So latency is the same. The fixes take about 9% more CPU, by the medians, and add 4% to the bill, in GETs. Each commit now confirms its store's identity (BUC-1), which accounts for some of those.
 No run had a wrong answer or gave up a request. These are runs of one minute, and say nothing of an aged store or of the full fleet.
+
+## The later fixes
+
+Those after c82c954 label segments, register lanes twice, record origins in log blocks, and more. This is c82c954 and df9e78b by turns, in the same way.
+
+| | c82c954 | df9e78b |
+|---|---|---|
+| Write, then read it back: the median of five windows' p99, ms | 269, 282, 290 | 283, 272, 292 |
+| Rule query, p99, ms | 11.4, 9.6, 11.1 | 9.8, 10.6, 9.9 |
+| CPU of the whole run, s | 758, 674, 760 | 730, 740, 714 |
+| PUT a second | 140, 141, 140 | 140, 141, 141 |
+| GET a second | 225, 326, 530 | 391, 473, 375 |
+| Dollars a month, over the whole run | 2,155, 2,277, 2,477 | 2,337, 2,432, 2,322 |
+
+No difference is larger than that between runs of one build. The benchmark sends rules' queries from outside, so it does not show what [replays](bugs/rul-9-lines-acknowledged-late.md) cost:
+they about double the queries of an alerting rule whose interval is a minute.
