@@ -18,9 +18,9 @@ No run had a wrong answer or gave up a request. These are runs of one minute, an
 
 ## The later fixes
 
-Those after c82c954 label segments, register lanes twice, record origins in log blocks, and more. This is c82c954 and df9e78b by turns, in the same way.
+Those after c82c954 label segments, register lanes twice, record origins in log blocks, and more. This is c82c954 and a219279 by turns, in the same way.
 
-| | c82c954 | df9e78b |
+| | c82c954 | a219279 |
 |---|---|---|
 | Write, then read it back: the median of five windows' p99, ms | 269, 282, 290 | 283, 272, 292 |
 | Rule query, p99, ms | 11.4, 9.6, 11.1 | 9.8, 10.6, 9.9 |

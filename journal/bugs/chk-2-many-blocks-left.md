@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** The check was wrong. It counted the blocks that were merged away in the last 45 s, which P56 says must stay. The same run was made twice more.
 At c82c954 the bucket was counted every 14 s. After the last fault the live blocks stayed between 359 and 392, about 25 for each of 15 shards, while the bucket held between 522 and 726 as merges and sweeps took turns.
-At e6b27db, 654 of 1,382 were left, 385 of them live. Every block that was garbage when the faults ended had gone 59 s later.
+At 004ea47, 654 of 1,382 were left, 385 of them live. Every block that was garbage when the faults ended had gone 59 s later.
 So about 650 is what that cluster holds at any time, and the check failed if a run had written under twice as many. With a flush every 30 s, that takes about seven minutes.
 The first run kept no count of its live blocks, so this is shown only for the two that repeat it.
 

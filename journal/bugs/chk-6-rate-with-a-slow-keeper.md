@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** In the witness's seed 401 at e6b27db, on saturated cores and with no fault, a tenant got 4,400 rows where P96 allows 4,256. Whether a call was late then was not recorded.
+**How it showed.** In the witness's seed 401 at 004ea47, on saturated cores and with no fault, a tenant got 4,400 rows where P96 allows 4,256. Whether a call was late then was not recorded.
 In the simulation, with three nodes whose calls take a second, it gets 5,750 where 2,050 are allowed.
 
 **Cause.** If the keeper is 300 ms late, a node judges by itself, and allows the whole rate. docs/security.md has always said so, and P96 leaves that out.

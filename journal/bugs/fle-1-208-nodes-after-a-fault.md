@@ -26,9 +26,9 @@ The store had up to 13,269 descriptors open, which is 64 for each node. [The pro
 
 With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to watch: it took 17 s in another run. When the links return, the standbys and the query nodes survey together, and the stand-in is short of CPU for half a minute.
 
-**What is left.** The next run, at 132fcea, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6.
-Under such load 64baaa5 failed in the same way, and so did f942397, which had passed. So the later changes are not needed for the collapse.
-At 64baaa5, 195 nodes logged an overdue registration, of 488 lanes in all, and 145 a commit that had timed out. The lead changed about every 15 s, and all 208 failed to use the stored roster.
+**What is left.** The next run, at ae1496a, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6.
+Under such load 0be3906 failed in the same way, and so did 15976fe, which had passed. So the later changes are not needed for the collapse.
+At 0be3906, 195 nodes logged an overdue registration, of 488 lanes in all, and 145 a commit that had timed out. The lead changed about every 15 s, and all 208 failed to use the stored roster.
 Commits kept timing out, at about five a second, and most overdue requests were registrations of lanes. So ever more ingesters still become flushers once the store is short of CPU, and keep it so. Bounding those is untried.
 The long test is too long for a mark, so the mark is on the test of [TES-1](tes-1-200-ingesters-on-two-cores.md), in which commits time out in the same way.
 

@@ -18,9 +18,9 @@ In these runs no write was lost and no answer was wrong. The incidents that were
 The sketch fails too, so its pass was probably owed to a quicker machine. The faults wait for each other, so runs differ: the last row's last fault ended 2 s after a restart of all nodes, and the row before had 36 s more.
 No run on three cores has FLE-1. The script of forty nodes passes with it: all 34 ingesters took a write 15 s after the last cut.
 
-**It fails on six cores too, and so does c82c954.** 8cb1a8c had six cores nearly to itself for one run. It acknowledged 74% of its writes and answered 37% of its reads, with 30 `incident`, and no lost write or wrong answer.
+**It fails on six cores too, and so does c82c954.** e6a4565 had six cores nearly to itself for one run. It acknowledged 74% of its writes and answered 37% of its reads, with 30 `incident`, and no lost write or wrong answer.
 An earlier run on shared cores had 61%, 30% and 34. c82c954 ran next on the same cores, and was stopped in its audit, so it has no verdict. By the nodes' own metrics, it answered 4 to 16 reads a second
-in the last two minutes before the audit, and 8cb1a8c about 30 to 70 in its last minute. So the later fixes are not the cause. In both runs the cores were full throughout, and the 34 ingesters took about half of them.
+in the last two minutes before the audit, and e6a4565 about 30 to 70 in its last minute. So the later fixes are not the cause. In both runs the cores were full throughout, and the 34 ingesters took about half of them.
 For tens of seconds after a fault, the nodes sent the store about 1,000 gets a second, and in the samples looked at each took 1 to 2 s. 6aee70d once came through on six cores of an idle machine.
 A run of it here got only a third of its cores from the host, and says nothing. So it is not known whether c82c954 or the machine makes the difference.
 

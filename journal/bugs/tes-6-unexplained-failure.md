@@ -8,5 +8,5 @@ The suite has since been run once on 32 cores at a load of 100 to 230. Three tes
 `TestRejectedWritesAreInfinitelySlow` and `TestPartsAgeInStepAndOweOnlyTheSignalsThatHaveAPast` in lab/bench, which run against fakes, and `TestLargeIndexOfTracesIsReadInParts`,
 whose merges took over its 2 minutes. None of them is in e2e, so they do not explain that failure.
 
-At 4cf34d2 the suite ran on a virtual machine whose host withheld about 60% of its CPU. `TestShortCheck` and `TestShortCheckOfAlerts` of e2e failed, with nodes that did not serve a minute after the last fault, as in TES-7.
+At e118c8c the suite ran on a virtual machine whose host withheld about 60% of its CPU. `TestShortCheck` and `TestShortCheckOfAlerts` of e2e failed, with nodes that did not serve a minute after the last fault, as in TES-7.
 So did two tests of lab/bench that go by the wall clock. So starvation can fail an end-to-end test, but nothing shows that the old failure was one of these.
