@@ -23,18 +23,16 @@ dev: build
 	@bin/pail-lab demo --rules --url http://$(LISTEN) & demo=$$!; trap 'kill $$demo 2>/dev/null' EXIT; \
 	bin/pail serve --bucket "file://$(CURDIR)/.data" --listen $(LISTEN)
 
-# Many packages run whole clusters and measure time, so each gets about four cores. On two, the simulations take over 10 minutes.
-PACKAGES_AT_ONCE ?= $(shell n=$$(nproc 2>/dev/null || echo 8); echo $$((n < 8 ? 2 : n / 4)))
 test:
 	test -z "$$(find . \( -name node_modules -o -name .tools \) -prune -o -name '*.go' -print | xargs gofmt -l)"
 	go vet ./...
-	go test -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
+	lab/test
 	$(MAKE) test-web
 
 # The tests on large data, which are in files named *large_test.go and carry the build tag "large".
 test-large:
 	go vet -tags large ./...
-	lab/test-large
+	lab/test --large
 
 # Loses a third of 260 and of 1,000 simulated nodes, and overloads them. It takes over an hour, and 7 GB.
 scenarios:

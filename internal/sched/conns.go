@@ -34,7 +34,10 @@ type ConnLimiter struct {
 	connBytes int64
 	pool      load // the most that strangers may hold
 	left      chan struct{}
+
 	turn      chan struct{} // held by the stranger that is being paced
+	overslept time.Duration // by those before it
+	sleep     func(time.Duration)
 
 	knownMemory, strangersMemory *Account
 
@@ -106,7 +109,7 @@ func NewConnLimiter(l net.Listener, s *Scheduler, maxConns, connBytes int64) *Co
 	return &ConnLimiter{
 		Listener: l, maxConns: maxConns - pool.conns, connBytes: connBytes, pool: pool,
 		knownMemory: s.Account("connections"), strangersMemory: s.Account("strangers"),
-		left: make(chan struct{}, 1), turn: make(chan struct{}, 1), tenants: map[string]load{},
+		left: make(chan struct{}, 1), turn: make(chan struct{}, 1), sleep: time.Sleep, tenants: map[string]load{},
 	}
 }
 
@@ -317,9 +320,14 @@ func (c *Conn) Pace(bytes int64) {
 	l := c.limiter
 	l.turn <- struct{}{}
 	defer func() { <-l.turn }()
-	if c.Counts() {
-		time.Sleep(roundsToFill * acceptRound * time.Duration(bytes) / time.Duration(l.pool.bytes))
+	if !c.Counts() {
+		return
 	}
+	// On a busy machine a short sleep lasts many times as long, so the next ones make up for it.
+	wait := roundsToFill*acceptRound*time.Duration(bytes)/time.Duration(l.pool.bytes) - l.overslept
+	due := time.Now().Add(wait)
+	l.sleep(wait)
+	l.overslept = min(time.Since(due), acceptRound)
 }
 
 // Request is what a request holds.

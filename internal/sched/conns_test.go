@@ -122,6 +122,25 @@ func TestPacedStrangersTogetherGoThroughTheirPoolNoFasterThanNewcomers(t *testin
 	})
 }
 
+func TestStrangersKeepTheirPaceThoughEachSleepEndsLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const late = 10 * time.Millisecond
+		l := limiterOf(8000, 10_000, 10)
+		l.sleep = func(d time.Duration) {
+			if d > 0 {
+				time.Sleep(d + late)
+			}
+		}
+		stranger := arrive(t, l, 1)[0]
+		began := time.Now()
+		for range 2000 {
+			stranger.Pace(4)
+		}
+		assert.GreaterOrEqual(t, time.Since(began), roundsToFill*acceptRound)
+		assert.LessOrEqual(t, time.Since(began), roundsToFill*acceptRound+late)
+	})
+}
+
 func TestStrangersOfOneSizeDoNotPushOutThoseOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := limiterOf(800, 10_000, 10)

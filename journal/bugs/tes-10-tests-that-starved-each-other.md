@@ -1,0 +1,19 @@
+# TES-10: CI failed on a machine that got a third of the cores that it showed
+
+Status: fixed
+
+**How it showed.** Four tests of lab/bench failed in CI, their generators over 8 s late, and so did `TestSlowClientsHoldBoundedMemoryAndLeaveOthersRoom`.
+With all 32 cores of a like machine busy, its host withheld 59% of their time.
+
+**Cause.** Eight packages ran at once, and each took all 32 cores for its own, so it ran 32 of its parallel tests at once. The tests of lab/bench need about 25 s of CPU, most of it in their first seconds, and their schedules go by the wall clock.
+`-test.parallel 32` on three cores fails them in the same way.
+
+The other test waits 8 s for a node to drop one of 20 strangers with endless headers. The node paces those with about 2,000 sleeps of 0.2 ms, one after the other.
+If each ends 4 ms late, as on a starved machine, that is 8 s. This cause was found by reading, and is a fault of the node: a client with long headers was slowed twenty times more than was meant.
+
+**Fix.** `lab/test` runs the packages that go by the wall clock after the others, three at a time, each on four cores of its own. No test's limits, timing, workload or seed changed.
+The node takes the time by which a sleep ended late off the next ones, up to 0.1 s.
+
+**Test.** internal/sched: `TestStrangersKeepTheirPaceThoughEachSleepEndsLate`, which takes 20 s of its clock without the fix, for 0.41.
+
+**Cost.** CI takes longer on a machine that does have its 32 cores.
