@@ -118,7 +118,14 @@ func (r *repairer) pass(ctx context.Context) error {
 		return r.rebuild(ctx, store, c.signals, flaws[0])
 	}
 	m := &mender{repairer: r, checker: c, catalog: found.catalog, cp: found.catalog.Current()}
-	return m.mendAll(ctx)
+	if err := m.mendAll(ctx); err != nil || !r.Apply {
+		return err
+	}
+	// An earlier pass may have raised the version, or a repair that was killed.
+	if cp := found.catalog.Current(); cp.Retention.Version > 0 {
+		return markRetention(ctx, found.catalog, cp)
+	}
+	return nil
 }
 
 // findings is what one check of the store showed. If the catalog has flaws, the check did not get further.

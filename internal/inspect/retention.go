@@ -49,10 +49,7 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 	for base := cat.Current(); ; {
 		r := base.Retention
 		if tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep {
-			if err := cat.Witness(ctx, base); err != nil { // where a repair finds the rules
-				return Rules{}, err
-			}
-			return rulesOf(r), cat.MarkRetention(ctx, base)
+			return rulesOf(r), markRetention(ctx, cat, base)
 		}
 		r.Version++
 		r.Changed = base.Steady().Unix()
@@ -72,4 +69,13 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 			return Rules{}, err
 		}
 	}
+}
+
+// markRetention must follow whatever raises the version of the retention. Otherwise a checkpoint
+// from before could be put back and changed, and cp would then pass for the later of the two.
+func markRetention(ctx context.Context, cat *catalog.Catalog, cp *catalog.Checkpoint) error {
+	if err := cat.Witness(ctx, cp); err != nil { // where a repair finds the rules
+		return err
+	}
+	return cat.MarkRetention(ctx, cp)
 }

@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
+- [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held

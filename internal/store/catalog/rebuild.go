@@ -58,7 +58,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.Epoch = start
 	c.Holes = found.Holes
 	c.Retention = found.Retention
-	c.Retention.Version = max(start, r.RetentionVersion)
+	c.Retention.Version = max(start, r.RetentionVersion+1)
 	c.terms = []term{{start, c.nonce}}
 	c.setLanes(slices.SortedFunc(slices.Values(found.Lanes), func(a, b FoundLane) int { return cmp.Compare(a.Lane.Lane, b.Lane.Lane) }))
 	c.blocks.inline = slices.SortedFunc(slices.Values(found.Blocks), func(a, b Block) int { return a.sortKey().compare(b.sortKey()) })

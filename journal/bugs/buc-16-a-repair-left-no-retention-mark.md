@@ -1,0 +1,15 @@
+# BUC-16: a repaired checkpoint that was put back brought back a shorter retention
+
+Status: fixed
+
+**How it showed.** After a repair, the checkpoint and the witness from before it were put back, and the retention was raised to 400 days. Then the repaired two were put back.
+They were believed, with their 30 days, by which older rows would have been deleted.
+
+**Cause.** A repair raises the version of the retention when it rebuilds the catalog or gives rows up, and did not store that in the object `retention` (WRI-11).
+So the change on the other branch got a version that was no higher.
+
+**Fix.** Each pass of `pail repair --apply` ends by making the checkpoint the witness and marking its version, which also completes a repair that was killed. A rebuilt catalog's version is above the mark.
+
+**Tests.** internal/inspect: TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention, which failed without the fix for both kinds of repair, and TestACheckpointThatIsLostAfterARepairKeepsItsRetention.
+
+**Cost.** A few requests for each pass. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.
