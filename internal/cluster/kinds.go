@@ -9,11 +9,11 @@ import (
 
 // kinds are the calls that may go to more than one node.
 type kinds struct {
-	scan, fetchNew, fetchOld, forward, quota, proof, recent *health.Kind
+	scan, fetchNew, fetchOld, forward, proof, recent *health.Kind
 }
 
 // newKinds hedges a scan as soon as it is late. A second attempt at the others costs a
-// request to the bucket or an inexact limit, so they have at least as long as a ping.
+// request to the bucket, so they have at least as long as a ping.
 func newKinds(d *health.Detector) kinds {
 	return kinds{
 		scan:     d.Kind("scan", 2*signAfter),
@@ -22,7 +22,6 @@ func newKinds(d *health.Detector) kinds {
 		forward:  d.Kind("forward", ingest.ReceiptAfter+health.SuspectAfter),
 		proof:    d.Kind("proof", heartbeatEvery/2),
 		recent:   d.Kind("recent", health.SuspectAfter/2),
-		quota:    d.Kind("quota", 2*health.SuspectAfter),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"pail/internal/access/quota"
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
@@ -17,33 +18,105 @@ import (
 	"pail/internal/store/commit"
 )
 
-const giveBackTimeout = time.Second
+const (
+	giveBackTimeout = time.Second
+	// A write asks at most keeperTries other nodes, for keeperTimeout in all. That is long enough to find that the first is dead.
+	keeperTries   = 3
+	keeperTimeout = health.DeadAfter + 2*time.Second
+	// seriesTimeout is how long a keeper lets another node's write wait for the bucket, which the next keeper may reach.
+	seriesTimeout = health.DeadAfter
+)
 
 // Verdict is what a judge has said of a write.
 type Verdict struct {
 	// Refused is the series that must not be stored.
 	Refused []uint64
 	judge   commit.Writer
-	err     error
+	ahead   time.Duration // of its rate, the tenant is
+}
+
+// lastGrant is what this node can tell a tenant's next keeper, which would otherwise allow a whole burst anew.
+type lastGrant struct {
+	judge  commit.NodeID
+	earned time.Time // when all that was granted will have been
 }
 
 // CheckQuota asks a tenant's keeper whether a write is within the tenant's limits, and which of its series are not.
-// If the keeper is late or fails, this node judges by its own ledger.
+// It waits for a keeper that is slow, since each further judge would allow the whole limit. It passes
+// over one that is dead or cannot judge, in the order in which the other nodes do. Its last resort is its own ledger.
 func (c *Cluster) CheckQuota(ctx context.Context, req quota.Request) (Verdict, error) {
-	keeper := c.keeper(req.Tenant)
-	if keeper.Node == c.Self.Node {
-		refused, err := c.Ledger.Grant(ctx, req)
-		return Verdict{Refused: refused, judge: keeper}, err
-	}
-	judges := []commit.Writer{keeper, c.Self.Writer}
-	v, err := health.Ask(ctx, c.kinds.quota, judges, func(ctx context.Context, to commit.Writer) (Verdict, error) {
-		refused, err := callOnce(ctx, c, to, request(methodQuota, req.Encode), quota.ReadSeries)
-		if refusal.Of(err) == refusal.Unavailable {
-			return Verdict{Refused: refused, judge: to}, err
+	asking, cancel := context.WithTimeout(ctx, keeperTimeout)
+	defer cancel()
+	for _, keeper := range c.keepers(req.Tenant) {
+		if keeper.Node == c.Self.Node || asking.Err() != nil {
+			break
 		}
-		return Verdict{err: err}, nil // a limit that is passed is an answer, though the client may try again
+		v, err := c.askKeeper(asking, keeper, req)
+		if err == nil || refusal.Of(err) != refusal.Unavailable { // a limit that is passed is an answer
+			return v, err
+		}
+	}
+	if ctx.Err() != nil {
+		return Verdict{}, context.Cause(ctx)
+	}
+	v, err := c.judge(ctx, req, c.untold(req.Tenant, c.Self.Node))
+	if err == nil {
+		c.noteGrant(req.Tenant, v)
+	}
+	return v, err
+}
+
+// keepers returns the first few in a tenant's line. It is by rendezvous hashing, so that a node that comes or goes moves few tenants.
+func (c *Cluster) keepers(tenant string) (line []commit.Writer) {
+	nodes := c.peers(health.Suspect, func(catalog.Member) bool { return true }) // this node is among them
+	score := func(w commit.Writer) uint64 { return xxh3.HashStringSeed(tenant, uint64(w.Node)) }
+	for len(nodes) > 0 && len(line) < keeperTries {
+		next := slices.MaxFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(score(a), score(b)) })
+		line = append(line, next)
+		nodes = slices.DeleteFunc(nodes, func(w commit.Writer) bool { return w.Node == next.Node })
+	}
+	return line
+}
+
+func (c *Cluster) askKeeper(ctx context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {
+	round.Pause(ctx)
+	question := request(methodQuota, func(w *wire.Writer) {
+		req.Encode(w)
+		w.Int(int64(c.untold(req.Tenant, keeper.Node)))
 	})
-	return v, cmp.Or(err, v.err)
+	v, err := callOnce(ctx, c, keeper, question, func(r *wire.Reader) Verdict {
+		return Verdict{Refused: quota.ReadSeries(r), ahead: time.Duration(r.Int())}
+	})
+	if isUnknownCall(err) && len(req.Series) == 0 {
+		v.Refused, err = callOnce(ctx, c, keeper, request(methodFormerQuota, req.EncodeFormer), quota.ReadSeries)
+	}
+	if err != nil {
+		return Verdict{}, err
+	}
+	v.judge = keeper
+	c.noteGrant(req.Tenant, v)
+	return v, nil
+}
+
+// judge asks this node's ledger. The tenant is known to be ahead of its rate by so much at least.
+func (c *Cluster) judge(ctx context.Context, req quota.Request, ahead time.Duration) (Verdict, error) {
+	c.Ledger.Inherit(req, ahead)
+	refused, err := c.Ledger.Grant(ctx, req)
+	return Verdict{Refused: refused, judge: c.Self.Writer, ahead: c.Ledger.Ahead(req.Tenant)}, err
+}
+
+func (c *Cluster) noteGrant(tenant string, v Verdict) {
+	c.lastGrants.Store(tenant, lastGrant{judge: v.judge.Node, earned: time.Now().Add(v.ahead)})
+}
+
+// untold returns how far a tenant is ahead of its rate by the grants of another judge than the given one.
+func (c *Cluster) untold(tenant string, judge commit.NodeID) time.Duration {
+	held, _ := c.lastGrants.Load(tenant)
+	last, known := held.(lastGrant)
+	if !known || last.judge == judge {
+		return 0
+	}
+	return max(time.Until(last.earned), 0)
 }
 
 // GiveBack tells a verdict's judge of rows that it has granted and that will not be stored.
@@ -62,21 +135,35 @@ func (c *Cluster) serveGiveBack(_ context.Context, r *wire.Reader, reply func([]
 	return reply(appendFrame(nil, new(calls.Empty), nil))
 }
 
-// keeper picks by rendezvous hashing, so that a node that comes or goes moves few tenants.
-func (c *Cluster) keeper(tenant string) commit.Writer {
-	nodes := c.peers(health.Alive, func(catalog.Member) bool { return true }) // this node is among them
-	score := func(w commit.Writer) uint64 { return xxh3.HashStringSeed(tenant, uint64(w.Node)) }
-	return slices.MaxFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(score(a), score(b)) })
-}
-
 func (c *Cluster) serveQuota(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
 	req := quota.DecodeRequest(r)
+	ahead := time.Duration(r.Int())
 	if err := r.Done(); err != nil {
 		return err
 	}
-	refused, err := c.Ledger.Grant(ctx, req)
+	ctx, cancel := context.WithTimeout(ctx, seriesTimeout)
+	defer cancel()
+	v, err := c.judge(ctx, req, ahead)
 	if err != nil {
 		return err
 	}
-	return reply(message(func(w *wire.Writer) { quota.WriteSeries(w, refused) }))
+	return reply(message(func(w *wire.Writer) {
+		quota.WriteSeries(w, v.Refused)
+		w.Int(int64(v.ahead))
+	}))
+}
+
+// serveFormerQuota keeps the rate for the nodes of an earlier build. They identify series in another way, and must judge those themselves.
+func (c *Cluster) serveFormerQuota(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
+	req := quota.DecodeFormerRequest(r)
+	if err := r.Done(); err != nil {
+		return err
+	}
+	if len(req.Series) > 0 {
+		return errUnknownCall(methodFormerQuota)
+	}
+	if _, err := c.Ledger.Grant(ctx, req); err != nil {
+		return err
+	}
+	return reply(message(func(w *wire.Writer) { quota.WriteSeries(w, nil) }))
 }

@@ -10,7 +10,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
-- [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant can pass its rate while the node that keeps its count is slow
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
@@ -55,6 +54,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
+- [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant could pass its rate while the node that keeps its count was slow
 - [CHK-7](chk-7-an-upgrade-forgot-the-active-series.md): an upgrade forgot which series had a place
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back

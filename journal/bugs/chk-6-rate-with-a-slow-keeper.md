@@ -1,12 +1,22 @@
-# CHK-6: a tenant can pass its rate while the node that keeps its count is slow
+# CHK-6: a tenant could pass its rate while the node that keeps its count was slow
 
-Status: open
+Status: fixed
 
 **How it showed.** In the witness's seed 401 at 004ea47, on saturated cores and with no fault, a tenant got 4,400 rows where P96 allows 4,256. Whether a call was late then was not recorded.
-In the simulation, with three nodes whose calls take a second, it gets 5,750 where 2,050 are allowed.
+In the simulation, with three nodes whose calls take a second, it got 5,750 where 2,050 are allowed.
 
-**Cause.** If the keeper is 300 ms late, a node judges by itself, and allows the whole rate. docs/security.md has always said so, and P96 leaves that out.
+**Cause.** If the keeper was 300 ms late, a node judged by itself, and allowed the whole rate. Two more causes had the same effect. Each new keeper allowed a whole burst anew.
+And in an upgrade from c82c954, nodes of the two builds did not know each other's call, so each judged by itself.
 
-**Way out, not tried.** Wait for a keeper that is alive, or have it lend each node a part of the rate beforehand. Waiting would refuse a limited tenant's writes for as long as its keeper is slow.
+**Fix.** The call is no longer hedged. A write waits for its keeper, though that be suspect. If the keeper is dead or cannot judge, every node turns to the same next one.
+A keeper says with each grant how much of the burst is used, and a node tells that to the next keeper. A write with no series to judge falls back on the earlier build's call, and that call is served again.
 
-**Test.** lab/sim `TestBugARateHoldsWhileItsKeeperIsSlow`. Meanwhile, do not bill by the limit.
+**Tests.** lab/sim `TestARateHoldsWhileItsKeeperIsSlow` and `TestTheNextKeeperAllowsNoSecondBurst`, and cluster `TestARateHoldsUnderAKeeperOfAnEarlierBuild`, all seen to fail without the fix.
+lab/sim `TestATenantAtItsRateIsRefusedNothingWhateverBefallsItsKeeper` and cluster `TestKeepersThatAnswerOnlyPingsDoNotStopWrites` hold the other side.
+
+**Cost.** Only a tenant that has a limit pays. Its writes take as much longer as its keeper is slow, and 5 s at most. A frozen keeper holds them for about 3 s, once on each node, where it was 0.3 s.
+The call about quotas and its reply each gain a number.
+
+**What is left.** Nodes that cannot reach each other count apart, as docs/security.md says. A node cannot tell a dead keeper from one that others still reach, so it must
+either allow the rate or refuse a tenant that is within it. A share for each node was not tried for that reason: one sender on one of 200 nodes would get a two-hundredth of its rate.
+During an upgrade from c82c954, the metrics of a tenant that has a series limit too are still counted apart by the two builds.

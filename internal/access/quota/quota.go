@@ -36,19 +36,31 @@ type Request struct {
 	Former []uint64
 }
 
-// Encode appends c.
+// Encode appends req.
 func (req Request) Encode(w *wire.Writer) {
+	req.EncodeFormer(w)
+	WriteSeries(w, req.Former)
+}
+
+// EncodeFormer appends the part of req that earlier builds know.
+func (req Request) EncodeFormer(w *wire.Writer) {
 	w.Text(req.Tenant)
 	w.Int(req.MaxRate)
 	w.Int(req.MaxSeries)
 	w.Int(req.Rows)
 	WriteSeries(w, req.Series)
-	WriteSeries(w, req.Former)
 }
 
 // DecodeRequest reads what Encode wrote.
 func DecodeRequest(r *wire.Reader) Request {
-	return Request{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r), Former: ReadSeries(r)}
+	req := DecodeFormerRequest(r)
+	req.Former = ReadSeries(r)
+	return req
+}
+
+// DecodeFormerRequest reads what EncodeFormer wrote.
+func DecodeFormerRequest(r *wire.Reader) Request {
+	return Request{Tenant: r.Text(), MaxRate: r.Int(), MaxSeries: r.Int(), Rows: r.Int(), Series: ReadSeries(r)}
 }
 
 // WriteSeries appends a list of series.
@@ -96,11 +108,7 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 			return nil, err
 		}
 	}
-	held, ok := l.rates.Load(req.Tenant)
-	if !ok {
-		held, _ = l.rates.LoadOrStore(req.Tenant, new(rate))
-	}
-	r := held.(*rate)
+	r := l.rate(req.Tenant)
 	if !r.take(req.Rows, req.MaxRate) {
 		return nil, refusal.Busy.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
@@ -110,6 +118,35 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		r.giveBack(int64(len(refused)))
 	}
 	return refused, nil
+}
+
+func (l *Ledger) rate(tenant string) *rate {
+	held, ok := l.rates.Load(tenant)
+	if !ok {
+		held, _ = l.rates.LoadOrStore(tenant, new(rate))
+	}
+	return held.(*rate)
+}
+
+// Ahead returns how much of its burst a tenant has used. More than the whole is left out, since it may yet be given back.
+func (l *Ledger) Ahead(tenant string) time.Duration {
+	r := l.rate(tenant)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.earn()
+	return time.Duration(min(r.seconds, burst.Seconds()) * float64(time.Second))
+}
+
+// Inherit records that the tenant of a request has used so much of its burst under another keeper.
+func (l *Ledger) Inherit(req Request, ahead time.Duration) {
+	r := l.rate(req.Tenant)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.earn()
+	if seconds := min(ahead, burst).Seconds(); seconds > r.seconds {
+		r.seconds = seconds
+		r.rows = seconds * float64(req.MaxRate)
+	}
 }
 
 // GiveBack returns to a tenant's rate some rows that were granted and will not be stored.

@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/access/quota"
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/cluster/peer"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// judges is a network of nodes that have only ledgers.
+type judges struct {
+	nodes []*Cluster // by their ids, from 1
+	// hinder, which may be nil, is called before each call. Its error ends the call.
+	hinder func(context.Context, method) error
+}
+
+func newJudges(t *testing.T, count int) *judges {
+	ctx := t.Context()
+	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	t.Cleanup(client.Close)
+	require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
+	cat, err := catalog.Open(ctx, client)
+	require.NoError(t, err)
+	roster := &catalog.Roster{RosterVersion: catalog.RosterVersion{Term: 1}}
+	for i := range count {
+		roster.Members = append(roster.Members, catalog.Member{Writer: commit.Writer{Node: commit.NodeID(i + 1)}})
+	}
+	cat.Adopt(roster)
+	j := new(judges)
+	for _, self := range roster.Members {
+		ledger := quota.NewLedger(ctx, client, slog.New(slog.DiscardHandler))
+		t.Cleanup(ledger.Wait)
+		c, err := New(ctx, Config{Self: self, Network: j, Catalog: cat, Ledger: ledger})
+		require.NoError(t, err)
+		c.Serve(Roles{})
+		j.nodes = append(j.nodes, c)
+	}
+	return j
+}
+
+func (j *judges) Join(context.Context, commit.NodeID, []byte, peer.Handler) (peer.Transport, error) {
+	return j, nil
+}
+
+func (j *judges) Call(ctx context.Context, to commit.Writer, request []byte, each func([]byte) error) error {
+	if j.hinder != nil {
+		if err := j.hinder(ctx, method(request[0])); err != nil {
+			return err
+		}
+	}
+	return j.nodes[to.Node-1].handle(ctx, request, each)
+}
+
+func TestARateHoldsUnderAKeeperOfAnEarlierBuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 5)
+		j.hinder = func(_ context.Context, m method) error {
+			if m == methodQuota {
+				return fmt.Errorf("this node does not know call %d: finish the upgrade", m)
+			}
+			return nil
+		}
+		granted := 0
+		for i := range 100 {
+			_, err := j.nodes[i%5].CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 100})
+			if err == nil {
+				granted++
+			} else {
+				require.Equal(t, refusal.Busy, refusal.Of(err))
+			}
+		}
+		require.Equal(t, 5, granted)
+	})
+}
+
+func TestKeepersThatAnswerOnlyPingsDoNotStopWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 5)
+		j.hinder = func(ctx context.Context, m method) error {
+			if m != methodPing {
+				round.Sleep(ctx, time.Hour)
+			}
+			return ctx.Err()
+		}
+		for _, c := range j.nodes {
+			began := time.Now()
+			_, err := c.CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 100})
+			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(began), 5*time.Second)
+		}
+	})
+}
