@@ -305,6 +305,16 @@ func (a *Account) await(ctx context.Context, t *Task, bytes int64) error {
 	}
 }
 
+// MemoryAwaited reports whether any task is waiting for memory.
+func (s *Scheduler) MemoryAwaited() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.memory.waiting) > 0
+}
+
 // TaskBytes returns the most memory that one task can count on getting.
 func (s *Scheduler) TaskBytes() int64 {
 	if s == nil {

@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-25](sec-25-nobody-merged-a-shard.md): nobody merged the shards of a node that had lost a part of the bucket
 - [SEC-26](sec-26-calls-for-a-proof-piled-up.md): calls for a fresh proof piled up at the leader while the bucket stalled
 - [SEC-27](sec-27-a-flood-of-headers-kept-peers-waiting.md): a flood of HTTP/2 headers kept a new peer waiting for seconds
+- [SEC-28](sec-28-a-frozen-caller-held-memory.md): a frozen node stalled a tenant's queries on another for 70 s
 - [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line

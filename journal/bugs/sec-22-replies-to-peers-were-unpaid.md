@@ -18,3 +18,4 @@ keeps their memory for up to 70 s, and scans that need it wait. No format or pro
 
 **Tried against the fix.** A real node was stopped with SIGSTOP while 30 of its queries had replies of 5 MB under way from a query node of 256 MiB. That node held 55 MB for them, and gave it all back afterwards. No answer was wrong.
 In two runs of three, the tenant's next small query there had to wait: once for 67 s, and once past its client's 20 s. Its later queries were answered at once.
+That is mended as [SEC-28](sec-28-a-frozen-caller-held-memory.md).

@@ -32,7 +32,6 @@ const (
 	service    = "pail.Peer"
 	nodeHeader = "pail-node"
 	window     = 8 << 20
-	largeReply = 32 << 10
 	// forgetAfter is how long a connection outlives its last call.
 	forgetAfter = time.Minute
 	// A dial is soon begun afresh, since the kernel waits ever longer between its own tries. A handshake is
@@ -75,7 +74,7 @@ func (t *TCP) Join(life context.Context, self commit.NodeID, secret []byte, h Ha
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	desc := stream
-	desc.Handler = func(_ any, s grpc.ServerStream) error { return serve(s, self, h) }
+	desc.Handler = func(_ any, s grpc.ServerStream) error { return serve(s, self, h, sched.From(life)) }
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: service, Streams: []grpc.StreamDesc{desc}}, nil)
 	c := newCaller(config)
 	c.traffic = &t.traffic
@@ -96,14 +95,18 @@ type trusting struct {
 }
 
 func (t trusting) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := t.TransportCredentials.ServerHandshake(raw)
-	if limited := sched.ConnOf(raw); limited != nil && err == nil {
+	served := &servedConn{Conn: raw}
+	conn, info, err := t.TransportCredentials.ServerHandshake(served)
+	if err != nil {
+		return nil, nil, err
+	}
+	if limited := sched.ConnOf(raw); limited != nil {
 		limited.Trust()
 	}
-	return conn, info, err
+	return conn, servedInfo{AuthInfo: info, conn: served}, nil
 }
 
-func serve(s grpc.ServerStream, self commit.NodeID, h Handler) error {
+func serve(s grpc.ServerStream, self commit.NodeID, h Handler, memory *sched.Scheduler) error {
 	if to := metadata.ValueFromIncomingContext(s.Context(), nodeHeader); len(to) != 1 || to[0] != self.String() {
 		return status.Error(codes.NotFound, "another process has the address now")
 	}
@@ -111,36 +114,11 @@ func serve(s grpc.ServerStream, self commit.NodeID, h Handler) error {
 	if err := s.RecvMsg(&request); err != nil {
 		return err
 	}
-	if err := h(s.Context(), request, func(reply []byte) error { return send(s, reply) }); err != nil {
+	if err := h(s.Context(), request, func(reply []byte) error { return send(s, reply, memory) }); err != nil {
 		return status.Error(codes.Code(firstClassCode+refusal.Of(err)), err.Error())
 	}
 	return nil
 }
-
-// send returns only once a large reply has left this node's memory, or the call has ended.
-// gRPC by itself queues a message of any size, for as long as the caller does not take it.
-func send(s grpc.ServerStream, reply []byte) error {
-	if len(reply) < largeReply {
-		return s.SendMsg(reply)
-	}
-	sent := make(sentSignal)
-	if err := s.SendMsg(mem.NewBuffer(&reply, sent)); err != nil {
-		return err
-	}
-	select {
-	case <-sent:
-		return nil
-	case <-s.Context().Done():
-		return s.Context().Err()
-	}
-}
-
-// sentSignal is the pool of one buffer. It is closed when gRPC gives that back.
-type sentSignal chan struct{}
-
-func (sentSignal) Get(length int) *[]byte { return new(make([]byte, length)) }
-
-func (s sentSignal) Put(*[]byte) { close(s) }
 
 // Dial returns a Transport for a program that has read the store's secret but is no node. It works until life ends.
 func Dial(life context.Context, secret []byte) (Transport, error) {
@@ -156,13 +134,14 @@ func Dial(life context.Context, secret []byte) (Transport, error) {
 // caller keeps a connection to each peer that it has called lately.
 type caller struct {
 	creds   credentials.TransportCredentials
+	dial    func(context.Context, string) (net.Conn, error)
 	traffic *atomic.Pointer[Traffic]
 	mu      sync.Mutex
 	conns   map[commit.Writer]*conn
 }
 
 func newCaller(config *tls.Config) *caller {
-	return &caller{creds: credentials.NewTLS(config), traffic: new(atomic.Pointer[Traffic]), conns: map[commit.Writer]*conn{}}
+	return &caller{creds: credentials.NewTLS(config), dial: dial, traffic: new(atomic.Pointer[Traffic]), conns: map[commit.Writer]*conn{}}
 }
 
 type conn struct {
@@ -209,7 +188,7 @@ func (c *caller) take(to commit.Writer) (*conn, error) {
 	defer c.mu.Unlock()
 	if c.conns[to] == nil {
 		cc, err := grpc.NewClient("passthrough:///"+to.Addr,
-			grpc.WithTransportCredentials(metered{c.creds, c.traffic, to.Node}), grpc.WithContextDialer(dial), grpc.WithDisableRetry(),
+			grpc.WithTransportCredentials(metered{c.creds, c.traffic, to.Node}), grpc.WithContextDialer(c.dial), grpc.WithDisableRetry(),
 			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(rawCodec{}), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(2*window), grpc.WithReadBufferSize(0),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
