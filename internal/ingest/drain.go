@@ -73,6 +73,13 @@ func (w *Writer) rescue(ctx context.Context) {
 	if !round.Sleep(ctx, rescueAfter) {
 		return
 	}
+	var hasty sync.WaitGroup
+	defer hasty.Wait()
+	if w.lanes.choose(nil) == nil { // there may be no time to wait for one, and then to upload
+		hasty.Go(func() {
+			w.commitOwed(func(rows segment.Slice) (commit.ID, error) { return w.storeOnNewLane(ctx, rows) })
+		})
+	}
 	w.commitOwed(func(rows segment.Slice) (commit.ID, error) {
 		w.setUploadsAside()
 		w.lanes.want()

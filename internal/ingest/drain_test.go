@@ -16,6 +16,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 	"pail/lab/faults"
 )
 
@@ -186,4 +187,39 @@ func (g *gated) loseRecordsUntil(end time.Time) {
 		return ctx.Err()
 	}
 	g.before.Store(&before)
+}
+
+// Three puts, one after another, would take longer than a node has.
+func TestANodeWithoutALaneDrainsInTheTimeOfTwoPuts(t *testing.T) {
+	for _, delay := range []time.Duration{8 * time.Second, 9 * time.Second, 11 * time.Second} {
+		for _, together := range []bool{false, true} {
+			c := drainCase{ingesters: nextInLine + 2, speed: faults.DefaultUplink, delay: delay, together: together, bytes: 12_000}
+			t.Run(fmt.Sprint(delay, together), func(t *testing.T) { synctest.Test(t, c.run) })
+		}
+	}
+}
+
+// No survey would find such a record.
+func TestADrainingNodePutsNoRecordOnALaneThatIsNotRegistered(t *testing.T) {
+	run(t, func(t *testing.T, r rig) {
+		release := r.store.hold(commit.SecondLanesFolder)
+		for _, lane := range r.Lanes.Live() {
+			lane.End("the test says so")
+		}
+		_, err := r.Write(t.Context(), sliceOf("owed"), true)
+		require.NoError(t, err)
+		drained := make(chan error, 1)
+		go func() { drained <- r.Drain(t.Context()) }()
+		time.Sleep(20 * time.Second)
+		count := func(folder string) int {
+			entries, err := r.direct.ListAll(t.Context(), folder, "")
+			require.NoError(t, err)
+			return len(entries)
+		}
+		require.NotZero(t, count(segment.Folder))
+		require.Zero(t, count(commit.CommitsFolder))
+		release()
+		require.NoError(t, <-drained)
+		require.NotZero(t, count(commit.CommitsFolder))
+	})
 }

@@ -139,10 +139,6 @@ func (w *Writer) Ready() bool {
 
 // keepLane opens one of the lanes while they are wanted, and closes it afterwards.
 func (w *Writer) keepLane(ctx context.Context, i int) {
-	var watcher commit.Observer
-	if w.Feed != nil {
-		watcher = observer{w.Feed}
-	}
 	for ctx.Err() == nil {
 		w.wantLanesIfFirst()
 		changed := w.lanes.changed.Next()
@@ -158,7 +154,7 @@ func (w *Writer) keepLane(ctx context.Context, i int) {
 			w.lanes.set(i, nil)
 			w.tasks.Go(func() { closeLane(ctx, lanes[i]) })
 		default:
-			lane, err := w.Lanes.Open(ctx, commit.Ingest, watcher)
+			lane, err := w.Lanes.Open(ctx, commit.Ingest, w.observer())
 			if err == nil {
 				w.lanes.set(i, lane)
 			} else if round.Sleep(ctx, time.Second) {

@@ -84,6 +84,20 @@ func (w *Writer) store(ctx context.Context, rows segment.Slice, uploaded func())
 	}
 }
 
+// storeOnNewLane commits a batch on a lane of its own, in the time of two puts.
+func (w *Writer) storeOnNewLane(ctx context.Context, rows segment.Slice) (commit.ID, error) {
+	seg := w.build(ctx, rows)
+	progress := make(chan attempt, 2)
+	w.try(ctx, w.Lanes.OpenAtOnce(commit.Ingest, w.observer()), seg, progress)
+	close(progress)
+	for a := range progress {
+		if !a.uploaded {
+			return a.id, a.err
+		}
+	}
+	return commit.ID{}, context.Cause(ctx)
+}
+
 // build packs rows into fewer bytes, and makes them a segment.
 func (w *Writer) build(ctx context.Context, rows segment.Slice) built {
 	ctx, task := sched.Start(ctx, sched.Fresh, "")
@@ -129,6 +143,13 @@ type note struct {
 
 // observer joins the notes of a record's entries.
 type observer struct{ Feed }
+
+func (w *Writer) observer() commit.Observer {
+	if w.Feed == nil {
+		return nil
+	}
+	return observer{w.Feed}
+}
 
 func (o observer) Putting(id commit.ID, notes []any) {
 	outline := commit.Record{ID: id}

@@ -19,8 +19,7 @@ On a slow store, a strict write that is in flight at SIGTERM may take one commit
 
 **Tries that failed.** Committing acknowledged writes first brought 38 such drains down to 22. The smaller bound alone brought the 229 down to 140.
 
-**What no fix can reach.** A node without a lane needs three puts, one after another, and must exit within 25 s. So with puts of 8 or 9 s, 5 of those 400 drains still lost writes, and said so.
-Such a store is as good as down: two puts take longer than the 15 s that a write may wait, so it acknowledges no strict write either.
+**What was left.** With puts of 8 or 9 s, 5 of those 400 drains still lost writes, and said so. That became WRI-20.
 
 **Tried against the fix.** Some 900 random drains of 1 to 4 ingesters, with strict and large writes in flight, fenced lanes, a node that had lost the bucket for good, and puts that failed, were held or were lost until as late as 19 s after SIGTERM, lost nothing.
 One more fault did: the records of both lanes never got an answer, while other keys did. Only an upload that timed out had such lanes replaced, and a rescue has no timeout. Now a draining node looks for stuck lanes every 3 s.

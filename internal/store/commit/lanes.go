@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
@@ -32,15 +33,42 @@ func NewLanes(life context.Context, client *bucket.Client, writer Writer, random
 
 // Open registers a new lane. observer may be nil.
 func (ls *Lanes) Open(ctx context.Context, kind Kind, observer Observer) (*Lane, error) {
-	reg := Registration{LaneID(ls.random()), kind, ls.writer}
-	lane := &Lane{Registration: reg, life: ls.life, client: ls.client, confirm: ls.Confirm, observer: observer, position: Position{Lane: reg.Lane}}
+	lane := ls.newLane(kind, observer)
 	if err := lane.Register(ctx); err != nil {
 		return nil, err
 	}
+	ls.add(lane)
+	return lane, nil
+}
+
+// OpenAtOnce returns a lane that is registered beside its first upload, which saves the time of one put. Its records
+// and its fence wait for that. It is only for a node that is out of time, since the uploads of a lane that is never registered are never swept.
+func (ls *Lanes) OpenAtOnce(kind Kind, observer Observer) *Lane {
+	lane := ls.newLane(kind, observer)
+	var registered atomic.Bool
+	lane.confirm = func(ctx context.Context) error {
+		if err := ls.Confirm(ctx); err != nil || registered.Load() {
+			return err
+		}
+		if err := Register(ctx, ls.client, lane.Registration); err != nil {
+			return err
+		}
+		registered.Store(true)
+		return nil
+	}
+	ls.add(lane)
+	return lane
+}
+
+func (ls *Lanes) newLane(kind Kind, observer Observer) *Lane {
+	reg := Registration{LaneID(ls.random()), kind, ls.writer}
+	return &Lane{Registration: reg, life: ls.life, client: ls.client, confirm: ls.Confirm, observer: observer, position: Position{Lane: reg.Lane}}
+}
+
+func (ls *Lanes) add(lane *Lane) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	ls.lanes = append(ls.lanes, lane)
-	return lane, nil
 }
 
 // Register stores the lane's registration, which may be there already.

@@ -1,0 +1,21 @@
+# WRI-20: SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
+
+Status: partly fixed
+
+**How it shows.** The node exits with 1 after 25 s, and says how many buffered writes may be lost. Strict writes are not affected. It used to happen from puts of 8 s on.
+
+**Cause.** A node without a lane needed three puts, one after another: the registration, the segment and the record.
+
+**Fix.** A draining node that still has no lane after a second uploads what it owes beside the registration of a new one (`Lanes.OpenAtOnce`). The record waits for both.
+Of 150 random drains with puts of 8 to 10 s, 36 lost writes before and 2 after. Both of those had puts of 10 s and a link of 0.4 MB/s or less.
+
+**Tests.** internal/ingest: TestANodeWithoutALaneDrainsInTheTimeOfTwoPuts, with puts of up to 11 s, failed without the fix. TestADrainingNodePutsNoRecordOnALaneThatIsNotRegistered guards the order.
+TestBugBufferedWritesAreDrainedThoughTwoPutsOutlastTheDrain shows what is left.
+
+**Cost.** One more lane and segment for such a drain. If that lane's registration never lands, its segment of at most 512 KiB is never swept.
+
+**Why no fix is complete.** The bucket is the only durable state, a buffered write is acknowledged before any put, and the node must exit within 25 s. The bucket may stop taking puts just after the acknowledgement, for longer than that.
+A live peer gets a copy, but may be stopping too. A record that held its rows would save one more put and only move the limit.
+From 7.5 s a put, the store acknowledges no strict write either.
+
+**Meanwhile.** Write strictly what must not be lost, and do not redeploy while the bucket is down.
