@@ -9,11 +9,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
+- [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
+- [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
 

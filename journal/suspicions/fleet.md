@@ -7,9 +7,7 @@ Each drain ended within 5 s of the store's return (TestADrainOutlastsAnOutageOfA
 
 **A reset cuts a put's body, and the store keeps the part.** A put states its length and checksum, and a server that reads a cut one gets an error (TestAPutThatIsGivenUpMidwayNeverPassesForAShorterOne).
 
-**Calls that fail for good take every probe, and keep a sound one from the store.** They only delay it, and only while the node begins no new call that is answered.
-Beside 1 or 4 such puts a sound one ended up to 4 s after the store's return, and beside 32 after 22 to 36 s.
-A retry out of turn after 5 s bounded that, but sent a store that is down more than TestAQuietNodeSendsLittleToAStoreThatIsDown allows, so it was taken out.
+**Calls that fail for good take every probe, and keep a sound one from the store.** They delay it, which is BUC-17.
 
 **Standbys that were dropped never replace a leader that dies with most of the dropped.** Another node takes over through the bucket.
 In the simulation of 52 nodes, every link was cut for 25 s, in each of three ways, and then the leader and three quarters of the ingesters died silently. Another led within 7 s, and writes and strong reads were served.

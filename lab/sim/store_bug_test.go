@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/commit"
+	"pail/lab/check"
 	"pail/lab/known"
 )
 
@@ -37,5 +38,18 @@ func TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationsBothVanished(t *testing.
 		if lines, exchange := bucketLines(s, s.start(querier)); exchange.OK() {
 			require.Equal(t, []string{"kept"}, lines)
 		}
+	})
+}
+
+func TestBugADeadWritersLastRecordThatIsCorruptBeforeItIsCountedStopsNoOtherSignal(t *testing.T) {
+	if known.Bug(t, "WRI-21") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		_, commits := writeUncounted(s, "first", "last")
+		s.spoil([]string{commits[1].Key()}, func([]byte) []byte { return []byte{} })
+		reader := s.start(both)
+		tokens := s.send(reader, s.batch(0, s.books[0]))
+		s.shows(s.ask(reader, s.books[0], check.Whole, check.Strong, tokens...), 1)
 	})
 }

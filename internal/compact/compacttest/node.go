@@ -75,6 +75,14 @@ func (n *Node) Join() (err error) {
 	return nil
 }
 
+// SliceOf returns a chunk for each row.
+func SliceOf(rows ...Row) (slice segment.Slice) {
+	for _, row := range rows {
+		slice[Kind] = append(slice[Kind], signal.Chunk{Tenant: row.Tenant, Keys: keys.One(row.Key), Data: encodeRows([]Row{row})})
+	}
+	return slice
+}
+
 // Write commits rows in one segment.
 func (n *Node) Write(rows ...Row) commit.ID {
 	var err error
@@ -82,12 +90,8 @@ func (n *Node) Write(rows ...Row) commit.ID {
 		n.Ingest, err = n.Lanes.Open(n.ctx, commit.Ingest, nil)
 		require.NoError(n.t, err)
 	}
-	var slice segment.Slice
-	for _, row := range rows {
-		slice[Kind] = append(slice[Kind], signal.Chunk{Tenant: row.Tenant, Keys: keys.One(row.Key), Data: encodeRows([]Row{row})})
-	}
 	claim := n.Ingest.Claim()
-	object, sections := segment.Build(slice)
+	object, sections := segment.Build(SliceOf(rows...))
 	index := segment.Index{Number: claim.Number(), Sections: sections}
 	_, err = n.Client.Put(n.ctx, commit.ObjectKey(segment.Folder, n.Ingest.Lane, index.Number), object, bucket.Condition{})
 	require.NoError(n.t, err)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"pail/internal/store/bucket"
 )
 
 // A thousand nodes that each make a call now and then must not together flood a store that is down or slow.
@@ -53,5 +55,26 @@ func TestANewNodeSoonStopsHedgingOnAStoreThatIsSlowForAll(t *testing.T) {
 			put(t, c, "key", "", always)
 		}
 		assert.Less(t, c.Requests().Put, int64(calls*3/2))
+	})
+}
+
+func TestOneNewPutThatIsAnsweredReleasesThoseThatWaitForAProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(20 * time.Second)
+		c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, _ bucket.Condition) (string, error) {
+			if key == "broken" || time.Now().Before(back) {
+				return "", errors.New("refused")
+			}
+			return "etag", nil
+		}}, bucket.ClientOptions{})
+		for range 32 {
+			go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+		}
+		var callers sync.WaitGroup
+		callers.Go(func() { put(t, c, "sound", "", always) })
+		time.Sleep(time.Until(back))
+		put(t, c, "new", "", always)
+		callers.Wait()
+		assert.Less(t, time.Since(back), 2*time.Second)
 	})
 }
