@@ -14,3 +14,6 @@ Run beside the other on the same cores, this build had sent 5.3 million lines by
 
 **Cost.** A tail that resumes waits for those before it, and gets 429 after 30 s. So four slow polls hold up their tenant's other tails that are behind, on that node. Tails that keep up take no turn.
 The tails of very many tenants could still crowd each other. That was not run.
+
+**Tried against the fix.** A tail's credential was checked before its wait for a turn, so it could read lines that were written up to 30 s after its node had learnt of a revocation.
+It is now checked after the wait. `TestATailThatIsRevokedWhileItWaitsForATurnReadsNothing` failed before.

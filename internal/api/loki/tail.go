@@ -102,18 +102,27 @@ func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
 	_ = conn.Close(status, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReason)], "")) // the client may be gone
 }
 
-func (t *tailer) poll(ctx context.Context) (err error) {
+// authorize fails once the credential has been revoked.
+func (t *tailer) authorize() error {
 	if err := t.server.Authorize(t.request, api.Read); err != nil {
 		return err
-	} else if tenant, _ := t.server.Tenant(t.request.Header); tenant != t.snapshot.Tenant {
+	}
+	if tenant, _ := t.server.Tenant(t.request.Header); tenant != t.snapshot.Tenant {
 		return refusal.Forbidden.Errorf("the credential is now for another tenant")
 	}
+	return nil
+}
+
+func (t *tailer) poll(ctx context.Context) (err error) {
 	if t.lagging {
 		end, err := t.turns.take(ctx, t.snapshot.Tenant)
 		if err != nil {
-			return err
+			return cmp.Or(t.authorize(), err)
 		}
 		defer end()
+	}
+	if err := t.authorize(); err != nil {
+		return err
 	}
 	p := &polled{at: time.Now()}
 	t.waiting = append(t.waiting, p)
