@@ -95,7 +95,11 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	if !s.strong && s.lacksPartOf(since) {
 		return step, errUnproven
 	}
-	if since.Epoch < s.cp.Rebuilt || !s.cp.SurelyDescends(since.counted) { // its last epochs may have been counted twice
+	descends := s.cp.SurelyDescends(since.counted)
+	if !descends && s.hasLostPartOf(since) { // the bucket may have been restored, and then even its floor was counted twice
+		return step, signal.ErrGap
+	}
+	if since.Epoch < s.cp.Rebuilt || !descends { // its last epochs may have been counted twice
 		since.Epoch = since.Floor
 	}
 	var until cursor
@@ -122,6 +126,11 @@ func (s *session) lacksPartOf(c cursor) bool {
 	return slices.ContainsFunc(c.Frontier, func(p commit.Position) bool {
 		return s.request.Snapshot.Frontier.At(p.Lane).Next < p.Next && !s.cp.Retired(p.Lane)
 	})
+}
+
+// hasLostPartOf reports whether c has commits that the store no longer has. A snapshot that lacks any must be strong.
+func (s *session) hasLostPartOf(c cursor) bool {
+	return s.lacksPartOf(c) || s.cp.CheckEnds(c.Frontier) != nil
 }
 
 func byEpochs(since cursor, flushed, most uint64) (until cursor, step signal.Step) {

@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
@@ -21,6 +22,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 
 ## Unexplained

@@ -13,3 +13,6 @@ If that does not either, the tail closes and says that there is a gap. A cursor 
 `TestLiveTailsGoOnAcrossARollbackAndItsRepair` passed before it too: a rollback that is noticed counts no epoch twice.
 
 **Cost.** A cursor has about 14 characters more. A tail that resumes at a node which is a checkpoint behind costs a GET, and waits while that node has no bucket and no newer checkpoint.
+
+**Tried against the fix.** The catalog was put back, and the tail went on only after 34 changes of leader, or after a repair. It sent each line once. A rollback past a flush is noticed, so nothing is counted twice then.
+With the whole bucket put back, lines were skipped: [TAI-9](tai-9-a-cursor-from-before-a-restore.md).

@@ -44,17 +44,69 @@ func tailOnAnotherBranch(s *stage, away time.Duration) {
 	h = s.start(both)
 	s.sendTailed(h, 3, at)
 	time.Sleep(5*time.Second + away)
+	tail.hasFiveLinesOrSaysWhyNot(h, at)
+}
+
+// hasFiveLinesOrSaysWhyNot sends the fifth.
+func (l *liveTail) hasFiveLinesOrSaysWhyNot(h *Host, at time.Time) {
 	var err error
-	s.until("the tail has caught up or ended", func() bool {
-		s.sendTailed(h, 4, at)
-		err = tail.poll(h, signal.Strong)
-		return !refusal.Of(err).Retryable() || err == nil && !tail.follower.Behind()
+	l.until("the tail has caught up or ended", func() bool {
+		l.sendTailed(h, 4, at)
+		err = l.poll(h, signal.Strong)
+		return !refusal.Of(err).Retryable() || err == nil && !l.follower.Behind()
 	})
 	if err != nil {
-		require.ErrorContains(s.t, err, "without a gap")
+		require.ErrorContains(l.t, err, "without a gap")
 		return
 	}
-	require.ElementsMatch(s.t, []string{"0", "1", "2", "3", "4"}, tail.lines)
+	require.ElementsMatch(l.t, []string{"0", "1", "2", "3", "4"}, l.lines)
+}
+
+// Each of these makes the checkpoint forget which others it descends from.
+var forgettings = map[string]func(*stage){
+	"a repair": func(s *stage) {
+		s.killAll()
+		s.erase(catalog.CheckpointKey)
+		s.repair()
+	},
+	"many leaders": func(s *stage) {
+		for range 34 {
+			s.Hosts()[0].Drain()
+			s.start(both)
+			time.Sleep(10 * time.Second)
+		}
+	},
+}
+
+func TestALiveTailSkipsNoLineInSilenceLongAfterTheBucketWasRestored(t *testing.T) {
+	for name, forget := range forgettings {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailAfterARestore(s, func(*Host) {}, forget) })
+		})
+	}
+}
+
+// The tail reads three lines that the copy lacks, and goes on only after a fourth has been written in their place.
+func tailAfterARestore(s *stage, beforeItReads func(writer *Host), forget func(*stage)) {
+	at := time.Now()
+	reader := s.start(querier)
+	tail := s.openTail(reader)
+	old := s.backUp("")
+	writer := s.start(ingester)
+	for number := range 3 {
+		s.sendTailed(writer, number, at)
+		time.Sleep(4 * time.Second)
+	}
+	beforeItReads(writer)
+	tail.catchUp(reader)
+	s.killAll()
+	s.erase(s.Keys("")...)
+	s.putBack(old)
+
+	s.sendTailed(s.start(both), 3, at)
+	s.rest()
+	forget(s)
+	tail.hasFiveLinesOrSaysWhyNot(s.start(both), at)
 }
 
 func TestLiveTailsGoOnAcrossARollbackAndItsRepair(t *testing.T) {

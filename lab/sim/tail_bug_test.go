@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/catalog"
+	"pail/internal/store/segment"
+	"pail/lab/known"
+)
+
+func TestBugALiveTailGoesOnAcrossAFlushOfAnOlderBuild(t *testing.T) {
+	if known.Bug(t, "TAI-8") {
+		return
+	}
+	play(t, func(s *stage) {
+		writer, reader := s.start(ingester), s.start(querier)
+		tail := s.openTail(reader)
+		reader.Kill()
+		s.sendTailed(writer, 0, time.Now())
+		s.killAll()
+		s.flushWithoutOrigins()
+
+		tail.catchUp(s.start(both))
+		require.Equal(t, []string{"0"}, tail.lines)
+	})
+}
+
+func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog(t *testing.T) {
+	if known.Bug(t, "TAI-8") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		writer, reader := s.start(ingester), s.start(querier)
+		tail := s.openTail(reader)
+		reader.Kill()
+		s.sendTailed(writer, 0, time.Now())
+		restore := s.spoil(s.Keys(segment.Folder), nil)
+		s.start(querier)
+		s.sendTailed(writer, 1, time.Now())
+		s.until("there is a hole", func() bool { return len(s.checkpoint().Holes) == 1 })
+		s.sendTailed(writer, 2, time.Now())
+		time.Sleep(time.Minute)
+		s.killAll()
+		restore()
+		s.erase(catalog.CheckpointKey)
+		s.repair()
+
+		h := s.start(both)
+		s.until("the hole is mended", func() bool { return len(s.checkpoint().Holes) == 0 })
+		s.rest()
+		tail.catchUp(h)
+		require.ElementsMatch(t, []string{"0", "1", "2"}, tail.lines)
+	})
+}
+
+// The cursor names no commit that is lost, since their lane has been retired.
+func TestBugALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore(t *testing.T) {
+	if known.Bug(t, "TAI-9") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		retire := func(writer *Host) {
+			writer.Kill()
+			s.until("its lanes are retired", func() bool { return s.checkpoint().Floor > 0 })
+			time.Sleep(time.Minute)
+		}
+		tailAfterARestore(s, retire, forgettings["a repair"])
+	})
+}
