@@ -51,7 +51,7 @@ var (
 	bulk         = flag.Int("bulk", 0, "rows for each service in the writes of a tenant that floods, and may be refused. Try 1000")
 	inFiles      = flag.Bool("file", false, "use a file:// bucket. Faults of the bucket then do nothing, so leave them out")
 	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
-	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert")
+	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap")
 	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
 	probing      = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions, revoked credentials and tenants' limits")
 	again        = flag.String("check", "", "only check this history.json")
@@ -73,6 +73,7 @@ type History struct {
 	Reads                          []*Read
 	Others                         []Other
 	Tails                          []*Tail
+	Resumed                        *Tail // the one tail that goes on from its cursors for the whole run
 	Faults                         []*Fault
 	Lives                          []*Life
 	Trips                          []*Trip
@@ -336,6 +337,7 @@ func run() {
 		length -= length / 3
 		fault(newDice(5), "upgrade")
 	}
+	awaitResumed := startResuming() // not before, since a tail may close for what an older build has flushed
 	makeFaults(length, 10)
 	locked(func() { history.Calm = now() })
 	var sweep sync.WaitGroup
@@ -360,6 +362,7 @@ func run() {
 	auditProbes()
 	retryOldWrites()
 	awaitEnds()
+	awaitResumed()
 	text, err := pail("fsck")
 	hold("P59", err == nil, "pail fsck: %v: %.600s", err, text)
 	locked(func() { history.Done = now() })
