@@ -12,12 +12,12 @@ import (
 )
 
 // uploadOnly has a writer upload a write, and die before it is committed. It returns the slot that it was meant for.
-func uploadOnly(s *stage, line string) commit.ID {
+func uploadOnly(s *stage, line string, at time.Time) commit.ID {
 	writer := s.start(ingester)
 	s.lanesOf(writer)
 	defer s.Obstruct(Refuse, requests(writer, "put", commit.CommitsFolder)).Lift()
 	pushed := meanwhile(func() bool {
-		exchange, _ := writePush(s, writer, "shop", line, time.Now())
+		exchange, _ := writePush(s, writer, "shop", line, at)
 		return exchange.OK()
 	})
 	s.until("it is uploaded", func() bool { return len(s.Keys(segment.Folder)) > 0 })
@@ -31,7 +31,7 @@ func uploadOnly(s *stage, line string) commit.ID {
 func TestARepairThatBringsInAnUnacknowledgedWriteSaysSo(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		s.ExpectDamage()
-		slot := uploadOnly(s, "unacknowledged")
+		slot := uploadOnly(s, "unacknowledged", time.Now())
 		_, err := s.Store.Put(s.life, slot.Key(), []byte("noise"), bucket.Condition{})
 		require.NoError(t, err)
 		steps := s.repair().Steps
@@ -39,5 +39,20 @@ func TestARepairThatBringsInAnUnacknowledgedWriteSaysSo(t *testing.T) {
 		require.Len(t, steps, 1)
 		require.Len(t, steps[0].Advice, 1)
 		require.Contains(t, steps[0].Advice[0], "never acknowledged")
+	})
+}
+
+// The bucket looks just as if the record had been put, and something had deleted it. The line has no timestamp, so nothing would show a second copy to be one.
+func TestAnUploadWhoseWriterDiedBeforeItsRecordIsNotCountedBesideItsRetry(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		slot := uploadOnly(s, "once", time.Time{})
+		other := s.start(both)
+		exchange, _ := writePush(s, other, "shop", "once", time.Time{})
+		require.True(t, exchange.OK(), exchange.Text)
+		s.until("the lane is closed", func() bool {
+			lane, _ := s.checkpoint().Lane(slot.Lane)
+			return lane.Closed
+		})
+		require.Equal(t, []string{"once"}, writeLinesAround(s, other, "shop", time.Now()))
 	})
 }

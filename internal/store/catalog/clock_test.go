@@ -18,6 +18,7 @@ type machine struct {
 	t                  *testing.T
 	right              time.Time
 	bucketOff, nodeOff time.Duration
+	suspended          time.Duration
 
 	object []byte
 	stored time.Time
@@ -33,7 +34,15 @@ func newMachine(t *testing.T) *machine {
 	return m
 }
 
-func (m *machine) now() moment { return moment{wall: m.right.Add(m.nodeOff), monotonic: m.right} }
+func (m *machine) now() moment {
+	return moment{wall: m.right.Add(m.nodeOff), monotonic: m.right.Add(-m.suspended)}
+}
+
+// suspend lets time pass that the monotonic clock does not count.
+func (m *machine) suspend(d time.Duration) {
+	m.right = m.right.Add(d)
+	m.suspended += d
+}
 
 func (m *machine) setClocks(off time.Duration) {
 	m.bucketOff = off
@@ -201,4 +210,23 @@ func TestBlocksAgeWhileNoNodeRunsThoughTheLeadersClockIsFast(t *testing.T) {
 		m.run(time.Minute)
 	}
 	assert.WithinDuration(t, flushed, date(), time.Minute)
+}
+
+func TestAJumpOfAllClocksMovesNoDate(t *testing.T) {
+	for name, jump := range map[string]func(*machine){
+		"they are wrong for ten seconds": func(m *machine) {
+			m.setClocks(aYear)
+			m.run(10 * time.Second)
+			m.setClocks(0)
+		},
+		"the machine was suspended": func(m *machine) { m.suspend(aYear) },
+	} {
+		m := newMachine(t)
+		date := m.flush()
+		flushed := m.right
+		m.run(time.Minute)
+		jump(m)
+		m.run(2 * time.Hour)
+		assert.WithinDuration(t, flushed, date(), time.Minute, name)
+	}
 }
