@@ -20,6 +20,10 @@ TestLeadersWhoseClocksAreFastByTurnsDoNotKeepABlockYoung and TestALeaderWhoseClo
 The second form missed a jump of the bucket's clock under a later leader whose own was fast, unless that leader had flushed. Rows went early by as much as it was fast, in 30 of 400 random runs of clocks and leaders.
 The lag now takes in the lead of every leader, from its second checkpoint on. TestDatesMoveOnThoughTheBucketsClockCatchesUpUnderAFastLeader failed without that.
 
+The third form forgot the lag under a leader that was slower still than the bucket, while a jump of the bucket's clock or a time without nodes was in doubt. Rows are then dated by that leader's clock, which passed for agreement.
+They went up to 45 minutes early in 9 of 3,000 random runs of clocks, leaders and pauses, and in none once a leader that is behind the bucket no longer agrees with it.
+TestALeaderWhoseClockIsSlowDoesNotForgetTheLagAfterATimeWithoutNodes failed without that.
+
 **Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
 
 **Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it (BUC-15). Nor does anything if the bucket's clock catches up while no node leads, and the next leader's is fast.

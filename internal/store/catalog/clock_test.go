@@ -230,3 +230,20 @@ func TestAJumpOfAllClocksMovesNoDate(t *testing.T) {
 		assert.WithinDuration(t, flushed, date(), time.Minute, name)
 	}
 }
+
+// While the time in which no node ran is in doubt, rows are dated by the slow leader's clock. That is no agreement with the bucket's.
+func TestALeaderWhoseClockIsSlowDoesNotForgetTheLagAfterATimeWithoutNodes(t *testing.T) {
+	m := newMachine(t)
+	m.bucketOff = -45 * time.Minute
+	m.run(2 * time.Second)
+	m.lead(0, time.Minute)
+	date := m.flush()
+	flushed := m.right
+	m.lead(-time.Hour, time.Minute)
+	m.right = m.right.Add(20 * time.Minute)
+	m.restart()
+	m.run(time.Minute)
+	m.bucketOff = 0
+	m.lead(0, 10*time.Minute)
+	assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right)
+}

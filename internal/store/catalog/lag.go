@@ -56,7 +56,8 @@ func (c *Checkpoint) noteLead() {
 
 // gain returns how much of the lag has been made up. Another leader with another wrong clock makes up none.
 func (c *Checkpoint) gain() int64 {
-	if c.read.Sub(c.arrival()).Abs() <= leastJump {
+	behindBucket := c.Stored.Sub(c.read) > leastJump // then arrival may be the node's own time
+	if !behindBucket && c.read.Sub(c.arrival()).Abs() <= leastJump {
 		return c.lag.by
 	}
 	gain := min(c.lag.by-c.lead(), c.Stored.Unix()-c.lag.seen)
