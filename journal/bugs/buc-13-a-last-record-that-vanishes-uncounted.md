@@ -7,7 +7,16 @@ Status: open
 **Why no fix is complete.** The bucket then looks just as if the writer had been killed between the segment and the record, which happens all day and may stop no read.
 If the segment goes too, it looks as if the write had never come. Any further copy can be deleted likewise.
 
-**What could narrow it, and was not tried.** A survey could commit every labelled segment that is meant for a silent lane's next slot. Each strong read would then list those lanes' segments, and race writers that are only slow.
+**A try that failed.** Before it fenced a silent lane, the leader recalled the segments that were meant for its next slot, and committed their rows anew on a lane of its own, as a client's retry would.
+They could not go in the slot itself, since nodes that were offered the writer's record count on finding that or a fence there.
+The write was then back within a minute. But the strong reads before the fence still lacked it, so the test below still failed, and an ordinary kill now gave a wrong answer:
+
+- A line whose writer died between its segment and its record, and which the client sent again, was counted twice. That was so for a line without a timestamp
+  (lab/sim: TestAnUploadWhoseWriterDiedBeforeItsRecordIsNotCountedBesideItsRetry), and for one with a timestamp that was sent again in another batch. No mark on the segment could foresee the second.
+- To leave out the log lines would cut writes in two. A rule commits its samples together with its state, which is log lines, and a segment does not say where one write ends.
+
+Such lines already count twice after a kill between the record and the reply. But kills happen all day, and this would add to them, for the sake of a deletion that may as well take the segment too. So it was undone.
+To report such segments instead would raise the alarm for ordinary kills, with nothing to tell the two apart.
 
 **Test.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
 

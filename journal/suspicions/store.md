@@ -8,3 +8,6 @@ TestARetentionThatIsDatedAheadHasNoBlockRewrittenAgainAndAgain sees 21 merges wi
 
 The others became bugs: a vanished registration (BUC-3), a hedged part under SSE-KMS (BUC-6), writes to an emptied bucket (BUC-1), an old `access` (BUC-8),
 a removed `.incoming/` (BUC-10), S3 Express One Zone (BUC-11), and a checkpoint that a rebuild left halted (BUC-12).
+
+**A lane that is closed in the background loses a write, or holds up a drain.** Not in 200 runs of 15 writes each, which came just as their ingester closed its lanes, while a third of the records and fences took up to 9 s.
+Every write was acknowledged and in its record, no fence lay before one, and each drain ended in time.
