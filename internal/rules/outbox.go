@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	resendInDoubt = validFor / 3
 	// maxHoldsAgain keeps an Alertmanager that is often unreachable from never hearing of an end.
 	maxHoldsAgain = 3
+	// Alertmanagers that take an alert within this time have had it equally long.
+	togetherWithin = 2 * time.Second
 	// An end is repeated for this long, since a rival may send the alert later and die.
 	// Ends that every Alertmanager has are kept for that only while they are few.
 	repeatEndsFor  = 5 * time.Minute
@@ -84,11 +87,23 @@ func (o *outbox) post(alerts []Alert, sureUntil time.Time) {
 	current := map[episode]bool{}
 	for _, a := range o.alerts {
 		current[a.episode()] = true
+		if a.ResolvedAt == 0 && a.ToldAt != 0 {
+			o.expectReceipts(a.episode())
+		}
 	}
 	for _, receipts := range o.receipts {
 		maps.DeleteFunc(receipts, func(e episode, _ *receipt) bool { return !current[e] })
 	}
 	o.posted.Notify()
+}
+
+// expectReceipts gives empty receipts to an alert that another node may have announced, so that it can be marked as lost.
+func (o *outbox) expectReceipts(e episode) {
+	for _, receipts := range o.receipts {
+		if receipts[e] == nil {
+			receipts[e] = &receipt{}
+		}
+	}
 }
 
 // note puts in s, which is not committed yet, what has been accepted, and drops the ends
@@ -97,12 +112,8 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	told := func(alerts []Alert) {
-		for i, a := range alerts {
-			for _, receipts := range o.receipts {
-				if r := receipts[a.episode()]; r != nil && a.ToldAt == 0 {
-					alerts[i].ToldAt = r.first.UnixMilli()
-				}
-			}
+		for i := range alerts {
+			o.noteTold(&alerts[i])
 		}
 	}
 	for _, result := range s.Rules {
@@ -125,6 +136,26 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-min(a.hold(), maxHold))
 		return a.ToldAt != 0 && (know > 0 && age > giveUpOnSome || age > giveUpOnAll)
 	})
+}
+
+// noteTold puts in an alert what a successor must know of its receipts.
+func (o *outbox) noteTold(a *Alert) {
+	var since int64
+	for _, receipts := range o.receipts {
+		r := receipts[a.episode()]
+		if r.hasHad() {
+			a.ToldAt = cmp.Or(a.ToldAt, r.first.UnixMilli())
+		}
+		if r != nil && r.lost {
+			a.Forgotten = true
+		} else if r.hasHad() {
+			since = earlier(since, r.since(*a).UnixMilli())
+		}
+	}
+	if since != 0 {
+		a.ToldAt = since
+		a.Forgotten = false
+	}
 }
 
 // knowEnd returns how many Alertmanagers have accepted an alert's end.
@@ -172,27 +203,35 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 	return alerts, wait
 }
 
-// handOver has an Alertmanager that never had an alert treated as one that has lost it, if all that had it may have lost it.
+// handOver has an Alertmanager that got an alert late, or never, treated as one that has lost it, if all that had it before may have lost it.
 func (o *outbox) handOver(to int, a Alert) {
 	e := a.episode()
-	if len(o.receipts) == 1 || o.receipts[to][e].hasHad() {
+	own := o.receipts[to][e]
+	if own.hasHad() && !own.again.IsZero() {
 		return
 	}
-	delete(o.receipts[to], e)
-	var lost *receipt
+	had, lost := o.countEarlier(own, e)
+	switch {
+	case had > lost && !own.hasHad():
+		delete(o.receipts[to], e)
+	case had > 0 && had == lost, had == 0 && !own.hasHad() && a.Forgotten:
+		o.receipts[to][e] = &receipt{lost: true}
+	}
+}
+
+// countEarlier returns how many Alertmanagers had an alert before one did, and how many of them may have lost it. own may be nil.
+func (o *outbox) countEarlier(own *receipt, e episode) (had, lost int) {
 	for _, receipts := range o.receipts {
 		r := receipts[e]
-		if !r.hasHad() {
+		if !r.hasHad() || own.hasHad() && own.first.Sub(r.first) < togetherWithin {
 			continue
 		}
-		if !r.lost {
-			return
+		had++
+		if r.lost {
+			lost++
 		}
-		lost = r
 	}
-	if lost != nil {
-		o.receipts[to][e] = &receipt{first: lost.first, lost: true}
-	}
+	return had, lost
 }
 
 func (r *receipt) hasHad() bool { return r != nil && !r.last.IsZero() }
@@ -201,7 +240,7 @@ func (r *receipt) hasHad() bool { return r != nil && !r.last.IsZero() }
 // end is held back it is repeated, since Alertmanager forgets its alerts when it restarts. r may be nil.
 func held(a Alert, r *receipt, hold time.Duration, now time.Time) (Alert, time.Time) {
 	end, repeat := r.since(a).Add(hold), now
-	if r != nil && r.lost && r.last.Before(end) {
+	if r != nil && r.lost && (!r.hasHad() || r.last.Before(end)) {
 		a.ResolvedAt = 0
 		return a, now
 	} else if r != nil {
@@ -230,8 +269,11 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 	for _, a := range alerts {
 		r := o.receipts[by][a.episode()]
 		if r == nil {
-			r = &receipt{first: now}
+			r = &receipt{}
 			o.receipts[by][a.episode()] = r
+		}
+		if !r.hasHad() {
+			r.first = now
 		}
 		if r.lost {
 			r.again = now
@@ -244,11 +286,15 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 }
 
 // unreachable notes that an Alertmanager may have restarted, and forgotten the alerts that it had not yet announced.
-func (o *outbox) unreachable(to int) {
+func (o *outbox) unreachable(to int, now time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range o.alerts {
-		if r := o.receipts[to][a.episode()]; r != nil && !r.resolved && r.holds < maxHoldsAgain && r.last.Sub(r.since(a)) < o.longestHolds[to] {
+		r := o.receipts[to][a.episode()]
+		if r == nil || r.resolved || r.holds >= maxHoldsAgain {
+			continue
+		}
+		if cmp.Or(r.last, now).Sub(r.since(a)) < o.longestHolds[to] {
 			r.lost = true
 		}
 	}
@@ -289,7 +335,7 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 		alerts = alerts[n:]
 	}
 	if errors.Is(err, errUnreachable) {
-		r.outbox.unreachable(to)
+		r.outbox.unreachable(to, r.latestNow())
 	}
 	return err
 }

@@ -396,6 +396,9 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 		return heard.Rules[key].Owed != known.Rules[key].Owed
 	})
 	heard.endAgain(known)
+	if r.state == nil && r.now().Sub(time.UnixMilli(heard.evaluated())) > g.Interval+resendEvery { // no node would have seen a restart
+		heard.forgetYoung()
+	}
 	r.state = heard
 	return nil
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -26,11 +27,15 @@ func (u upBetween) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // toldToSecond returns what the second of two Alertmanagers is sent of an alert that fires from 10 s to 70 s.
 func toldToSecond(r *rig, firstEnds, secondBegins int) []sent {
+	return toldToSecondOf(r, func(t0 time.Time) http.RoundTripper { return upBetween{r, t0, plus(t0, firstEnds)} }, secondBegins)
+}
+
+func toldToSecondOf(r *rig, first func(t0 time.Time) http.RoundTripper, secondBegins int) []sent {
 	t0 := r.load(hot)
 	r.write(plus(t0, 10), 9, "heat")
 	r.write(plus(t0, 70), 0, "heat")
 	node := r.newRuler()
-	node.Alertmanagers[0].client.Transport = upBetween{r, t0, plus(t0, firstEnds)}
+	node.Alertmanagers[0].client.Transport = first(t0)
 	second, err := NewAlertmanager("http://second")
 	require.NoError(r.t, err)
 	second.client.Transport = upBetween{r, plus(t0, secondBegins), plus(t0, 9000)}
@@ -60,6 +65,103 @@ func TestAnAlertmanagerThatComesBackDoesNotPageForWhatAnotherHasAnnounced(t *tes
 			got := toldToSecond(r, firstEnds, 200)
 			require.True(r.t, slices.ContainsFunc(r.ends, func(s sent) bool { return s.from == "second" }))
 			assert.False(r.t, slices.ContainsFunc(got, sent.firing))
+		})
+	}
+}
+
+// The first dies at once, which nobody sees until the alert's end is sent to it.
+func TestAnAlertmanagerThatComesBackJustBeforeAnEndHasTheAlertForLongEnough(t *testing.T) {
+	withRig(t, func(r *rig) {
+		got := toldToSecond(r, 12, 60)
+		end := slices.IndexFunc(got, func(s sent) bool { return !s.firing() })
+		require.Positive(r.t, end)
+		assert.GreaterOrEqual(r.t, got[end].at.Sub(got[0].at), time.Minute)
+	})
+}
+
+// hanging is an Alertmanager that never answers from some time on.
+type hanging struct {
+	*rig
+	from time.Time
+}
+
+func (h hanging) RoundTrip(request *http.Request) (*http.Response, error) {
+	if time.Now().After(h.from) {
+		<-request.Context().Done()
+		return nil, errDown
+	}
+	return h.rig.RoundTrip(request)
+}
+
+// The second takes the end while the request to the first has yet to time out.
+func TestAnAlertmanagerThatGotOnlyTheEndIsGivenTheAlertWhenTheOtherTurnsOutDead(t *testing.T) {
+	withRig(t, func(r *rig) {
+		got := toldToSecondOf(r, func(t0 time.Time) http.RoundTripper { return hanging{r, plus(t0, 12)} }, 72)
+		assert.GreaterOrEqual(r.t, longestFiring(got), time.Minute)
+		assert.False(r.t, got[len(got)-1].firing())
+	})
+}
+
+// longestFiring returns the longest time from an alert to its end.
+func longestFiring(all []sent) (longest time.Duration) {
+	var since time.Time
+	for _, s := range all {
+		if s.firing() {
+			since = cmp.Or(since, s.at)
+		} else if !since.IsZero() {
+			longest = max(longest, s.at.Sub(since))
+			since = time.Time{}
+		}
+	}
+	return longest
+}
+
+// The alert fires from 10 s to 70 s, and Alertmanager is away from 12 s to 200 s.
+func TestASuccessorAnnouncesAnAlertThatAlertmanagerMayHaveForgotten(t *testing.T) {
+	for _, replaced := range []int{25, 95, 215} {
+		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				r.write(plus(t0, 10), 9, "heat")
+				r.write(plus(t0, 70), 0, "heat")
+				kill := r.start()
+				until(t0, 12)
+				r.noAlertmanager.Store(true)
+				r.take()
+				time.AfterFunc(time.Until(plus(t0, 200)), func() { r.noAlertmanager.Store(false) })
+				until(t0, replaced)
+				kill()
+				r.start()
+				until(t0, 900)
+				got := r.take()
+				assert.GreaterOrEqual(r.t, longestFiring(got), time.Minute-time.Millisecond)
+				assert.False(r.t, got[len(got)-1].firing())
+			})
+		})
+	}
+}
+
+// The node dies at 25 s, before it has seen Alertmanager go.
+func TestAnAlertIsAnnouncedAgainIfItsNodeAndAlertmanagerWentDownTogether(t *testing.T) {
+	for _, replaced := range []int{75, 150, 300, 2000} {
+		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				r.write(plus(t0, 10), 9, "heat")
+				r.write(plus(t0, 70), 0, "heat")
+				kill := r.start()
+				until(t0, 25)
+				r.noAlertmanager.Store(true)
+				kill()
+				r.take()
+				time.AfterFunc(time.Until(plus(t0, 200)), func() { r.noAlertmanager.Store(false) })
+				until(t0, replaced)
+				r.start()
+				until(t0, replaced+600)
+				got := r.take()
+				assert.GreaterOrEqual(r.t, longestFiring(got), time.Minute-time.Millisecond)
+				assert.False(r.t, got[len(got)-1].firing())
+			})
 		})
 	}
 }

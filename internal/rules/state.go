@@ -74,8 +74,10 @@ type Alert struct {
 	// AbsentAt is since when only keep_firing_for has kept it firing.
 	AbsentAt   int64 `json:"absent_at,omitempty"`
 	ResolvedAt int64 `json:"resolved_at,omitempty"`
-	// ToldAt is when an Alertmanager first accepted that it fires, by the sender's clock.
+	// ToldAt is since when an Alertmanager has had it as firing, by the sender's clock.
 	ToldAt int64 `json:"told_at,omitempty"`
+	// Forgotten says that all that had it may have restarted before they announced it.
+	Forgotten bool `json:"forgotten,omitempty"`
 	// Carried is added to how long it is shown as firing. It has what earlier episodes
 	// with its labels were not shown for, less any time for which no evaluation saw it.
 	Carried int64 `json:"carried,omitempty"`
@@ -127,6 +129,7 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 		replayed := a.FiredAt != 0
 		if i, known := slices.BinarySearchFunc(before, a, byLabels); known {
 			a.ActiveAt, a.FiredAt, a.ToldAt = before[i].ActiveAt, before[i].FiredAt, before[i].ToldAt
+			a.Forgotten = before[i].Forgotten
 			a.Carried = max(before[i].Carried, a.Carried)
 		}
 		if a.FiredAt == 0 && (replayed || at-a.ActiveAt >= r.For.Milliseconds()) {
@@ -161,6 +164,17 @@ func (s *state) firing() (alerts []Alert) {
 		}
 	}
 	return alerts
+}
+
+// forgetYoung marks the alerts that had not been announced for long as ones that Alertmanager may have forgotten.
+func (s *state) forgetYoung() {
+	for _, result := range s.Rules {
+		for i, a := range result.Alerts {
+			if a.ToldAt != 0 && s.evaluated()-a.ToldAt < defaultHold.Milliseconds() {
+				result.Alerts[i].Forgotten = true
+			}
+		}
+	}
 }
 
 // episodes returns the alerts that Alertmanager should know of.

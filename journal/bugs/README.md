@@ -36,6 +36,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
 - [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit
 - [ALE-12](ale-12-deleting-from-a-full-shelf.md): a tenant at its limit could be refused the deletion of a file
+- [ALE-14](ale-14-a-successor-and-a-restarted-alertmanager.md): an alert paged nobody if Alertmanager restarted and the alert's node was replaced
 - [ALE-2](ale-2-rivals-that-owe-evaluations.md): two nodes that owed evaluations of one group kept a series or an alert alive too long
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody

@@ -8,7 +8,7 @@ came back after the alert had ended. It was then sent only the end.
 **Cause.** One receipt counted as the alert having been announced, but Alertmanager keeps alerts only in memory.
 
 **Fix.** If an Alertmanager is unreachable before it is known to have had an alert for its hold (RUL-3), the hold starts again, up to
-three times. Only the running node remembers that. A restart that falls between two requests is not seen, but then the next repeat comes within a minute.
+three times. Its successor knows of that too (ALE-14). A restart that falls between two requests is not seen, but then the next repeat comes within a minute.
 
 **Tests.** `TestAnAlertIsAnnouncedAgainIfAlertmanagerMayHaveForgottenIt`.
 
