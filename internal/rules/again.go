@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -32,12 +33,14 @@ const (
 	lookback = 5 * time.Minute
 )
 
-var errAgainRows = refusal.OverLimit.Errorf("the series that it reads pass the limit of %d samples when they are made again", passRows)
+var (
+	errAgainRows  = refusal.OverLimit.Errorf("the series that it reads pass the limit of %d samples when they are made again", passRows)
+	errAgainBytes = refusal.OverLimit.Errorf("its answers pass the limit of %d MiB when they are made again", stretchBytes>>20)
+)
 
-// isRepeatable reports whether a range query gives what the rule's evaluations would, had they seen the same rows.
-// It also returns how far back the expression reads, at most.
-func isRepeatable(text string, expr parser.Expr) (repeatable bool, reach time.Duration) {
-	repeatable = !calls(text, unlikeInRanges)
+// isRepeatable reports whether an expression reads only rows up to its own time, and returns how far back, at most.
+func isRepeatable(expr parser.Expr) (repeatable bool, reach time.Duration) {
+	repeatable = true
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if _, isSelector := node.(*parser.VectorSelector); !isSelector {
 			return nil
@@ -58,14 +61,27 @@ func isRepeatable(text string, expr parser.Expr) (repeatable bool, reach time.Du
 	return repeatable, reach
 }
 
+// isStepwise reports whether a step of a range query may differ from an instant query.
+// Pail breaks ties by labels, but at a single step by any order that the query has asked for.
+func isStepwise(text string, expr parser.Expr) (stepwise bool) {
+	choices := 0
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if n, ok := node.(*parser.AggregateExpr); ok && (n.Op == parser.TOPK || n.Op == parser.BOTTOMK || n.Op == parser.LIMITK) {
+			choices++
+		}
+		return nil
+	})
+	sorts := calls(text, []string{"sort", "sort_desc", "sort_by_label", "sort_by_label_desc"})
+	return choices > 1 || choices > 0 && sorts || calls(text, []string{"start", "end", "step", "range", "info"})
+}
+
 // isRepeatableInLogs is isRepeatable for LogQL.
 func isRepeatableInLogs(expr syntax.Expr) (repeatable bool, reach time.Duration) {
 	switch e := expr.(type) {
 	case *syntax.RangeAggregation:
 		return e.Offset >= 0, e.Range + e.Offset
 	case *syntax.VectorAggregation:
-		repeatable, reach = isRepeatableInLogs(e.Arg)
-		return repeatable && !slices.Contains([]string{"topk", "bottomk", "approx_topk"}, e.Op), reach
+		return isRepeatableInLogs(e.Arg)
 	case *syntax.LabelReplace:
 		return isRepeatableInLogs(e.Arg)
 	case *syntax.Binary:
@@ -91,7 +107,7 @@ func reachOf(node parser.Node) (back time.Duration, plain bool) {
 
 // takesReplays reports whether the same rows always give an alerting rule the same alerts, also in a replay.
 func (g *Group) takesReplays(r *Rule) bool {
-	return r.hasFixedLabels() && g.canAnswerAgain(r, maxAgainDepth)
+	return !mayQuery(r.Labels) && g.canAnswerAgain(r, maxAgainDepth)
 }
 
 // readsBack returns the age, at most, of the rows that it takes to make one of a rule's evaluations again.
@@ -108,29 +124,54 @@ func (g *Group) readsBack(r *Rule, depth int) time.Duration {
 // maxReach keeps a sum of reaches from overflowing.
 const maxReach = 30 * 365 * 24 * time.Hour
 
-// canAnswerAgain reports whether a rule reads either nothing that rules write, or only what can be recorded again.
+// canAnswerAgain reports whether a rule reads nothing that rules write but what can be recorded again.
 func (g *Group) canAnswerAgain(r *Rule, depth int) bool {
 	if !r.repeatable {
 		return false
 	}
 	sources := g.presentSources(r)
+	if slices.ContainsFunc(r.reads, func(s selector) bool { return !s.canBeReadAgain(r, sources) }) {
+		return false
+	}
 	if len(sources) == 0 {
-		return !slices.ContainsFunc(r.reads, func(s selector) bool { return s.selects(alertsMetric) || s.selects(forStateMetric) })
+		return true
 	}
 	if depth == 0 || r.reach > maxAgainReach || len(sources) > maxAgainSources {
 		return false
 	}
-	for _, s := range r.reads {
-		name, _ := s.spelledName()
-		if !slices.ContainsFunc(sources, func(from source) bool { return from.rule.Name == name && from.rule.mayMatch(s.others) }) {
-			return false
-		}
-	}
 	return !slices.ContainsFunc(sources, func(s source) bool {
-		inTime := s.first && s.group.QueryOffset <= g.QueryOffset // or a replay would see more of it than the evaluation did
-		return s.rule.Alerting || !inTime || !s.group.canAnswerAgain(s.rule, depth-1)
+		ordered := s.group.key == g.key || s.first && s.group.QueryOffset <= g.QueryOffset // or what an evaluation sees of it is left to chance
+		return s.rule.Alerting || !ordered || !s.group.canAnswerAgain(s.rule, depth-1)
 	})
 }
+
+// canBeReadAgain reports whether one of a rule's selectors reads only what clients write, or only what some sources record.
+// Those must all come before the rule, or all after it.
+func (s selector) canBeReadAgain(r *Rule, sources []source) bool {
+	itself := !r.Alerting && s.selects(r.Name) && r.mayMatch(s.others)
+	if itself || s.selects(alertsMetric) || s.selects(forStateMetric) {
+		return false
+	}
+	read := s.among(sources)
+	_, spelled := s.spelledName()
+	return !slices.ContainsFunc(read, func(from source) bool { return !spelled || from.first != read[0].first })
+}
+
+// among returns the sources whose series a selector may read.
+func (s selector) among(sources []source) []source {
+	return slices.DeleteFunc(slices.Clone(sources), func(from source) bool { return !s.selects(from.rule.Name) || !from.rule.mayMatch(s.others) })
+}
+
+// readBy is among, for a selector of a rule that can be answered again.
+func readBy(matchers []*labels.Matcher, sources []source) []source {
+	s, err := newSelector(matchers)
+	if _, spelled := s.spelledName(); err != nil || !spelled {
+		return nil
+	}
+	return s.among(sources)
+}
+
+func (s source) comesLater() bool { return !s.first }
 
 func (g *Group) presentSources(r *Rule) []source {
 	return slices.DeleteFunc(slices.Clone(g.sources[r]), func(s source) bool { return s.until != 0 })
@@ -146,9 +187,7 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 	case len(g.presentSources(r)) > 0:
 		matrix, err = p.answerFromSources(ctx, g, r, asked, held)
 	default:
-		var result query.Result
-		result, err = p.readMetrics(ctx, g.Tenant, asked)
-		matrix, _ = result.Value.(promql.Matrix)
+		matrix, err = p.answerRange(asked, r.stepwise, func(asked query.Query) (query.Result, error) { return p.readMetrics(ctx, g.Tenant, asked) })
 	}
 	if err != nil {
 		return nil, err
@@ -161,6 +200,59 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 
 const pointBytes = 16
 
+// answerRange answers a range query, if need be with an instant query for each step.
+func (p *pass) answerRange(asked query.Query, stepwise bool, ask func(query.Query) (query.Result, error)) (promql.Matrix, error) {
+	if !stepwise {
+		result, err := ask(asked)
+		matrix, _ := result.Value.(promql.Matrix)
+		return matrix, err
+	}
+	held := loan{from: p.memory}
+	defer held.giveBack()
+	all := gathered{places: map[uint64]int{}}
+	for at := asked.Start; at <= asked.End; at += asked.Step {
+		result, err := ask(query.Instant(asked.Text, time.UnixMilli(at)))
+		if err != nil {
+			return nil, err
+		}
+		found, _ := vectorOf(result.Value)
+		for _, s := range found {
+			s.T = at
+			all.add(s.Metric.Hash(), s)
+		}
+		if all.bytes > stretchBytes {
+			return nil, errAgainBytes
+		}
+		if err := held.hold(all.bytes - held.bytes); err != nil {
+			return nil, err
+		}
+	}
+	return all.matrix, nil
+}
+
+// gathered makes series of samples that come in the order of their times.
+type gathered struct {
+	matrix promql.Matrix
+	places map[uint64]int // by the series' id
+	bytes  int64
+}
+
+func (g *gathered) add(id uint64, s promql.Sample) {
+	if _, known := g.places[id]; !known {
+		g.places[id] = len(g.matrix)
+		g.matrix = append(g.matrix, promql.Series{Metric: s.Metric})
+		g.bytes += seriesOverhead + int64(s.Metric.ByteSize())
+	}
+	series := &g.matrix[g.places[id]]
+	g.bytes += pointBytes
+	if s.H != nil {
+		series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
+		g.bytes += int64(s.H.Size())
+	} else {
+		series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
+	}
+}
+
 func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked query.Query) (matrix promql.Matrix, err error) {
 	const nanos = int64(time.Millisecond)
 	steps := logql.Steps{Start: asked.Start * nanos, End: asked.End * nanos, Step: asked.Step * nanos}
@@ -171,15 +263,23 @@ func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked quer
 	return matrix, err
 }
 
-// answerFromSources answers a query from what the rules whose series it reads would record now.
+// answerFromSources answers a query from what the rules whose series it reads would record now, and from the other series as they are stored.
 func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked query.Query, held *loan) (promql.Matrix, error) {
+	sources := g.presentSources(r)
+	lags := slices.ContainsFunc(sources, source.comesLater)
 	since := asked.Start - r.reach.Milliseconds()
+	if lags {
+		since -= g.Interval.Milliseconds()
+	}
 	b := chunk.NewBuilder(p.source(g.Tenant, signal.Metrics))
 	made := map[uint64]bool{}
 	rows := 0
 	for _, s := range g.sources[r] {
 		if s.until != 0 && s.until < since {
 			continue
+		}
+		if !g.hasKeptOrder(r, s, since) {
+			return nil, errNoReplay
 		}
 		matrix, err := p.recordAgain(ctx, s, since, asked.End, held)
 		if err != nil {
@@ -204,9 +304,21 @@ func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked q
 	if err := held.hold(int64(rows * sampleBytes)); err != nil {
 		return nil, err
 	}
-	result, err := store{inMemory{p.store, w.Chunks}}.readMetrics(ctx, g.Tenant, asked)
-	matrix, _ := result.Value.(promql.Matrix)
-	return matrix, err
+	tail := metrics.New(p.Hasher()).NewTail(keys.All, nil)
+	if err := tail.Add(0, w.Chunks); err != nil {
+		return nil, err
+	}
+	return p.answerRange(asked, r.stepwise || lags, func(asked query.Query) (query.Result, error) {
+		return p.readOver(ctx, g.Tenant, asked, tail, sources)
+	})
+}
+
+// hasKeptOrder reports whether a source in a rule's own group has been on the same side of it since some time.
+func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
+	return s.group.key != g.key || !slices.ContainsFunc(g.textsSince(since), func(text *Group) bool {
+		reader, writer := text.rule(r.key), text.rule(s.rule.key)
+		return reader != nil && writer != nil && (writer.place < reader.place) != s.first
+	})
 }
 
 // recordAgain returns what a source would record now for the rows between two times, and in the last evaluation before them.
@@ -266,6 +378,9 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 	}
 	sources := g.presentSources(r)
 	for _, matchers := range parser.ExtractSelectors(expr) {
+		if len(readBy(matchers, sources)) == 0 {
+			continue
+		}
 		selector := &parser.VectorSelector{LabelMatchers: matchers}
 		text := fmt.Sprintf("%s[%dms]", selector, until-since+lookback.Milliseconds())
 		result, err := p.readMetrics(ctx, g.Tenant, query.Instant(text, time.UnixMilli(until)))
@@ -312,20 +427,26 @@ func areRecordedBy(sources []source, samples promql.Vector) bool {
 	return true
 }
 
-// inMemory is a Backend whose reads see only some chunks of metrics. They are admitted and charged as any other.
-type inMemory struct {
-	Backend
-	chunks []signal.Chunk
-}
-
-func (m inMemory) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
-	tail := metrics.New(m.Hasher()).NewTail(keys.All, nil)
-	if err := tail.Add(0, m.chunks); err != nil {
-		return nil, err
+// readOver answers a query that finds the series of some sources in a tail, and all others in the store.
+func (s store) readOver(ctx context.Context, tenant string, asked query.Query, tail signal.Tail, sources []source) (result query.Result, err error) {
+	statement, err := query.Parse(asked)
+	if err != nil {
+		return result, err
 	}
-	return m.Backend.Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) error {
-		return run(ctx, tailScanner{scanner, q.Tenant, tail})
+	covers := func(matchers []*labels.Matcher) (until int64, covered bool) {
+		read := readBy(matchers, sources)
+		if slices.ContainsFunc(read, source.comesLater) {
+			return asked.End - 1, true
+		}
+		return asked.End, len(read) > 0
+	}
+	q := signal.Query{Tenant: tenant, Kind: signal.Metrics, Keys: statement.Keys(s.Hasher(), tenant)}
+	_, err = s.Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) (err error) {
+		stored := query.Client{Scanner: scanner, Hasher: s.Hasher(), Tenant: tenant}
+		result, err = query.Overlay{Client: stored, Over: tailScanner{scanner, tenant, tail}, Covers: covers}.Evaluate(ctx, statement)
+		return err
 	})
+	return result, err
 }
 
 type tailScanner struct {

@@ -120,6 +120,25 @@ func TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule(t *te
 	}
 }
 
+// After the repair, the store is just as it would be had the sample been on time, and the repair had given up one that followed it.
+func TestALateSampleThatCameJustBeforeARepairTripsItsAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: heat > 5}]}]")
+		r.write(plus(t0, 102), 0, "heat", "oven", "2")
+		node := r.newRuler()
+		checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+		checkpoint.Store(new(catalog.Checkpoint))
+		node.Members = repaired{node.Members, checkpoint}
+		r.run(node)
+		until(t0, 890)
+		r.forget(signal.Metrics)
+		r.write(plus(t0, 101), 9, "heat")
+		checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
+		until(t0, 2400)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
 func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules           string
@@ -163,7 +182,7 @@ func TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce(t *testing.
 
 func TestRulesThatAreNotReplayedShowInAMetric(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := r.load(hot, "record: limit, expr: vector(5)", "alert: Mixed, expr: heat > on() limit", "alert: Long, expr: 'changes(heat[30d]) > 9'")
+		t0 := r.load(hot, "record: limit, expr: vector(5)", "alert: Ahead, expr: heat offset -1m > on() limit", "alert: Long, expr: 'changes(heat[30d]) > 9'")
 		node := r.newRuler()
 		node.Members = keeping{node.Members, catalog.DefaultRetention}
 		r.run(node)

@@ -124,7 +124,7 @@ func TestLateAlertsOfOneRuleDoNotFailThePresentOfAnother(t *testing.T) {
 	for _, late := range []int{0, 100, 130} {
 		withRig(t, func(r *rig) {
 			rule := `alert: %s, annotations: {a: '{{ printf "%%30000s" "" }}'}, expr: 'sum by (m) (count_over_time({service_name="shop"} |= "%[1]s" | logfmt [10s]))'`
-			t0 := r.load(fmt.Sprintf(rule, "late"), strings.Replace(fmt.Sprintf(rule, "present"), "[10s]))", "[10s])) unless topk(1, vector(1))", 1)) // so it is not rechecked, like PromQL
+			t0 := r.load(fmt.Sprintf(rule, "late"), strings.Replace(fmt.Sprintf(rule, "present"), "[10s]))", "[10s])) unless count_over_time({service_name=\"none\"}[1s] offset -1s)", 1)) // so it is not rechecked, like PromQL
 			for i := range 60 {
 				r.log(plus(t0, 65), fmt.Sprint("m=present", i))
 			}

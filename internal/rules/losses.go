@@ -37,6 +37,9 @@ func (e edition) lostSince(old edition) bool {
 
 // firesOnlyForRows reports whether a rule that takes replays is known to give no more alerts for having fewer rows.
 func (g *Group) firesOnlyForRows(r *Rule) bool {
+	if !r.hasFixedLabels() {
+		return false
+	}
 	if r.logs != nil {
 		return growsWithLines(r.logs)
 	}

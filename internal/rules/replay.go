@@ -217,6 +217,11 @@ type spell struct {
 
 // spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that the state knows of.
 func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pending int64) (spells []spell, err error) {
+	if !r.hasFixedLabels() {
+		if matrix, err = p.splitByLabels(ctx, r, matrix); err != nil {
+			return nil, err
+		}
+	}
 	interval, offset := p.group.Interval.Milliseconds(), p.group.QueryOffset.Milliseconds()
 	known := p.state.lastFired()
 	size := 0
@@ -242,6 +247,26 @@ func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pend
 		}
 	}
 	return spells, nil
+}
+
+// splitByLabels gives each alert a series of its own, for a rule whose labels depend on the value.
+func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix) (promql.Matrix, error) {
+	templates := p.newExpander() // so that other rules keep their allowance
+	split := gathered{places: map[uint64]int{}}
+	for _, series := range matrix {
+		clear(split.places)
+		for _, s := range samplesOf(series) {
+			added, err := templates.expand(ctx, r.Labels, true, s, s.T+p.group.QueryOffset.Milliseconds())
+			if err != nil {
+				return nil, err
+			}
+			split.add(labels.FromMap(added).Hash(), s)
+			if split.bytes > stretchBytes {
+				return nil, errAgainBytes
+			}
+		}
+	}
+	return split.matrix, nil
 }
 
 func samplesOf(series promql.Series) (samples promql.Vector) {

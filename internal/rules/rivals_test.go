@@ -36,7 +36,7 @@ func (r *rig) story() (told []string) {
 }
 
 // hotOnce is a rule that is not replayed, so that only a rival's commit can tell of a sample that came late.
-const hotOnce = "alert: Hot, expr: 'topk(1, heat) > 5'"
+const hotOnce = "alert: Hot, expr: 'heat > 5 unless none offset -1s'"
 
 // Two nodes evaluate t0+10. The second is a second slower, and sees a sample that
 // no other evaluation can. Its commit lands after a while, and it never hears so.

@@ -109,6 +109,8 @@ type Rule struct {
 	// repeatable and reach are as isRepeatable gives them.
 	repeatable bool
 	reach      time.Duration
+	// stepwise says that its evaluations are made again with a query for each.
+	stepwise bool
 	// removed marks what stands for a rule in a text that no longer has it.
 	removed bool
 }
@@ -361,7 +363,8 @@ func (r *Rule) compile(grown *growth) error {
 	if t := expr.Type(); t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return fmt.Errorf("it gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(t))
 	}
-	r.repeatable, r.reach = isRepeatable(r.Expr, expr)
+	r.repeatable, r.reach = isRepeatable(expr)
+	r.stepwise = isStepwise(r.Expr, expr)
 	return nil
 }
 

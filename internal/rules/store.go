@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -119,11 +120,16 @@ func (s store) promQL(ctx context.Context, tenant, text string, at time.Time) (p
 	if err != nil {
 		return nil, err
 	}
-	switch value := result.Value.(type) {
-	case promql.Vector:
-		return value, nil
-	case promql.Scalar:
-		return promql.Vector{{T: value.T, F: value.V}}, nil
+	if found, ok := vectorOf(result.Value); ok {
+		return found, nil
 	}
 	return nil, refusal.Invalid.Errorf("%s gives neither an instant vector nor a scalar", text)
+}
+
+func vectorOf(value parser.Value) (found promql.Vector, ok bool) {
+	if scalar, ok := value.(promql.Scalar); ok {
+		return promql.Vector{{T: scalar.T, F: scalar.V}}, true
+	}
+	found, ok = value.(promql.Vector)
+	return found, ok
 }

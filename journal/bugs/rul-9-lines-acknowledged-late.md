@@ -66,8 +66,27 @@ Only the first two rounds had begun by then, so the lasting cost is higher. It w
 
 **Weighed, and not built.** Letting the data say how far to look back. A read by commit serves only logs, and not across an outage. A mark that the ingester adds to each late
 write misses the write that was on time when it arrived and then stalled, and costs tenants without rules too. Storing the replayed samples of a recording rule
-would give two values for one time. For a rule that reads both recorded and other series, a replay on the stored recorded ones would fire falsely: `a unless b` holds
-wherever `a` was filled in and `b` was not. A copy of the other series in memory would lack their staleness markers.
+would give two values for one time.
 
-**Still open.** A row that is over 6 hours late is missed in silence, and so is any late row by the rules that docs/rules.md lists under "Late rows".
-`TestBugALateSampleTripsAnAlertThatAlsoReadsARecordedSeries` shows one of them. `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
+**More kinds of rule.** Each was tried, and works (`TestALateSampleTripsAnAlertThatAlsoReadsARecordedSeries`, `TestLateRowsTripEachKindOfRuleOnce`, all of whose cases failed before).
+
+- Both recorded and other series: each selector is answered by itself, from memory if it names a recorded series and else from the store (`query.Overlay`). So nothing is copied, and staleness markers stay.
+- `topk`, `bottomk` and `limitk`: Pail breaks ties by labels at every step, so a range query will do. Beside a sort it will not, nor with `info`, `start()`, `end()`, `step()` or `range()`. Those get an instant query for each evaluation.
+- A later rule of the same group: also an instant query for each, which does not see the sample of its own time. A replay across a change of their order is counted as missed (`TestAReplayDoesNotUseAnOrderOfRulesThatCameLater`).
+- `$value` in labels: a series is divided by the labels that each of its samples gives, and `for` applies to each part.
+
+With rows on time, 24 such rules fire the same alerts with replays as without (`TestReplaysAloneFireNothingWhateverTheKindOfRule`). It was also run with 12 more seeds for each rule.
+These rules now cost what other replayed ones do. Those with a query for each evaluation make six times their queries, and more with `for`, within the group's time for replays.
+Three older tests needed a rule that is not replayed, and now use a negative offset for that.
+
+**Still open.** A late row is missed in silence in the cases that docs/rules.md lists under "Late rows". `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
+
+- Rules that read `ALERTS` (`TestBugALateSampleTripsAnAlertThatAlsoReadsAlerts`). Replaying on the stored `ALERTS` was tried. That test passed, but `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert
+  (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`). Making `ALERTS` again needs the other rule's timers at the replay's start, and is untried.
+- A recording rule that reads itself. Replaying on its stored series paged falsely (ALE-15). In this and any other cycle, each value depends on all before it, so no replay of bounded length gives it.
+- A negative offset, or `@` with a fixed time. The evaluation asks for rows that may be stamped after it. A replay sees those although none was late, and so fires what no run without faults would.
+- A source in a group with a longer `query_offset`, or in a cycle of groups. How much of it an evaluation sees depends on which node is quicker, so there is no one answer to repeat.
+- Over 6 hours late. Such a row is the same request as a backfill, which must not page for last week. Any age that parts the two leaves rows beyond it.
+- Labels or a group that have changed since. The alert that was missed belongs to a rule that no longer exists, and has no state in which to fire.
+- A range as long as the retention. Rows that the evaluation saw are gone by the time of its replay, which then paged falsely (above).
+- Untried, and not impossible: `query` in labels, recorded series that are not named, and more than an hour, 4 rules or 4 steps of recorded series. The last three limits bound a replay's memory and queries.

@@ -1,0 +1,153 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/store/catalog"
+)
+
+// Its expression reads both a recorded series and one that a client writes.
+func TestALateSampleTripsAnAlertThatAlsoReadsARecordedSeries(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("record: limit, expr: vector(5)", "alert: Hot, expr: heat > on() limit")
+		r.start()
+		until(t0, 300)
+		r.write(plus(t0, 58), 9, "heat")
+		r.write(plus(t0, 98), 0, "heat")
+		until(t0, 1200)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+func TestLateRowsTripEachKindOfRuleOnce(t *testing.T) {
+	for name, rules := range map[string]string{
+		"both are late": "{record: a, expr: heat}, {alert: A, for: 1m, expr: 'sum(a) + sum(heat) > 15'}",
+		"mixed source":  "{record: a, expr: vector(5)}, {record: b, expr: heat - on() a}, {alert: A, expr: b > 0}",
+		"later source":  "{alert: A, for: 1m, expr: a > 5}, {record: a, expr: heat}",
+		"topk":          "{alert: A, expr: 'topk(1, heat) > 5'}",
+		"sorted":        "{alert: A, for: 1m, expr: 'limitk(1, sort_desc(heat)) > 5'}",
+		"topk of lines": "{alert: A, expr: 'topk(1, " + oopses + ") > 0'}",
+		"end":           "{alert: A, expr: 'heat @ end() > 5'}",
+		"info":          "{alert: A, expr: 'info(heat) > 5'}",
+		"value":         "{alert: A, for: 1m, expr: heat > 5, labels: {level: '{{ $value }}'}}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+				r.start()
+				until(t0, 700)
+				r.giveCause(plus(t0, 101))
+				until(t0, 5000)
+				assert.Equal(r.t, 1, episodesIn(r.take()))
+			})
+		})
+	}
+}
+
+// Had the rows been on time, the second part of each rule would have kept it quiet.
+func TestLateRowsDoNotTripARuleThatTheyAlsoSilence(t *testing.T) {
+	for name, rules := range map[string]string{
+		"recorded": "{record: a, expr: heat}, {alert: A, expr: heat > 5 unless a}",
+		"alerts":   `{alert: B, for: 1h, expr: heat > 5}, {alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}`,
+		"value":    "{alert: A, for: 2m, expr: time() + 0 * (heat > 5), labels: {at: '{{ $value }}'}}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+				r.start()
+				until(t0, 700)
+				r.giveCause(plus(t0, 101))
+				until(t0, 2400)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
+}
+
+// Each evaluation saw the sample of the one before, and a replay would see its own.
+func TestAReplayDoesNotFeedARecordingRuleItsOwnResult(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{record: a, expr: '(sum(a) or vector(0)) + 1'}, {alert: A, expr: a < 2 unless a offset 1m}, {alert: B, expr: a > 1 unless a offset 1m}]}]")
+		r.start()
+		until(t0, 1500)
+		assert.Equal(r.t, []string{"A true", "A false"}, slices.Compact(r.story()))
+	})
+}
+
+func TestAReplayDoesNotUseAnOrderOfRulesThatCameLater(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const record, alert = "{record: a, expr: heat}", "{alert: A, expr: heat != a}"
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+record+", "+alert+"]}]")
+		r.giveCause(plus(t0, 101))
+		r.start()
+		until(t0, 700)
+		loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+alert+", "+record+"]}]")
+		until(t0, 2400)
+		assert.Empty(r.t, r.story())
+	})
+}
+
+// oddRules would fire if a replay saw anything else than the evaluation did. The series early is recorded before them, and later after them.
+var oddRules = []string{
+	"expr: heat != early", "expr: heat unless early", "expr: early unless heat", "expr: sum(heat) != sum(early)", "expr: heat > on() group_left() avg(early)",
+	"expr: later != early offset 20s", "expr: later unless heat", "expr: 'sum(count_over_time(later[1m])) % 2 == 1'", "expr: heat != later", "expr: sum(later) > sum(early)",
+	"expr: 'topk(1, heat)'", "expr: 'bottomk(2, abs(early))'", "expr: 'limitk(1, heat * 2)'", "expr: 'limitk(1, sort_desc(heat))'", "expr: 'topk(1, sort_by_label_desc(heat, \"oven\"))'",
+	"expr: 'limitk(1, topk(3, heat))'", `expr: 'topk(1, sum by (oven) (count_over_time({service_name="shop"} | logfmt [1m])))'`,
+	"expr: 'heat != heat @ end()'", "expr: 'early != heat @ start()'", "expr: 'heat > 0 and on() vector(step() + range()) > 0'", "expr: 'info(heat) > 0'",
+	"expr: 'sum(avg_over_time(heat[2m]) / 7)', labels: {v: '{{ $value }}'}", "expr: 'sum(early / 7)', labels: {v: '{{ $value }}'}",
+	"expr: heat > 0, labels: {v: '{{ if gt $value 1.0 }}page{{ end }}'}",
+}
+
+// With every row on time, replays are made for each kind of rule, and add no alert.
+func TestReplaysAloneFireNothingWhateverTheKindOfRule(t *testing.T) {
+	for seed, some := range slices.Collect(slices.Chunk(oddRules, 6)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			assert.Equal(t, oddEpisodes(t, uint64(seed), some, time.Minute), oddEpisodes(t, uint64(seed), some, catalog.DefaultRetention))
+		})
+	}
+}
+
+// oddEpisodes returns how often each of some rules fires for random rows that are on time.
+func oddEpisodes(t *testing.T, seed uint64, some []string, retention time.Duration) map[string]int {
+	counts := map[string]int{}
+	withRig(t, func(r *rig) {
+		random, t0 := rand.New(rand.NewPCG(seed, 0)), time.Now()
+		rules := []string{"{record: early, expr: heat}"}
+		for i, rule := range some {
+			rules = append(rules, fmt.Sprintf("{alert: A%d, for: %s, %s}", i, oneOf(random, "0s", "0s", "20s"), rule))
+		}
+		loadFile(r, "groups: [{name: g, interval: 20s, rules: ["+strings.Join(rules, ", ")+", {record: later, expr: heat}]}]")
+		node := r.newRuler()
+		node.Members = keeping{node.Members, retention}
+		r.run(node)
+		for s := 0; s < 500; s += 1 + random.IntN(40) {
+			time.Sleep(time.Until(plus(t0, s).Add(time.Millisecond)))
+			r.write(time.Now(), float64(random.IntN(3)), "heat", "oven", fmt.Sprint(random.IntN(4)))
+			r.log(time.Now(), fmt.Sprint("oven=", random.IntN(4)))
+		}
+		until(t0, 1100)
+		byName := map[string][]sent{}
+		for _, s := range r.take() {
+			byName[s.Labels.Get("alertname")] = append(byName[s.Labels.Get("alertname")], s)
+		}
+		for name, all := range byName {
+			counts[name] = episodesIn(all)
+		}
+		if retention == catalog.DefaultRetention {
+			assert.Zero(r.t, testutil.ToFloat64(node.meters.notReplayed))
+			assert.Zero(r.t, testutil.ToFloat64(node.meters.unreplayed))
+			assert.Zero(r.t, testutil.ToFloat64(node.meters.failures))
+		}
+	})
+	return counts
+}

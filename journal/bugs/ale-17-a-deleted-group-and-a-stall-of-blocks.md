@@ -1,0 +1,15 @@
+# ALE-17: a deleted group loses its last alerts if its queries alone stall
+
+Status: open
+
+**How it shows.** A group is deleted while it is behind. Its queries then wait over 30 s for blocks, while the node's proofs and commits are all quick. The alerts of the evaluations that it owed are never sent.
+Those are counted in `pail_rules_missed_evaluations_total`.
+
+**Why it stays.** A deleted group gets 30 s of work, so that deleting a costly group stops it, and resolves its alerts. A query does not say how much of its time was spent waiting for the store, which may be on another node (ALE-8).
+
+**Tried.** Giving the time again without a sign of a stall. The test below then passed, but a slow group went on after its deletion, and `TestADeletedGroupThatIsSlowStopsAndCountsWhatItLeftOut` failed.
+Having each scan report its wait for the store would tell the two apart. It changes the protocol between nodes, and is untried.
+
+**Test.** internal/rules: TestBugADeletedGroupLosesNoAlertToAStallOfBlocksAlone.
+
+**Meanwhile.** Delete a group only while its rules show as `ok`.
