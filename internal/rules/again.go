@@ -38,8 +38,8 @@ var (
 	errAgainBytes = refusal.OverLimit.Errorf("its answers pass the limit of %d MiB when they are made again", stretchBytes>>20)
 )
 
-// isRepeatable reports whether an expression reads only rows up to its own time, and returns how far back, at most.
-func isRepeatable(expr parser.Expr) (repeatable bool, reach time.Duration) {
+// isRepeatable reports whether an expression reads only rows up to its own time, and returns how far back each of its selectors reads, at most.
+func isRepeatable(expr parser.Expr) (repeatable bool, reaches []time.Duration) {
 	repeatable = true
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if _, isSelector := node.(*parser.VectorSelector); !isSelector {
@@ -47,6 +47,7 @@ func isRepeatable(expr parser.Expr) (repeatable bool, reach time.Duration) {
 		}
 		if len(path) > maxAgainNesting {
 			repeatable = false
+			reaches = append(reaches, 0)
 			return nil
 		}
 		var sum time.Duration
@@ -55,10 +56,10 @@ func isRepeatable(expr parser.Expr) (repeatable bool, reach time.Duration) {
 			sum += back
 			repeatable = repeatable && plain
 		}
-		reach = max(reach, sum)
+		reaches = append(reaches, sum)
 		return nil
 	})
-	return repeatable, reach
+	return repeatable, reaches
 }
 
 // isStepwise reports whether a step of a range query may differ from an instant query.
@@ -136,7 +137,7 @@ func (g *Group) canAnswerAgain(r *Rule, depth int) bool {
 	if len(sources) == 0 {
 		return true
 	}
-	if depth == 0 || r.reach > maxAgainReach || len(sources) > maxAgainSources {
+	if depth == 0 || r.reachInto(sources) > maxAgainReach || len(sources) > maxAgainSources {
 		return false
 	}
 	return !slices.ContainsFunc(sources, func(s source) bool {
@@ -155,6 +156,16 @@ func (s selector) canBeReadAgain(r *Rule, sources []source) bool {
 	read := s.among(sources)
 	_, spelled := s.spelledName()
 	return !slices.ContainsFunc(read, func(from source) bool { return !spelled || from.first != read[0].first })
+}
+
+// reachInto returns how far back a rule reads the series of some sources.
+func (r *Rule) reachInto(sources []source) (reach time.Duration) {
+	for _, s := range r.reads {
+		if len(s.among(sources)) > 0 {
+			reach = max(reach, s.reach)
+		}
+	}
+	return reach
 }
 
 // among returns the sources whose series a selector may read.
@@ -184,7 +195,7 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 	switch {
 	case r.logs != nil:
 		matrix, err = p.logsRange(ctx, g.Tenant, r, asked)
-	case len(g.presentSources(r)) > 0:
+	case len(g.sources[r]) > 0:
 		matrix, err = p.answerFromSources(ctx, g, r, asked, held)
 	default:
 		matrix, err = p.answerRange(asked, r.stepwise, func(asked query.Query) (query.Result, error) { return p.readMetrics(ctx, g.Tenant, asked) })
@@ -267,7 +278,7 @@ func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked quer
 func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked query.Query, held *loan) (promql.Matrix, error) {
 	sources := g.presentSources(r)
 	lags := slices.ContainsFunc(sources, source.comesLater)
-	since := asked.Start - r.reach.Milliseconds()
+	since := asked.Start - r.reachInto(g.sources[r]).Milliseconds()
 	if lags {
 		since -= g.Interval.Milliseconds()
 	}
@@ -275,7 +286,7 @@ func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked q
 	made := map[uint64]bool{}
 	rows := 0
 	for _, s := range g.sources[r] {
-		if s.until != 0 && s.until < since {
+		if s.until != 0 && s.until < since-lookback.Milliseconds() {
 			continue
 		}
 		if !g.hasKeptOrder(r, s, since) {

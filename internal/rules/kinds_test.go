@@ -31,6 +31,7 @@ func TestLateRowsTripEachKindOfRuleOnce(t *testing.T) {
 	for name, rules := range map[string]string{
 		"both are late": "{record: a, expr: heat}, {alert: A, for: 1m, expr: 'sum(a) + sum(heat) > 15'}",
 		"mixed source":  "{record: a, expr: vector(5)}, {record: b, expr: heat - on() a}, {alert: A, expr: b > 0}",
+		"long range":    "{record: a, expr: vector(5)}, {alert: A, expr: 'heat > on() a and on() max_over_time(heat[1d])'}",
 		"later source":  "{alert: A, for: 1m, expr: a > 5}, {record: a, expr: heat}",
 		"topk":          "{alert: A, expr: 'topk(1, heat) > 5'}",
 		"sorted":        "{alert: A, for: 1m, expr: 'limitk(1, sort_desc(heat)) > 5'}",
@@ -94,6 +95,31 @@ func TestAReplayDoesNotUseAnOrderOfRulesThatCameLater(t *testing.T) {
 		until(t0, 2400)
 		assert.Empty(r.t, r.story())
 	})
+}
+
+// What the rule has stored lacks the late rows, and has the samples that the evaluations came too early for.
+func TestAReplayDoesNotGoByWhatARemovedRuleHasStored(t *testing.T) {
+	for name, c := range map[string]struct {
+		rules, left string
+		late        int
+	}{
+		"earlier": {"{record: a, expr: heat}, %s", "{alert: A, expr: heat > 5 unless a}", 700},
+		"later":   {"%s, {record: a, expr: heat}", "{alert: A, expr: a > 5 unless heat offset 1m}", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				const file = "groups: [{name: g, interval: 1m, rules: [%s]}]"
+				t0 := loadFile(r, fmt.Sprintf(file, fmt.Sprintf(c.rules, c.left)))
+				r.start()
+				until(t0, c.late)
+				r.giveCause(plus(t0, 101))
+				until(t0, 701)
+				loadFile(r, fmt.Sprintf(file, c.left))
+				until(t0, 2400)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
 }
 
 // oddRules would fire if a replay saw anything else than the evaluation did. The series early is recorded before them, and later after them.

@@ -106,7 +106,7 @@ type Rule struct {
 	queries bool
 	// broken says why a rule that is stored cannot be evaluated.
 	broken error
-	// repeatable and reach are as isRepeatable gives them.
+	// repeatable is as isRepeatable gives it, and reach is how far back the rule reads.
 	repeatable bool
 	reach      time.Duration
 	// stepwise says that its evaluations are made again with a query for each.
@@ -116,7 +116,10 @@ type Rule struct {
 }
 
 // selector is what is kept of one in PromQL: its matchers of the metric's name, and those of the others that are cheap to try.
-type selector struct{ names, others []*regex.Matcher }
+type selector struct {
+	names, others []*regex.Matcher
+	reach         time.Duration // how far back it reads
+}
 
 func newSelector(matchers []*labels.Matcher) (s selector, err error) {
 	for _, given := range matchers {
@@ -363,7 +366,12 @@ func (r *Rule) compile(grown *growth) error {
 	if t := expr.Type(); t != parser.ValueTypeVector && t != parser.ValueTypeScalar {
 		return fmt.Errorf("it gives a %s, and a rule needs an instant vector or a scalar", parser.DocumentedType(t))
 	}
-	r.repeatable, r.reach = isRepeatable(expr)
+	repeatable, reaches := isRepeatable(expr)
+	r.repeatable = repeatable
+	for i, reach := range reaches {
+		r.reads[i].reach = reach
+		r.reach = max(r.reach, reach)
+	}
 	r.stepwise = isStepwise(r.Expr, expr)
 	return nil
 }

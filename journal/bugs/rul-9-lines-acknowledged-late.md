@@ -75,6 +75,8 @@ would give two values for one time.
 - A later rule of the same group: also an instant query for each, which does not see the sample of its own time. A replay across a change of their order is counted as missed (`TestAReplayDoesNotUseAnOrderOfRulesThatCameLater`).
 - `$value` in labels: a series is divided by the labels that each of its samples gives, and `for` applies to each part.
 
+Once a recording rule had been removed, replays of its readers went by what it had stored, and paged falsely. They are now counted as missed (`TestAReplayDoesNotGoByWhatARemovedRuleHasStored`, which failed before).
+
 With rows on time, 24 such rules fire the same alerts with replays as without (`TestReplaysAloneFireNothingWhateverTheKindOfRule`). It was also run with 12 more seeds for each rule.
 These rules now cost what other replayed ones do. Those with a query for each evaluation make six times their queries, and more with `for`, within the group's time for replays.
 Three older tests needed a rule that is not replayed, and now use a negative offset for that.
