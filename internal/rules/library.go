@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -240,14 +241,17 @@ func (s *Shelf) kept() (bytes int64) {
 	return bytes + s.linkBytes + groupBytes*int64(len(s.deleted))
 }
 
-var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]{0,199}$`)
+// validName leaves out the length, with which it would take 6 MB.
+var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]*$`)
+
+const maxNameLength = 200
 
 // Change stores files, by name, in place of any that have those names, and
 // deletes those whose text is nil. It does all of that or none.
 func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]byte) error {
 	var files []File
 	for name, text := range texts {
-		if !validName.MatchString(name) {
+		if !validName.MatchString(name) || utf8.RuneCountInString(name) > maxNameLength {
 			return refusal.Invalid.Errorf("%q cannot name a rule file: use up to 200 letters, digits, spaces and any of _.-", name)
 		}
 		f, err := parseFile(tenant, name, text)

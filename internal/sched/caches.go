@@ -28,7 +28,7 @@ func (m *budget) resizeCaches() {
 	}
 	m.sizedFor = m.used
 	// Work that starts takes its memory faster than a cache's is collected, so KeepUp's part stays free.
-	free := m.limit - m.used - m.limit/keepUpPart
+	free := m.limit - m.used - m.limit/keepUpPart - m.headroom
 	m.cacheSize = max(free, m.limit/cacheSteps) / int64(len(m.caches))
 	select {
 	case m.resize <- struct{}{}:

@@ -18,6 +18,8 @@ const (
 	leastLookGap   = 5 * time.Millisecond
 	longestLookGap = time.Second
 	unpaidFor      = 5 * time.Second
+	// A collection should leave one part in headroomPart of the limit for garbage. With less, the next is soon due.
+	headroomPart = 8
 )
 
 // heap is the Go runtime's memory.
@@ -49,6 +51,7 @@ func (s *Scheduler) enforce(ctx context.Context, h heap) {
 	// What is past the limit after a collection is in nobody's account. For a while, caches and new work get that much less.
 	unpaid := s.Account("unpaid")
 	var passed time.Duration
+	var spare headroom
 	for {
 		held, limit := h.size()
 		least = min(least, held)
@@ -58,6 +61,7 @@ func (s *Scheduler) enforce(ctx context.Context, h heap) {
 			s.stopFor(h.collect)
 			least, _ = h.size()
 			room = 0
+			spare.collected(s, least, limit)
 			if least > limit {
 				unpaid.set(min(unpaid.Held()+least-limit, s.TaskBytes()))
 				passed = s.now()
@@ -66,11 +70,44 @@ func (s *Scheduler) enforce(ctx context.Context, h heap) {
 		if s.now()-passed > unpaidFor && unpaid.Held() > 0 {
 			unpaid.set(0)
 		}
+		spare.ease(s)
 		milliseconds := min(room/int64(s.cores)/coreAllocates, longestLookGap.Milliseconds())
 		if !round.Sleep(ctx, max(time.Duration(milliseconds)*time.Millisecond, leastLookGap)) {
 			return
 		}
 	}
+}
+
+// headroom is the part of the budget that is kept free for garbage. The heap is larger than what is in accounts, by its
+// gaps and stacks. If those take the collector's part, it stops all work most of the time, though the limit is never passed.
+type headroom struct {
+	bytes   int64
+	changed time.Duration
+}
+
+// collected notes the size of the heap after work was stopped for a collection.
+func (h *headroom) collected(s *Scheduler, held, limit int64) {
+	wanted := limit / headroomPart
+	lacking := held + wanted - limit
+	h.set(s, min(max(h.bytes+lacking, 0), wanted))
+}
+
+// ease halves the headroom when work has not been stopped for a while.
+func (h *headroom) ease(s *Scheduler) {
+	const negligible = 1 << 20
+	if h.bytes > 0 && s.now()-h.changed > unpaidFor {
+		h.set(s, max(h.bytes/2-negligible, 0))
+	}
+}
+
+func (h *headroom) set(s *Scheduler, bytes int64) {
+	h.bytes = bytes
+	h.changed = s.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.memory.headroom = bytes
+	s.memory.resizeCaches()
+	s.memory.grant()
 }
 
 // stopFor gives no core to any class but Control while it calls collect.

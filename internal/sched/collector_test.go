@@ -67,3 +67,57 @@ func TestGarbageCannotOutrunTheCollector(t *testing.T) {
 		})
 	}
 }
+
+// The heap is larger than the accounts say, by so much that a full cache leaves no room for garbage.
+func TestCachesGiveWayToACollectorThatIsShortOfRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 400 << 20
+		s := New(Config{Cores: 2, Memory: 512 << 20})
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		s.Account("tails").Add(200 << 20)
+		h := &cachingHeap{slowHeap: slowHeap{limit: limit}}
+		s.Cache(h.cache.Store)
+		full := h.cache.Load()
+		h.live = limit - full - 1<<20
+		go s.Run(ctx)
+		go s.enforce(ctx, h)
+
+		work, task := s.Start(ctx, LongRead, "a")
+		for range 5000 {
+			require.NoError(t, Yield(work))
+			time.Sleep(time.Millisecond)
+			h.garbage.Add(400 << 10)
+		}
+		task.End()
+		require.Less(t, h.collections.Load(), int64(40), "for 2 GB of garbage")
+
+		time.Sleep(time.Minute)
+		require.Equal(t, full, h.cache.Load(), "an idle node has its cache back")
+	})
+}
+
+// cachingHeap also holds a cache that is always full.
+type cachingHeap struct {
+	slowHeap
+	cache atomic.Int64
+}
+
+func (h *cachingHeap) size() (held, limit int64) {
+	held, limit = h.slowHeap.size()
+	return held + h.cache.Load(), limit
+}
+
+func TestOnlyTenantsThatHoldMuchLeaveTheCollectorItsHeadroom(t *testing.T) {
+	s := New(Config{Cores: 2, Memory: 512 << 20})
+	tails := s.Account("tails")
+	tails.Add(290 << 20)
+	before := tails.Room()
+	new(headroom).set(s, 50<<20)
+	require.Equal(t, before, tails.Room())
+
+	_, task := s.Start(t.Context(), LongRead, "a")
+	defer task.End()
+	require.NoError(t, task.Charge(16<<20))
+	require.ErrorIs(t, task.Charge(1<<20), ErrNoMemory)
+}

@@ -281,3 +281,22 @@ func TestTheWarmingOfACacheGoesBeforeFlushes(t *testing.T) {
 		assert.Greater(t, warming.Usage().CPU, 3*time.Second)
 	})
 }
+
+func TestAMergeIsHurriedWhileATenantWaitsForMemory(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.stream(ShortRead, "a", 4)
+		merge := b.hog(Merge, "", 1)
+		time.Sleep(2 * time.Second)
+		before := merge.Usage().CPU
+		require.InDelta(t, 2*2./16, before.Seconds(), 0.06)
+
+		b.Account("tails").Add(1 << 30)
+		ctx, read := b.Start(b.ctx, LongRead, "b")
+		b.jobs.Go(func() {
+			defer read.End()
+			_ = read.Reserve(ctx, b.TaskBytes())
+		})
+		time.Sleep(2 * time.Second)
+		require.InDelta(t, 2*2./4, (merge.Usage().CPU - before).Seconds(), 0.1)
+	})
+}

@@ -26,6 +26,8 @@ const (
 	// A tenant's account is modest while it holds no more than a short read may. Together such accounts
 	// always have room for one part in modestPart of what a task may hold, however much the others have overdrawn.
 	modestPart = 4
+	// Up to one part in lightPart of what a task may hold, a tenant's account need leave the collector no headroom.
+	lightPart = 4
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -39,6 +41,7 @@ type budget struct {
 	parsed    int64             // the part of working that parameters hold, which a live tail does for ever
 	keepingUp int64             // the part of working that KeepUp holds
 	modest    int64             // the part of working that modest accounts hold
+	headroom  int64             // what caches and tenants' heavy accounts leave free, since the collector has been short of it
 	uses      map[string]*int64 // used, by what it is for
 	overdrawn [stages]*Task     // the scan, and the query, that hold memory for which there was no room, or nil
 	waiting   []*Account        // that have waiters
@@ -156,9 +159,18 @@ func (a *Account) modestBytes() int64 {
 }
 
 func (a *Account) room() int64 {
+	room := a.roomLeaving(0)
+	if headroom := a.s.memory.headroom; headroom > 0 && a.isTenants() {
+		light := min(room, a.s.TaskBytes()/lightPart-a.held)
+		return max(a.roomLeaving(headroom), light)
+	}
+	return room
+}
+
+func (a *Account) roomLeaving(headroom int64) int64 {
 	m := &a.s.memory
 	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
-	free := m.limit - m.used - reserve
+	free := m.limit - m.used - reserve - headroom
 	if a.tasks == nil {
 		// Tasks end soon, and others can wait. So however many tenants have some, they leave the tails their room.
 		free += max(m.working-m.keepingUp-a.s.TaskBytes(), 0)

@@ -37,13 +37,29 @@ The profile was also fetched every 10 s in that run, which takes memory of its o
 With that mended, seed 2003 reached 548 MiB after 16 minutes, again beside other tests. A scan encoded a list of 20 MB of streams into a buffer that grew by quarters: 100 MB in one step that does not yield.
 It did so even after it had been refused. The list's room is now made once. Test: wire `TestALongListOfTextsLeavesNoGarbage`.
 
-**What is left.** No run has lasted the hour. After that last fix, seed 2003 stayed within 474 MiB for 13 minutes. Then compilers took most of its cores, and a search of the quiet tenant
-had no answer in 20 s. A minute after the clients had left and the rule files were deleted, the node still ran short reads. Neither cause was traced. Other replies are built in the same way: `series.WriteLabels`, and the entries of LogQL.
-So is the past of a tenant's rules (`pastText.write`). They made the most such garbage in that run, and are where to look next.
+After that fix, seed 2003 stayed within 474 MiB for 13 minutes. Then compilers took most of its cores, a search of the quiet tenant had no answer in 20 s, and the node did not go idle.
+
+**Seed 3001,** at 8f1b285 on two cores of its own, failed in the same two ways after 22 minutes, and reached 514 MiB. Metrics and goroutines were fetched every 10 s, and some profiles and searches by hand.
+
+- The heap is larger than the accounts, by 35 MB of gaps and by the stacks of 2,400 waiting groups. That left so little for garbage that work stood still for the collector, in the end for over half of the time.
+  Now a collection that leaves under an eighth of Go's limit free has caches and tenants that hold much make up the rest. Tests: sched `TestCachesGiveWayToACollectorThatIsShortOfRoom` and `TestOnlyTenantsThatHoldMuchLeaveTheCollectorItsHeadroom`.
+- Merges held 64 MiB for five minutes, on their sixteenth of the cores. The blocks of logs grew from 49 to 79, and the quiet tenant's search opens each.
+  A merge now has a quarter of the cores while a tenant waits for memory. Test: sched `TestAMergeIsHurriedWhileATenantWaitsForMemory`.
+- The largest steps of garbage were replies of log entries. Their room is now made once. Test: logql `TestAReplyOfManyEntriesLeavesNoGarbage`.
+- The pattern for the names of rule files took about 6 MB on every node. Their length is now checked apart.
+
+Each of those tests but the second, which is of a new part, was seen to fail without its fix.
+
+**What is left.** No run has lasted the hour.
+
+- The node did not go idle because 2,060 deleted groups had piled up behind their tenant's slow rules. Each must read its state and commit once more, and a minute later 433 groups were left. That work is finite, and ends their alerts.
+  An account of their own would let them end during the flood. It was not tried: their short reads would then go before other tenants' long ones.
+- A search reads up to 1 MiB of other tenants' index in each block, so the quiet tenant's becomes a long read. When nothing is free, it may wait for another tenant's scan that runs without room.
+- `series.WriteLabels` and `pastText.write` still write to buffers that grow by quarters.
 
 **Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
 
 **Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again.
-A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its heap's profile is coarser, and may stop. No format or protocol changed.
+A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its caches are then smaller by up to an eighth of Go's limit, and merges may take a quarter of its cores from reads. Its heap's profile is coarser, and may stop. No format or protocol changed.
 
 **Other seeds.** Before passes paid for their alerts, seeds 1 to 5 and 7 passed once each, at 430 to 472 MiB. With seed 6 the node was not idle within a minute. Afterwards that seed passed once, at 431 MiB.

@@ -94,9 +94,20 @@ func (s *scan) entries(ctx context.Context) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &wire.Writer{}
-	wire.WriteList(w, s.best(t.kept), s.writeEntry)
-	return w.B, s.source.Charge(int64(len(w.B)))
+	reply := s.encodeEntries(s.best(t.kept))
+	return reply, s.source.Charge(int64(len(reply)))
+}
+
+// encodeEntries makes room once: a buffer that grows by itself leaves four times its size in garbage.
+func (q *request) encodeEntries(entries []packedEntry) []byte {
+	const numbersBytes = 32 // at most, in an entry
+	size := numbersBytes
+	for _, e := range entries {
+		size += numbersBytes + len(e.line) + len(e.labels)
+	}
+	w := &wire.Writer{B: make([]byte, 0, size)}
+	wire.WriteList(w, entries, q.writeEntry)
+	return w.B
 }
 
 // top keeps the best entries that a scan has seen. Once it has the limit they are a heap, with
