@@ -12,3 +12,7 @@ One that is written again takes its place along. A former identity gives only on
 **Test.** quota `TestSeriesKeepTheirPlacesThroughAnUpgrade`, seen to fail without the fix.
 
 **Cost.** 16 bytes a series in the call about quotas, where it was 8, and one more read when a keeper takes up a tenant.
+
+**Tried against the fix.** In an upgrade of over 10 minutes, series that went only to old nodes lost their places to a flood that went to new ones, since the keeper's copy of the earlier object expired.
+It is now read again every 30 s, until it has not been written for 10 to 20 minutes. The keeper remembers which series have moved for as long as it holds the account.
+`TestSeriesKeepTheirPlacesThroughALongUpgrade` was seen to fail without that. Old nodes still know nothing of series that only new ones have admitted.

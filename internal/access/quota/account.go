@@ -116,10 +116,8 @@ func (a *account) unsaved() bool {
 
 // keep loads an account, and keeps it and the bucket in step for as long as it is used.
 func (l *Ledger) keep(a *account) {
-	a.loadErr = l.sync(l.life, a)
-	if a.loadErr == nil {
-		a.loadErr = l.readFormer(l.life, a)
-	}
+	var upgrading bool
+	upgrading, a.loadErr = l.load(a)
 	if a.loadErr != nil {
 		l.mu.Lock()
 		delete(l.accounts, a.tenant)
@@ -139,6 +137,9 @@ func (l *Ledger) keep(a *account) {
 				return
 			}
 			l.save(l.life, a)
+			if upgrading {
+				upgrading, _ = l.readFormer(l.life, a) // after an error, the next tick tries again
+			}
 		}
 	}
 }

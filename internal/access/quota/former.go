@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"pail/internal/store/bucket"
@@ -15,6 +16,8 @@ type formerSeries struct {
 	activeSeries
 	// moved is how many of them may have taken their places along under an earlier keeper, and must not count twice.
 	moved int
+	// gone is those that have taken their places along here. The earlier build's object goes on listing them.
+	gone map[uint64]struct{}
 }
 
 func (f *formerSeries) places() int64 { return int64(max(f.len()-f.moved, 0)) }
@@ -29,13 +32,33 @@ func (f *formerSeries) handOver(to *activeSeries, req Request) {
 		if !f.has(former) {
 			continue
 		}
-		delete(f.recent, former)
-		delete(f.older, former)
+		f.remove(former)
 		if to.has(req.Series[i]) {
 			f.moved = max(f.moved-1, 0)
 		}
 		to.renew(req.Series[i])
 	}
+}
+
+func (f *formerSeries) remove(id uint64) {
+	delete(f.recent, id)
+	delete(f.older, id)
+	if f.gone == nil {
+		f.gone = map[uint64]struct{}{}
+	}
+	f.gone[id] = struct{}{}
+}
+
+// learn adds what the earlier build has saved.
+func (f *formerSeries) learn(saved savedSeries) {
+	isGone := func(id uint64) bool {
+		_, gone := f.gone[id]
+		return gone
+	}
+	saved.recent = slices.DeleteFunc(saved.recent, isGone)
+	saved.older = slices.DeleteFunc(saved.older, isGone)
+	f.advance(time.Now())
+	f.merge(saved)
 }
 
 func (s *activeSeries) has(id uint64) bool {
@@ -44,20 +67,29 @@ func (s *activeSeries) has(id uint64) bool {
 	return recent || older
 }
 
-// readFormer is for an account that has just been read.
-func (l *Ledger) readFormer(ctx context.Context, a *account) error {
+// readFormer reports whether the earlier build's object is still in use. Its nodes renew their series there until they are upgraded.
+func (l *Ledger) readFormer(ctx context.Context, a *account) (inUse bool, err error) {
 	object, err := l.client.Get(ctx, a.formerKey(), bucket.GetOptions{})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return nil
+		return false, nil
 	}
 	if err != nil {
-		return fmt.Errorf("read the active series of tenant %s: %w", a.tenant, err)
+		return true, fmt.Errorf("read the active series of tenant %s: %w", a.tenant, err)
 	}
 	saved, _ := decodeSeries(object.Data) // if it is damaged, they are counted anew
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.former.advance(time.Now())
-	a.former.merge(saved)
+	a.former.learn(saved)
+	return saved.period >= a.former.period-1, nil
+}
+
+// load is for an account that nobody uses yet. It reports whether the earlier build's object is still in use.
+func (l *Ledger) load(a *account) (upgrading bool, err error) {
+	if err := l.sync(l.life, a); err != nil {
+		return false, err
+	}
+	a.mu.Lock()
 	a.former.moved = a.active.len()
-	return nil
+	a.mu.Unlock()
+	return l.readFormer(l.life, a)
 }

@@ -288,3 +288,25 @@ func TestAFormerNumberGivesOnlyOnePlace(t *testing.T) {
 	former.handOver(&active, Request{Series: []uint64{1, 2, 3}, Former: []uint64{7, 7, 7}})
 	require.Equal(t, 1, active.len())
 }
+
+// For half an hour, the established series are written only through a node of the earlier build, which judges them itself.
+func TestSeriesKeepTheirPlacesThroughALongUpgrade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		refuses := func(from, count uint64) []uint64 {
+			refused, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 70, Series: numbers(from, count), Former: numbers(1000+from, count)})
+			require.NoError(t, err)
+			return refused
+		}
+		for range 90 {
+			saved := savedSeries{period: periodAt(time.Now()), recent: numbers(1000, 60)}
+			_, err := j.client.Put(t.Context(), (&account{tenant: "a"}).formerKey(), saved.encode(), bucket.Condition{})
+			require.NoError(t, err)
+			require.Empty(t, refuses(0, 20), "these are written through both builds")
+			require.Len(t, refuses(100, 100), 90)
+			time.Sleep(20 * time.Second)
+		}
+		assert.Empty(t, refuses(0, 60))
+		assert.Len(t, refuses(100, 100), 90)
+	})
+}
