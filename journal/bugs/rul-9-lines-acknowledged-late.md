@@ -77,7 +77,7 @@ would give two values for one time.
 
 Once a recording rule had been removed, replays of its readers went by what it had stored, and paged falsely. They are now counted as missed (`TestAReplayDoesNotGoByWhatARemovedRuleHasStored`, which failed before).
 
-With rows on time, 24 such rules fire the same alerts with replays as without (`TestReplaysAloneFireNothingWhateverTheKindOfRule`). It was also run with 12 more seeds for each rule.
+A simulated cluster shows the first kind too (`TestALateSampleTripsARuleThatAlsoReadsARecordedSeries`). With rows on time, 24 such rules fire the same alerts with replays as without (`TestReplaysAloneFireNothingWhateverTheKindOfRule`). It was also run with 12 more seeds for each rule.
 These rules now cost what other replayed ones do. Those with a query for each evaluation make six times their queries, and more with `for`, within the group's time for replays.
 Three older tests needed a rule that is not replayed, and now use a negative offset for that.
 
