@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -298,5 +299,28 @@ func TestAMergeIsHurriedWhileATenantWaitsForMemory(t *testing.T) {
 		})
 		time.Sleep(2 * time.Second)
 		require.InDelta(t, 2*2./4, (merge.Usage().CPU - before).Seconds(), 0.1)
+	})
+}
+
+// A goroutine that is woken may get to its Pause before the one that woke it has gone on.
+func TestACoreThatIsGivenBackAtOnceIsNotCharged(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		var cpu atomic.Int64
+		var tasks sync.WaitGroup
+		for range 8 {
+			tasks.Go(func() {
+				ctx, task := b.Start(b.ctx, KeepUp, "")
+				defer task.End()
+				task.Meter(&cpu)
+				for range 20_000 {
+					assert.NoError(b.t, Yield(ctx))
+					runtime.Gosched()
+					Pause(ctx)
+					time.Sleep(time.Millisecond)
+				}
+			})
+		}
+		tasks.Wait()
+		assert.Zero(b.t, time.Duration(cpu.Load()))
 	})
 }

@@ -1,0 +1,15 @@
+# LDR-3: a core that was given back at once stayed taken for 50 ms, and its cost moved shards
+
+Status: fixed
+
+**How it showed.** `TestWhenAllAreReplacedOneLeadsAndTheRestInherit/silent` failed about once in 100 runs, with several threads on a crowded core. Shards had moved.
+In such a run, a new replica reported a quarter of a core for its flushes, where the simulator's flushes take no time at all. That came to 50 ms in sum, which is a core's lease.
+
+**Cause.** The scheduler woke a goroutine, and only then noted that it had a core. If the goroutine got to its `Pause` first, it found nothing to give back.
+So it held the core while it waited for the bucket, until the lease ran out, and was charged for that. Any test that depends on placement or on a free core could meet this.
+
+**Fix.** The core is noted before the goroutine is woken.
+
+**Test.** `TestACoreThatIsGivenBackAtOnceIsNotCharged` in internal/sched. It shows a race, so without the fix it failed in only 3 runs of 10, with a quarter of its present rounds.
+
+**Cost.** None. No format or protocol changed.
