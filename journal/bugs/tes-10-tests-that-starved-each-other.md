@@ -11,7 +11,8 @@ With all 32 cores of a like machine busy, its host withheld 59% of their time.
 The other test waits 8 s for a node to drop one of 20 strangers with endless headers. The node paces those with about 2,000 sleeps of 0.2 ms, one after the other.
 If each ends 4 ms late, as on a starved machine, that is 8 s. This cause was found by reading, and is a fault of the node: a client with long headers was slowed twenty times more than was meant.
 
-**Fix.** `lab/test` runs the packages that go by the wall clock after the others, three at a time, each on four cores of its own. No test's limits, timing, workload or seed changed.
+**Fix.** `lab/test` gives each package four cores of its own, and runs those that go by the wall clock after the others, three at a time.
+`TestLargeOverloadFindsACapacityAndDoublesIt` needs a whole core, and runs alone: with 45% of the CPU withheld it failed, as did its scenario at c82c954. No test's limits, timing, workload or seed changed.
 The node takes the time by which a sleep ended late off the next ones, up to 0.1 s.
 
 **Test.** internal/sched: `TestStrangersKeepTheirPaceThoughEachSleepEndsLate`, which takes 20 s of its clock without the fix, for 0.41.
