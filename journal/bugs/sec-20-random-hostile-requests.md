@@ -50,9 +50,16 @@ After that fix, seed 2003 stayed within 474 MiB for 13 minutes. Then compilers t
 
 Each of those tests but the second, which is of a new part, was seen to fail without its fix.
 
+**Seed 3001 again,** with those fixes, refused the quiet tenant nothing. In its first 20 minutes work stood still for 40 s, against 145 s before, and there were about 50 blocks of logs.
+After 22 minutes it reached 532 MiB during a merge of logs, and again was not idle a minute later. That is not mended.
+
 **What is left.** No run has lasted the hour.
 
-- The node did not go idle because 2,060 deleted groups had piled up behind their tenant's slow rules. Each must read its state and commit once more, and a minute later 433 groups were left. That work is finite, and ends their alerts.
+- A merge can hold twice what it reserves. The planner lets its inputs alone weigh all that a task may hold, the writer's buffers come on top, and `Reserve` cuts the sum to that same limit.
+  At the peak, the heap's profile had 70 MB under a merge that had reserved 64 MiB, and 53 MB more in eight reads from the bucket that were probably its inputs.
+  Way out, not tried: leave the writer's part out of `Planner.Memory`. A small node would then merge fewer blocks at a time. To count the excess would not do, since caches and reads had already given way.
+- That profile also had 60 MB under `rules.decodeWithin`, while the account of rules held 30 MiB. Why is not traced.
+- In the first run, the node did not go idle because 2,060 deleted groups had piled up behind their tenant's slow rules. Each must read its state and commit once more, and a minute later 433 groups were left. That work is finite, and ends their alerts.
   An account of their own would let them end during the flood. It was not tried: their short reads would then go before other tenants' long ones.
 - A search reads up to 1 MiB of other tenants' index in each block, so the quiet tenant's becomes a long read. When nothing is free, it may wait for another tenant's scan that runs without room.
 - `series.WriteLabels` and `pastText.write` still write to buffers that grow by quarters.
