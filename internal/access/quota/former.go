@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"pail/internal/store/bucket"
@@ -16,8 +15,8 @@ type formerSeries struct {
 	activeSeries
 	// moved is how many of them may have taken their places along under an earlier keeper, and must not count twice.
 	moved int
-	// gone is those that have taken their places along here. The earlier build's object goes on listing them.
-	gone map[uint64]struct{}
+	// gone has the new numbers of those that have taken their places along here. The earlier build's object goes on listing them.
+	gone map[uint64]uint64
 }
 
 func (f *formerSeries) places() int64 { return int64(max(f.len()-f.moved, 0)) }
@@ -32,7 +31,7 @@ func (f *formerSeries) handOver(to *activeSeries, req Request) {
 		if !f.has(former) {
 			continue
 		}
-		f.remove(former)
+		f.remove(former, req.Series[i])
 		if to.has(req.Series[i]) {
 			f.moved = max(f.moved-1, 0)
 		}
@@ -40,25 +39,34 @@ func (f *formerSeries) handOver(to *activeSeries, req Request) {
 	}
 }
 
-func (f *formerSeries) remove(id uint64) {
-	delete(f.recent, id)
-	delete(f.older, id)
+func (f *formerSeries) remove(former, current uint64) {
+	delete(f.recent, former)
+	delete(f.older, former)
 	if f.gone == nil {
-		f.gone = map[uint64]struct{}{}
+		f.gone = map[uint64]uint64{}
 	}
-	f.gone[id] = struct{}{}
+	f.gone[former] = current
 }
 
-// learn adds what the earlier build has saved.
-func (f *formerSeries) learn(saved savedSeries) {
-	isGone := func(id uint64) bool {
-		_, gone := f.gone[id]
-		return gone
-	}
-	saved.recent = slices.DeleteFunc(saved.recent, isGone)
-	saved.older = slices.DeleteFunc(saved.older, isGone)
+// learn adds what the earlier build has saved. It returns those that are gone, by their new numbers.
+func (f *formerSeries) learn(saved savedSeries) (gone savedSeries) {
+	gone.period = saved.period
+	saved.recent, gone.recent = f.split(saved.recent)
+	saved.older, gone.older = f.split(saved.older)
 	f.advance(time.Now())
 	f.merge(saved)
+	return gone
+}
+
+func (f *formerSeries) split(ids []uint64) (staying, gone []uint64) {
+	for _, id := range ids {
+		if current, isGone := f.gone[id]; isGone {
+			gone = append(gone, current)
+		} else {
+			staying = append(staying, id)
+		}
+	}
+	return staying, gone
 }
 
 func (s *activeSeries) has(id uint64) bool {
@@ -79,7 +87,10 @@ func (l *Ledger) readFormer(ctx context.Context, a *account) (inUse bool, err er
 	saved, _ := decodeSeries(object.Data) // if it is damaged, they are counted anew
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.former.learn(saved)
+	a.active.advance(time.Now())
+	recent := len(a.active.recent)
+	a.active.merge(a.former.learn(saved))
+	a.changes += len(a.active.recent) - recent
 	return saved.period >= a.former.period-1, nil
 }
 

@@ -310,3 +310,34 @@ func TestSeriesKeepTheirPlacesThroughALongUpgrade(t *testing.T) {
 		assert.Len(t, refuses(100, 100), 90)
 	})
 }
+
+// Some series are written once through an upgraded node, and then for half an hour only through one of the earlier build.
+func TestSeriesThatGoBackToTheEarlierBuildKeepTheirPlaces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		refuses := func(from, count uint64) []uint64 {
+			refused, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 70, Series: numbers(from, count), Former: numbers(1000+from, count)})
+			require.NoError(t, err)
+			return refused
+		}
+		saveFormer := func() {
+			saved := savedSeries{period: periodAt(time.Now()), recent: numbers(1000, 60)}
+			_, err := j.client.Put(t.Context(), (&account{tenant: "a"}).formerKey(), saved.encode(), bucket.Condition{})
+			require.NoError(t, err)
+		}
+		saveFormer()
+		require.Empty(t, refuses(0, 20))
+		for range 90 {
+			saveFormer()
+			require.Len(t, refuses(100, 100), 90)
+			time.Sleep(20 * time.Second)
+		}
+		require.Empty(t, refuses(0, 60))
+
+		for range 90 {
+			refuses(100, 100)
+			time.Sleep(20 * time.Second)
+		}
+		assert.Len(t, refuses(100, 100), 30, "those that nobody writes lose their places")
+	})
+}
