@@ -61,7 +61,7 @@ func (c *Cluster) CheckQuota(ctx context.Context, req quota.Request) (Verdict, e
 	}
 	v, err := c.judge(ctx, req, c.untold(req.Tenant, c.Self.Node))
 	if err == nil {
-		c.noteGrant(req.Tenant, v)
+		c.noteGrant(req.Tenant, v, time.Now())
 	}
 	return v, err
 }
@@ -80,9 +80,11 @@ func (c *Cluster) keepers(tenant string) (line []commit.Writer) {
 
 func (c *Cluster) askKeeper(ctx context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {
 	round.Pause(ctx)
+	asked := time.Now()
+	told := c.untold(req.Tenant, keeper.Node)
 	question := request(methodQuota, func(w *wire.Writer) {
 		req.Encode(w)
-		w.Int(int64(c.untold(req.Tenant, keeper.Node)))
+		w.Int(int64(told))
 	})
 	v, err := callOnce(ctx, c, keeper, question, func(r *wire.Reader) Verdict {
 		return Verdict{Refused: quota.ReadSeries(r), ahead: time.Duration(r.Int())}
@@ -94,7 +96,11 @@ func (c *Cluster) askKeeper(ctx context.Context, keeper commit.Writer, req quota
 		return Verdict{}, err
 	}
 	v.judge = keeper
-	c.noteGrant(req.Tenant, v)
+	judged := time.Now() // at the latest
+	if told > 0 {        // judges may be taking turns, and each trip between them would add to the tenant's debt
+		judged = asked
+	}
+	c.noteGrant(req.Tenant, v, judged)
 	return v, nil
 }
 
@@ -105,8 +111,8 @@ func (c *Cluster) judge(ctx context.Context, req quota.Request, ahead time.Durat
 	return Verdict{Refused: refused, judge: c.Self.Writer, ahead: c.Ledger.Ahead(req.Tenant)}, err
 }
 
-func (c *Cluster) noteGrant(tenant string, v Verdict) {
-	c.lastGrants.Store(tenant, lastGrant{judge: v.judge.Node, earned: time.Now().Add(v.ahead)})
+func (c *Cluster) noteGrant(tenant string, v Verdict, judged time.Time) {
+	c.lastGrants.Store(tenant, lastGrant{judge: v.judge.Node, earned: judged.Add(v.ahead)})
 }
 
 // untold returns how far a tenant is ahead of its rate by the grants of another judge than the given one.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -100,6 +101,36 @@ func TestKeepersThatAnswerOnlyPingsDoNotStopWrites(t *testing.T) {
 			_, err := c.CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 100})
 			require.NoError(t, err)
 			require.LessOrEqual(t, time.Since(began), 5*time.Second)
+		}
+	})
+}
+
+// The keeper cannot read the tenant's series, so the next one judges every other write.
+func TestATenantUnderItsRateKeepsItsBurstWhileJudgesTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const trip = 100 * time.Millisecond
+		j := newJudges(t, 3)
+		line := j.nodes[0].keepers("a")
+		sender := j.nodes[line[2].Node-1]
+		var failing bool
+		j.hinder = func(context.Context, method) error {
+			if failing {
+				failing = false
+				return errors.New("the bucket is down")
+			}
+			time.Sleep(trip)
+			return nil
+		}
+		for i := range 200 {
+			failing = i%2 == 1
+			_, err := sender.CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 16})
+			require.NoError(t, err, "write %d", i)
+			time.Sleep(trip)
+		}
+		j.hinder = nil
+		for range 4 {
+			_, err := sender.CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 100})
+			require.NoError(t, err)
 		}
 	})
 }
