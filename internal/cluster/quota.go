@@ -47,12 +47,28 @@ type lastGrant struct {
 func (c *Cluster) CheckQuota(ctx context.Context, req quota.Request) (Verdict, error) {
 	asking, cancel := context.WithTimeout(ctx, keeperTimeout)
 	defer cancel()
-	for _, keeper := range c.keepers(req.Tenant) {
+	return c.askInLine(ctx, asking, c.keepers(req.Tenant), req)
+}
+
+// askInLine asks other nodes only until asking ends.
+func (c *Cluster) askInLine(ctx, asking context.Context, line []commit.Writer, req quota.Request) (Verdict, error) {
+	for i, keeper := range line {
 		if keeper.Node == c.Self.Node || asking.Err() != nil {
 			break
 		}
 		v, err := c.askKeeper(asking, keeper, req)
-		if err == nil || refusal.Of(err) != refusal.Unavailable { // a limit that is passed is an answer
+		if isVerdict(err) {
+			return v, err
+		}
+		if req.MaxRate == 0 || len(req.Series) == 0 || asking.Err() != nil {
+			continue
+		}
+		// A keeper that cannot judge series still counts the tenant's other rows, so it must count these too.
+		v, err = c.askKeeper(asking, keeper, quota.Request{Tenant: req.Tenant, MaxRate: req.MaxRate, Rows: req.Rows})
+		if err == nil {
+			return c.askOfSeries(ctx, asking, line[i+1:], req, v)
+		}
+		if isVerdict(err) {
 			return v, err
 		}
 	}
@@ -61,9 +77,28 @@ func (c *Cluster) CheckQuota(ctx context.Context, req quota.Request) (Verdict, e
 	}
 	v, err := c.judge(ctx, req, c.untold(req.Tenant, c.Self.Node))
 	if err == nil {
-		c.noteGrant(req.Tenant, v, time.Now())
+		c.noteGrant(req, v, time.Now())
 	}
 	return v, err
+}
+
+// isVerdict reports whether a judge has answered, if only that a limit is passed.
+func isVerdict(err error) bool { return err == nil || refusal.Of(err) != refusal.Unavailable }
+
+// askOfSeries completes a verdict that has granted only the rows.
+func (c *Cluster) askOfSeries(ctx, asking context.Context, line []commit.Writer, req quota.Request, granted Verdict) (Verdict, error) {
+	req.MaxRate = 0
+	v, err := c.askInLine(ctx, asking, line, req)
+	granted.Refused = v.Refused
+	unused := int64(len(v.Refused))
+	if err != nil {
+		unused = req.Rows
+	}
+	if unused > 0 {
+		round.Pause(ctx)
+		c.GiveBack(ctx, granted, req.Tenant, unused)
+	}
+	return granted, err
 }
 
 // keepers returns the first few in a tenant's line. It is by rendezvous hashing, so that a node that comes or goes moves few tenants.
@@ -100,7 +135,7 @@ func (c *Cluster) askKeeper(ctx context.Context, keeper commit.Writer, req quota
 	if told > 0 {        // judges may be taking turns, and each trip between them would add to the tenant's debt
 		judged = asked
 	}
-	c.noteGrant(req.Tenant, v, judged)
+	c.noteGrant(req, v, judged)
 	return v, nil
 }
 
@@ -111,8 +146,10 @@ func (c *Cluster) judge(ctx context.Context, req quota.Request, ahead time.Durat
 	return Verdict{Refused: refused, judge: c.Self.Writer, ahead: c.Ledger.Ahead(req.Tenant)}, err
 }
 
-func (c *Cluster) noteGrant(tenant string, v Verdict, judged time.Time) {
-	c.lastGrants.Store(tenant, lastGrant{judge: v.judge.Node, earned: judged.Add(v.ahead)})
+func (c *Cluster) noteGrant(req quota.Request, v Verdict, judged time.Time) {
+	if req.MaxRate > 0 {
+		c.lastGrants.Store(req.Tenant, lastGrant{judge: v.judge.Node, earned: judged.Add(v.ahead)})
+	}
 }
 
 // untold returns how far a tenant is ahead of its rate by the grants of another judge than the given one.

@@ -15,6 +15,7 @@ import (
 	"pail/internal/access/quota"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/cluster/peer"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -26,6 +27,8 @@ type judges struct {
 	nodes []*Cluster // by their ids, from 1
 	// hinder, which may be nil, is called before each call. Its error ends the call.
 	hinder func(context.Context, method) error
+	// blind is a node that cannot read the tenants' series, or 0.
+	blind commit.NodeID
 }
 
 func newJudges(t *testing.T, count int) *judges {
@@ -61,6 +64,9 @@ func (j *judges) Call(ctx context.Context, to commit.Writer, request []byte, eac
 		if err := j.hinder(ctx, method(request[0])); err != nil {
 			return err
 		}
+	}
+	if to.Node == j.blind && method(request[0]) == methodQuota && len(quota.DecodeRequest(wire.NewReader(request[1:])).Series) > 0 {
+		return errors.New("the bucket is down")
 	}
 	return j.nodes[to.Node-1].handle(ctx, request, each)
 }
@@ -131,6 +137,46 @@ func TestATenantUnderItsRateKeepsItsBurstWhileJudgesTakeTurns(t *testing.T) {
 		for range 4 {
 			_, err := sender.CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxRate: 100, Rows: 100})
 			require.NoError(t, err)
+		}
+	})
+}
+
+// blindKeeper makes the keeper of the tenant "a" blind, and returns the two nodes that follow it.
+func (j *judges) blindKeeper() []*Cluster {
+	line := j.nodes[0].keepers("a")
+	j.blind = line[0].Node
+	return []*Cluster{j.nodes[line[1].Node-1], j.nodes[line[2].Node-1]}
+}
+
+func TestARateHoldsOverAllSignalsWhileItsKeeperCannotJudgeSeries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 5)
+		senders := j.blindKeeper()
+		granted := 0
+		for i := range 600 {
+			req := quota.Request{Tenant: "a", MaxRate: 100, MaxSeries: 10, Rows: 50}
+			if i%3 == 0 {
+				req.Series = []uint64{1}
+			}
+			if _, err := senders[i%2].CheckQuota(t.Context(), req); err == nil {
+				granted += 50
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.LessOrEqual(t, granted, 100*(60+5)+50)
+		require.GreaterOrEqual(t, granted, 100*60)
+	})
+}
+
+func TestSeriesThatAnotherJudgeRefusesDoNotUseUpTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 5)
+		senders := j.blindKeeper()
+		for i := range 100 {
+			req := quota.Request{Tenant: "a", MaxRate: 100, MaxSeries: 1, Rows: 101, Series: append([]uint64{1}, make([]uint64, 100)...)}
+			v, err := senders[i%2].CheckQuota(t.Context(), req)
+			require.NoError(t, err)
+			require.Len(t, v.Refused, 100)
 		}
 	})
 }

@@ -19,11 +19,13 @@ The call about quotas and its reply each gain a number.
 
 **What is left.** Nodes that cannot reach each other count apart, as docs/security.md says. A node cannot tell a dead keeper from one that others still reach, so it must
 either allow the rate or refuse a tenant that is within it. A share for each node was not tried for that reason: one sender on one of 200 nodes would get a two-hundredth of its rate.
-During an upgrade from c82c954, the metrics of a tenant that has a series limit too are still counted apart by the two builds.
+During an upgrade from c82c954, the metrics of a tenant that has a series limit too are still counted apart by the two builds, if the keeper is of the new one.
 
 **Tried against the fix.** In the simulation the keeper was paused, deaf, mute, held, drained, or without the bucket. A steady tenant had every write acknowledged, within 3.3 s, and a tenant without limits was not slowed.
 
 - While two judges took turns, each trip between them added to the tenant's debt, until one under its rate was refused. A grant that follows another judge's is now dated from the question.
   cluster `TestATenantUnderItsRateKeepsItsBurstWhileJudgesTakeTurns` was seen to fail without that.
+- A keeper that could not read a tenant's series counted its logs, and the next one its metrics: 13,000 rows where 6,550 are allowed. Such a keeper is now asked again about the rows alone, and the next one only about the series.
+  That takes one more round trip, and a keeper of 6aee70d cannot be given back the rows of refused series, so there they use up the rate. cluster `TestARateHoldsOverAllSignalsWhileItsKeeperCannotJudgeSeries` was seen to fail without it.
 - Two more costs showed. Writes that waited for a frozen keeper count from when they are judged: a tenant at 90% of its rate, in batches 4 s apart, got 429 for 3 writes of 48.
   And a keeper whose bucket hangs before it has read a tenant's series holds each of that tenant's writes of metrics for 3 s, for as long as that lasts.

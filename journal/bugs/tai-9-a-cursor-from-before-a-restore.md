@@ -17,3 +17,5 @@ or if the tail was still catching up. `TestBugALiveTailOfAnIdleStoreSkipsNoLineI
 To tell for sure, the checkpoint would have to keep every term for the whole retention, and through a repair that finds no checkpoint. To refuse all older cursors would bring back [TAI-2](tai-2-a-tail-that-is-away-closes.md) for every repair.
 
 **Cost.** A tail that has sent lines whose records were then lost may close at the repair, where it went on. No format changed.
+
+**Tried against the fix.** In the simulator, a tail resumed after 34 restarts of all nodes, and after repairs that lost nothing: without the checkpoint or the whole catalog, with its lanes retired 15 minutes before, and at a node that had been paused or could not read the checkpoint. It was never closed, and sent each line once.

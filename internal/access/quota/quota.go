@@ -143,7 +143,7 @@ func (l *Ledger) Inherit(req Request, ahead time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.earn()
-	if seconds := min(ahead, burst).Seconds(); seconds > r.seconds {
+	if seconds := min(ahead, burst).Seconds(); seconds > r.seconds && req.MaxRate > 0 {
 		r.seconds = seconds
 		r.rows = seconds * float64(req.MaxRate)
 	}
