@@ -19,6 +19,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
+- [WRI-22](wri-22-part-of-an-unacknowledged-write.md): a repair can make part of an unacknowledged write visible
 
 ## Partly fixed
 
