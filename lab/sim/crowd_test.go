@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pail/internal/cluster/placement"
-	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
@@ -236,11 +235,7 @@ func TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes(t *testing.T) {
 			return h.ID() == roster.Leader || slices.ContainsFunc(roster.Standbys, func(w commit.Writer) bool { return w.Node == h.ID() })
 		}
 		readers := slices.DeleteFunc(slices.Clone(c.ingesters), ranked)[:10]
-		cutOff := slices.DeleteFunc(slices.Clone(s.Hosts()), ranked)
-		defer s.Obstruct(Refuse, apart(cutOff...)).Lift()
-		for _, h := range cutOff { // or a stall of the checkpoints would make one of them a leader, which must survey
-			defer s.Obstruct(Refuse, requests(h, "put", catalog.RosterKey)).Lift()
-		}
+		defer s.Obstruct(Refuse, apart(slices.DeleteFunc(slices.Clone(s.Hosts()), ranked)...)).Lift()
 		time.Sleep(15 * time.Second)
 		s.write(readers[0], 0)
 
