@@ -8,8 +8,12 @@ That failure did not come again in about 90 runs. But in three of the 45 or so w
 **Cause.** In an idle cluster a shard weighs by its width, and widths are powers of two. So a node is often exactly an eighth from the mean, which is the bound.
 Any cost, however small, then decided, and the test's own reads change what is cached.
 
-**Fix.** A shard's cost counts as none below a 256th of what is slight: 128 KiB of memory, 1 KiB of recent writes, or 78 µs of CPU a second.
+**Fix.** A 256th of what is slight is taken off each of a shard's costs: 128 KiB of memory, 1 KiB of recent writes, or 78 µs of CPU a second.
 
 **Test.** `TestAFewBytesMoveNothingInAnIdleCluster` in internal/cluster/placement, which failed without the fix.
 
 **Cost.** None known. No format or protocol changed.
+
+**What broke in the fix.** At first a cost counted as none below that bound, and in full above it. In a nearly idle cluster that step is a good part of a shard's weight.
+With costs that hovered around it, up to 153 of 200 rosters in a row moved something, where at most 3 had before the fix. Taking the bound off every cost leaves no step, and at most 2 do.
+`TestCostsThatHoverAroundWhatIsNoiseMoveFewShards` failed before that.

@@ -88,18 +88,13 @@ func (s *placed) measure() {
 	}
 }
 
+// dropNoise takes the noise off every cost. To drop only the costs below it would make those near it jump, and move shards for ever.
 func (s *placed) dropNoise() {
 	m := &s.measured
-	if m.CPU+m.ChoreCPU < noiseShare*slightCPU {
-		m.CPU = 0
-		m.ChoreCPU = 0
-	}
-	if m.Memory < noiseShare*slightMemory {
-		m.Memory = 0
-	}
-	if m.Load < noiseShare*slightLoad {
-		m.Load = 0
-	}
+	m.CPU = max(m.CPU-noiseShare*slightCPU, 0)
+	m.ChoreCPU = max(m.ChoreCPU-noiseShare*slightCPU, 0)
+	m.Memory = max(m.Memory-noiseShare*slightMemory, 0)
+	m.Load = max(m.Load-noiseShare*slightLoad, 0)
 }
 
 // partOf estimates the report on a shard from one on more keys.

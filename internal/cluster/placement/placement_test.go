@@ -418,3 +418,33 @@ func TestAFewBytesMoveNothingInAnIdleCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestCostsThatHoverAroundWhatIsNoiseMoveFewShards(t *testing.T) {
+	for seed := range uint64(2) {
+		w := newWorld(6+6*int(seed), 3)
+		w.writes = [signal.Kinds][]uint64{}
+		w.settle(t)
+		about := func(noise float64) float64 { return noise * (0.8 + 0.3*w.random.Float64()) }
+		revisions := 0
+		for range 200 {
+			for i := range w.nodes {
+				w.nodes[i].Reports = nil
+			}
+			for kind, s := range w.shards {
+				for _, id := range slices.Concat(s.Serving, s.Loading) {
+					r := w.report(id, kind, s)
+					r.Memory = int64(about(noiseShare * slightMemory))
+					r.Load = int64(about(noiseShare * slightLoad))
+					r.CPU = about(noiseShare * slightCPU)
+					w.node(id).Reports = append(w.node(id).Reports, r)
+				}
+			}
+			next := Next(Facts{Roster: w.roster, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now, Phase: Steady})
+			if !next.Same(w.roster) {
+				revisions++
+			}
+			w.roster = next
+		}
+		require.Less(t, revisions, 10, "of %d nodes", len(w.nodes))
+	}
+}
