@@ -29,8 +29,23 @@ With all that, the same faults take 7, 51 and 11 s. The silent cut is the one to
 **What is left.** The next run, at ae1496a, did not recover from the outage: no node served within three minutes. The machine was far busier, so that the start took 18 s instead of 6.
 Under such load 0be3906 failed in the same way, and so did 15976fe, which had passed. So the later changes are not needed for the collapse.
 At 0be3906, 195 nodes logged an overdue registration, of 488 lanes in all, and 145 a commit that had timed out. The lead changed about every 15 s, and all 208 failed to use the stored roster.
-Commits kept timing out, at about five a second, and most overdue requests were registrations of lanes. So ever more ingesters still become flushers once the store is short of CPU, and keep it so. Bounding those is untried.
-The long test is too long for a mark, so the mark is on the test of [TES-1](tes-1-200-ingesters-on-two-cores.md), in which commits time out in the same way.
+Commits kept timing out, at about five a second, and most overdue requests were registrations of lanes. So ever more ingesters still become flushers once the store is short of CPU, and keep it so.
+
+**In the simulator.** `TestLargeACrowdServesAgainAfterAnOutageOfAStoreWithLittleToSpare` is marked. Its 39 nodes make 45 requests a second. After an outage the store serves 150 a second, in order, abandoned ones too, and a minute later no node serves.
+With 1,000 a second the same test passes. No node is short of CPU in it, so the store's queue alone is enough.
+
+**Bounding the flushers was tried,** with 78 nodes in three zones that need 90 requests a second and get 300. Each row is one run, 60 to 70 s after the outage, in which 40 writes were sent.
+
+| Which ingesters open lanes for their zone | Lanes | Writes acknowledged | Strong reads answered |
+|---|---|---|---|
+| Any, as now | 138 | none | none |
+| The first six, and those whose last read did not hang | 120 | none | none |
+| The first six, and those that get an answer to a read within 300 ms | 58 | 18 | none |
+| Only the first three | 36 | nearly all | none |
+
+So a bound helps the writes, but brings no recovery. The query nodes then keep the store full: each reads records and segments for itself once its zone's readers are late, 120 to 290 a second in all.
+Having them wait for the readers, beside the third bound and with 400 requests a second, brought reads back after 30 s. But at the first quick moment every ingester opened its lanes, and it collapsed again.
+None of these was kept. The last row stops a zone whose first three have lost the bucket, and the third would leave a distant bucket only six flushers' links. Without a bound, 500 requests a second were enough to recover in about 55 s.
 
 **What broke in the fix, and was mended.**
 
@@ -64,6 +79,6 @@ An ingester that flushes alone now and then opens a lane each time, which takes 
 Two pings a second for all dead peers together: one of 300 that came back was not found within a minute.
 Counting a peer's silence only from its ping found the dead 0.3 s later, which a test of the simulation caught. Now only the time by which the ping was put off is left out.
 
-**A test that failed now and then.** `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes` twice saw an ingester make 6 or 7 surveys. A planted stall of the checkpoints gave the same in 3 runs of 8:
-one of its readers had become the leader of its side, as it should, and a leader surveys. The test now keeps the nodes that are cut off from storing a roster, so that they do have no leader. Its assertions are the same.
-The failure that was then caught without a planted stall had another cause, a fault of the system: [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md), which has its own test.
+**A test that failed now and then.** `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes` twice saw an ingester make 6 or 7 surveys: one of its readers had become the leader of its side.
+For a while the test kept those nodes from storing a roster. But the cause was a fault of the system, [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md), and its store has no stalls that would justify a new leader.
+So the test is back as it was, and has passed over 100 runs, half of them with other seeds.

@@ -12,3 +12,5 @@ When the 5 s ran out during the read of the roster, it claimed without having re
 **Test.** `TestANodeThatIsCutOffReadsTheCheckpointBeforeItTakesTheLead` in lab/sim. Without the fix the term rose from 1 to 8, 9 and 12 in two minutes.
 
 **Cost.** A node whose wait ends during a read of the roster claims with its next search. No format or protocol changed.
+
+**Tried against the fix.** Of twelve nodes, the leader and six or all eight standbys died in silence, while the roster or the whole bucket took up to 2 s for a request. The rest had one leader after 5 to 13 s.

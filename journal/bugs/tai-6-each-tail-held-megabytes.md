@@ -11,3 +11,5 @@ Status: fixed
 **Test.** logql `TestAFollowerHoldsLittleHoweverManyLinesItHasSent`, which failed before the fix.
 
 **Cost.** If a line is lost from the store and then written again, a tail may send it again, unless it is among those last groups. `Follow` still remembers as many as before, in the client.
+
+**Tried against the fix.** Tails that remember no group at all went through kills, pauses, retries and merges with three new seeds, and sent each line once.

@@ -32,6 +32,9 @@ It had taken 20 until e03b18d, the fix of COL-5. A trace of each node's cores, s
 `TestLargeReplacingEveryQueryNodeMeetsItsTarget` has lost its mark. Seeds 1 to 6 passed at 12 nodes with the first form of these fixes. At 48 nodes five of them pass with the last,
 and seed 4 has a p99 of 1,165 ms where 1,000 are allowed: the new nodes need all their cores for about as long as the target gives them. COL-5's test still passes.
 
+That miss is gone. At 8f1b285, seeds 2 to 6 were played again at 48 nodes, and all passed: the p99 of the window that decides was 303 ms with seed 4, and at most 355. Which later change did that was not sought.
+The new nodes are still 93 to 97% busy in that window, so another seed may miss. The 15 s are a target of the benchmark, and no promise; the promise is that service returns and no answer is wrong, which held in the miss too.
+
 **Cost.** In an overload of long reads, the trials take up to a tenth of a core. A new node's flushes wait while its warming computes.
 
 **Tries that failed.** Warming before all of its class. A node's second shard then could not load its tail until the first was warm, and half of the seeds missed at 48 nodes.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It asks six. In 50 runs the write took 1.19 to 1.37 s. The test is unchanged.
 
 **Cost.** If the first six of a zone die together, their senders flush alone for 3 s. That took eight before.
+
+**Tried against the fix.** The first five, six or seven of a zone's sixteen ingesters died in silence, drained, or lost the bucket, under ten writes a second. None was refused or lost, and the slowest took 1.5 s.

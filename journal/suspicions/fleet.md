@@ -11,3 +11,7 @@ Each drain ended within 5 s of the store's return (TestADrainOutlastsAnOutageOfA
 
 **Standbys that were dropped never replace a leader that dies with most of the dropped.** Another node takes over through the bucket.
 In the simulation of 52 nodes, every link was cut for 25 s, in each of three ways, and then the leader and three quarters of the ingesters died silently. Another led within 7 s, and writes and strong reads were served.
+
+**The budget for lenders of proofs leaves strong reads stale, or without a lender.** In the simulator, the leader and its first standbys could no longer list the bucket, while a node of fourteen got five strong reads a second for 40 s. No read was stale.
+With two such lenders none was refused, and the slowest took 2.2 s. With four, 60 of 200 were refused, and with six 130 to 160: a read waits 6 s, and reaches a further pair every 2 s.
+The refusals can be retried, and standbys alternate between zones, so that the loss of two zones' buckets leaves the third lender sound.

@@ -19,7 +19,7 @@ import (
 // The run of "Every ingester flushes alone" in docs/benchmark.md, at a scale that two cores can carry. With so few
 // writes, most of an ingester's turns are empty. The simulation has the same test with a commit in every turn.
 func TestLargeCompactionHoldsWhile200IngestersFlushAlone(t *testing.T) {
-	if known.Bug(t, "TES-1", "FLE-1") {
+	if known.Bug(t, "TES-1") {
 		return
 	}
 	const ingesters = 200

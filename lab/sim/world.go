@@ -193,6 +193,8 @@ const (
 	Slow Effect = "slow"
 	// Crawl is Slow by a second.
 	Crawl Effect = "crawl"
+	// queue is the effect of Ration.
+	queue Effect = "queue"
 )
 
 var delayOf = map[Effect]time.Duration{Slow: 100 * time.Millisecond, Crawl: time.Second}
@@ -204,6 +206,9 @@ type Obstacle struct {
 	match  func(Hop) bool
 	lifted chan struct{}
 	met    int
+	// Each hop takes cost of a queue's time, and the queue is busy until free.
+	cost time.Duration
+	free time.Time
 }
 
 // Obstruct applies an effect to every hop that matches, from now until the obstacle is lifted.
@@ -213,6 +218,29 @@ func (w *World) Obstruct(effect Effect, match func(Hop) bool) *Obstacle {
 	defer w.mu.Unlock()
 	w.obstacles = append(w.obstacles, o)
 	return o
+}
+
+// Ration lets so many of the hops that match pass in a second, in the order in which they come.
+// One whose sender has given up keeps its place, as a request in a server's backlog does.
+func (w *World) Ration(perSecond int, match func(Hop) bool) *Obstacle {
+	o := w.Obstruct(queue, match)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	o.cost = time.Second / time.Duration(perSecond)
+	return o
+}
+
+// delay returns how long the obstacle delays one more hop, if that is what it does.
+func (o *Obstacle) delay() (_ time.Duration, delays bool) {
+	if o.effect != queue {
+		d, delays := delayOf[o.effect]
+		return d, delays
+	}
+	o.world.mu.Lock()
+	defer o.world.mu.Unlock()
+	wait := max(time.Until(o.free), 0) + o.cost
+	o.free = time.Now().Add(wait)
+	return wait, true
 }
 
 // Met returns how many hops have met the obstacle.
@@ -239,7 +267,7 @@ var (
 // pass returns nil once a hop has got past every obstacle.
 func (w *World) pass(ctx context.Context, hop Hop) error {
 	for o := w.obstacle(hop); o != nil; o = w.obstacle(hop) {
-		if delay, delays := delayOf[o.effect]; delays {
+		if delay, delays := o.delay(); delays {
 			round.Sleep(ctx, delay)
 			break
 		} else if o.effect != Refuse {
