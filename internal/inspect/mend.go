@@ -135,6 +135,9 @@ func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint)) err
 		}
 		next := catalog.Amend(base, base.Leader, m.Random)
 		change(next)
+		if err := catalog.ReserveRetention(ctx, m.client, next); err != nil {
+			return err
+		}
 		stored, err := m.catalog.Replace(ctx, base, next)
 		if err != nil || stored.Descends(next.Version()) {
 			return err

@@ -122,10 +122,11 @@ func (r *repairer) pass(ctx context.Context) error {
 		return err
 	}
 	// An earlier pass may have raised the version, or a repair that was killed.
-	if cp := found.catalog.Current(); cp.Retention.Version > 0 {
-		return markRetention(ctx, found.catalog, cp)
+	cp := found.catalog.Current()
+	if marked, err := found.catalog.RetentionIsMarked(ctx, cp); err != nil || marked {
+		return err
 	}
-	return nil
+	return markRetention(ctx, found.catalog, cp)
 }
 
 // findings is what one check of the store showed. If the catalog has flaws, the check did not get further.
@@ -215,6 +216,9 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	}
 	next := remains.Rebuild(inv.found, r.Random)
 	err = r.take(inv.step, func() error {
+		if err := catalog.ReserveRetention(ctx, r.client, next); err != nil {
+			return err
+		}
 		if err := remains.Replace(ctx, r.client, next); err != nil && !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}

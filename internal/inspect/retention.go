@@ -46,12 +46,16 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 	if err != nil {
 		return Rules{}, err
 	}
+	reserved, err := catalog.ReservedRetention(ctx, client)
+	if err != nil {
+		return Rules{}, err
+	}
 	for base := cat.Current(); ; {
 		r := base.Retention
 		if tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep {
 			return rulesOf(r), markRetention(ctx, cat, base)
 		}
-		r.Version++
+		r.Version = max(r.Version, reserved) + 1
 		r.Changed = base.Steady().Unix()
 		r.Tenants = maps.Collect(maps.All(r.Tenants))
 		switch {

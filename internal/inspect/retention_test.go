@@ -1,6 +1,8 @@
 package inspect_test
 
 import (
+	"bytes"
+	"context"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/store/block"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
 
@@ -24,6 +27,11 @@ func backUpCatalog(n *compacttest.Node) (putBack func()) {
 
 // A repair raises the version of the retention, so its checkpoint could pass for a later one than a change on another branch.
 func TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention(t *testing.T) {
+	putBackARepair(t, func(t *testing.T, n *compacttest.Node) { repair(t, n) })
+}
+
+// putBackARepair undoes a repair, raises the retention, and brings back the repair's catalog.
+func putBackARepair(t *testing.T, repair func(*testing.T, *compacttest.Node)) {
 	for _, lost := range []string{catalog.CheckpointKey, block.Folder} {
 		t.Run(lost, func(t *testing.T) {
 			withNode(t, func(t *testing.T, n *compacttest.Node) {
@@ -52,6 +60,46 @@ func TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention(t *testing.T
 			})
 		})
 	}
+}
+
+// lastPut is a bucket that ends a context once it has taken a checkpoint that is not halted.
+type lastPut struct {
+	bucket.Bucket
+	kill func()
+}
+
+func (b lastPut) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	etag, err := b.Bucket.Put(ctx, key, data, cond)
+	if key == catalog.CheckpointKey && !bytes.Contains(data, []byte("PailHalted")) {
+		b.kill()
+	}
+	return etag, err
+}
+
+// killedRepair gets no further than the checkpoint, so it leaves no mark.
+func killedRepair(t *testing.T, n *compacttest.Node) {
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	client := bucket.NewClient(lastPut{n.Stage, kill}, bucket.ClientOptions{NoHedging: true})
+	defer client.Close()
+	_, err := inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestTheCheckpointOfAKilledRepairThatIsPutBackDoesNotShortenTheRetention(t *testing.T) {
+	putBackARepair(t, killedRepair)
+}
+
+func TestARepairOfASoundStoreWhoseRetentionWasSetPutsNothing(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		_, err := inspect.SetRetention(t.Context(), n.Client, "", 400*day, n.Random)
+		require.NoError(t, err)
+		n.Write(row(1))
+		n.Compact()
+		puts := n.Client.Requests().Put
+		require.Empty(t, tryRepair(t, n).Steps)
+		require.Equal(t, puts, n.Client.Requests().Put)
+	})
 }
 
 func TestACheckpointThatIsLostAfterARepairKeepsItsRetention(t *testing.T) {

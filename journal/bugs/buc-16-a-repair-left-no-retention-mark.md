@@ -8,8 +8,12 @@ They were believed, with their 30 days, by which older rows would have been dele
 **Cause.** A repair raises the version of the retention when it rebuilds the catalog or gives rows up, and did not store that in the object `retention` (WRI-11).
 So the change on the other branch got a version that was no higher.
 
-**Fix.** Each pass of `pail repair --apply` ends by making the checkpoint the witness and marking its version, which also completes a repair that was killed. A rebuilt catalog's version is above the mark.
+**Fix.** Each pass of `pail repair --apply` ends by making the checkpoint the witness and marking its version, unless that is marked. This also completes a repair that was killed. A rebuilt catalog's version is above the mark.
 
 **Tests.** internal/inspect: TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention, which failed without the fix for both kinds of repair, and TestACheckpointThatIsLostAfterARepairKeepsItsRetention.
 
-**Cost.** A few requests for each pass. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.
+**Tried against the fix.** A repair that was killed between its checkpoint and its mark, and never run again, still brought the 30 days back. The mark cannot go first, since nodes would take the stored checkpoint for an old one.
+So a repair first notes the version in `retention-reserved`, which only `pail retention` reads, to go beyond it. And a repair of a sound store replaced the witness, if the retention had ever been set.
+TestTheCheckpointOfAKilledRepairThatIsPutBackDoesNotShortenTheRetention and TestARepairOfASoundStoreWhoseRetentionWasSetPutsNothing failed without these changes.
+
+**Cost.** A few requests for each pass, and a new object, which older builds ignore. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.

@@ -70,7 +70,7 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 		return nil, fmt.Errorf("read the checkpoint: %w", err)
 	}
 	r := &Remains{etag: object.ETag}
-	if r.RetentionVersion, _, err = readRetentionMark(ctx, client); err != nil {
+	if r.RetentionVersion, _, err = readRetentionMark(ctx, client, RetentionKey); err != nil {
 		return nil, err
 	}
 	if inner, halted := unhalt(object.Data); halted {

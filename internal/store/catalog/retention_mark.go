@@ -13,11 +13,15 @@ import (
 // outside the checkpoint and the witness, so without it both could be put back unseen, with a shorter retention.
 const RetentionKey = "retention"
 
+// reservedKey holds the highest version that a repair has meant to store. A mark can only follow
+// its checkpoint, so a repair that is killed between the two leaves no other trace of that version.
+const reservedKey = "retention-reserved"
+
 var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
 
 // readRetentionMark returns version 0 if the mark is missing or corrupt, since it then shows nothing.
-func readRetentionMark(ctx context.Context, client *bucket.Client) (version uint64, etag string, err error) {
-	object, err := client.Get(ctx, RetentionKey, bucket.GetOptions{})
+func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (version uint64, etag string, err error) {
+	object, err := client.Get(ctx, key, bucket.GetOptions{})
 	if errors.Is(err, bucket.ErrNotFound) {
 		return 0, "", nil
 	} else if err != nil {
@@ -29,23 +33,45 @@ func readRetentionMark(ctx context.Context, client *bucket.Client) (version uint
 	return version, object.ETag, nil
 }
 
-// MarkRetention returns once no checkpoint is believed whose retention is older than that of cp, a stored one.
-func (c *Catalog) MarkRetention(ctx context.Context, cp *Checkpoint) error {
+// raiseRetentionMark returns once a mark holds the version, or a higher one.
+func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, version uint64) error {
 	for {
-		marked, etag, err := readRetentionMark(ctx, c.client)
-		if err != nil || marked >= cp.Retention.Version {
+		marked, etag, err := readRetentionMark(ctx, client, key)
+		if err != nil || marked >= version {
 			return err
 		}
-		mark := retentionFormat.Seal(func(w *wire.Writer) { w.Uint(cp.Retention.Version) })
-		if _, err = c.client.Put(ctx, RetentionKey, mark, replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
+		mark := retentionFormat.Seal(func(w *wire.Writer) { w.Uint(version) })
+		if _, err = client.Put(ctx, key, mark, replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
 	}
 }
 
+// MarkRetention returns once no checkpoint is believed whose retention is older than that of cp, a stored one.
+func (c *Catalog) MarkRetention(ctx context.Context, cp *Checkpoint) error {
+	return raiseRetentionMark(ctx, c.client, RetentionKey, cp.Retention.Version)
+}
+
+// RetentionIsMarked reports whether MarkRetention has nothing to do.
+func (c *Catalog) RetentionIsMarked(ctx context.Context, cp *Checkpoint) (bool, error) {
+	marked, _, err := readRetentionMark(ctx, c.client, RetentionKey)
+	return marked >= cp.Retention.Version, err
+}
+
+// ReserveRetention must come before a repair stores a candidate that raises the version of the retention.
+func ReserveRetention(ctx context.Context, client *bucket.Client, next *Checkpoint) error {
+	return raiseRetentionMark(ctx, client, reservedKey, next.Retention.Version)
+}
+
+// ReservedRetention returns a version that a change of the retention must go beyond.
+func ReservedRetention(ctx context.Context, client *bucket.Client) (uint64, error) {
+	version, _, err := readRetentionMark(ctx, client, reservedKey)
+	return version, err
+}
+
 // checkRetention fails if the stored checkpoint has an older retention than the mark.
 func (c *Catalog) checkRetention(ctx context.Context, cp *Checkpoint) error {
-	marked, _, err := readRetentionMark(ctx, c.client)
+	marked, _, err := readRetentionMark(ctx, c.client, RetentionKey)
 	if err != nil || marked <= cp.Retention.Version {
 		return err
 	}
