@@ -6,6 +6,7 @@ Status: open
 Once they are put right, rows whose timestamps are past the retention are kept for less than the retention from their arrival, by as much as the clocks were behind. Other rows are not affected.
 By the code, the same follows if the bucket's clock alone was behind, is put right while no node leads, and the next leader's clock is fast.
 It also follows if a later leader's clock is behind by just as much as the bucket's, since the two then agree.
+And rows that came just after a suspension, while the bucket was far behind, went early by its length when a later leader was slower still.
 
 **Why no fix is possible.** Every clock reads just as if it had been right, and the machines had then been stopped or suspended for that long. Rows must expire after such a pause (TestExpiredRowsGoThoughNodesRunOnlyNowAndThen).
 

@@ -24,6 +24,8 @@ The third form forgot the lag under a leader that was slower still than the buck
 They went up to 45 minutes early in 9 of 3,000 random runs of clocks, leaders and pauses, and in none once a leader that is behind the bucket no longer agrees with it.
 TestALeaderWhoseClockIsSlowDoesNotForgetTheLagAfterATimeWithoutNodes failed without that.
 
+With suspensions and other lengths of time without nodes, none of 1,200 further runs dated a row early while no leader was over a minute behind. With leaders that were, beside the slow bucket, 48 of 2,500 did. That is BUC-15.
+
 **Cost.** The checkpoint has version 5 while it has a lag, and earlier builds cannot read that. If the leader's clock was the wrong one, the blocks that it took in are kept longer, by no more than the time for which it led.
 
 **Limit.** If both clocks are behind when the rows arrive, and were since the nodes started, nothing shows it (BUC-15). Nor does anything if the bucket's clock catches up while no node leads, and the next leader's is fast.

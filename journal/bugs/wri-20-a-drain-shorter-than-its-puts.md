@@ -12,6 +12,10 @@ Of 150 random drains with puts of 8 to 10 s, 36 lost writes before and 2 after. 
 **Tests.** internal/ingest: TestANodeWithoutALaneDrainsInTheTimeOfTwoPuts, with puts of up to 11 s, failed without the fix. TestADrainingNodePutsNoRecordOnALaneThatIsNotRegistered guards the order.
 TestBugBufferedWritesAreDrainedThoughTwoPutsOutlastTheDrain shows what is left.
 
+**Tried against the fix.** In 160 simulated drains of a node without a lane or peers, the puts to each folder or their replies were held for up to 40 s, and in most the node was killed midway.
+A line without a timestamp was found whenever the drain had succeeded, and never twice. Fsck and repair found nothing, and the store came to rest.
+lab/sim keeps ten of them (TestWhatANodeWithoutALaneDrainsIsFoundAndCountsOnce), which fail if the record does not wait for the registration.
+
 **Cost.** One more lane and segment for such a drain. If that lane's registration never lands, its segment of at most 512 KiB is never swept.
 
 **Why no fix is complete.** The bucket is the only durable state, a buffered write is acknowledged before any put, and the node must exit within 25 s. The bucket may stop taking puts just after the acknowledgement, for longer than that.
