@@ -18,6 +18,9 @@ The write was then back within a minute. But the strong reads before the fence s
 Such lines already count twice after a kill between the record and the reply. But kills happen all day, and this would add to them, for the sake of a deletion that may as well take the segment too. So it was undone.
 To report such segments instead would raise the alarm for ordinary kills, with nothing to tell the two apart.
 
+**Not built: the same for segments without log lines.** Samples and spans would not double. But strong reads would still miss the write without a word for the 12 s or more until the fence, and rules would go by those answers.
+A segment holds the writes of a whole zone's turn, so one log line of any tenant would leave all of them out, and nobody could rely on it. And every fence after an ordinary kill would wait for a listing, and some for a new lane and a commit, just when a zone is lost.
+
 **Test.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
 
 **Meanwhile.** Let nothing else delete in the bucket, and read with tokens.
