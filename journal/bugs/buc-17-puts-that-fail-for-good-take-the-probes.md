@@ -1,6 +1,6 @@
 # BUC-17: puts that fail for good keep a sound one from noticing that the bucket is back
 
-Status: open
+Status: partly fixed
 
 **How it shows.** After an outage, the bucket goes on failing the puts of 32 keys, and the node begins no new put. A sound put from before the outage ended 2 s to 139 s after the store's return, in ten runs.
 Beside 1 or 4 such puts it took up to 4 s. Nothing is lost by it but time, and a strict write is refused after 15 s.
@@ -8,10 +8,16 @@ Beside 1 or 4 such puts it took up to 4 s. Nothing is lost by it but time, and a
 **Cause.** While the store answers no put, a node retries one in each 0.8 s, so that a thousand nodes do not flood it. Whichever asks first gets that turn, and nothing tells a sound put from a doomed one.
 One new put that is answered releases them all (TestOneNewPutThatIsAnsweredReleasesThoseThatWaitForAProbe), so a node that takes writes is not held up.
 
+**Fix.** While over 4 puts take turns, every second turn goes to a knock: a put to a key of its own, whose condition cannot hold, so that it writes nothing. Its answer releases them all.
+TestASoundPutNoticesTheStoresReturnBesideManyThatFailForGood failed without that.
+
+**Cost.** No more requests while the store is down. An answered knock lets all retry for 2 s, so there is no other until a real put has been answered (TestAStoreThatAnswersOnlyKnocksGetsOne).
+
+**What is left.** A store that answers the knock during the outage, as one with a full disk may. Then nothing shows its return, and only a retry of every put would find the sound one.
+
 **Tries that failed.** A retry out of turn after 5 s bounded the wait, but sent a store that is down more than TestAQuietNodeSendsLittleToAStoreThatIsDown allows.
+Turns in order bounded it at 0.8 s for each failing put, which was 4 to 25 s in ten runs.
 
-**Not tried.** Turns in order would bound the wait at 0.8 s for each failing put. A probe with a key of its own would end it.
-
-**Test.** internal/store/bucket: TestBugASoundPutNoticesTheStoresReturnBesideManyThatFailForGood.
+**Test.** internal/store/bucket: TestBugASoundPutNoticesTheReturnOfAStoreThatAnsweredKnocksAllAlong.
 
 **Meanwhile.** Send the write again.

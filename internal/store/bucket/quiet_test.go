@@ -78,3 +78,42 @@ func TestOneNewPutThatIsAnsweredReleasesThoseThatWaitForAProbe(t *testing.T) {
 		assert.Less(t, time.Since(back), 2*time.Second)
 	})
 }
+
+func TestASoundPutNoticesTheStoresReturnBesideManyThatFailForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(20 * time.Second)
+		c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, _ bucket.Condition) (string, error) {
+			if key == "broken" || time.Now().Before(back) {
+				return "", errors.New("refused")
+			}
+			return "etag", nil
+		}}, bucket.ClientOptions{})
+		for range 32 {
+			go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+		}
+		put(t, c, "sound", "", always)
+		assert.Less(t, time.Since(back), 2*time.Second)
+	})
+}
+
+// Each answer to a knock lets all puts retry for a while.
+func TestAStoreThatAnswersOnlyKnocksGetsOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var knocks atomic.Int64
+		c := newClient(t, putFunc{put: func(_ context.Context, _ string, _ []byte, cond bucket.Condition) (string, error) {
+			if cond.IfMatch == "" {
+				return "", errors.New("the disk is full")
+			}
+			knocks.Add(1)
+			return "", bucket.ErrConflict
+		}}, bucket.ClientOptions{})
+		for range 32 {
+			go func() { _, _ = c.Put(t.Context(), "key", nil, always) }()
+		}
+		time.Sleep(10 * time.Second)
+		before := c.Requests().Put
+		time.Sleep(time.Minute)
+		assert.Less(t, c.Requests().Put-before, int64(80))
+		assert.Equal(t, int64(1), knocks.Load())
+	})
+}

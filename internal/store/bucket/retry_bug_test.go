@@ -13,22 +13,29 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugASoundPutNoticesTheStoresReturnBesideManyThatFailForGood(t *testing.T) {
+func TestBugASoundPutNoticesTheReturnOfAStoreThatAnsweredKnocksAllAlong(t *testing.T) {
 	if known.Bug(t, "BUC-17") {
 		return
 	}
-	synctest.Test(t, func(t *testing.T) {
-		back := time.Now().Add(20 * time.Second)
-		c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, _ bucket.Condition) (string, error) {
-			if key == "broken" || time.Now().Before(back) {
-				return "", errors.New("refused")
-			}
-			return "etag", nil
-		}}, bucket.ClientOptions{})
-		for range 32 {
-			go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+	for range 10 { // it may be lucky
+		synctest.Test(t, returnBesideDoomedPuts)
+	}
+}
+
+func returnBesideDoomedPuts(t *testing.T) {
+	back := time.Now().Add(20 * time.Second)
+	c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, cond bucket.Condition) (string, error) {
+		if cond.IfMatch != "" {
+			return "", bucket.ErrConflict
 		}
-		put(t, c, "sound", "", always)
-		require.Less(t, time.Since(back), 2*time.Second)
-	})
+		if key == "broken" || time.Now().Before(back) {
+			return "", errors.New("refused")
+		}
+		return "etag", nil
+	}}, bucket.ClientOptions{})
+	for range 32 {
+		go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+	}
+	put(t, c, "sound", "", always)
+	require.Less(t, time.Since(back), 2*time.Second)
 }
