@@ -38,6 +38,7 @@ func TestLateRowsTripEachKindOfRuleOnce(t *testing.T) {
 		"topk of lines": "{alert: A, expr: 'topk(1, " + oopses + ") > 0'}",
 		"end":           "{alert: A, expr: 'heat @ end() > 5'}",
 		"info":          "{alert: A, expr: 'info(heat) > 5'}",
+		"level of sum":  "{alert: A, for: 1m, expr: sum(heat) > 5, labels: {level: '{{ if gt $value 7.0 }}page{{ end }}'}}",
 		"value":         "{alert: A, for: 1m, expr: heat > 5, labels: {level: '{{ $value }}'}}",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -176,4 +177,45 @@ func oddEpisodes(t *testing.T, seed uint64, some []string, retention time.Durati
 		}
 	})
 	return counts
+}
+
+// A range query, or one whose series lie elsewhere, adds them up in another order.
+func TestTheLastBitsOfASumGiveAReplayNoNewAlert(t *testing.T) {
+	for name, rules := range map[string]string{
+		"plain":    "{alert: A, expr: avg(heat or none), labels: {v: '{{ $value }}'}}",
+		"recorded": "{record: a, expr: heat}, {alert: A, expr: avg(a), labels: {v: '{{ $value }}'}}",
+		"source":   "{record: a, expr: heat}, {record: b, expr: avg(a)}, {alert: A, expr: b, labels: {v: '{{ $value }}'}}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Equal(t, episodesOfFractions(t, rules, time.Minute), episodesOfFractions(t, rules, catalog.DefaultRetention))
+		})
+	}
+}
+
+// episodesOfFractions returns how often some rules fire for random values that are on time. A short retention leaves no time for replays.
+func episodesOfFractions(t *testing.T, rules string, retention time.Duration) (count int) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 20s, rules: ["+rules+"]}]")
+		random := rand.New(rand.NewPCG(1, 0))
+		for i := range 60 {
+			r.write(plus(t0, i/3*20+1), random.Float64()*100, "heat", "oven", fmt.Sprint(random.IntN(5)*3+i%3))
+		}
+		node := r.newRuler()
+		node.Members = keeping{node.Members, retention}
+		r.run(node)
+		until(t0, 1200)
+		count = episodesIn(r.take())
+	})
+	return count
+}
+
+// Its labels are new at each evaluation, so it never lasts long enough.
+func TestAReplayKnowsThatLabelsCanChangeWithTheTime(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: A, for: 1m, expr: heat > 5, labels: {at: '{{ now }}'}}]}]")
+		r.giveCause(plus(t0, 101))
+		r.start()
+		until(t0, 1200)
+		assert.Empty(r.t, r.story())
+	})
 }

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -68,12 +68,15 @@ func (r *Rule) takesRechecks() bool {
 // hasFixedLabels reports whether an alert's labels follow from those of its series alone.
 func (r *Rule) hasFixedLabels() bool {
 	for _, text := range r.Labels {
-		if strings.Contains(text, "$value") || strings.Contains(text, ".Value") {
+		if changingLabel.MatchString(text) {
 			return false
 		}
 	}
 	return !mayQuery(r.Labels)
 }
+
+// changingLabel matches a template that uses the value or the time, or that begins by printing all that it is given.
+var changingLabel = regexp.MustCompile(`\$value|\.Value|\{\{[^}]*\bnow\b|^[^{]*\{\{[-\s]*[.$][-\s|}]`)
 
 // recheckTime returns how long a pass may spend on rechecks. A group that has no time to spare makes none.
 func recheckTime(g *Group, s *state) time.Duration {

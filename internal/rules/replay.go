@@ -1,11 +1,13 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -252,12 +254,20 @@ func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pend
 // splitByLabels gives each alert a series of its own, for a rule whose labels depend on the value.
 func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix) (promql.Matrix, error) {
 	templates := p.newExpander() // so that other rules keep their allowance
+	expand := func(s promql.Sample) (map[string]string, error) {
+		return templates.expand(ctx, r.Labels, true, s, s.T+p.group.QueryOffset.Milliseconds())
+	}
+	if len(p.group.sources[r]) > 0 || addsUp.MatchString(r.Expr) {
+		expand = despiteRounding(expand)
+	}
 	split := gathered{places: map[uint64]int{}}
 	for _, series := range matrix {
 		clear(split.places)
 		for _, s := range samplesOf(series) {
-			added, err := templates.expand(ctx, r.Labels, true, s, s.T+p.group.QueryOffset.Milliseconds())
-			if err != nil {
+			added, err := expand(s)
+			if errors.Is(err, errLastBits) {
+				continue
+			} else if err != nil {
 				return nil, err
 			}
 			split.add(labels.FromMap(added).Hash(), s)
@@ -267,6 +277,32 @@ func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix)
 		}
 	}
 	return split.matrix, nil
+}
+
+// addsUp matches an expression whose last bits may depend on the order in which its rows are read.
+var addsUp = regexp.MustCompile(`(?i)\b(sum|avg|stddev|stdvar|unwrap)\b`)
+
+var errLastBits = errors.New("its labels depend on the last bits of its value")
+
+// despiteRounding has expand refuse a sample that the evaluation may have given other labels, since those would be another alert.
+func despiteRounding(expand func(promql.Sample) (map[string]string, error)) func(promql.Sample) (map[string]string, error) {
+	const share, least = 1e-9, 1e-300
+	return func(s promql.Sample) (map[string]string, error) {
+		if s.H != nil {
+			return nil, errLastBits
+		}
+		added, err := expand(s)
+		if err != nil {
+			return nil, err
+		}
+		for _, near := range []float64{s.F*(1+share) + least, s.F*(1-share) - least} {
+			s.F = near
+			if other, err := expand(s); err != nil || !maps.Equal(added, other) {
+				return nil, cmp.Or(err, errLastBits)
+			}
+		}
+		return added, nil
+	}
 }
 
 func samplesOf(series promql.Series) (samples promql.Vector) {

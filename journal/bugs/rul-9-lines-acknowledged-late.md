@@ -85,6 +85,7 @@ Three older tests needed a rule that is not replayed, and now use a negative off
 
 - Rules that read `ALERTS` (`TestBugALateSampleTripsAnAlertThatAlsoReadsAlerts`). Replaying on the stored `ALERTS` was tried. That test passed, but `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert
   (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`). Making `ALERTS` again needs the other rule's timers at the replay's start, and is untried.
+- Labels that show the last digits of a sum. Replaying them paged falsely (ALE-19).
 - A recording rule that reads itself. Replaying on its stored series paged falsely (ALE-15). In this and any other cycle, each value depends on all before it, so no replay of bounded length gives it.
 - A negative offset, or `@` with a fixed time. The evaluation asks for rows that may be stamped after it. A replay sees those although none was late, and so fires what no run without faults would.
 - A source in a group with a longer `query_offset`, or in a cycle of groups. How much of it an evaluation sees depends on which node is quicker, so there is no one answer to repeat.
