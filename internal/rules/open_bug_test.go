@@ -106,3 +106,25 @@ func TestBugADeletedGroupLosesNoAlertToAStallOfBlocksAlone(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
 }
+
+// The request at 60 s shows that Alertmanager has gone, and the node dies before a state says so.
+func TestBugASuccessorAnnouncesAnEndedAlertThatAlertmanagerMayHaveForgotten(t *testing.T) {
+	if known.Bug(t, "ALE-20") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.write(plus(t0, 10), 9, "heat")
+		r.write(plus(t0, 60), 0, "heat")
+		kill := r.start()
+		until(t0, 12)
+		r.noAlertmanager.Store(true)
+		r.take()
+		time.AfterFunc(time.Until(plus(t0, 200)), func() { r.noAlertmanager.Store(false) })
+		until(t0, 65)
+		kill()
+		r.start()
+		until(t0, 900)
+		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 50*time.Second-time.Millisecond)
+	})
+}

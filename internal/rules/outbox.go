@@ -154,8 +154,26 @@ func (o *outbox) noteTold(a *Alert) {
 	}
 	if since != 0 {
 		a.ToldAt = since
-		a.Forgotten = false
+		a.Forgotten = a.ResolvedAt == 0 && o.restsOnSome(*a) // an end may be sent before the next state, and a successor would page again
 	}
+}
+
+// restsOnSome reports whether an Alertmanager has a young alert that another got later, or never. A successor
+// would not know which has had it since ToldAt, and that one may be dead by then.
+func (o *outbox) restsOnSome(a Alert) bool {
+	e := a.episode()
+	for to, receipts := range o.receipts {
+		r := receipts[e]
+		if !r.hasHad() || r.lost || r.resolved || r.last.Sub(r.since(a)) >= o.longestHolds[to] {
+			continue
+		}
+		for _, others := range o.receipts {
+			if other := others[e]; !other.hasHad() || other.again.IsZero() && other.first.Sub(r.first) >= togetherWithin {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // knowEnd returns how many Alertmanagers have accepted an alert's end.

@@ -165,3 +165,34 @@ func TestAnAlertIsAnnouncedAgainIfItsNodeAndAlertmanagerWentDownTogether(t *test
 		})
 	}
 }
+
+// The first dies at once. The second comes back shortly before the end, and the node is replaced before it has seen the first go.
+func TestASuccessorKnowsThatAnAlertmanagerGotAnAlertLate(t *testing.T) {
+	for _, killed := range []int{25, 65} {
+		t.Run(fmt.Sprint(killed), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				r.write(plus(t0, 10), 9, "heat")
+				r.write(plus(t0, 70), 0, "heat")
+				start := func() (kill func()) {
+					node := r.newRuler()
+					node.Alertmanagers[0].client.Transport = upBetween{r, t0, plus(t0, 12)}
+					second, err := NewAlertmanager("http://second")
+					require.NoError(r.t, err)
+					second.client.Transport = upBetween{r, plus(t0, 45), plus(t0, 9000)}
+					node.Alertmanagers = append(node.Alertmanagers, second)
+					return r.run(node)
+				}
+				kill := start()
+				until(t0, killed)
+				kill()
+				until(t0, 65)
+				start()
+				until(t0, 900)
+				got := slices.DeleteFunc(r.take(), func(s sent) bool { return s.from != "second" })
+				assert.GreaterOrEqual(r.t, longestFiring(got), time.Minute-time.Millisecond)
+				assert.False(r.t, got[len(got)-1].firing())
+			})
+		})
+	}
+}

@@ -76,7 +76,7 @@ type Alert struct {
 	ResolvedAt int64 `json:"resolved_at,omitempty"`
 	// ToldAt is since when an Alertmanager has had it as firing, by the sender's clock.
 	ToldAt int64 `json:"told_at,omitempty"`
-	// Forgotten says that all that had it may have restarted before they announced it.
+	// Forgotten says that all that had it may have restarted before they announced it, or that only some have had it since ToldAt.
 	Forgotten bool `json:"forgotten,omitempty"`
 	// Carried is added to how long it is shown as firing. It has what earlier episodes
 	// with its labels were not shown for, less any time for which no evaluation saw it.
