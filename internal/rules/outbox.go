@@ -154,7 +154,8 @@ func (o *outbox) noteTold(a *Alert) {
 	}
 	if since != 0 {
 		a.ToldAt = since
-		a.Forgotten = a.ResolvedAt == 0 && o.restsOnSome(*a) // an end may be sent before the next state, and a successor would page again
+		a.Forgotten = false
+		a.Uneven = o.restsOnSome(*a)
 	}
 }
 

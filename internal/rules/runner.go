@@ -398,6 +398,8 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 	heard.endAgain(known)
 	if r.state == nil && r.now().Sub(time.UnixMilli(heard.evaluated())) > g.Interval+resendEvery { // no node would have seen a restart
 		heard.forgetYoung()
+	} else if r.state == nil {
+		heard.forgetUneven()
 	}
 	r.state = heard
 	return nil

@@ -196,3 +196,26 @@ func TestASuccessorKnowsThatAnAlertmanagerGotAnAlertLate(t *testing.T) {
 		})
 	}
 }
+
+func TestASuccessorDoesNotAnnounceAnEndedAlertAgainForAnAlertmanagerThatIsDown(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.write(plus(t0, 10), 9, "heat")
+		r.write(plus(t0, 60), 0, "heat")
+		start := func() (kill func()) {
+			node := r.newRuler()
+			second, err := NewAlertmanager("http://second")
+			require.NoError(r.t, err)
+			second.client.Transport = upBetween{rig: r}
+			node.Alertmanagers = append(node.Alertmanagers, second)
+			return r.run(node)
+		}
+		kill := start()
+		until(t0, 65)
+		kill()
+		r.take()
+		start()
+		until(t0, 300)
+		assert.False(r.t, slices.ContainsFunc(r.take(), sent.firing))
+	})
+}

@@ -76,8 +76,10 @@ type Alert struct {
 	ResolvedAt int64 `json:"resolved_at,omitempty"`
 	// ToldAt is since when an Alertmanager has had it as firing, by the sender's clock.
 	ToldAt int64 `json:"told_at,omitempty"`
-	// Forgotten says that all that had it may have restarted before they announced it, or that only some have had it since ToldAt.
+	// Forgotten says that all that had it may have restarted before they announced it.
 	Forgotten bool `json:"forgotten,omitempty"`
+	// Uneven says that it is young, and that only some Alertmanagers have had it since ToldAt.
+	Uneven bool `json:"uneven,omitempty"`
 	// Carried is added to how long it is shown as firing. It has what earlier episodes
 	// with its labels were not shown for, less any time for which no evaluation saw it.
 	Carried int64 `json:"carried,omitempty"`
@@ -129,7 +131,7 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 		replayed := a.FiredAt != 0
 		if i, known := slices.BinarySearchFunc(before, a, byLabels); known {
 			a.ActiveAt, a.FiredAt, a.ToldAt = before[i].ActiveAt, before[i].FiredAt, before[i].ToldAt
-			a.Forgotten = before[i].Forgotten
+			a.Forgotten, a.Uneven = before[i].Forgotten, before[i].Uneven
 			a.Carried = max(before[i].Carried, a.Carried)
 		}
 		if a.FiredAt == 0 && (replayed || at-a.ActiveAt >= r.For.Milliseconds()) {
@@ -173,6 +175,15 @@ func (s *state) forgetYoung() {
 			if a.ToldAt != 0 && s.evaluated()-a.ToldAt < defaultHold.Milliseconds() {
 				result.Alerts[i].Forgotten = true
 			}
+		}
+	}
+}
+
+// forgetUneven marks the firing alerts that only a dead Alertmanager may have had for long. Ended ones may have been resolved, and would page again.
+func (s *state) forgetUneven() {
+	for _, result := range s.Rules {
+		for i, a := range result.Alerts {
+			result.Alerts[i].Forgotten = a.Forgotten || a.Uneven
 		}
 	}
 }

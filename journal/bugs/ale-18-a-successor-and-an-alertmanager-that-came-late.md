@@ -7,8 +7,9 @@ The node was replaced before it had seen the first go. Its successor gave the se
 
 **Cause.** A state says since when some Alertmanager has had an alert, and not which. The successor took that time for all of them.
 
-**Fix.** While an alert fires, is young, and some Alertmanager got it late or never, the state has it as forgotten. A successor then gives it to each for the whole time.
+**Fix.** While an alert fires, is young, and some Alertmanager got it late or never, the state says so. A successor then gives it to each for the whole time, unless it has ended.
+A first try called it forgotten. A successor then paged again for an alert that had just been resolved (`TestASuccessorDoesNotAnnounceAnEndedAlertAgainForAnAlertmanagerThatIsDown`).
 
 **Tests.** `TestASuccessorKnowsThatAnAlertmanagerGotAnAlertLate`, which failed before. No real Alertmanager was run.
 
-**Cost.** If a node is replaced while an Alertmanager is down, the ends of its young alerts come later, by up to 6 minutes with the default routes. No change of format.
+**Cost.** If a node is replaced while an Alertmanager is down, the ends of its young alerts come later, by up to 6 minutes with the default routes. One more optional field in a state.
