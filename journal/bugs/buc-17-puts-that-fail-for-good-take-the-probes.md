@@ -13,6 +13,9 @@ TestASoundPutNoticesTheStoresReturnBesideManyThatFailForGood failed without that
 
 **Cost.** No more requests while the store is down. An answered knock lets all retry for 2 s, so there is no other until a real put has been answered (TestAStoreThatAnswersOnlyKnocksGetsOne).
 
+**Tried against the fix.** A knock wrote nothing in memory, in a directory or in the lab's S3 server, whether or not its key was there. Knocks that failed, hung, were denied or were taken added at most one round of retries to an outage of 2 minutes.
+But if each was answered after 20 s, all 13 that were under way released the retries, and 200 puts sent 9,324 requests instead of 2,871. Only the first does now (TestKnocksThatAreAnsweredLateReleaseThePutsOnce, which failed without that).
+
 **What is left.** A store that answers the knock during the outage, as one with a full disk may. Then nothing shows its return, and only a retry of every put would find the sound one.
 
 **Tries that failed.** A retry out of turn after 5 s bounded the wait, but sent a store that is down more than TestAQuietNodeSendsLittleToAStoreThatIsDown allows.

@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -116,4 +117,24 @@ func TestAStoreThatAnswersOnlyKnocksGetsOne(t *testing.T) {
 		assert.Less(t, c.Requests().Put-before, int64(80))
 		assert.Equal(t, int64(1), knocks.Load())
 	})
+}
+
+func TestKnocksThatAreAnsweredLateReleaseThePutsOnce(t *testing.T) {
+	putsWithKnocksOf := func(delay time.Duration) (puts int64) {
+		synctest.Test(t, func(t *testing.T) {
+			c := newClient(t, putFunc{put: func(ctx context.Context, _ string, _ []byte, cond bucket.Condition) (string, error) {
+				if cond.IfMatch == "" {
+					return "", errors.New("the disk is full")
+				}
+				return "", cmp.Or(sleep(ctx, delay), bucket.ErrConflict)
+			}}, bucket.ClientOptions{})
+			for range 200 {
+				go func() { _, _ = c.Put(t.Context(), "key", nil, always) }()
+			}
+			time.Sleep(time.Minute)
+			puts = c.Requests().Put
+		})
+		return puts
+	}
+	assert.Less(t, putsWithKnocksOf(20*time.Second), putsWithKnocksOf(0)*5/4)
 }
