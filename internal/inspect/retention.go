@@ -50,9 +50,11 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 	if err != nil {
 		return Rules{}, err
 	}
+	var own uint64 // the version that this call has reserved
 	for base := cat.Current(); ; {
 		r := base.Retention
-		if tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep {
+		same := tenant == "" && r.Default == keep || tenant != "" && r.Tenants[tenant] == keep
+		if same && r.Version >= reserved {
 			return rulesOf(r), markRetention(ctx, cat, base)
 		}
 		r.Version = max(r.Version, reserved) + 1
@@ -69,6 +71,12 @@ func SetRetention(ctx context.Context, client *bucket.Client, tenant string, kee
 		// It keeps its leader, who goes on to write the next.
 		next := catalog.Amend(base, base.Leader, random)
 		next.Retention = r
+		if r.Version > own { // not again, since each request gives the leader time to be quicker
+			if err := catalog.ReserveRetention(ctx, client, next); err != nil {
+				return Rules{}, err
+			}
+			own = r.Version
+		}
 		if base, err = cat.Replace(ctx, base, next); err != nil {
 			return Rules{}, err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/round"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/store/block"
@@ -76,18 +77,83 @@ func (b lastPut) Put(ctx context.Context, key string, data []byte, cond bucket.C
 	return etag, err
 }
 
-// killedRepair gets no further than the checkpoint, so it leaves no mark.
-func killedRepair(t *testing.T, n *compacttest.Node) {
+// killAtTheCheckpoint lets a command get no further than the checkpoint, so it leaves no mark.
+func killAtTheCheckpoint(t *testing.T, n *compacttest.Node, command func(context.Context, *bucket.Client) error) {
 	ctx, kill := context.WithCancel(t.Context())
 	defer kill()
 	client := bucket.NewClient(lastPut{n.Stage, kill}, bucket.ClientOptions{NoHedging: true})
 	defer client.Close()
-	_, err := inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
-	require.ErrorIs(t, err, context.Canceled)
+	require.ErrorIs(t, command(ctx, client), context.Canceled)
+}
+
+func killedRepair(t *testing.T, n *compacttest.Node) {
+	killAtTheCheckpoint(t, n, func(ctx context.Context, client *bucket.Client) error {
+		_, err := inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		return err
+	})
 }
 
 func TestTheCheckpointOfAKilledRepairThatIsPutBackDoesNotShortenTheRetention(t *testing.T) {
 	putBackARepair(t, killedRepair)
+}
+
+// The second command may ask for what the store has again since it was put back.
+func TestTheCheckpointOfAKilledChangeThatIsPutBackDoesNotShortenTheRetention(t *testing.T) {
+	for _, keep := range []time.Duration{400 * day, catalog.DefaultRetention} {
+		t.Run(keep.String(), func(t *testing.T) {
+			withNode(t, func(t *testing.T, n *compacttest.Node) {
+				undoChange := backUpCatalog(n)
+				killAtTheCheckpoint(t, n, func(ctx context.Context, client *bucket.Client) error {
+					_, err := inspect.SetRetention(ctx, client, "", day, n.Random)
+					return err
+				})
+				redoChange := backUpCatalog(n)
+
+				undoChange()
+				_, err := inspect.SetRetention(t.Context(), n.Client, "", keep, n.Random)
+				require.NoError(t, err)
+
+				redoChange()
+				if _, err := catalog.Open(t.Context(), n.Client); err != nil {
+					tryRepair(t, n)
+				}
+				rules, err := inspect.Retention(t.Context(), n.Client)
+				require.NoError(t, err)
+				require.GreaterOrEqual(t, time.Duration(rules.Default), keep)
+			})
+		})
+	}
+}
+
+func TestTheRetentionCanBeChangedByTwoAtOnceWhateverBecameOfItsReservation(t *testing.T) {
+	const reservation = "retention-reserved"
+	for name, spoil := range map[string]func(*testing.T, *compacttest.Node){
+		"intact":  func(*testing.T, *compacttest.Node) {},
+		"deleted": func(t *testing.T, n *compacttest.Node) { erase(t, n, reservation) },
+		"emptied": func(_ *testing.T, n *compacttest.Node) { n.Plant(reservation, nil) },
+		"flipped": func(_ *testing.T, n *compacttest.Node) { flip(n, reservation) },
+	} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			n.Compact()
+			erase(t, n, n.Keys(block.Folder)...)
+			repair(t, n)
+			n.Sweep()
+			require.Contains(t, n.Keys(""), reservation)
+			spoil(t, n)
+
+			var commands round.Group
+			for _, tenant := range []string{"a", "b"} {
+				commands.Go(func() error {
+					_, err := inspect.SetRetention(t.Context(), n.Client, tenant, day, n.Random)
+					return err
+				})
+			}
+			require.NoError(t, commands.Wait(), name)
+			require.Equal(t, map[string]time.Duration{"a": day, "b": day}, n.Refresh().Retention.Tenants, name)
+			require.Empty(t, damaged(t, n), name)
+		})
+	}
 }
 
 func TestARepairOfASoundStoreWhoseRetentionWasSetPutsNothing(t *testing.T) {

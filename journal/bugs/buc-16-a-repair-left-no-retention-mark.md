@@ -16,4 +16,9 @@ So the change on the other branch got a version that was no higher.
 So a repair first notes the version in `retention-reserved`, which only `pail retention` reads, to go beyond it. And a repair of a sound store replaced the witness, if the retention had ever been set.
 TestTheCheckpointOfAKilledRepairThatIsPutBackDoesNotShortenTheRetention and TestARepairOfASoundStoreWhoseRetentionWasSetPutsNothing failed without these changes.
 
-**Cost.** A few requests for each pass, and a new object, which older builds ignore. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.
+A `pail retention` that was killed before its mark had the same window: its one day came back over a later 400, and over a later command that asked for the 30 days which the store had again.
+It now reserves its version too, and makes a new one even for the same rules if a higher one is reserved (TestTheCheckpointOfAKilledChangeThatIsPutBackDoesNotShortenTheRetention, both of whose cases failed before).
+A reservation that is deleted or damaged stops no command, and is no damage to fsck (TestTheRetentionCanBeChangedByTwoAtOnceWhateverBecameOfItsReservation). It then protects nothing.
+
+**Cost.** After a command that was killed between its reservation and its checkpoint, the next change skips a version. Alerting rules take that for a loss, as they do two changes at once, and some do not replay their earlier evaluations.
+A few requests for each pass, and a new object, which older builds ignore. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.

@@ -13,8 +13,8 @@ import (
 // outside the checkpoint and the witness, so without it both could be put back unseen, with a shorter retention.
 const RetentionKey = "retention"
 
-// reservedKey holds the highest version that a repair has meant to store. A mark can only follow
-// its checkpoint, so a repair that is killed between the two leaves no other trace of that version.
+// reservedKey holds the highest version that any command has meant to store. A mark can only follow
+// its checkpoint, so a command that is killed between the two leaves no other trace of that version.
 const reservedKey = "retention-reserved"
 
 var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
@@ -58,7 +58,7 @@ func (c *Catalog) RetentionIsMarked(ctx context.Context, cp *Checkpoint) (bool, 
 	return marked >= cp.Retention.Version, err
 }
 
-// ReserveRetention must come before a repair stores a candidate that raises the version of the retention.
+// ReserveRetention must come before a candidate is stored that raises the version of the retention.
 func ReserveRetention(ctx context.Context, client *bucket.Client, next *Checkpoint) error {
 	return raiseRetentionMark(ctx, client, reservedKey, next.Retention.Version)
 }
