@@ -27,3 +27,18 @@ func TestBugAnAnyReadOfAnUncachedBlockIsAnsweredInAnOutage(t *testing.T) {
 		require.Equal(t, http.StatusOK, reply.Code, "after %s: %s", took, reply.Body)
 	})
 }
+
+func TestBugARateHoldsAcrossARestartOfAllNodes(t *testing.T) {
+	if known.Bug(t, "CHK-8") {
+		return
+	}
+	readStage(t, func(s *stage) {
+		first := s.start(both)
+		s.limitRate()
+		began := time.Now()
+		taken := s.writeAsFew([]*Host{first}, 50, 10*time.Millisecond)
+		first.Kill()
+		taken += s.writeAsFew([]*Host{s.start(both)}, 50, 10*time.Millisecond)
+		require.LessOrEqual(t, float64(taken), fewRate*(time.Since(began).Seconds()+5)+fewRows)
+	})
+}
