@@ -8,7 +8,7 @@ That failure did not come again in about 90 runs. But in three of the 45 or so w
 **Cause.** In an idle cluster a shard weighs by its width, and widths are powers of two. So a node is often exactly an eighth from the mean, which is the bound.
 Any cost, however small, then decided, and the test's own reads change what is cached.
 
-**Fix.** A 256th of what is slight is taken off each of a shard's costs: 128 KiB of memory, 1 KiB of recent writes, or 78 µs of CPU a second.
+**Fix.** A shard's cost counts as none below a 256th of what is slight, and in full from twice that. The bound is 128 KiB of memory, 1 KiB of recent writes, or 78 µs of CPU a second.
 
 **Test.** `TestAFewBytesMoveNothingInAnIdleCluster` in internal/cluster/placement, which failed without the fix.
 
@@ -17,3 +17,6 @@ Any cost, however small, then decided, and the test's own reads change what is c
 **What broke in the fix.** At first a cost counted as none below that bound, and in full above it. In a nearly idle cluster that step is a good part of a shard's weight.
 With costs that hovered around it, up to 153 of 200 rosters in a row moved something, where at most 3 had before the fix. Taking the bound off every cost leaves no step, and at most 2 do.
 `TestCostsThatHoverAroundWhatIsNoiseMoveFewShards` failed before that.
+
+That mend changed every cost a little, and so the placement in busy clusters too. `queriers` at 48 nodes then recovered in 30 s instead of 20, with a p99 of 1,193 ms where 1,000 are allowed, and passed without the mend.
+Now only small costs change: they fade in between the bound and twice that. The scenario is [that close to its target](tes-2-dropped-scenarios.md), so another placement may miss it as well.

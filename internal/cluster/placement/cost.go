@@ -88,13 +88,19 @@ func (s *placed) measure() {
 	}
 }
 
-// dropNoise takes the noise off every cost. To drop only the costs below it would make those near it jump, and move shards for ever.
 func (s *placed) dropNoise() {
 	m := &s.measured
-	m.CPU = max(m.CPU-noiseShare*slightCPU, 0)
-	m.ChoreCPU = max(m.ChoreCPU-noiseShare*slightCPU, 0)
-	m.Memory = max(m.Memory-noiseShare*slightMemory, 0)
-	m.Load = max(m.Load-noiseShare*slightLoad, 0)
+	cpuPart := heard(m.CPU+m.ChoreCPU, slightCPU)
+	m.CPU *= cpuPart
+	m.ChoreCPU *= cpuPart
+	m.Memory = int64(float64(m.Memory) * heard(float64(m.Memory), slightMemory))
+	m.Load = int64(float64(m.Load) * heard(float64(m.Load), slightLoad))
+}
+
+// heard returns the part of a cost that counts: none of noise, and all from twice that. A step
+// between the two would make the costs near it jump, and move shards for ever.
+func heard(cost, slight float64) float64 {
+	return min(max(cost/(noiseShare*slight)-1, 0), 1)
 }
 
 // partOf estimates the report on a shard from one on more keys.
