@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"bytes"
-	"maps"
 	"net/http"
 	"path"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/store/commit"
 	"pail/lab/check"
 	"pail/lab/launch"
 )
@@ -70,22 +70,31 @@ func pauseAnIngester(t *testing.T, untilSwept bool) {
 	r.audit()
 }
 
-// awaitFences waits until each lane of a node that has just stopped has a new last record, which only another node can have put.
+// awaitFences waits until each lane of a node that has just stopped ends in a fence, which it cannot have put in an open one.
 // It returns the lanes.
-func (r rig) awaitFences(p *launch.Process) []string {
+func (r rig) awaitFences(p *launch.Process) (lanes []string) {
 	time.Sleep(3 * time.Second) // for the node's own last requests to land
-	last := func(lane string) string { return slices.Max(append(r.list("commits/"+lane+"/"), "")) }
-	before := map[string]string{}
 	for _, key := range r.list("lanes/") {
 		if _, body := r.object(http.MethodGet, key, nil); bytes.Contains(body, []byte(p.URL[len("http://"):])) {
-			before[path.Base(key)] = last(path.Base(key))
+			lanes = append(lanes, path.Base(key))
 		}
 	}
-	require.NotEmpty(r.t, before)
-	for lane, own := range before {
-		r.await("the lane "+lane+" was fenced", func() bool { return last(lane) > own })
+	require.NotEmpty(r.t, lanes)
+	for _, lane := range lanes {
+		r.await("the lane "+lane+" was fenced", func() bool { return r.endsInFence(lane) })
 	}
-	return slices.Collect(maps.Keys(before))
+	return lanes
+}
+
+func (r rig) endsInFence(lane string) bool {
+	last := slices.Max(append(r.list(commit.CommitsFolder+lane+"/"), ""))
+	id, seq, ok := commit.ParseKey(commit.CommitsFolder, last)
+	if !ok {
+		return false
+	}
+	_, object := r.object(http.MethodGet, last, nil)
+	record, err := commit.DecodeRecord(commit.ID{Lane: id, Seq: seq}, object)
+	return err == nil && record.Fence
 }
 
 func TestSIGTERMFinishesWhatIsInFlight(t *testing.T) {
