@@ -58,8 +58,9 @@ func pauseAnIngester(t *testing.T, untilSwept bool) {
 	}
 	time.Sleep(time.Duration(len(caught)) * 40 * time.Millisecond)
 	sleeper.Pause()
+	stopped := time.Now()
 	r.store(r.Nodes(launch.Ingest)[1], caught)
-	for _, lane := range r.awaitFences(sleeper) {
+	for _, lane := range r.awaitFences(sleeper, stopped) {
 		r.await("the lane "+lane+" was closed and swept", func() bool { return !untilSwept || len(r.list("lanes/"+lane)) == 0 })
 	}
 
@@ -70,10 +71,11 @@ func pauseAnIngester(t *testing.T, untilSwept bool) {
 	r.audit()
 }
 
-// awaitFences waits until each lane of a node that has just stopped ends in a fence, which it cannot have put in an open one.
+// awaitFences waits until each lane of a node that has stopped ends in a fence, which only another node can have put.
 // It returns the lanes.
-func (r rig) awaitFences(p *launch.Process) (lanes []string) {
-	time.Sleep(3 * time.Second) // for the node's own last requests to land
+func (r rig) awaitFences(p *launch.Process, stopped time.Time) (lanes []string) {
+	const landing = 3 * time.Second // for the node's own last requests
+	time.Sleep(time.Until(stopped.Add(landing)))
 	for _, key := range r.list("lanes/") {
 		if _, body := r.object(http.MethodGet, key, nil); bytes.Contains(body, []byte(p.URL[len("http://"):])) {
 			lanes = append(lanes, path.Base(key))
@@ -81,20 +83,24 @@ func (r rig) awaitFences(p *launch.Process) (lanes []string) {
 	}
 	require.NotEmpty(r.t, lanes)
 	for _, lane := range lanes {
-		r.await("the lane "+lane+" was fenced", func() bool { return r.endsInFence(lane) })
+		r.await("the lane "+lane+" was fenced", func() bool { return r.fencedAt(lane).After(stopped.Add(landing)) })
 	}
 	return lanes
 }
 
-func (r rig) endsInFence(lane string) bool {
+// fencedAt returns when the last record of a lane was stored, or zero if that is no fence.
+func (r rig) fencedAt(lane string) time.Time {
 	last := slices.Max(append(r.list(commit.CommitsFolder+lane+"/"), ""))
 	id, seq, ok := commit.ParseKey(commit.CommitsFolder, last)
 	if !ok {
-		return false
+		return time.Time{}
 	}
-	_, object := r.object(http.MethodGet, last, nil)
-	record, err := commit.DecodeRecord(commit.ID{Lane: id, Seq: seq}, object)
-	return err == nil && record.Fence
+	_, header, object := r.client.Do(r.t.Context(), check.Node{URL: r.Store.URL}, http.MethodGet, check.Request{Path: "/pail/" + last})
+	if record, err := commit.DecodeRecord(commit.ID{Lane: id, Seq: seq}, object); err != nil || !record.Fence {
+		return time.Time{}
+	}
+	stored, _ := http.ParseTime(header.Get("Last-Modified")) // zero, if it cannot be read
+	return stored
 }
 
 func TestSIGTERMFinishesWhatIsInFlight(t *testing.T) {

@@ -16,7 +16,7 @@ If each ends 4 ms late, as on a starved machine, that is 8 s. This cause was fou
 The node takes the time by which a sleep ended late off the next ones, up to 0.1 s.
 
 **A test that raced.** On four cores, `TestPausedIngesterIsFencedAndComesBack` of e2e then waited in vain for a fence that had been put. It noted each lane's last record after the pause, and waited for a later one.
-When it was starved, it noted the fence itself, which comes after 12 s: 3 of 8 copies did so at once on a busy machine. It now waits until the last record is a fence, with the same workload and limits.
+When it was starved, it noted the fence itself, which comes after 12 s: 3 of 8 copies did so at once on a busy machine. It now waits until the last record is a fence that was stored over 3 s after the pause, with the same workload and limits.
 A fourth copy had a write time out. So e2e, which runs eight clusters at once, now runs alone on twelve cores.
 
 **Test.** internal/sched: `TestStrangersKeepTheirPaceThoughEachSleepEndsLate`, which takes 20 s of its clock without the fix, for 0.41.

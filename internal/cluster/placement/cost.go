@@ -90,9 +90,9 @@ func (s *placed) measure() {
 
 func (s *placed) dropNoise() {
 	m := &s.measured
-	cpuPart := heard(m.CPU+m.ChoreCPU, slightCPU)
-	m.CPU *= cpuPart
-	m.ChoreCPU *= cpuPart
+	ofCPU := heard(m.CPU+m.ChoreCPU, slightCPU)
+	m.CPU *= ofCPU
+	m.ChoreCPU *= ofCPU
 	m.Memory = int64(float64(m.Memory) * heard(float64(m.Memory), slightMemory))
 	m.Load = int64(float64(m.Load) * heard(float64(m.Load), slightLoad))
 }
