@@ -9,6 +9,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-17](ale-17-a-deleted-group-and-a-stall-of-blocks.md): a deleted group loses its last alerts if its queries alone stall
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
+- [ALE-21](ale-21-an-ended-alert-that-rested-on-a-dead-alertmanager.md): an ended alert paged nobody if only a dead Alertmanager had had it for long, and its node was replaced
+- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
+- [ALE-23](ale-23-a-lasting-late-cause-paged-again-and-again.md): a late cause that lasted paged again and again
+- [ALE-24](ale-24-info-on-a-recorded-series.md): a replay paged falsely for `info()` on a recorded `target_info`
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
