@@ -21,6 +21,9 @@ To report such segments instead would raise the alarm for ordinary kills, with n
 **Not built: the same for segments without log lines.** Samples and spans would not double. But strong reads would still miss the write without a word for the 12 s or more until the fence, and rules would go by those answers.
 A segment holds the writes of a whole zone's turn, so one log line of any tenant would leave all of them out, and nobody could rely on it. And every fence after an ordinary kill would wait for a listing, and some for a new lane and a commit, just when a zone is lost.
 
+**Not tried.** To put a second copy of the record once it has won its slot, and before the acknowledgement. Then one deletion would no longer be enough, though two would.
+Every write would wait for one more put, and every survey of a silent lane would read one more key.
+
 **Test.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
 
 **Meanwhile.** Let nothing else delete in the bucket, and read with tokens.

@@ -12,6 +12,8 @@ But on a store that was slow for all, none of 600 strong reads was answered, whe
 And TestStrongReadsShareTheirBucketRequests counted 135 requests, against 94 before and a limit of 120. To list both folders at once would save time, but no request.
 That listing also grows without end, since every lane that ever closed keeps its fence. Strong reads would in time be refused on a healthy store, which is worse. So it was undone.
 
+**Not tried.** To take in a lane that a writer names in its answer to a survey, though no listing shows it. That helps only while the writer lives and is asked for another of its lanes.
+
 **Test.** lab/sim: TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationsBothVanished.
 
 **Meanwhile.** Let nothing else delete in the bucket, and read with tokens.

@@ -247,3 +247,25 @@ func TestALeaderWhoseClockIsSlowDoesNotForgetTheLagAfterATimeWithoutNodes(t *tes
 	m.lead(0, 10*time.Minute)
 	assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right)
 }
+
+// The steady clock, by which the row is dated, has missed the suspension. The bucket's is too far behind for the date to move before it is put right.
+func TestALeaderWhoseClockIsSlowDoesNotForgetTheLagOfASuspension(t *testing.T) {
+	for name, meanwhile := range map[string]func(*machine){"idle": func(*machine) {}, "busy": func(m *machine) { m.flush() }} {
+		m := newMachine(t)
+		m.bucketOff = -35 * 24 * time.Hour
+		m.run(2 * time.Second)
+		m.suspend(5 * time.Minute)
+		m.run(4 * time.Second)
+		date := m.flush()
+		flushed := m.right
+		m.lead(-40*24*time.Hour, 10*time.Second)
+		meanwhile(m)
+		m.suspend(5 * time.Minute)
+		m.run(4 * time.Second)
+		m.bucketOff = 0
+		m.run(10 * time.Second)
+		m.lead(0, 5*time.Minute)
+		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, name)
+		assert.Zero(t, m.known.lag.by, name)
+	}
+}

@@ -90,5 +90,17 @@ func (c *Checkpoint) catchUp() {
 		c.Drop(b.ID)
 		c.blocks.add(b)
 	}
-	c.lag = lag{moved(c.lag.from), moved(c.lag.to), c.lag.by - gain, c.lag.seen}
+	c.lag.from = moved(c.lag.from)
+	c.lag.to = moved(c.lag.to)
+	c.lag.spend(gain, now)
+}
+
+// spend takes a gain off the lag. Dates that are ahead of both clocks could not move, and keep theirs.
+func (l *lag) spend(gain, now int64) {
+	switch {
+	case l.to <= now+int64(leastJump/time.Second):
+		l.by -= gain
+	case gain == l.by:
+		l.from = max(l.from, now+1)
+	}
 }
