@@ -126,14 +126,15 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	return m.take(step, func() error { return m.edit(ctx, drop) })
 }
 
-// edit stores a checkpoint that differs from the last by one change. It keeps its leader, who goes on to write the next.
-func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint)) error {
+// edit stores a checkpoint that differs from the last by one change, and by what it is told of some lanes.
+// It keeps its leader, who goes on to write the next.
+func (m *mender) edit(ctx context.Context, change func(*catalog.Checkpoint), lanes ...catalog.Sighting) error {
 	for {
 		base, err := m.catalog.Refresh(ctx)
 		if err != nil {
 			return err
 		}
-		next := catalog.Amend(base, base.Leader, m.Random)
+		next := catalog.Amend(base, base.Leader, m.Random, lanes...)
 		change(next)
 		if err := catalog.ReserveRetention(ctx, m.client, next); err != nil {
 			return err

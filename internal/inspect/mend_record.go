@@ -2,9 +2,11 @@ package inspect
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -37,6 +39,11 @@ func (m *mender) remakeRecord(ctx context.Context, step Step, slot commit.ID) er
 		step.Action = "give up the commit"
 		return m.replaceSlot(ctx, step, commit.Record{ID: slot})
 	}
+	if m.Apply && !recalled.Whole {
+		if err := m.commitAgain(ctx, rows); err != nil {
+			return fmt.Errorf("commit the rows of %s again: %w", slot.Key(), err)
+		}
+	}
 	id := recalled.Replacement()
 	if m.Apply {
 		if _, err := m.client.Put(ctx, id.Key(), object, bucket.Condition{}); err != nil {
@@ -45,9 +52,42 @@ func (m *mender) remakeRecord(ctx context.Context, step Step, slot commit.ID) er
 	}
 	step.Action = "make the record again from its segments"
 	if !recalled.Whole {
-		step.Advice = []string{"Some of those may be uploads that were never acknowledged. All or part of their rows become visible."}
+		step.Advice = []string{"Some of those may be uploads that were never acknowledged. Their rows become visible."}
 	}
 	return m.replaceSlot(ctx, step, commit.Record{ID: slot, Entries: [][]byte{segment.Index{Number: id.Number, Sections: sections}.Encode()}})
+}
+
+// commitAgain commits rows on a lane of its own, as a client's retry would. A shard that has read or flushed a record
+// never reads what takes its place, so rows that the record did not name would otherwise show in some shards only.
+func (m *mender) commitAgain(ctx context.Context, rows segment.Slice) error {
+	lanes := commit.NewLanes(ctx, m.client, commit.Writer{}, m.Random)
+	lane, err := lanes.Open(ctx, commit.Ingest, nil)
+	if err != nil {
+		return err
+	}
+	if err := m.commitOn(ctx, lane, rows); err != nil {
+		return err
+	}
+	if err := lane.Close(ctx); err != nil {
+		return err
+	}
+	// Every snapshot that is taken from now on holds them, though it be of the checkpoint alone.
+	closed := catalog.Sighting{Registration: lane.Registration, Position: lane.Position(), Fenced: true}
+	return m.edit(ctx, func(*catalog.Checkpoint) {}, closed)
+}
+
+func (m *mender) commitOn(ctx context.Context, lane *commit.Lane, rows segment.Slice) error {
+	claim := lane.Claim()
+	defer claim.Abandon()
+	object, sections := segment.Build(rows)
+	index := segment.Index{Sections: sections}
+	object = segment.Labelled(object, index.Outline(object), claim.Forecast())
+	index.Number = claim.Number()
+	if _, err := m.client.Put(ctx, segment.ID{Lane: lane.Lane, Number: index.Number}.Key(), object, bucket.Condition{}); err != nil {
+		return err
+	}
+	_, err := claim.Commit(ctx, index.Encode(), nil)
+	return err
 }
 
 // recallTwice is segment.Recall, but gives up nothing on one reply.

@@ -47,6 +47,9 @@ func Repair(ctx context.Context, client *bucket.Client, opt RepairOptions) (*Pla
 		if errors.Is(err, bucket.ErrConflict) {
 			continue // a node or another repair was quicker, or one of the put's own attempts
 		}
+		if errors.Is(err, commit.ErrLaneOver) {
+			continue // the bucket stalled, and the leader took the repair's own lane for a dead one
+		}
 		if err != nil || !r.Apply || !r.acted {
 			return &r.plan, err
 		}

@@ -1,6 +1,10 @@
 package inspect_test
 
 import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -8,10 +12,11 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
+	"pail/internal/inspect"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
-	"pail/lab/known"
 )
 
 // upload puts a labelled segment of some rows, and returns the entry by which its claim may commit it.
@@ -42,7 +47,10 @@ func loseARecordThatOneShardHasFlushed(t *testing.T, n *compacttest.Node, unackn
 	erase(t, n, id.Key(), correction.Key())
 }
 
-func TestARepairThatShowsPartOfAnUnacknowledgedWriteReportsALoss(t *testing.T) {
+// countedOnce returns the rows as a query counts them.
+func countedOnce(n *compacttest.Node) []compacttest.Row { return slices.Compact(n.Rows()) }
+
+func TestARepairThatShowsAnUnacknowledgedWriteShowsAllOfItAndReportsALoss(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		flushed := row(1)
 		unflushed := row(200)
@@ -50,23 +58,78 @@ func TestARepairThatShowsPartOfAnUnacknowledgedWriteReportsALoss(t *testing.T) {
 		loseARecordThatOneShardHasFlushed(t, n, []compacttest.Row{flushed, unflushed}, committed)
 
 		plan := repair(t, n)
-		require.Equal(t, []compacttest.Row{unflushed, committed}, n.Rows())
+		all := []compacttest.Row{flushed, unflushed, committed}
+		require.Equal(t, all, countedOnce(n))
 		require.Len(t, plan.Losses(), 1)
 		require.Equal(t, "the writes of one flush", plan.Losses()[0].What)
 		require.Contains(t, plan.Steps[0].Advice[0], "never acknowledged")
+
+		n.Compact()
+		n.Sweep()
+		require.Equal(t, all, countedOnce(n))
+		require.Empty(t, damaged(t, n))
 	})
 }
 
-func TestBugARepairShowsAllOfAnUnacknowledgedWriteOrNone(t *testing.T) {
-	if known.Bug(t, "WRI-22") {
-		return
-	}
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		unacknowledged := []compacttest.Row{row(1), row(200)}
-		committed := row(300)
-		loseARecordThatOneShardHasFlushed(t, n, unacknowledged, committed)
+// fewPuts is a bucket that ends a context once it has taken so many puts.
+type fewPuts struct {
+	bucket.Bucket
+	left *atomic.Int64
+	kill func()
+}
 
-		repair(t, n)
-		require.Contains(t, [][]compacttest.Row{{committed}, append(unacknowledged, committed)}, n.Rows())
+func (b fewPuts) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	left := b.left.Add(-1)
+	if left <= 0 {
+		defer b.kill()
+	}
+	if left < 0 {
+		return "", context.Canceled
+	}
+	return b.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestARepairThatIsKilledAtAnyPutShowsNoPartOfAnUnacknowledgedWrite(t *testing.T) {
+	for puts, finished := int64(1), false; !finished; puts++ {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			all := []compacttest.Row{row(1), row(200), row(300)}
+			loseARecordThatOneShardHasFlushed(t, n, all[:2], all[2])
+
+			ctx, kill := context.WithCancel(t.Context())
+			defer kill()
+			dying := fewPuts{n.Stage, new(atomic.Int64), kill}
+			dying.left.Store(puts)
+			client := bucket.NewClient(dying, bucket.ClientOptions{NoHedging: true})
+			defer client.Close()
+			_, _ = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			synctest.Wait()
+			finished = ctx.Err() == nil
+
+			if len(damaged(t, n)) > 0 {
+				repair(t, n)
+			}
+			require.Equal(t, all, countedOnce(n), puts)
+		})
+		require.False(t, t.Failed())
+	}
+}
+
+func TestARepairWhoseOwnLaneIsFencedTakesAnother(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		all := []compacttest.Row{row(1), row(200), row(300)}
+		loseARecordThatOneShardHasFlushed(t, n, all[:2], all[2])
+		before := n.Keys(commit.LanesFolder)
+
+		stall := n.HoldPuts(segment.Folder)
+		var repairing sync.WaitGroup
+		repairing.Go(func() { repair(t, n) })
+		stall.Reached()
+		opened := slices.DeleteFunc(n.Keys(commit.LanesFolder), func(key string) bool { return slices.Contains(before, key) })
+		lane, _, _ := commit.ParseKey(commit.LanesFolder, opened[0])
+		_, err := commit.Fence(t.Context(), n.Client, commit.ID{Lane: lane})
+		require.NoError(t, err)
+		stall.Release()
+		repairing.Wait()
+		require.Equal(t, all, countedOnce(n))
 	})
 }

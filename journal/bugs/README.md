@@ -23,7 +23,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
-- [WRI-22](wri-22-part-of-an-unacknowledged-write.md): a repair can make part of an unacknowledged write visible
 
 ## Partly fixed
 
@@ -221,6 +220,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM lost buffered writes if the bucket answered, but very slowly
 - [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention went early if nodes started while the bucket's clock was behind
 - [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
+- [WRI-22](wri-22-part-of-an-unacknowledged-write.md): a repair could make part of an unacknowledged write visible
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 - [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote

@@ -30,8 +30,8 @@ It now compares the entries (TestALaneEndsAtASlotThatItDoesNotWin, which failed 
 
 **Limits.** In these cases, which are WRI-21, every read fails, after 20 s by a hole for everything, until the record is put back or repaired. No fix is possible, since the bucket looks just as if the record had named any other tenant's rows.
 A repair keeps the segments that may be the record's, and reports a loss. Those may include an upload that was never acknowledged, and the step now says so (TestARepairThatBringsInAnUnacknowledgedWriteSaysSo).
-Only part of it becomes visible if some shards had flushed the record before it was lost (TestARepairThatShowsPartOfAnUnacknowledgedWriteReportsALoss).
-That breaks no promise. A write that is not acknowledged may be stored, repair reports the writes of that flush as a loss, and a write that loses some of its rows to a repair keeps the rest. A damaged section cut no write in two, for writes of 150 KB to 1.5 MB: each lay in one section.
+All of it becomes visible, also in shards that had flushed the record ([WRI-22](wri-22-part-of-an-unacknowledged-write.md)).
+A write that loses some of its rows to a repair keeps the rest. A damaged section cut no write in two, for writes of 150 KB to 1.5 MB: each lay in one section.
 
 - The record is lost together with one of its segments or with its correction, or an earlier build wrote its segments.
 - It is a dead writer's last record, and is corrupt before a checkpoint has counted it.

@@ -56,3 +56,25 @@ func TestAnUploadWhoseWriterDiedBeforeItsRecordIsNotCountedBesideItsRetry(t *tes
 		require.Equal(t, []string{"once"}, writeLinesAround(s, other, "shop", time.Now()))
 	})
 }
+
+// A node that has read a record does not read what a repair puts in its place, as any that starts later does.
+func TestARunningNodeShowsTheUnacknowledgedWriteThatARepairBringsIn(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		slot := uploadOnly(s, "unacknowledged", time.Time{})
+		_, err := s.Store.Put(s.life, slot.Key(), commit.Record{ID: slot}.Encode(), bucket.Condition{})
+		require.NoError(t, err)
+		reader := s.start(querier)
+		noFlushes := s.Obstruct(Refuse, requests(reader, "put", commit.CommitsFolder))
+		require.Empty(t, writeLinesAround(s, reader, "shop", time.Now()))
+		s.spoil([]string{slot.Key()}, func([]byte) []byte { return []byte("noise") })
+
+		s.repair()
+		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, reader, "shop", time.Now()))
+		reader.Kill()
+		noFlushes.Lift()
+		reader = s.start(querier)
+		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, reader, "shop", time.Now()))
+		s.rest()
+		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, reader, "shop", time.Now()))
+	})
+}

@@ -95,9 +95,9 @@ func (c *Checkpoint) repage(random func() uint64) {
 	c.retired.repage(256, 1<<16, newName)
 }
 
-// Amend is Next without a survey, for a candidate that only changes a setting.
-func Amend(base *Checkpoint, leader commit.NodeID, random func() uint64) *Checkpoint {
-	next, _ := Next(base, leader, nil, random)
+// Amend is Next without a survey, for a candidate that only changes a setting, or takes in lanes that its caller wrote.
+func Amend(base *Checkpoint, leader commit.NodeID, random func() uint64, own ...Sighting) *Checkpoint {
+	next, _ := Next(base, leader, own, random)
 	next.surveyed = base.Surveyed().Unix()
 	return next
 }
