@@ -224,7 +224,7 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 	if m.opt.Meter != nil {
 		m.opt.Meter(ctx, merge.Kind, merge.Inputs[0].Keys)
 	}
-	if err := task.Reserve(ctx, merge.memory()); err != nil {
+	if err := task.ReserveAll(ctx, merge.memory(sched.From(ctx).TaskBytes())); err != nil {
 		return err
 	}
 	return m.proposer.Propose(ctx, merge.Kind, func(out signal.BlockSink) (catalog.Proposal, error) {

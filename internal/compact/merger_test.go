@@ -278,7 +278,8 @@ func (h heavy) Merge(ctx context.Context, inputs []signal.Block, horizon func(st
 }
 
 func TestAMergeThatDoesNotFitInMemoryGoesInSteps(t *testing.T) {
-	for memory, want := range map[int64]int{1: 2, 3 << 20: 3, 7 << 20: 7} {
+	const writer = 64 << 10 // enough for seven rows
+	for memory, want := range map[int64]int{1: 2, 3 << 20: 2, 3<<20 + writer: 3, 7<<20 + writer: 7} {
 		twoNodes(t, func(t *testing.T, a, _ *node) {
 			for key := range uint64(7) {
 				a.Write(aged(key, 0))

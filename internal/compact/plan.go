@@ -49,22 +49,32 @@ func (m Merge) cost() int64 {
 	return totalCost(m.Inputs)
 }
 
-// memory is about what a merge holds: its inputs' weights, and what it has written but not yet uploaded.
-func (m Merge) memory() int64 {
+// memory is about what a merge holds, where a task may hold taskBytes: its inputs'
+// weights, the rows that it is encoding, and what it has written but not yet uploaded.
+func (m Merge) memory(taskBytes int64) int64 {
 	if m.Reason == Expire {
 		return 0
 	}
-	bytes := min(2*size(m.Inputs), block.WriterBytes)
+	var weights, unpacked int64
 	for _, b := range m.Inputs {
-		bytes += b.Weight.Memory
+		weights += b.Weight.Memory
+		unpacked += b.Weight.Unpacked
 	}
-	return bytes
+	return weights + encodingBytes(unpacked) + block.WriterBytes(size(m.Inputs), taskBytes)
+}
+
+// encodingBytes is about what any signal holds while it encodes rows that decode to so many bytes.
+func encodingBytes(unpacked int64) int64 {
+	const mostOfTables, mostOfRows = 6 << 20, 26 << 20
+	tables := min(16*unpacked, mostOfTables) // of compressors and filters, which even few rows need
+	rows := min(3*unpacked, mostOfRows)      // a row group is held in several forms
+	return tables + rows
 }
 
 // Planner decides which blocks to merge and to expire.
 type Planner struct {
 	Tiers Tiers
-	// Memory is what the inputs of a merge may weigh together, unless they are only two. Zero is no limit.
+	// Memory is what a merge may hold, unless it has only two inputs. Zero is no limit.
 	Memory int64
 	// Mine says whether to plan for a shard. A block belongs to the shard that
 	// holds its lowest key. Nil means every shard.
@@ -138,15 +148,17 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 func (p Planner) divide(inputs []*catalog.Block) (parts [][]*catalog.Block) {
 	for len(inputs) >= 2 {
 		n := 2
-		held := inputs[0].Weight.Memory + inputs[1].Weight.Memory
-		for n < len(inputs) && (p.Memory == 0 || held+inputs[n].Weight.Memory <= p.Memory) {
-			held += inputs[n].Weight.Memory
+		for n < len(inputs) && p.fits(inputs[:n+1]) {
 			n++
 		}
 		parts = append(parts, inputs[:n])
 		inputs = inputs[n:]
 	}
 	return parts
+}
+
+func (p Planner) fits(inputs []*catalog.Block) bool {
+	return p.Memory == 0 || Merge{Inputs: inputs, Reason: Grow}.memory(p.Memory) <= p.Memory
 }
 
 // grouping returns a function that gives a block's group, and whether to plan for it.

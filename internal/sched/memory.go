@@ -395,6 +395,20 @@ func (t *Task) Reserve(ctx context.Context, bytes int64) error {
 	return nil
 }
 
+// ReserveAll is Reserve for a job that cannot be made smaller. It waits for no more than TaskBytes,
+// which can always be had, and takes the rest with or without room, so that caches and other work give way.
+func (t *Task) ReserveAll(ctx context.Context, bytes int64) error {
+	if err := t.Reserve(ctx, bytes); err != nil || t == nil {
+		return err
+	}
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	if t.group != nil && bytes > t.reserved {
+		t.hold(t.charged, bytes)
+	}
+	return nil
+}
+
 // Charge accounts for memory that the task is about to hold, or with a negative number gives
 // some back. It never waits. The task must stop at an error, which is ErrNoMemory.
 func (t *Task) Charge(bytes int64) error {

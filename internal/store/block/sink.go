@@ -11,20 +11,38 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
 
 const (
-	partSize = 8 << 20 // a whole number of pages
-	// heldParts are kept back from the upload, so that a block under 24 MiB is a single request.
-	heldParts     = 2
-	partsInFlight = 3
-	abortTimeout  = 10 * time.Second
-
-	// WriterBytes is about the most memory that the writer of one block holds.
-	WriterBytes = (heldParts + 1 + partsInFlight) * partSize
+	partSize     = 8 << 20 // a whole number of pages
+	abortTimeout = 10 * time.Second
 )
+
+// buffering is how many whole parts a writer holds.
+type buffering struct {
+	held     int // kept back from the upload, so that a block of less than one part more is a single request
+	inFlight int
+}
+
+// bufferingWithin returns what suits a task that may hold so much memory.
+func bufferingWithin(taskBytes int64) buffering {
+	if usual := (buffering{held: 2, inFlight: 3}); 2*usual.bytes() <= taskBytes {
+		return usual
+	}
+	return buffering{held: 0, inFlight: 1}
+}
+
+// bytes counts the part that is being filled, and one that waits for its turn.
+func (b buffering) bytes() int64 { return int64(min(b.held, 1)+2+b.inFlight) * partSize }
+
+// WriterBytes returns about the most memory that the writer of a block of some size holds, in a task that may hold taskBytes.
+func WriterBytes(size, taskBytes int64) int64 {
+	// Its last parts are copied in the end, and the very last may be mostly empty.
+	return min(2*size+min(size, partSize), bufferingWithin(taskBytes).bytes())
+}
 
 // Sink writes the blocks of one flush or merge. It implements signal.BlockSink.
 type Sink struct {
@@ -62,13 +80,14 @@ func (s *Sink) WeighWith(weigh func(context.Context, signal.Block) (signal.Weigh
 // NewBlock implements signal.BlockSink.
 func (s *Sink) NewBlock(ctx context.Context) signal.BlockWriter {
 	w := &writer{sink: s, held: [][]byte{nil}, busy: make(chan struct{}, 1)}
+	w.buffering = bufferingWithin(sched.From(ctx).TaskBytes())
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	w.id = sync.OnceValue(func() ID {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return s.nextID()
 	})
-	w.parts.SetLimit(partsInFlight)
+	w.parts.SetLimit(w.buffering.inFlight)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writers = append(s.writers, w)
@@ -102,6 +121,8 @@ type writer struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc // with the first failure
 	parts  round.Group
+
+	buffering buffering
 
 	busy   chan struct{} // guards the rest, also while the bucket is waited for
 	held   [][]byte      // whole parts, then one that is not
@@ -145,9 +166,9 @@ func (w *writer) Write(p []byte) (int, error) {
 // wholePartsToHold is fewer once an upload has begun. One is enough to prime a cache with the block's ending.
 func (w *writer) wholePartsToHold() int {
 	if w.upload != nil {
-		return 1
+		return min(w.buffering.held, 1)
 	}
-	return heldParts
+	return w.buffering.held
 }
 
 // send starts to upload the next part. A failure cancels w.
