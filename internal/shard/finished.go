@@ -18,7 +18,17 @@ const (
 	flushCost = 6
 	// encoderBytes is what it needs besides for each core on which it encodes, however few the chunks are.
 	encoderBytes = 18 << 20
+	// leastEncoderBytes is what it needs on one core, for the longest rows that compress to nothing.
+	leastEncoderBytes = 26 << 20
 )
+
+// flushMemory returns what a flush of chunks of so many bytes holds. It encodes on several cores only as far as a task's memory allows.
+func flushMemory(ctx context.Context, bytes int64) int64 {
+	most := sched.From(ctx).TaskBytes()
+	encoders := min(int64(sched.Cores(ctx)), most/encoderBytes)
+	least := flushCost*bytes + min(leastEncoderBytes, most)
+	return max(least, min(flushCost*bytes+encoders*encoderBytes, most))
+}
 
 // held is one commit's chunks for some keys of one signal.
 type held struct {
@@ -85,8 +95,7 @@ func (s *Server) Finished(ctx context.Context, kind signal.Kind, span keys.Range
 	ctx, task := sched.Start(ctx, sched.KeepUp, "")
 	defer task.End()
 	task.Meter(&r.choreCPU)
-	encoders := min(int64(sched.Cores(ctx)), sched.From(ctx).TaskBytes()/encoderBytes)
-	if err := task.Reserve(ctx, flushCost*bytes+encoders*encoderBytes); err != nil {
+	if err := task.ReserveAll(ctx, flushMemory(ctx, bytes)); err != nil {
 		return from, nil, err
 	}
 
