@@ -16,6 +16,14 @@ var ErrMalformed = errors.New("malformed data")
 // Writer appends values to B.
 type Writer struct{ B []byte }
 
+// Grow makes room for n bytes more, and at least doubles a buffer that lacks it.
+// One that grows by itself adds only a quarter, and so leaves four times its size in garbage.
+func (w *Writer) Grow(n int) {
+	if n > cap(w.B)-len(w.B) {
+		w.B = append(make([]byte, 0, len(w.B)+max(n, len(w.B))), w.B...)
+	}
+}
+
 // Byte appends one byte.
 func (w *Writer) Byte(v byte) { w.B = append(w.B, v) }
 

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"maps"
 	"math"
 	"slices"
@@ -225,12 +226,15 @@ func (c cell) result(op parser.ItemType) (float64, error) {
 }
 
 func (p *partial) write(w *wire.Writer) {
+	const mostCellBytes = 3 * binary.MaxVarintLen64
 	p.notes.write(w)
 	w.Bytes(p.passed.B)
 	for _, key := range slices.Sorted(maps.Keys(p.groups)) {
 		series.WriteLabels(w, p.groups[key].labels)
 		for _, c := range p.groups[key].cells {
-			if w.Uint(uint64(c.count)); c.count > 0 {
+			w.Grow(mostCellBytes)
+			w.Uint(uint64(c.count))
+			if c.count > 0 {
 				w.B = series.AppendFloat(series.AppendFloat(w.B, c.value), c.lost)
 			}
 		}

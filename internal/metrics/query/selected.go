@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -60,6 +61,7 @@ func (w *seriesWriter) add(set labels.Labels, p series.Points) {
 	w.points.B = w.points.B[:0]
 	writePoints(&w.points, &w.codec, p)
 	series.WriteLabels(&w.Writer, set)
+	w.Grow(binary.MaxVarintLen32 + len(w.points.B))
 	w.Bytes(w.points.B)
 }
 

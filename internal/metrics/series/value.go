@@ -143,7 +143,9 @@ func (b Blob) Exemplar() (exemplar.Exemplar, error) {
 
 // WriteLabels appends a label set.
 func WriteLabels(w *wire.Writer, set labels.Labels) {
-	w.Count(set.Len())
+	count := set.Len()
+	w.Grow(binary.MaxVarintLen32 + int(set.ByteSize()) + 2*count) // a length may take a byte more here
+	w.Count(count)
 	set.Range(func(l labels.Label) { w.Text(l.Name); w.Text(l.Value) })
 }
 
