@@ -159,7 +159,7 @@ func (s *Shelf) encode(tenant string) []byte {
 	})
 }
 
-// openShelf returns a shelf whose files are all unread.
+// openShelf returns a shelf whose files are all unread. Its texts are parts of data.
 func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	shelf := &Shelf{key: key}
 	format, ageReader := formatOfShelf(data), readAge
@@ -218,6 +218,7 @@ func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRo
 		if f.unread == nil {
 			continue
 		}
+		f.Text = bytes.Clone(f.Text) // later shelves take the file over, and must not keep all of data with it
 		if ParseBytes(f.Text) > parseRoom {
 			shelf.Files[i] = f.failing(tenant, errors.New("it has too many entries for this node's memory: divide it, or raise --memory"))
 		} else if shelf.Files[i], err = f.parse(tenant, room); err != nil {

@@ -43,7 +43,7 @@ func (t pastText) write(w *wire.Writer) {
 }
 
 func readPastText(r *wire.Reader) pastText {
-	return pastText{file: r.Text(), name: r.Text(), until: r.Int(), data: bytes.Clone(r.Bytes())}
+	return pastText{file: r.Text(), name: r.Text(), until: r.Int(), data: r.Bytes()}
 }
 
 func pastTextOf(g *Group, until int64) pastText {
@@ -137,17 +137,27 @@ func (s *Shelf) parsePast(tenant string, earlier *Shelf, room int64) (left int64
 	}
 	for i, t := range slices.Backward(s.past) {
 		room -= t.bytes()
-		same := slices.IndexFunc(known[t.key()], func(k pastText) bool {
-			return k.until == t.until && k.group != nil && k.kept <= room && bytes.Equal(k.data, t.data)
-		})
-		if same >= 0 {
-			s.past[i] = known[t.key()][same]
-		} else {
-			s.past[i] = t.parsed(tenant, room)
+		t = t.among(known[t.key()])
+		if t.group == nil || t.kept > room {
+			t.group = nil
+			t.kept = 0
+			t = t.parsed(tenant, room)
 		}
-		room -= s.past[i].kept
+		s.past[i] = t
+		room -= t.kept
 	}
 	return room
+}
+
+// among returns the same text from some that are known, or else t with data of its own.
+func (t pastText) among(known []pastText) pastText {
+	for _, k := range known {
+		if k.until == t.until && bytes.Equal(k.data, t.data) {
+			return k
+		}
+	}
+	t.data = bytes.Clone(t.data)
+	return t
 }
 
 // pastSince returns the past texts of an earlier shelf, and those of its groups that s has changed.
