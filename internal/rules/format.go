@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -141,6 +142,7 @@ func readFirstAge(r *wire.Reader) storedAge { return storedAge{age: age{created:
 
 func (s *Shelf) encode(tenant string) []byte {
 	return shelfFormat.Seal(func(w *wire.Writer) {
+		w.Grow(len(tenant) + s.encodedBytes())
 		w.Text(tenant)
 		wire.WriteList(w, s.Files, func(f File, w *wire.Writer) {
 			w.Text(f.Name)
@@ -157,6 +159,25 @@ func (s *Shelf) encode(tenant string) []byte {
 		})
 		wire.WriteList(w, s.past, pastText.write)
 	})
+}
+
+// encodedBytes is about what encode writes, and seldom less.
+func (s *Shelf) encodedBytes() int {
+	const numbersBytes = 6 * binary.MaxVarintLen64
+	size := numbersBytes
+	for _, f := range s.Files {
+		size += numbersBytes + len(f.Name) + len(f.Text)
+		for _, g := range f.Groups {
+			size += numbersBytes + binary.MaxVarintLen64*len(g.Rules)
+		}
+	}
+	for _, g := range s.deleted {
+		size += numbersBytes + len(g.File) + len(g.Name)
+	}
+	for _, t := range s.past {
+		size += int(t.bytes())
+	}
+	return size
 }
 
 // openShelf returns a shelf whose files are all unread. Its texts are parts of data.

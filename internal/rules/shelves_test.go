@@ -2,6 +2,8 @@ package rules
 
 import (
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,4 +36,13 @@ func TestAShelfKeepsNothingOfItsObject(t *testing.T) {
 		require.NoError(t, err)
 		assert.Same(t, &shelf.past[0].data[0], &next.past[0].data[0], "%s: shelves share their earlier texts", name)
 	}
+}
+
+func TestEncodingAShelfLeavesNoGarbage(t *testing.T) {
+	shelf := editedShelf(t, maxPastTexts, "up # "+strings.Repeat("a", 100_000))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	object := shelf.encode(tenant)
+	runtime.ReadMemStats(&after)
+	assert.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(object))*3/2)
 }
