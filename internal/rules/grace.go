@@ -31,9 +31,9 @@ func (g *grace) isLeft(stalls int64) bool {
 }
 
 // noteWork counts the time since a group began to work, or to wait for the memory to.
-func (r *runner) noteWork(g *Group, began time.Time) {
+func (r *runner) noteWork(deleted bool, began time.Time) {
 	r.grace.used += time.Since(began)
-	if !g.deleted {
+	if !deleted {
 		r.grace = grace{stalls: r.stalls.Load()}
 	}
 }

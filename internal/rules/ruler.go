@@ -72,6 +72,11 @@ type Ruler struct {
 type loadedShelf struct {
 	from   *Shelf
 	groups []*Group // the Ruler's own copies, deleted ones too
+	*freshness
+}
+
+// freshness is how up to date a loaded shelf is. It is apart, so that a group in a slow pass does not keep the whole shelf.
+type freshness struct {
 	// generation is that of the last index which is known to name it, and unread says that the last poll could not tell.
 	generation atomic.Uint64
 	unread     atomic.Bool
@@ -79,7 +84,7 @@ type loadedShelf struct {
 
 // local is what a node has found out about a group since it loaded its shelf.
 type local struct {
-	shelf    *loadedShelf
+	shelf    *freshness
 	progress atomic.Pointer[progress]
 	stalled  atomic.Pointer[look] // not nil if the node should stand in for the group's own
 	yielded  atomic.Bool          // a runner of this node has left it to another's
@@ -172,9 +177,9 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 	if before != nil && before.from.key == shelf.key {
 		return before
 	}
-	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups()}
+	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups(), freshness: new(freshness)}
 	for _, g := range loaded.groups {
-		g.local = &local{shelf: loaded}
+		g.local = &local{shelf: loaded.freshness}
 		g.local.progress.Store(new(progress))
 	}
 	if !link(loaded.groups) {

@@ -137,11 +137,34 @@ func (r *runner) run(ctx context.Context) {
 		case wait > 0 && !r.canMakeUp(g):
 			round.Wait(ctx, edited, min(wait, pollEvery)) // the clock may be set meanwhile
 		default:
-			var step round.Group // so that the stack which queries need is not kept while the group waits
-			step.Go(func() error { return r.step(ctx, g) })
-			retry = r.rest(ctx, g, step.Wait(), retry)
+			err := r.stepInTurn(ctx, g.Tenant, g.deleted, edited)
+			retry = r.rest(ctx, r.group.Load(), err, retry)
 		}
 	}
+}
+
+// stepInTurn waits for the memory of a pass, and takes a step unless the group has been edited or has moved by then.
+// Thousands may wait, so it holds neither a second goroutine meanwhile, nor a text that may have been replaced.
+func (r *runner) stepInTurn(ctx context.Context, tenant string, deleted bool, edited <-chan struct{}) error {
+	asked := time.Now()
+	memory, err := reserveForPass(ctx, tenant, r.wanted, r.Account)
+	r.noteWork(deleted, asked)
+	if err != nil {
+		return err
+	}
+	defer memory.end()
+	g := r.group.Load()
+	select {
+	case <-edited:
+		return nil
+	default:
+	}
+	if r.moved.Load() {
+		return nil
+	}
+	var step round.Group // so that the stack which queries need is not kept while the group waits
+	step.Go(func() error { return r.step(ctx, g, memory) })
+	return step.Wait()
 }
 
 // rest waits after a step that failed, and returns how long to wait after the next.
@@ -176,19 +199,9 @@ func (r *runner) canMakeUp(g *Group) bool {
 }
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
-func (r *runner) step(ctx context.Context, g *Group) error {
-	asked := time.Now()
-	memory, err := reserveForPass(ctx, g.Tenant, r.wanted, r.Account)
-	r.noteWork(g, asked)
-	if err != nil {
-		return err
-	}
-	defer memory.end()
+func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 	ctx, task := sched.Start(ctx, sched.ShortRead, stateTenant+"/"+g.Tenant)
 	defer task.End()
-	if r.moved.Load() || r.group.Load() != g { // while it waited
-		return nil
-	}
 	began, until := time.Now(), r.now().Add(-g.delay())
 	if err := r.refresh(ctx, g, r.tolerated(g)); err != nil {
 		r.refusedSince = time.Time{}
@@ -298,7 +311,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 // work fills a pass, and returns an error if that has nothing to commit.
 func (r *runner) work(ctx context.Context, p *pass) error {
 	g := p.latest
-	defer r.noteWork(g, time.Now())
+	defer r.noteWork(g.deleted, time.Now())
 	ctx, stop := r.untilDeleted(ctx, g)
 	defer stop()
 	horizon := r.horizon(p)
