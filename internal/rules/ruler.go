@@ -182,6 +182,9 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 		g.local = &local{shelf: loaded.freshness}
 		g.local.progress.Store(new(progress))
 	}
+	if before != nil {
+		keepProgressOfDeleted(before.groups, loaded.groups)
+	}
 	if !link(loaded.groups) {
 		r.Log.Error("too many rules read what other rules write, so some will not wait for those after a fault", "tenant", tenant)
 	}
