@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/refusal"
 )
 
 func change(r *rig, l *Library, file, text string) error {
@@ -48,6 +50,38 @@ func TestAGroupThatComesAndGoesBetweenTwoPollsLosesNoAlert(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.NoError(r.t, change(r, r.library, "f", ""))
 		until(started, 240)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+func TestNewGroupsAreRefusedWhileDeletedOnesPileUp(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const kept = "groups: [{name: kept, rules: [{record: k, expr: up}]}]"
+		const added = "groups: [{name: added, rules: [{record: k, expr: up}]}]"
+		r.write(time.Now(), 9, "heat")
+		loadFile(r, manyGroups(250, "a")+"- {name: hot, interval: 10s, rules: [{alert: Hot, expr: heat > 5}]}")
+		require.NoError(r.t, change(r, r.library, "kept", kept))
+		require.NoError(r.t, change(r, r.library, "spare", kept))
+		config := r.newRuler().Config
+		config.Memory = 8 << 20 // room for about 200 to be ending
+		backend := gated{r, make(chan struct{})}
+		config.Backend = backend
+		node := NewRuler(config)
+		r.run(node)
+		time.Sleep(12 * time.Second)
+		require.NoError(r.t, change(r, node.Library, "f", ""))
+		time.Sleep(2 * pollEvery)
+
+		err := change(r, node.Library, "added", added)
+		assert.Equal(r.t, refusal.Busy, refusal.Of(err))
+		assert.ErrorContains(r.t, err, "251 of the tenant's deleted groups have yet to end")
+		assert.NoError(r.t, change(r, node.Library, "kept", kept+" # edited"))
+		assert.NoError(r.t, change(r, node.Library, "spare", ""))
+		assert.NoError(r.t, node.Library.Change(r.t.Context(), "quiet", map[string][]byte{"f": []byte(added)}))
+
+		close(backend.open)
+		time.Sleep(30 * time.Second)
+		assert.NoError(r.t, change(r, node.Library, "added", added))
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
 }

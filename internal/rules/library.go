@@ -42,6 +42,8 @@ type Library struct {
 	parsing   lock
 	memory    *budget // for the shelves
 	parseRoom int64
+	// admitGroups, unless it is nil, is asked before a change adds groups. It is set before the first change.
+	admitGroups func(tenant string) error
 
 	mu      sync.Mutex
 	index   index
@@ -273,6 +275,11 @@ func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]
 		next, changed := old.with(files, time.Now())
 		if !changed {
 			return nil
+		}
+		if l.admitGroups != nil && old.addsGroups(files) {
+			if err := l.admitGroups(tenant); err != nil {
+				return err
+			}
 		}
 		var won bool
 		if in, won, err = l.replace(ctx, in, tenant, next); won {

@@ -97,14 +97,18 @@ func (l *local) leftToOthers() bool { return l.yielded.Load() && l.shelf.unread.
 func NewRuler(cfg Config) *Ruler {
 	cfg.Library.within(max(cfg.Memory, minMemory), cfg.Account)
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
-	return &Ruler{
+	r := &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
 		series:  newBudget("recorded series", cfg.Memory/2, cfg.Account),
 		alerts:  newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
-		runners: newBudget("groups", max(cfg.Memory+cfg.Memory/2, minMemory), cfg.Account).withFloor(),
+		runners: newBudget("groups", roomForRunners(cfg.Memory), cfg.Account).withFloor(),
 		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
+	cfg.Library.admitGroups = r.admitGroups
+	return r
 }
+
+func roomForRunners(memory int64) int64 { return max(memory+memory/2, minMemory) }
 
 // Run evaluates the groups that fall to this node, until ctx ends.
 func (r *Ruler) Run(ctx context.Context) {
