@@ -51,22 +51,38 @@ After that fix, seed 2003 stayed within 474 MiB for 13 minutes. Then compilers t
 Each of those tests but the second, which is of a new part, was seen to fail without its fix.
 
 **Seed 3001 again,** with those fixes, refused the quiet tenant nothing. In its first 20 minutes work stood still for 40 s, against 145 s before, and there were about 50 blocks of logs.
-After 22 minutes it reached 532 MiB during a merge of logs, and again was not idle a minute later. That is not mended.
+After 22 minutes it reached 532 MiB during a merge of logs, and again was not idle a minute later. The profiles of that run show these causes.
+
+- **Files kept old shelves.** A parsed file's text was a part of the shelf's stored object, and later shelves take over files that have not changed. So each file kept an object of up to 8 MiB, unpaid.
+  That fits the 53 MB of reads in the profile, of which several had 6 to 6.5 MB, as the shelf then had. Texts are now copied, and earlier texts are shared between shelves. Test: rules `TestAShelfKeepsNothingOfItsObject`.
+- **Waiting groups kept old shelves too,** parsed, and a second goroutine each: 11.3 KB for a group that pays 8 KiB. That is the likely reason for 60 MB under `rules.decodeWithin` against 30 MiB in the account.
+  A group now waits without either, in 6.5 KB, and a pass keeps only its own group and that one's sources. Test: rules `TestGroupsThatWaitForMemoryKeepNoOldTextsAndOneStackEach`.
+- **Every edit ran all of a tenant's deleted groups again.** They stay on the shelf for a day, and the node forgot with each new shelf that they had ended. So thousands read their states again and again.
+  It now remembers. Tests: rules `TestAnEditDoesNotRunGroupsThatHaveEndedAgain`, and `TestAGroupThatComesAndGoesBetweenTwoPollsLosesNoAlert`, which guards the fix and passed before it too.
+- **Nothing held back a tenant that deletes groups faster than they end.** A node now refuses its new groups while its deleted ones need over an eighth of the room for groups. None is dropped. Test: rules `TestNewGroupsAreRefusedWhileDeletedOnesPileUp`.
+- **A merge held more than it reserved.** The planner let its inputs alone weigh all that a task may hold, `Reserve` cut the sum to that limit, and nothing counted the rows that were being encoded.
+  Merges of the shapes of `lab/extreme`, of all three signals, held up to 22 MiB more than even the uncut sum. Now the plan and the reservation count the encoder and the writer, and a small node's writer holds 24 MiB in place of 48.
+  Two blocks are always merged, and what they need beyond a task's memory is taken from the budget.
+  Tests: compact `TestAPlanLeavesRoomForWhatAMergeWrites` and `TestTwoBlocksThatOutweighATaskAreMergedAndPaidFor`, and block `TestAWriterOnASmallNodeHoldsFewParts`.
+  compact `TestAMergeThatDoesNotFitInMemoryGoesInSteps` expected the inputs alone to fill the limit. It now gives the writer 64 KiB, and has one case more.
+- **So did a flush.** On one core it reserved 18 MiB beside its chunks and held up to 27, and one of 8.9 MiB of spans held 77 MiB where the reservation was cut to 64. Test: shard `TestAFlushPaysForAllThatItHolds`.
+- Lists of series and encoded shelves grew by quarters. Tests: metrics/query `TestAListOfManySeriesLeavesLittleGarbage` and rules `TestEncodingAShelfLeavesNoGarbage`.
+
+Each of those tests, but for the one that is noted, was seen to fail without its fix. **The hostile test has not been run since.**
 
 **What is left.** No run has lasted the hour.
 
-- A merge can hold twice what it reserves. The planner lets its inputs alone weigh all that a task may hold, the writer's buffers come on top, and `Reserve` cuts the sum to that same limit.
-  At the peak, the heap's profile had 70 MB under a merge that had reserved 64 MiB, and 53 MB more in eight reads from the bucket that were probably its inputs.
-  Way out, not tried: leave the writer's part out of `Planner.Memory`. A small node would then merge fewer blocks at a time. To count the excess would not do, since caches and reads had already given way.
-- That profile also had 60 MB under `rules.decodeWithin`, while the account of rules held 30 MiB. Why is not traced.
-- In the first run, the node did not go idle because 2,060 deleted groups had piled up behind their tenant's slow rules. Each must read its state and commit once more, and a minute later 433 groups were left. That work is finite, and ends their alerts.
-  An account of their own would let them end during the flood. It was not tried: their short reads would then go before other tenants' long ones.
+- The reservations are estimates. A merge of two blocks of 4 MiB spans that do not compress peaked at 101 MiB, by a measure that includes some garbage, and reserves 93.
+- Of random hostile rule files, a few take up to 2.2 times what they are charged once parsed: those with very many selectors or JSON paths. Charging all rules more would make stored files fail that work today.
+- A node of 512 MiB on two cores ended about 40 deleted groups a second, mostly reading their states. So it can still be busy for over a minute after thousands are deleted at once.
+  An account of their own would let them end during a flood. It was not tried: their short reads would then go before other tenants' long ones.
 - A search reads up to 1 MiB of other tenants' index in each block, so the quiet tenant's becomes a long read. When nothing is free, it may wait for another tenant's scan that runs without room.
-- `series.WriteLabels` and `pastText.write` still write to buffers that grow by quarters.
 
 **Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
 
 **Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again.
-A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its caches are then smaller by up to an eighth of Go's limit, and merges may take a quarter of its cores from reads. Its heap's profile is coarser, and may stop. No format or protocol changed.
+A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its caches are then smaller by up to an eighth of Go's limit, and merges may take a quarter of its cores from reads. Its heap's profile is coarser, and may stop.
+A small node merges fewer blocks at a time, so it rewrites rows more often. Under 768 MiB it uploads one part at a time, and a block of over 8 MiB takes several requests.
+A flush on one core reserves 8 MiB more. Reads and caches have less while a large merge or flush runs. A tenant that has deleted thousands of groups may get 503 for new ones until those have ended. No format or protocol changed.
 
 **Other seeds.** Before passes paid for their alerts, seeds 1 to 5 and 7 passed once each, at 430 to 472 MiB. With seed 6 the node was not idle within a minute. Afterwards that seed passed once, at 431 MiB.
