@@ -397,12 +397,14 @@ func (t *Task) Reserve(ctx context.Context, bytes int64) error {
 
 // ReserveAll is Reserve for a job that cannot be made smaller. It waits for no more than TaskBytes,
 // which can always be had, and takes the rest with or without room, so that caches and other work give way.
+// It takes half of the budget at most, since a job may last for minutes and others must get on meanwhile.
 func (t *Task) ReserveAll(ctx context.Context, bytes int64) error {
 	if err := t.Reserve(ctx, bytes); err != nil || t == nil {
 		return err
 	}
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
+	bytes = min(bytes, t.s.memory.limit/2)
 	if t.group != nil && bytes > t.reserved {
 		t.hold(t.charged, bytes)
 	}

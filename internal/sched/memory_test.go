@@ -353,3 +353,17 @@ func TestAModestTenantHasRoomWhileOthersHaveOverdrawn(t *testing.T) {
 	}
 	require.LessOrEqual(t, s.memory.used-before, s.TaskBytes()/modestPart)
 }
+
+func TestAJobThatOutweighsTheNodeLeavesOthersRoom(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		ctx, merge := b.Start(b.ctx, Merge, "")
+		require.NoError(t, merge.ReserveAll(ctx, 10*b.memory.limit))
+		assert.Equal(t, b.memory.limit/2, b.memory.used)
+
+		_, read := b.Start(b.ctx, LongRead, "a")
+		assert.NoError(t, read.Charge(b.TaskBytes()))
+		read.End()
+		merge.End()
+		assert.Zero(t, b.memory.used)
+	})
+}

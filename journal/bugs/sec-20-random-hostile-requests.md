@@ -62,17 +62,18 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
 - **Nothing held back a tenant that deletes groups faster than they end.** A node now refuses its new groups while its deleted ones need over an eighth of the room for groups. None is dropped. Test: rules `TestNewGroupsAreRefusedWhileDeletedOnesPileUp`.
 - **A merge held more than it reserved.** The planner let its inputs alone weigh all that a task may hold, `Reserve` cut the sum to that limit, and nothing counted the rows that were being encoded.
   Merges of the shapes of `lab/extreme`, of all three signals, held up to 22 MiB more than even the uncut sum. Now the plan and the reservation count the encoder and the writer, and a small node's writer holds 24 MiB in place of 48.
-  Two blocks are always merged, and what they need beyond a task's memory is taken from the budget.
+  Two blocks are always merged, and what they need beyond a task's memory is taken from the budget. A job takes half of that at most, so that others get on (sched `TestAJobThatOutweighsTheNodeLeavesOthersRoom`, which is of a new part).
   Tests: compact `TestAPlanLeavesRoomForWhatAMergeWrites` and `TestTwoBlocksThatOutweighATaskAreMergedAndPaidFor`, and block `TestAWriterOnASmallNodeHoldsFewParts`.
   compact `TestAMergeThatDoesNotFitInMemoryGoesInSteps` expected the inputs alone to fill the limit. It now gives the writer 64 KiB, and has one case more.
 - **So did a flush.** On one core it reserved 18 MiB beside its chunks and held up to 27, and one of 8.9 MiB of spans held 77 MiB where the reservation was cut to 64. Test: shard `TestAFlushPaysForAllThatItHolds`.
 - Lists of series and encoded shelves grew by quarters. Tests: metrics/query `TestAListOfManySeriesLeavesLittleGarbage` and rules `TestEncodingAShelfLeavesNoGarbage`.
 
-Each of those tests, but for the one that is noted, was seen to fail without its fix. **The hostile test has not been run since.**
+Each of those tests, but for the two that are noted, was seen to fail without its fix. **The hostile test has not been run since.**
 
 **What is left.** No run has lasted the hour.
 
 - The reservations are estimates. A merge of two blocks of 4 MiB spans that do not compress peaked at 101 MiB, by a measure that includes some garbage, and reserves 93.
+  Under about 300 MiB of `--memory`, two large blocks need more than the half of the budget that a job may take.
 - Of random hostile rule files, a few take up to 2.2 times what they are charged once parsed: those with very many selectors or JSON paths. Charging all rules more would make stored files fail that work today.
 - A node of 512 MiB on two cores ended about 40 deleted groups a second, mostly reading their states. So it can still be busy for over a minute after thousands are deleted at once.
   An account of their own would let them end during a flood. It was not tried: their short reads would then go before other tenants' long ones.
