@@ -26,8 +26,8 @@ const (
 func flushMemory(ctx context.Context, bytes int64) int64 {
 	most := sched.From(ctx).TaskBytes()
 	encoders := min(int64(sched.Cores(ctx)), most/encoderBytes)
-	least := flushCost*bytes + min(leastEncoderBytes, most)
-	return max(least, min(flushCost*bytes+encoders*encoderBytes, most))
+	oneEncoder := min(encoders, 1) * min(leastEncoderBytes, most)
+	return max(flushCost*bytes+oneEncoder, min(flushCost*bytes+encoders*encoderBytes, most))
 }
 
 // held is one commit's chunks for some keys of one signal.

@@ -66,6 +66,7 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
   Tests: compact `TestAPlanLeavesRoomForWhatAMergeWrites` and `TestTwoBlocksThatOutweighATaskAreMergedAndPaidFor`, and block `TestAWriterOnASmallNodeHoldsFewParts`.
   compact `TestAMergeThatDoesNotFitInMemoryGoesInSteps` expected the inputs alone to fill the limit. It now gives the writer 64 KiB, and has one case more.
 - **So did a flush.** On one core it reserved 18 MiB beside its chunks and held up to 27, and one of 8.9 MiB of spans held 77 MiB where the reservation was cut to 64. Test: shard `TestAFlushPaysForAllThatItHolds`.
+  A first try charged the encoder also on simulated nodes of some kilobytes. Their flushes then ran one at a time, and lab/sim `TestHazard17ManySuchEpochsTakeACheckpointEach` failed.
 - Lists of series and encoded shelves grew by quarters. Tests: metrics/query `TestAListOfManySeriesLeavesLittleGarbage` and rules `TestEncodingAShelfLeavesNoGarbage`.
 
 Each of those tests, but for the two that are noted, was seen to fail without its fix. **The hostile test has not been run since.**
