@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -141,6 +142,7 @@ func readFirstAge(r *wire.Reader) storedAge { return storedAge{age: age{created:
 
 func (s *Shelf) encode(tenant string) []byte {
 	return shelfFormat.Seal(func(w *wire.Writer) {
+		w.Grow(len(tenant) + s.encodedBytes())
 		w.Text(tenant)
 		wire.WriteList(w, s.Files, func(f File, w *wire.Writer) {
 			w.Text(f.Name)
@@ -159,7 +161,26 @@ func (s *Shelf) encode(tenant string) []byte {
 	})
 }
 
-// openShelf returns a shelf whose files are all unread.
+// encodedBytes is about what encode writes, and seldom less.
+func (s *Shelf) encodedBytes() int {
+	const numbersBytes = 6 * binary.MaxVarintLen64
+	size := numbersBytes
+	for _, f := range s.Files {
+		size += numbersBytes + len(f.Name) + len(f.Text)
+		for _, g := range f.Groups {
+			size += numbersBytes + binary.MaxVarintLen64*len(g.Rules)
+		}
+	}
+	for _, g := range s.deleted {
+		size += numbersBytes + len(g.File) + len(g.Name)
+	}
+	for _, t := range s.past {
+		size += int(t.bytes())
+	}
+	return size
+}
+
+// openShelf returns a shelf whose files are all unread. Its texts are parts of data.
 func openShelf(tenant, key string, data []byte) (*Shelf, error) {
 	shelf := &Shelf{key: key}
 	format, ageReader := formatOfShelf(data), readAge
@@ -218,6 +239,7 @@ func decodeWithin(tenant, key string, data []byte, earlier *Shelf, room, parseRo
 		if f.unread == nil {
 			continue
 		}
+		f.Text = bytes.Clone(f.Text) // later shelves take the file over, and must not keep all of data with it
 		if ParseBytes(f.Text) > parseRoom {
 			shelf.Files[i] = f.failing(tenant, errors.New("it has too many entries for this node's memory: divide it, or raise --memory"))
 		} else if shelf.Files[i], err = f.parse(tenant, room); err != nil {

@@ -72,6 +72,11 @@ type Ruler struct {
 type loadedShelf struct {
 	from   *Shelf
 	groups []*Group // the Ruler's own copies, deleted ones too
+	*freshness
+}
+
+// freshness is how up to date a loaded shelf is. It is apart, so that a group in a slow pass does not keep the whole shelf.
+type freshness struct {
 	// generation is that of the last index which is known to name it, and unread says that the last poll could not tell.
 	generation atomic.Uint64
 	unread     atomic.Bool
@@ -79,7 +84,7 @@ type loadedShelf struct {
 
 // local is what a node has found out about a group since it loaded its shelf.
 type local struct {
-	shelf    *loadedShelf
+	shelf    *freshness
 	progress atomic.Pointer[progress]
 	stalled  atomic.Pointer[look] // not nil if the node should stand in for the group's own
 	yielded  atomic.Bool          // a runner of this node has left it to another's
@@ -92,14 +97,18 @@ func (l *local) leftToOthers() bool { return l.yielded.Load() && l.shelf.unread.
 func NewRuler(cfg Config) *Ruler {
 	cfg.Library.within(max(cfg.Memory, minMemory), cfg.Account)
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
-	return &Ruler{
+	r := &Ruler{
 		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
 		series:  newBudget("recorded series", cfg.Memory/2, cfg.Account),
 		alerts:  newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
-		runners: newBudget("groups", max(cfg.Memory+cfg.Memory/2, minMemory), cfg.Account).withFloor(),
+		runners: newBudget("groups", roomForRunners(cfg.Memory), cfg.Account).withFloor(),
 		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
+	cfg.Library.admitGroups = r.admitGroups
+	return r
 }
+
+func roomForRunners(memory int64) int64 { return max(memory+memory/2, minMemory) }
 
 // Run evaluates the groups that fall to this node, until ctx ends.
 func (r *Ruler) Run(ctx context.Context) {
@@ -172,10 +181,13 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 	if before != nil && before.from.key == shelf.key {
 		return before
 	}
-	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups()}
+	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups(), freshness: new(freshness)}
 	for _, g := range loaded.groups {
-		g.local = &local{shelf: loaded}
+		g.local = &local{shelf: loaded.freshness}
 		g.local.progress.Store(new(progress))
+	}
+	if before != nil {
+		keepProgressOfDeleted(before.groups, loaded.groups)
 	}
 	if !link(loaded.groups) {
 		r.Log.Error("too many rules read what other rules write, so some will not wait for those after a fault", "tenant", tenant)
