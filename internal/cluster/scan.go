@@ -126,6 +126,7 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 			health.Working(ctx)
 		case calls.Scanned_STUCK:
 			health.Stuck(ctx)
+			signal.NoteStuck(ctx)
 		case calls.Scanned_LARGE:
 			if req.Expect != nil {
 				answer.unpaid = req.Expect(got.ReplyBytes)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
@@ -25,10 +26,10 @@ import (
 // A recorded sample is never replaced, so it lacks the rows that came after it. To make again
 // a rule that reads recorded series, their rules are made again too, into memory alone.
 const (
-	maxAgainDepth   = 4
-	maxAgainSources = 4
+	maxAgainDepth   = 16
+	maxAgainRules   = 340 // each counts once for each way in which it is read
 	maxAgainNesting = 64
-	maxAgainReach   = time.Hour
+	maxAgainReach   = 6 * time.Hour
 	// lookback is for how long PromQL sees a sample.
 	lookback = 5 * time.Minute
 )
@@ -108,7 +109,7 @@ func reachOf(node parser.Node) (back time.Duration, plain bool) {
 
 // takesReplays reports whether the same rows always give an alerting rule the same alerts, also in a replay.
 func (g *Group) takesReplays(r *Rule) bool {
-	return !mayQuery(r.Labels) && g.canAnswerAgain(r, maxAgainDepth)
+	return g.canAnswerAgain(r, maxAgainDepth, new(maxAgainRules))
 }
 
 // readsBack returns the age, at most, of the rows that it takes to make one of a rule's evaluations again.
@@ -116,7 +117,7 @@ func (g *Group) readsBack(r *Rule, depth int) time.Duration {
 	var below time.Duration
 	for _, s := range g.presentSources(r) {
 		if depth > 0 {
-			below = max(below, s.group.Interval+s.group.readsBack(s.rule, depth-1))
+			below = max(below, s.group.Interval+s.rule.For+s.group.readsBack(s.rule, depth-1))
 		}
 	}
 	return g.QueryOffset + min(r.reach, maxReach) + lookback + below
@@ -125,37 +126,40 @@ func (g *Group) readsBack(r *Rule, depth int) time.Duration {
 // maxReach keeps a sum of reaches from overflowing.
 const maxReach = 30 * 365 * 24 * time.Hour
 
-// canAnswerAgain reports whether a rule reads nothing that rules write but what can be recorded again.
-func (g *Group) canAnswerAgain(r *Rule, depth int) bool {
+// canAnswerAgain reports whether a rule reads nothing that rules write but what can be recorded again, by at most so many rules.
+func (g *Group) canAnswerAgain(r *Rule, depth int, rules *int) bool {
 	if !r.repeatable {
 		return false
 	}
 	sources := g.presentSources(r)
-	if slices.ContainsFunc(r.reads, func(s selector) bool { return !s.canBeReadAgain(r, sources) }) {
+	if slices.ContainsFunc(r.reads, func(s selector) bool { return !s.canBeReadAgain(g, r, sources) }) {
 		return false
 	}
 	if len(sources) == 0 {
 		return true
 	}
-	if depth == 0 || r.reachInto(sources) > maxAgainReach || len(sources) > maxAgainSources {
+	*rules -= len(sources)
+	if depth == 0 || r.reachInto(sources) > maxAgainReach || *rules < 0 {
 		return false
 	}
 	return !slices.ContainsFunc(sources, func(s source) bool {
 		ordered := s.group.key == g.key || s.first && s.group.QueryOffset <= g.QueryOffset // or what an evaluation sees of it is left to chance
-		return s.rule.Alerting || !ordered || !s.group.canAnswerAgain(s.rule, depth-1)
+		return !ordered || !s.group.canAnswerAgain(s.rule, depth-1, rules)
 	})
 }
 
 // canBeReadAgain reports whether one of a rule's selectors reads only what clients write, or only what some sources record.
 // Those must all come before the rule, or all after it.
-func (s selector) canBeReadAgain(r *Rule, sources []source) bool {
-	itself := !r.Alerting && s.selects(r.Name) && r.mayMatch(s.others)
-	if itself || s.selects(alertsMetric) || s.selects(forStateMetric) {
+func (s selector) canBeReadAgain(g *Group, r *Rule, sources []source) bool {
+	itself := slices.ContainsFunc(r.writes(), s.selects) && r.mayMatch(s.others)
+	if itself || s.selects(forStateMetric) {
 		return false
 	}
 	read := s.among(sources)
-	_, spelled := s.spelledName()
-	return !slices.ContainsFunc(read, func(from source) bool { return !spelled || from.first != read[0].first })
+	if s.selects(alertsMetric) && !s.canShowAgain(g, read) {
+		return false
+	}
+	return !slices.ContainsFunc(read, func(from source) bool { return from.first != read[0].first })
 }
 
 // reachInto returns how far back a rule reads the series of some sources.
@@ -170,16 +174,39 @@ func (r *Rule) reachInto(sources []source) (reach time.Duration) {
 
 // among returns the sources whose series a selector may read.
 func (s selector) among(sources []source) []source {
-	return slices.DeleteFunc(slices.Clone(sources), func(from source) bool { return !s.selects(from.rule.Name) || !from.rule.mayMatch(s.others) })
+	return slices.DeleteFunc(slices.Clone(sources), func(from source) bool {
+		return !slices.ContainsFunc(from.rule.writes(), s.selects) || !from.rule.mayMatch(s.others)
+	})
 }
 
 // readBy is among, for a selector of a rule that can be answered again.
 func readBy(matchers []*labels.Matcher, sources []source) []source {
 	s, err := newSelector(matchers)
-	if _, spelled := s.spelledName(); err != nil || !spelled {
+	if err != nil {
 		return nil
 	}
 	return s.among(sources)
+}
+
+// namesOf returns the metrics of some sources that a replay makes again.
+func namesOf(sources []source) (names []string) {
+	for _, s := range sources {
+		names = append(names, s.rule.writes()[0])
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// recordedParts returns, for each of some selectors, one for each metric of some sources that it reads.
+func recordedParts(selectors [][]*labels.Matcher, sources []source) (parts [][]*labels.Matcher) {
+	ofName := func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel }
+	for _, matchers := range selectors {
+		others := slices.Clip(slices.DeleteFunc(slices.Clone(matchers), ofName))
+		for _, name := range namesOf(readBy(matchers, sources)) {
+			parts = append(parts, append(others, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)))
+		}
+	}
+	return parts
 }
 
 func (s source) comesLater() bool { return !s.first }
@@ -191,7 +218,7 @@ func (g *Group) presentSources(r *Rule) []source {
 // answerAgain answers a rule of some group for its evaluations from one time to another, with the rows that there are now.
 func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int64, held *loan) (matrix promql.Matrix, err error) {
 	offset := g.QueryOffset.Milliseconds()
-	asked := query.Query{Text: r.Expr, Start: from - offset, End: to - offset, Step: g.Interval.Milliseconds()}
+	asked := query.Query{Text: g.beyondRounding(r), Start: from - offset, End: to - offset, Step: g.Interval.Milliseconds()}
 	switch {
 	case r.logs != nil:
 		matrix, err = p.logsRange(ctx, g.Tenant, r, asked)
@@ -336,7 +363,7 @@ func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
 func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, held *loan) (promql.Matrix, error) {
 	g := s.group
 	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
-	from := g.id.after(max(since+offset-interval, g.created, s.since), g.Interval)
+	from := g.id.after(max(since+offset-(1+s.rule.pendingFor(g))*interval, g.created, s.since), g.Interval)
 	if s.until != 0 || !g.hasAlwaysHad(s.rule, from) {
 		return nil, errNoReplay
 	}
@@ -344,6 +371,9 @@ func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, he
 		return nil, nil
 	}
 	matrix, err := p.answerAgain(ctx, g, s.rule, from, until+offset, held)
+	if err == nil && s.rule.Alerting {
+		return p.showAgain(ctx, s, matrix)
+	}
 	for i, series := range matrix {
 		one := promql.Vector{{Metric: series.Metric}}
 		_ = s.rule.relabel(one) // one series has no twin
@@ -360,7 +390,7 @@ func (g *Group) hasAlwaysHad(r *Rule, since int64) bool {
 	texts := g.textsSince(since)
 	return texts[0].edited < since && !slices.ContainsFunc(texts, func(text *Group) bool {
 		own := text.rule(r.key)
-		return own == nil || own.Expr != r.Expr || text.Interval != g.Interval || text.QueryOffset != g.QueryOffset
+		return own == nil || own.Expr != r.Expr || own.For != r.For || own.KeepFiringFor != r.KeepFiringFor || text.Interval != g.Interval || text.QueryOffset != g.QueryOffset
 	})
 }
 
@@ -388,10 +418,7 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 		return err
 	}
 	sources := g.presentSources(r)
-	for _, matchers := range parser.ExtractSelectors(expr) {
-		if len(readBy(matchers, sources)) == 0 {
-			continue
-		}
+	for _, matchers := range recordedParts(selectorsOf(expr), sources) {
 		selector := &parser.VectorSelector{LabelMatchers: matchers}
 		text := fmt.Sprintf("%s[%dms]", selector, until-since+lookback.Milliseconds())
 		result, err := p.readMetrics(ctx, g.Tenant, query.Instant(text, time.UnixMilli(until)))
@@ -444,12 +471,12 @@ func (s store) readOver(ctx context.Context, tenant string, asked query.Query, t
 	if err != nil {
 		return result, err
 	}
-	covers := func(matchers []*labels.Matcher) (until int64, covered bool) {
+	covers := func(matchers []*labels.Matcher) (until int64, names []string) {
 		read := readBy(matchers, sources)
 		if slices.ContainsFunc(read, source.comesLater) {
-			return asked.End - 1, true
+			return asked.End - 1, namesOf(read)
 		}
-		return asked.End, len(read) > 0
+		return asked.End, namesOf(read)
 	}
 	q := signal.Query{Tenant: tenant, Kind: signal.Metrics, Keys: statement.Keys(s.Hasher(), tenant)}
 	_, err = s.Read(ctx, q, func(ctx context.Context, scanner signal.Scanner) (err error) {

@@ -32,6 +32,7 @@ type Alertmanager struct {
 	client      http.Client
 	sends       sync.Map // a lock for each tenant
 	holds       sync.Map // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
+	starts      sync.Map // a knownStart for each tenant
 	asking      lock
 }
 

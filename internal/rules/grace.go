@@ -2,8 +2,11 @@ package rules
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"pail/internal/base/round"
 	"pail/internal/signal"
 )
 
@@ -11,6 +14,7 @@ const (
 	// deletedWork is how long a deleted group may work on the evaluations from before that.
 	deletedWork = 30 * time.Second
 	// It gets as long again if the store has stalled meanwhile, up to maxRenewals times, since its own load may be why.
+	// A time in which its scans mostly waited for the store is not one of those, for up to removedTimeout.
 	maxRenewals = 3
 	stallAfter  = 2 * time.Second
 )
@@ -20,14 +24,47 @@ type grace struct {
 	used     time.Duration
 	stalls   int64 // the node's, when that began
 	renewals int
+	// stuck is for how long besides that its scans have waited for the store, and excused is how much earlier time did not count.
+	stuck, excused time.Duration
 }
 
 // isLeft reports whether the group may go on, once its node has met so many stalls.
 func (g *grace) isLeft(stalls int64) bool {
-	if g.used >= deletedWork && stalls > g.stalls && g.renewals < maxRenewals {
-		*g = grace{stalls: stalls, renewals: g.renewals + 1}
+	switch {
+	case g.used < deletedWork:
+	case g.stuck >= g.used && g.excused+g.stuck < removedTimeout:
+		*g = grace{stalls: stalls, renewals: g.renewals, excused: g.excused + g.stuck + g.used}
+	case (stalls > g.stalls || g.stuck > 0) && g.renewals < maxRenewals:
+		*g = grace{stalls: stalls, renewals: g.renewals + 1, excused: g.excused + g.stuck}
 	}
 	return g.used < deletedWork
+}
+
+// limit returns a context that ends when the time is used up. The seconds in which scans wait for the store do not count.
+func (g *grace) limit(ctx context.Context) (_ context.Context, done func()) {
+	var last, seconds atomic.Int64
+	ctx = signal.WatchStuck(ctx, func() {
+		if now := time.Now().Unix(); last.Swap(now) < now {
+			seconds.Add(1)
+		}
+	})
+	began, allowed, most := time.Now(), deletedWork-g.used, max(removedTimeout-g.excused-g.stuck, 0)
+	stuck := func() time.Duration { return min(time.Duration(seconds.Load())*time.Second, time.Since(began), most) }
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for left := allowed; left > 0 && round.Sleep(ctx, left); {
+			left = allowed + stuck() - time.Since(began)
+		}
+		cancel(context.DeadlineExceeded)
+	})
+	return ctx, func() {
+		cancel(nil)
+		watcher.Wait()
+		waited := stuck()
+		g.stuck += waited
+		g.used -= waited
+	}
 }
 
 // noteWork counts the time since a group began to work, or to wait for the memory to.

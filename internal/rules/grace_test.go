@@ -75,3 +75,67 @@ func TestADeletedGroupLosesNoAlertToAStallOfTheStore(t *testing.T) {
 		}
 	}
 }
+
+// stalledRows is a Backend whose reads of the tenant's rows wait until some time, and say so as scans do. Its proofs and commits are quick.
+type stalledRows struct {
+	Backend
+	until time.Time
+}
+
+func (b stalledRows) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	for q.Tenant == tenant && time.Now().Before(b.until) {
+		if !round.Sleep(ctx, time.Second) {
+			return nil, errDown
+		}
+		signal.NoteStuck(ctx)
+	}
+	return b.Backend.Read(ctx, q, run)
+}
+
+func TestADeletedGroupLosesNoAlertToAStallOfBlocksAlone(t *testing.T) {
+	for end, story := range map[int][]string{140: {"Hot true", "Hot false"}, 3000: {"Hot true", "Hot false"}, 90000: nil} {
+		t.Run(fmt.Sprint(end), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				r.write(plus(t0, 60), 9, "heat")
+				r.write(plus(t0, 80), 0, "heat")
+				until(t0, 95)
+				r.edit("")
+				node := r.newRuler()
+				node.store = store{stalledRows{r, plus(t0, end)}}
+				r.run(node)
+				until(t0, min(end, 4000)+860)
+				assert.Equal(r.t, story, slices.Compact(r.story()))
+				assert.Zero(r.t, testutil.ToFloat64(node.meters.groups))
+			})
+		})
+	}
+}
+
+// seldom is a Backend that answers reads for a second in every 100. Each takes half of one.
+type seldom struct{ Backend }
+
+func (b seldom) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	for q.Tenant == tenant && time.Now().Unix()%100 != 0 {
+		if !round.Sleep(ctx, time.Second) {
+			return nil, errDown
+		}
+		signal.NoteStuck(ctx)
+	}
+	return faulty{Backend: b.Backend, readTakes: 500 * time.Millisecond}.Read(ctx, q, run)
+}
+
+func TestADeletedGroupLosesNoAlertToAStoreThatSeldomAnswers(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("record: a, expr: heat", "alert: Hot, expr: a > 5")
+		r.write(plus(t0, 60), 9, "heat")
+		r.write(plus(t0, 80), 0, "heat")
+		until(t0, 95)
+		r.edit("")
+		node := r.newRuler()
+		node.store = store{seldom{r}}
+		r.run(node)
+		until(t0, 4000)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}

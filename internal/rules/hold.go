@@ -86,12 +86,12 @@ func (r route) longestWait() time.Duration {
 }
 
 func (m *Alertmanager) readHold(ctx context.Context, tenant string) (time.Duration, error) {
-	text, err := m.readConfig(ctx, tenant)
+	status, err := m.readStatus(ctx, tenant)
 	if err != nil {
 		return 0, err
 	}
 	var config struct{ Route *route }
-	if err := yaml.Unmarshal([]byte(text), &config); err != nil {
+	if err := yaml.Unmarshal([]byte(status.Config.Original), &config); err != nil {
 		return 0, err
 	}
 	if config.Route == nil {
@@ -101,23 +101,27 @@ func (m *Alertmanager) readHold(ctx context.Context, tenant string) (time.Durati
 	return max(wait+holdMargin, defaultHold), nil
 }
 
-func (m *Alertmanager) readConfig(ctx context.Context, tenant string) (string, error) {
+type alertmanagerStatus struct {
+	Config struct{ Original string }
+	Uptime string // when it started
+}
+
+func (m *Alertmanager) readStatus(ctx context.Context, tenant string) (status alertmanagerStatus, err error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, m.status.String(), nil)
 	if err != nil {
-		return "", err
+		return status, err
 	}
 	request.Header.Set("X-Scope-OrgID", tenant)
 	response, err := m.client.Do(request)
 	if err != nil {
-		return "", err
+		return status, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("%s answered %s", m.status.Redacted(), response.Status)
+		return status, fmt.Errorf("%s answered %s", m.status.Redacted(), response.Status)
 	}
-	var status struct{ Config struct{ Original string } }
 	err = json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status)
-	return status.Config.Original, err
+	return status, err
 }
 
 // needsLongHold reports whether an Alertmanager has yet to have some ended alert for much longer, were it held in full.

@@ -29,17 +29,26 @@ func TestALateSampleTripsAnAlertThatAlsoReadsARecordedSeries(t *testing.T) {
 
 func TestLateRowsTripEachKindOfRuleOnce(t *testing.T) {
 	for name, rules := range map[string]string{
-		"both are late": "{record: a, expr: heat}, {alert: A, for: 1m, expr: 'sum(a) + sum(heat) > 15'}",
-		"mixed source":  "{record: a, expr: vector(5)}, {record: b, expr: heat - on() a}, {alert: A, expr: b > 0}",
-		"long range":    "{record: a, expr: vector(5)}, {alert: A, expr: 'heat > on() a and on() max_over_time(heat[1d])'}",
-		"later source":  "{alert: A, for: 1m, expr: a > 5}, {record: a, expr: heat}",
-		"topk":          "{alert: A, expr: 'topk(1, heat) > 5'}",
-		"sorted":        "{alert: A, for: 1m, expr: 'limitk(1, sort_desc(heat)) > 5'}",
-		"topk of lines": "{alert: A, expr: 'topk(1, " + oopses + ") > 0'}",
-		"end":           "{alert: A, expr: 'heat @ end() > 5'}",
-		"info":          "{alert: A, expr: 'info(heat) > 5'}",
-		"level of sum":  "{alert: A, for: 1m, expr: sum(heat) > 5, labels: {level: '{{ if gt $value 7.0 }}page{{ end }}'}}",
-		"value":         "{alert: A, for: 1m, expr: heat > 5, labels: {level: '{{ $value }}'}}",
+		"both are late":     "{record: a, expr: heat}, {alert: A, for: 1m, expr: 'sum(a) + sum(heat) > 15'}",
+		"mixed source":      "{record: a, expr: vector(5)}, {record: b, expr: heat - on() a}, {alert: A, expr: b > 0}",
+		"long range":        "{record: a, expr: vector(5)}, {alert: A, expr: 'heat > on() a and on() max_over_time(heat[1d])'}",
+		"later source":      "{alert: A, for: 1m, expr: a > 5}, {record: a, expr: heat}",
+		"unnamed":           `{record: a, expr: heat}, {alert: A, expr: '{__name__=~"a|b"} > 5'}`,
+		"hours of it":       "{record: a, expr: heat}, {alert: A, expr: 'max_over_time(a[6h]) > 5'}",
+		"silenced":          `{alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}, {alert: B, expr: repairs}`,
+		"half an hour":      "{record: a, expr: heat}, {alert: A, for: 2m, expr: 'max_over_time(a[30m]) > 5'}",
+		"one selector":      `{record: a, expr: heat}, {alert: A, expr: 'sum({__name__=~"a|heat"}) > 15 and on() sum({__name__=~"a|heat"}) < 20'}`,
+		"silenced by level": `{alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}, {alert: B, expr: repairs, labels: {v: '{{ $value }}'}}`,
+		"many sources":      "{record: a, expr: heat}, {record: b, expr: a}, {record: c, expr: b}, {record: d, expr: c}, {record: e, expr: d}, {alert: A, expr: a + b + c + d + e > 25}",
+		"query":             `{alert: A, for: 1m, expr: heat > 5, labels: {level: '{{ query "heat" | first | value }}'}}`,
+		"two sums":          "{record: a, expr: vector(5)}, {alert: A, expr: sum(heat) > sum(a) and on() heat}",
+		"topk":              "{alert: A, expr: 'topk(1, heat) > 5'}",
+		"sorted":            "{alert: A, for: 1m, expr: 'limitk(1, sort_desc(heat)) > 5'}",
+		"topk of lines":     "{alert: A, expr: 'topk(1, " + oopses + ") > 0'}",
+		"end":               "{alert: A, expr: 'heat @ end() > 5'}",
+		"info":              "{alert: A, expr: 'info(heat) > 5'}",
+		"level of sum":      "{alert: A, for: 1m, expr: sum(heat) > 5, labels: {level: '{{ if gt $value 7.0 }}page{{ end }}'}}",
+		"value":             "{alert: A, for: 1m, expr: heat > 5, labels: {level: '{{ $value }}'}}",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -58,9 +67,10 @@ func TestLateRowsTripEachKindOfRuleOnce(t *testing.T) {
 // Had the rows been on time, the second part of each rule would have kept it quiet.
 func TestLateRowsDoNotTripARuleThatTheyAlsoSilence(t *testing.T) {
 	for name, rules := range map[string]string{
-		"recorded": "{record: a, expr: heat}, {alert: A, expr: heat > 5 unless a}",
-		"alerts":   `{alert: B, for: 1h, expr: heat > 5}, {alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}`,
-		"value":    "{alert: A, for: 2m, expr: time() + 0 * (heat > 5), labels: {at: '{{ $value }}'}}",
+		"recorded":     "{record: a, expr: heat}, {alert: A, expr: heat > 5 unless a}",
+		"alerts":       `{alert: B, for: 1h, expr: heat > 5}, {alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}`,
+		"later alerts": `{alert: A, expr: 'heat > 5 and heat offset 1m > 5 unless on() ALERTS{alertname="B"}'}, {alert: B, for: 1h, expr: heat > 5}`,
+		"value":        "{alert: A, for: 2m, expr: time() + 0 * (heat > 5), labels: {at: '{{ $value }}'}}",
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {
@@ -218,4 +228,84 @@ func TestAReplayKnowsThatLabelsCanChangeWithTheTime(t *testing.T) {
 		until(t0, 1200)
 		assert.Empty(r.t, r.story())
 	})
+}
+
+func TestALateSampleTripsAnAlertThatAlsoReadsAlerts(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Repairs, expr: repairs > 0", `alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs"}'`)
+		r.start()
+		until(t0, 300)
+		r.write(plus(t0, 58), 9, "heat")
+		r.write(plus(t0, 98), 0, "heat")
+		until(t0, 1200)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+// However a rule reads another's alerts, their late cause pages for it at most once.
+func TestALateCauseTripsAReaderOfAlertsOnce(t *testing.T) {
+	const b, a = "{alert: B, for: 1m, expr: heat > 5}", `{alert: A, expr: 'count(ALERTS{alertname="B", alertstate="firing"})'}`
+	const slow = `{alert: B, for: 2m, expr: heat > 5}`
+	for name, groups := range map[string]string{
+		"earlier":     "{name: g, interval: 1m, rules: [" + b + ", " + a + "]}",
+		"later":       "{name: g, interval: 1m, rules: [" + a + ", " + b + "]}",
+		"silenced":    `{name: g, interval: 1m, rules: [{alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}]}, {name: h, interval: 10s, rules: [{alert: B, expr: repairs}]}`,
+		"other group": "{name: g, interval: 10s, rules: [" + a + "]}, {name: h, interval: 1m, rules: [" + slow + "]}",
+	} {
+		for _, late := range []int{400, 700} {
+			t.Run(fmt.Sprint(name, late), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, "groups: ["+groups+"]")
+					r.start()
+					until(t0, late)
+					r.giveCause(plus(t0, 101))
+					until(t0, 2400)
+					got := slices.DeleteFunc(r.take(), func(s sent) bool { return s.Labels.Get("alertname") != "A" })
+					assert.Equal(r.t, 1, episodesIn(got))
+				})
+			})
+		}
+	}
+}
+
+// With every row on time, a replay of these would fire if it saw anything else than the evaluation did.
+func TestReplaysAloneFireNothingForWhatRulesReadOfEachOther(t *testing.T) {
+	const joined = `label_replace(label_replace(vector(1), "job", "j", "", ""), "instance", "i", "", "")`
+	for name, rules := range map[string]string{
+		"info after":   `{record: target_info, expr: 'count(heat > 70) > 3', labels: {job: j, instance: i, hot: y}}, {alert: A, expr: 'info(` + joined + `) and on(hot) vector(1) and on() count(heat > 70) > 3'}`,
+		"info before":  `{alert: A, expr: 'info(` + joined + `) unless on(hot) vector(1) unless on() count(heat offset 20s > 70) > 3'}, {record: target_info, expr: 'count(heat > 70) > 3', labels: {job: j, instance: i, hot: y}}`,
+		"pending":      `{alert: B, for: 40s, expr: heat > 50}, {alert: A, expr: 'count by (oven) (ALERTS{alertname="B", alertstate="pending"})'}`,
+		"firing":       `{alert: B, for: 50s, expr: heat > 30}, {alert: A, expr: 'heat > 30 unless on(oven) ALERTS{alertname="B", alertstate="firing"}'}`,
+		"silenced":     `{alert: A, expr: 'heat > 30 unless on(oven) ALERTS{alertname="B", alertstate="firing"}'}, {alert: B, for: 20s, expr: heat > 30}`,
+		"unnamed":      `{alert: A, expr: 'max({__name__=~"a|b"}) != max(heat offset 20s)'}, {record: a, expr: heat}`,
+		"query":        `{alert: A, expr: vector(1), labels: {v: '{{ range query "max(a) - time()" }}{{ .Value | humanize }}{{ end }}'}}, {record: a, expr: time()}`,
+		"one selector": `{record: a, expr: heat}, {alert: A, expr: 'count({__name__=~"a|heat"}) != 2 * count(heat)'}`,
+		"levels":       `{alert: B, for: 20s, expr: heat, labels: {v: '{{ if gt $value 50.0 }}page{{ end }}'}}, {alert: A, expr: 'heat > 50 unless on(oven) ALERTS{alertname="B", alertstate="firing", v="page"}'}`,
+		"unequal":      "{record: a, expr: heat}, {alert: A, expr: avg(heat) != avg(a)}",
+		"greater":      "{record: a, expr: heat}, {alert: A, expr: avg(heat) > avg(a) and on() heat}",
+		"difference":   "{record: a, expr: heat}, {alert: A, expr: abs(avg(heat) - avg(a)) > 0}",
+		"ratio":        "{record: a, expr: heat}, {alert: A, expr: avg(heat) / avg(a) < 1}",
+		"recorded":     "{record: a, expr: heat}, {record: b, expr: avg(heat) != avg(a)}, {alert: A, expr: b}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			assert.Equal(t, episodesOfFractions(t, rules, time.Minute), episodesOfFractions(t, rules, catalog.DefaultRetention))
+		})
+	}
+}
+
+// The first cause is on time. The second is late, and comes when the alert has been over for a quarter of an hour.
+func TestALateCauseThatLastsPagesOnceBesideAnEarlierAlert(t *testing.T) {
+	for second := 2000; second < 2600; second += 120 {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{record: a, expr: heat}, {alert: A, expr: 'max_over_time(a[15m]) > 5'}]}]")
+				r.giveCause(plus(t0, 101))
+				r.start()
+				until(t0, second+500)
+				r.giveCause(plus(t0, second+second/120%2*60))
+				until(t0, 5000)
+				assert.Equal(r.t, 2, episodesIn(r.take()))
+			})
+		})
+	}
 }

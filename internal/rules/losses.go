@@ -62,7 +62,7 @@ func (g *Group) firesOnlyForRows(r *Rule) bool {
 		return r.For == 0 // a sample stands for longer once the next is lost
 	}
 	above := compared.Op == parser.GTR || compared.Op == parser.GTE
-	return above && !slices.ContainsFunc(sources, func(s source) bool { return !growsWithLines(s.rule.logs) })
+	return above && !slices.ContainsFunc(sources, func(s source) bool { return s.rule.Alerting || !growsWithLines(s.rule.logs) })
 }
 
 // growsWithLines reports whether more lines never take a series from an answer, or lower its value.

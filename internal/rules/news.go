@@ -83,13 +83,16 @@ func (s *state) adopt(o *state, firedAt int64) {
 func (s store) listen(ctx context.Context, g *Group, known *state, caughtUp time.Time) (*state, error) {
 	next := known.clone()
 	next.HeardFrom = max(known.heardFrom(), g.created)
-	if err := s.hear(ctx, g, next, max(known.ListenedAt, g.created)-maxInFlight.Milliseconds()); err != nil {
+	if _, err := s.hear(ctx, g, next, max(known.ListenedAt, g.created)-maxInFlight.Milliseconds()); err != nil {
 		return nil, err
 	}
-	if caughtUp.UnixMilli()-known.ReviewedAt >= reviewEvery.Milliseconds() {
+	if caughtUp.UnixMilli()-known.ReviewedAt >= reviewEvery.Milliseconds() || g.deleted && next.PutOffAt != 0 {
 		ctx, cancel := context.WithTimeout(ctx, reviewTimeout)
 		defer cancel()
-		_ = s.hear(ctx, g, next, next.HeardFrom) // the present must not wait for old blocks, and the next review tries again
+		complete, _ := s.hear(ctx, g, next, next.HeardFrom) // the present must not wait for old blocks, and the next review tries again
+		if complete {
+			next.PutOffAt = 0
+		}
 		next.ReviewedAt = caughtUp.UnixMilli()
 	}
 	next.ListenedAt = max(next.ListenedAt, caughtUp.UnixMilli())
@@ -97,26 +100,30 @@ func (s store) listen(ctx context.Context, g *Group, known *state, caughtUp time
 	return next, nil
 }
 
-// hear gives a state the alerts of the news since some stamp that it has not heard.
-func (s store) hear(ctx context.Context, g *Group, next *state, since int64) error {
+// hear gives a state the alerts of the news since some stamp that it has not heard, and reports whether it has put none off.
+func (s store) hear(ctx context.Context, g *Group, next *state, since int64) (complete bool, err error) {
 	all, err := s.newsSince(ctx, g, time.UnixMilli(since))
 	if err != nil {
-		return err
+		return false, err
 	}
 	told := &state{}
 	for _, n := range all {
 		if _, heard := next.Heard[n.id]; !heard {
 			if told.At != n.stateAt {
 				if told, err = s.stateAt(ctx, g, n.stateAt); err != nil {
-					return err
+					return false, err
 				}
 				told = cmp.Or(told, &state{At: n.stateAt})
 			}
-			next.adopt(told.without(s.firedLate(ctx, g, all, next.Heard, n)), n.firedAt)
+			fired, searched := s.firedLate(ctx, g, all, next.Heard, n)
+			if !searched && next.putsOffNews(g) {
+				return false, nil // the rest is older, and would wait for the same states
+			}
+			next.adopt(told.without(fired), n.firedAt)
 		}
 		next.Heard[n.id] = max(next.Heard[n.id], n.stamp)
 	}
-	return nil
+	return true, nil
 }
 
 // heardFrom returns the stamp from which Heard is complete, also for a state that does not say.
@@ -125,6 +132,9 @@ func (s *state) heardFrom() int64 {
 }
 
 func (s *state) forgetOldNews() {
+	if s.ListenedAt-s.PutOffAt < 2*maxPutOff.Milliseconds() { // a review must still find what was put off
+		return
+	}
 	from := s.ListenedAt - maxBehind.Milliseconds()
 	if len(s.Heard) > maxOldNews {
 		stamps := slices.Sorted(maps.Values(s.Heard))

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,18 +8,17 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"pail/internal/base/round"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/lab/known"
 )
 
-func TestBugALateSampleTripsAnAlertThatAlsoReadsAlerts(t *testing.T) {
+func TestBugALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring(t *testing.T) {
 	if known.Bug(t, "RUL-9") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Repairs, expr: repairs > 0", `alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs"}'`)
+		t0 := r.load(`alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs"}'`, "alert: Repairs, expr: repairs > 0, keep_firing_for: 5m")
 		r.start()
 		until(t0, 300)
 		r.write(plus(t0, 58), 9, "heat")
@@ -76,39 +74,17 @@ func TestBugAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain(t *testing.
 	})
 }
 
-// stalledRows is a Backend whose reads of the tenant's rows wait until some time. Its proofs and commits are quick.
-type stalledRows struct {
-	Backend
-	until time.Time
-}
-
-func (b stalledRows) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
-	if q.Tenant == tenant && !round.Sleep(ctx, time.Until(b.until)) {
-		return nil, errDown
-	}
-	return b.Backend.Read(ctx, q, run)
-}
-
-func TestBugADeletedGroupLosesNoAlertToAStallOfBlocksAlone(t *testing.T) {
-	if known.Bug(t, "ALE-17") {
+// The two averages are equal but for their last bits, and a replay cannot tell so from within the sum.
+func TestBugTheLastBitsDoNotTipAComparisonDeepInARule(t *testing.T) {
+	if known.Bug(t, "ALE-22") {
 		return
 	}
-	withRig(t, func(r *rig) {
-		t0 := r.load(hot)
-		r.write(plus(t0, 60), 9, "heat")
-		r.write(plus(t0, 80), 0, "heat")
-		until(t0, 95)
-		r.edit("")
-		node := r.newRuler()
-		node.store = store{stalledRows{r, plus(t0, 140)}}
-		r.run(node)
-		until(t0, 1000)
-		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
-	})
+	const rules = "{record: a, expr: heat}, {alert: A, expr: sum(avg(heat) != bool avg(a)) > 0}"
+	assert.Equal(t, episodesOfFractions(t, rules, time.Minute), episodesOfFractions(t, rules, catalog.DefaultRetention))
 }
 
-// The request at 60 s shows that Alertmanager has gone, and the node dies before a state says so.
-func TestBugASuccessorAnnouncesAnEndedAlertThatAlertmanagerMayHaveForgotten(t *testing.T) {
+// The request at 60 s hangs until the node dies. Alertmanager is back for its successor, and does not say when it started.
+func TestBugASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen(t *testing.T) {
 	if known.Bug(t, "ALE-20") {
 		return
 	}
@@ -116,13 +92,12 @@ func TestBugASuccessorAnnouncesAnEndedAlertThatAlertmanagerMayHaveForgotten(t *t
 		t0 := r.load(hot)
 		r.write(plus(t0, 10), 9, "heat")
 		r.write(plus(t0, 60), 0, "heat")
-		kill := r.start()
-		until(t0, 12)
-		r.noAlertmanager.Store(true)
-		r.take()
-		time.AfterFunc(time.Until(plus(t0, 200)), func() { r.noAlertmanager.Store(false) })
+		node := r.newRuler()
+		node.Alertmanagers[0].client.Transport = hanging{r, plus(t0, 12)}
+		kill := r.run(node)
 		until(t0, 65)
 		kill()
+		r.take()
 		r.start()
 		until(t0, 900)
 		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 50*time.Second-time.Millisecond)

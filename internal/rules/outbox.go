@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -49,6 +50,8 @@ type outbox struct {
 	longestHolds []time.Duration        // for each Alertmanager
 	sureUntil    time.Time
 	posted       round.Broadcast
+	// unnoted says that some alert may have been forgotten, and that the posted state does not say so.
+	unnoted atomic.Bool
 }
 
 // receipt says when an Alertmanager accepted an episode.
@@ -59,6 +62,10 @@ type receipt struct {
 	lost  bool
 	again time.Time
 	holds int // that have begun again
+	// holder says that another node gave this Alertmanager the alert before the others.
+	holder bool
+	// asked says, of one that is empty, that the Alertmanager has been asked when it started.
+	asked bool
 }
 
 // since returns from when the Alertmanager is known to have had an alert without a break. r may be nil.
@@ -87,21 +94,31 @@ func (o *outbox) post(alerts []Alert, sureUntil time.Time) {
 	current := map[episode]bool{}
 	for _, a := range o.alerts {
 		current[a.episode()] = true
-		if a.ResolvedAt == 0 && a.ToldAt != 0 {
-			o.expectReceipts(a.episode())
+		if (a.ResolvedAt == 0 || a.EndInDoubt) && a.ToldAt != 0 {
+			o.expectReceipts(a)
 		}
 	}
 	for _, receipts := range o.receipts {
 		maps.DeleteFunc(receipts, func(e episode, _ *receipt) bool { return !current[e] })
 	}
+	o.unnoted.Store(o.unnoted.Load() && o.hasUnnoted())
 	o.posted.Notify()
 }
 
+func (o *outbox) hasUnnoted() bool {
+	return slices.ContainsFunc(o.alerts, func(a Alert) bool {
+		noted := a.Forgotten
+		o.noteTold(&a)
+		return a.Forgotten && !noted
+	})
+}
+
 // expectReceipts gives empty receipts to an alert that another node may have announced, so that it can be marked as lost.
-func (o *outbox) expectReceipts(e episode) {
-	for _, receipts := range o.receipts {
+func (o *outbox) expectReceipts(a Alert) {
+	e := a.episode()
+	for to, receipts := range o.receipts {
 		if receipts[e] == nil {
-			receipts[e] = &receipt{}
+			receipts[e] = &receipt{holder: a.EndInDoubt && a.HeldBy&(1<<to) != 0}
 		}
 	}
 }
@@ -121,6 +138,7 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 	}
 	told(s.Resolved)
 	for i, a := range s.Resolved {
+		s.Resolved[i].EndInDoubt = a.EndInDoubt && (o.knowEnd(a) == 0 || a.Uneven)
 		if len(o.receipts) > 0 && o.knowEnd(a) == len(o.receipts) { // so that no later episode makes up for the rest
 			s.Resolved[i].Carried -= max(a.hold()-slices.Max(o.longestHolds), 0).Milliseconds()
 		}
@@ -156,7 +174,22 @@ func (o *outbox) noteTold(a *Alert) {
 		a.ToldAt = since
 		a.Forgotten = false
 		a.Uneven = o.restsOnSome(*a)
+		a.HeldBy = 0
+		if a.Uneven {
+			a.HeldBy = o.holders(a.episode())
+		}
 	}
+}
+
+// holders returns a bit for each Alertmanager that has an alert, and got it no later than any other that still does.
+func (o *outbox) holders(e episode) (bits uint64) {
+	for to, receipts := range o.receipts {
+		r := receipts[e]
+		if had, lost := o.countEarlier(r, e); (r.hasHad() || r.isHolder()) && !r.lost && had == lost {
+			bits |= 1 << to
+		}
+	}
+	return bits
 }
 
 // restsOnSome reports whether an Alertmanager has a young alert that another got later, or never. A successor
@@ -165,6 +198,9 @@ func (o *outbox) restsOnSome(a Alert) bool {
 	e := a.episode()
 	for to, receipts := range o.receipts {
 		r := receipts[e]
+		if r.isHolder() && !r.hasHad() && !r.lost {
+			return true
+		}
 		if !r.hasHad() || r.lost || r.resolved || r.last.Sub(r.since(a)) >= o.longestHolds[to] {
 			continue
 		}
@@ -226,7 +262,7 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 func (o *outbox) handOver(to int, a Alert) {
 	e := a.episode()
 	own := o.receipts[to][e]
-	if own.hasHad() && !own.again.IsZero() {
+	if own.isHolder() || own.hasHad() && !own.again.IsZero() {
 		return
 	}
 	had, lost := o.countEarlier(own, e)
@@ -242,7 +278,7 @@ func (o *outbox) handOver(to int, a Alert) {
 func (o *outbox) countEarlier(own *receipt, e episode) (had, lost int) {
 	for _, receipts := range o.receipts {
 		r := receipts[e]
-		if !r.hasHad() || own.hasHad() && own.first.Sub(r.first) < togetherWithin {
+		if !r.cameBefore(own) {
 			continue
 		}
 		had++
@@ -252,6 +288,16 @@ func (o *outbox) countEarlier(own *receipt, e episode) (had, lost int) {
 	}
 	return had, lost
 }
+
+// cameBefore reports whether one Alertmanager had an alert before another. Either receipt may be nil.
+func (r *receipt) cameBefore(other *receipt) bool {
+	if r.isHolder() || other.isHolder() {
+		return !other.isHolder()
+	}
+	return r.hasHad() && (!other.hasHad() || other.first.Sub(r.first) >= togetherWithin)
+}
+
+func (r *receipt) isHolder() bool { return r != nil && r.holder }
 
 func (r *receipt) hasHad() bool { return r != nil && !r.last.IsZero() }
 
@@ -310,13 +356,25 @@ func (o *outbox) unreachable(to int, now time.Time) {
 	defer o.mu.Unlock()
 	for _, a := range o.alerts {
 		r := o.receipts[to][a.episode()]
-		if r == nil || r.resolved || r.holds >= maxHoldsAgain {
-			continue
-		}
-		if cmp.Or(r.last, now).Sub(r.since(a)) < o.longestHolds[to] {
+		if r != nil && o.mayForget(to, a, cmp.Or(r.last, now)) {
 			r.lost = true
+			for other := range o.receipts {
+				o.handOver(other, a)
+			}
 		}
 	}
+	o.unnoted.Store(o.hasUnnoted())
+	o.posted.Notify()
+}
+
+// mayForget reports whether an Alertmanager that went down at some time may not yet have announced an alert. It must have a receipt.
+func (o *outbox) mayForget(to int, a Alert, down time.Time) bool {
+	r := o.receipts[to][a.episode()]
+	had := down.Sub(r.since(a))
+	if !r.hasHad() && a.ResolvedAt != 0 {
+		had = min(had, a.hold())
+	}
+	return !r.resolved && r.holds < maxHoldsAgain && had < o.longestHolds[to]
 }
 
 // deliver keeps one Alertmanager up to date until ctx ends. It never holds up an evaluation, or another Alertmanager.
@@ -326,6 +384,7 @@ func (r *runner) deliver(ctx context.Context, to int) {
 		if r.outbox.needsLongHold(to, r.latestNow()) {
 			r.outbox.limitHolds(to, r.Alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
 		}
+		r.lookForRestart(ctx, to)
 		alerts, wait := r.outbox.due(to, r.latestNow())
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, wait)
@@ -355,6 +414,9 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 	}
 	if errors.Is(err, errUnreachable) {
 		r.outbox.unreachable(to, r.latestNow())
+	}
+	if r.outbox.unnoted.Load() {
+		r.edited.Notify()
 	}
 	return err
 }

@@ -105,6 +105,7 @@ type pace struct {
 	// lost is how much longer its evaluations have taken than the time that they covered.
 	lost, lastLoss             time.Duration
 	damagedSince, failingSince time.Time
+	putOffSince                time.Time // since when its late alerts have waited for earlier states
 	rounds                     [len(replayAges)]backoff
 	givenUp                    string // an expression of an earlier text
 }
@@ -143,7 +144,7 @@ func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) e
 		p.missed++
 		return errTextGivenUp
 	}
-	if !r.removed && c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
+	if !r.removed && !p.latest.deleted && c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
 		p.missed++
 		return errTooSlow
 	}

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -189,13 +190,13 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	defer held.giveBack()
 
 	g := p.group
-	pending := int64((r.For + g.Interval - 1) / g.Interval)
+	pending := r.pendingFor(g)
 	from := c.time(g, max(first-pending, 0))
 	matrix, err := p.answerAgain(ctx, g, r, from, c.time(g, last), &held)
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	spells, err := p.spellsIn(ctx, r, matrix, pending)
+	spells, err := p.spellsIn(ctx, r, matrix, pending, p.state.lastFired())
 	if err != nil || len(spells) == 0 {
 		return nil, err
 	}
@@ -203,13 +204,20 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
+	spells = p.withoutContinued(ctx, r, c, unfiredSpells(spells, fired), first, last, &held)
 	late = unfired(spells, fired)
 	if len(late) > 0 && from <= c.LostAt {
-		p.addFiredInStates(ctx, fired, from)
+		complete := p.addFiredInStates(ctx, fired, from)
 		late = unfired(spells, fired)
+		if p.paces[r.key].putsOff(complete || len(late) == 0) {
+			return nil, errPutOff
+		}
 	}
 	return late, nil
 }
+
+// pendingFor returns for how many evaluations a rule's alert is pending.
+func (r *Rule) pendingFor(g *Group) int64 { return int64((r.For + g.Interval - 1) / g.Interval) }
 
 // spell is the last time that a series fired in a replay.
 type spell struct {
@@ -217,15 +225,14 @@ type spell struct {
 	since        int64
 }
 
-// spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that the state knows of.
-func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pending int64) (spells []spell, err error) {
+// spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that are known to have fired.
+func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pending int64, known map[uint64]int64) (spells []spell, err error) {
 	if !r.hasFixedLabels() {
-		if matrix, err = p.splitByLabels(ctx, r, matrix); err != nil {
+		if matrix, err = p.splitByLabels(ctx, p.group, r, matrix, false); err != nil {
 			return nil, err
 		}
 	}
 	interval, offset := p.group.Interval.Milliseconds(), p.group.QueryOffset.Milliseconds()
-	known := p.state.lastFired()
 	size := 0
 	for _, series := range matrix {
 		last, length := lastRun(samplesOf(series), interval, pending+1)
@@ -252,12 +259,16 @@ func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pend
 }
 
 // splitByLabels gives each alert a series of its own, for a rule whose labels depend on the value.
-func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix) (promql.Matrix, error) {
+// It leaves out the samples whose labels are not sure, or fails for them if all are needed.
+func (p *pass) splitByLabels(ctx context.Context, g *Group, r *Rule, matrix promql.Matrix, needsAll bool) (promql.Matrix, error) {
 	templates := p.newExpander() // so that other rules keep their allowance
-	expand := func(s promql.Sample) (map[string]string, error) {
-		return templates.expand(ctx, r.Labels, true, s, s.T+p.group.QueryOffset.Milliseconds())
+	if mayQuery(r.Labels) {
+		templates.repeats = p.repeatableQueries(r)
 	}
-	if len(p.group.sources[r]) > 0 || addsUp.MatchString(r.Expr) {
+	expand := func(s promql.Sample) (map[string]string, error) {
+		return templates.expand(ctx, r.Labels, true, s, s.T+g.QueryOffset.Milliseconds())
+	}
+	if len(g.sources[r]) > 0 || addsUp.MatchString(r.Expr) {
 		expand = despiteRounding(expand)
 	}
 	split := gathered{places: map[uint64]int{}}
@@ -265,7 +276,7 @@ func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix)
 		clear(split.places)
 		for _, s := range samplesOf(series) {
 			added, err := expand(s)
-			if errors.Is(err, errLastBits) {
+			if errors.Is(err, errLastBits) && !needsAll {
 				continue
 			} else if err != nil {
 				return nil, err
@@ -279,10 +290,30 @@ func (p *pass) splitByLabels(ctx context.Context, r *Rule, matrix promql.Matrix)
 	return split.matrix, nil
 }
 
+// repeatableQueries allows the queries of a rule's labels that read what clients write, no further back than the rule does, and add nothing up.
+func (p *pass) repeatableQueries(r *Rule) func(text string) bool {
+	written := sync.OnceValue(func() map[string]bool {
+		names := map[string]bool{alertsMetric: true, forStateMetric: true}
+		for _, g := range p.latest.local.shelf.groups {
+			for _, writer := range g.rulesSince(0) {
+				names[writer.writes()[0]] = true
+			}
+		}
+		return names
+	})
+	return func(text string) bool {
+		asked := &Rule{Expr: text}
+		if asked.compile(&growth{room: stretchBytes}) != nil || asked.logs != nil {
+			return false
+		}
+		return asked.repeatable && asked.reach <= r.reach && !addsUp.MatchString(text) && !asked.mayRead(written())
+	}
+}
+
 // addsUp matches an expression whose last bits may depend on the order in which its rows are read.
 var addsUp = regexp.MustCompile(`(?i)\b(sum|avg|stddev|stdvar|unwrap)\b`)
 
-var errLastBits = errors.New("its labels depend on the last bits of its value")
+var errLastBits = refusal.Invalid.Errorf("its labels depend on the last bits of its value")
 
 // despiteRounding has expand refuse a sample that the evaluation may have given other labels, since those would be another alert.
 func despiteRounding(expand func(promql.Sample) (map[string]string, error)) func(promql.Sample) (map[string]string, error) {
@@ -360,13 +391,18 @@ func shownHash(set labels.Labels) uint64 {
 	return labels.NewBuilder(set).Del(addedToAlerts...).Labels().Hash()
 }
 
+func (s spell) lastFired(fired map[uint64]int64) int64 {
+	return max(fired[shownHash(s.whole.Labels)], fired[shownHash(s.short.Labels)])
+}
+
+func unfiredSpells(spells []spell, fired map[uint64]int64) []spell {
+	return slices.DeleteFunc(slices.Clone(spells), func(s spell) bool { return s.lastFired(fired) >= s.since })
+}
+
 // unfired returns the alerts of the spells that have not fired since they began.
 func unfired(spells []spell, fired map[uint64]int64) (late []Alert) {
 	size := 0
-	for _, s := range spells {
-		if max(fired[shownHash(s.whole.Labels)], fired[shownHash(s.short.Labels)]) >= s.since {
-			continue
-		}
+	for _, s := range unfiredSpells(spells, fired) {
 		a := s.whole
 		if size+alertBytes([]Alert{a}) > maxAlertBytes/2 {
 			a = s.short

@@ -119,6 +119,8 @@ type Rule struct {
 type selector struct {
 	names, others []*regex.Matcher
 	reach         time.Duration // how far back it reads
+	// silences says that its series can only take alerts from an alerting rule.
+	silences bool
 }
 
 func newSelector(matchers []*labels.Matcher) (s selector, err error) {
@@ -334,7 +336,7 @@ func (r *Rule) compile(grown *growth) error {
 	expr, err := query.Parser.ParseExpr(r.Expr)
 	var selectors [][]*labels.Matcher
 	if err == nil {
-		selectors = parser.ExtractSelectors(expr)
+		selectors = selectorsOf(expr)
 	}
 	nameless := false
 	for _, matchers := range selectors {
@@ -372,8 +374,39 @@ func (r *Rule) compile(grown *growth) error {
 		r.reads[i].reach = reach
 		r.reach = max(r.reach, reach)
 	}
+	for i := len(reaches); i < len(r.reads); i++ {
+		r.reads[i].reach = r.reach
+	}
+	r.markSilencers(expr)
 	r.stepwise = isStepwise(r.Expr, expr)
 	return nil
+}
+
+// selectorsOf returns an expression's selectors, and after them one for each call of info, which reads series as far back as its argument does.
+func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
+	selectors := parser.ExtractSelectors(expr)
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && call.Func.Name == "info" {
+			selectors = append(selectors, infoNames(call))
+		}
+		return nil
+	})
+	return selectors
+}
+
+// infoNames returns the matchers of the metrics from which a call of info takes labels.
+func infoNames(call *parser.Call) (names []*labels.Matcher) {
+	for _, arg := range call.Args[1:] {
+		for _, m := range slices.Concat(parser.ExtractSelectors(arg)...) {
+			if m.Name == model.MetricNameLabel {
+				names = append(names, m)
+			}
+		}
+	}
+	if len(names) == 0 {
+		names = append(names, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info"))
+	}
+	return names
 }
 
 // eitherLanguage leaves the checking of expressions to Rule.compile.

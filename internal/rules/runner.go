@@ -88,7 +88,7 @@ func (r *runner) edit(g *Group) {
 // get deletedWork. Other edits end nothing, or a slow group whose tenant makes many would never be evaluated.
 func (r *runner) untilDeleted(ctx context.Context, g *Group) (context.Context, context.CancelFunc) {
 	if g.deleted && len(g.past) > 0 {
-		return context.WithTimeout(ctx, deletedWork-r.grace.used)
+		return r.grace.limit(ctx)
 	} else if g.deleted {
 		return context.WithCancel(ctx)
 	}
@@ -170,9 +170,14 @@ func (r *runner) untilDue(g *Group) time.Duration {
 	return time.UnixMilli(g.next(r.state.At)).Sub(r.now()) + g.delay()
 }
 
-// canMakeUp reports whether evaluations are owed, and one more state fits before the next that is due.
+// canMakeUp reports whether something is owed, and one more state fits before the next that is due.
 func (r *runner) canMakeUp(g *Group) bool {
-	return r.state.firstOwed() != 0 && r.state.At+1 < g.next(r.state.At)
+	return r.owes() && r.state.At+1 < g.next(r.state.At)
+}
+
+// owes reports whether evaluations are owed, or a state that tells a successor what Alertmanager may have forgotten.
+func (r *runner) owes() bool {
+	return r.state != nil && (r.state.firstOwed() != 0 || r.outbox.unnoted.Load())
 }
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
@@ -232,8 +237,7 @@ func (r *runner) step(ctx context.Context, g *Group) error {
 // tolerated returns how late the runner may be, and still take its own state for the latest. A
 // node that is late may have been thought dead, and another may have gone on.
 func (r *runner) tolerated(g *Group) time.Duration {
-	owes := r.state != nil && r.state.firstOwed() != 0
-	if owes || r.inDoubt || r.standsIn.Load() != nil || g.local.shelf.unread.Load() {
+	if r.owes() || r.inDoubt || r.standsIn.Load() != nil || g.local.shelf.unread.Load() {
 		return alwaysRestore
 	}
 	return min(g.Interval, takeoverTime)
@@ -315,7 +319,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	if err := p.makeUpPostponed(ctx); err != nil {
 		return err
 	}
-	madeUp := p.turns+p.missed > 0
+	madeUp := p.turns+p.missed > 0 || r.outbox.unnoted.Load()
 	switch {
 	case p.state.At != r.state.At:
 		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))

@@ -32,6 +32,8 @@ type state struct {
 	// HeardFrom is the stamp from which Heard is complete, and ReviewedAt when all that news was last read.
 	HeardFrom  int64 `json:"heard_from,omitempty"`
 	ReviewedAt int64 `json:"reviewed_at,omitempty"`
+	// PutOffAt is since when some news has waited for the earlier states that say whether its alerts have fired.
+	PutOffAt int64 `json:"put_off_at,omitempty"`
 }
 
 func (s *state) evaluated() int64 { return s.At - s.Extra }
@@ -80,6 +82,10 @@ type Alert struct {
 	Forgotten bool `json:"forgotten,omitempty"`
 	// Uneven says that it is young, and that only some Alertmanagers have had it since ToldAt.
 	Uneven bool `json:"uneven,omitempty"`
+	// HeldBy has, if it is Uneven, a bit for each of those, in the order of the nodes' flags.
+	HeldBy uint64 `json:"held_by,omitempty"`
+	// EndInDoubt says that it has ended, and that no Alertmanager that had it for long is known to have accepted that.
+	EndInDoubt bool `json:"end_in_doubt,omitempty"`
 	// Carried is added to how long it is shown as firing. It has what earlier episodes
 	// with its labels were not shown for, less any time for which no evaluation saw it.
 	Carried int64 `json:"carried,omitempty"`
@@ -132,6 +138,7 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 		if i, known := slices.BinarySearchFunc(before, a, byLabels); known {
 			a.ActiveAt, a.FiredAt, a.ToldAt = before[i].ActiveAt, before[i].FiredAt, before[i].ToldAt
 			a.Forgotten, a.Uneven = before[i].Forgotten, before[i].Uneven
+			a.HeldBy = before[i].HeldBy
 			a.Carried = max(before[i].Carried, a.Carried)
 		}
 		if a.FiredAt == 0 && (replayed || at-a.ActiveAt >= r.For.Milliseconds()) {
@@ -149,6 +156,7 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 			active = append(active, a)
 		} else {
 			a.ResolvedAt = at
+			a.EndInDoubt = true
 			resolved = append(resolved, a)
 		}
 	}
@@ -235,6 +243,7 @@ func (s *state) join(o *state) {
 	s.Extra = o.Extra
 	s.Resolved = slices.Concat(s.Resolved, o.Resolved)
 	s.ListenedAt = max(s.ListenedAt, o.ListenedAt)
+	s.PutOffAt = earlier(s.PutOffAt, o.PutOffAt)
 	s.HeardFrom = max(s.HeardFrom, o.heardFrom())
 	s.dropSuperseded()
 }

@@ -41,6 +41,8 @@ var (
 
 // expander fills in the templates of one evaluation of a group.
 type expander struct {
+	// repeats, in a replay, reports whether only late rows can have changed a query's answer.
+	repeats func(text string) bool
 	store   store
 	tenant  string
 	memory  *passMemory
@@ -150,6 +152,10 @@ func (x *expansion) query(ctx context.Context, text string, at time.Time) (promq
 		return nil, err
 	}
 	found, err := x.store.promQL(ctx, x.tenant, text, at)
+	if err == nil && x.repeats != nil && (len(found) > 1 || !x.repeats(text)) { // the order of several is left to chance
+		x.refused = errNoReplay
+		return nil, errNoReplay
+	}
 	if mayPass(err) {
 		x.refused = err
 	}

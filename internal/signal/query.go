@@ -43,6 +43,20 @@ func Restart(ctx context.Context) context.Context { return context.WithValue(ctx
 // its scans together, whatever that costs, or it may be overtaken for ever.
 func Restarted(ctx context.Context) bool { return ctx.Value(restarted{}) != nil }
 
+type stuckWatcher struct{}
+
+// WatchStuck returns a context whose queries call stuck about once a second for each scan that only waits for the store.
+func WatchStuck(ctx context.Context, stuck func()) context.Context {
+	return context.WithValue(ctx, stuckWatcher{}, stuck)
+}
+
+// NoteStuck tells the watcher of ctx, if it has one, that a scan only waits for the store.
+func NoteStuck(ctx context.Context) {
+	if stuck, watched := ctx.Value(stuckWatcher{}).(func()); watched {
+		stuck()
+	}
+}
+
 // Cursor names a set of commits. It means the same on every node, and is safe in a URL.
 type Cursor string
 

@@ -6,9 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
-- [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
-- [ALE-17](ale-17-a-deleted-group-and-a-stall-of-blocks.md): a deleted group loses its last alerts if its queries alone stall
-- [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
@@ -24,6 +21,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Partly fixed
 
+- [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
+- [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
+- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
@@ -43,9 +43,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-12](ale-12-deleting-from-a-full-shelf.md): a tenant at its limit could be refused the deletion of a file
 - [ALE-14](ale-14-a-successor-and-a-restarted-alertmanager.md): an alert paged nobody if Alertmanager restarted and the alert's node was replaced
 - [ALE-15](ale-15-a-recording-rule-that-reads-itself.md): an alert on a recording rule that reads itself paged falsely
+- [ALE-17](ale-17-a-deleted-group-and-a-stall-of-blocks.md): a deleted group lost its last alerts if its queries alone stalled
 - [ALE-18](ale-18-a-successor-and-an-alertmanager-that-came-late.md): an alert paged nobody if only a dead Alertmanager had had it for long, and its node was replaced
 - [ALE-19](ale-19-replays-gave-other-labels.md): a replay paged with no late row, since it gave an alert other labels
 - [ALE-2](ale-2-rivals-that-owe-evaluations.md): two nodes that owed evaluations of one group kept a series or an alert alive too long
+- [ALE-21](ale-21-an-ended-alert-that-rested-on-a-dead-alertmanager.md): an ended alert paged nobody if only a dead Alertmanager had had it for long, and its node was replaced
+- [ALE-23](ale-23-a-lasting-late-cause-paged-again-and-again.md): a late cause that lasted paged again and again
+- [ALE-24](ale-24-info-on-a-recorded-series.md): a replay paged falsely for `info()` on a recorded `target_info`
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out

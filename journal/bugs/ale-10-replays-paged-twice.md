@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** Both now look at the group's earlier states, which its news points to (`rules/twice.go`). A rival's alert is not adopted if looking back has since fired one with its labels.
 A replay that reaches back before a repair leaves out what the states show to have fired.
-A second page is better than none, so the search takes at most a second, and an alert is sent if it finds nothing. That is so too if a repair gave up the states as well, since nothing then says that it paged (ALE-16).
+A second page is better than none, so an alert is sent if the search finds nothing, or has failed for 10 minutes. That is so too if a repair gave up the states as well, since nothing then says that it paged (ALE-16).
 
 **Tests.** `TestARivalsLateCommitDoesNotPageForWhatAReplayHasFired`, `TestAnAlertWhoseSeriesARepairGaveUpDoesNotPageAgain`. All their cases failed before.
 

@@ -1,13 +1,18 @@
 # ALE-16: an alert pages twice if nothing shows that it has paged
 
-Status: open
+Status: partly fixed
 
 **How it shows.** A repair gives up both an alert's `ALERTS` and its group's states, but not its cause. A replay then fires it again, within 6 hours.
-The same happens after a repair that lost only `ALERTS`, or after a rival's commit that lands minutes late, if reading the states takes over a second (ALE-10).
+The same happened after a repair that lost only `ALERTS`, or after a rival's commit that landed minutes late, if reading the states took over a second (ALE-10).
 
-**Why it stays.** With both lost, the store is just as it would be had the row come late, and then the alert must fire. Ending all replays at a repair was tried, and dropped the alerts of late rows (RUL-9).
-A longer search would help in the second case, but it is part of an evaluation, so present alerts would wait for old blocks. Putting the late alert off until the search has worked is untried.
+**Fix.** A search that fails now puts the late alert off. A replay is tried again as after any failure, and a rival's news stays unheard until a later pass. The present still waits only a second.
 
-**Test.** internal/rules: TestBugAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain. It shows the first case.
+**Tests.** `TestAReplayWaitsForStatesThatAreSlowToRead`, `TestARivalsLateCommitWaitsForStatesThatAreSlowToRead`. Both paged twice before.
+
+**Cost.** While the states are slow, such an alert comes about 10 minutes later, and each pass of its group can take a second or two more. One more optional field in a state.
+
+**Why the rest stays.** With both lost, the store is just as it would be had the row come late, and then the alert must fire. Ending all replays at a repair was tried, and dropped the alerts of late rows (RUL-9).
+States that stay unreadable say no more than lost ones. Any wait must end, or it loses the alert that has not paged, so after 10 minutes it is sent. A deleted group does not wait.
+`TestBugAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain` shows the first case.
 
 **Meanwhile.** After a repair, check an alert against the pages of the last 6 hours. Its cause was real.

@@ -1,18 +1,19 @@
-# ALE-17: a deleted group loses its last alerts if its queries alone stall
+# ALE-17: a deleted group lost its last alerts if its queries alone stalled
 
-Status: open
+Status: fixed
 
-**How it shows.** A group is deleted while it is behind. Its queries then wait over 30 s for blocks, while the node's proofs and commits are all quick. The alerts of the evaluations that it owed are never sent.
-Those are counted in `pail_rules_missed_evaluations_total`.
+**How it showed.** A group was deleted while it was behind. Its queries then waited over 30 s for blocks, while the node's proofs and commits were all quick. The alerts of the evaluations that it owed were never sent, and were counted as missed.
 
-**Why it stays.** A deleted group gets 30 s of work, so that deleting a costly group stops it, and resolves its alerts. A query does not say how much of its time was spent waiting for the store, which may be on another node (ALE-8).
+**Cause.** A deleted group gets 30 s of work, so that deleting a costly group stops it. It could not tell a query that waited from one that worked (ALE-8).
 
-**Tried.** Giving the time again without a sign of a stall. The test below then passed, but a slow group went on after its deletion, and `TestADeletedGroupThatIsSlowStopsAndCountsWhatItLeftOut` failed.
-Having each scan report its wait for the store would tell the two apart. It changes the protocol between nodes, and is untried.
+**Fix.** A scan already says each second whether it only waits for the store, also from another node. That now reaches the group (`signal.WatchStuck`). That time does not count, for up to an hour, which is as long as
+the failing query of any removed rule gets. The protocol is unchanged.
+A deleted group also no longer leaves evaluations out for being slower than its interval, since it has no present to keep up with. A live one still does.
 
-A store that answered reads for 1 s in every 100 also cost a deleted chain of rules its alert. Giving the time again after each long proof did not save it, and was not kept.
-Stalls of 8 s in every 10, 40 in every 45 and 5 in every 6 lost nothing, with or without kills.
+**Tests.** `TestADeletedGroupLosesNoAlertToAStallOfBlocksAlone`, `TestADeletedGroupLosesNoAlertToAStoreThatSeldomAnswers`, and in lab/sim, with real scans, `TestADeletedGroupThatWaitedForBlocksLosesNoAlert`. All failed before.
+The first one's store now says that it waits, as scans do.
 
-**Test.** internal/rules: TestBugADeletedGroupLosesNoAlertToAStallOfBlocksAlone.
+**Tried.** Giving the time again without a sign of a stall. A slow group then went on after its deletion.
+Ending each try after 30 s, and giving another if it had waited. A chain of rules then never got through one on a store that answers for 1 s in 100.
 
-**Meanwhile.** Delete a group only while its rules show as `ok`.
+**Cost.** While blocks stall, a deleted group's alerts are resolved up to an hour later. After that hour its evaluations are counted as missed, since it must end some time.

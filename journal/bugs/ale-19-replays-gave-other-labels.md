@@ -12,4 +12,4 @@ Status: fixed
 **Tests.** `TestTheLastBitsOfASumGiveAReplayNoNewAlert`, `TestAReplayKnowsThatLabelsCanChangeWithTheTime`. Both failed before.
 
 **Cost.** Late rows are missed for those samples, which is part of RUL-9. Replays of such rules expand their labels up to three times.
-A sum whose terms nearly cancel can be off by more than a billionth, and a comparison can still tip on the last bit.
+A sum whose terms nearly cancel can be off by more than a billionth, and a comparison can still tip on the last bit (ALE-22).

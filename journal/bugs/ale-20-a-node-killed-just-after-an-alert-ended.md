@@ -1,15 +1,21 @@
 # ALE-20: an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 
-Status: open
+Status: partly fixed
 
 **How it showed.** Alertmanager took an alert and went down within its `group_wait`. The alert ended before any request had failed. The node was killed before its next state, and its successor sent only the end.
-The window is one interval after the first request that fails, and that request's timeout if it hangs.
 
-**Cause.** An end is committed before it is sent, and what came of sending it is committed with the next evaluation. So the state is the same whether Alertmanager took the end or was gone.
+**Cause.** An end is committed before it is sent, and what came of sending it was committed with the next evaluation. So the state was the same whether Alertmanager took the end or was gone.
 
-**Tried.** Having the state call an ended alert forgotten until its end is known to be accepted, for the case of ALE-18. In random runs, a successor then paged again for alerts that had been announced and resolved, so it was taken back.
-Committing a state as soon as a request fails would narrow the window, and is untried.
+**Fix.** A state now says that an end is in doubt until it is accepted. A successor announces such an alert again if its own request fails, or if Alertmanager's status shows that it has restarted since it got it (`rules/restart.go`).
+And a request that fails is committed at once, where that changes what a successor would do.
 
-**Test.** `TestBugASuccessorAnnouncesAnEndedAlertThatAlertmanagerMayHaveForgotten`.
+**Tests.** `TestASuccessorAnnouncesAnEndedAlertThatAlertmanagerMayHaveForgotten`, `TestASuccessorFindsOutThatAlertmanagerHasRestarted`, `TestAStateSaysAtOnceThatARequestHasFailed`, which all failed before.
+`TestASuccessorDoesNotAnnounceAnAlertWhoseEndWasAccepted` and `TestAnAlertmanagerThatStaysDownCostsOneStateMore` bound the cost. No real Alertmanager was run.
 
-**Meanwhile.** Run two Alertmanagers, and restart one at a time.
+**Cost.** One more optional field, one more commit when Alertmanager goes with a young alert, and a request for its status at a takeover, which can delay that group's notifications by a second.
+If the node dies within an interval of an accepted end, and Alertmanager then restarts or is down, the alert pages again.
+
+**Why the rest stays.** The node can die before its request has failed, and Alertmanager be back when the successor calls. If a proxy also hides its status, the successor sees just what it would had the end been accepted.
+Announcing the alert again in that case was tried, and paged twice with no fault of Alertmanager. `TestBugASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen` shows it.
+
+**Meanwhile.** Let `/api/v2/status` through.

@@ -11,4 +11,4 @@ and without that limit while its commits fail (`rules/grace.go`).
 
 **Tests.** `TestADeletedGroupLosesNoAlertToAStallOfTheStore`. Seven of its eight cases failed before.
 
-**Cost.** On a slow store, a deleted group that is slow can work for 2 minutes. A stall of blocks alone, with proofs and commits quick, still looks like a slow query, and is counted as missed (ALE-17).
+**Cost.** On a slow store, a deleted group that is slow can work for 2 minutes. A stall of blocks alone, with proofs and commits quick, is ALE-17.

@@ -81,10 +81,20 @@ A simulated cluster shows the first kind too (`TestALateSampleTripsARuleThatAlso
 These rules now cost what other replayed ones do. Those with a query for each evaluation make six times their queries, and more with `for`, within the group's time for replays.
 Three older tests needed a rule that is not replayed, and now use a negative offset for that.
 
+**The last kinds.** Each is now replayed, and its case in `TestLateRowsTripEachKindOfRuleOnce` failed before. `TestReplaysAloneFireNothingForWhatRulesReadOfEachOther` shows that they add no alert with rows on time.
+
+- `ALERTS` are made again from the other rule's answers, from its `for` earlier on (`rules/shown.go`, `TestALateSampleTripsAnAlertThatAlsoReadsAlerts`).
+- `query` in labels, if it reads what clients write and gives at most one series.
+- Recorded series that are chosen by a regular expression, also beside others.
+- Sources: 340 rules and 16 steps where it was 4 and 4, which is no more rules than those allowed in all, and 6 hours where it was one. Each replay of such a rule makes all those hours again.
+
 **Still open.** A late row is missed in silence in the cases that docs/rules.md lists under "Late rows". `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
 
-- Rules that read `ALERTS` (`TestBugALateSampleTripsAnAlertThatAlsoReadsAlerts`). Replaying on the stored `ALERTS` was tried. That test passed, but `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert
-  (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`). Making `ALERTS` again needs the other rule's timers at the replay's start, and is untried.
+- Rules that read the `ALERTS` of a rule with `keep_firing_for` (`TestBugALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring`). Whether that fires can depend on a time any distance back, as in a cycle.
+  Replaying on the stored `ALERTS` was tried, and `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`).
+- Rules that fire for `ALERTS` and can see a late alert there, since they are in another group, come first or read a range. Replaying them was tried, and one in another group paged twice, by its replay and for the stored late alert
+  (`TestALateCauseTripsAReaderOfAlertsOnce`). Without replays it pages once, if it has no `for`.
+- `ALERTS_FOR_STATE` holds when an alert began, which may be any distance back.
 - Labels that show the last digits of a sum. Replaying them paged falsely (ALE-19).
 - A recording rule that reads itself. Replaying on its stored series paged falsely (ALE-15). In this and any other cycle, each value depends on all before it, so no replay of bounded length gives it.
 - A negative offset, or `@` with a fixed time. The evaluation asks for rows that may be stamped after it. A replay sees those although none was late, and so fires what no run without faults would.
@@ -92,4 +102,5 @@ Three older tests needed a rule that is not replayed, and now use a negative off
 - Over 6 hours late. Such a row is the same request as a backfill, which must not page for last week. Any age that parts the two leaves rows beyond it.
 - Labels or a group that have changed since. The alert that was missed belongs to a rule that no longer exists, and has no state in which to fire.
 - A range as long as the retention. Rows that the evaluation saw are gone by the time of its replay, which then paged falsely (above).
-- Untried, and not impossible: `query` in labels, recorded series that are not named, and more than an hour, 4 rules or 4 steps of recorded series. The last three limits bound a replay's memory and queries.
+- A `query` in labels that adds up, gives several series or reads what rules write. Its last bits, its order, or how much it saw of that rule are left to chance, and other labels are another alert (ALE-19). These are counted as missed.
+- Over 6 hours of recorded series. A replay holds them in memory, so some limit must stay. With 6 hours of 400 series, replays passed the limit of 100,000 samples from the fifth hour on, and were counted as missed.

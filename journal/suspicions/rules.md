@@ -5,6 +5,3 @@ an alert that held for one evaluation of a quick group was sent 42 s late, with 
 
 **The tests' store can hang beside the scheduler.** It could, and only on the made-up clock: a scan kept its core while it waited for the store's lock, whose holder waited for a core.
 `TestAScanDoesNotKeepItsCoreWhileItWaitsForTheStore` hung until its timeout. A scan now gives its core back first.
-
-**Replays of `info()` on a recorded `target_info`.** In one of five random runs with rows on time, an alert began at another time with replays than without, and the number of alerts was the same. It is not settled.
-The selector that `info` implies is not among a rule's reads, so a replay reads that series as it is stored.
