@@ -351,7 +351,8 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 }
 
 // unreachable notes that an Alertmanager may have restarted, and forgotten the alerts that it had not yet announced.
-func (o *outbox) unreachable(to int, now time.Time) {
+// It reports whether a state has thereby become due.
+func (o *outbox) unreachable(to int, now time.Time) (stateDue bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range o.alerts {
@@ -363,8 +364,9 @@ func (o *outbox) unreachable(to int, now time.Time) {
 			}
 		}
 	}
-	o.unnoted.Store(o.hasUnnoted())
 	o.posted.Notify()
+	unnoted := o.hasUnnoted()
+	return !o.unnoted.Swap(unnoted) && unnoted
 }
 
 // mayForget reports whether an Alertmanager that went down at some time may not yet have announced an alert. It must have a receipt.
@@ -412,10 +414,7 @@ func (r *runner) send(ctx context.Context, to int, alerts []Alert) (err error) {
 		err = worse(err, r.sendBatch(ctx, to, alerts[:n]))
 		alerts = alerts[n:]
 	}
-	if errors.Is(err, errUnreachable) {
-		r.outbox.unreachable(to, r.latestNow())
-	}
-	if r.outbox.unnoted.Load() {
+	if errors.Is(err, errUnreachable) && r.outbox.unreachable(to, r.latestNow()) {
 		r.edited.Notify()
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -292,21 +291,12 @@ func (p *pass) splitByLabels(ctx context.Context, g *Group, r *Rule, matrix prom
 
 // repeatableQueries allows the queries of a rule's labels that read what clients write, no further back than the rule does, and add nothing up.
 func (p *pass) repeatableQueries(r *Rule) func(text string) bool {
-	written := sync.OnceValue(func() map[string]bool {
-		names := map[string]bool{alertsMetric: true, forStateMetric: true}
-		for _, g := range p.latest.local.shelf.groups {
-			for _, writer := range g.rulesSince(0) {
-				names[writer.writes()[0]] = true
-			}
-		}
-		return names
-	})
 	return func(text string) bool {
 		asked := &Rule{Expr: text}
 		if asked.compile(&growth{room: stretchBytes}) != nil || asked.logs != nil {
 			return false
 		}
-		return asked.repeatable && asked.reach <= r.reach && !addsUp.MatchString(text) && !asked.mayRead(written())
+		return asked.repeatable && asked.reach <= r.reach && !addsUp.MatchString(text) && !asked.mayRead(p.latest.written)
 	}
 }
 

@@ -72,6 +72,7 @@ type Group struct {
 	// Only a Ruler's own copy of a group has these.
 	past    []*Group           // its earlier texts, in order
 	sources map[*Rule][]source // of the rules of all its texts
+	written map[string]bool    // the metrics that its tenant's rules write
 	local   *local
 }
 

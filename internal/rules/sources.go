@@ -45,7 +45,12 @@ func link(groups []*Group) (complete bool) {
 	for _, g := range groups {
 		l.addWriters(g)
 	}
+	written := map[string]bool{}
+	for name := range l.writers {
+		written[name] = true
+	}
 	for _, g := range groups {
+		g.written = written
 		g.sources = map[*Rule][]source{}
 		l.addReaders(g, g)
 	}
