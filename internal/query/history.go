@@ -32,10 +32,11 @@ type cursor struct {
 	time int64 // see signal.Flushed
 	// counted is the checkpoint that numbered the epochs. If an older one is put back, they are numbered anew.
 	counted catalog.Version
+	anchor  anchor // of that checkpoint
 }
 
-// A cursor of version 1 has only its snapshot.
-const cursorVersion = 2
+// A cursor of version 1 has only its snapshot, and one of version 2 has no anchor.
+const cursorVersion = 3
 
 func (c cursor) encode() signal.Cursor {
 	w := &wire.Writer{}
@@ -44,6 +45,7 @@ func (c cursor) encode() signal.Cursor {
 	w.Int(c.time)
 	w.Uint(c.counted.Generation)
 	w.Fixed(c.counted.Term)
+	c.anchor.encode(w)
 	return signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B))
 }
 
@@ -52,9 +54,12 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 	r := wire.NewReader(b)
 	version := r.Byte()
 	c := cursor{Snapshot: catalog.DecodeSnapshot(r)}
-	if version != 1 {
+	if version >= 2 {
 		c.time = r.Int()
 		c.counted = catalog.Version{Generation: r.Uint(), Term: r.Fixed()}
+	}
+	if version >= 3 {
+		c.anchor = decodeAnchor(r)
 	}
 	if err != nil || version < 1 || version > cursorVersion || r.Done() != nil {
 		return c, refusal.Invalid.Errorf("the cursor is not one that a tail has sent")
@@ -74,6 +79,7 @@ func (s *session) open(text signal.Cursor) (cursor, error) {
 // dated counts c's epochs by the checkpoint. It gives c the time of that, if c holds all that its blocks do.
 func (s *session) dated(c cursor) cursor {
 	c.counted = s.cp.Version()
+	c.anchor = s.anchors.of(s.cp)
 	c.Epoch = max(c.Floor, min(c.Epoch, s.cp.Epoch))
 	_, high := s.cp.Watermarks(s.request.Kind, s.request.Keys)
 	if s.cp.Inside(high, c.Snapshot) {
@@ -95,12 +101,8 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	if !s.strong && s.lacksPartOf(since) {
 		return step, errUnproven
 	}
-	descends := s.cp.SurelyDescends(since.counted)
-	if !descends && s.hasLostPartOf(since) { // the bucket may have been restored, and then even its floor was counted twice
-		return step, signal.ErrGap
-	}
-	if since.Epoch < s.cp.Rebuilt || !descends { // its last epochs may have been counted twice
-		since.Epoch = since.Floor
+	if since, err = s.recount(since); err != nil {
+		return step, err
 	}
 	var until cursor
 	switch low := s.cp.LowWatermark(); {
@@ -118,6 +120,26 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	step.To = s.dated(until).encode()
 	s.take(since, until)
 	return step, nil
+}
+
+// recount leaves c only those epochs that are known to be the checkpoint's too. It holds the same lines as before.
+func (s *session) recount(c cursor) (cursor, error) {
+	if c.counted == (catalog.Version{}) && s.hasLostPartOf(c) { // it names no checkpoint, so only its commits can tell
+		return c, signal.ErrGap
+	}
+	if s.cp.SurelyDescends(c.counted) {
+		if c.Epoch < s.cp.Rebuilt { // its last epochs may have been counted twice
+			c.Epoch = c.Floor
+		}
+		return c, nil
+	}
+	floor, ok := c.anchor.floorIn(s.cp, c.Floor) // if the bucket was restored, even its floor was counted twice
+	if !ok || s.hasLostPartOf(c) {
+		return c, signal.ErrGap
+	}
+	c.Floor = floor
+	c.Epoch = floor
+	return c, nil
 }
 
 // lacksPartOf reports whether c has commits that the snapshot has not. The shards might then take their retries for new rows.

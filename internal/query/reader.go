@@ -55,7 +55,8 @@ type Reader struct {
 	// Node keeps the ids of its reads apart from those of other nodes.
 	Node commit.NodeID
 
-	reads atomic.Uint64
+	reads   atomic.Uint64
+	anchors anchors
 }
 
 // Read calls run with a snapshot that satisfies q, and again, from the start,
@@ -131,6 +132,7 @@ func (r *Reader) read(ctx context.Context, q signal.Query, run func(context.Cont
 			}
 			request.Snapshot = snapshot
 			s = newSession(r.Shards, r.Catalog.Current(), r.Catalog.Roster(), request, task)
+			s.anchors = &r.anchors
 			s.strong = q.Consistency == signal.Strong
 			defer s.watch.stop()
 			return run(ctx, s)
@@ -251,6 +253,7 @@ type session struct {
 	roster  *catalog.Roster
 	request shard.Request
 	watch   *stopwatch
+	anchors *anchors
 	strong  bool // whether the snapshot has every commit from before the read
 	// answered means that one call of Scan has had all its replies.
 	answered atomic.Bool

@@ -55,8 +55,11 @@ func (a Arrivals) Note() string {
 }
 
 // ArrivalsOf reads the Note of a log block.
-func ArrivalsOf(b Block) (a Arrivals) {
-	r := wire.NewReader([]byte(b.Contents().Note))
+func ArrivalsOf(b Block) Arrivals { return ReadArrivals(b.Contents().Note) }
+
+// ReadArrivals reads what Note wrote.
+func ReadArrivals(note string) (a Arrivals) {
+	r := wire.NewReader([]byte(note))
 	a.First = r.Uint()
 	a.Last = a.First + r.Uint()
 	a.Unknown = r.Int()

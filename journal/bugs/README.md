@@ -26,7 +26,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
-- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 
 ## Unexplained
@@ -202,6 +201,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md): after a rollback that nobody could notice, a live tail skipped lines in silence
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
+- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes

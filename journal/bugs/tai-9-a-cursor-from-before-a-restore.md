@@ -1,6 +1,6 @@
 # TAI-9: long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In the simulator, a tail read three lines, and the whole bucket was put back as it had been before them. New lines were written.
 The tail went on only after a repair, or after 34 changes of leader. It lacked some of the new lines, and gave no error. A tail that goes on sooner is closed, as [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md) says.
@@ -8,14 +8,21 @@ The tail went on only after a repair, or after 34 changes of leader. It lacked s
 **Cause.** A checkpoint knows its last 32 terms, and a rebuilt one none. A cursor from before those went on from its floor, but after a restore that epoch too has been counted twice.
 With only the catalog put back it has not: a floor moves by flushes, and their records show the rollback.
 
-**Fix.** Such a cursor is refused, with the error of a gap, if it names a commit that the store does not have.
+**Fix.** Such a cursor must show that it belongs to this history, or gets the error of a gap. The store must have every commit that the cursor names, and its anchor (query/anchor.go).
+The anchor is the last epoch that has lines in a block, and the position of the lane that wrote that block. That record was written after the epoch was numbered, and a catalog keeps the end of every lane, through repairs too.
+So a store that has the record has the same epochs up to there. The cursor gives up its later epochs, which held no line, and reads them again.
 
-**Test.** lab/sim `TestALiveTailSkipsNoLineInSilenceLongAfterTheBucketWasRestored`, both of whose cases failed before.
+**Tests.** In lab/sim, these failed without the fix: `TestALiveTailSkipsNoLineInSilenceLongAfterTheBucketWasRestored`, `TestALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore/a_repair`,
+`TestALiveTailThatWasCatchingUpSkipsNoLineInSilenceLongAfterARestore` and `TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes`.
+`TestLiveTailsGoOnFromCursorsThatNoCheckpointRemembers` holds the other side: ten cursors from all stages of a store's life go on, with each line once. query `TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone` has the older cursors.
 
-**What is left.** A cursor names no commits of retired lanes, nor those that it has passed by epochs. So it shows nothing if every ingester that wrote after the copy had been gone for a while,
-or if the tail was still catching up. `TestBugALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore` fails so.
-To tell for sure, the checkpoint would have to keep every term for the whole retention, and through a repair that finds no checkpoint. To refuse all older cursors would bring back [TAI-2](tai-2-a-tail-that-is-away-closes.md) for every repair.
+**Cost.** A cursor has a new version, about 18 characters longer. No stored format changed. A node that serves tails looks at each block's entry once for each checkpoint.
+A tail may close at a repair, or after 32 leaders, where it went on: if records that it rests on were lost, if its newest flushed lines were in a hole, or if its cursor is of version 2.
 
-**Cost.** A tail that has sent lines whose records were then lost may close at the repair, where it went on. No format changed.
+**Limits.** A cursor of c82c954 names no checkpoint. It must be accepted for a tail to live through the upgrade, and shows a restore only by its commits.
+A repair also takes in blocks whose flush was never recorded. Until their rows are flushed again, such a block may be the anchor, which then shows less. That was not run.
 
-**Tried against the fix.** In the simulator, a tail resumed after 34 restarts of all nodes, and after repairs that lost nothing: without the checkpoint or the whole catalog, with its lanes retired 15 minutes before, and at a node that had been paused or could not read the checkpoint. It was never closed, and sent each line once.
+**Tries that failed.** At first only the cursor's commits were checked. But a cursor names no commits of retired lanes, nor those that it has passed by epochs.
+To keep every term would not outlast a repair that finds no checkpoint, and to refuse all older cursors would bring back [TAI-2](tai-2-a-tail-that-is-away-closes.md) for every repair.
+
+**Tried against the first fix.** In the simulator, a tail resumed after 34 restarts of all nodes, and after repairs that lost nothing: without the checkpoint or the whole catalog, with its lanes retired 15 minutes before, and at a node that had been paused or could not read the checkpoint. It was never closed, and sent each line once.

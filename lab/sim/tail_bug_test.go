@@ -55,18 +55,3 @@ func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog(t *testing.T) {
 		require.ElementsMatch(t, []string{"0", "1", "2"}, tail.lines)
 	})
 }
-
-// The cursor names no commit that is lost, since their lane has been retired.
-func TestBugALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore(t *testing.T) {
-	if known.Bug(t, "TAI-9") {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		retire := func(writer *Host) {
-			writer.Kill()
-			s.until("its lanes are retired", func() bool { return s.checkpoint().Floor > 0 })
-			time.Sleep(time.Minute)
-		}
-		tailAfterARestore(s, retire, forgettings["a repair"])
-	})
-}

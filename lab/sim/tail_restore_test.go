@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/logs/logql"
+	"pail/internal/signal"
+	"pail/lab/check"
+)
+
+// retire kills a writer, and waits until no cursor names its commits.
+func (s *stage) retire(writer *Host) {
+	floor := s.checkpoint().Floor
+	writer.Kill()
+	s.until("its lanes are retired", func() bool { return s.checkpoint().Floor > floor })
+	time.Sleep(time.Minute)
+}
+
+func (s *stage) restore(copied objects) {
+	s.killAll()
+	s.erase(s.Keys("")...)
+	s.putBack(copied)
+}
+
+// The cursor names no commit that is lost, since their lane has been retired.
+func TestALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore(t *testing.T) {
+	for name, forget := range forgettings {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailAfterARestore(s, s.retire, forget) })
+		})
+	}
+}
+
+// Each of these moves a tail's epochs past the copy, and gives it no line that the copy lacks.
+var lostWithoutLines = map[string]func(*stage){
+	"metrics": func(s *stage) {
+		s.killAll() // so that the anchor's lane ends as it does in the copy
+		s.start(querier)
+		writer := s.start(ingester)
+		for slot := range 3 {
+			s.send(writer, s.batch(slot, s.books[slices.Index(check.Signals[:], check.Metrics)]))
+			time.Sleep(4 * time.Second)
+		}
+		s.retire(writer)
+	},
+	"a repair": forgettings["a repair"],
+}
+
+func TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes(t *testing.T) {
+	for name, lost := range lostWithoutLines {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				at := time.Now()
+				tail := s.openTail(s.start(querier))
+				writer := s.start(ingester)
+				s.sendTailed(writer, 0, at)
+				s.retire(writer)
+				old := s.backUp("")
+				lost(s)
+				tail.catchUp(s.start(querier))
+				s.restore(old)
+
+				s.sendTailed(s.start(both), 1, at)
+				s.rest()
+				forgettings["a repair"](s)
+				tail.resume()
+				tail.catchUp(s.start(both))
+				require.Equal(t, []string{"0", "1"}, tail.lines)
+			})
+		})
+	}
+}
+
+// The tail has come by epochs, so its cursor names no commit at all.
+func TestALiveTailThatWasCatchingUpSkipsNoLineInSilenceLongAfterARestore(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		at := time.Now()
+		reader := s.start(querier)
+		tail := s.openTail(reader)
+		old := s.backUp("")
+		writer := s.start(ingester)
+		for number := range 3 {
+			s.sendTailed(writer, number, at)
+			time.Sleep(4 * time.Second)
+		}
+		s.rest()
+		require.NoError(t, tail.poll(reader, signal.Strong))
+		require.True(t, tail.follower.Behind())
+		require.Len(t, tail.lines, 3)
+		s.restore(old)
+
+		s.sendTailed(s.start(both), 3, at)
+		s.rest()
+		forgettings["a repair"](s)
+		tail.hasFiveLinesOrSaysWhyNot(s.start(both), at)
+	})
+}
+
+// A tail stops after each step of a store's life. Nothing is lost, so none may close.
+func TestLiveTailsGoOnFromCursorsThatNoCheckpointRemembers(t *testing.T) {
+	for name, forget := range forgettings {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { tailsFromLongAgo(s, forget) })
+		})
+	}
+}
+
+func tailsFromLongAgo(s *stage, forget func(*stage)) {
+	at := time.Now()
+	reader := s.start(querier)
+	writer := s.start(ingester)
+	var want []string
+	send := func() {
+		s.sendTailed(writer, len(want), at)
+		want = append(want, fmt.Sprint(len(want)))
+	}
+	replaceWriter := func() {
+		s.retire(writer)
+		writer = s.start(ingester)
+	}
+	replaceReader := func() {
+		reader.Kill()
+		reader = s.start(querier)
+		time.Sleep(time.Minute)
+	}
+	sendMetrics := func() { s.send(writer, s.batch(0, s.books[slices.Index(check.Signals[:], check.Metrics)])) }
+	repair := func() {
+		forgettings["a repair"](s)
+		reader = s.start(querier)
+		writer = s.start(ingester)
+	}
+	live := s.openTail(reader)
+	var tails []*liveTail
+	for _, step := range []func(){func() {}, send, s.rest, send, replaceWriter, sendMetrics, replaceWriter, replaceReader, repair, send} {
+		step()
+		live.catchUp(reader)
+		stopped := *live
+		stopped.lines = slices.Clone(live.lines)
+		stopped.follower = logql.Resume(live.query, live.follower.Cursor())
+		tails = append(tails, &stopped)
+	}
+	send()
+	forget(s)
+	writer = s.start(both)
+	send()
+	for i, tail := range tails {
+		tail.catchUp(writer)
+		require.ElementsMatch(s.t, want, tail.lines, "the tail that stopped after step %d", i)
+	}
+}
