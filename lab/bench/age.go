@@ -118,7 +118,7 @@ func Rush(ctx context.Context, c Config) error {
 func newAger(f *fleet.Fleet, c Config) *ager {
 	c.Parts = max(1, c.Parts)
 	a := &ager{Config: c, fleet: f, start: c.Fleet.Start.Truncate(time.Second), ingesters: newPool(c.Ingesters), readers: newPool(c.Queriers)}
-	a.client = newClient(c.Tenant, &a.meters)
+	a.client = c.loadClient(&a.meters)
 	a.bodies.New = func() any { return new([]byte) }
 	for _, signal := range fleet.Signals {
 		if c.takes(signal) && (len(c.Age.Signals) == 0 || slices.Contains(c.Age.Signals, signal)) {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -65,6 +66,10 @@ type Config struct {
 	Progress io.Writer
 
 	scenario *Scenario
+	// These are for a run on a made-up clock. transport, if not nil, carries the load in place of the
+	// network. With readBackAll, even a fleet of two hosts has a main job in every second.
+	transport   http.RoundTripper
+	readBackAll bool
 }
 
 // run is the state of one benchmark. Each peer has a run of its own, which Pail's drives.
@@ -224,7 +229,7 @@ func newRunOn(f *fleet.Fleet, c Config, aged past) *run {
 	r.opens = r.begins.Add(c.Warmup)
 	r.closes = r.opens.Add(c.Duration)
 	r.ledger = newLedger(r)
-	r.client = newClient(c.Tenant, &r.meters)
+	r.client = c.loadClient(&r.meters)
 	r.recorder = newRecorder(c.scenario, r.opens)
 	backlog := max(4096, backlogSeconds*len(fleet.Signals)*r.fleet.Hosts()/c.Parts)
 	r.writeSlots = make(slots, backlog)

@@ -58,6 +58,15 @@ func newClient(tenant string, m *meters) *client {
 	}}
 }
 
+// loadClient returns a client for the fleet's load.
+func (c Config) loadClient(m *meters) *client {
+	client := newClient(c.Tenant, m)
+	if c.transport != nil {
+		client.http.Transport = c.transport
+	}
+	return client
+}
+
 // do tries nodes until one answers, and reports false if it gave up. After a
 // failed connection it tries another node at once; after a refusal it backs off.
 func (c *client) do(ctx context.Context, p *pool, q request) (reply, bool) {

@@ -5,6 +5,7 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/lab/known"
 	"pail/lab/launch/launchtest"
 )
 
@@ -49,7 +51,26 @@ func TestLargeScenariosKillTheirNodesOneAfterAnother(t *testing.T) {
 	}
 }
 
+// This has the load and the checks of the next test, but for how much one core must bear, which depends on the machine.
+func TestLargeOverloadOfRealNodesIsOfferedAndNoAnswerIsWrong(t *testing.T) {
+	const flags = "--scale 0.012 --age 0 --minute 6 --scenario"
+	search := scenarios(t, flags, "capacity")[0]
+	for _, failure := range search.Scenario.Failures {
+		require.Regexp(t, "own load was borne|ran late", failure, search.Table())
+	}
+	_, passed := highestBorne(search.Scenario.Overload.Steps)
+	assert.True(t, passed, search.Scenario.Overload.Steps)
+
+	capacity := max(1, search.Scenario.Overload.Capacity)
+	report := scenarios(t, flags, "overload", "--capacity", fmt.Sprint(capacity))[0]
+	requireEventDone(t, report)
+	assert.Greater(t, report.Offered.Queries, 0.012*queriesPerSecond)
+}
+
 func TestLargeOverloadFindsACapacityAndDoublesIt(t *testing.T) {
+	if known.Bug(t, "TES-11") {
+		return
+	}
 	report := scenarios(t, "--scale 0.012 --age 0 --minute 6 --scenario overload")[0]
 	requireEventDone(t, report)
 	overload := report.Scenario.Overload

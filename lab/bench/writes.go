@@ -65,7 +65,7 @@ func (r *run) drawFollowUp(w fleet.Write) (f followUp) {
 		delays := []time.Duration{50 * time.Millisecond, 2 * time.Second, 2 * time.Minute}
 		f.resendAt = time.Now().Add(rand.N(max(1, min(delays[rand.IntN(len(delays))], time.Until(r.closes)))))
 	}
-	if u := rand.Float64(); u < share {
+	if u := rand.Float64(); u < share || r.readBackAll {
 		f.readBack = r.draw(question{Class: ruleToken + class(w.Signal), Draw: rand.Uint64(), About: &w})
 	} else if u < share+probes/hosts/float64(len(fleet.Signals)) {
 		f.probe = r.draw(question{Class: probePoll, Draw: rand.Uint64(), About: &w})

@@ -60,7 +60,7 @@ func Bug(t *testing.T, ids ...string) (ran bool) {
 	return true
 }
 
-// runAlone runs one test of this binary without its mark. Nodes that it starts end with it.
+// runAlone runs one test of this binary without its mark. If that is cut short, so is all that it has started.
 func runAlone(ctx context.Context, name string, within bounds) (output []byte, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -73,6 +73,7 @@ func runAlone(ctx context.Context, name string, within bounds) (output []byte, e
 	cmd.Stdout = &printed
 	cmd.Stderr = &printed
 	cmd.WaitDelay = time.Second
+	cmd.Cancel = func() error { return kill(family(cmd.Process.Pid)) }
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -86,26 +87,44 @@ func runAlone(ctx context.Context, name string, within bounds) (output []byte, e
 			}
 			return printed.Bytes()[:min(printed.Len(), 4<<10)], err
 		case <-time.After(50 * time.Millisecond):
-			if resident(strconv.Itoa(cmd.Process.Pid)) > within.bytes {
+			if resident(family(cmd.Process.Pid)) > within.bytes {
 				stop(errors.New("it took too much memory"))
 			}
 		}
 	}
 }
 
-// resident returns the memory of a process and its descendants, or 0 where there is no /proc.
-func resident(pid string) (total int64) {
-	var size, pages int64
-	statm, _ := os.ReadFile("/proc/" + pid + "/statm")
-	if _, err := fmt.Sscan(string(statm), &size, &pages); err != nil {
-		return 0
-	}
-	total = pages * int64(os.Getpagesize())
-	lists, _ := filepath.Glob("/proc/" + pid + "/task/*/children")
+// family returns a process and, where there is a /proc, its descendants.
+func family(pid int) []int {
+	pids := []int{pid}
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		children, _ := os.ReadFile(list)
 		for child := range strings.FieldsSeq(string(children)) {
-			total += resident(child)
+			if id, err := strconv.Atoi(child); err == nil {
+				pids = append(pids, family(id)...)
+			}
+		}
+	}
+	return pids
+}
+
+func kill(pids []int) (err error) {
+	for _, pid := range pids {
+		if process, findErr := os.FindProcess(pid); findErr == nil {
+			err = errors.Join(err, process.Kill())
+		}
+	}
+	return err
+}
+
+// resident returns the memory of some processes, or 0 where there is no /proc.
+func resident(pids []int) (total int64) {
+	for _, pid := range pids {
+		var size, pages int64
+		statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+		if _, err := fmt.Sscan(string(statm), &size, &pages); err == nil {
+			total += pages * int64(os.Getpagesize())
 		}
 	}
 	return total

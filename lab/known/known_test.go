@@ -1,6 +1,7 @@
 package known
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -27,6 +28,11 @@ func TestAct(t *testing.T) {
 		panic("the bug")
 	case "hang":
 		time.Sleep(time.Hour)
+	case "start and grow":
+		child := exec.CommandContext(t.Context(), "sleep", "600")
+		require.NoError(t, child.Start())
+		fmt.Println(child.Process.Pid)
+		fallthrough
 	case "grow":
 		for range 100 {
 			held = append(held, []byte(string(make([]byte, 10<<20))))
@@ -49,6 +55,19 @@ func TestAMarkedTestIsRunAndBounded(t *testing.T) {
 		_, err := runAlone(t.Context(), "TestAct", within)
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestWhatAMarkedTestHasStartedEndsWhenItIsCutShort(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		return
+	}
+	t.Setenv(actVariable, "start and grow")
+	output, err := runAlone(t.Context(), "TestAct", bounds{time: time.Minute, bytes: 200 << 20})
+	require.ErrorContains(t, err, "too much memory")
+	var child int
+	_, err = fmt.Sscan(string(output), &child)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return resident([]int{child}) == 0 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestAMarkedTestPassesEitherWayAndItsOutcomeIsReported(t *testing.T) {
