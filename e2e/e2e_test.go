@@ -44,7 +44,21 @@ func start(t *testing.T, config launch.Config) rig {
 	if config.Bucket != "" { // only the stand-in takes each node's name for its key
 		config.NodeEnv = append(config.NodeEnv, "AWS_ACCESS_KEY_ID="+os.Getenv("AWS_ACCESS_KEY_ID"))
 	}
-	return rig{launchtest.Start(t, config), t, check.NewClient()}
+	return rig{launchtest.Start(t, config), t, check.NewClientOver(pools{check.NewTransport(), check.NewTransport()})}
+}
+
+// pools keeps the load's connections apart from the test's own. The load hangs up early, and if that is just
+// as a reply without a body comes, net/http closes the connection though another request has taken it.
+type pools struct{ load, own http.RoundTripper }
+
+// ofLoad is a key in the context of the load's requests.
+type ofLoad struct{}
+
+func (p pools) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Context().Value(ofLoad{}) != nil {
+		return p.load.RoundTrip(r)
+	}
+	return p.own.RoundTrip(r)
 }
 
 func node(p *launch.Process) check.Node { return check.NodesOf(p)[0] }
@@ -63,7 +77,7 @@ func (r rig) add(role launch.Role, args ...string) *launch.Process {
 
 // load loads every node until stop is called.
 func (r rig) load() (stop func()) {
-	ctx, cancel := context.WithCancel(r.t.Context())
+	ctx, cancel := context.WithCancel(context.WithValue(r.t.Context(), ofLoad{}, true))
 	var running sync.WaitGroup
 	load := check.Load{Nodes: check.NodesOf(r.Nodes()...), Seed: 1, Rate: 30}
 	running.Go(func() { r.client.Run(ctx, load) })

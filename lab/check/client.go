@@ -31,8 +31,11 @@ type Client struct {
 }
 
 // NewClient returns a Client whose history begins now.
-func NewClient() *Client {
-	return NewClientOver(&http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second})
+func NewClient() *Client { return NewClientOver(NewTransport()) }
+
+// NewTransport returns the way in which NewClient reaches the nodes.
+func NewTransport() *http.Transport {
+	return &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: 10 * time.Second}
 }
 
 // NewClientOver is NewClient with another way to reach the nodes.
