@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -322,5 +323,30 @@ func TestACoreThatIsGivenBackAtOnceIsNotCharged(t *testing.T) {
 		}
 		tasks.Wait()
 		assert.Zero(b.t, time.Duration(cpu.Load()))
+	})
+}
+
+// watchedCounter calls a function when it is counted up.
+type watchedCounter struct {
+	prometheus.Counter
+	watch func()
+}
+
+func (c watchedCounter) Inc() { c.watch() }
+
+// A wait is counted just after it is ended, so that is the first moment at which the goroutine may get to its Pause.
+func TestAGoroutineHasItsCoreWhenItIsWoken(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		first, holder := b.Start(b.ctx, KeepUp, "")
+		defer holder.End()
+		second, waiter := b.Start(b.ctx, KeepUp, "")
+		defer waiter.End()
+		require.NoError(b.t, Yield(first))
+		require.NotNil(b.t, b.request(workerOf(second)), "it must wait")
+
+		var hadCore bool
+		b.metrics.forCore[KeepUp].count = watchedCounter{watch: func() { hadCore = workerOf(second).since.Load() != 0 }}
+		Pause(first)
+		require.True(b.t, hadCore)
 	})
 }

@@ -20,3 +20,6 @@ With costs that hovered around it, up to 153 of 200 rosters in a row moved somet
 
 That mend changed every cost a little, and so the placement in busy clusters too. `queriers` at 48 nodes then recovered in 30 s instead of 20, with a p99 of 1,193 ms where 1,000 are allowed, and passed without the mend.
 Now only small costs change: they fade in between the bound and twice that. The scenario is [that close to its target](tes-2-dropped-scenarios.md), so another placement may miss it as well.
+
+**Tried against that.** Costs hovered by 10% and by 30% around 0.9 to 8 times the bound, on 6 to 18 nodes. At most 12 of 200 rosters moved something, where at most 5 do with no bound at all.
+The excess is where costs fade in. It was left, since such a shard holds next to nothing.

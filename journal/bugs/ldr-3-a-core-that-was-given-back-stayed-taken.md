@@ -11,6 +11,7 @@ So it held the core while it waited for the bucket, until the lease ran out, and
 **Fix.** The core is noted before the goroutine is woken.
 
 **Test.** `TestACoreThatIsGivenBackAtOnceIsNotCharged` in internal/sched. It shows a race, so without the fix it failed in only 3 runs of 10, with a quarter of its present rounds.
+`TestAGoroutineHasItsCoreWhenItIsWoken` looks at the very moment of the race, and failed in 50 runs of 50 without the fix.
 
 **What is not proven.** That this race is what made the simulation's test fail rests on the 50 ms. No other way to be charged a lease was found, but a delay that was planted at the race did not fail that test in 12 runs.
 
