@@ -196,17 +196,15 @@ func (c *Cluster) serveQuota(ctx context.Context, r *wire.Reader, reply func([]b
 	}))
 }
 
-// serveFormerQuota keeps the rate for the nodes of an earlier build. They identify series in another way, and must judge those themselves.
+// serveFormerQuota judges for the nodes of an earlier build, which identify series in another way.
 func (c *Cluster) serveFormerQuota(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
 	req := quota.DecodeFormerRequest(r)
 	if err := r.Done(); err != nil {
 		return err
 	}
-	if len(req.Series) > 0 {
-		return errUnknownCall(methodFormerQuota)
-	}
-	if _, err := c.Ledger.Grant(ctx, req); err != nil {
+	refused, err := c.Ledger.GrantFormer(ctx, req)
+	if err != nil {
 		return err
 	}
-	return reply(message(func(w *wire.Writer) { quota.WriteSeries(w, nil) }))
+	return reply(message(func(w *wire.Writer) { quota.WriteSeries(w, refused) }))
 }

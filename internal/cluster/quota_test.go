@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -178,5 +179,62 @@ func TestSeriesThatAnotherJudgeRefusesDoNotUseUpTheRate(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, v.Refused, 100)
 		}
+	})
+}
+
+// askAsFormer asks as a node of an earlier build does: if the keeper cannot answer, that node judges by itself.
+func askAsFormer(ctx context.Context, from *Cluster, req quota.Request) (refused []uint64, err error) {
+	refused, err = callOnce(ctx, from, from.keepers(req.Tenant)[0], request(methodFormerQuota, req.EncodeFormer), quota.ReadSeries)
+	if isVerdict(err) {
+		return refused, err
+	}
+	return from.Ledger.GrantFormer(ctx, req)
+}
+
+// others returns the nodes that are not the keeper of the tenant "a".
+func (j *judges) others() []*Cluster {
+	keeper := j.nodes[0].keepers("a")[0]
+	return slices.DeleteFunc(slices.Clone(j.nodes), func(c *Cluster) bool { return c.Self.Node == keeper.Node })
+}
+
+func TestARateHoldsOverBothBuildsForATenantWithASeriesLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		senders := newJudges(t, 4).others()
+		granted := 0
+		for i := range 600 {
+			req := quota.Request{Tenant: "a", MaxRate: 100, MaxSeries: 10, Rows: 50, Series: []uint64{1}}
+			var err error
+			if i%3 == 0 {
+				_, err = senders[0].CheckQuota(t.Context(), req)
+			} else {
+				_, err = askAsFormer(t.Context(), senders[i%3], req)
+			}
+			if err == nil {
+				granted += 50
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.LessOrEqual(t, granted, 100*(60+5)+50)
+		require.GreaterOrEqual(t, granted, 100*60)
+	})
+}
+
+// Series 1 is 101 to this build. It has the only place, and keeps it through a flood that would use up the rate if it counted.
+func TestAKeeperJudgesTheSeriesOfAnEarlierBuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		senders := newJudges(t, 4).others()
+		for i := range 100 {
+			flood := slices.Repeat([]uint64{uint64(2 + i)}, 100)
+			req := quota.Request{Tenant: "a", MaxRate: 100, MaxSeries: 1, Rows: 101, Series: append([]uint64{1}, flood...)}
+			refused, err := askAsFormer(t.Context(), senders[i%3], req)
+			require.NoError(t, err)
+			require.Equal(t, flood, refused)
+		}
+		time.Sleep(time.Minute)
+
+		upgraded := quota.Request{Tenant: "a", MaxSeries: 1, Series: []uint64{102, 101}, Former: []uint64{2, 1}}
+		v, err := senders[0].CheckQuota(t.Context(), upgraded)
+		require.NoError(t, err)
+		require.Equal(t, []uint64{102}, v.Refused)
 	})
 }

@@ -17,9 +17,8 @@ lab/sim `TestATenantAtItsRateIsRefusedNothingWhateverBefallsItsKeeper` and clust
 **Cost.** Only a tenant that has a limit pays. Its writes take as much longer as its keeper is slow, and 5 s at most. A frozen keeper holds them for about 3 s, once on each node, where it was 0.3 s.
 The call about quotas and its reply each gain a number.
 
-**What is left.** Nodes that cannot reach each other count apart, as docs/security.md says. A node cannot tell a dead keeper from one that others still reach, so it must
-either allow the rate or refuse a tenant that is within it. A share for each node was not tried for that reason: one sender on one of 200 nodes would get a two-hundredth of its rate.
-During an upgrade from c82c954, the metrics of a tenant that has a series limit too are still counted apart by the two builds, if the keeper is of the new one.
+**Related.** Nodes that cannot reach each other count apart ([CHK-9](chk-9-each-side-of-a-partition-allows-the-rate.md)), and a new keeper may not hear of all that was used ([CHK-8](chk-8-a-second-burst-after-a-restart.md)).
+A node of an earlier build has this bug until it is upgraded: it judges by itself if its keeper is 300 ms late.
 
 **Tried against the fix.** In the simulation the keeper was paused, deaf, mute, held, drained, or without the bucket. A steady tenant had every write acknowledged, within 3.3 s, and a tenant without limits was not slowed.
 
@@ -29,3 +28,7 @@ During an upgrade from c82c954, the metrics of a tenant that has a series limit 
   That takes one more round trip, and a keeper of 6aee70d cannot be given back the rows of refused series, so there they use up the rate. cluster `TestARateHoldsOverAllSignalsWhileItsKeeperCannotJudgeSeries` was seen to fail without it.
 - Two more costs showed. Writes that waited for a frozen keeper count from when they are judged: a tenant at 90% of its rate, in batches 4 s apart, got 429 for 3 writes of 48.
   And a keeper whose bucket hangs before it has read a tenant's series holds each of that tenant's writes of metrics for 3 s, for as long as that lasts.
+  Neither breaks a promise: P96 is an upper bound, P9 lets a fault cost time, and P35 allows a refusal within a minute of one.
+- In an upgrade, a new keeper refused the old nodes' call if it had series, so each of them allowed a tenant with both limits its whole rate: 19,500 rows where 6,550 are allowed.
+  The keeper now judges those series too, in the earlier build's object, and counts all rows together. That costs it a second set of the tenant's series while old nodes write.
+  cluster `TestARateHoldsOverBothBuildsForATenantWithASeriesLimit` was seen to fail without it. `TestAKeeperJudgesTheSeriesOfAnEarlierBuild` holds the other side. Both play the old node's part with its call, and not with its binary.

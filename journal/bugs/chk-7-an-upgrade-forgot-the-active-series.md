@@ -15,7 +15,7 @@ One that is written again takes its place along. A former identity gives only on
 
 **Tried against the fix.** In an upgrade of over 10 minutes, series that went only to old nodes lost their places to a flood that went to new ones, since the keeper's copy of the earlier object expired.
 It is now read again every 30 s, until it has not been written for 10 to 20 minutes. The keeper remembers which series have moved for as long as it holds the account.
-`TestSeriesKeepTheirPlacesThroughALongUpgrade` was seen to fail without that. Old nodes still know nothing of series that only new ones have admitted.
+`TestSeriesKeepTheirPlacesThroughALongUpgrade` was seen to fail without that. Old nodes still know nothing of series that only new ones have admitted: [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md).
 
 A series that had moved, and was then written only through old nodes for 20 minutes, still lost its place. The earlier object now renews it under its new identity.
 `TestSeriesThatGoBackToTheEarlierBuildKeepTheirPlaces` was seen to fail without that.

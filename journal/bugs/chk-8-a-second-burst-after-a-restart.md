@@ -6,8 +6,11 @@ Status: open
 
 **Cause.** How much of its 5 s a tenant has used is known only to its keeper and to the nodes that it wrote through. When all of those go, the next keeper allows the 5 s anew.
 
-**Not tried.** To have a new node take the 5 s for used. That would refuse tenants that are within their rate after every restart.
+The next keeper is also told of 5 s at most. So each change of keeper forgives the rest of a write that was larger than that.
 
-**Test.** lab/sim: TestBugARateHoldsAcrossARestartOfAllNodes.
+**Tried.** A node took the 5 s for used when it started. The first test then passed, but tenants that were within their rate got 429 from every new keeper, and five tests of the rate failed.
+To tell the next keeper of more than 5 s was not tried. Those rows may since have been given back, or the rate raised, and the tenant would then be shut out for as long as the old debt lasts.
+
+**Tests.** lab/sim `TestBugARateHoldsAcrossARestartOfAllNodes`, and cluster `TestBugTheNextKeeperKnowsOfAWriteThatWasLargerThanTheBurst`.
 
 **Meanwhile.** Do not bill by the limit.

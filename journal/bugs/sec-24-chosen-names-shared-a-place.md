@@ -11,6 +11,6 @@ Status: fixed
 **Test.** metrics/chunk `TestNamesCannotBeChosenToShareAPlace`, which found one identity before the fix.
 
 **Cost.** Every series has a new identity. So that none counts twice, the objects under `quota/` have a new name and the call about quotas a new number.
-Series keep their places through an upgrade ([CHK-7](chk-7-an-upgrade-forgot-the-active-series.md)), and a node whose keeper is of the other build judges by its own ledger.
+Series keep their places through an upgrade ([CHK-7](chk-7-an-upgrade-forgot-the-active-series.md)), and while both builds run, each counts its own.
 
 **Tried against the fix.** A real node of c82c954 and a new one took writes and each other's retries on one store. Each sample counted once, the new node held the limit, and `fsck` found no damage.

@@ -27,10 +27,16 @@ const (
 	loadWait = 10 * time.Second
 )
 
+// accountID names a tenant's active series, by the numbers of this build or of earlier ones.
+type accountID struct {
+	tenant   string
+	ofFormer bool
+}
+
 // account is a ledger's copy of one tenant's active series.
 type account struct {
-	tenant string
-	used   bool // lately; guarded by Ledger.mu
+	accountID
+	used bool // lately; guarded by Ledger.mu
 
 	loaded  chan struct{} // closed once loadErr is set
 	loadErr error
@@ -48,15 +54,20 @@ type account struct {
 }
 
 // key ends in the version of the series' identities. Those of another version would take places for the same series.
-func (a *account) key() string { return a.formerKey() + ".2" }
+func (a *account) key() string {
+	if a.ofFormer {
+		return a.formerKey()
+	}
+	return a.formerKey() + ".2"
+}
 
 func (a *account) formerKey() string {
 	return fmt.Sprintf("%s%016x", folder, xxh3.HashString(a.tenant))
 }
 
 // account returns a tenant's account, once it holds what the bucket does.
-func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {
-	a := l.use(tenant)
+func (l *Ledger) account(ctx context.Context, id accountID) (*account, error) {
+	a := l.use(id)
 	if a == nil {
 		return nil, errors.New("this node is stopping: try another")
 	}
@@ -65,21 +76,21 @@ func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {
 	case <-a.loaded:
 		return a, a.loadErr
 	default:
-		return nil, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", tenant)
+		return nil, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", id.tenant)
 	}
 }
 
 // use returns a tenant's account, or nil after Wait.
-func (l *Ledger) use(tenant string) *account {
+func (l *Ledger) use(id accountID) *account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.accounts == nil {
 		return nil
 	}
-	a := l.accounts[tenant]
+	a := l.accounts[id]
 	if a == nil {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
-		l.accounts[tenant] = a
+		a = &account{accountID: id, loaded: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
+		l.accounts[id] = a
 		l.syncing.Go(func() error {
 			l.keep(a)
 			return nil
@@ -120,7 +131,7 @@ func (l *Ledger) keep(a *account) {
 	upgrading, a.loadErr = l.load(a)
 	if a.loadErr != nil {
 		l.mu.Lock()
-		delete(l.accounts, a.tenant)
+		delete(l.accounts, a.accountID)
 		l.mu.Unlock()
 	}
 	close(a.loaded)
@@ -154,7 +165,7 @@ func (l *Ledger) retire(a *account) bool {
 		a.used = false
 		return false
 	}
-	delete(l.accounts, a.tenant)
+	delete(l.accounts, a.accountID)
 	return true
 }
 

@@ -96,7 +96,7 @@ func (l *Ledger) readFormer(ctx context.Context, a *account) (inUse bool, err er
 
 // load is for an account that nobody uses yet. It reports whether the earlier build's object is still in use.
 func (l *Ledger) load(a *account) (upgrading bool, err error) {
-	if err := l.sync(l.life, a); err != nil {
+	if err := l.sync(l.life, a); err != nil || a.ofFormer {
 		return false, err
 	}
 	a.mu.Lock()

@@ -79,13 +79,13 @@ type Ledger struct {
 	rates  sync.Map // a *rate for each tenant that has had a limit on it
 
 	mu       sync.Mutex
-	accounts map[string]*account // of the tenants whose series it has judged lately
+	accounts map[accountID]*account // of the tenants whose series it has judged lately
 	syncing  round.Group
 }
 
 // NewLedger returns a Ledger that works until life ends.
 func NewLedger(life context.Context, client *bucket.Client, log *slog.Logger) *Ledger {
-	return &Ledger{life: life, client: client, log: log, accounts: map[string]*account{}}
+	return &Ledger{life: life, client: client, log: log, accounts: map[accountID]*account{}}
 }
 
 // Wait returns once the Ledger's life has ended and its goroutines have stopped.
@@ -101,9 +101,18 @@ func (l *Ledger) Wait() {
 // often as c names them. After an error nothing may be stored. Each of them counts as one row
 // less. Only the caller knows how many more they have, and may GiveBack those.
 func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
+	return l.grant(ctx, accountID{tenant: req.Tenant}, req)
+}
+
+// GrantFormer is Grant for a node of an earlier build. The rate is the same, and the series are kept where that build keeps them.
+func (l *Ledger) GrantFormer(ctx context.Context, req Request) (refused []uint64, err error) {
+	return l.grant(ctx, accountID{tenant: req.Tenant, ofFormer: true}, req)
+}
+
+func (l *Ledger) grant(ctx context.Context, id accountID, req Request) (refused []uint64, err error) {
 	var a *account
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
-		a, err = l.account(ctx, req.Tenant)
+		a, err = l.account(ctx, id)
 		if err != nil {
 			return nil, err
 		}

@@ -167,7 +167,7 @@ func TestALedgerThatCannotBeReadIsNotTakenForEmptyButADamagedOneIs(t *testing.T)
 		defer cancel()
 		j.Save(ctx) // it must return
 
-		_, err = b.Put(t.Context(), (&account{tenant: "a"}).key(), []byte("rubbish"), bucket.Condition{})
+		_, err = b.Put(t.Context(), (&account{accountID: accountID{tenant: "a"}}).key(), []byte("rubbish"), bucket.Condition{})
 		require.NoError(t, err)
 		assert.Empty(t, newJudge(t, b).refuses(1, 1))
 		synctest.Wait()
@@ -300,7 +300,7 @@ func TestSeriesKeepTheirPlacesThroughALongUpgrade(t *testing.T) {
 		}
 		for range 90 {
 			saved := savedSeries{period: periodAt(time.Now()), recent: numbers(1000, 60)}
-			_, err := j.client.Put(t.Context(), (&account{tenant: "a"}).formerKey(), saved.encode(), bucket.Condition{})
+			_, err := j.client.Put(t.Context(), (&account{accountID: accountID{tenant: "a"}}).formerKey(), saved.encode(), bucket.Condition{})
 			require.NoError(t, err)
 			require.Empty(t, refuses(0, 20), "these are written through both builds")
 			require.Len(t, refuses(100, 100), 90)
@@ -322,7 +322,7 @@ func TestSeriesThatGoBackToTheEarlierBuildKeepTheirPlaces(t *testing.T) {
 		}
 		saveFormer := func() {
 			saved := savedSeries{period: periodAt(time.Now()), recent: numbers(1000, 60)}
-			_, err := j.client.Put(t.Context(), (&account{tenant: "a"}).formerKey(), saved.encode(), bucket.Condition{})
+			_, err := j.client.Put(t.Context(), (&account{accountID: accountID{tenant: "a"}}).formerKey(), saved.encode(), bucket.Condition{})
 			require.NoError(t, err)
 		}
 		saveFormer()
