@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/lab/fleet"
 	"pail/lab/known"
 	"pail/lab/launch/launchtest"
 )
@@ -51,20 +52,17 @@ func TestLargeScenariosKillTheirNodesOneAfterAnother(t *testing.T) {
 	}
 }
 
-// This has the load and the checks of the next test, but for how much one core must bear, which depends on the machine.
+// This has the load of the next test, and those of its checks that do not go by the clock: pail-lab
+// fails after a wrong answer, a crash, or an audit that was not answered.
 func TestLargeOverloadOfRealNodesIsOfferedAndNoAnswerIsWrong(t *testing.T) {
 	const flags = "--scale 0.012 --age 0 --minute 6 --scenario"
 	search := scenarios(t, flags, "capacity")[0]
-	for _, failure := range search.Scenario.Failures {
-		require.Regexp(t, "own load was borne|ran late", failure, search.Table())
-	}
-	_, passed := highestBorne(search.Scenario.Overload.Steps)
-	assert.True(t, passed, search.Scenario.Overload.Steps)
-
 	capacity := max(1, search.Scenario.Overload.Capacity)
 	report := scenarios(t, flags, "overload", "--capacity", fmt.Sprint(capacity))[0]
-	requireEventDone(t, report)
-	assert.Greater(t, report.Offered.Queries, 0.012*queriesPerSecond)
+	assert.Equal(t, capacity, report.Scenario.Overload.Capacity)
+	for _, signal := range fleet.Signals {
+		assert.Positive(t, report.Sent[signal.String()].Rows, report.Table())
+	}
 }
 
 func TestLargeOverloadFindsACapacityAndDoublesIt(t *testing.T) {

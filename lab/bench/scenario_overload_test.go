@@ -71,10 +71,34 @@ func TestAnOverloadFindsTheCapacityAndOffersTwiceThat(t *testing.T) {
 			overload := report.Scenario.Overload
 			require.Equal(t, stepLoad(step), overload.Capacity, report.Table())
 			assert.Len(t, overload.Steps, step+1+failedSteps)
+			_, passed := highestBorne(overload.Steps)
+			assert.True(t, passed, overload.Steps)
+			for _, failure := range report.Scenario.Failures {
+				assert.Regexp(t, "went on at", failure, report.Table())
+			}
 
 			surplus := int(math.Round(2 * (2*overload.Capacity - 1)))
 			assert.Equal(t, surplus, slices.Max(slices.Collect(maps.Values(n.surplus))))
 			assert.EqualValues(t, 6*(surplus-room), overload.Abandoned)
 		})
 	}
+}
+
+func TestAnOverloadMultipliesTheQueriesToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Scenario{Event: Overload, Minute: 60, Capacity: 1.5}
+		nowhere := []string{"nowhere://node"}
+		c := Config{
+			Fleet:   fleet.Config{Scale: 0.012, Seed: 5, Start: time.Now()},
+			Signals: []fleet.Signal{fleet.Traces}, Ingesters: nowhere, Queriers: nowhere,
+			Duration: s.duration(), scenario: s,
+		}
+		r := newRun(fleet.New(c.Fleet), c, past{})
+		r.sendQueries(t.Context(), t.Context())
+		r.background.Wait()
+
+		steady := 60 * c.Fleet.Scale * queriesPerSecond * (1 - tokenRuleShare)
+		assert.InEpsilon(t, steady, r.recorder.sum(0, 60).Started, 0.2)
+		assert.InEpsilon(t, 3*steady, r.recorder.sum(s.eventAt(), s.eventAt()+60).Started, 0.12)
+	})
 }
