@@ -75,7 +75,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
 - [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant could pass its rate while the node that keeps its count was slow
 - [CHK-7](chk-7-an-upgrade-forgot-the-active-series.md): an upgrade forgot which series had a place
-- [CHK-9](chk-9-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [COL-3](col-3-leaders-stay-apart.md): after a partition, several leaders stayed apart while the store was busy, and kept it busy
@@ -207,6 +206,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
+- [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure

@@ -85,6 +85,6 @@ Each of those tests, but for the two that are noted, was seen to fail without it
 **Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again.
 A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its caches are then smaller by up to an eighth of Go's limit, and merges may take a quarter of its cores from reads. Its heap's profile is coarser, and may stop.
 A small node merges fewer blocks at a time, so it rewrites rows more often. Under 768 MiB it uploads one part at a time, and a block of over 8 MiB takes several requests.
-A flush on one core reserves 8 MiB more. Reads and caches have less while a large merge or flush runs. A tenant that has deleted thousands of groups may get 503 for new ones until those have ended. No format or protocol changed.
+A flush on one core reserves 8 MiB more. Reads and caches have less while a large merge or flush runs. A tenant that has deleted thousands of groups may get 429 for new ones until those have ended, and for a day again after each start of a node: 86 s with 5,500 of them on 256 MiB. No format or protocol changed.
 
 **Other seeds.** Before passes paid for their alerts, seeds 1 to 5 and 7 passed once each, at 430 to 472 MiB. With seed 6 the node was not idle within a minute. Afterwards that seed passed once, at 431 MiB.

@@ -1,4 +1,4 @@
-# CHK-9: a test's own write failed with the timeout of another request
+# TES-12: a test's own write failed with the timeout of another request
 
 Status: fixed
 
