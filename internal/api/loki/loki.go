@@ -17,7 +17,7 @@ const prefix = "/loki/api/v1/"
 
 // Register adds the routes of the Loki API.
 func Register(s *api.Server) {
-	catchingUp := &turns{queues: map[string]*queue{}}
+	catchingUp := &turns{queues: map[string][]*place{}}
 	for path, handler := range map[string]func(*call) (any, error){
 		"query":                        instantQuery,
 		"query_range":                  rangeQuery,

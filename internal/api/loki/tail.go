@@ -38,7 +38,8 @@ type tailer struct {
 	follower *logql.Follower
 	delay    time.Duration
 	turns    *turns
-	lagging  bool // so its next poll may be large, and needs a turn
+	lagging  bool   // so its next poll may be large, and needs a turn
+	place    *place // in the queue for that, or nil
 	// A resumable tail tells its client the cursors, and the group of each line.
 	resumable bool
 	told      signal.Cursor
@@ -76,6 +77,7 @@ func newTailer(c *call, turns *turns) *tailer {
 // tail polls once before it accepts the websocket, so that most errors get a status.
 func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
 	t := newTailer(newCall(s, w, r), turns)
+	defer t.leaveQueue()
 	defer func() {
 		for _, p := range t.waiting {
 			p.unsent.Free()
@@ -113,13 +115,26 @@ func (t *tailer) authorize() error {
 	return nil
 }
 
+func (t *tailer) awaitTurn(ctx context.Context) error {
+	if t.place == nil {
+		t.place = t.turns.join(t.snapshot.Tenant)
+	}
+	return t.place.wait(ctx)
+}
+
+func (t *tailer) leaveQueue() {
+	if t.place != nil {
+		t.turns.leave(t.place)
+		t.place = nil
+	}
+}
+
 func (t *tailer) poll(ctx context.Context) (err error) {
 	if t.lagging {
-		end, err := t.turns.take(ctx, t.snapshot.Tenant)
-		if err != nil {
+		if err := t.awaitTurn(ctx); err != nil {
 			return cmp.Or(t.authorize(), err)
 		}
-		defer end()
+		defer t.leaveQueue()
 	}
 	if err := t.authorize(); err != nil {
 		return err
@@ -134,7 +149,8 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 		})
 		return err
 	}, p.at.UnixNano())
-	t.lagging = err != nil || t.follower.Behind()
+	slow := time.Since(p.at) > pollEvery // quick polls do not crowd each other, or they would not be quick
+	t.lagging = slow && (err != nil || t.follower.Behind())
 	return err
 }
 

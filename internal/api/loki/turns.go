@@ -2,6 +2,7 @@ package loki
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,50 +17,48 @@ var errNoTurn = refusal.Busy.Errorf("many of the tenant's tails are catching up 
 // turns lets few tails catch up at a time. If all did, each might run out of time, and none would ever get on.
 type turns struct {
 	mu     sync.Mutex
-	queues map[string]*queue // by tenant
+	queues map[string][]*place // by tenant; the first few of each have their turns
 }
 
-type queue struct {
-	taken chan struct{}
-	tails int // that have a turn or wait for one
+// place is one tail's in a queue.
+type place struct {
+	tenant string
+	turn   chan struct{} // closed when it has come
 }
 
-// take waits for a turn, at most for tailTimeout.
-func (t *turns) take(ctx context.Context, tenant string) (end func(), err error) {
-	q := t.join(tenant)
+func (t *turns) join(tenant string) *place {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := &place{tenant: tenant, turn: make(chan struct{})}
+	t.queues[tenant] = append(t.queues[tenant], p)
+	if len(t.queues[tenant]) <= catchingUpAtOnce {
+		close(p.turn)
+	}
+	return p
+}
+
+// wait waits for the turn, at most for tailTimeout. The place is kept if that has not come.
+func (p *place) wait(ctx context.Context) error {
 	select {
-	case q.taken <- struct{}{}:
-		return func() {
-			<-q.taken
-			t.leave(tenant)
-		}, nil
+	case <-p.turn:
+		return nil
 	case <-time.After(tailTimeout):
-		err = errNoTurn
+		return errNoTurn
 	case <-ctx.Done():
-		err = context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	t.leave(tenant)
-	return nil, err
 }
 
-func (t *turns) join(tenant string) *queue {
+func (t *turns) leave(p *place) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	q := t.queues[tenant]
-	if q == nil {
-		q = &queue{taken: make(chan struct{}, catchingUpAtOnce)}
-		t.queues[tenant] = q
+	i := slices.Index(t.queues[p.tenant], p)
+	queue := slices.Delete(t.queues[p.tenant], i, i+1)
+	if i < catchingUpAtOnce && len(queue) >= catchingUpAtOnce {
+		close(queue[catchingUpAtOnce-1].turn)
 	}
-	q.tails++
-	return q
-}
-
-func (t *turns) leave(tenant string) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	q := t.queues[tenant]
-	q.tails--
-	if q.tails == 0 {
-		delete(t.queues, tenant)
+	t.queues[p.tenant] = queue
+	if len(queue) == 0 {
+		delete(t.queues, p.tenant)
 	}
 }

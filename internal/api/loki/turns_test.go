@@ -3,18 +3,22 @@ package loki_test
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/access"
 	"pail/internal/api"
+	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -109,4 +113,103 @@ func TestATailThatIsRevokedWhileItWaitsForATurnReadsNothing(t *testing.T) {
 		})
 		require.NoError(t, err)
 	})
+}
+
+// pipes is a listener whose connections are in memory.
+type pipes struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (p pipes) Accept() (net.Conn, error) {
+	if conn, open := <-p.accepted; open {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (p pipes) Close() error {
+	close(p.accepted)
+	return nil
+}
+
+func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
+	near, far := net.Pipe()
+	p.accepted <- far
+	return near, nil
+}
+
+func (l *liveTail) openInMemory() {
+	listener := pipes{accepted: make(chan net.Conn)}
+	server := &http.Server{Handler: l.server, ReadHeaderTimeout: time.Minute}
+	go func() { _ = server.Serve(listener) }()
+	l.t.Cleanup(func() { _ = server.Close() })
+	client := &http.Client{Transport: &http.Transport{DialContext: listener.dial}}
+	var err error
+	l.conn, _, err = websocket.Dial(l.t.Context(), "http://node/loki/api/v1/tail?query="+url.QueryEscape(`{app="a"}`), &websocket.DialOptions{HTTPClient: client})
+	require.NoError(l.t, err)
+	l.t.Cleanup(func() { _ = l.conn.CloseNow() })
+}
+
+// stuckReads never answers a strong read. Another fails if a time is sent to it, after that time.
+type stuckReads struct {
+	api.Backend
+	failAfter chan time.Duration
+}
+
+func (b stuckReads) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Consistency == signal.Strong {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	select {
+	case wait := <-b.failAfter:
+		time.Sleep(wait)
+		return nil, refusal.Unavailable.Errorf("try again")
+	default:
+		return b.Backend.Read(ctx, q, run)
+	}
+}
+
+// startStuckTails starts a tail a second. Each resumes again and again, and all its polls run out of time.
+func (l *liveTail) startStuckTails(count int) {
+	cursor := l.store.Scanner(api.DefaultTenant).(signal.History).Now()
+	var tails sync.WaitGroup
+	l.t.Cleanup(tails.Wait)
+	for range count {
+		tails.Go(func() {
+			for l.t.Context().Err() == nil {
+				l.ask(http.MethodGet, "tail", `query={app="a"}`, "cursor="+string(cursor), "X-Read-Consistency:strong")
+				time.Sleep(pollPause)
+			}
+		})
+		time.Sleep(time.Second)
+	}
+}
+
+const pollPause = 500 * time.Millisecond
+
+func TestATailThatHasFailedOnceGoesOnBesideTailsThatAreStuck(t *testing.T) {
+	for failAfter, within := range map[time.Duration]time.Duration{0: time.Second, 5 * time.Second: time.Minute} {
+		t.Run(failAfter.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { tailBesideStuckOnes(t, failAfter, within) })
+		})
+	}
+}
+
+func tailBesideStuckOnes(t *testing.T, failAfter, within time.Duration) {
+	l := liveTail{readFixture: newReadFixture(), t: t}
+	node := stuckReads{l.server.Backend, make(chan time.Duration, 1)}
+	l.server.Backend = node
+	l.startStuckTails(25)
+	l.write("one", 0, "first")
+	l.openInMemory()
+	l.until("first")
+
+	node.failAfter <- failAfter
+	time.Sleep(pollPause + failAfter + time.Millisecond)
+	l.write("one", 0, "second")
+	written := time.Now()
+	l.until("second")
+	require.LessOrEqual(t, time.Since(written), within)
 }
