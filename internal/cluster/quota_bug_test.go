@@ -16,7 +16,7 @@ import (
 func cutEveryLink(context.Context, method) error { return errors.New("there is no route") }
 
 func TestBugARateHoldsWhileNodesCannotReachEachOther(t *testing.T) {
-	if known.Bug(t, "CHK-9") {
+	if known.Bug(t, "CHK-11") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

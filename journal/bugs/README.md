@@ -9,9 +9,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
+- [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
-- [CHK-9](chk-9-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits

@@ -17,7 +17,7 @@ lab/sim `TestATenantAtItsRateIsRefusedNothingWhateverBefallsItsKeeper` and clust
 **Cost.** Only a tenant that has a limit pays. Its writes take as much longer as its keeper is slow, and 5 s at most. A frozen keeper holds them for about 3 s, once on each node, where it was 0.3 s.
 The call about quotas and its reply each gain a number.
 
-**Related.** Nodes that cannot reach each other count apart ([CHK-9](chk-9-each-side-of-a-partition-allows-the-rate.md)), and a new keeper may not hear of all that was used ([CHK-8](chk-8-a-second-burst-after-a-restart.md)).
+**Related.** Nodes that cannot reach each other count apart ([CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md)), and a new keeper may not hear of all that was used ([CHK-8](chk-8-a-second-burst-after-a-restart.md)).
 A node of an earlier build has this bug until it is upgraded: it judges by itself if its keeper is 300 ms late.
 
 **Tried against the fix.** In the simulation the keeper was paused, deaf, mute, held, drained, or without the bucket. A steady tenant had every write acknowledged, within 3.3 s, and a tenant without limits was not slowed.

@@ -1,4 +1,4 @@
-# CHK-9: each side of a partition allows a tenant its whole rate
+# CHK-11: each side of a partition allows a tenant its whole rate
 
 Status: open
 
