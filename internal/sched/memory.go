@@ -40,6 +40,8 @@ type budget struct {
 	working   int64             // the part of used that tasks hold
 	parsed    int64             // the part of working that parameters hold, which a live tail does for ever
 	keepingUp int64             // the part of working that KeepUp holds
+	tenants   int64             // the part of working that tenants hold
+	excess    int64             // the part of working that jobs have taken beyond a task's memory
 	modest    int64             // the part of working that modest accounts hold
 	headroom  int64             // what caches and tenants' heavy accounts leave free, since the collector has been short of it
 	uses      map[string]*int64 // used, by what it is for
@@ -170,7 +172,13 @@ func (a *Account) room() int64 {
 func (a *Account) roomLeaving(headroom int64) int64 {
 	m := &a.s.memory
 	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
-	free := m.limit - m.used - reserve - headroom
+	free := m.limit - m.used - reserve
+	if a.isTenants() {
+		// A job may last for minutes. So its excess counts only as far as it leaves the tenants a task's memory between them.
+		lacking := a.s.TaskBytes() - (free + m.tenants)
+		free += min(max(lacking, 0), m.excess)
+	}
+	free -= headroom
 	if a.tasks == nil {
 		// Tasks end soon, and others can wait. So however many tenants have some, they leave the tails their room.
 		free += max(m.working-m.keepingUp-a.s.TaskBytes(), 0)
@@ -215,6 +223,9 @@ func (a *Account) record(bytes int64) {
 	}
 	if a.tasks != nil && a.tasks.stage == parsed {
 		m.parsed += bytes
+	}
+	if a.isTenants() {
+		m.tenants += bytes
 	}
 	if a.keepsUp() {
 		m.keepingUp += bytes
@@ -349,6 +360,8 @@ func (t *Task) held() int64 { return max(t.charged, t.reserved) }
 // release gives back all that the task holds.
 func (t *Task) release() {
 	m := &t.s.memory
+	m.excess -= t.excess
+	t.excess = 0
 	t.hold(0, 0)
 	t.borrowed = 0
 	if m.overdrawn[t.group.stage] == t {
@@ -406,6 +419,8 @@ func (t *Task) ReserveAll(ctx context.Context, bytes int64) error {
 	defer t.s.mu.Unlock()
 	bytes = min(bytes, t.s.memory.limit/2)
 	if t.group != nil && bytes > t.reserved {
+		t.excess = bytes - t.reserved
+		t.s.memory.excess += t.excess
 		t.hold(t.charged, bytes)
 	}
 	return nil

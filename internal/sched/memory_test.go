@@ -367,3 +367,44 @@ func TestAJobThatOutweighsTheNodeLeavesOthersRoom(t *testing.T) {
 		assert.Zero(t, b.memory.used)
 	})
 }
+
+// A merge may last for minutes, or stall. Tails and connections have what they may by then.
+func TestAStalledMergeThatOutweighsATaskHoldsUpNoTenant(t *testing.T) {
+	for _, memory := range []int64{192 * mib, 256 * mib, 512 * mib} {
+		synctest.Test(t, func(t *testing.T) {
+			s := New(Config{Cores: 2, Memory: memory, Program: 64 * mib})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, merge := s.Start(ctx, Merge, "")
+			defer merge.End()
+			require.NoError(t, merge.ReserveAll(ctx, memory))
+			tails := s.Account("tails")
+			for tails.Take(mib) {
+			}
+
+			_, rules := s.Start(ctx, LongRead, "a")
+			defer rules.End()
+			assert.NoError(t, rules.Reserve(ctx, 2*mib), "a pass of rules, in %d MiB", memory/mib)
+			for range 2 {
+				_, write := s.Start(ctx, Fresh, "a")
+				defer write.End()
+				assert.NoError(t, write.Charge(2*mib), "a write, in %d MiB", memory/mib)
+			}
+		})
+	}
+}
+
+func TestTenantsGetNoMoreThanATaskOfWhatAMergeHasTakenWithoutRoom(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		ctx, merge := b.Start(b.ctx, Merge, "")
+		require.NoError(t, merge.ReserveAll(ctx, b.memory.limit))
+		b.Account("tails").Add(b.memory.limit / 2)
+		for i := range 20 {
+			defer b.fill(fmt.Sprint("tenant ", i))()
+		}
+		assert.LessOrEqual(t, b.memory.tenants, b.TaskBytes()+b.TaskBytes()/modestPart)
+
+		merge.End()
+		assert.Zero(t, b.memory.excess)
+	})
+}

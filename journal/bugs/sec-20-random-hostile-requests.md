@@ -71,6 +71,14 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
 
 Each of those tests, but for the two that are noted, was seen to fail without its fix. **The hostile test has not been run since.**
 
+**Those fixes starved small nodes.** Beside the tails, a merge with half of the budget left tenants nothing for as long as it ran or stalled: rules waited, and all writes but one at a time got 429.
+A real node of 192 MiB that took 3.5 MB/s of noisy lines for 100 s refused 43 of 882 writes, and its rules were up to 4.2 s late. Before those fixes it refused 6, and rules were 2.5 s late.
+Now what a job takes beyond a task's memory counts only as far as it leaves the tenants one task's memory between them. The same run then refused 2, with rules 0.8 s late and a peak of 173 MiB. Each is one run.
+Tests: sched `TestAStalledMergeThatOutweighsATaskHoldsUpNoTenant`, seen to fail without the fix, and `TestTenantsGetNoMoreThanATaskOfWhatAMergeHasTakenWithoutRoom`.
+That node had up to 70 and 87 blocks of logs, against 51 before: it merges by pairs.
+
+The refusal of new groups was tried after a restart, with 220 deleted groups of five shapes (an interval of 7 days, an offset, firing alerts with no Alertmanager), run before or not. None stayed counted as ending.
+
 **What is left.** No run has lasted the hour.
 
 - The reservations are estimates. A merge of two blocks of 4 MiB spans that do not compress peaked at 101 MiB, by a measure that includes some garbage, and reserves 93.
