@@ -31,4 +31,5 @@ A node of an earlier build has this bug until it is upgraded: it judges by itsel
   Neither breaks a promise: P96 is an upper bound, P9 lets a fault cost time, and P35 allows a refusal within a minute of one.
 - In an upgrade, a new keeper refused the old nodes' call if it had series, so each of them allowed a tenant with both limits its whole rate: 19,500 rows where 6,550 are allowed.
   The keeper now judges those series too, in the earlier build's object, and counts all rows together. That costs it a second set of the tenant's series while old nodes write.
-  cluster `TestARateHoldsOverBothBuildsForATenantWithASeriesLimit` was seen to fail without it. `TestAKeeperJudgesTheSeriesOfAnEarlierBuild` holds the other side. Both play the old node's part with its call, and not with its binary.
+  cluster `TestARateHoldsOverBothBuildsForATenantWithASeriesLimit` was seen to fail without it. `TestAKeeperJudgesTheSeriesOfAnEarlierBuild` holds the other side. Both play the old node's part with its call.
+  With two real nodes of c82c954 and two new ones, each of eight such tenants got 2,450 rows where 2,554 are allowed, and its established series were taken.
