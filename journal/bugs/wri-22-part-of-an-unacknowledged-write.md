@@ -18,6 +18,9 @@ internal/inspect: TestARepairThatShowsAnUnacknowledgedWriteShowsAllOfItAndReport
 The first replaces the marked test and one that expected the part. The marked one also asked that no row be stored twice, which the core never promises. The new ones count each row once, as queries do, and accept only all of the write.
 
 **Tried against the fix.** With the rows of every remade record committed again, 30 lanes with random losses doubled no line and lost none unsaid. Six live tails across such a repair sent each line once.
+300 unproven records, on 1, 20 or 300 lanes, were all repaired whole. They left 300 lanes and up to 3.3 stored copies of a row.
+Two repairs at once, killed after any of their first 60 puts and run again, showed every row, and a line without a timestamp counted once
+(TestARepairOfManyUnprovenRecordsShowsAllTheirRows, TestTwoRepairsAtOnceThatAreKilledShowNoPartOfAnUnacknowledgedWrite, and lab/sim's TestTwoRepairsAtOnceOfARecordThatCannotBeProvenCountItsLineOnce).
 
 **Cost.** A lane, a second copy of the rows until blocks are merged, and one more checkpoint for each such record. No format changed.
 If the upload takes over 12 s beside running nodes, the leader fences the lane and the repair tries again, ten times at most. Then stop the nodes, or run it nearer to the bucket.

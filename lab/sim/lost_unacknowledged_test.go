@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
+	"pail/lab/faults"
 )
 
 // uploadOnly has a writer upload a write, and die before it is committed. It returns the slot that it was meant for.
@@ -76,5 +79,31 @@ func TestARunningNodeShowsTheUnacknowledgedWriteThatARepairBringsIn(t *testing.T
 		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, reader, "shop", time.Now()))
 		s.rest()
 		require.Equal(t, []string{"unacknowledged"}, writeLinesAround(s, reader, "shop", time.Now()))
+	})
+}
+
+// A line without a timestamp that a client sends again counts again. One that repairs commit again must not.
+func TestTwoRepairsAtOnceOfARecordThatCannotBeProvenCountItsLineOnce(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		slot := uploadOnly(s, "once", time.Time{})
+		s.ExpectDamage()
+		_, err := s.Store.Put(s.life, slot.Key(), []byte("noise"), bucket.Condition{})
+		require.NoError(t, err)
+		reader := s.Start(querier)
+		time.Sleep(5 * time.Second)
+
+		var repairs sync.WaitGroup
+		for seed := range uint64(2) {
+			repairs.Go(func() {
+				_, err := s.repairThrough(faults.Wrap(s.Store, s.Model), true, seed)
+				assert.NoError(t, err)
+			})
+		}
+		repairs.Wait()
+		s.until("it is ready", reader.Ready)
+		require.Equal(t, []string{"once"}, writeLinesAround(s, reader, "shop", time.Now()))
+		s.rest()
+		require.Equal(t, []string{"once"}, writeLinesAround(s, reader, "shop", time.Now()))
+		require.NoError(t, s.Fsck())
 	})
 }
