@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -267,5 +268,65 @@ func TestALeaderWhoseClockIsSlowDoesNotForgetTheLagOfASuspension(t *testing.T) {
 		m.lead(0, 5*time.Minute)
 		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, name)
 		assert.Zero(t, m.known.lag.by, name)
+	}
+}
+
+func TestABlockIsNotDatedEarlyThoughASlowLeaderIsSuspendedWhileTheBucketIsFurtherBehind(t *testing.T) {
+	m := newMachine(t)
+	m.bucketOff = -3 * time.Hour
+	m.run(2 * time.Second)
+	m.suspend(10 * time.Minute)
+	m.run(4 * time.Second)
+	m.right = m.right.Add(2 * time.Hour)
+	m.restart()
+	m.run(10 * time.Second)
+	date := m.flush()
+	flushed := m.right
+	m.lead(-time.Hour, 10*time.Second)
+	m.suspend(5 * time.Minute)
+	m.run(4 * time.Second)
+	m.bucketOff = 0
+	m.run(10 * time.Second)
+	m.lead(0, 5*time.Minute)
+	require.WithinRange(t, date(), flushed.Add(-time.Minute), m.right)
+}
+
+// misfortune sets the bucket's clock, changes the leader, suspends the machine or stops all nodes for a while.
+// No leader's clock is behind by as much as the bucket's, since nothing could show that.
+func (m *machine) misfortune(random *rand.Rand) {
+	bucketOffs := []time.Duration{0, -20 * time.Minute, -3 * time.Hour, -aYear}
+	leaderOffs := []time.Duration{0, 0, -7 * time.Minute, -9 * time.Hour, -2 * aYear}
+	switch random.IntN(4) {
+	case 0:
+		m.bucketOff = bucketOffs[random.IntN(len(bucketOffs))]
+	case 1:
+		m.lead(leaderOffs[random.IntN(len(leaderOffs))], 4*time.Second)
+	case 2:
+		m.suspend(time.Duration(2+random.IntN(20)) * time.Minute)
+	case 3:
+		m.right = m.right.Add(time.Duration(2+random.IntN(120)) * time.Minute)
+		m.restart()
+	}
+	m.run(6 * time.Second)
+}
+
+func TestABlockThatALeaderWithARightClockTookInIsNotDatedEarlyWhateverFollows(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		m := newMachine(t)
+		for range random.IntN(5) {
+			m.misfortune(random)
+		}
+		m.lead(0, 10*time.Second)
+		date := m.flush()
+		flushed := m.right
+		m.run(2 * time.Second)
+		for range 6 {
+			m.misfortune(random)
+		}
+		m.bucketOff = 0
+		m.run(10 * time.Second)
+		m.lead(0, 20*time.Second)
+		assert.WithinRange(t, date(), flushed.Add(-time.Minute), m.right, "seed %d", seed)
 	}
 }

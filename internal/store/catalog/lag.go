@@ -54,10 +54,14 @@ func (c *Checkpoint) noteLead() {
 	}
 }
 
+// clocksAgree reports whether the node's clock shows what the bucket's does, and what rows are dated by.
+func (c *Checkpoint) clocksAgree() bool {
+	return c.read.Sub(c.Stored).Abs() <= leastJump && c.read.Sub(c.arrival()).Abs() <= leastJump
+}
+
 // gain returns how much of the lag has been made up. Another leader with another wrong clock makes up none.
 func (c *Checkpoint) gain() int64 {
-	behindBucket := c.Stored.Sub(c.read) > leastJump // then arrival may be the node's own time
-	if !behindBucket && c.read.Sub(c.arrival()).Abs() <= leastJump {
+	if c.clocksAgree() {
 		return c.lag.by
 	}
 	gain := min(c.lag.by-c.lead(), c.Stored.Unix()-c.lag.seen)
@@ -90,17 +94,21 @@ func (c *Checkpoint) catchUp() {
 		c.Drop(b.ID)
 		c.blocks.add(b)
 	}
+	used := moved(c.lag.to) - c.lag.to
 	c.lag.from = moved(c.lag.from)
 	c.lag.to = moved(c.lag.to)
-	c.lag.spend(gain, now)
+	if c.clocksAgree() {
+		c.lag.end(now)
+	} else {
+		c.lag.by -= used // the present may itself be behind, so dates that it has held back keep the rest
+	}
 }
 
-// spend takes a gain off the lag. Dates that are ahead of both clocks could not move, and keep theirs.
-func (l *lag) spend(gain, now int64) {
-	switch {
-	case l.to <= now+int64(leastJump/time.Second):
-		l.by -= gain
-	case gain == l.by:
+// end forgets the lag. Dates that are ahead of both clocks could not move, and keep theirs.
+func (l *lag) end(now int64) {
+	if l.to <= now+int64(leastJump/time.Second) {
+		l.by = 0
+	} else {
 		l.from = max(l.from, now+1)
 	}
 }
