@@ -1,8 +1,18 @@
 # BUC-13: a dead writer's last record that something deletes before it is counted is missed without a word
 
-Status: open
+Status: partly fixed
 
 **How it shows.** A write is acknowledged and its ingester dies. Before the next checkpoint, 2 s later as a rule, something other than Pail deletes the record. A strong read without a token gets 200 without the write. A read with its token is refused (WRI-8).
+
+**Fix for a commit that had settled.** Even the query nodes that had shown the write lost it again, once the leader had fenced the empty slot and the lane was retired.
+Now the leader asks a query node for the settled commits before it fences. It counts those that it had not found, and fences the slot after them.
+A replica that holds the rows flushes them, and nothing is lost. If none does, the record is a [lost one](../../docs/architecture.md#when-a-record-is-lost): reads are refused, and a repair brings the rows back from their segment.
+lab/sim: TestADeadWritersLastRecordThatVanishesIsNotMissedIfItsPeersHadHeardOfIt and TestAVanishedLastRecordThatWasCountedOnAPeersWordIsRefusedUntilItIsRepaired failed without it.
+
+**Cost.** One call between nodes for each checkpoint that fences any lane, for which the fences wait 300 ms at most. No request to the bucket, and no format changed. Only commits that happened are counted, so the model in `spec/` is as it was.
+
+**What is left.** The query node that is asked has not heard of the commit: there was none, the writer was cut off or died before it had settled it, or that node has restarted or does not answer.
+A query node that starts in the 14 s or so before the count can lack the write until then.
 
 **Why no fix is complete.** The bucket then looks just as if the writer had been killed between the segment and the record, which happens all day and may stop no read.
 If the segment goes too, it looks as if the write had never come. Any further copy can be deleted likewise.
@@ -24,6 +34,6 @@ A segment holds the writes of a whole zone's turn, so one log line of any tenant
 **Not tried.** To put a second copy of the record once it has won its slot, and before the acknowledgement. Then one deletion would no longer be enough, though two would.
 Every write would wait for one more put, and every survey of a silent lane would read one more key.
 
-**Test.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
+**Test of what is left.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
 
 **Meanwhile.** Let nothing else delete in the bucket, and read with tokens.

@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/store/commit"
 	"pail/lab/check"
 	"pail/lab/known"
 )
@@ -24,18 +22,16 @@ func TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted(t 
 	})
 }
 
-func TestBugAStrongReadAtOnceSeesALaneWhoseRegistrationsBothVanished(t *testing.T) {
+func TestBugARunningNodeSeesAtOnceADeadWritersLaneThatNobodyHasHeardOf(t *testing.T) {
 	if known.Bug(t, "BUC-14") {
 		return
 	}
 	playDamaged(t, func(s *stage) {
-		loseRegistrations(s, "kept")
-		s.erase(slices.DeleteFunc(s.Keys(commit.SecondLanesFolder), func(key string) bool {
-			id, _, _ := commit.ParseKey(commit.SecondLanesFolder, key)
-			return slices.Contains(s.Keys(commit.LanesFolder), id.Key())
-		})...)
-		defer s.Obstruct(Refuse, requests(nil, "put", commit.RegistrationsPrefix)).Lift() // as before the sweeper has come by
-		if lines, exchange := bucketLines(s, s.start(querier)); exchange.OK() {
+		reader := s.start(querier)
+		writer, show := writeOnStrays(s, calls(nil))
+		writer.Kill()
+		show()
+		if lines, exchange := bucketLines(s, reader); exchange.OK() {
 			require.Equal(t, []string{"kept"}, lines)
 		}
 	})

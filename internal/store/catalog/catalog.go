@@ -40,6 +40,7 @@ type Catalog struct {
 	noteReplaced func()
 
 	registrations sync.Map // a *cachedRegistration for each open commit.LaneID
+	heard         sync.Map // its keys are the commit.LaneIDs that may be strays
 }
 
 // Open reads the store's identity and checkpoint, and refuses a checkpoint that

@@ -25,6 +25,9 @@ type Sighting struct {
 	Fenced bool
 	// Answered means that the position came from the lane's writer.
 	Answered bool
+	// Unlisted means that the lane was heard of, but no registration was listed. It is left out of
+	// the next checkpoint, since other nodes take a lane without one for damage once a checkpoint has it.
+	Unlisted bool
 	// Records are a compaction lane's records, in order, up to Position.
 	Records []commit.Record
 }
@@ -62,6 +65,9 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 	}
 	var closed []commit.LaneID
 	for _, s := range sightings {
+		if s.Unlisted {
+			continue
+		}
 		lane := c.openLane(s.Registration)
 		if lane == nil {
 			continue

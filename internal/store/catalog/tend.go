@@ -2,12 +2,9 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"pail/internal/base/refusal"
 	"pail/internal/base/round"
-	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
@@ -45,36 +42,4 @@ func registerIfLate(ctx context.Context, lane *commit.Lane, since time.Time) tim
 		_ = lane.Register(ctx) // or else next time
 	}
 	return time.Now()
-}
-
-// RegisterStrays registers the lanes whose first slots are among some entries, if they are in no checkpoint
-// and have no registration. That vanished, and the writer died before it could put another.
-func (c *Catalog) RegisterStrays(ctx context.Context, slots []bucket.Entry) error {
-	for _, e := range slots {
-		id, seq, ok := commit.ParseKey(commit.CommitsFolder, e.Key)
-		if _, listed := c.Current().Lane(id); !ok || seq > 0 || listed {
-			continue
-		}
-		_, err := commit.ReadRegistration(ctx, c.client, id)
-		if errors.Is(err, bucket.ErrNotFound) {
-			err = c.registerStray(ctx, id)
-		}
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) && refusal.Of(err) != refusal.Damaged {
-			return err
-		}
-	}
-	return nil
-}
-
-// registerStray tells a lane's kind from its first record. Like a repair, it knows no writer.
-func (c *Catalog) registerStray(ctx context.Context, id commit.LaneID) error {
-	first, err := commit.ReadSlot(ctx, c.client, commit.ID{Lane: id})
-	if err != nil || len(first.Entries) == 0 {
-		return err
-	}
-	reg := commit.Registration{Lane: id, Kind: commit.Ingest}
-	if _, err := DecodeProposal(first.Entries[0]); err == nil {
-		reg.Kind = commit.Compaction
-	}
-	return commit.Register(ctx, c.client, reg)
 }

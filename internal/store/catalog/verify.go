@@ -198,6 +198,7 @@ func (c *Catalog) corroborate(ctx context.Context, cp *Checkpoint, search slotSe
 	if err != nil {
 		return nil, fmt.Errorf("list the slots: %w", err)
 	}
+	c.hearOf(cp.unknownLanes(slots)...)
 	gaps, err := c.confirm(ctx, cp, gapsIn(cp, slots))
 	if err != nil {
 		return nil, err
