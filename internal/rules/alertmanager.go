@@ -34,6 +34,7 @@ type Alertmanager struct {
 	holds       sync.Map // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
 	starts      sync.Map // a knownStart for each tenant
 	asking      lock
+	warnOnce    sync.Once // of a status that cannot be read
 }
 
 // NewAlertmanager takes a base URL, which may hold a user and a password.

@@ -118,7 +118,7 @@ func (o *outbox) expectReceipts(a Alert) {
 	e := a.episode()
 	for to, receipts := range o.receipts {
 		if receipts[e] == nil {
-			receipts[e] = &receipt{holder: a.EndInDoubt && a.HeldBy&(1<<to) != 0}
+			receipts[e] = &receipt{holder: a.EndInDoubt && !a.Forgotten && a.HeldBy&(1<<to) != 0}
 		}
 	}
 }
@@ -158,19 +158,22 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 
 // noteTold puts in an alert what a successor must know of its receipts.
 func (o *outbox) noteTold(a *Alert) {
-	var since int64
+	var seen, assumed int64
 	for _, receipts := range o.receipts {
 		r := receipts[a.episode()]
 		if r.hasHad() {
 			a.ToldAt = cmp.Or(a.ToldAt, r.first.UnixMilli())
 		}
-		if r != nil && r.lost {
+		switch {
+		case r != nil && r.lost:
 			a.Forgotten = true
-		} else if r.hasHad() {
-			since = earlier(since, r.since(*a).UnixMilli())
+		case r.hasHad() && r.first.Sub(r.since(*a)) < togetherWithin:
+			seen = earlier(seen, r.since(*a).UnixMilli())
+		case r.hasHad(): // it goes by what another node or Alertmanager did, which says nothing once a hold has begun again
+			assumed = a.ToldAt
 		}
 	}
-	if since != 0 {
+	if since := cmp.Or(seen, assumed); since != 0 {
 		a.ToldAt = since
 		a.Forgotten = false
 		a.Uneven = o.restsOnSome(*a)
@@ -337,6 +340,9 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 			r = &receipt{}
 			o.receipts[by][a.episode()] = r
 		}
+		if r.lost && !r.hasHad() && a.ResolvedAt != 0 { // it was handed the alert while this end was under way
+			continue
+		}
 		if !r.hasHad() {
 			r.first = now
 		}
@@ -386,11 +392,11 @@ func (r *runner) deliver(ctx context.Context, to int) {
 		if r.outbox.needsLongHold(to, r.latestNow()) {
 			r.outbox.limitHolds(to, r.Alertmanagers[to].longestHold(ctx, r.group.Load().Tenant))
 		}
-		r.lookForRestart(ctx, to)
+		r.findRestart(ctx, to, r.outbox.inherited(to, r.latestNow()))
 		alerts, wait := r.outbox.due(to, r.latestNow())
 		if len(alerts) == 0 {
 			round.Wait(ctx, posted, wait)
-		} else if err := r.send(ctx, to, alerts); err == nil {
+		} else if err := r.sendUnlessRestarted(ctx, to, alerts); err == nil {
 			retry = firstRetry
 		} else if round.Sleep(ctx, retry) {
 			if retry == firstRetry {

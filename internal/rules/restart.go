@@ -1,31 +1,65 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 )
 
-// A node may die before a state says that its requests have failed. So a node that takes
-// over a young alert asks each Alertmanager whether it has started since it was given that.
+// Alertmanager may restart between two requests, and a node may die before a state says that its requests have failed. So a node
+// that takes over a young alert, or is about to end one, asks each Alertmanager whether it has started since it was given that.
 
-// lookForRestart marks as lost the alerts that another node gave to an Alertmanager which has restarted since.
-func (r *runner) lookForRestart(ctx context.Context, to int) {
-	inherited := r.outbox.inherited(to, r.latestNow())
-	if len(inherited) == 0 {
-		return
+// sendUnlessRestarted sends alerts, unless the Alertmanager has forgotten one whose end is among them. Others are then due.
+func (r *runner) sendUnlessRestarted(ctx context.Context, to int, alerts []Alert) error {
+	ends := r.outbox.youngEnds(to, alerts, r.latestNow())
+	lost, sure := r.findRestart(ctx, to, ends)
+	if lost {
+		return nil
 	}
-	started := r.Alertmanagers[to].startedAt(ctx, r.group.Load().Tenant)
-	r.outbox.restarted(to, inherited, started)
+	if err := r.send(ctx, to, alerts); err != nil || sure {
+		return err
+	}
+	// It may have come back between the two requests.
+	if _, sure := r.findRestart(ctx, to, ends); !sure && ctx.Err() == nil {
+		m := r.Alertmanagers[to]
+		m.warnOnce.Do(func() {
+			r.Log.Warn("Alertmanager does not say when it started, so a short alert is lost if it restarts unseen: let its status through", "url", m.status.Redacted())
+		})
+	}
+	return nil
 }
 
-// inherited returns the young alerts that only another node may have sent to an Alertmanager, and that it has not been asked about.
+// findRestart marks as lost those of some alerts that an Alertmanager was given
+// before it last started. It reports whether there are any, and whether it could tell.
+func (r *runner) findRestart(ctx context.Context, to int, alerts []Alert) (lost, sure bool) {
+	if len(alerts) == 0 {
+		return false, true
+	}
+	started := r.Alertmanagers[to].startedAt(ctx, r.group.Load().Tenant)
+	return r.outbox.restarted(to, alerts, started), !started.IsZero()
+}
+
+// youngEnds returns, of some alerts that are due, the ends of those that an Alertmanager has not had for long.
+func (o *outbox) youngEnds(to int, due []Alert, now time.Time) (ends []Alert) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range due {
+		r := o.receipts[to][a.episode()]
+		if a.ResolvedAt != 0 && r != nil && !r.lost && o.mayForget(to, a, cmp.Or(r.last, now)) {
+			ends = append(ends, a)
+		}
+	}
+	return ends
+}
+
+// inherited returns the young firing alerts that only another node may have sent to an Alertmanager, and that it has not been asked about.
 func (o *outbox) inherited(to int, now time.Time) (alerts []Alert) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range o.alerts {
 		r := o.receipts[to][a.episode()]
-		if r != nil && !r.hasHad() && !r.lost && !r.asked && o.mayForget(to, a, now) && !o.hasSent(a) {
+		if a.ResolvedAt == 0 && r != nil && !r.hasHad() && !r.lost && !r.asked && o.mayForget(to, a, now) && !o.hasSent(a) {
 			r.asked = true
 			alerts = append(alerts, a)
 		}
@@ -41,17 +75,25 @@ func (o *outbox) hasSent(a Alert) bool {
 	})
 }
 
-func (o *outbox) restarted(to int, alerts []Alert, started time.Time) {
+func (o *outbox) restarted(to int, alerts []Alert, started time.Time) (lost bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range alerts {
-		if r := o.receipts[to][a.episode()]; r != nil && started.After(r.since(a)) {
-			r.lost = true
+		r := o.receipts[to][a.episode()]
+		if r == nil || !started.After(r.since(a)) {
+			continue
 		}
+		if r.last.After(started) { // the repeats since then went to a process that had not had it
+			r.last = r.since(a)
+		}
+		r.lost = true
+		r.resolved = false
+		lost = true
 	}
+	return lost
 }
 
-// knownStart is what an Alertmanager last said of its start. Groups that are taken over together share one request.
+// knownStart is what an Alertmanager last said of its start. Groups that ask together share one request.
 type knownStart struct {
 	turn             lock
 	started, askedAt time.Time

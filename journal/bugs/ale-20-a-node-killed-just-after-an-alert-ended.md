@@ -18,4 +18,7 @@ If the node dies within an interval of an accepted end, and Alertmanager then re
 **Why the rest stays.** The node can die before its request has failed, and Alertmanager be back when the successor calls. If a proxy also hides its status, the successor sees just what it would had the end been accepted.
 Announcing the alert again in that case was tried, and paged twice with no fault of Alertmanager. `TestBugASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen` shows it.
 
+A restart between two requests needs the status too (ALE-25). Without it, every answer that a node gets is the same with and without the restart, so no order of commits and requests can tell them apart.
+Holding every end a second time would cover both, but shows each short alert for twice its length, and so pages for those that `group_wait` should swallow. The log now says once that the status cannot be read.
+
 **Meanwhile.** Let `/api/v2/status` through.

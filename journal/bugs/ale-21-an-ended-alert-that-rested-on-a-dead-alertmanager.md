@@ -12,3 +12,8 @@ Status: fixed
 In 94 of them one Alertmanager paged twice, as it may after an outage. Each outage lasted over a minute.
 
 **Cost.** One more optional field. It goes by the order of the `--alertmanager` flags, so that should be the same on all nodes.
+
+**What broke it.** Restarts of up to three Alertmanagers were played against kills, with 3,000 seeds. Two races lost the page, and each test failed before its mend.
+
+- An end that was under way to the second Alertmanager was taken as its receipt for the alert that it had just been handed. That also failed this bug's own test in about one run of eight (`TestAnEndThatIsUnderWayDoesNotUndoAHandOver`).
+- While one Alertmanager was given the alert again, another that got only the end kept the old time in the state. A second successor then ended it early (`TestAStateSaysThatAHoldHasBegunAgainThoughAnotherAlertmanagerHasTheEnd`).
