@@ -203,16 +203,23 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
+	var unheard []spell
+	if from > c.LostAt {
+		if unheard, err = p.unheard(ctx, r, spells, fired, from, at); err != nil {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
 	spells = p.withoutContinued(ctx, r, c, unfiredSpells(spells, fired), first, last, &held)
-	late = unfired(spells, fired)
-	if len(late) > 0 && from <= c.LostAt {
+	if len(spells) > 0 && from <= c.LostAt {
 		complete := p.addFiredInStates(ctx, fired, from)
-		late = unfired(spells, fired)
-		if p.paces[r.key].putsOff(complete || len(late) == 0) {
+		spells = unfiredSpells(spells, fired)
+		if p.paces[r.key].putsOff(complete || len(spells) == 0) {
 			return nil, errPutOff
 		}
 	}
-	return late, nil
+	spells = append(spells, unheard...)
+	p.lengthen(ctx, r, spells, fired, from, c.time(g, last), at, &held)
+	return alertsOf(spells), nil
 }
 
 // pendingFor returns for how many evaluations a rule's alert is pending.
@@ -222,6 +229,8 @@ func (r *Rule) pendingFor(g *Group) int64 { return int64((r.For + g.Interval - 1
 type spell struct {
 	whole, short Alert
 	since        int64
+	// shown is for how long it fired after its first evaluation, and longest the most of that for any of the series' spells.
+	shown, longest int64
 }
 
 // spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that are known to have fired.
@@ -234,20 +243,18 @@ func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pend
 	interval, offset := p.group.Interval.Milliseconds(), p.group.QueryOffset.Milliseconds()
 	size := 0
 	for _, series := range matrix {
-		last, length := lastRun(samplesOf(series), interval, pending+1)
+		last, length, longest := lastRun(samplesOf(series), interval, pending+1)
 		if length == 0 {
 			continue
 		}
 		shown := (length - pending - 1) * interval
-		s := spell{since: last.T + offset - shown - sameAlertWithin.Milliseconds()}
+		s := spell{since: last.T + offset - shown - sameAlertWithin.Milliseconds(), shown: shown, longest: (longest - pending - 1) * interval}
 		if s.whole, s.short, err = p.wholeAndShortAlert(ctx, r, last, last.T+offset); err != nil {
 			return nil, err
 		}
 		if max(known[s.whole.Labels.Hash()], known[s.short.Labels.Hash()]) >= s.since {
 			continue
 		}
-		s.whole.Carried = shown
-		s.short.Carried = shown
 		spells = append(spells, s)
 		size += alertBytes([]Alert{s.short})
 		if size > maxAlertBytes {
@@ -337,8 +344,8 @@ func samplesOf(series promql.Series) (samples promql.Vector) {
 	return samples
 }
 
-// lastRun returns the end and the length of the last run of at least so many samples without a gap, or a length of 0.
-func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, length int64) {
+// lastRun returns the end and the length of the last run of at least so many samples without a gap, or a length of 0. It also returns the greatest length.
+func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, length, longest int64) {
 	var run int64
 	for i, s := range samples {
 		if i > 0 && s.T-samples[i-1].T != step {
@@ -348,16 +355,19 @@ func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, leng
 		if run >= least {
 			last = s
 			length = run
+			longest = max(longest, run)
 		}
 	}
-	return last, length
+	return last, length, longest
 }
 
-// lastFired returns, by the hash of their labels, until when the alerts that a state knows of have fired.
+// lastFired returns, by the hash of their labels, until when the alerts that a state knows of have fired. It leaves out those that were brief.
 func (s *state) lastFired() map[uint64]int64 {
 	fired := map[uint64]int64{}
 	for _, a := range s.Resolved {
-		fired[a.Labels.Hash()] = a.ResolvedAt
+		if a.hold() > groupWait {
+			fired[a.Labels.Hash()] = a.ResolvedAt
+		}
 	}
 	for _, a := range s.firing() {
 		fired[a.Labels.Hash()] = math.MaxInt64
@@ -367,13 +377,18 @@ func (s *state) lastFired() map[uint64]int64 {
 
 // lastFired returns when a rule's alerts last fired between two times, by the hash of their labels in ALERTS.
 func (p *pass) lastFired(ctx context.Context, r *Rule, from, before int64) (map[uint64]int64, error) {
-	text := fmt.Sprintf(`ts_of_last_over_time(%s{%s=%s, %s="firing"}[%dms])`, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
-	found, err := p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
+	found, err := p.overFiring(ctx, "ts_of_last_over_time", r, from, before)
 	fired := make(map[uint64]int64, len(found))
 	for _, s := range found {
 		fired[shownHash(s.Metric)] = int64(math.Round(s.F*1000)) + p.group.QueryOffset.Milliseconds()
 	}
 	return fired, err
+}
+
+// overFiring applies a function to what ALERTS shows of a rule's firing alerts between two times.
+func (p *pass) overFiring(ctx context.Context, function string, r *Rule, from, before int64) (promql.Vector, error) {
+	text := fmt.Sprintf(`%s(%s{%s=%s, %s="firing"}[%dms])`, function, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
+	return p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
 }
 
 // shownHash is the same for an alert's labels and for those of its series in ALERTS.
@@ -389,14 +404,15 @@ func unfiredSpells(spells []spell, fired map[uint64]int64) []spell {
 	return slices.DeleteFunc(slices.Clone(spells), func(s spell) bool { return s.lastFired(fired) >= s.since })
 }
 
-// unfired returns the alerts of the spells that have not fired since they began.
-func unfired(spells []spell, fired map[uint64]int64) (late []Alert) {
+// alertsOf returns the alerts of some spells, with their labels cut once they take much room.
+func alertsOf(spells []spell) (late []Alert) {
 	size := 0
-	for _, s := range unfiredSpells(spells, fired) {
+	for _, s := range spells {
 		a := s.whole
 		if size+alertBytes([]Alert{a}) > maxAlertBytes/2 {
 			a = s.short
 		}
+		a.Carried = s.shown
 		late = append(late, a)
 		size += alertBytes([]Alert{a})
 	}

@@ -10,4 +10,4 @@ Status: fixed
 
 **Tests.** `TestALateCauseThatLastsPagesOnceBesideAnEarlierAlert`, `TestAnAlertWhoseRowsKeepComingLatePagesOnce`, and "half an hour" in `TestLateRowsTripEachKindOfRuleOnce`. All failed before.
 
-**Cost.** Two more queries for such a replay, one of them long. If they fail, the alert is sent. Alertmanager is shown only the part of the alert that the first replay found.
+**Cost.** Two more queries for such a replay, one of them long. If they fail, the alert is sent. At first Alertmanager was shown only the part of the alert that the first replay found, which could be too short to page (ALE-26).
