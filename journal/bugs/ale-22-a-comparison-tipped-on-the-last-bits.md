@@ -12,7 +12,12 @@ Status: partly fixed
 
 **Cost.** The replays of such a rule read its rows twice, and miss a late row that makes so small a difference.
 
-**Why the rest stays.** `==`, `>=`, `bool`, a fixed threshold or `floor` can tip too (`TestBugTheLastBitsDoNotTipAComparisonDeepInARule`). A margin there would drop real late alerts, such as a count that is just at its threshold,
-and so would leaving those rules out of replays. A lost alert is worse. Nor is there one answer to repeat: the order of an evaluation's sums depends on where its series lie, so it may tip without any replay.
+**Averages.** `==`, `bool`, a fixed threshold or `floor` could still tip, and a margin there would drop real late alerts. Sums keep what rounding loses, and so were already the same in any order. But an average divided the sum and that rest apart.
+It now divides their total, both in pieces and in the engine (`metrics/query/average.go`). Test: `TestTheLastBitsDoNotTipAComparisonDeepInARule`, two of whose cases failed before.
+This holds for every query. An `avg` can differ from Prometheus's in its last bit, and one that is not left to the pieces makes one more pass over its input.
 
-**Meanwhile.** Compare sums with a margin.
+**Why the rest stays.** The engine's `stddev` and `stdvar` depend on the order of their series, which an operator leaves to chance in a range query (`TestBugTheLastBitsOfAStddevDoNotTipAComparison`). So do sums whose terms cancel to 30 digits.
+Sorting the input and replaying with a query for each evaluation was tried, and passed that test. It was undone, since an alert on hours of such a recorded series then takes hundreds of queries for each replay, and a lost alert is worse.
+Replaying only where a row was late would not help: most samples come a few seconds after their time.
+
+**Meanwhile.** Compare a `stddev` with a margin.

@@ -148,11 +148,15 @@ func (f *forecast) mirror(expr parser.Expr, span, steps float64) *term {
 func (t *term) look() {
 	switch n := t.expr.(type) {
 	case *parser.AggregateExpr:
+		delegated := isDelegated(n)
 		if n.Op == parser.COUNT_VALUES && t.steps > 1 {
 			_, t.inputs[0].counted = n.Expr.(*parser.VectorSelector)
 		}
 		if n.Op == parser.SUM || n.Op == parser.AVG {
 			t.addsSeries(func() { t.alignGroups(n) })
+		}
+		if n.Op == parser.AVG && !delegated {
+			t.average(n)
 		}
 		if chooses(n.Op) {
 			t.choose(n)

@@ -216,7 +216,7 @@ func (c cell) result(op parser.ItemType) (float64, error) {
 		if !finite(c.value + c.lost) {
 			return 0, errIrregular // the engine can average what it cannot add up
 		}
-		return c.value/c.count + c.lost/c.count, nil
+		return (c.value + c.lost) / c.count, nil
 	case parser.SUM:
 		if finite(c.value + c.lost) {
 			return c.value + c.lost, nil

@@ -137,13 +137,21 @@ func (e *evaluation) delegate() {
 		if e.from.remote() {
 			a.alone = a.excerpt(tokens())
 		}
-		placeholder := &labels.Matcher{Name: "partial"}
+		placeholder := &labels.Matcher{Name: placeholderName}
 		e.delegated[placeholder] = a
 		a.node.Expr = &parser.VectorSelector{LabelMatchers: []*labels.Matcher{placeholder}, PosRange: a.expr.Expr.PositionRange()}
 		if a.node.Op == parser.COUNT {
 			a.node.Op = parser.SUM
 		}
 	}
+}
+
+const placeholderName = "partial"
+
+// isDelegated reports whether an aggregation's input is what the store returns. No query can spell a selector that has only an empty value.
+func isDelegated(n *parser.AggregateExpr) bool {
+	selector, ok := n.Expr.(*parser.VectorSelector)
+	return ok && len(selector.LabelMatchers) == 1 && selector.LabelMatchers[0].Name == placeholderName && selector.LabelMatchers[0].Value == ""
 }
 
 func (a *aggregation) between(minTime, maxTime int64) series.Selector {
