@@ -117,7 +117,7 @@ func (g *Group) readsBack(r *Rule, depth int) time.Duration {
 	var below time.Duration
 	for _, s := range g.presentSources(r) {
 		if depth > 0 {
-			below = max(below, s.group.Interval+s.rule.For+s.group.readsBack(s.rule, depth-1))
+			below = max(below, s.group.Interval*time.Duration(1+s.rule.remembers(s.group))+s.group.readsBack(s.rule, depth-1))
 		}
 	}
 	return g.QueryOffset + min(r.reach, maxReach) + lookback + below
@@ -363,7 +363,8 @@ func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
 func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, held *loan) (promql.Matrix, error) {
 	g := s.group
 	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
-	from := g.id.after(max(since+offset-(1+s.rule.pendingFor(g))*interval, g.created, s.since), g.Interval)
+	born := g.id.after(max(g.created, s.since), g.Interval)
+	from := max(g.id.after(since+offset-(1+s.rule.remembers(g))*interval, g.Interval), born)
 	if s.until != 0 || !g.hasAlwaysHad(s.rule, from) {
 		return nil, errNoReplay
 	}
@@ -372,7 +373,7 @@ func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, he
 	}
 	matrix, err := p.answerAgain(ctx, g, s.rule, from, until+offset, held)
 	if err == nil && s.rule.Alerting {
-		return p.showAgain(ctx, s, matrix)
+		return p.showAgain(ctx, s, matrix, span{from: from - offset, sure: since - interval + 1, to: until, fresh: from == born})
 	}
 	for i, series := range matrix {
 		one := promql.Vector{{Metric: series.Metric}}

@@ -293,6 +293,63 @@ func TestReplaysAloneFireNothingForWhatRulesReadOfEachOther(t *testing.T) {
 	}
 }
 
+// Each rule sets two equal values against each other, where no margin helps.
+func TestTheLastBitsDoNotTipAComparisonDeepInARule(t *testing.T) {
+	for _, expr := range []string{
+		"sum(avg(heat) != bool avg(a)) > 0",
+		"sum(avg(heat * 1) != bool avg(heat / 1)) > 0",
+		"sum(sum(heat / 7) != bool sum(a / 7)) > 0",
+		"sum(avg(avg_over_time(heat[2m])) != bool avg(avg_over_time(heat[2m]) * 1)) > 0",
+	} {
+		t.Run(expr, func(t *testing.T) {
+			rules := "{record: a, expr: heat}, {alert: A, expr: '" + expr + "'}"
+			assert.Zero(t, episodesOfFractions(t, rules, time.Minute))
+			assert.Zero(t, episodesOfFractions(t, rules, catalog.DefaultRetention))
+		})
+	}
+}
+
+func TestALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(`alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs"}'`, "alert: Repairs, expr: repairs > 0, keep_firing_for: 5m")
+		r.start()
+		until(t0, 300)
+		r.write(plus(t0, 58), 9, "heat")
+		r.write(plus(t0, 98), 0, "heat")
+		until(t0, 1200)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+	})
+}
+
+// With every row on time, a replay of these would fire if it let the other alert end at another time than the evaluations did.
+func TestReplaysAloneFireNothingForAlertsThatKeepFiring(t *testing.T) {
+	for _, times := range []string{"keep_firing_for: 20s", "keep_firing_for: 50s", "for: 20s, keep_firing_for: 40s", "for: 1m, keep_firing_for: 2m"} {
+		t.Run(times, func(t *testing.T) {
+			rules := `{alert: B, expr: heat > 50, ` + times + `}, {alert: A, expr: 'heat unless on(oven) ALERTS{alertname="B", alertstate="firing"}'},
+				{alert: C, expr: 'count by (oven, alertstate) (ALERTS{alertname="B"})'}`
+			assert.Equal(t, episodesOfFractions(t, rules, time.Minute), episodesOfFractions(t, rules, catalog.DefaultRetention))
+		})
+	}
+}
+
+// Repairs has fired since long before any replay begins, though its cause never again lasts for its minute.
+func TestAReplayDoesNotGuessWhetherAFlappingAlertFires(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Repairs, expr: repairs > 0, for: 1m, keep_firing_for: 2m},
+			{alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs", alertstate="firing"}'}]}]`)
+		r.write(t0, 1, "repairs")
+		for minute := 3; minute < 60; minute++ {
+			r.write(plus(t0, 60*minute), float64(minute%2), "repairs")
+			r.write(plus(t0, 60*minute), 9, "heat")
+		}
+		node := r.newRuler()
+		r.run(node)
+		until(t0, 3000)
+		assert.Equal(r.t, []string{"Repairs true"}, slices.Compact(r.story()))
+		assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
+	})
+}
+
 // The first cause is on time. The second is late, and comes when the alert has been over for a quarter of an hour.
 func TestALateCauseThatLastsPagesOnceBesideAnEarlierAlert(t *testing.T) {
 	for second := 2000; second < 2600; second += 120 {

@@ -13,12 +13,13 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring(t *testing.T) {
+// The rule keeps its own alert firing, so each evaluation depends on all before it.
+func TestBugALateSampleTripsAnAlertThatReadsItself(t *testing.T) {
 	if known.Bug(t, "RUL-9") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Hot, expr: 'heat > 5 unless on() ALERTS{alertname="Repairs"}'`, "alert: Repairs, expr: repairs > 0, keep_firing_for: 5m")
+		t0 := r.load(`alert: Hot, expr: 'heat > 5 or heat > 2 and on() ALERTS{alertname="Hot"}'`)
 		r.start()
 		until(t0, 300)
 		r.write(plus(t0, 58), 9, "heat")
@@ -74,12 +75,12 @@ func TestBugAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain(t *testing.
 	})
 }
 
-// The two averages are equal but for their last bits, and a replay cannot tell so from within the sum.
-func TestBugTheLastBitsDoNotTipAComparisonDeepInARule(t *testing.T) {
+// The two are equal but for their last bits, which depend on the order in which an operator has returned its series.
+func TestBugTheLastBitsOfAStddevDoNotTipAComparison(t *testing.T) {
 	if known.Bug(t, "ALE-22") {
 		return
 	}
-	const rules = "{record: a, expr: heat}, {alert: A, expr: sum(avg(heat) != bool avg(a)) > 0}"
+	const rules = "{alert: A, expr: sum(stddev(heat * 1) != bool stddev(heat)) > 0}"
 	assert.Equal(t, episodesOfFractions(t, rules, time.Minute), episodesOfFractions(t, rules, catalog.DefaultRetention))
 }
 

@@ -20,7 +20,7 @@ func (s selector) canShowAgain(g *Group, read []source) bool {
 	}
 	return !slices.ContainsFunc(read, func(from source) bool {
 		r := from.rule
-		forgets := r.KeepFiringFor == 0 && r.For <= maxAgainReach
+		forgets := max(r.For, r.KeepFiringFor) <= maxAgainReach
 		seesLate := from.group.key != g.key || !from.first || s.reach > 0
 		return seesLate && !s.silences || !forgets
 	})
@@ -40,15 +40,46 @@ func (r *Rule) markSilencers(expr parser.Expr) {
 	}
 }
 
-// showAgain returns the ALERTS that a source would write for some answers.
-func (p *pass) showAgain(ctx context.Context, s source, answers promql.Matrix) (_ promql.Matrix, err error) {
+// remembers returns how many earlier evaluations tell whether a rule's alert fires, unless its cause keeps coming and going.
+func (r *Rule) remembers(g *Group) int64 { return r.pendingFor(g) + 2*r.keptFor(g) }
+
+// keptFor returns for how many evaluations a rule's alert outlasts its cause.
+func (r *Rule) keptFor(g *Group) int64 { return int64((r.KeepFiringFor + g.Interval - 1) / g.Interval) }
+
+// span is the times of some answers. Those before sure only show how each alert stood by then.
+type span struct {
+	from, sure, to int64
+	fresh          bool // the rule had no evaluation before them
+}
+
+// course is how far an alert has come in its rule's evaluations.
+type course struct {
+	present, absent int64 // for how many in a row
+	firing          bool
+}
+
+func (c *course) advance(found bool, pending, kept int64) {
+	if found {
+		c.present++
+		c.absent = 0
+		c.firing = c.firing || c.present > pending
+	} else {
+		c.absent++
+		c.present = 0
+		c.firing = c.firing && c.absent <= kept
+	}
+}
+
+// showAgain returns the ALERTS that a source would write for some answers. It follows each alert
+// both as if it had fired before them and as if not, and fails if that still matters once it must be sure.
+func (p *pass) showAgain(ctx context.Context, s source, answers promql.Matrix, times span) (_ promql.Matrix, err error) {
 	g := s.group
 	if !s.rule.hasFixedLabels() {
 		if answers, err = p.splitByLabels(ctx, g, s.rule, answers, true); err != nil {
 			return nil, err
 		}
 	}
-	pending := s.rule.pendingFor(g)
+	pending, kept := s.rule.pendingFor(g), s.rule.keptFor(g)
 	shown := gathered{places: map[uint64]int{}}
 	for _, series := range answers {
 		clear(shown.places)
@@ -57,18 +88,21 @@ func (p *pass) showAgain(ctx context.Context, s source, answers promql.Matrix) (
 		if err != nil {
 			return nil, err
 		}
-		var run int64
-		for i, sample := range samples {
-			if i > 0 && sample.T-samples[i-1].T != g.Interval.Milliseconds() {
-				run = 0
+		least, most := course{}, course{firing: !times.fresh}
+		for t := times.from; t <= times.to; t += g.Interval.Milliseconds() {
+			found := len(samples) > 0 && samples[0].T == t
+			if found {
+				samples = samples[1:]
 			}
-			run++
-			a.FiredAt = 0
-			if run > pending {
-				a.FiredAt = sample.T
+			least.advance(found, pending, kept)
+			most.advance(found, pending, kept)
+			if t >= times.sure && least.firing != most.firing {
+				return nil, errNoReplay
 			}
-			set := labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels()
-			shown.add(set.Hash(), promql.Sample{Metric: set, T: sample.T, F: 1})
+			if found || least.firing {
+				set := shownAs(a, least.firing)
+				shown.add(set.Hash(), promql.Sample{Metric: set, T: t, F: 1})
+			}
 		}
 		if shown.bytes > stretchBytes {
 			return nil, errAgainBytes
@@ -78,4 +112,11 @@ func (p *pass) showAgain(ctx context.Context, s source, answers promql.Matrix) (
 		return nil, errSameLabels
 	}
 	return shown.matrix, nil
+}
+
+func shownAs(a Alert, firing bool) labels.Labels {
+	if firing {
+		a.FiredAt = 1
+	}
+	return labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels()
 }

@@ -88,9 +88,12 @@ Three older tests needed a rule that is not replayed, and now use a negative off
 - Recorded series that are chosen by a regular expression, also beside others.
 - Sources: 340 rules and 16 steps where it was 4 and 4, which is no more rules than those allowed in all, and 6 hours where it was one. Each replay of such a rule makes all those hours again.
 
+**Alerts that keep firing.** Their `ALERTS` are now made again too, from `for` and twice `keep_firing_for` earlier on. Each is followed both as if it had fired before that and as if not. If the two still differ, which takes a cause that keeps coming and going, the replay is counted as missed.
+Tests: `TestALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring` and `TestAReplayDoesNotGuessWhetherAFlappingAlertFires`, which failed before, and `TestReplaysAloneFireNothingForAlertsThatKeepFiring`.
+
 **Still open.** A late row is missed in silence in the cases that docs/rules.md lists under "Late rows". `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
 
-- Rules that read the `ALERTS` of a rule with `keep_firing_for` (`TestBugALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring`). Whether that fires can depend on a time any distance back, as in a cycle.
+- Rules that read their own `ALERTS` (`TestBugALateSampleTripsAnAlertThatReadsItself`). Whether they fire can depend on a time any distance back, as in a cycle.
   Replaying on the stored `ALERTS` was tried, and `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`).
 - Rules that fire for `ALERTS` and can see a late alert there, since they are in another group, come first or read a range. Replaying them was tried, and one in another group paged twice, by its replay and for the stored late alert
   (`TestALateCauseTripsAReaderOfAlertsOnce`). Without replays it pages once, if it has no `for`.
