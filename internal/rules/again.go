@@ -225,7 +225,7 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 	case len(g.sources[r]) > 0:
 		matrix, err = p.answerFromSources(ctx, g, r, asked, held)
 	default:
-		matrix, err = p.answerRange(asked, r.stepwise, func(asked query.Query) (query.Result, error) { return p.readMetrics(ctx, g.Tenant, asked) })
+		matrix, err = p.answerStored(ctx, g, r, asked)
 	}
 	if err != nil {
 		return nil, err
@@ -233,10 +233,14 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 	if g.Limit > 0 && len(matrix) > g.Limit {
 		return nil, errNoReplay
 	}
-	return matrix, held.hold(int64(matrixBytes(matrix) + matrix.TotalSamples()*pointBytes))
+	return matrix, held.hold(answerBytes(matrix))
 }
 
 const pointBytes = 16
+
+func answerBytes(matrix promql.Matrix) int64 {
+	return int64(matrixBytes(matrix) + matrix.TotalSamples()*pointBytes)
+}
 
 // answerRange answers a range query, if need be with an instant query for each step.
 func (p *pass) answerRange(asked query.Query, stepwise bool, ask func(query.Query) (query.Result, error)) (promql.Matrix, error) {

@@ -29,6 +29,23 @@ func TestBugALateSampleTripsAnAlertThatReadsItself(t *testing.T) {
 	})
 }
 
+// The evaluations see the last minute of the heat, and its first 9 come late. A route that looks once in 5 minutes may see nothing of the minute.
+func TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne(t *testing.T) {
+	if known.Bug(t, "ALE-26") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.start()
+		r.write(plus(t0, 550), 9, "heat")
+		r.write(plus(t0, 610), 0, "heat")
+		until(t0, 620)
+		r.heatFor(t0, 600)
+		until(t0, 2400)
+		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 5*time.Minute)
+	})
+}
+
 // No evaluation saw the heat, since the next sample came a second later. The repair gives that one up.
 func TestBugAReplayDoesNotFireForASampleWhoseSuccessorARepairGaveUp(t *testing.T) {
 	if known.Bug(t, "ALE-13") {

@@ -43,6 +43,9 @@ type replay struct {
 	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
 	Query uint32 `json:"query"`
 	From  int64  `json:"from"`
+	// Audits says that no alert which they give may be sent, and Missed is the last such.
+	Audits bool        `json:"audits,omitempty"`
+	Missed missedAlert `json:"missed,omitzero"`
 	// Edition is the latest that the rule has been evaluated in.
 	Edition edition `json:"edition,omitzero"`
 	// LostAt is the last evaluation that found rows given up. ALERTS may lack what fired before it.
@@ -55,7 +58,7 @@ type replay struct {
 // replayHorizon returns the age up to which a rule's evaluations can be made again, or 0 if they cannot.
 // A rule may fire for rows that are absent, so none that an evaluation saw may have expired.
 func (p *pass) replayHorizon(r *Rule) time.Duration {
-	if !p.latest.takesReplays(r) {
+	if !p.latest.takesReplays(r) && !p.latest.takesAudits(r) {
 		return 0
 	}
 	if p.retention == 0 {
@@ -69,7 +72,11 @@ func (p *pass) replayHorizon(r *Rule) time.Duration {
 }
 
 func (p *pass) horizonWithin(r *Rule, keep time.Duration) time.Duration {
-	return min(keep/2, keep-p.latest.readsBack(r, maxAgainDepth)-r.For-2*p.group.Interval)
+	depth := 0
+	if p.latest.takesReplays(r) {
+		depth = maxAgainDepth
+	}
+	return min(keep/2, keep-p.latest.readsBack(r, depth)-r.For-2*p.group.Interval)
 }
 
 // nextReplay moves a rule's replay on to an evaluation.
@@ -77,7 +84,8 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 	g := p.group
 	horizon := p.replayHorizon(r)
 	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
-	if c.From != 0 && (horizon == 0 || c.Query != query || p.edition.lostSince(c.Edition) && !p.latest.firesOnlyForRows(r)) {
+	audits := !p.latest.takesReplays(r)
+	if c.From != 0 && (horizon == 0 || c.Query != query || c.Audits != audits || p.edition.lostSince(c.Edition) && !p.latest.firesOnlyForRows(r)) {
 		p.unreplayed += max(c.intervalsTo(g, at-1)+1-slices.Min(c.Next[:]), 0)
 		c = replay{}
 	}
@@ -85,7 +93,7 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 		return c
 	}
 	if c.From == 0 {
-		c = replay{Query: query, From: at}
+		c = replay{Query: query, From: at, Audits: audits}
 	} else if p.edition.lostSince(c.Edition) {
 		c.LostAt = at
 	}
@@ -112,7 +120,7 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 // notReplayed counts a group's alerting rules that have been evaluated, and take no replays.
 func (s *state) notReplayed(g *Group) (count int64) {
 	for _, r := range g.Rules {
-		if result, evaluated := s.Rules[r.key]; evaluated && r.Alerting && result.Replay.From == 0 {
+		if result, evaluated := s.Rules[r.key]; evaluated && r.Alerting && (result.Replay.From == 0 || result.Replay.Audits) {
 			count++
 		}
 	}
@@ -191,6 +199,12 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	g := p.group
 	pending := r.pendingFor(g)
 	from := c.time(g, max(first-pending, 0))
+	if c.Audits {
+		if err := p.audit(ctx, r, c, from, c.time(g, last), at); err != nil {
+			return nil, errors.Join(ctx.Err(), err)
+		}
+		return nil, nil
+	}
 	matrix, err := p.answerAgain(ctx, g, r, from, c.time(g, last), &held)
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)

@@ -116,6 +116,8 @@ func statusOf(g *Group, s *state, now time.Time) Status {
 			result.Error = fmt.Sprintf("the evaluation that was due at %s has not been committed: see that a query node is running, and its log", due.Format(time.RFC3339))
 		} else if status.Evaluated.Sub(now) > overdueAfter {
 			result.Error = "the last evaluation is in the future, and none is made until then: set the nodes' clocks right"
+		} else if result.Error == "" {
+			result.Error = result.Replay.Missed.errorAt(now)
 		}
 		status.Results = append(status.Results, result)
 	}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -13,6 +14,7 @@ type trial struct {
 	from, first, last int64 // the replay's From, and the numbers of the evaluations
 	gaveAlerts        bool
 	failed            bool // for good
+	missed            bool // an alert, which may not be sent
 }
 
 // covers reports whether the trial has the next evaluation of one round.
@@ -54,7 +56,7 @@ func (p *pass) tryRound(ctx context.Context, r *Rule, c replay, i int, at int64)
 	}
 	late, err := p.replay(ctx, r, c, first, last, at)
 	if !round.note(err) {
-		round.tried = trial{from: c.From, first: first, last: last, gaveAlerts: len(late) > 0, failed: err != nil}
+		round.tried = trial{from: c.From, first: first, last: last, gaveAlerts: len(late) > 0, failed: err != nil, missed: errors.Is(err, errMissedAlert)}
 	}
 }
 
@@ -77,6 +79,10 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 		}
 		if tried.failed {
 			p.unreplayed += tried.last - c.Next[i] + 1
+		}
+		if tried.missed {
+			p.missed++
+			c.Missed = missedAlert{From: c.time(p.group, tried.first), To: c.time(p.group, tried.last), At: at}
 		}
 		c.Next[i] = tried.last + 1
 	}
