@@ -26,6 +26,8 @@ const longWait = 3 * time.Minute
 type Proposer struct {
 	// Proposed, which may be nil, is called after each proposal.
 	Proposed func()
+	// Flushed, which may be nil, is told of the blocks that each flush has proposed.
+	Flushed func([]block.Meta)
 
 	lanes   *commit.Lanes
 	client  *bucket.Client
@@ -78,6 +80,9 @@ func (p *Proposer) Propose(ctx context.Context, kind signal.Kind, build func(sig
 	}
 	if p.Proposed != nil {
 		p.Proposed()
+	}
+	if p.Flushed != nil && proposal.To > proposal.From {
+		p.Flushed(proposal.Outputs)
 	}
 	return nil
 }

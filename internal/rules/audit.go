@@ -67,6 +67,8 @@ type missedAlert struct {
 	At   int64 `json:"at"`
 }
 
+func (m missedAlert) overlaps(o missedAlert) bool { return m.From <= o.To && o.From <= m.To }
+
 // errorAt returns what the rule shows at some time, which is mostly nothing.
 func (m missedAlert) errorAt(now time.Time) string {
 	if m.At == 0 || now.Sub(time.UnixMilli(m.At)) > missedShownFor {

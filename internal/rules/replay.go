@@ -25,6 +25,9 @@ import (
 // have been acknowledged since. Each is a round of its own, which reads many evaluations with one range query.
 var replayAges = [...]time.Duration{2 * time.Minute, 6 * time.Minute, 18 * time.Minute, time.Hour, maxBehind}
 
+// MaxLateness is how late a row can be, and still be seen by a replay.
+const MaxLateness = maxBehind
+
 const (
 	// An alert that a replay gives is not late if it has fired since sameAlertWithin before that.
 	sameAlertWithin = time.Minute

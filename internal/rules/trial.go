@@ -80,9 +80,10 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 		if tried.failed {
 			p.unreplayed += tried.last - c.Next[i] + 1
 		}
-		if tried.missed {
+		missed := missedAlert{From: c.time(p.group, tried.first), To: c.time(p.group, tried.last), At: at}
+		if tried.missed && !missed.overlaps(c.Missed) { // each later round finds it again
 			p.missed++
-			c.Missed = missedAlert{From: c.time(p.group, tried.first), To: c.time(p.group, tried.last), At: at}
+			c.Missed = missed
 		}
 		c.Next[i] = tried.last + 1
 	}

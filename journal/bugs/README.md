@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
+- [ALE-26](ale-26-a-late-alert-shown-for-a-moment.md): a long late alert was shown for only a moment, and paged nobody
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
@@ -52,7 +53,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-23](ale-23-a-lasting-late-cause-paged-again-and-again.md): a late cause that lasted paged again and again
 - [ALE-24](ale-24-info-on-a-recorded-series.md): a replay paged falsely for `info()` on a recorded `target_info`
 - [ALE-25](ale-25-a-restart-between-two-requests.md): a short alert paged nobody if Alertmanager restarted between two requests
-- [ALE-26](ale-26-a-late-alert-shown-for-a-moment.md): a long late alert was shown for only a moment, and paged nobody
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out

@@ -1,6 +1,6 @@
 # ALE-26: a long late alert was shown for only a moment, and paged nobody
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Late rows gave a cause of 100 s, and Alertmanager had its alert for 10 s, which is less than its `group_wait`. The same happened to a cause of 3 minutes if a brief one followed it, late or on time.
 
@@ -13,4 +13,7 @@ Status: fixed
 **Cost.** One more range query for a replay that finds an alert. In a group of at most 30 s, one more query of `ALERTS` for a replay that meets an alert which has fired, and a read of its state if `ALERTS` shows it as brief.
 With a `group_wait` under 30 s, the brief alert and the long one can both page.
 
-**Limit.** An alert that Alertmanager has had for over 30 s counts as heard. If its route waits longer than that, late rows which make it longer do not bring it back. To fire it anew would page twice at the default.
+**Why the rest stays.** An alert that Alertmanager has had for over 30 s counts as heard. If its route waits longer than that, late rows which make it longer do not bring it back. To fire it anew would page twice wherever the first part was announced, and nothing tells a node whether it was.
+`TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne` shows it.
+
+**Meanwhile.** Set `query_offset` to the senders' lag.

@@ -91,7 +91,12 @@ Three older tests needed a rule that is not replayed, and now use a negative off
 **Alerts that keep firing.** Their `ALERTS` are now made again too, from `for` and twice `keep_firing_for` earlier on. Each is followed both as if it had fired before that and as if not. If the two still differ, which takes a cause that keeps coming and going, the replay is counted as missed.
 Tests: `TestALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring` and `TestAReplayDoesNotGuessWhetherAFlappingAlertFires`, which failed before, and `TestReplaysAloneFireNothingForAlertsThatKeepFiring`.
 
-**Still open.** A late row is missed in silence in the cases that docs/rules.md lists under "Late rows". `pail_rules_not_replayed` counts the rules of those kinds, but no metric moves for the row itself. Meanwhile, set `query_offset` to the senders' lag.
+**Showing what is missed.** A rule whose sources cannot be made again is now evaluated again on what they have stored (`rules/audit.go`). An alert that this gives is not sent, since that paged falsely (below). The rule shows as failing for an hour, and is counted as missed.
+Tests: `TestARuleThatMayHaveMissedALateAlertShowsAsFailing`, for five kinds of rule, and `TestAuditsFindNothingIfRowsAreOnTime`. Such rules now cost what replayed ones do, and a state has two more optional fields.
+A flush that holds a row over 6 hours old moves `pail_old_blocks_flushed_total` (lab/sim: `TestALineThatIsTooLateForAnyRuleMovesAMetric`). No rule shows as failing for that, since a backfill is the same request.
+
+**Still open.** A late row trips no alert in the cases that docs/rules.md lists under "Late rows". It is still silent if it reaches such a rule only through another, or if the rule reads a later rule or the future, has been relabelled, has the digits of a sum in its labels, or has a range as long as the retention.
+For those, the stored rows give other answers than the evaluation got even when none was late, so an audit would show a sound rule as failing, or find nothing. Meanwhile, set `query_offset` to the senders' lag.
 
 - Rules that read their own `ALERTS` (`TestBugALateSampleTripsAnAlertThatReadsItself`). Whether they fire can depend on a time any distance back, as in a cycle.
   Replaying on the stored `ALERTS` was tried, and `a unless ALERTS{...}` paged falsely when the late rows would also have raised the other alert (`TestLateRowsDoNotTripARuleThatTheyAlsoSilence`).
