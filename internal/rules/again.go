@@ -423,6 +423,9 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 		return err
 	}
 	sources := g.presentSources(r)
+	isKnown := func(set labels.Labels) bool { // late rows may have raised an alert at another time, or not at all
+		return made[set.Hash()] || set.Get(model.MetricNameLabel) == alertsMetric
+	}
 	for _, matchers := range recordedParts(selectorsOf(expr), sources) {
 		selector := &parser.VectorSelector{LabelMatchers: matchers}
 		text := fmt.Sprintf("%s[%dms]", selector, until-since+lookback.Milliseconds())
@@ -434,7 +437,7 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 		earlier := false
 		for _, series := range stored {
 			samples := samplesOf(series)
-			isMade := made[series.Metric.Hash()]
+			isMade := isKnown(series.Metric)
 			if !areRecordedBy(sources, samples) || !isMade && samples[len(samples)-1].T >= since {
 				return errNoReplay
 			}
@@ -448,7 +451,7 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(seen, func(s promql.Sample) bool { return !made[s.Metric.Hash()] }) {
+		if slices.ContainsFunc(seen, func(s promql.Sample) bool { return !isKnown(s.Metric) }) {
 			return errNoReplay
 		}
 	}

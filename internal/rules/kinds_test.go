@@ -366,3 +366,32 @@ func TestALateCauseThatLastsPagesOnceBesideAnEarlierAlert(t *testing.T) {
 		})
 	}
 }
+
+// silenceTooLong has evaluations take some repairs to last until 780 s, and so keep the heat quiet. A late sample shows that they had ended long before.
+func (r *rig) silenceTooLong(rules string) *Ruler {
+	t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: ["+rules+"]}]")
+	r.write(plus(t0, 480), 1, "repairs")
+	r.write(plus(t0, 650), 9, "heat")
+	r.write(plus(t0, 750), 0, "heat")
+	node := r.newRuler()
+	r.run(node)
+	until(t0, 1400)
+	r.write(plus(t0, 490), 0, "repairs")
+	until(t0, 5000)
+	return node
+}
+
+func TestALateRowThatEndsASilencingAlertTripsTheOther(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.silenceTooLong(`{alert: B, expr: repairs > 0}, {alert: A, expr: 'heat > 5 unless on() ALERTS{alertname="B"}'}`)
+		assert.Contains(r.t, r.story(), "A true")
+	})
+}
+
+// The stored series looks just like one that a client has written.
+func TestALateRowThatTakesARecordedSeriesAwayIsCounted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		node := r.silenceTooLong("{record: b, expr: repairs > 0}, {alert: A, expr: heat > 5 unless on() b}")
+		assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
+	})
+}

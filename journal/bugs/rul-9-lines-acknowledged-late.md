@@ -91,6 +91,10 @@ Three older tests needed a rule that is not replayed, and now use a negative off
 **Alerts that keep firing.** Their `ALERTS` are now made again too, from `for` and twice `keep_firing_for` earlier on. Each is followed both as if it had fired before that and as if not. If the two still differ, which takes a cause that keeps coming and going, the replay is counted as missed.
 Tests: `TestALateSampleTripsAnAlertThatReadsAlertsWhichKeepFiring` and `TestAReplayDoesNotGuessWhetherAFlappingAlertFires`, which failed before, and `TestReplaysAloneFireNothingForAlertsThatKeepFiring`.
 
+**A late row that ended a silencer.** A stored series that the replay did not make again was taken for a client's, so the replay was counted as missed, and `a unless b` lost its alert.
+For `ALERTS`, only the times of the samples now tell whose they are (`TestALateRowThatEndsASilencingAlertTripsTheOther`, which failed before).
+The same was tried for recorded series, and paged falsely for a client that wrote at the rule's own times. So those stay counted as missed (`TestALateRowThatTakesARecordedSeriesAwayIsCounted`).
+
 **Showing what is missed.** A rule whose sources cannot be made again is now evaluated again on what they have stored (`rules/audit.go`). An alert that this gives is not sent, since that paged falsely (below). The rule shows as failing for an hour, and is counted as missed.
 Tests: `TestARuleThatMayHaveMissedALateAlertShowsAsFailing`, for five kinds of rule, and `TestAuditsFindNothingIfRowsAreOnTime`. Such rules now cost what replayed ones do, and a state has two more optional fields.
 A flush that holds a row over 6 hours old moves `pail_old_blocks_flushed_total` (lab/sim: `TestALineThatIsTooLateForAnyRuleMovesAMetric`). No rule shows as failing for that, since a backfill is the same request.
