@@ -31,8 +31,15 @@ To report such segments instead would raise the alarm for ordinary kills, with n
 **Not built: the same for segments without log lines.** Samples and spans would not double. But strong reads would still miss the write without a word for the 12 s or more until the fence, and rules would go by those answers.
 A segment holds the writes of a whole zone's turn, so one log line of any tenant would leave all of them out, and nobody could rely on it. And every fence after an ordinary kill would wait for a listing, and some for a new lane and a commit, just when a zone is lost.
 
-**Not tried.** To put a second copy of the record once it has won its slot, and before the acknowledgement. Then one deletion would no longer be enough, though two would.
-Every write would wait for one more put, and every survey of a silent lane would read one more key.
+**A second try, built as a prototype and not taken.** The writer put a copy of each record under a key beside its slot, at the same time, and acknowledged once both were there.
+A survey saw the copy in the listing that it makes anyway, and put it in the slot if that was empty. The test below then passed. Deleting both keys would still go unnoticed.
+
+- With the copy's puts on top of the record's, a zone made 52% more puts, and TestTurnsComeSoonerAsTheBytesGrow failed.
+- With the copy in place of the record's second attempt, the counts of puts held at the default interval, and the scenario of a silent zone passed. But every stall of either put was now waited for: its steady p99 rose from about 310 ms to about 410, and once to 969.
+- A line without a timestamp was counted twice if its writer was killed when only the copy had landed, and the client sent it again.
+- TestATokenForALanesOnlyRecordIsNeverAnsweredWithoutIt failed, only because the write was now found.
+
+The second form could be finished. It lacks the sweeping of the copies, their place in fsck and repair, a model in `spec/`, and a run of all the tests, of which it has had about thirty.
 
 **Test of what is left.** lab/sim: TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted.
 

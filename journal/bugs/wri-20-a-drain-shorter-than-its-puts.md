@@ -22,4 +22,7 @@ lab/sim keeps ten of them (TestWhatANodeWithoutALaneDrainsIsFoundAndCountsOnce),
 A live peer gets a copy, but may be stopping too. A record that held its rows would save one more put and only move the limit.
 From 7.5 s a put, the store acknowledges no strict write either.
 
+**A try that failed.** The rescue put the registration, the segment and the record all at once. Puts of 13 s then lost nothing, though those that never end still did.
+But a record could land without its segment or its registration. Five of the ten drains of TestWhatANodeWithoutALaneDrainsIsFoundAndCountsOnce left a damaged store, and in some reads failed with 500. So it was undone.
+
 **Meanwhile.** Write strictly what must not be lost, and do not redeploy while the bucket is down.

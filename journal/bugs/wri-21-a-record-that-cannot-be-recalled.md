@@ -12,6 +12,10 @@ Status: open
 
 **Tries that failed.** Narrowing the holes to the segments that no other record names, and believing a forecast that nothing speaks against, both gave such answers. See [WRI-9](wri-9-damaged-record-stops-all.md).
 
+Making every forecast binding, so that a label alone proves its record, passed the marked test. Records then followed the order of their uploads, and an upload that was given up ended its lane.
+So commits that timed out left lanes behind for every survey to read, just when the store is slow, and TestCommitsThatTimeOutLeaveNoLanesBehind failed. It was undone.
+An empty record in place of such an upload was not tried. Either needs a new version of the label, and would not help when a segment is lost too.
+
 **Test.** lab/sim: TestBugADeadWritersLastRecordThatIsCorruptBeforeItIsCountedStopsNoOtherSignal. TestADeadWritersLastRecordThatIsCorruptBeforeItIsCountedFailsEveryReadUntilItIsRepaired holds what happens instead.
 
 **Meanwhile.** Put the record back, or run `pail repair --apply`.
