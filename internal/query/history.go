@@ -38,6 +38,9 @@ type cursor struct {
 // A cursor of version 1 has only its snapshot, and one of version 2 has no anchor.
 const cursorVersion = 3
 
+// isBare reports whether c names no checkpoint.
+func (c cursor) isBare() bool { return c.counted == catalog.Version{} }
+
 func (c cursor) encode() signal.Cursor {
 	w := &wire.Writer{}
 	w.Byte(cursorVersion)
@@ -70,7 +73,7 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 // open decodes a cursor whose epochs are those of the session's checkpoint.
 func (s *session) open(text signal.Cursor) (cursor, error) {
 	c, err := decodeCursor(text)
-	if err == nil && !s.cp.Descends(c.counted) {
+	if err == nil && (!s.cp.Descends(c.counted) || c.isBare() && c.Epoch > s.cp.Epoch) {
 		return c, errOtherCheckpoint
 	}
 	return c, err
@@ -124,7 +127,7 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 
 // recount leaves c only those epochs that are known to be the checkpoint's too. It holds the same lines as before.
 func (s *session) recount(c cursor) (cursor, error) {
-	if c.counted == (catalog.Version{}) && s.hasLostPartOf(c) { // it names no checkpoint, so only its commits can tell
+	if c.isBare() && (c.Epoch < s.cp.Floor || s.hasLostPartOf(c)) { // only its commits can tell, and it names none of a retired lane
 		return c, signal.ErrGap
 	}
 	if s.cp.SurelyDescends(c.counted) {

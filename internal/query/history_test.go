@@ -16,6 +16,7 @@ import (
 
 func TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone(t *testing.T) {
 	first := catalog.First(1)
+	first.Epoch = 7
 	rebuilt := new(catalog.Remains).Rebuild(catalog.Inventory{Now: time.Unix(1000, 0)}, rand.Uint64)
 	for name, c := range map[string]struct {
 		version byte
@@ -24,8 +25,9 @@ func TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone(t *testing.T) {
 		cp      *catalog.Checkpoint
 		want    error
 	}{
-		"the first version names no checkpoint": {1, 5, nil, rebuilt, nil},
-		"it has a commit that is lost":          {1, 5, commit.Frontier{{Lane: 1, Next: 1}}, rebuilt, signal.ErrGap},
+		"the first version names no checkpoint": {1, 5, nil, first, nil},
+		"it has a commit that is lost":          {1, 5, commit.Frontier{{Lane: 1, Next: 1}}, first, signal.ErrGap},
+		"a repair may have followed a restore":  {1, 5, nil, rebuilt, signal.ErrGap},
 		"its checkpoint is remembered":          {2, 5, nil, first, nil},
 		"it rests on no epoch":                  {2, 0, nil, rebuilt, nil},
 		"nothing shows whose its epochs are":    {2, 5, nil, rebuilt, signal.ErrGap},
@@ -44,4 +46,23 @@ func TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone(t *testing.T) {
 		_, err = s.recount(since)
 		require.Equal(t, c.want, err, name)
 	}
+}
+
+func TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound(t *testing.T) {
+	note := signal.Arrivals{Epochs: signal.Epochs{First: 1, Last: 5}}.Note()
+	rebuild := func(now int64, writers ...uint64) *catalog.Checkpoint {
+		found := catalog.Inventory{Now: time.Unix(now, 0)}
+		for _, lane := range writers {
+			b := catalog.Block{}
+			b.ID.Lane = lane
+			b.Kind = signal.Logs
+			b.Note = note
+			found.Blocks = append(found.Blocks, b)
+		}
+		return new(catalog.Remains).Rebuild(found, rand.Uint64)
+	}
+	a := anchorOf(rebuild(1000, 1, 2))
+	require.False(t, a.holdsIn(rebuild(2000)), "the first writer may have recorded nothing")
+	require.True(t, a.holdsIn(rebuild(2000, 1)), "the block is there")
+	require.True(t, a.holdsIn(rebuild(1000)), "the repair is the same")
 }

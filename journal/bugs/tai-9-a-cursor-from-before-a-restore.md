@@ -16,11 +16,19 @@ So a store that has the record has the same epochs up to there. The cursor gives
 `TestALiveTailThatWasCatchingUpSkipsNoLineInSilenceLongAfterARestore` and `TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes`.
 `TestLiveTailsGoOnFromCursorsThatNoCheckpointRemembers` holds the other side: ten cursors from all stages of a store's life go on, with each line once. query `TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone` has the older cursors.
 
-**Cost.** A cursor has a new version, about 18 characters longer. No stored format changed. A node that serves tails looks at each block's entry once for each checkpoint.
+**Cost.** A cursor has a new version, about 21 characters longer. No stored format changed. A node that serves tails looks at each block's entry once for each checkpoint.
 A tail may close at a repair, or after 32 leaders, where it went on: if records that it rests on were lost, if its newest flushed lines were in a hole, or if its cursor is of version 2.
 
-**Limits.** A cursor of c82c954 names no checkpoint. It must be accepted for a tail to live through the upgrade, and shows a restore only by its commits.
-A repair also takes in blocks whose flush was never recorded. Until their rows are flushed again, such a block may be the anchor, which then shows less. That was not run.
+**Tried against the anchor.** A cursor of c82c954 has none: [TAI-10](tai-10-an-old-cursor-after-a-restore.md).
+
+A repair also takes in blocks whose flush was never recorded. With such a block as its anchor, a tail skipped a line after a restore and a second repair, since the writer's records showed nothing.
+Such a block has lines that are yet to be flushed again, or that another writer has flushed too. In both cases the store must now have that very block, or still be on that repair.
+`TestALiveTailThatHasReadAnUnrecordedBlockSkipsNoLineInSilenceLongAfterARestore` failed before, and query `TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound` has the second case.
+So a tail that stops between a repair and the next flush of logs may close if it resumes after another repair. To doubt every block that a repair found closed a tail that had lost nothing.
+The second case is not seen if the other writer's block had been lost or had expired before the repair. That was not run.
+
+Tails went on, with each line once, after merges and a repair: without the checkpoint, without the whole catalog 20 minutes after their anchor's writer had gone, and without the catalog and the records of the open compaction lanes.
+4,000 made-up and garbled cursors caused no panic.
 
 **Tries that failed.** At first only the cursor's commits were checked. But a cursor names no commits of retired lanes, nor those that it has passed by epochs.
 To keep every term would not outlast a repair that finds no checkpoint, and to refuse all older cursors would bring back [TAI-2](tai-2-a-tail-that-is-away-closes.md) for every repair.

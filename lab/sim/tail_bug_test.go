@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"pail/internal/store/catalog"
 	"pail/internal/store/segment"
+	"pail/lab/check"
 	"pail/lab/known"
 )
 
@@ -53,5 +55,20 @@ func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog(t *testing.T) {
 		s.rest()
 		tail.catchUp(h)
 		require.ElementsMatch(t, []string{"0", "1", "2"}, tail.lines)
+	})
+}
+
+// The restored store passes the cursor's epoch before any lane retires.
+func TestBugALiveTailOfAnOlderBuildSkipsNoLineInSilenceOnceARestoredStoreHasCaughtUp(t *testing.T) {
+	if known.Bug(t, "TAI-10") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		oldCursorAfterARestore(s, func(s *stage) {
+			for range 20 {
+				s.send(s.Hosts()[0], s.batch(0, s.books[slices.Index(check.Signals[:], check.Metrics)]))
+				time.Sleep(4 * time.Second)
+			}
+		})
 	})
 }

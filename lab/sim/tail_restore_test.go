@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,8 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/wire"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 	"pail/lab/check"
 )
 
@@ -152,4 +157,101 @@ func tailsFromLongAgo(s *stage, forget func(*stage)) {
 		tail.catchUp(writer)
 		require.ElementsMatch(s.t, want, tail.lines, "the tail that stopped after step %d", i)
 	}
+}
+
+// The tail has its lines from a block that a repair took in, and whose writer's lane ends as it does in the copy.
+func TestALiveTailThatHasReadAnUnrecordedBlockSkipsNoLineInSilenceLongAfterARestore(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		at := time.Now()
+		reader := s.start(querier)
+		tail := s.openTail(reader)
+		old := s.backUp("")
+		s.leaveUnrecordedBlock(reader, at)
+		forgettings["a repair"](s)
+
+		unflushed := s.Obstruct(Refuse, requests(nil, "put", block.Folder))
+		reader = s.start(querier)
+		s.until("the tail has taken a step", func() bool { return tail.poll(reader, signal.Strong) == nil })
+		require.Len(t, tail.lines, 3)
+		s.restore(old)
+		unflushed.Lift()
+
+		s.sendTailed(s.start(both), 3, at)
+		s.rest()
+		forgettings["a repair"](s)
+		tail.hasFiveLinesOrSaysWhyNot(s.start(both), at)
+	})
+}
+
+// leaveUnrecordedBlock sends three lines, and replaces the reader with one that can flush them but not record that.
+func (s *stage) leaveUnrecordedBlock(reader *Host, at time.Time) {
+	unflushed := s.Obstruct(Refuse, requests(nil, "put", block.Folder))
+	writer := s.start(ingester)
+	for number := range 3 {
+		s.sendTailed(writer, number, at)
+		time.Sleep(4 * time.Second)
+	}
+	reader.Kill()
+	s.Obstruct(Refuse, requests(s.start(querier), "put", commit.CommitsFolder))
+	unflushed.Lift()
+	s.until("a block is written", func() bool { return len(s.Keys(block.Folder)) > 0 })
+}
+
+// forgetAllButTheSnapshot leaves a tail the cursor that the first build with cursors would have given it.
+func (l *liveTail) forgetAllButTheSnapshot() {
+	whole, err := base64.RawURLEncoding.DecodeString(string(l.follower.Cursor()))
+	require.NoError(l.t, err)
+	w := &wire.Writer{}
+	w.Byte(1)
+	catalog.DecodeSnapshot(wire.NewReader(whole[1:])).Encode(w)
+	l.follower = logql.Resume(l.query, signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B)))
+}
+
+// The cursor names no commit, since their lane has been retired.
+func oldCursorAfterARestore(s *stage, meanwhile func(*stage)) {
+	at := time.Now()
+	reader := s.start(querier)
+	tail := s.openTail(reader)
+	old := s.backUp("")
+	writer := s.start(ingester)
+	for number := range 3 {
+		s.sendTailed(writer, number, at)
+		time.Sleep(4 * time.Second)
+	}
+	s.retire(writer)
+	tail.catchUp(reader)
+	tail.forgetAllButTheSnapshot()
+	s.restore(old)
+
+	s.sendTailed(s.start(both), 3, at)
+	s.rest()
+	meanwhile(s)
+	tail.hasFiveLinesOrSaysWhyNot(s.start(both), at)
+}
+
+func TestALiveTailOfAnOlderBuildSkipsNoLineInSilenceAfterARestore(t *testing.T) {
+	for name, meanwhile := range map[string]func(*stage){"at once": func(*stage) {}, "a repair": forgettings["a repair"], "many leaders": forgettings["many leaders"]} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) { oldCursorAfterARestore(s, meanwhile) })
+		})
+	}
+}
+
+func TestALiveTailOfAnOlderBuildGoesOn(t *testing.T) {
+	play(t, func(s *stage) {
+		at := time.Now()
+		reader := s.start(querier)
+		tail := s.openTail(reader)
+		var want []string
+		for number := range 3 {
+			writer := s.start(ingester)
+			s.sendTailed(writer, number, at)
+			want = append(want, fmt.Sprint(number))
+			tail.forgetAllButTheSnapshot()
+			tail.catchUp(reader)
+			s.retire(writer)
+			tail.catchUp(reader)
+		}
+		require.Equal(t, want, tail.lines)
+	})
 }
