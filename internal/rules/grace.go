@@ -13,6 +13,8 @@ import (
 const (
 	// deletedWork is how long a deleted group may work on the evaluations from before that.
 	deletedWork = 30 * time.Second
+	// Waiting for memory counts as work, so that slow groups soon make way. But it leaves leastWork, which is enough for the quick ones.
+	leastWork = 3 * time.Second
 	// It gets as long again if the store has stalled meanwhile, up to maxRenewals times, since its own load may be why.
 	// A time in which its scans mostly waited for the store is not one of those, for up to removedTimeout.
 	maxRenewals = 3
@@ -67,9 +69,16 @@ func (g *grace) limit(ctx context.Context) (_ context.Context, done func()) {
 	}
 }
 
-// noteWork counts the time since a group began to work, or to wait for the memory to.
-func (r *runner) noteWork(deleted bool, began time.Time) {
-	r.grace.used += time.Since(began)
+// noteWait counts the time since a group began to wait for memory, but leaves it leastWork.
+func (r *runner) noteWait(deleted bool, began time.Time) {
+	r.use(deleted, min(time.Since(began), max(deletedWork-leastWork-r.grace.used, 0)))
+}
+
+// noteWork counts the time since a group began to work.
+func (r *runner) noteWork(deleted bool, began time.Time) { r.use(deleted, time.Since(began)) }
+
+func (r *runner) use(deleted bool, took time.Duration) {
+	r.grace.used += took
 	if !deleted {
 		r.grace = grace{stalls: r.stalls.Load()}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -120,6 +121,25 @@ func TestAQuickGroupBehindItsTenantsSlowOnesLosesNoAlert(t *testing.T) {
 		require.Equal(r.t, 1, episodesIn(got))
 		assert.Equal(r.t, plus(t0, 600), got[0].StartsAt)
 		r.t.Log("it was sent", got[0].at.Sub(got[0].StartsAt), "late")
+	})
+}
+
+// The slow groups that come first keep all the room for longer than a deleted group may work.
+func TestADeletedGroupThatWaitsForMemoryLosesNoAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups:\n"+numbered(20, "- {name: quick#, interval: 10s, rules: [{alert: Hot#, expr: 'heat{job=\"a\"} > 5'}]}\n")+
+			numbered(80, "- {name: g#, interval: 1m, rules: [{record: r#, expr: heat}]}\n"))
+		r.write(plus(t0, 40), 9, "heat", "job", "a")
+		r.write(plus(t0, 80), 0, "heat", "job", "a")
+		until(t0, 95)
+		r.edit("")
+		node := r.newRuler()
+		node.store = store{slowJob{r}}
+		s := sched.New(sched.Config{Cores: 2, Memory: 96 << 20})
+		r.nodes.Go(func() { node.Run(s.Context(r.t.Context())) })
+		until(t0, 600)
+		assert.Equal(r.t, 20, episodesIn(r.take()))
+		assert.Zero(r.t, testutil.ToFloat64(node.meters.groups))
 	})
 }
 

@@ -148,7 +148,7 @@ func (r *runner) run(ctx context.Context) {
 func (r *runner) stepInTurn(ctx context.Context, tenant string, deleted bool, edited <-chan struct{}) error {
 	asked := time.Now()
 	memory, err := reserveForPass(ctx, tenant, r.wanted, r.Account)
-	r.noteWork(deleted, asked)
+	r.noteWait(deleted, asked)
 	if err != nil {
 		return err
 	}
