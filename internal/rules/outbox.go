@@ -248,7 +248,7 @@ func (o *outbox) due(to int, now time.Time) (alerts []Alert, wait time.Duration)
 				at = r.last.Add(resendInDoubt)
 			}
 		case a.ResolvedAt != 0 && (a.ToldAt != 0 || r != nil):
-			a, at = held(a, r, min(a.hold(), o.longestHolds[to]), now)
+			a, at = held(a, r, min(a.hold(), o.longestHolds[to])+o.headStart(r, a), now)
 		default:
 			a.ResolvedAt = 0
 		}
@@ -275,6 +275,16 @@ func (o *outbox) handOver(to int, a Alert) {
 	case had > 0 && had == lost, had == 0 && !own.hasHad() && a.Forgotten:
 		o.receipts[to][e] = &receipt{lost: true}
 	}
+}
+
+// headStart returns how much later an Alertmanager that got an alert late is sent its end than those which had it before.
+// If they turn out to be gone, it then keeps the alert without a break. own may be nil.
+func (o *outbox) headStart(own *receipt, a Alert) time.Duration {
+	e := a.episode()
+	if had, _ := o.countEarlier(own, e); had > 0 && own.hasHad() && own.again.IsZero() && o.knowEnd(a) == 0 {
+		return togetherWithin
+	}
+	return 0
 }
 
 // countEarlier returns how many Alertmanagers had an alert before one did, and how many of them may have lost it. own may be nil.

@@ -17,3 +17,6 @@ In 94 of them one Alertmanager paged twice, as it may after an outage. Each outa
 
 - An end that was under way to the second Alertmanager was taken as its receipt for the alert that it had just been handed. That also failed this bug's own test in about one run of eight (`TestAnEndThatIsUnderWayDoesNotUndoAHandOver`).
 - While one Alertmanager was given the alert again, another that got only the end kept the old time in the state. A second successor then ended it early (`TestAStateSaysThatAHoldHasBegunAgainThoughAnotherAlertmanagerHasTheEnd`).
+
+The second could also be sent the end a moment before the first was found dead, and then the alert again. That lost no page, but failed `TestAnAlertmanagerThatComesBackJustBeforeAnEndHasTheAlertForLongEnough` in 6 runs of 80.
+An Alertmanager that got an alert late now gets its end up to 2 s after the others.
