@@ -238,3 +238,25 @@ func TestAKeeperJudgesTheSeriesOfAnEarlierBuild(t *testing.T) {
 		require.Equal(t, []uint64{102}, v.Refused)
 	})
 }
+
+// Series 1 is 101 to this build. For half an hour it goes only to a new node, and a flood only to an old one.
+func TestASeriesKeepsItsPlaceWhenItGoesBackToAnEarlierBuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		senders := newJudges(t, 3).others()
+		viaOld := func(id uint64) []uint64 {
+			refused, err := askAsFormer(t.Context(), senders[0], quota.Request{Tenant: "a", MaxSeries: 1, Series: []uint64{id}})
+			require.NoError(t, err)
+			return refused
+		}
+		require.Empty(t, viaOld(1))
+		for range 180 {
+			time.Sleep(10 * time.Second)
+			v, err := senders[1].CheckQuota(t.Context(), quota.Request{Tenant: "a", MaxSeries: 1, Series: []uint64{101}, Former: []uint64{1}})
+			require.NoError(t, err)
+			require.Empty(t, v.Refused)
+			viaOld(2)
+		}
+		require.Empty(t, viaOld(1), "it has been written all along")
+		require.Equal(t, []uint64{3}, viaOld(3))
+	})
+}

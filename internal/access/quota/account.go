@@ -100,12 +100,16 @@ func (l *Ledger) use(id accountID) *account {
 	return a
 }
 
-func (a *account) admit(req Request) (refused []uint64) {
+// admit judges the series of a request. Those that are placed have a place in another account, whatever the limit.
+func (a *account) admit(req Request, placed []uint64) (refused []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.active.advance(time.Now())
 	all := a.active.len()
 	recent := len(a.active.recent)
+	for _, id := range placed {
+		a.active.renew(id)
+	}
 	a.former.handOver(&a.active, req)
 	refused = a.active.admit(req.Series, req.MaxSeries-a.former.places())
 	a.changes += len(a.active.recent) - recent

@@ -69,6 +69,25 @@ func (f *formerSeries) split(ids []uint64) (staying, gone []uint64) {
 	return staying, gone
 }
 
+// returning picks the series of an earlier build's request that have taken their places along, and are still active.
+func (l *Ledger) returning(req Request) (placed []uint64) {
+	l.mu.Lock()
+	a := l.accounts[accountID{tenant: req.Tenant}]
+	l.mu.Unlock()
+	if a == nil {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.active.advance(time.Now())
+	for _, id := range req.Series {
+		if current, isGone := a.former.gone[id]; isGone && a.active.has(current) {
+			placed = append(placed, id)
+		}
+	}
+	return placed
+}
+
 func (s *activeSeries) has(id uint64) bool {
 	_, recent := s.recent[id]
 	_, older := s.older[id]

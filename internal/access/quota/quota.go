@@ -101,15 +101,15 @@ func (l *Ledger) Wait() {
 // often as c names them. After an error nothing may be stored. Each of them counts as one row
 // less. Only the caller knows how many more they have, and may GiveBack those.
 func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
-	return l.grant(ctx, accountID{tenant: req.Tenant}, req)
+	return l.grant(ctx, accountID{tenant: req.Tenant}, req, nil)
 }
 
 // GrantFormer is Grant for a node of an earlier build. The rate is the same, and the series are kept where that build keeps them.
 func (l *Ledger) GrantFormer(ctx context.Context, req Request) (refused []uint64, err error) {
-	return l.grant(ctx, accountID{tenant: req.Tenant, ofFormer: true}, req)
+	return l.grant(ctx, accountID{tenant: req.Tenant, ofFormer: true}, req, l.returning(req))
 }
 
-func (l *Ledger) grant(ctx context.Context, id accountID, req Request) (refused []uint64, err error) {
+func (l *Ledger) grant(ctx context.Context, id accountID, req Request, placed []uint64) (refused []uint64, err error) {
 	var a *account
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
 		a, err = l.account(ctx, id)
@@ -122,7 +122,7 @@ func (l *Ledger) grant(ctx context.Context, id accountID, req Request) (refused 
 		return nil, refusal.Busy.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		refused = a.admit(req)
+		refused = a.admit(req, placed)
 		// A flood of refused series must not use up the rate of the others.
 		r.giveBack(int64(len(refused)))
 	}
