@@ -119,12 +119,13 @@ func kill(pids []int) (err error) {
 }
 
 // resident returns the memory of some processes, or 0 where there is no /proc.
+// It leaves out the pages of files, or a program would count once for each process that runs it.
 func resident(pids []int) (total int64) {
 	for _, pid := range pids {
-		var size, pages int64
+		var size, pages, ofFiles int64
 		statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-		if _, err := fmt.Sscan(string(statm), &size, &pages); err == nil {
-			total += pages * int64(os.Getpagesize())
+		if _, err := fmt.Sscan(string(statm), &size, &pages, &ofFiles); err == nil {
+			total += (pages - ofFiles) * int64(os.Getpagesize())
 		}
 	}
 	return total
