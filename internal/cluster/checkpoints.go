@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"pail/internal/cluster/placement"
 	"pail/internal/compact"
 	"pail/internal/health"
+	"pail/internal/query"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
@@ -34,7 +36,7 @@ func (c *Cluster) WriteCheckpoints(ctx context.Context, w *compact.Checkpointer)
 			if !won && err == nil {
 				interval /= 2 // or it would stay in step with its rival, and lose every time
 			}
-		case !c.leaderIsDead(roster) && c.standing.known() && c.mayStepIn(roster):
+		case !c.leaderIsDead(roster) && c.standing.known() && c.mayStepIn(roster) && !c.wouldOnlySlowOthers(ctx, roster):
 			err = c.stepIn(ctx, w)
 		default:
 			round.Wait(ctx, changed, heartbeatEvery)
@@ -57,6 +59,17 @@ func (c *Cluster) approveAsLeader(base, candidate *catalog.Checkpoint) bool {
 	}
 	placement.Split(c.facts(roster, candidate))
 	return true
+}
+
+// wouldOnlySlowOthers reports whether the leader and the standbys before this one may still be reading many silent lanes.
+// Each standby that joined them would take as much of the bucket again, and so give the next one its reason to join.
+func (c *Cluster) wouldOnlySlowOthers(ctx context.Context, roster *catalog.Roster) bool {
+	ahead, _ := c.standbysAhead(roster)
+	if c.standing.stillFor() > time.Duration(ahead)*dearTakeOverAfter {
+		return false
+	}
+	_, err := c.Proofs.MakeUnlessDear(ctx)
+	return errors.Is(err, query.ErrDear)
 }
 
 // stepIn tries to write the checkpoints that the leader has not. Only if two in a row succeed, with the leader idle

@@ -27,6 +27,8 @@ import (
 const (
 	// takeOverAfter is how long the checkpoint may stand still before the first standby steps in. The second waits twice that, and so on.
 	takeOverAfter = 5 * time.Second
+	// dearTakeOverAfter is how much longer each later standby waits instead, while many lanes are silent.
+	dearTakeOverAfter = 6 * takeOverAfter
 	// steadyAfter is about how long replicas average their costs over.
 	steadyAfter = time.Minute
 )

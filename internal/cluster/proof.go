@@ -194,11 +194,16 @@ func (c *Cluster) lend(ctx context.Context, which calls.Borrow_Which) (proof que
 // lanes are silent has all its standbys asked in its place. They would be no quicker, and would slow the bucket for it.
 func (c *Cluster) makeOrRelay(ctx context.Context) (query.Proof, error) {
 	acting, found := c.actingLeader()
-	if found && acting.Node != c.Self.Node && c.Proofs.Dear() {
-		proof, err := c.borrowFrom(ctx, acting, calls.Borrow_RELAYED)
-		if !errors.Is(err, health.ErrUnreachable) {
-			return proof, err
-		}
+	if !found || acting.Node == c.Self.Node {
+		return c.Proofs.Make(ctx)
+	}
+	proof, err := c.Proofs.MakeUnlessDear(ctx)
+	if !errors.Is(err, query.ErrDear) {
+		return proof, err
+	}
+	proof, err = c.borrowFrom(ctx, acting, calls.Borrow_RELAYED)
+	if !errors.Is(err, health.ErrUnreachable) {
+		return proof, err
 	}
 	return c.Proofs.Make(ctx)
 }

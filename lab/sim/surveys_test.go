@@ -104,3 +104,33 @@ func TestSlowSurveysDoNotMultiplyTheRequestsForProofs(t *testing.T) {
 		assert.Greater(s.t, answered.Load(), int64(reads/3))
 	})
 }
+
+// After a restart of all nodes, the lanes of the dead must be read until they are fenced. That keeps the checkpoint
+// still and proofs late, which is what brings in the standbys. But they share the store, and are no quicker.
+func TestTheStandbysLeaveTheLanesOfTheDeadToTheLeaderOfASlowStore(t *testing.T) {
+	play(t, func(s *stage) {
+		startWriters(s, 30)
+		s.killAll()
+		defer s.Ration(100, requests(nil, "", "")).Lift()
+		began := time.Now()
+		hosts := []*Host{s.Start(querier)}
+		for range 11 {
+			hosts = append(hosts, s.Start(ingester))
+		}
+		s.until("all serve", func() bool { return !slices.ContainsFunc(hosts, func(h *Host) bool { return h.serving() == nil }) })
+		var reads sync.WaitGroup
+		var answered atomic.Int64
+		for time.Since(began) < time.Minute {
+			late := time.Since(began) > 45*time.Second
+			h := hosts[int(time.Since(began)/(time.Second/4))%len(hosts)]
+			reads.Go(func() {
+				if s.ask(h, s.books[1], check.Summed, check.Strong).OK() && late {
+					answered.Add(1)
+				}
+			})
+			time.Sleep(time.Second / 4)
+		}
+		reads.Wait()
+		assert.Greater(s.t, answered.Load(), int64(50), "of the 60 reads after 45 s")
+	})
+}
