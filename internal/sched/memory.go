@@ -505,7 +505,7 @@ func (t *Task) Retry(ctx context.Context, work func() error) error {
 		if lacked == 0 || reserved >= most {
 			return err
 		}
-		if err := t.Reserve(ctx, min(2*lacked, most)); err != nil {
+		if err := t.reserveInPlace(ctx, min(2*lacked, most)); err != nil {
 			return err
 		}
 	}

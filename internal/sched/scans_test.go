@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 )
 
 // scan computes for a while, and then waits for the bucket.
@@ -160,5 +162,124 @@ func TestReadsThatAreBarelyLongAreFinishedInABacklogOfShortOnes(t *testing.T) {
 			return nil
 		})
 		assert.Greater(t, answered[1].Load(), answered[0].Load()/2, "as many of each were sent")
+	})
+}
+
+func TestLongReadsAreFinishedBesideAFloodOfShortOnes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var answered atomic.Int64
+		b.scans(16_000, 2500*time.Microsecond, func(i uint64) error {
+			if i%200 != 0 {
+				return b.scan(Read{Payer: "flood", ID: i}, 5*quantum, 0)
+			}
+			began := time.Now()
+			if b.scan(Read{Payer: "modest", ID: i}, 400*time.Millisecond, 0) == nil && time.Since(began) < 10*time.Second {
+				answered.Add(1)
+			}
+			return nil
+		})
+		assert.Greater(t, answered.Load(), int64(75), "of 80, within 10 s")
+	})
+}
+
+func TestLongReadsEndInTimeOnCoresThatOtherProcessesWantToo(t *testing.T) {
+	withBench(t, 6, func(b *bench) {
+		m := b.onMachine(6, 54)
+		var answered atomic.Int64
+		b.scans(480, time.Second/4, func(i uint64) error {
+			patience, cancel := context.WithTimeout(b.ctx, 20*time.Second)
+			defer cancel()
+			ctx, _, end := b.StartScan(patience, Read{Payer: "a", ID: i}, 0)
+			defer end()
+			m.compute(ctx, 400*time.Millisecond)
+			if ctx.Err() == nil && i > 120 {
+				answered.Add(1)
+			}
+			return nil
+		})
+		assert.Greater(t, answered.Load(), int64(100), "in 90 s, where the node gets CPU for 135")
+	})
+}
+
+func TestTheNodesOfAnOverloadedPoolChooseTheSameLongReads(t *testing.T) {
+	withBench(t, 1, func(b *bench) {
+		var nodes []*Scheduler
+		for range 6 {
+			nodes = append(nodes, New(Config{Cores: 1, Memory: 1 << 30}))
+		}
+		var answered atomic.Int64
+		b.scans(1000, 40*time.Millisecond, func(i uint64) error {
+			random := rand.New(rand.NewPCG(i, 1))
+			work := map[*Scheduler]time.Duration{}
+			for _, node := range nodes {
+				work[node] = time.Duration(100+random.IntN(200)) * time.Millisecond
+			}
+			err := round.Each(b.ctx, nodes, len(nodes), func(ctx context.Context, node *Scheduler) error {
+				ctx, _, end := node.StartScan(ctx, Read{Payer: "a", ID: i}, 0)
+				defer end()
+				return compute(ctx, work[node])
+			})
+			if err == nil && i > 500 {
+				answered.Add(1)
+			}
+			return err
+		})
+		assert.Greater(t, answered.Load(), int64(70), "in 20 s, where the cores can do 100")
+	})
+}
+
+func TestAReadThatHasBegunGetsAPlaceBeforeNewOnes(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.scans(2000, 20*time.Millisecond, func(i uint64) error {
+			begun := i%20 == 0
+			err := b.scan(Read{Payer: "a", ID: i, Begun: begun}, 200*time.Millisecond, 0)
+			assert.False(t, err != nil && begun && i > 1000, "once the first burst is done")
+			return err
+		})
+	})
+}
+
+func TestALullInAnOverloadOfLongReadsStartsNoBurst(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		flood := func(first uint64, count int) int64 {
+			return b.scans(count, 10*time.Millisecond, func(i uint64) error {
+				return b.scan(Read{Payer: "a", ID: first + i}, 2*longAfter, 0)
+			})
+		}
+		assert.Positive(t, flood(0, 2000))
+		assert.Positive(t, flood(2000, 250), "right after the queue has run dry")
+		time.Sleep(burstTime)
+		assert.Zero(t, flood(3000, 250))
+	})
+}
+
+func TestAnOverloadOfLongReadsDoesNotQueueForMemoryInstead(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		var late, answered atomic.Int64
+		b.scans(2000, 20*time.Millisecond, func(i uint64) error {
+			if i%2 == 0 {
+				return b.scan(Read{Payer: "a", ID: i}, 100*time.Millisecond, 0)
+			}
+			patience, cancel := context.WithTimeout(b.ctx, 15*time.Second)
+			defer cancel()
+			ctx, task, end := b.StartScan(patience, Read{Payer: "a", ID: i}, 1)
+			defer end()
+			err := task.Retry(ctx, func() error {
+				if err := task.Borrow(b.TaskBytes() / 2); err != nil {
+					return err
+				}
+				return compute(ctx, 100*time.Millisecond)
+			})
+			switch {
+			case i < 1000:
+			case err == nil:
+				answered.Add(1)
+			case patience.Err() != nil:
+				late.Add(1)
+			}
+			return err
+		})
+		assert.Zero(t, late.Load(), "were neither answered nor refused in 15 s")
+		assert.Positive(t, answered.Load())
 	})
 }

@@ -126,6 +126,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a read was charged for the time that other processes had its core
 - [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
 - [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
+- [OVE-6](ove-6-long-reads-ended-too-late.md): in an overload through many nodes, the long reads that were let in all ended after their clients had left
+- [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503

@@ -1,0 +1,34 @@
+# OVE-6: in an overload through many nodes, the long reads that were let in all ended after their clients had left
+
+Status: fixed
+
+**How it showed.** At 2bde345 the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md) had 40 `incident` on six cores. A minute after the last fault writes took about a second, and 80 reads a second were answered.
+But in 39 s, none of one tenant's 1,058 searches of traces was. Nine in ten got 429, and the rest passed the client's 20 s. Every node must answer such a search for the check to pass.
+
+**Cause.** Six things, all in `internal/sched`.
+
+- A backlog of short scans is kept short, but never empty. So long reads had only their least share for as long as clients kept asking: 7% of the time on cores, in a sample.
+- A node had eight places for each core that it saw, and so 48, though the kernel gave it half a core. They shared that part equally, so none ended.
+- A place went to the newest read that waited when it came free. That is another read on each node, and a read needs a place on all. So each node worked for reads that another refused.
+- The second round of a search waited for a place like a new read, and its first was then wasted.
+- Whenever the queue for places ran dry, the next 3 s passed for a burst. In one sample 58 reads had places, where there were eight.
+- A scan that lacked memory queued for that before it asked for a place, and took no room meanwhile. One node had about 400 such scans waiting, with nothing to refuse them.
+
+The first and second are as old as COL-5, but OVE-4 made the backlog a lasting state. No older build was run beside this one, so it is not known whether they are why 6aee70d once passed on six cores.
+
+**Fix.** Long reads have half of the cores while reads are being refused and short ones fill the cores. Places follow what the cores are worth, down to eight.
+Reads that have begun get a place first, and the rest in the order of a hash of their ids, which is the same on every node. No burst begins within 3 s of a refusal.
+A scan gets its place before it waits for memory, and in an overload it then takes room.
+
+**Tests.** In internal/sched, each seen to fail without the fix.
+
+| Test | Answered without | Needed |
+|---|---|---|
+| `TestLongReadsAreFinishedBesideAFloodOfShortOnes` | 12 | 76 of 80 |
+| `TestLongReadsEndInTimeOnCoresThatOtherProcessesWantToo` | 8 | 101 of the 135 possible |
+| `TestTheNodesOfAnOverloadedPoolChooseTheSameLongReads` | 10 | 71 of the 100 possible |
+| `TestAReadThatHasBegunGetsAPlaceBeforeNewOnes` | some are refused | all |
+| `TestALullInAnOverloadOfLongReadsStartsNoBurst` | all | some are refused |
+| `TestAnOverloadOfLongReadsDoesNotQueueForMemoryInstead` | 497 of 501 wait over 15 s | none does |
+
+**Cost.** While a query node refuses reads, short ones get less CPU if long ones are waiting, those of other tenants too. On crowded cores long reads are refused sooner. No format or protocol changed.
