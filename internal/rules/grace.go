@@ -2,7 +2,6 @@ package rules
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,16 +52,17 @@ func (g *grace) limit(ctx context.Context) (_ context.Context, done func()) {
 	began, allowed, most := time.Now(), deletedWork-g.used, max(removedTimeout-g.excused-g.stuck, 0)
 	stuck := func() time.Duration { return min(time.Duration(seconds.Load())*time.Second, time.Since(began), most) }
 	ctx, cancel := context.WithCancelCause(ctx)
-	var watcher sync.WaitGroup
-	watcher.Go(func() {
+	var watcher round.Group
+	watcher.Go(func() error {
 		for left := allowed; left > 0 && round.Sleep(ctx, left); {
 			left = allowed + stuck() - time.Since(began)
 		}
 		cancel(context.DeadlineExceeded)
+		return nil
 	})
 	return ctx, func() {
 		cancel(nil)
-		watcher.Wait()
+		_ = watcher.Wait() // it fails only by a panic, which is logged
 		waited := stuck()
 		g.stuck += waited
 		g.used -= waited
