@@ -145,6 +145,8 @@ func (a *Account) Take(bytes int64) bool {
 
 func (a *Account) keepsUp() bool { return a.tasks != nil && a.tasks.priority == KeepUp }
 
+func (a *Account) merges() bool { return a.tasks != nil && a.tasks.priority == Merge }
+
 func (a *Account) isTenants() bool { return a.tasks != nil && a.tasks.tenant != "" }
 
 // isModest is false of parameters, which a live tail holds for ever. They have smallParameters instead.
@@ -193,7 +195,9 @@ func (a *Account) roomLeaving(headroom int64) int64 {
 		room = max(room, modest)
 	}
 	switch {
-	case a.tasks != nil && a.tasks.priority == Merge: // one of huge rows needs more than it can reserve, so it runs alone
+	case a.merges() && a.held == 0: // it need leave nothing free, or a tenant's reads could keep it waiting for ever
+		return min(free, a.s.TaskBytes())
+	case a.merges(): // one of huge rows needs more than it can reserve, so it runs alone
 		return min(room, a.s.TaskBytes()-a.held)
 	case !a.keepsUp():
 		return room

@@ -30,6 +30,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [SEC-29](sec-29-reads-keep-merges-waiting.md): a flood of reads keeps a small node's merges waiting for memory
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each

@@ -1,0 +1,19 @@
+# SEC-29: a flood of reads keeps a small node's merges waiting for memory
+
+Status: partly fixed
+
+**How it showed.** The outside check ran three nodes of 256 MiB with a flooding tenant, on cores that were 95% busy. Three minutes after the last fault, 68 merges were due and none held any memory.
+Each signal had about 100 blocks, and another tenant's rules were 200 s late. How much of that came from the merges, and how much from the cores, is not known.
+
+**Cause.** A merge waited until half as much again as it needs was free: 48 MiB there. The tails left about 60, and reads that overlap held 16 to 30 of that all the time.
+A wait keeps others from reserving more, but reads take most of their memory without reserving it. The same flood keeps a merge waiting at 2bde345.
+Since merges count their encoder and writer ([SEC-20](sec-20-random-hostile-requests.md)), more of them need a whole task's memory.
+
+**What is fixed.** When no merge runs, one needs only its own memory to be free, beside the part for keeping up. Test: sched `TestAMergeBeginsBesideOneTenantsReads`, seen to fail without the fix.
+cmd/pail `TestOrdinaryRequestsTogetherStayWithinTheMemory` then peaked at 214 and 218 MiB of 256. The outside check has not been run again.
+
+**What is left.** Several tenants together, or one tenant's queries, scans and rules, can still leave less than that. Test: sched `TestBugSeveralTenantsReadsKeepAMergeWaitingForMemory`.
+Two ways were not tried. A merge could run without room, as one flush may, but the two together could take a small node past its memory.
+Or reads could leave a waiting merge its memory, but then they would starve whenever tails and connections leave too little for it.
+
+**Cost.** Reads have less memory while such a merge runs. No format or protocol changed.
