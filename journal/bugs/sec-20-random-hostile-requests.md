@@ -69,7 +69,10 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
   A first try charged the encoder also on simulated nodes of some kilobytes. Their flushes then ran one at a time, and lab/sim `TestHazard17ManySuchEpochsTakeACheckpointEach` failed.
 - Lists of series and encoded shelves grew by quarters. Tests: metrics/query `TestAListOfManySeriesLeavesLittleGarbage` and rules `TestEncodingAShelfLeavesNoGarbage`.
 
-Each of those tests, but for the two that are noted, was seen to fail without its fix. **The hostile test has not been run since.**
+Each of those tests, but for the two that are noted, was seen to fail without its fix.
+
+**Seed 3001 a third time,** at c1f840f on three cores of its own, had refused the quiet tenant nothing after 45 minutes, and peaked at 465 MiB. It had not ended when this was written,
+so whether the node goes idle is not known. That build has neither the next fix nor that of [SEC-29](sec-29-reads-keep-merges-waiting.md).
 
 **Those fixes starved small nodes.** Beside the tails, a merge with half of the budget left tenants nothing for as long as it ran or stalled: rules waited, and all writes but one at a time got 429.
 A real node of 192 MiB that took 3.5 MB/s of noisy lines for 100 s refused 43 of 882 writes, and its rules were up to 4.2 s late. Before those fixes it refused 6, and rules were 2.5 s late.
