@@ -71,7 +71,7 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
 
 Each of those tests, but for the two that are noted, was seen to fail without its fix.
 
-**Seed 3001 a third time,** at c1f840f on three cores of its own, had refused the quiet tenant nothing after 45 minutes, and peaked at 465 MiB. It had not ended when this was written,
+**Seed 3001 a third time,** at c1f840f on three cores of its own, had refused the quiet tenant nothing after 45 minutes, and peaked at 491 MiB. It had not ended when this was written,
 so whether the node goes idle is not known. That build has neither the next fix nor that of [SEC-29](sec-29-reads-keep-merges-waiting.md).
 
 **Those fixes starved small nodes.** Beside the tails, a merge with half of the budget left tenants nothing for as long as it ran or stalled: rules waited, and all writes but one at a time got 429.

@@ -7,7 +7,8 @@ Each signal had about 100 blocks, and another tenant's rules were 200 s late. Ho
 
 **Cause.** A merge waited until half as much again as it needs was free: 48 MiB there. The tails left about 60, and reads that overlap held 16 to 30 of that all the time.
 A wait keeps others from reserving more, but reads take most of their memory without reserving it. The same flood keeps a merge waiting at 2bde345.
-Since merges count their encoder and writer ([SEC-20](sec-20-random-hostile-requests.md)), more of them need a whole task's memory.
+Since merges count their encoder and writer ([SEC-20](sec-20-random-hostile-requests.md)), more of them need a whole task's memory. That may have made it worse: the same check at 2bde345 was overloaded too, but had 6 merges due 85 s after the last fault, and served again after 0.6 s, not 49. Each is one run.
+That change is kept, since without it a merge took a node past its memory.
 
 **What is fixed.** When no merge runs, one needs only its own memory to be free, beside the part for keeping up. Test: sched `TestAMergeBeginsBesideOneTenantsReads`, seen to fail without the fix.
 cmd/pail `TestOrdinaryRequestsTogetherStayWithinTheMemory` then peaked at 214 and 218 MiB of 256. The outside check has not been run again.
