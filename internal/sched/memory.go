@@ -28,6 +28,8 @@ const (
 	modestPart = 4
 	// Up to one part in lightPart of what a task may hold, a tenant's account need leave the collector no headroom.
 	lightPart = 4
+	// What a job takes beyond a task's memory leaves the tenants keptForTenants, or a task's memory if that is less.
+	keptForTenants = 32 << 20
 )
 
 // ErrNoMemory is Charge's error. Retry turns it into a wait.
@@ -176,8 +178,8 @@ func (a *Account) roomLeaving(headroom int64) int64 {
 	reserve := max(m.limit/keepUpPart-m.keepingUp, 0)
 	free := m.limit - m.used - reserve
 	if a.isTenants() {
-		// A job may last for minutes. So its excess counts only as far as it leaves the tenants a task's memory between them.
-		lacking := a.s.TaskBytes() - (free + m.tenants)
+		// A job may last for minutes. So its excess counts only as far as it leaves the tenants some memory between them.
+		lacking := min(a.s.TaskBytes(), keptForTenants) - (free + m.tenants)
 		free += min(max(lacking, 0), m.excess)
 	}
 	free -= headroom

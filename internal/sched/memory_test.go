@@ -394,7 +394,7 @@ func TestAStalledMergeThatOutweighsATaskHoldsUpNoTenant(t *testing.T) {
 	}
 }
 
-func TestTenantsGetNoMoreThanATaskOfWhatAMergeHasTakenWithoutRoom(t *testing.T) {
+func TestTenantsGetLittleOfWhatAMergeHasTakenWithoutRoom(t *testing.T) {
 	withBench(t, 2, func(b *bench) {
 		ctx, merge := b.Start(b.ctx, Merge, "")
 		require.NoError(t, merge.ReserveAll(ctx, b.memory.limit))
@@ -402,7 +402,7 @@ func TestTenantsGetNoMoreThanATaskOfWhatAMergeHasTakenWithoutRoom(t *testing.T) 
 		for i := range 20 {
 			defer b.fill(fmt.Sprint("tenant ", i))()
 		}
-		assert.LessOrEqual(t, b.memory.tenants, b.TaskBytes()+b.TaskBytes()/modestPart)
+		assert.LessOrEqual(t, b.memory.tenants, keptForTenants+b.TaskBytes()/modestPart)
 
 		merge.End()
 		assert.Zero(t, b.memory.excess)
