@@ -21,3 +21,7 @@ It is now checked after the wait. `TestATailThatIsRevokedWhileItWaitsForATurnRea
 With eight tails whose polls all ran out of time, another that needed a turn got none in ten minutes: it gave up its place every 30 s. One failed poll was enough to need one.
 An open tail now keeps its place, and needs none after a poll that took under half a second. Both cases of `TestATailThatHasFailedOnceGoesOnBesideTailsThatAreStuck` failed before.
 In one run each of the 80 tails on a real node, which shared two cores with them, 2.3 million lines were sent in 55 s, and 2.7 million without this change. Both peaked near 200 MiB.
+
+400 open tails on a real node of 512 MiB, which shared two cores with them, were given 20,000 lines of 500 bytes at once. The node peaked at 429 MiB, closed none, and took every write within a quarter of a second where that was timed.
+They were sent 2.7 million lines in 80 s, and 2.2 million when every tail that failed or was behind needed a turn. Both slowed to a third or less after the first 25 s.
+With 200 more tails that read nothing, it peaked at 441 MiB, and the others were sent 1.6 million lines in 125 s, with almost none for half a minute. No run went on until all had caught up.
