@@ -61,19 +61,46 @@ func among(hosts []*Host, name string) bool {
 	return slices.ContainsFunc(hosts, func(h *Host) bool { return h.Name == name })
 }
 
+// beforeAMove returns the requests from before a leader began to change the roster, which it reads and then puts.
+// A replica that moves fetches the older commits once more.
+func beforeAMove(hops []Hop) []Hop {
+	began := map[string]int{}
+	for i, hop := range hops {
+		if hop.Key == catalog.RosterKey && hop.Op == "put" {
+			return hops[:began[hop.Caller]]
+		} else if hop.Key == catalog.RosterKey {
+			began[hop.Caller] = i
+		}
+	}
+	return hops
+}
+
+func readersOfSegments(hops []Hop) (readers map[string][]string, gets int) {
+	readers = map[string][]string{}
+	for _, hop := range hops {
+		if !strings.HasPrefix(hop.Key, segment.Folder) {
+			continue
+		}
+		gets++
+		if !slices.Contains(readers[hop.Key], hop.Caller) {
+			readers[hop.Key] = append(readers[hop.Key], hop.Caller)
+		}
+	}
+	return readers, gets
+}
+
 func TestACommitEntersEachZoneOnceThroughTheBucket(t *testing.T) {
 	play(t, func(s *stage) {
 		zones := s.zones(3, 4, 3)
 		s.write(zones[0].ingesters[0], 0)
 		time.Sleep(time.Second)
-		read := map[string][]string{}
+		var hops []Hop
 		s.Obstruct(Hold, func(hop Hop) bool {
-			if requests(nil, "get", segment.Folder)(hop) && !slices.Contains(read[hop.Key], hop.Caller) {
-				read[hop.Key] = append(read[hop.Key], hop.Caller)
+			if requests(nil, "get", segment.Folder)(hop) || requests(nil, "", catalog.RosterKey)(hop) {
+				hops = append(hops, hop)
 			}
 			return false
 		})
-		gets := s.count(requests(nil, "get", segment.Folder))
 		pushed := s.count(func(hop Hop) bool {
 			return callsOf(fetchCall)(hop) && among(zones[0].ingesters, hop.Callee) && !among(zones[0].queriers, hop.Caller)
 		})
@@ -83,8 +110,9 @@ func TestACommitEntersEachZoneOnceThroughTheBucket(t *testing.T) {
 		time.Sleep(time.Second)
 		s.sees(zones[1].queriers[0], check.Slots, check.Default)
 		require.Zero(s.t, pushed.Load())
+		read, gets := readersOfSegments(beforeAMove(hops))
 		require.GreaterOrEqual(s.t, len(read), 3*(check.Slots-1))
-		require.Less(s.t, int(gets.Load()), 3*len(read), "one for each other zone, and a few hedges")
+		require.Less(s.t, gets, 3*len(read), "one for each other zone, and a few hedges")
 		for key, readers := range read {
 			require.Len(s.t, readers, 2, key)
 			require.NotEqual(s.t, among(zones[1].ingesters, readers[0]), among(zones[1].ingesters, readers[1]))

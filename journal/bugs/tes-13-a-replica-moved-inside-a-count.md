@@ -1,0 +1,13 @@
+# TES-13: a test of how often a segment is read failed when a replica moved
+
+Status: fixed
+
+**How it showed.** `TestACommitEntersEachZoneOnceThroughTheBucket` failed in about one run of 150, with a segment that had one reader or three, for two.
+
+**Cause.** The test's first writes give the shards a cost. In each of six traced failures the leader then changed the roster, 2.5 s into the count, and the replica that moved fetched the older commits, as it must.
+
+**Fix.** The test counts until a leader begins to change the roster. Its workload, timing and limits are the same, and it still demands all 21 segments before then. It then passed 711 runs of 711.
+
+**What is left.** One more traced run had a third reader because a get took 150 ms, and the fetch was hedged. That is allowed too, and the test does not tell it apart.
+
+**Cost.** None: only the test changed.
