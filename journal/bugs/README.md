@@ -215,6 +215,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request
+- [TES-13](tes-13-a-replica-moved-inside-a-count.md): a test of how often a segment is read failed when a replica moved
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
