@@ -78,12 +78,13 @@ func (c *Checkpointer) registerStrays(ctx context.Context, sightings []catalog.S
 	ctx, cancel := context.WithTimeout(ctx, CheckpointInterval)
 	defer cancel()
 	for _, s := range sightings {
-		if s.Unlisted && s.Node == 0 {
+		if s.Unlisted && (s.Node == 0 || !s.Answered) {
 			_ = c.Catalog.RegisterStray(ctx, s.Lane)
 		}
 	}
 }
 
+// noteSilent leaves out a lane without a registration. No checkpoint counts its slots, so a fence could stand behind a gap.
 func (c *Checkpointer) noteSilent(sightings []catalog.Sighting) {
 	var reported commit.Frontier
 	if c.Survey.Reported != nil {
@@ -91,7 +92,7 @@ func (c *Checkpointer) noteSilent(sightings []catalog.Sighting) {
 	}
 	still := map[commit.Position]time.Time{}
 	for _, s := range sightings {
-		if !s.Answered && !s.Fenced && !reported.Lists(s.Lane) {
+		if !s.Answered && !s.Fenced && !s.Unlisted && !reported.Lists(s.Lane) {
 			still[s.Position] = cmp.Or(c.still[s.Position], time.Now())
 		}
 	}

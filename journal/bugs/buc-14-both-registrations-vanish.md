@@ -8,6 +8,11 @@ Status: partly fixed
 It tells their kind from their first record. The leader registers them again at once, and no checkpoint lists them before that.
 lab/sim: TestAStrongReadAtOnceSeesALaneWhoseRegistrationsBothVanished (which was the marked test), TestStrongReadsSeeTheLaneOfALiveWriterWhoseRegistrationsBothVanished and TestADeadWritersLaneThatTheLeaderHasHeardOfIsRegisteredAgainBeforeASweep all failed without it.
 
+**What broke that fix.** A leader that had read the lane's registration before it vanished did not register it again. It also fenced such a lane, though no checkpoint listed it.
+After a restore, that put a fence behind slots which the copy lacked, and no node could start until a repair. Now a silent lane is registered again in any case, and fenced only after that.
+TestADeadWritersLaneIsRegisteredAgainThoughTheLeaderHadListedItOnce and TestALaneThatARestoreHasUndoneGetsNoFence failed without that. It costs one read if a new lane is heard of before it is listed, and its writer does not answer.
+A query node that was frozen while ten writers came, died and were retired then answered strong reads in full, and read no slot or registration for them.
+
 **Cost.** No request on a sound store, but that a new lane's registration may be read one survey earlier. Three reads a survey for each such lane, until it is registered. No format changed.
 
 **What is left.** A lane that the node which makes the proof has not heard of, as when its writer was cut off from all others, and died. A node that starts later samples at most 8,000 slots, so on a large store it may miss the lane too.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
@@ -74,5 +75,61 @@ func TestADeadWritersLaneThatTheLeaderHasHeardOfIsRegisteredAgainBeforeASweep(t 
 		require.NoError(t, s.Fsck())
 		lines, exchange := bucketLines(s, s.start(querier))
 		require.Equal(t, []string{"kept"}, lines, exchange.Text)
+	})
+}
+
+// The leader has read the registrations, so it need not tell the lanes' kind from their records.
+func TestADeadWritersLaneIsRegisteredAgainThoughTheLeaderHadListedItOnce(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		s.start(querier)
+		time.Sleep(3 * time.Minute) // so that the sweeper rests
+		others := s.Keys(commit.RegistrationsPrefix)
+		unstored := s.Obstruct(Refuse, requests(nil, "put", "catalog/"))
+		time.Sleep(500 * time.Millisecond)
+		writer := s.Start(ingester)
+		s.until("a write is acknowledged", func() bool { return bucketPush(s, writer, "kept") })
+		time.Sleep(5 * time.Second)
+		writer.Kill()
+		time.Sleep(time.Second)
+		s.erase(slices.DeleteFunc(s.Keys(commit.RegistrationsPrefix), func(key string) bool { return slices.Contains(others, key) })...)
+		s.until("the lane is registered again", func() bool { return len(s.Keys(commit.RegistrationsPrefix)) > len(others) })
+
+		unstored.Lift()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, s.Fsck())
+		lines, exchange := bucketLines(s, s.start(querier))
+		require.Equal(t, []string{"kept"}, lines, exchange.Text)
+	})
+}
+
+// The leader sleeps through a restore and its repair, and remembers a lane of which the copy has nothing.
+func TestALaneThatARestoreHasUndoneGetsNoFence(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		leader := s.start(querier)
+		time.Sleep(20 * time.Second)
+		old := s.backUp("")
+		writer := s.start(ingester)
+		lanes := s.lanesOf(writer)
+		require.True(t, bucketPush(s, writer, "undone"))
+		time.Sleep(200 * time.Millisecond)
+		writer.Kill()
+		paused := leader.Pause()
+		time.Sleep(time.Second)
+		s.erase(s.Keys("")...)
+		s.putBack(old)
+		s.erase(catalog.CheckpointKey)
+		s.repair()
+		paused.Lift()
+
+		for range 12 {
+			bucketLines(s, leader) // whose survey hears of the lane
+			time.Sleep(5 * time.Second)
+		}
+		for _, lane := range lanes {
+			require.Empty(t, s.Keys(commit.CommitsFolder+lane.String()))
+		}
+		require.NoError(t, s.Fsck())
 	})
 }
