@@ -11,6 +11,9 @@ lab/sim: TestADeadWritersLastRecordThatVanishesIsNotMissedIfItsPeersHadHeardOfIt
 
 **Cost.** One call between nodes for each checkpoint that fences any lane, for which the fences wait 300 ms at most. No request to the bucket, and no format changed. Only commits that happened are counted, so the model in `spec/` is as it was.
 
+**Tried against the fix.** With a query node frozen, or its links slow by a second, ten dead writers' lanes each closed within 18.1 s (18 s before), and the bucket had within 1% as many requests.
+A bucket that was restored or emptied under running nodes needed one repair, as before, and a line that no checkpoint had counted was now kept. A node that sleeps through the repair too is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).
+
 **What is left.** The query node that is asked has not heard of the commit: there was none, the writer was cut off or died before it had settled it, or that node has restarted or does not answer.
 A query node that starts in the 14 s or so before the count can lack the write until then.
 

@@ -1,0 +1,17 @@
+# BUC-18: a node that slept through a restore and its repair makes a second repair necessary
+
+Status: open
+
+**How it shows.** The whole bucket is put back to an older copy, and a repair makes a new catalog, all while a node is frozen. Once that node wakes, reads fail with 500, and new nodes may exit as they start.
+In the runs, no write that was acknowledged after the restore was lost, and nodes that were started after a second repair answered again.
+
+**Cause.** A rebuilt checkpoint succeeds all that came before it, so the node takes it. But the repair knew nothing of what the node remembers.
+Its lanes go on in slots beyond the copy's, which leaves a gap, and its snapshots hold commits that the copy lacks. A node that is awake stores its checkpoint as the witness, and then one repair is enough.
+
+It happens with and without the fix of [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md). Without it, the gap came with the next write. With it, the leader also counts the undone commits, so reads fail even if nothing is written.
+
+**Not tried.** To have a node end its lanes and forget its settled commits when it first sees a rebuilt checkpoint. It would also forget acknowledged commits whose records have vanished, and so turn a refusal into a silent loss.
+
+**Test.** lab/sim: TestBugOneRepairIsEnoughThoughANodeSleptThroughARestoreAndThatRepair.
+
+**Meanwhile.** Stop all nodes before a restore, frozen ones too. Otherwise stop that node, and run `pail repair --apply` again.
