@@ -71,9 +71,9 @@ After 22 minutes it reached 532 MiB during a merge of logs, and again was not id
 
 Each of those tests, but for the two that are noted, was seen to fail without its fix.
 
-**Seed 3001 a third time,** at c1f840f on three cores of its own, refused the quiet tenant nothing, and stayed within 465 MiB for 44 minutes. After 46 it reached 514 MiB.
+**Seed 3001 a third time,** at c1f840f on three cores of its own, refused the quiet tenant nothing, and stayed within 465 MiB for 44 minutes. After 46 it reached 514 MiB, and it was not idle a minute later.
 Some seconds later a merge held 107 MiB, of which 43 were taken without room, the tails 149, and all accounts 379 of the budget's 384. So the likely cause is a merge of two large blocks beside full tails,
-which do not give way to it. The heap's profile showed nothing, since its sampling had stopped. No fix was tried. That build has neither the next fix nor that of [SEC-29](sec-29-reads-keep-merges-waiting.md).
+which do not give way to it. The heap's profile showed nothing, since its sampling had stopped. No fix was tried. That build has neither the next fix nor that of [SEC-29](sec-29-reads-keep-merges-waiting.md). With both, that seed passed for 4 minutes, at 440 MiB.
 
 **Those fixes starved small nodes.** Beside the tails, a merge with half of the budget left tenants nothing for as long as it ran or stalled: rules waited, and all writes but one at a time got 429.
 A real node of 192 MiB that took 3.5 MB/s of noisy lines for 100 s refused 43 of 882 writes, and its rules were up to 4.2 s late. Before those fixes it refused 6, and rules were 2.5 s late.
