@@ -283,3 +283,20 @@ func TestAnOverloadOfLongReadsDoesNotQueueForMemoryInstead(t *testing.T) {
 		assert.Positive(t, answered.Load())
 	})
 }
+
+// Each burst that is refused in part must not be the reason to refuse the next, when the node is idle in between.
+func TestBurstsAreLetInWholeAgainAfterAnOverload(t *testing.T) {
+	for _, every := range []time.Duration{4 * time.Second, 4900 * time.Millisecond} {
+		withBench(t, 2, func(b *bench) {
+			var ids atomic.Uint64
+			panel := func(uint64) error { return b.scan(Read{Payer: "a", ID: ids.Add(1)}, 150*time.Millisecond, 0) }
+			assert.Positive(t, b.scans(500, 20*time.Millisecond, panel))
+			for refresh := range 10 {
+				next := time.After(every)
+				refused := b.scans(40, 0, panel)
+				assert.False(t, refused > 0 && refresh > 2, "%d of refresh %d, with one each %v", refused, refresh, every)
+				<-next
+			}
+		})
+	}
+}

@@ -32,3 +32,7 @@ A scan gets its place before it waits for memory, and in an overload it then tak
 | `TestAnOverloadOfLongReadsDoesNotQueueForMemoryInstead` | 497 of 501 wait over 15 s | none does |
 
 **Cost.** While a query node refuses reads, short ones get less CPU if long ones are waiting, those of other tenants too. On crowded cores long reads are refused sooner. No format or protocol changed.
+
+**What the fix broke.** With no burst within 3 s of a refusal, an overload could outlast its cause for ever. A dashboard of 40 long panels, refreshed every 4 or 4.9 s, needs 60 to 75% of two cores.
+After an overload, 5 or 6 panels of every refresh were refused, each time because some of the last had been. Before the fix none was.
+Now a burst may also begin once more than half of the places have been free for a second. `TestBurstsAreLetInWholeAgainAfterAnOverload` was seen to fail without that. The check of forty nodes was not run again with it.
