@@ -18,16 +18,36 @@ In these runs no write was lost and no answer was wrong. The incidents that were
 The sketch fails too, so its pass was probably owed to a quicker machine. The faults wait for each other, so runs differ: the last row's last fault ended 2 s after a restart of all nodes, and the row before had 36 s more.
 No run on three cores has FLE-1. The script of forty nodes passes with it: all 34 ingesters took a write 15 s after the last cut.
 
-**It fails on six cores too, and so does c82c954.** e6a4565 had six cores nearly to itself for one run. It acknowledged 74% of its writes and answered 37% of its reads, with 30 `incident`, and no lost write or wrong answer.
+**It failed on six cores too, and so did c82c954.** e6a4565 had six cores nearly to itself for one run. It acknowledged 74% of its writes and answered 37% of its reads, with 30 `incident`, and no lost write or wrong answer.
 An earlier run on shared cores had 61%, 30% and 34. c82c954 ran next on the same cores, and was stopped in its audit, so it has no verdict. By the nodes' own metrics, it answered 4 to 16 reads a second
 in the last two minutes before the audit, and e6a4565 about 30 to 70 in its last minute. So the later fixes are not the cause. In both runs the cores were full throughout, and the 34 ingesters took about half of them.
 For tens of seconds after a fault, the nodes sent the store about 1,000 gets a second, and in the samples looked at each took 1 to 2 s. 6aee70d once came through on six cores of an idle machine.
 A run of it here got only a third of its cores from the host, and says nothing. So it is not known whether c82c954 or the machine makes the difference.
 
 Since those runs, a node no longer hands out fewer cores ([OVE-3](ove-3-cores-that-other-processes-have.md)), and requests for proofs are bounded again ([OVE-5](ove-5-suspicion-multiplied-surveys.md)).
-The check has not been run with those changes. The first may cost it some of its gain, since the nodes' threads again compete with the store's. The table's rows with OVE-3 have its first form.
+The first may cost it some of its gain, since the nodes' threads again compete with the store's. The first table's rows with OVE-3 have its first form.
 
-**What was mended.** Profiles and dumps of the nodes showed three states that kept themselves going: [OVE-3](ove-3-cores-that-other-processes-have.md),
+**On six cores with OVE-6 and OVE-7.** Each row is one run, in their order. The host took under 1% of the cores in the last four. Compilers or tests shared the cores in the first minutes of the third, fifth and sixth rows' runs, and in the last minute of the third.
+
+| Build | Writes acknowledged | Reads answered | Violations |
+|---|---|---|---|
+| 2bde345 | 79% | 48% | 40 `incident` |
+| c1f840f, with profiles taken | | | stopped before its verdict |
+| With the share, places and order of [OVE-6](ove-6-long-reads-ended-too-late.md) | 81% | 49% | 5 `incident` |
+| With [OVE-7](ove-7-standbys-slowed-the-leader.md), and begun reads first | 82% | 47% | 18 `incident` |
+| With no burst after a refusal | 81% | 49% | 2 `incident` |
+| With a place before memory, which is all of both | 77% | 41% | 14 `incident` |
+
+**So the check still fails.** No write was lost and no answer was wrong. Runs differ more than the last four builds do, so the rows do not rank those.
+At 2bde345 the incidents were reads that could not end: a minute after the last fault, writes were quick, and none of one tenant's searches of traces was answered. That is gone.
+In the last run's last minute the cores were full, hardly a read timed out, and about 50 of 150 reads a second were answered. The rest got 429 after 1 to 4 s.
+The reads of all shards of the tenant that the probes use were answered 10 to 17% of the time, against 64 to 96% for those of one service or trace. With about 20 tries each, some of 120 probes never get through.
+
+What is left is capacity, and that each query node refuses short scans by itself, so a read of all shards must pass six of them. To have them refuse the same reads, as OVE-6 does for long ones, was not tried.
+The query nodes had half of the cores, and the ingesters a third. No profile showed a retry or hedge that fed on itself. 6aee70d was not run beside these builds, and the check was not run on three cores.
+The script of forty nodes was, once, with both fixes. It passed, but slowly: 32 of 34 ingesters took a write 45 s after its cuts were to end, and only one had 5 s before.
+
+**What was mended before.** Profiles and dumps of the nodes showed three states that kept themselves going: [OVE-3](ove-3-cores-that-other-processes-have.md),
 [OVE-4](ove-4-short-reads-through-many-nodes.md) and [OVE-5](ove-5-suspicion-multiplied-surveys.md). In the best run's last minute 50 to 105 reads a second were answered, against 10 to 40 at c82c954.
 
 **What is left.**
@@ -41,5 +61,5 @@ In one run, with FLE-1, writes then took under a second and most refusals one or
 proofs and writes failed again, which was not explained. Its audit shared its cores with another check and ran out of time, so that run says nothing about lost writes.
 It would cost a node beside a greedy neighbour most of its reads in an overload.
 
-**The marked test.** `TestLargeTwentyNodesPassAShortCheckOnOneCore` is the same check with twenty nodes on one core for 60 s. Forty nodes take more than the 6 GiB that a marked test may have.
+**The marked test.** `TestLargeTwentyNodesPassAShortCheckOnOneCore` is the same check with twenty nodes on one core for 60 s. It has half the nodes and a sixth of the time, to fit the bounds of a marked test.
 Its command had again not ended after 290 s, on a core that was shared. So it may fail by its bound of time, and it has still not been seen to report the `incident` violations themselves.

@@ -22,6 +22,10 @@ Each commit that times out ends two lanes and opens two more.
 as it does the stand-in. So its pings take over 3 s, it is taken for dead, and its successor begins with 400 handshakes: there were six terms in 90 s. Under load the leader then fences the lanes of writers that it cannot hear.
 In a profile, handshakes had 5% of the CPU, requests to the store 11%, gRPC 16%, and Go's own scheduling 29%.
 
+**The mark had hidden it.** The bound of 6 GiB on a marked test counted the program's pages once for each process. That came to 9.7 GiB for the 203 nodes, whose own memory was 2.9, so the test was ended as they started.
+The pages of files are now left out. In one run since, on two cores and with OVE-6 and OVE-7, all nodes had been started after a minute, and the load of 80 s had not ended at the bound of 5 minutes.
+So the marked test now fails by that bound, and does not get as far as its assertions. That it was the same collapse was not looked into.
+
 **A thousand nodes on five cores** have the same 100 or more nodes for each core, and do not finish starting. [The runs](../../docs/promises.md#hundreds-of-nodes) say what they would need.
 
 **Not tried.** Giving a leader longer than 3 s while it is known to be slow, not fencing a lane whose writer is still a member, and proofs that need no call to every writer. The test was not run on more cores.
