@@ -13,8 +13,13 @@ Status: partly fixed
 **Cost.** The replays of such a rule read its rows twice, and miss a late row that makes so small a difference.
 
 **Averages.** `==`, `bool`, a fixed threshold or `floor` could still tip, and a margin there would drop real late alerts. Sums keep what rounding loses, and so were already the same in any order. But an average divided the sum and that rest apart.
-It now divides their total, both in pieces and in the engine (`metrics/query/average.go`). Test: `TestTheLastBitsDoNotTipAComparisonDeepInARule`, two of whose cases failed before.
+It now first splits them anew, by their total alone, both in pieces and in the engine (`metrics/query/average.go`). Test: `TestTheLastBitsDoNotTipAComparisonDeepInARule`, two of whose cases failed before.
 This holds for every query. An `avg` can differ from Prometheus's in its last bit, and one that is not left to the pieces makes one more pass over its input.
+Over 3,000 series and 480 steps, in one run each, that pass took `avg` in a subquery from about 0.2 s to 1.1 s, and `avg(m or m)` from 1.4 s to 2.0 s (the first figures are those of `sum`).
+It also copies the input, which the forecast does not count: 51 MiB were allocated in the subquery, and 22 charged.
+
+A first version divided the rounded total. Three series at 0.95 then averaged 0.9499999999999998, which trips `avg(m) < 0.95`. metrics `TestTheAverageOfEqualValuesIsThatValue` failed for it.
+`TestAveragesOfOddValuesAreThoseOfTheEngine` holds overflows, infinities, NaN and histograms to Prometheus's answers.
 
 **Why the rest stays.** The engine's `stddev` and `stdvar` depend on the order of their series, which an operator leaves to chance in a range query (`TestBugTheLastBitsOfAStddevDoNotTipAComparison`). So do sums whose terms cancel to 30 digits.
 Sorting the input and replaying with a query for each evaluation was tried, and passed that test. It was undone, since an alert on hours of such a recorded series then takes hundreds of queries for each replay, and a lost alert is worse.

@@ -11,13 +11,14 @@ import (
 
 // The engine keeps what rounding has lost of a sum, so a sum is the same in any order. But an average divides the
 // two apart, and its last bit then depends on the order of its series, which differs from one request to the next.
+// So the two are first split anew, in a way that depends only on their total. To divide that total alone would make 0.95 average less than 0.95.
 
-// average has the floats of each group of an avg replaced with their sum and with zeros, which the engine adds exactly.
+// average has the floats of each group of an avg replaced with their sum, what rounding has lost of it, and zeros, which the engine adds exactly.
 func (t *term) average(n *parser.AggregateExpr) {
 	groupOf := groupHasher(n)
 	type sum struct {
 		cell
-		first int
+		first, last int
 	}
 	var ids []uint64
 	sums := map[uint64]sum{}
@@ -34,14 +35,19 @@ func (t *term) average(n *parser.AggregateExpr) {
 			if group.count == 0 {
 				group.first = i
 			}
+			group.last = i
 			group.add(parser.AVG, s.F)
 			sums[id] = group
 		}
 		for i, id := range ids {
-			switch group := sums[id]; {
-			case samples[i].H != nil || !finite(group.value+group.lost): // the engine can average what it cannot add up
+			group := sums[id]
+			rounded, lost := addExactly(group.value, group.lost)
+			switch {
+			case samples[i].H != nil || !finite(rounded): // the engine can average what it cannot add up
 			case i == group.first:
-				samples[i].F = group.value + group.lost
+				samples[i].F = rounded
+			case i == group.last:
+				samples[i].F = lost
 			default:
 				samples[i].F = 0
 			}

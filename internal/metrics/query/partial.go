@@ -216,7 +216,8 @@ func (c cell) result(op parser.ItemType) (float64, error) {
 		if !finite(c.value + c.lost) {
 			return 0, errIrregular // the engine can average what it cannot add up
 		}
-		return (c.value + c.lost) / c.count, nil
+		rounded, lost := addExactly(c.value, c.lost)
+		return rounded/c.count + lost/c.count, nil
 	case parser.SUM:
 		if finite(c.value + c.lost) {
 			return c.value + c.lost, nil

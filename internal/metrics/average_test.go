@@ -1,0 +1,60 @@
+package metrics
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/metrics/query"
+)
+
+// The first is left to the pieces, and the others to the engine.
+var averages = []string{"avg(m)", "avg(m or m)", "avg without (i) (m or m)"}
+
+// Otherwise avg(m) < 0.95 fires while every series is at 0.95.
+func TestTheAverageOfEqualValuesIsThatValue(t *testing.T) {
+	for _, value := range []float64{0.05, 0.1, 0.7, 0.8, 0.9, 0.95, 0.99} {
+		for count := 1; count <= 12; count++ {
+			b := newBench(t, cutsWithin(4, "api"))
+			rows := scrape(epoch, 0, count)
+			for i := range rows {
+				rows[i].f = value
+			}
+			b.write(rows)
+			for _, text := range averages {
+				got, err := evaluate(t.Context(), b.Scanner(tenant), text, epoch)
+				require.NoError(t, err)
+				require.Equal(t, value, got, "%s of %d series", text, count)
+			}
+		}
+	}
+}
+
+func TestAveragesOfOddValuesAreThoseOfTheEngine(t *testing.T) {
+	const most = math.MaxFloat64
+	for _, values := range [][]row{
+		{{f: most}, {f: most}, {f: most / 2}},
+		{{f: -most}, {f: -most / 4}},
+		{{f: most / 2}, {f: most / 2}},
+		{{f: 1e100}, {f: 1}, {f: -1e100}},
+		{{f: 5e-324}, {f: 5e-324}, {f: 5e-324}},
+		{{f: math.Inf(1)}, {f: 1}, {f: 2}},
+		{{f: math.Inf(1)}, {f: 1}, {f: math.Inf(-1)}},
+		{{f: 1}, {f: math.NaN()}, {f: 2}},
+		{{histogram: 1}, {histogram: 2}},
+		{{f: 1}, {histogram: 2}, {f: 3}},
+	} {
+		b := newBench(t, cutsWithin(4, "api"))
+		rows := scrape(epoch, 0, len(values))
+		for i, v := range values {
+			rows[i].f = v.f
+			rows[i].histogram = v.histogram
+		}
+		b.write(rows)
+		for _, text := range append([]string{"avg by (i) (m or m)"}, averages...) {
+			b.check(text)
+			requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), query.Query{Text: text, Start: epoch - minute, End: epoch + minute, Step: minute})
+		}
+	}
+}
