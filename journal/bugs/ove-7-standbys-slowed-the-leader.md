@@ -18,3 +18,5 @@ Without the fix, none of 60 strong reads was answered from 45 to 60 s later, in 
 
 **Cost.** If 16 lanes are silent and the leader answers but has lost the bucket, strong reads are refused until a standby has taken over. Before, the standby's first surveys answered some.
 If the first standby has lost the bucket too, that takes 30 s instead of 10. No format or protocol changed.
+Each further standby that has lost it adds 30 s. In lab/sim, with 10 ingesters dead and the leader cut off from the bucket, another node led after 8 s, after 34 s with one standby cut off too, and after 92 to 94 s with three.
+Strong reads got 503 until then.

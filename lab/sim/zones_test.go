@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
+	"pail/internal/health"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
@@ -75,6 +77,31 @@ func beforeAMove(hops []Hop) []Hop {
 	return hops
 }
 
+// firstGet is the first get of a segment from one zone.
+type firstGet struct {
+	reader       string
+	began, ended time.Time
+}
+
+// firstGets has those of one zone, by key.
+type firstGets map[string]*firstGet
+
+// isHedge takes each get and each reply. It is true of another reader's, if the first was unanswered until its fetch was late.
+func (f firstGets) isHedge(hop Hop) bool {
+	const late = health.SuspectAfter * 9 / 10 // a fetch begins a little before its get
+	if f[hop.Key] == nil {
+		f[hop.Key] = &firstGet{reader: hop.Caller, began: time.Now()}
+	}
+	first := f[hop.Key]
+	if hop.Caller != first.reader {
+		return cmp.Or(first.ended, time.Now()).Sub(first.began) >= late
+	}
+	if hop.Reply && first.ended.IsZero() {
+		first.ended = time.Now()
+	}
+	return false
+}
+
 func readersOfSegments(hops []Hop) (readers map[string][]string, gets int) {
 	readers = map[string][]string{}
 	for _, hop := range hops {
@@ -95,8 +122,16 @@ func TestACommitEntersEachZoneOnceThroughTheBucket(t *testing.T) {
 		s.write(zones[0].ingesters[0], 0)
 		time.Sleep(time.Second)
 		var hops []Hop
+		var hedges int
+		firsts := map[bool]firstGets{false: {}, true: {}}
 		s.Obstruct(Hold, func(hop Hop) bool {
-			if requests(nil, "get", segment.Folder)(hop) || requests(nil, "", catalog.RosterKey)(hop) {
+			ofSegment := hop.Op == "get" && strings.HasPrefix(hop.Key, segment.Folder)
+			switch {
+			case ofSegment && firsts[among(zones[1].ingesters, hop.Caller)].isHedge(hop):
+				if !hop.Reply {
+					hedges++
+				}
+			case !hop.Reply && (ofSegment || hop.Key == catalog.RosterKey):
 				hops = append(hops, hop)
 			}
 			return false
@@ -112,7 +147,7 @@ func TestACommitEntersEachZoneOnceThroughTheBucket(t *testing.T) {
 		require.Zero(s.t, pushed.Load())
 		read, gets := readersOfSegments(beforeAMove(hops))
 		require.GreaterOrEqual(s.t, len(read), 3*(check.Slots-1))
-		require.Less(s.t, gets, 3*len(read), "one for each other zone, and a few hedges")
+		require.Less(s.t, gets+hedges, 3*len(read), "one for each other zone, and a few hedges")
 		for key, readers := range read {
 			require.Len(s.t, readers, 2, key)
 			require.NotEqual(s.t, among(zones[1].ingesters, readers[0]), among(zones[1].ingesters, readers[1]))
