@@ -27,34 +27,36 @@ func TestALateAlertIsShownInFullWhereverAReplayEnds(t *testing.T) {
 	}
 }
 
-// The heat lasts for 3 minutes, and later comes back for a moment. All its rows are late.
 func TestABriefLateAlertDoesNotHideALongOne(t *testing.T) {
-	for _, c := range []struct{ brief, acknowledged int }{{300, 900}, {700, 900}, {1500, 1600}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			withRig(t, func(r *rig) {
-				t0 := r.load(hot)
-				r.start()
-				until(t0, c.acknowledged)
-				r.heatFor(t0, 180)
-				r.write(plus(t0, c.brief), 9, "heat")
-				r.write(plus(t0, c.brief+10), 0, "heat")
-				until(t0, 4500)
-				assert.GreaterOrEqual(r.t, longestFiring(r.take()), 180*time.Second-time.Millisecond)
-			})
-		})
+	for _, c := range []struct{ brief, acknowledged int }{{300, 900}, {1500, 1600}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) { playLongThenBrief(t, c.brief, c.acknowledged) })
 	}
 }
 
-// The evaluations see the cause for only a moment, which pages nobody. Late rows show that it was there for minutes.
-func TestAnAlertThatFiredForAMomentDoesNotHideALongLateOne(t *testing.T) {
+// The heat lasts for 3 minutes, and later comes back for a moment. All its rows are late.
+func playLongThenBrief(t *testing.T, brief, acknowledged int) {
 	withRig(t, func(r *rig) {
 		t0 := r.load(hot)
 		r.start()
-		r.write(plus(t0, 180), 9, "heat")
-		r.write(plus(t0, 190), 0, "heat")
-		until(t0, 200)
-		r.write(plus(t0, 10), 9, "heat")
-		until(t0, 1500)
+		until(t0, acknowledged)
+		r.heatFor(t0, 180)
+		r.write(plus(t0, brief), 9, "heat")
+		r.write(plus(t0, brief+10), 0, "heat")
+		until(t0, 4500)
 		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 180*time.Second-time.Millisecond)
+	})
+}
+
+// The heat's first sample is held up for most of a minute, so the evaluations see only its last 8 s.
+func TestACauseWhoseBeginningCameLatePagesOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 1s, rules: [{"+hot+"}]}]")
+		r.start()
+		until(t0, 124)
+		r.write(plus(t0, 80), 9, "heat")
+		until(t0, 132)
+		r.write(plus(t0, 132), 0, "heat")
+		until(t0, 900)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }

@@ -29,6 +29,31 @@ func TestBugALateSampleTripsAnAlertThatReadsItself(t *testing.T) {
 	})
 }
 
+// The evaluations see the cause for only a moment, which pages nobody. Late rows show that it was there for minutes.
+func TestBugAnAlertThatFiredForAMomentDoesNotHideALongLateOne(t *testing.T) {
+	if known.Bug(t, "ALE-26") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.start()
+		r.write(plus(t0, 180), 9, "heat")
+		r.write(plus(t0, 190), 0, "heat")
+		until(t0, 200)
+		r.write(plus(t0, 10), 9, "heat")
+		until(t0, 1500)
+		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 180*time.Second-time.Millisecond)
+	})
+}
+
+// One replay finds the brief alert before another finds the long one.
+func TestBugABriefLateAlertThatIsFoundFirstDoesNotHideALongOne(t *testing.T) {
+	if known.Bug(t, "ALE-26") {
+		return
+	}
+	playLongThenBrief(t, 700, 900)
+}
+
 // The evaluations see the last minute of the heat, and its first 9 come late. A route that looks once in 5 minutes may see nothing of the minute.
 func TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne(t *testing.T) {
 	if known.Bug(t, "ALE-26") {

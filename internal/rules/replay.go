@@ -220,12 +220,6 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
-	var unheard []spell
-	if from > c.LostAt {
-		if unheard, err = p.unheard(ctx, r, spells, fired, from, at); err != nil {
-			return nil, errors.Join(ctx.Err(), err)
-		}
-	}
 	spells = p.withoutContinued(ctx, r, c, unfiredSpells(spells, fired), first, last, &held)
 	if len(spells) > 0 && from <= c.LostAt {
 		complete := p.addFiredInStates(ctx, fired, from)
@@ -234,7 +228,6 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 			return nil, errPutOff
 		}
 	}
-	spells = append(spells, unheard...)
 	p.lengthen(ctx, r, spells, fired, from, c.time(g, last), at, &held)
 	return alertsOf(spells), nil
 }
@@ -378,13 +371,11 @@ func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, leng
 	return last, length, longest
 }
 
-// lastFired returns, by the hash of their labels, until when the alerts that a state knows of have fired. It leaves out those that were brief.
+// lastFired returns, by the hash of their labels, until when the alerts that a state knows of have fired.
 func (s *state) lastFired() map[uint64]int64 {
 	fired := map[uint64]int64{}
 	for _, a := range s.Resolved {
-		if a.hold() > groupWait {
-			fired[a.Labels.Hash()] = a.ResolvedAt
-		}
+		fired[a.Labels.Hash()] = a.ResolvedAt
 	}
 	for _, a := range s.firing() {
 		fired[a.Labels.Hash()] = math.MaxInt64
@@ -394,18 +385,13 @@ func (s *state) lastFired() map[uint64]int64 {
 
 // lastFired returns when a rule's alerts last fired between two times, by the hash of their labels in ALERTS.
 func (p *pass) lastFired(ctx context.Context, r *Rule, from, before int64) (map[uint64]int64, error) {
-	found, err := p.overFiring(ctx, "ts_of_last_over_time", r, from, before)
+	text := fmt.Sprintf(`ts_of_last_over_time(%s{%s=%s, %s="firing"}[%dms])`, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
+	found, err := p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
 	fired := make(map[uint64]int64, len(found))
 	for _, s := range found {
 		fired[shownHash(s.Metric)] = int64(math.Round(s.F*1000)) + p.group.QueryOffset.Milliseconds()
 	}
 	return fired, err
-}
-
-// overFiring applies a function to what ALERTS shows of a rule's firing alerts between two times.
-func (p *pass) overFiring(ctx context.Context, function string, r *Rule, from, before int64) (promql.Vector, error) {
-	text := fmt.Sprintf(`%s(%s{%s=%s, %s="firing"}[%dms])`, function, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
-	return p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
 }
 
 // shownHash is the same for an alert's labels and for those of its series in ALERTS.

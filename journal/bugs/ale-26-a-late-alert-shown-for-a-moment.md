@@ -6,14 +6,16 @@ Status: partly fixed
 
 **Cause.** A replay showed only the last run of a series, and only up to the end of its own span. That firing then kept all later replays from firing for the rest. Before ALE-23's fix, a cause that lasted did page again.
 
-**Fix.** A replay that has found an alert looks up to 6 minutes further, and shows it for its longest run. An alert that has fired for at most 30 s in all no longer stands for a longer one, which fires anew (`rules/length.go`).
+**Fix.** A replay that has found an alert looks up to 6 minutes further, and shows it for its longest run. See `rules/length.go`.
 
-**Tests.** `TestALateAlertIsShownInFullWhereverAReplayEnds`, `TestABriefLateAlertDoesNotHideALongOne`, `TestAnAlertThatFiredForAMomentDoesNotHideALongLateOne`. All failed before.
+**Tests.** `TestALateAlertIsShownInFullWhereverAReplayEnds` and `TestABriefLateAlertDoesNotHideALongOne`. Both failed before.
 
-**Cost.** One more range query for a replay that finds an alert. In a group of at most 30 s, one more query of `ALERTS` for a replay that meets an alert which has fired, and a read of its state if `ALERTS` shows it as brief.
-With a `group_wait` under 30 s, the brief alert and the long one can both page.
+**Cost.** One more range query for a replay that finds an alert.
 
-**Why the rest stays.** An alert that Alertmanager has had for over 30 s counts as heard. If its route waits longer than that, late rows which make it longer do not bring it back. To fire it anew would page twice wherever the first part was announced, and nothing tells a node whether it was.
-`TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne` shows it.
+**Tried and undone.** An alert that had fired for at most 30 s was taken to have paged nobody, and fired anew if late rows made it longer. With real nodes, an outage that held a write up for 44 s then paged twice for one cause:
+the alert fired for 8 s at the node, but Alertmanager had it for 50 s. Any outage of half a minute could do so, as could any `group_wait` under 30 s. `TestACauseWhoseBeginningCameLatePagesOnce` failed with it.
+
+**Why the rest stays.** An alert that has fired counts as heard. If its route waits longer than it fired, late rows which make it longer do not bring it back. To fire it anew would page twice wherever the first part was announced, and nothing tells a node whether it was.
+`TestBugAnAlertThatFiredForAMomentDoesNotHideALongLateOne`, `TestBugABriefLateAlertThatIsFoundFirstDoesNotHideALongOne` and `TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne` show it.
 
 **Meanwhile.** Set `query_offset` to the senders' lag.

@@ -97,6 +97,7 @@ The same was tried for recorded series, and paged falsely for a client that wrot
 
 **Showing what is missed.** A rule whose sources cannot be made again is now evaluated again on what they have stored (`rules/audit.go`). An alert that this gives is not sent, since that paged falsely (below). The rule shows as failing for an hour, and is counted as missed.
 Tests: `TestARuleThatMayHaveMissedALateAlertShowsAsFailing`, for five kinds of rule, and `TestAuditsFindNothingIfRowsAreOnTime`. Such rules now cost what replayed ones do, and a state has two more optional fields.
+With rows on time, 11 kinds of rule under random flapping and restarts were never counted as missed. With rows 9 s late, one that compares a series with its own recording, and also reads a day of that, was: an audit sees the late rows on one side only.
 A flush that holds a row over 6 hours old moves `pail_old_blocks_flushed_total` (lab/sim: `TestALineThatIsTooLateForAnyRuleMovesAMetric`). No rule shows as failing for that, since a backfill is the same request.
 
 **Still open.** A late row trips no alert in the cases that docs/rules.md lists under "Late rows". It is still silent if it reaches such a rule only through another, or if the rule reads a later rule or the future, has been relabelled, has the digits of a sum in its labels, or has a range as long as the retention.
