@@ -58,3 +58,15 @@ func TestAveragesOfOddValuesAreThoseOfTheEngine(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAverageIsChargedForTheCopyOfItsInput(t *testing.T) {
+	const count, steps = 100, 600
+	b := newBench(t, cutsWithin(4, "api"))
+	b.write(scrape(epoch, 0, count))
+	charged := func(text string) int64 {
+		front := &frontEnd{Scanner: b.Scanner(tenant)}
+		require.NoError(t, b.run(t.Context(), front, query.Query{Text: text, Start: epoch + minute, End: epoch + minute}))
+		return front.used.Load()
+	}
+	require.GreaterOrEqual(t, charged("max_over_time(avg(m)[10m:1s])"), charged("max_over_time(sum(m)[10m:1s])")+count*steps*16)
+}

@@ -16,7 +16,7 @@ Status: partly fixed
 It now first splits them anew, by their total alone, both in pieces and in the engine (`metrics/query/average.go`). Test: `TestTheLastBitsDoNotTipAComparisonDeepInARule`, two of whose cases failed before.
 This holds for every query. An `avg` can differ from Prometheus's in its last bit, and one that is not left to the pieces makes one more pass over its input.
 Over 3,000 series and 480 steps, in one run each, that pass took `avg` in a subquery from about 0.2 s to 1.1 s, and `avg(m or m)` from 1.4 s to 2.0 s (the first figures are those of `sum`).
-It also copies the input, which the forecast does not count: 51 MiB were allocated in the subquery, and 22 charged.
+It also copies the input. At first the forecast did not count that: 51 MiB were allocated in the subquery, and 22 charged. Now it does (`TestAnAverageIsChargedForTheCopyOfItsInput`), so such an `avg` meets the limit of a query's memory up to twice as soon.
 
 A first version divided the rounded total. Three series at 0.95 then averaged 0.9499999999999998, which trips `avg(m) < 0.95`. metrics `TestTheAverageOfEqualValuesIsThatValue` failed for it.
 `TestAveragesOfOddValuesAreThoseOfTheEngine` holds overflows, infinities, NaN and histograms to Prometheus's answers.

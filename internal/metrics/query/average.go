@@ -15,6 +15,7 @@ import (
 
 // average has the floats of each group of an avg replaced with their sum, what rounding has lost of it, and zeros, which the engine adds exactly.
 func (t *term) average(n *parser.AggregateExpr) {
+	t.copies = true
 	groupOf := groupHasher(n)
 	type sum struct {
 		cell

@@ -63,6 +63,8 @@ type term struct {
 	pairs  float64 // of a group_left or group_right
 	// added marks a term whose histograms may be added or subtracted.
 	added bool
+	// copies marks an aggregation that holds its input twice.
+	copies bool
 	// raw marks a selector whose samples are themselves the answer.
 	raw bool
 	// counted marks the selector of a count_values, and changes is how often its series take a new value.
@@ -248,6 +250,9 @@ func (t *term) measure() (x extent, peak float64) {
 		peak += 2 * floatBytes * t.steps // for its statistics, and one series' window
 	case *parser.AggregateExpr:
 		x = t.aggregated(n, pair[0])
+		if t.copies {
+			besides = 2 * waiting
+		}
 	case *parser.BinaryExpr:
 		if n.VectorMatching != nil {
 			x, besides = t.matched(n, pair[0], pair[1])
