@@ -31,3 +31,19 @@ Those after c82c954 label segments, register lanes twice, record origins in log 
 
 No difference is larger than that between runs of one build. The benchmark sends rules' queries from outside, so it does not show what [replays](bugs/rul-9-lines-acknowledged-late.md) cost:
 they about double the queries of an alerting rule whose interval is a minute.
+
+## The last fixes
+
+This is c82c954 and 6f4f7be by turns, in the same way. So it includes the fixes above.
+
+| | c82c954 | 6f4f7be |
+|---|---|---|
+| Write, then read it back, p99, ms | 276, 279, 286 | 290, 295, 295 |
+| Rule query, p99, ms | 11.9, 9.6, 11.5 | 10.5, 12.3, 10.2 |
+| Cores | 7.9, 7.0, 7.9 | 7.7, 7.6, 7.2 |
+| Memory, GB | 9.8, 9.4, 11.5 | 10.5, 8.6, 9.8 |
+| PUT a second | 140, 140, 141 | 140, 141, 141 |
+| GET a second | 376, 333, 432 | 336, 294, 395 |
+| Dollars a month, over the whole run | 2,317, 2,272, 2,391 | 2,279, 2,238, 2,347 |
+
+The main job's p99 is about 15 ms higher, or 5%, in all three runs. Which fix costs that was not traced. The rest is within the spread of one build, and no answer was wrong.
