@@ -35,7 +35,7 @@ func (c *Cluster) CutOff() error {
 }
 
 // watchReach keeps CutOff true to what the detector knows. That is only of the peers that have
-// been called. So while nobody answers this node, it has the sample pinged, a few at a time.
+// been called. So while nobody answers this node, it has the sample pinged: a few at first, and two more for each that is silent.
 func (c *Cluster) watchReach(ctx context.Context) {
 	for round.Sleep(ctx, health.SuspectAfter) {
 		changed := c.Health.Changed()
@@ -60,9 +60,13 @@ func (c *Cluster) watchReach(ctx context.Context) {
 			if state != health.Dead {
 				reached += float64(others) / float64(len(sample))
 			}
-			if state == health.Alive && pings > 0 {
+			switch {
+			case pings == 0:
+			case state == health.Alive:
 				check(m.Writer)
 				pings--
+			default:
+				pings += 2
 			}
 		}
 		c.cutOff.Store(reached*maxSides < float64(others+1))
