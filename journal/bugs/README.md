@@ -95,6 +95,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
 - [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
+- [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
@@ -217,6 +218,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request
 - [TES-13](tes-13-a-replica-moved-inside-a-count.md): a test of how often a segment is read failed when a replica moved
+- [TES-14](tes-14-a-test-took-a-flush-for-whole.md): a test of tails after a restore failed when a node flushed before it had loaded every line
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure

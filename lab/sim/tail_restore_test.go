@@ -168,22 +168,27 @@ func TestALiveTailThatHasReadAnUnrecordedBlockSkipsNoLineInSilenceLongAfterARest
 		old := s.backUp("")
 		s.leaveUnrecordedBlock(reader, at)
 		forgettings["a repair"](s)
+		var inBlock []string // a line for each epoch that the node had loaded when it began to flush
+		for b := range s.checkpoint().Blocks() {
+			inBlock = []string{"0", "1", "2"}[:signal.ReadArrivals(b.Note).Last]
+		}
 
 		unflushed := s.Obstruct(Refuse, requests(nil, "put", block.Folder))
 		reader = s.start(querier)
 		s.until("the tail has taken a step", func() bool { return tail.poll(reader, signal.Strong) == nil })
-		require.Len(t, tail.lines, 3)
+		require.NotEmpty(t, tail.lines)
+		require.ElementsMatch(t, inBlock, tail.lines)
 		s.restore(old)
 		unflushed.Lift()
 
 		s.sendTailed(s.start(both), 3, at)
 		s.rest()
 		forgettings["a repair"](s)
-		tail.hasFiveLinesOrSaysWhyNot(s.start(both), at)
+		tail.hasOrSaysWhyNot(s.start(both), at, append(inBlock, "3", "4")...)
 	})
 }
 
-// leaveUnrecordedBlock sends three lines, and replaces the reader with one that can flush them but not record that.
+// leaveUnrecordedBlock sends three lines, and replaces the reader with one that can flush some or all of them but not record that.
 func (s *stage) leaveUnrecordedBlock(reader *Host, at time.Time) {
 	unflushed := s.Obstruct(Refuse, requests(nil, "put", block.Folder))
 	writer := s.start(ingester)

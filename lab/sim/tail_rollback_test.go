@@ -47,8 +47,12 @@ func tailOnAnotherBranch(s *stage, away time.Duration) {
 	tail.hasFiveLinesOrSaysWhyNot(h, at)
 }
 
-// hasFiveLinesOrSaysWhyNot sends the fifth.
 func (l *liveTail) hasFiveLinesOrSaysWhyNot(h *Host, at time.Time) {
+	l.hasOrSaysWhyNot(h, at, "0", "1", "2", "3", "4")
+}
+
+// hasOrSaysWhyNot sends the fifth line.
+func (l *liveTail) hasOrSaysWhyNot(h *Host, at time.Time, want ...string) {
 	var err error
 	l.until("the tail has caught up or ended", func() bool {
 		l.sendTailed(h, 4, at)
@@ -59,7 +63,7 @@ func (l *liveTail) hasFiveLinesOrSaysWhyNot(h *Host, at time.Time) {
 		require.ErrorContains(l.t, err, "without a gap")
 		return
 	}
-	require.ElementsMatch(l.t, []string{"0", "1", "2", "3", "4"}, l.lines)
+	require.ElementsMatch(l.t, want, l.lines)
 }
 
 // Each of these makes the checkpoint forget which others it descends from.
