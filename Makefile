@@ -30,11 +30,15 @@ test:
 	$(MAKE) test-web
 
 # The tests on large data, which are in files named *large_test.go and carry the build tag "large".
+# That tag is off so that `make test` stays short. Run them after a change to a format, a limit or a long job, as CI does. The
+# gain was not measured, and no journal entry decides the tag: see CONTRIBUTING.md.
 test-large:
 	go vet -tags large ./...
 	lab/test --large
 
 # Loses a third of 260 and of 1,000 simulated nodes, and overloads them. It takes over an hour, and 7 GB.
+# So the tag "long" is off, also in CI. It adds these and a few other long tests. Run them before a release. The gain was not
+# measured. See journal/bugs/tes-2-dropped-scenarios.md.
 scenarios:
 	go test -count=1 -v -timeout 0 -tags long -run '^TestLongScenarios$$' ./lab/sim
 
@@ -50,6 +54,8 @@ spec:
 	spec/check
 
 # Tests with the real programs that Pail works beside: see docs/interop.md.
+# The tag "interop" is off because those must be installed. Run this after a change to a protocol, as CI does. The gain was
+# not measured, and no journal entry decides the tag.
 interop: .tools/venv/installed
 	interop/install-packages
 	go build -C interop/otel -o ../../.tools/ ./...
@@ -57,6 +63,8 @@ interop: .tools/venv/installed
 	PATH="$(CURDIR)/.tools/venv/bin:$$PATH" go test -count=1 -run DocumentedSQL ./cmd/pail
 
 # The bucket's tests and the kill test on SeaweedFS, which takes minutes to build.
+# So the tag "seaweedfs" is off, also in CI. Run this after a change to the S3 backend. The gain was not measured, and no
+# journal entry covers it: see docs/interop.md.
 interop-s3: .tools/venv/installed
 	go build -C interop/seaweedfs -o ../../.tools/weed github.com/seaweedfs/seaweedfs/weed
 	go test -count=1 -v -tags interop,seaweedfs -run SeaweedFS ./interop

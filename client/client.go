@@ -34,6 +34,9 @@ type Config struct {
 	// Secret is a credential's. It decides the tenant, and any other Tenant is refused.
 	Secret, Tenant string
 	// Strong makes reads see the acknowledged writes of all other clients too.
+	// That is a guarantee, whose gain was not measured. It is off because each read then waits for the bucket: in the two
+	// undisturbed runs of docs/performance.md, a rule's p99 was 279 and 272 ms, against 14 and 13. Turn it on to decide something
+	// from the absence of another client's data. See journal/alert-state.md for what such a read costs.
 	Strong bool
 	// RetryFor is how long after a call's first failure it still retries. The default is a minute.
 	RetryFor time.Duration

@@ -14,10 +14,16 @@ const scenarioAge = 70 * time.Minute
 
 // ageFlags say what past is loaded before a benchmark.
 type ageFlags struct {
+	// Age measures a store whose caches are full and whose blocks merge, where a new one flatters every figure. It is off, but for
+	// scenarios, because it is slow: 60 minutes at scale 0.1 took 23, and 90 GB. Set it for figures of queries and memory. See
+	// journal/ageing.md.
 	Age        *time.Duration `help:"First load at least this much of the fleet's past, much faster than real time. With --start, exactly this much. A scenario has 70m by default." placeholder:"DURATION"`
 	AgeSignals []string       `help:"Give only these a past." enum:"metrics,logs,traces" default:"metrics,logs,traces"`
-	History    string         `help:"Note in this file what has been written to existing nodes. If it exists, carry on its fleet, whatever --scale, --seed and --age say." placeholder:"FILE"`
-	RushOnly   bool           `help:"Only load the past and write the --history, so that the nodes can be restarted."`
+	// History and RushOnly let many runs on existing nodes share one past. They are off because a single run needs neither. Set
+	// History for a series of runs, and RushOnly for the one that ages the store. The time saved was not measured. See
+	// journal/scenarios.md.
+	History  string `help:"Note in this file what has been written to existing nodes. If it exists, carry on its fleet, whatever --scale, --seed and --age say." placeholder:"FILE"`
+	RushOnly bool   `help:"Only load the past and write the --history, so that the nodes can be restarted."`
 }
 
 // fresh returns how much past to load, if there is no history to carry on.

@@ -18,26 +18,38 @@ import (
 )
 
 type benchCommand struct {
-	Scale          float64       `help:"The fleet's size. 1 is 8,000 hosts." default:"0.1"`
-	Seconds        int           `help:"How long to measure." default:"180"`
-	Warmup         time.Duration `help:"Load before that, which is checked but not measured." default:"5s"`
-	Profile        string        `help:"The stand-in's profile: none, s3, stalls (the default), hostile, together, narrow or down."`
-	Seed           uint64        `help:"Chooses the fleet and its data. Random by default."`
-	HotService     bool          `help:"One service sends half of all logs."`
-	Signals        []string      `help:"Write and read only these." enum:"metrics,logs,traces" default:"metrics,logs,traces"`
-	RulesPerMinute int           `placeholder:"N" help:"Also store this many rules, each evaluated once a minute, and count the evaluations missed."`
-	Settle         time.Duration `help:"After the load, wait this long and count the objects left."`
-	JSON           bool          `help:"Print JSON instead of a table."`
+	Scale   float64       `help:"The fleet's size. 1 is 8,000 hosts." default:"0.1"`
+	Seconds int           `help:"How long to measure." default:"180"`
+	Warmup  time.Duration `help:"Load before that, which is checked but not measured." default:"5s"`
+	Profile string        `help:"The stand-in's profile: none, s3, stalls (the default), hostile, together, narrow or down."`
+	Seed    uint64        `help:"Chooses the fleet and its data. Random by default."`
+	// HotService shows whether one service's logs overload a shard. It is off because the standard fleet has no such service. Turn
+	// it on after a change to splitting or placement. The gain was not measured, and no journal entry covers the flag.
+	// docs/performance.md has a run with it.
+	HotService bool     `help:"One service sends half of all logs."`
+	Signals    []string `help:"Write and read only these." enum:"metrics,logs,traces" default:"metrics,logs,traces"`
+	// RulesPerMinute shows what stored rules cost, and whether any evaluation is missed: none of 18,630 was, at scale 0.02. It is
+	// off because it adds to the standard load. Set it after a change to rules. See journal/alert-state.md.
+	RulesPerMinute int `placeholder:"N" help:"Also store this many rules, each evaluated once a minute, and count the evaluations missed."`
+	// Settle shows whether garbage is swept. It is off because it lengthens the run. Set it after a change to sweeping or merges.
+	// The gain was not measured, and no journal entry covers it: see docs/benchmark.md.
+	Settle time.Duration `help:"After the load, wait this long and count the objects left."`
+	JSON   bool          `help:"Print JSON instead of a table."`
 
 	Scenarios scenarioFlags `group:"Scenarios" embed:""`
 
 	Age   ageFlags   `group:"An aged store" embed:""`
 	Saved savedFlags `group:"An aged store" embed:""`
 
-	KillEvery      time.Duration `group:"Faults" help:"SIGKILL and replace a node this often."`
-	PauseEvery     time.Duration `group:"Faults" help:"SIGSTOP a node this often."`
-	PauseFor       time.Duration `group:"Faults" help:"How long each pause lasts." default:"15s"`
-	Aim            []bench.Aim   `group:"Faults" help:"Whom those kills and pauses hit, by turns: ${enum}." enum:"any,flushers,readers,leader" default:"any"`
+	// The kills, pauses and restarts below show what a fault costs the main job, and KillAll whether acknowledged rows survive.
+	// They are off because the standard figures are of healthy nodes. Turn one on after a change to recovery. They gain coverage,
+	// which was not measured. journal/peers.md covers KillAll, and no entry decides the others: see docs/benchmark.md.
+	KillEvery  time.Duration `group:"Faults" help:"SIGKILL and replace a node this often."`
+	PauseEvery time.Duration `group:"Faults" help:"SIGSTOP a node this often."`
+	PauseFor   time.Duration `group:"Faults" help:"How long each pause lasts." default:"15s"`
+	Aim        []bench.Aim   `group:"Faults" help:"Whom those kills and pauses hit, by turns: ${enum}." enum:"any,flushers,readers,leader" default:"any"`
+	// HealthChecks has clients leave a hung node within 0.6 s. It is off because no node hangs in a standard run. Turn it on when
+	// something else pauses nodes. The gain was not measured, and no journal entry covers it: see docs/benchmark.md.
 	HealthChecks   bool          `group:"Faults" help:"Leave a node that hangs, as a load balancer would. --pause-every implies it."`
 	KillQueriersAt time.Duration `group:"Faults" help:"SIGKILL and replace all query nodes at once, this long after the warm-up."`
 	RollingRestart bool          `group:"Faults" help:"SIGTERM and replace each node in turn."`
@@ -45,9 +57,13 @@ type benchCommand struct {
 
 	Peers peerFlags `group:"Peers" embed:""`
 
-	Ingesters   int       `group:"Launched nodes" help:"How many ingesters. By default 200 times the scale."`
-	Queriers    int       `group:"Launched nodes" help:"How many query nodes. By default 60 times the scale, and at least 2."`
-	OneNode     bool      `group:"Launched nodes" help:"Run a single node with both roles instead."`
+	Ingesters int `group:"Launched nodes" help:"How many ingesters. By default 200 times the scale."`
+	Queriers  int `group:"Launched nodes" help:"How many query nodes. By default 60 times the scale, and at least 2."`
+	// OneNode compares like with like beside the peers. It is off because it flatters Pail: 214,000 samples per core-second
+	// against a cluster's 132,000. Turn it on for such a comparison. See journal/peers.md.
+	OneNode bool `group:"Launched nodes" help:"Run a single node with both roles instead."`
+	// StoreMemory bounds the stand-in's memory: with 0.8 GB allowed its peak in a rush was 1.4. Without ageing it is off, so that
+	// no disk is in the figures. Set it when a run's objects do not fit in memory. See journal/ageing.md.
 	StoreMemory string    `group:"Launched nodes" placeholder:"SIZE" help:"The stand-in keeps older objects than fit in this in temporary files. With --age it is 80GB times the scale, and otherwise unlimited."`
 	Nodes       nodeFlags `group:"Launched nodes" embed:""`
 
@@ -56,8 +72,10 @@ type benchCommand struct {
 	S3URL       string   `group:"Existing nodes" name:"s3-url" env:"PAIL_S3_URL" help:"Their stand-in, for its request counts and --profile."`
 	TrafficURLs []string `group:"Existing nodes" name:"traffic-urls" help:"The pail-lab traffic of each of their machines, for the bytes between zones."`
 	Part        string   `group:"Existing nodes" placeholder:"I/N" help:"Be generator I (from 0) of N, which share a --seed and a --start."`
-	AnswersMB   int64    `group:"Existing nodes" name:"answers-mb" placeholder:"MB" help:"With --part, add up to this much of the doubted answers to the report, for merge to judge."`
-	Start       int64    `group:"Existing nodes" placeholder:"UNIX-SECONDS" help:"When the load begins."`
+	// AnswersMB lets the merge judge answers that no generator can alone: it cleared 1,312 doubts of 4,866 answers in 0.2 s. It is
+	// off because the reports grow by megabytes. Set it with --part if writes may be given up. See journal/benchmark.md.
+	AnswersMB int64 `group:"Existing nodes" name:"answers-mb" placeholder:"MB" help:"With --part, add up to this much of the doubted answers to the report, for merge to judge."`
+	Start     int64 `group:"Existing nodes" placeholder:"UNIX-SECONDS" help:"When the load begins."`
 
 	storeArgs []string // for the launched stand-in
 	quiet     bool     // print no report

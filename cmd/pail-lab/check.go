@@ -19,16 +19,22 @@ import (
 const checkZones = 2
 
 type checkCommand struct {
-	Seconds     int           `help:"How long the load and the faults last, or longer if a fault has yet to come. The audit follows." default:"120"`
-	Seed        uint64        `help:"Chooses the load, the faults and the store's delays. Random by default."`
-	Faults      []string      `help:"The faults to inject, of: ${enum}." default:"all" enum:"all,none,kill,kill-all,term,pause,down,cut-bucket,cut-peers,partition,isolate,join"`
-	Longest     time.Duration `help:"The longest that one fault lasts, if that is under a quarter of the run." default:"30s"`
-	Profile     string        `help:"The stand-in's profile." default:"hostile" enum:"none,s3,stalls,hostile,together,narrow"`
-	Rate        uint          `help:"New writes a second. Each brings about four reads." default:"30"`
-	Kills       uint          `help:"Kill nodes at least so many times."`
-	WrongClocks bool          `help:"Build pail from the source in the working directory with a wall clock that can be set, and make the nodes' clocks jump. With --urls, allow for wrong clocks."`
-	Alerts      bool          `help:"Also trip alerts, and check their notifications."`
-	JSON        bool          `help:"Print the report as JSON."`
+	Seconds int           `help:"How long the load and the faults last, or longer if a fault has yet to come. The audit follows." default:"120"`
+	Seed    uint64        `help:"Chooses the load, the faults and the store's delays. Random by default."`
+	Faults  []string      `help:"The faults to inject, of: ${enum}." default:"all" enum:"all,none,kill,kill-all,term,pause,down,cut-bucket,cut-peers,partition,isolate,join"`
+	Longest time.Duration `help:"The longest that one fault lasts, if that is under a quarter of the run." default:"30s"`
+	Profile string        `help:"The stand-in's profile." default:"hostile" enum:"none,s3,stalls,hostile,together,narrow"`
+	Rate    uint          `help:"New writes a second. Each brings about four reads." default:"30"`
+	// Kills adds sprees of kills. A run with 170 showed that dead lanes went unfenced; the gain was not measured otherwise. It is
+	// off unless asked for, since the ordinary faults kill nodes too. Set it for long runs. See journal/history-checker.md.
+	Kills uint `help:"Kill nodes at least so many times."`
+	// WrongClocks checks that no answer rests on a clock. It is off because it needs Go and the source, to build Pail again. Turn
+	// it on after a change that reads the time. The gain was not measured. See journal/history-checker.md.
+	WrongClocks bool `help:"Build pail from the source in the working directory with a wall clock that can be set, and make the nodes' clocks jump. With --urls, allow for wrong clocks."`
+	// Alerts checks rules and their notifications too, and caught seven of eight planted bugs. It is off unless asked for, and
+	// adds rules to the load. Turn it on after a change to rules. See journal/alert-state.md.
+	Alerts bool `help:"Also trip alerts, and check their notifications."`
+	JSON   bool `help:"Print the report as JSON."`
 
 	Ingesters uint      `group:"Nodes" help:"How many nodes only ingest." default:"4"`
 	Queriers  uint      `group:"Nodes" help:"How many only answer queries." default:"2"`

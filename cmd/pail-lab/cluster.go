@@ -16,9 +16,11 @@ type nodeFlags struct {
 	Pail    string   `help:"The pail binary. By default, the one beside pail-lab." placeholder:"PATH"`
 	NodeArg []string `help:"An argument for every node, as in --node-arg=--flag=value. Repeatable." sep:"none" placeholder:"ARG"`
 	NodeEnv []string `help:"An environment variable for every node. Repeatable." sep:"none" placeholder:"NAME=VALUE"`
-	Zones   int      `help:"Deal the nodes of each role to this many zones. The benchmark's hosts then write within their own. A check has two unless told otherwise." placeholder:"N"`
-	Memory  string   `help:"Each node's --memory, such as 4GB. By default the nodes choose." placeholder:"SIZE"`
-	Logs    string   `help:"Keep each process's output in this directory." placeholder:"DIR"`
+	// Zones brings the traffic between zones and each zone's flushes into a run. Without it a benchmark's nodes count as one zone.
+	// Give 3 for the standard run. It gains realism, which was not measured. See journal/counting-traffic.md.
+	Zones  int    `help:"Deal the nodes of each role to this many zones. The benchmark's hosts then write within their own. A check has two unless told otherwise." placeholder:"N"`
+	Memory string `help:"Each node's --memory, such as 4GB. By default the nodes choose." placeholder:"SIZE"`
+	Logs   string `help:"Keep each process's output in this directory." placeholder:"DIR"`
 
 	firstEnv []string // see launch.Config
 }

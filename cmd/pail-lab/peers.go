@@ -12,6 +12,8 @@ import (
 
 // peerFlags name the other databases that get the same load.
 type peerFlags struct {
+	// Each peer gives figures to hold Pail's against, under the same load. They are off because they need other programs. Set them
+	// for a comparison. docs/comparison.md has the results; the flags have no gain of their own to measure. See journal/peers.md.
 	Prometheus      string            `placeholder:"URL" help:"Send the same metrics and queries to an empty Prometheus."`
 	VictoriaMetrics string            `name:"victoriametrics" placeholder:"URL" help:"The same for VictoriaMetrics."`
 	VictoriaLogs    string            `name:"victorialogs" placeholder:"URL" help:"Send the same logs and searches to an empty VictoriaLogs."`

@@ -18,15 +18,24 @@ import (
 )
 
 type s3Command struct {
-	Listen  string   `default:"127.0.0.1:9000" help:"The address to serve on."`
-	Profile string   `default:"none" enum:"none,s3,stalls,hostile,together,narrow,down" help:"How the store behaves: ${enum}."`
-	Uplink  float64  `default:"3.45" placeholder:"MB/S" help:"How fast each client can upload under narrow. A client is a host and an access key; keys that begin with 'query' are not limited."`
-	Dir     string   `help:"Keep the objects in this directory, not in memory."`
-	From    string   `placeholder:"DIR" help:"Start with the objects of another stand-in's --dir, and leave that as it is."`
-	Memory  string   `env:"PAIL_S3_MEMORY" placeholder:"SIZE" help:"Keep about this much of the objects in memory, such as 4GB, and the older ones in temporary files."`
-	Seed    uint64   `default:"1" help:"The seed of the delays and faults."`
+	Listen string `default:"127.0.0.1:9000" help:"The address to serve on."`
+	// Profile turns on a real store's delays and faults: under s3 a small put took 61.9 ms at the median, against 0.5. It is none
+	// so that the stand-in adds no delay unasked. Set it for any figure of latency. See journal/s3-stand-in.md.
+	Profile string  `default:"none" enum:"none,s3,stalls,hostile,together,narrow,down" help:"How the store behaves: ${enum}."`
+	Uplink  float64 `default:"3.45" placeholder:"MB/S" help:"How fast each client can upload under narrow. A client is a host and an access key; keys that begin with 'query' are not limited."`
+	// Dir and Memory let the stand-in hold more than fits in memory: with 0.8 GB of Memory its peak in a rush was 1.4. The gain of
+	// Dir was not measured. They are off because a busy disk could show in the figures, above all with Dir, where each put writes
+	// a file. Set one for hours of load. See journal/ageing.md.
+	Dir    string `help:"Keep the objects in this directory, not in memory."`
+	From   string `placeholder:"DIR" help:"Start with the objects of another stand-in's --dir, and leave that as it is."`
+	Memory string `env:"PAIL_S3_MEMORY" placeholder:"SIZE" help:"Keep about this much of the objects in memory, such as 4GB, and the older ones in temporary files."`
+	Seed   uint64 `default:"1" help:"The seed of the delays and faults."`
+	// Servers spreads the load over several machines. It is off because it needs them. Set it when one stand-in's link or memory
+	// is too small. The gain was not measured by itself. See journal/s3-stand-in.md and docs/bucket.md.
 	Servers []string `placeholder:"URL" help:"Hold nothing, and spread the bucket over these stand-ins instead."`
-	Links   bool     `hidden:"" help:"Open and cut links to the store when a check asks."`
+	// Links keeps the links to the store out of the checker, which for 40 nodes then held 7,300 descriptors and not 20,000. It is
+	// off because only a check cuts links, and a check turns it on in the stand-in that it starts. See journal/history-checker.md.
+	Links bool `hidden:"" help:"Open and cut links to the store when a check asks."`
 }
 
 func (c *s3Command) handler() (http.Handler, error) {

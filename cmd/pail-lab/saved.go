@@ -17,6 +17,9 @@ import (
 // savedFlags let many runs start from one aged store. The store's times cannot be moved to the present,
 // so every process's clock is set back to the moment at which it was saved. That takes a build of their own.
 type savedFlags struct {
+	// SavedStore saves ageing anew, which at scale 0.1 takes over 7 minutes of 32 cores by estimate. It is off because it needs
+	// the source, and its figures were not compared with a freshly aged store's. Set it for many runs of one scale. See
+	// journal/ageing.md.
 	SavedStore string `help:"Start from the aged store in this directory, which is left as it is. If there is none, age one there first. It needs Go, and Pail's source as the working directory." placeholder:"DIR" type:"path"`
 	Source     string `help:"With --saved-store, build the nodes from the source in this directory." default:"." placeholder:"DIR"`
 }

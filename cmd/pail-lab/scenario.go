@@ -13,6 +13,8 @@ import (
 
 // scenarioFlags choose what happens after a steady minute.
 type scenarioFlags struct {
+	// Scenario gives a verdict on whether an incident reaches the main job. It is off because it first ages a store by 70 minutes.
+	// Set it after a change to recovery or overload. The gain was not measured. See journal/scenarios.md.
 	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,capacity,day,all" placeholder:"NAME"`
 	Episodes []bench.Episode `help:"What happens in a day, which lasts --seconds. The faults are yours to make." placeholder:"SECOND=NAME"`
 	Capacity float64         `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`

@@ -45,7 +45,10 @@ type accessAddCommand struct {
 	Name   string        `arg:"" help:"The credential's name, which is also its user name in basic authentication."`
 	Tenant string        `default:"default" help:"The tenant that it acts as (${default})."`
 	Rights access.Rights `required:"" help:"read, write, read,write or admin."`
-	Stdin  bool          `help:"Read the secret from standard input instead of making one. It should be random."`
+	// Stdin lets a secret that was made elsewhere be used. It is off because a secret is hashed only once, which is safe for
+	// Pail's 130 random bits and not for a password. Turn it on if your own tool makes random secrets. The gain was not measured.
+	// See journal/access.md.
+	Stdin bool `help:"Read the secret from standard input instead of making one. It should be random."`
 }
 
 // newCredential is the only place where a secret is ever shown.
@@ -104,7 +107,9 @@ func (c *accessOffCommand) Run(ctx context.Context) error {
 
 type accessLimitCommand struct {
 	inspectFlags
-	Tenant    string  `arg:"" help:"The tenant."`
+	Tenant string `arg:"" help:"The tenant."`
+	// Each limit is off until it is set. access.Limits says what each gains and when to set it, from journal/access.md and
+	// journal/series-limit.md.
 	Rate      *int64  `placeholder:"ROWS" help:"Samples, lines and spans a second, in the whole cluster."`
 	Series    *int64  `placeholder:"N" help:"Active series, in the whole cluster."`
 	QuerySize *string `placeholder:"SIZE" help:"The memory that one query may hold on any node, such as 256MiB."`

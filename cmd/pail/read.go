@@ -21,9 +21,14 @@ type nodeFlags struct {
 	URL    []string `name:"url" default:"http://127.0.0.1:9400" help:"Any of the nodes (${default})."`
 	Secret string   `help:"A credential's secret. Prefer the variable, which other users cannot see."`
 	Tenant string   `help:"The tenant. With a credential, leave it out: any but the credential's is refused."`
-	CA     string   `name:"ca" placeholder:"FILE" help:"Trust these PEM certificates instead of the system's."`
-	Strong bool     `help:"See every write that has been acknowledged, at the cost of a wait for the bucket."`
-	JSON   bool     `name:"json" help:"Print JSON."`
+	// CA lets a command reach nodes whose certificate the system does not trust. It is empty so that the system's roots decide.
+	// Set it for a private authority. The gain was not measured, and no journal entry covers it: see docs/client.md.
+	CA string `name:"ca" placeholder:"FILE" help:"Trust these PEM certificates instead of the system's."`
+	// Strong also shows the writes of the last 10 s for certain. That is a guarantee, whose gain was not measured. It is off
+	// because each read then waits for the bucket. Turn it on to decide something from the absence of data. See
+	// journal/alert-state.md, and client.Config.Strong for the figures.
+	Strong bool `help:"See every write that has been acknowledged, at the cost of a wait for the bucket."`
+	JSON   bool `name:"json" help:"Print JSON."`
 }
 
 func (f *nodeFlags) client() (*client.Client, error) {
@@ -99,11 +104,13 @@ func (c *queryCommand) Run(ctx context.Context) error {
 type logsCommand struct {
 	nodeFlags
 	moment
-	Query  string         `arg:"" help:"LogQL, such as '{service_name=\"api\"} |= \"error\"'."`
-	Since  model.Duration `default:"1h" help:"How far back to look (${default})."`
-	Limit  int            `default:"100" help:"Print only the last so many lines (${default})."`
-	Follow bool           `short:"f" help:"Go on printing lines as they come."`
-	Labels bool           `help:"Print all of each line's labels and metadata, not just its service."`
+	Query string         `arg:"" help:"LogQL, such as '{service_name=\"api\"} |= \"error\"'."`
+	Since model.Duration `default:"1h" help:"How far back to look (${default})."`
+	Limit int            `default:"100" help:"Print only the last so many lines (${default})."`
+	// Follow shows new lines as they are committed. It is off so that the command ends. Turn it on to watch a service. The gain
+	// was not measured, and no journal entry covers the flag: see docs/client.md.
+	Follow bool `short:"f" help:"Go on printing lines as they come."`
+	Labels bool `help:"Print all of each line's labels and metadata, not just its service."`
 }
 
 func (c *logsCommand) Run(ctx context.Context) error {

@@ -12,6 +12,9 @@ import (
 
 type repairCommand struct {
 	inspectFlags
+	// Apply mends the store. It is off because a repair can give rows up. Turn it on once you have read the plan, and accept what
+	// it says is lost. With no catalog, 20,000 blocks and 20,000 commits, nodes could go on after 25 s of virtual time. See
+	// journal/repair.md.
 	// It has no variable, so that no environment can turn a look into a change.
 	Apply bool `env:"-" help:"Mend the store, and give up what the plan says is lost. Without it, nothing is changed."`
 }

@@ -23,21 +23,42 @@ import (
 
 type serveCommand struct {
 	bucketFlag
-	Listen          string        `default:"127.0.0.1:9400" placeholder:"ADDR" help:"Where to listen (${default})."`
-	Advertise       string        `placeholder:"ADDR" help:"Where other nodes reach this one, if not where it listens."`
-	TLSCert         string        `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve clients over TLS only, with this PEM certificate. It is reloaded when it changes."`
-	TLSKey          string        `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
-	Insecure        bool          `help:"Allow listening beyond loopback, and answering to any name, while the store asks for no credentials."`
+	Listen    string `default:"127.0.0.1:9400" placeholder:"ADDR" help:"Where to listen (${default})."`
+	Advertise string `placeholder:"ADDR" help:"Where other nodes reach this one, if not where it listens."`
+	// TLSCert and TLSKey keep clients' secrets and rows from crossing the network in the clear. They are off because only the
+	// operator has a certificate. Set them beyond loopback, unless a proxy ends TLS. Neither the gain nor the cost in time was
+	// measured. No journal entry decides this: journal/security-review.md says what was tried over TLS, and docs/security.md has
+	// the rest.
+	TLSCert string `name:"tls-cert" and:"tls" placeholder:"FILE" help:"Serve clients over TLS only, with this PEM certificate. It is reloaded when it changes."`
+	TLSKey  string `name:"tls-key" and:"tls" placeholder:"FILE" help:"The certificate's PEM key."`
+	// Insecure lets a store without credentials be used from other machines, or through a proxy that passes on another name. That
+	// is a convenience, and was not measured. It is off because whoever reaches the node could then read and write every tenant's
+	// rows, and a web page could reach it by a name of its own. Turn it on only where all who can reach the node are trusted. See
+	// journal/security-review.md.
+	Insecure bool `help:"Allow listening beyond loopback, and answering to any name, while the store asks for no credentials."`
+	// Zone keeps rows off the billed links between zones, and a shard's two owners from failing together. At scale 0.04 in three
+	// zones, going through the bucket cut that traffic from 24.5 to 0.4 MB/s and the bill from $3,050 to $1,870 a month, and made
+	// writes visible about 75 ms later. That compared two designs; the flag was not measured by itself. It is empty because a node
+	// does not find out its own zone. Set it on every node of a cluster that spans zones. See journal/through-the-bucket.md.
 	Zone            string        `help:"This node's availability zone. Rows cross between zones only through the bucket, and a shard's two owners are in different ones."`
 	Roles           []string      `default:"ingest,query" enum:"ingest,query" help:"What this node does."`
 	Memory          string        `placeholder:"SIZE" help:"The memory this node may use, such as 8GiB. The default is the cgroup's limit, or all of the machine's."`
 	FlushInterval   time.Duration `default:"100ms" help:"The longest that a write waits for its zone's next flush. Shorter is faster and costs more requests. At most 5s. Give every ingester the same."`
 	CompactInterval time.Duration `default:"30s" help:"How often a shard's tail is written out as blocks. Shorter takes less memory and more merging. At most 30m."`
-	Alertmanager    []string      `placeholder:"URL" help:"Send alerts to this Alertmanager. Repeat it for each of a cluster, and give every query node the same."`
-	NoHedging       bool          `hidden:"" help:"Never hedge a request to the bucket. For measurements."`
-	FlushAlone      bool          `hidden:"" help:"Commit this node's writes without the other ingesters of its zone. For measurements."`
-	LogLevel        slog.Level    `default:"info" help:"debug, info, warn or error."`
-	LogFormat       string        `default:"text" enum:"text,json" help:"text, or json for one object a line."`
+	// Alertmanager has alerts sent. Without it rules are evaluated, but nobody is told. It is empty because only the operator
+	// knows the address. Set it as soon as an alert should reach someone. The gain was not measured. See journal/alert-state.md.
+	Alertmanager []string `placeholder:"URL" help:"Send alerts to this Alertmanager. Repeat it for each of a cluster, and give every query node the same."`
+	// NoHedging saves the requests that hedges make, which were 7% more puts at 36f832a. It is off because the store's stalls then
+	// show: the p99 of write-then-read was 3,787 to 4,958 ms, against 566 to 668 with hedges. Turn it on only to measure what
+	// hedging gains. See journal/commit-protocol.md.
+	NoHedging bool `hidden:"" help:"Never hedge a request to the bucket. For measurements."`
+	// FlushAlone saves passing writes to a flusher. Against the first design of turns, at scale 0.1, that was 6.4 to 7.0 cores in
+	// place of 7.8 to 8.1; the gain against today's flushers was not measured. It is off because the p99 of write-then-read was
+	// 510 to 523 ms in place of 214 to 223, and because the puts then follow the number of ingesters. Turn it on only for
+	// measurements, such as whether compaction holds when all flush. See journal/taking-turns.md and journal/flushers.md.
+	FlushAlone bool       `hidden:"" help:"Commit this node's writes without the other ingesters of its zone. For measurements."`
+	LogLevel   slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogFormat  string     `default:"text" enum:"text,json" help:"text, or json for one object a line."`
 }
 
 func (c *serveCommand) logger() *slog.Logger {

@@ -12,6 +12,8 @@ labels:
     includeSelectors: true
 
 # Every flag of `pail serve` is a variable. A change here replaces the pods.
+# The base leaves off PAIL_ALERTMANAGER, PAIL_TLS_CERT and PAIL_TLS_KEY, which need your own addresses and certificate, and
+# PAIL_INSECURE. cmd/pail/serve.go says what each gains and when to set it, and names its journal entry.
 configMapGenerator:
   - name: pail
     literals:

@@ -47,6 +47,9 @@ type Policy struct {
 	// Version grows with each change, so that no two stored policies have one ETag.
 	Version uint64 `json:"version"`
 	// Authentication stays on when the last credential is removed.
+	// It keeps strangers out, and each client to its own tenant. That gain was not measured; checking a secret costs 179 to 238
+	// ns. It is off because a new store has no credential to ask for, so its nodes keep to loopback. Turn it on, with `pail access
+	// add`, before other machines or people can reach a node. See journal/access.md.
 	Authentication bool              `json:"authentication"`
 	Salt           []byte            `json:"salt,omitempty"`
 	Credentials    []Credential      `json:"credentials"`
@@ -63,9 +66,19 @@ type Credential struct {
 
 // Limits bound one tenant. Zero is no limit.
 type Limits struct {
+	// RowsPerSecond keeps one tenant's flood from slowing the others' writes. It is off because Pail cannot know a tenant's due,
+	// and with it every write asks the tenant's keeper first. Set it where tenants share a cluster. The gain was not measured, nor
+	// was that round trip under load. See journal/access.md.
 	RowsPerSecond int64 `json:"rows_per_second,omitempty"`
-	Series        int64 `json:"series,omitempty"`
-	QueryBytes    int64 `json:"query_bytes,omitempty"`
+	// Series contains a runaway label: through a flood and a kill, 900 established series kept all their 15,300 samples. The
+	// memory that it saves was not measured. It is off because new series past it are lost, and it costs the same round trip and
+	// 190 ns for each series of a write, among a million. Set it, above the usual count, for a tenant whose labels may run away.
+	// See journal/series-limit.md.
+	Series int64 `json:"series,omitempty"`
+	// QueryBytes refuses a tenant's large queries sooner, and so leaves memory to the others. Without it the node's own bound for
+	// a query holds, which needs no setting. Set it for a tenant that should get less. The gain was not measured, and no journal
+	// entry covers it: see docs/security.md.
+	QueryBytes int64 `json:"query_bytes,omitempty"`
 }
 
 // NewSecret returns a secret of 130 random bits.

@@ -19,8 +19,15 @@ import (
 
 // The headers of Pail's own.
 const (
-	HeaderToken          = "X-Commit-Token"
-	HeaderConsistency    = "X-Read-Consistency"
+	HeaderToken = "X-Commit-Token"
+	// HeaderConsistency turns on one of two other levels. "strong" also sees the last 10 s for certain, and is off because it
+	// waits for the bucket: client.Config.Strong has the figures. Send it to decide from the absence of data, with no token in
+	// hand (journal/alert-state.md). "any" answers while the bucket is down, and is off because the answer may be old. Send it
+	// during an outage (journal/access.md). Neither gain was measured.
+	HeaderConsistency = "X-Read-Consistency"
+	// HeaderWriteMode, as "buffered", spares a write the wait for the bucket. The gain was not measured. It is off because such a
+	// write has no token, and is lost if its ingester is killed. Send it only for rows that may be lost, from a sender that cannot
+	// wait. See journal/bugs/wri-1-sigterm-lost-buffered-writes.md.
 	HeaderWriteMode      = "X-Write-Mode"
 	HeaderIdempotencyKey = "Idempotency-Key"
 	HeaderTenant         = "X-Scope-OrgID"
@@ -51,6 +58,8 @@ type Server struct {
 	// Guard checks credentials. If it is nil, none are asked for.
 	Guard *access.Guard
 	// Local says that, without credentials, the server is only for those on its own machine.
+	// It keeps other sites' pages from reading an open node. It is off unless node.Config.Local is set, which says when to do
+	// that. The gain was not measured. See journal/security-review.md.
 	Local bool
 	// WrapDecoder, unless it is nil, is put around the decoder of each route that is added.
 	WrapDecoder func(Decoder) Decoder

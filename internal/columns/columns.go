@@ -73,9 +73,14 @@ type Column struct {
 	Shape    Shape
 	// Bounds keeps the least and greatest value of each group in the footer.
 	// It is for integers, times and strings. Those over 160 bytes are not kept.
+	// Readers can then skip groups. It is off because it adds to the footer: set it for a column that groups are chosen by. The
+	// gain was not measured, and no journal entry covers it.
 	Bounds bool
 	// Apart keeps the column beside its chunks of other groups, and not beside
 	// the rest of its group, so that many groups of it take few requests.
+	// An hour's count of logs over all services took 164 requests with it, and 472 when shared groups went without. It is off
+	// because a group's other columns then need a second request: a search took 20.6 against 17.9. Set it for narrow columns that
+	// are read without the wide ones. See journal/log-blocks.md.
 	Apart bool
 }
 

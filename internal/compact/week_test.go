@@ -19,6 +19,9 @@ import (
 )
 
 var (
+	// fullWeek shows a week's catalog, which had 109,093 live blocks, and compareTiers what nine choices of tiers cost. They are
+	// off because they simulate far more than three hours. Turn them on after a change to the tiers or the planner. See
+	// journal/merge-tiers.md.
 	fullWeek     = flag.Bool("week", false, "simulate a whole week of the fleet, not three hours")
 	compareTiers = flag.Bool("tiers", false, "compare other tiers with the default")
 )

@@ -26,6 +26,8 @@ const (
 // RepairOptions configures Repair.
 type RepairOptions struct {
 	// Apply must be set for anything to be changed.
+	// It is off because a repair can give rows up: set it once the plan has been accepted. In virtual time, nodes could go on 25 s
+	// into the rebuild of a catalog of 20,000 blocks. See journal/repair.md.
 	Apply   bool
 	Signals func(*keys.Hasher) signal.Set
 	Random  func() uint64

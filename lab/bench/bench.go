@@ -19,6 +19,8 @@ import (
 )
 
 // Config describes a run.
+// Its switches are off unless a flag of `pail-lab bench` sets them. cmd/pail-lab says beside each flag what it gains, why it
+// is off, when to turn it on, and which journal entry covers it.
 type Config struct {
 	// Fleet.Start is when the load begins, or the past if there is one.
 	Fleet fleet.Config

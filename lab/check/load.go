@@ -27,10 +27,16 @@ type Load struct {
 	// Rate is the number of new writes a second. Each brings about four reads.
 	Rate float64
 	// HTTPOnly keeps writes off gRPC.
+	// It is off so that gRPC is checked too. Set it where a proxy or a network cannot carry gRPC. The gain was not measured. See
+	// journal/history-checker.md.
 	HTTPOnly bool
 	// AllTimed leaves out log records without a timestamp, which would be stamped by a node's clock.
+	// It is off so that those are checked too. Set it when clocks may be wrong. The gain was not measured, and no journal entry
+	// covers it: see docs/promises.md.
 	AllTimed bool
 	// HotEvery, if not zero, is how often a service is hot for a while.
+	// This and ExtremeEvery widen a check, and are off so that a small test has a small load. Set them for a whole check, as Run
+	// does. The gain was not measured. See journal/extreme-writes.md for the second; no journal entry covers the first.
 	HotEvery time.Duration
 	// ExtremeEvery, if not zero, is how often some other tenant sends an extreme write.
 	ExtremeEvery time.Duration

@@ -19,7 +19,9 @@ import (
 )
 
 var (
-	outsideFor    = flag.Duration("outside-for", 45*time.Second, "how long the faults of the check of outside nodes last")
+	outsideFor = flag.Duration("outside-for", 45*time.Second, "how long the faults of the check of outside nodes last")
+	// outsideClocks adds wrong clocks: in one run, such nodes answered 16,065 of 45,546 reads. It is off because of the second
+	// build. Turn it on after a change that reads the time. See journal/bugs/tes-3-check-on-separate-machines.md.
 	outsideClocks = flag.Bool("outside-clocks", false, "also set their clocks, for which Pail and all its libraries are compiled again")
 )
 

@@ -34,10 +34,12 @@ type Config struct {
 	// Kills is the least number of times that a node is killed.
 	Kills int
 	// WrongClocks makes the nodes' wall clocks jump, or says that those of Remote nodes may be wrong.
+	// See --wrong-clocks in cmd/pail-lab/check.go, and journal/history-checker.md.
 	WrongClocks bool
 	// Remote, if set, takes the place of Roles.
 	Remote *Remote
 	// Alerts adds rules, samples that trip them, and a receiver of their notifications.
+	// See --alerts in cmd/pail-lab/check.go, and journal/alert-state.md.
 	Alerts bool
 	// Dir takes the processes' logs, and the history and the report.
 	Dir string

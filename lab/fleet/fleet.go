@@ -38,6 +38,7 @@ type Config struct {
 	// Start is when second 0 begins. It is cut to a whole second.
 	Start time.Time
 	// HotService makes service 0 send half of all log lines.
+	// See --hot-service in cmd/pail-lab/bench.go. It was not measured, and has no journal entry.
 	HotService bool
 	// Copy, if not zero, makes another fleet of the same size, whose rows no query of the original selects.
 	Copy int `json:",omitempty"`

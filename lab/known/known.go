@@ -28,6 +28,8 @@ import (
 )
 
 const (
+	// modeVariable, as "fail", lets an open bug fail its test in plain sight. It is off so that CI passes. Set it while fixing
+	// one. The gain was not measured, and no journal entry covers it: see CONTRIBUTING.md.
 	modeVariable   = "PAIL_KNOWN_BUGS"
 	reportVariable = "PAIL_KNOWN_BUGS_REPORT"
 )

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// update saves writing the index by hand. It is off so that a stale index fails the test. Turn it on after a change to
+// journal/bugs. The gain was not measured. See journal/bugs/README.md.
 var update = flag.Bool("update", false, "write the index of journal/bugs")
 
 const (

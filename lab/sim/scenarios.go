@@ -34,6 +34,8 @@ type Scenario struct {
 	Name  string
 	Nodes int
 	// Silent says that the dead answer nothing. Otherwise connections to them are refused.
+	// It is the harder case, of a lost machine: at 48 nodes the worst p99 was 15 s against 7.6. It is off for a killed process,
+	// whose port refuses. Set it after a change to how the dead are found. See journal/simulated-cores.md.
 	Silent bool
 	Seed   uint64
 }

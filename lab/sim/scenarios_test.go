@@ -18,8 +18,10 @@ import (
 var (
 	scenarioName = flag.String("scenario", "", "play only this scenario: third, zone, queriers or overload")
 	nodeCount    = flag.Int("nodes", 48, "how many nodes -scenario has")
-	silentDeath  = flag.Bool("silent", false, "in -scenario, the dead answer nothing")
-	cpuProfile   = flag.String("scenarioprofile", "", "write a profile of -scenario's process to this file")
+	// silentDeath sets Scenario.Silent, which says when to, from journal/simulated-cores.md. Without -scenario both deaths are
+	// played.
+	silentDeath = flag.Bool("silent", false, "in -scenario, the dead answer nothing")
+	cpuProfile  = flag.String("scenarioprofile", "", "write a profile of -scenario's process to this file")
 )
 
 func TestScenarios(t *testing.T) {

@@ -30,31 +30,45 @@ import (
 )
 
 var (
-	bin          = flag.String("bin", "", "the folder of pail and pail-lab")
-	older        = flag.String("before", "", "the folder of an older pail, which runs for the first third of the faults")
-	rolling      = flag.Bool("rolling", false, "replace the nodes of -before one by one. Otherwise all are killed at once")
-	dir          = flag.String("dir", "", "for logs and the history")
-	port         = flag.Int("port", 11001, "the first of 400 ports, of which it takes free ones")
-	seed         = flag.Uint64("seed", 1, "chooses the writes, the faults and the store's delays, but not the timing")
-	seconds      = flag.Int("seconds", 300, "how long the faults last")
-	roles        = flag.String("roles", "ingest ingest ingest query query query ingest,query", "the nodes")
-	zones        = flag.Int("zones", 2, "how many zones the nodes are dealt to")
-	profile      = flag.String("profile", "", "the stand-in's. By default hostile, or stalls without faults")
-	memory       = flag.String("memory", "1GiB", "each node's")
-	compact      = flag.String("compact", "2s", "--compact-interval")
-	faults       = flag.String("faults", "all", "none, or any of all, abuses, scenes, edges and the names of single faults")
-	longest      = flag.Duration("longest", 25*time.Second, "of an ordinary fault")
-	gap          = flag.Duration("gap", 16*time.Second, "the most time between faults, in each sequence")
-	chains       = flag.Int("sequences", 2, "how many faults can be on at once")
-	writers      = flag.Int("writers", 2, "books of each signal that are written at once")
-	rate         = flag.Int("reads", 40, "reads a second, besides those that follow a write")
-	bulk         = flag.Int("bulk", 0, "rows for each service in the writes of a tenant that floods, and may be refused. Try 1000")
-	inFiles      = flag.Bool("file", false, "use a file:// bucket. Faults of the bucket then do nothing, so leave them out")
-	auth         = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
-	lie          = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap")
+	bin = flag.String("bin", "", "the folder of pail and pail-lab")
+	// older checks an upgrade, and rolling one in which both builds run at once. They are off because they need an older build.
+	// Turn them on after a change to a format or to the calls between nodes. The gain was not measured. See
+	// journal/bugs/tai-11-a-tail-between-two-builds.md.
+	older   = flag.String("before", "", "the folder of an older pail, which runs for the first third of the faults")
+	rolling = flag.Bool("rolling", false, "replace the nodes of -before one by one. Otherwise all are killed at once")
+	dir     = flag.String("dir", "", "for logs and the history")
+	port    = flag.Int("port", 11001, "the first of 400 ports, of which it takes free ones")
+	seed    = flag.Uint64("seed", 1, "chooses the writes, the faults and the store's delays, but not the timing")
+	seconds = flag.Int("seconds", 300, "how long the faults last")
+	roles   = flag.String("roles", "ingest ingest ingest query query query ingest,query", "the nodes")
+	zones   = flag.Int("zones", 2, "how many zones the nodes are dealt to")
+	profile = flag.String("profile", "", "the stand-in's. By default hostile, or stalls without faults")
+	memory  = flag.String("memory", "1GiB", "each node's")
+	compact = flag.String("compact", "2s", "--compact-interval")
+	faults  = flag.String("faults", "all", "none, or any of all, abuses, scenes, edges and the names of single faults")
+	longest = flag.Duration("longest", 25*time.Second, "of an ordinary fault")
+	gap     = flag.Duration("gap", 16*time.Second, "the most time between faults, in each sequence")
+	chains  = flag.Int("sequences", 2, "how many faults can be on at once")
+	writers = flag.Int("writers", 2, "books of each signal that are written at once")
+	rate    = flag.Int("reads", 40, "reads a second, besides those that follow a write")
+	// bulk runs the tails out of memory. It is off because it adds a flood to the load. Set it after a change to limits or memory.
+	// The gain was not measured, and no journal entry covers it: see README.md here.
+	bulk = flag.Int("bulk", 0, "rows for each service in the writes of a tenant that floods, and may be refused. Try 1000")
+	// inFiles checks the directory backend. It is off because the bucket can then have no faults. Turn it on after a change to
+	// that backend. The gain was not measured, and no journal entry covers it: see README.md here.
+	inFiles = flag.Bool("file", false, "use a file:// bucket. Faults of the bucket then do nothing, so leave them out")
+	auth    = flag.Bool("auth", true, "give each tenant a credential, and one a rate and a series limit that it never reaches")
+	// lie shows that the checker can fail. It is off because the run then must. Set it after a change to the checker. The gain was
+	// not measured, and no journal entry covers it: see README.md here.
+	lie = flag.String("lie", "", "test the checker with any of: lose double half stale alert gap")
+	// strictAcross makes a lost alert on another group's series fail the run. That bug is fixed, and no reason is recorded for its
+	// still being off: turn it on in any run. The gain was not measured. See
+	// journal/bugs/rul-1-alerts-on-another-groups-series.md.
 	strictAcross = flag.Bool("across", false, "also demand the alerts on a series that another group records. Otherwise they are only counted")
-	probing      = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions, revoked credentials and tenants' limits")
-	again        = flag.String("check", "", "only check this history.json")
+	// probing checks more promises. It is off unless asked for, and adds to the load. Turn it on after a change to any of the
+	// things that it names. The gain was not measured, and no journal entry covers it: see README.md here.
+	probing = flag.Bool("probes", false, "also check live tails, OTLP points without an instance id, regular expressions, revoked credentials and tenants' limits")
+	again   = flag.String("check", "", "only check this history.json")
 
 	client  = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 100}}
 	began   = time.Now()

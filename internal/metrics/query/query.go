@@ -45,6 +45,8 @@ var Parser = parser.NewParser(parser.Options{EnableExperimentalFunctions: true, 
 
 // The quick engine notices only between series that its query was cancelled.
 // The watchful one looks at every sample, and so is slower.
+// With it, a cancelled query over long windows no longer keeps a core. Neither the time saved nor the cost was measured. Being
+// slower, it is on only for the queries that dwells picks out. See journal/security-review.md.
 var (
 	quickEngine    = sync.OnceValue(func() *promql.Engine { return newEngine(false) })
 	watchfulEngine = sync.OnceValue(func() *promql.Engine { return newEngine(true) })

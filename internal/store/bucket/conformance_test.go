@@ -28,6 +28,8 @@ var (
 	ifAbsent = bucket.Condition{IfAbsent: true}
 )
 
+// otherServer shows whether a real server does what Pail needs. It is off because it needs one. Set it before trusting a new
+// kind of store. The gain was not measured, and no journal entry covers it: see docs/interop.md.
 var otherServer = flag.String("endpoint", "", "also test the bucket pail of the S3 server at this URL")
 
 func open(t testing.TB, url string) bucket.Bucket {

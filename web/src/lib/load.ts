@@ -2,6 +2,8 @@ import { useEffect, useState } from 'preact/hooks';
 import { refreshes, useParams } from './route';
 import { useStore } from './store';
 
+// Refreshing keeps a view current. It is off unless chosen, and each refresh asks the view's queries again. Turn it on for a
+// view that is being watched. The gain was not measured, and no journal entry covers it.
 /** The values of the parameter `every`, in seconds. */
 export const repeats = { 0: 'Off', 10: '10 s', 60: '1 min' };
 

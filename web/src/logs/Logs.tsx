@@ -24,6 +24,8 @@ export function Logs() {
   const { q = '', live, limit: wanted } = useParams();
   const [query, limit] = [asQuery(q), limits.find((n) => n === Number(wanted)) ?? limits[0]];
   const lines = selectsLines(query);
+  // Live shows lines as they are committed, also those that polling would miss. It is off because it shows the newest lines in
+  // place of the chosen range. Turn it on to watch a service. The gain was not measured. See journal/web-page.md.
   const toggleLive = () => lines && update({ live: live ? undefined : '1' });
   useKeys({ l: toggleLive });
   return (

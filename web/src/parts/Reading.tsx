@@ -2,6 +2,9 @@ import { useRef } from 'preact/hooks';
 import { submitted } from '../lib/keys';
 import { submit, useParams } from '../lib/route';
 
+// Strong and any are off by default, since the first waits for the bucket and the second may be old. Choose strong to be sure
+// of the last 10 s, and any while the bucket is down. Neither gain was measured. See journal/alert-state.md for strong, and
+// journal/access.md for any.
 const levels = {
   '': 'Bounded: at most 10 s behind',
   strong: 'Strong: all that is acknowledged',
