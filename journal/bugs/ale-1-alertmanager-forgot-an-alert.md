@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** reading the code. Who read it was not recorded.
+
 **How it showed.** Found by reading, and then by the test below. Alertmanager took an alert, went down within its `group_wait`, and
 came back after the alert had ended. It was then sent only the end.
 

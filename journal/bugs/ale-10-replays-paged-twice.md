@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A replay fired an alert, and minutes after it had ended, the commit of a rival that had seen it on time landed. Or a repair gave up the `ALERTS` of an alert, and the next replay took it for late.
 
 **Cause.** A state forgets an alert 5 minutes after its end, and a replay knew of earlier ones only by `ALERTS`.

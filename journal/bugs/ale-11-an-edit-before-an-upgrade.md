@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** An older build stored a new expression for a recording rule. Soon after the upgrade, an alert on 30 minutes of its series fired falsely.
 
 **Cause.** Shelves of versions 1 and 2 do not say when a group was edited, and that was taken for never.

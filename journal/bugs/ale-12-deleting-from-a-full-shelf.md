@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Within 10 KB of its 64 MiB, a tenant could not delete a file with a long name and a hundred small groups.
 
 **Cause.** What is kept of a deleted group counts towards the limit, and has the file's name.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** whom was not recorded.
+
 **How it shows.** A series passes its threshold between two evaluations, and is back by the next. A repair gives up the later sample. For up to 6 hours a replay of a rule like `heat > 5` then fires for the earlier one, which now stands for 5 minutes.
 
 **Why it stays.** The rows are just what they would be had that sample come late, and then the alert must fire. Ending these replays at a repair was tried, and dropped the alerts of late rows (RUL-9).

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Alertmanager took an alert and went down within its `group_wait`. The node was killed, before or after it had noticed. Its successor sent only the end, or held the alert for a few seconds.
 
 **Cause.** What ALE-1 and ALE-9 know of a lost alert was only in the node's memory.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A rule recorded `(sum(a) or vector(0)) + 1` as `a`. With no late row, a replay fired an alert on a value that `a` never had at that time.
 
 **Cause.** A rule is not its own source, so its series counted as a client's. Made again, it read its own stored sample of the same time, which the evaluation had not.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** A repair gives up both an alert's `ALERTS` and its group's states, but not its cause. A replay then fires it again, within 6 hours.
 The same happened after a repair that lost only `ALERTS`, or after a rival's commit that landed minutes late, if reading the states took over a second (ALE-10).
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A group was deleted while it was behind. Its queries then waited over 30 s for blocks, while the node's proofs and commits were all quick. The alerts of the evaluations that it owed were never sent, and were counted as missed.
 
 **Cause.** A deleted group gets 30 s of work, so that deleting a costly group stops it. It could not tell a query that waited from one that worked (ALE-8).

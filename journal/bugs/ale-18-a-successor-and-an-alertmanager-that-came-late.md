@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of random outages of Alertmanagers, with kills and rivals.
+
 **How it showed.** Random outages of one to three Alertmanagers, with kills and rivals. The first took an alert and died within its `group_wait`. The second was down, and came back shortly before the alert's end.
 The node was replaced before it had seen the first go. Its successor gave the second the alert for a few seconds, and then the end.
 

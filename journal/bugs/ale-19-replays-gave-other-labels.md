@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With every row on time, a rule with `avg(...)` and `{{ $value }}` in a label fired 31 alerts with replays and 26 without. A rule with `for` and `{{ now }}` in a label, which can never fire, fired.
 
 **Cause.** A replay adds series up in another order than the evaluation did, so the last bits differ, and with them the label. And only `$value` and `.Value` were known to make labels change.

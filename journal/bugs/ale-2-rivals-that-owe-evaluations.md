@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of `TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded` with about 1,200 further seeds.
+
 **How it showed.** In 2 of about 1,200 further seeds of `TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded`, both with a rival and with
 damaged objects, a rule read a recorded series once after its end. An alert that depended on it fired for too long.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Alertmanager took an alert and went down within its `group_wait`. The alert ended before any request had failed. The node was killed before its next state, and its successor sent only the end.
 
 **Cause.** An end is committed before it is sent, and what came of sending it was committed with the next evaluation. So the state was the same whether Alertmanager took the end or was gone.

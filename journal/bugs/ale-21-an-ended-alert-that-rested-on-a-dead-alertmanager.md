@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** As ALE-18, but the node was killed after the alert's end, before it had noted that the first Alertmanager was gone. The second had had the alert for a few seconds, and its successor sent only the end.
 
 **Cause.** ALE-18's fix left ended alerts out, since a state did not say which Alertmanager had had one. And a failure of the first was passed on to the second only at that one's next turn.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With every row on time, `avg(heat) != avg(recorded_heat)` fired twice with replays, and never without.
 
 **Cause.** A replay adds series up in another order than the evaluation did (ALE-19).

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** One late sample made `max_over_time(recorded[30m]) > 5` page three times. Samples that kept coming 7 minutes late did the same to a plain threshold.
 
 **Cause.** No evaluation sees such a cause, so its alert fires once and ends. A later replay of the same round found it still going on, and took the start of its own span for the alert's.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With every row on time, an alert began at another time with replays than without. A rule that comes before the one that records `target_info` fired where it never should.
 
 **Cause.** The selector that `info` implies was not among a rule's reads. So a replay saw the stored sample of its own time, which the evaluation had not.

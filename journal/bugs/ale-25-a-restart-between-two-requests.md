@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Alertmanager took an alert, restarted within its `group_wait`, and was back before the next request. No request failed. It had an alert of 50 s for 2 s, and then got the end.
 
 **Cause.** Only a failed request, or a takeover, made a node suspect a restart.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Late rows gave a cause of 100 s, and Alertmanager had its alert for 10 s, which is less than its `group_wait`. The same happened to a cause of 3 minutes if a brief one followed it, late or on time.
 
 **Cause.** A replay showed only the last run of a series, and only up to the end of its own span. That firing then kept all later replays from firing for the rest. Before ALE-23's fix, a cause that lasted did page again.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** An alert's cause came and went while no node ran, or while the rule's queries were refused. Before the group had caught up, the rule got
 another expression or other labels, was moved, or was deleted. The alert was never sent, and mostly no metric moved. A new expression was also asked of the past.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Such an alert was sent as firing for as long as it really fired, but for at most 6 minutes (RUL-3). If its group in Alertmanager
 already existed and was looked at less often, the receiver heard only of the end. No metric moved.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seeds 10 and 301, and later 15.
+
 **How it showed.** On the hostile store, a group of 3 s with a chain of four rules was 5 minutes behind after 10 minutes of faults, with cores to spare.
 On the made-up clock, with an interval of 1 s and commits of 2 s, it left out 1,620 evaluations and lost an alert.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A large state is several lines, a block may end between them, and a repair may give up one of the blocks. With such a state
 written by hand, no node evaluated the group again.
 

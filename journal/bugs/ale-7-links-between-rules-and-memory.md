@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A file of 10 KB, whose 450 rules each read what all the others write, took 11 MB of every query node. With 20 such tenants a node held 223 MB and had charged 6.
 
 **Cause.** A rule keeps a list of the rules whose series it reads, up to 200,000 pairs for a tenant, and nothing paid for those.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A group was deleted while it was behind, and the store then stalled for 40 s, or took no commits. The alert that it owed was never sent. Its evaluations were counted as missed.
 
 **Cause.** The 30 s that a deleted group may work included waiting for the store, and work that a failed commit threw away.

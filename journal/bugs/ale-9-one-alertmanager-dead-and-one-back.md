@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Of two Alertmanagers, one was down. The other took an alert, and died for good within its `group_wait`. The first came back after the alert had ended, and was sent only the end.
 
 **Cause.** Any receipt counted as the alert having been announced. ALE-1 announced it again only to the same Alertmanager.

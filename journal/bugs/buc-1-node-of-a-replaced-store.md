@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The bucket was emptied and a new node started while an old one ran. The old node made its checkpoint the new store's witness, and went on acknowledging writes that were keyed with a secret which was gone.
 
 **Cause.** A node read `store` only at its start, and nothing else names its store.

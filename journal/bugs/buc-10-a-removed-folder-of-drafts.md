@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With `file://`, every write failed after `.incoming/` was removed, until some process started.
 
 **Cause.** The folder was made once for each process.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** The probe listed nothing, so it accepted a store that lists from the first key whatever it is told. No lane can be fenced there, and a listing of over 1,000 keys never ends.
 
 **Cause.** Neither the probe nor docs/bucket.md asked for ordered listings with `start-after`, which S3 Express One Zone lacks.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** An old checkpoint was put back in a store whose blocks had a later format. `pail repair --apply` said that it must leave the store alone, but had already made the checkpoint unusable.
 
 **Cause.** A rebuild halted the checkpoint before it first looked at the blocks.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** A write is acknowledged and its ingester dies. Before the next checkpoint, 2 s later as a rule, something other than Pail deletes the record. A strong read without a token gets 200 without the write. A read with its token is refused (WRI-8).
 
 **Fix for a commit that had settled.** Even the query nodes that had shown the write lost it again, once the leader had fenced the empty slot and the lane was retired.

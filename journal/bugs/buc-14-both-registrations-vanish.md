@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** Both copies are deleted in the 2 s before a checkpoint lists the lane. A strong read without a token got 200 without its writes, until the writer registered it again, some 6 s later, or the sweeper did, in up to ten minutes. Nothing is lost.
 
 **Fix.** A survey also takes in the lanes that its node has heard of, though no listing shows them: from a writer's answer or heartbeat, from a settled commit, or from the slots that a node samples when it starts.

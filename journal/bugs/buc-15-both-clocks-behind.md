@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** The bucket's clock and the leader's are behind by the same amount, as the single clock of a `file://` store may be, and were when the nodes started.
 Once they are put right, rows whose timestamps are past the retention are kept for less than the retention from their arrival, by as much as the clocks were behind. Other rows are not affected.
 By the code, the same follows if the bucket's clock alone was behind, is put right while no node leads, and the next leader's clock is fast.

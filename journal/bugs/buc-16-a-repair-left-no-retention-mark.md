@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** After a repair, the checkpoint and the witness from before it were put back, and the retention was raised to 400 days. Then the repaired two were put back.
 They were believed, with their 30 days, by which older rows would have been deleted.
 

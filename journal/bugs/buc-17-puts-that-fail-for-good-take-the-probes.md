@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** After an outage, the bucket goes on failing the puts of 32 keys, and the node begins no new put. A sound put from before the outage ended 2 s to 139 s after the store's return, in ten runs.
 Beside 1 or 4 such puts it took up to 4 s. Nothing is lost by it but time, and a strict write is refused after 15 s.
 

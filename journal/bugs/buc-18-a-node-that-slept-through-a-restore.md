@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** whom was not recorded.
+
 **How it shows.** The whole bucket is put back to an older copy, and a repair makes a new catalog, all while a node is frozen. Once that node wakes, reads fail with 500, and new nodes may exit as they start.
 In the runs, no write that was acknowledged after the restore was lost, and nodes that were started after a second repair answered again.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** One lane had three days of swept records. `catalog.Open` had not returned after 10 minutes, nor had the survey of a running node.
 
 **Cause.** `sampleSlots` listed `commits/` from its start. The driver followed the empty pages inside one attempt, which ended after 30 s, and the next attempt began again.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An ingester's registrations were deleted before a checkpoint listed them. Its writes were acknowledged for minutes, and a new query node's strong reads had none of them.
 
 **Cause.** Surveys find lanes only by their registrations, and nothing looked whether a lane had been taken in.

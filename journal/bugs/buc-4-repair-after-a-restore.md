@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Of a line in a block and a line in a segment, only the first was left after the restore and a repair.
 
 **Cause.** A running node's newer checkpoint became the base, and said that the restored commits were in blocks which the bucket no longer had.

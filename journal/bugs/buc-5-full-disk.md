@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** On a disk of 16 MiB, `pail retention 1s` failed, nothing was deleted, and a restarted node never got ready.
 
 **Cause.** Every way to free space begins with a put, and segments could take the last byte.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Completing an upload got `InvalidPart` after the reply to one part had stalled.
 
 **Cause.** The driver kept the ETag of whichever attempt was answered last. Under SSE-KMS each attempt has its own, and the store keeps that of the last to be stored.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A tenant's limit was set, `access` was copied, and a credential was added. When the copy was put back, running and new nodes served strangers. docs/security.md says that only `pail access off`, or deleting both objects, opens the store.
 A node that listens beyond loopback without `--insecure` refused all requests instead.
 

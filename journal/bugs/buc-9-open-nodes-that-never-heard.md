@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** The leader and an ingester were refused `access`, and authentication was turned on. A third node read it, and the two went on serving strangers.
 And if `access` was corrupted within 10 s of turning authentication on, every node stayed open.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seed 11 at 563640f.
+
 The witness found it at 563640f, with the seed 11. Eleven writes were stamped ten minutes ahead. A tail that opened eight minutes later stayed open past their time, and never sent them.
 
 It came with 9e1586f, since which a tail follows commits. The first batch ends a minute from now, and later polls read only new commits, so a line that is already stored and is later than that is in neither.

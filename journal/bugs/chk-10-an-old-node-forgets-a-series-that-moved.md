@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** A tenant is at its series limit during an upgrade from c82c954 or earlier. A series goes only to new nodes for 10 to 20 minutes, while new series go to old ones.
 If it is then sent to an old node, it is refused as a new series, against P97. The reply says so. New nodes still take it.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** whom was not recorded.
+
 **How it shows.** Two nodes that could not reach each other took 13,000 rows in a minute, where P96 allows 6,550. Nothing is lost, and no answer is wrong.
 
 **Cause.** A node that cannot reach a tenant's keeper turns to the next one, and at last to itself. Each judge allows the whole rate.

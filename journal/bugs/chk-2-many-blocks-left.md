@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seed 221 at 520ba3b.
+
 **How it showed.** The witness took P14 to hold if under half of the blocks that were ever written were left after a run. With the seed 221 at 520ba3b, 650 of 1,169 were left, 45 s after the last fault.
 
 **Cause.** The check was wrong. It counted the blocks that were merged away in the last 45 s, which P56 says must stay. The same run was made twice more.

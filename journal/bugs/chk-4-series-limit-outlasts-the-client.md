@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seed 404 at 368b417.
+
 **How it showed.** In an outage of the bucket, the witness (seed 404, `-across -zones 3`) saw nine writes get 503 after 20 s. That breaks P34, as PRO-7 did.
 
 **Cause.** The write waited for its tenant's series to be read, by the keeper and then by its own node. The deadline that PRO-7 had added began only after that.

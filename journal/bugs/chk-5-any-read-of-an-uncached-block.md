@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the outside check of the promises, with seed 13 at 6c54d5e.
+
 **How it showed.** In the witness's seed 13 at 6c54d5e, 1 of 995 such reads had no answer after 20 s. P39 names three exceptions, and this is none of them.
 One node shows the same: write a line, wait for its flush, restart the node, stop the store, and read. It gets 503 after 20 s.
 

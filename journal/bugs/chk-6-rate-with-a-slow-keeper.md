@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seed 401 at 004ea47.
+
 **How it showed.** In the witness's seed 401 at 004ea47, on saturated cores and with no fault, a tenant got 4,400 rows where P96 allows 4,256. Whether a call was late then was not recorded.
 In the simulation, with three nodes whose calls take a second, it got 5,750 where 2,050 are allowed.
 

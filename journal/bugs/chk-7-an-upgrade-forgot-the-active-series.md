@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, with seed 402 at ae1496a.
+
 **How it showed.** The witness upgraded from c82c954 while a tenant at its series limit kept sending new series. From then on 20 of its 60 established series were refused.
 
 **Cause.** The fix of [SEC-24](sec-24-chosen-names-shared-a-place.md) gave every series a new identity, and counted them anew. The flood took the places first.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 640 callers of a store that serves 400 requests a second ended 3,009 puts of a possible 48,000. Forty real nodes on three cores took no write in the minute after a cut of their links.
 
 **Cause.** A call that had no reply for 0.8 s was sent again every 0.8 s, outside any budget. Once the store was that far behind, every call multiplied. Nothing bounded the number of calls either.

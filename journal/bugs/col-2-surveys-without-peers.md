@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Forty simulated nodes and a store that takes 1,000 requests a second. A minute after a cut of 20 s it got 8,454 a second, and 18% of reads were answered.
 
 **Cause.** Every node without a lender, and every standby of a slow leader, began a survey each 150 ms. Each read all the silent lanes, 96 at once.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Thirty seconds after all links of forty simulated nodes were mended, there were 4 leaders.
 
 **Cause.** The sides found each other only through the stored roster, whose requests give up after 5 s. Nobody called a node that was listed as absent.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** From 1 to 11 minutes after an outage of 25 s, none of 6,000 reads got a proof.
 
 **Cause.** A run began every 150 ms and queued for one of three places, while its 20 s passed. Once the queue was that long, every survey was cancelled just after it began.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Two query nodes could answer 1,200 searches, and got 2,400 through 30 nodes for 20 tenants. 386 were answered and 1,774 timed out.
 
 **Cause.** Only the node that a client called held reads back, and it always lets in one for each tenant and route. The query node shared its cores among all of them.

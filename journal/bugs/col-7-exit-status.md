@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The last line was a bare "context deadline exceeded", after 25 s.
 
 **Cause.** Any step of the shutdown that ran out of time was the process's error: closing lanes, which safety never needs, or waiting for a read or a slow client.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 The examples of docs/logs.md, metrics.md, grafana.md and web.md asked for the service `checkout`. The demo of `make dev` calls it `checkout-api`.
 
 They now ask for that. The queries of logs.md and metrics.md were run against the demo, and each returned rows.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of 1,000 real nodes.
+
 **How it showed.** Of 1,000 nodes that were started together on five cores, 997 logged "cannot assign requested address". Over half of the CPU went to the kernel's search for a free port, and after ten minutes under 200 had opened the store.
 
 **Cause.** An attempt that is given up closes its connection, which then keeps its port for a minute. And net/http goes on with a dial after its request has ended, so the dials were not bounded by the attempts.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes`, which failed now and then.
+
 **How it showed.** `TestIngestersThatReachNoLeaderLeaveSurveysToTheQueryNodes` failed now and then, once in about 35 runs with other seeds. One of its ingesters had become the leader, and so listed the lanes.
 
 **Cause.** A node that has lost the leader reads the checkpoint if its copy has stood still for 5 s, then reads the roster, and then claims the lead if its copy has still not moved.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of `TestAStandbyReplacesTheLeader`.
+
 **How it showed.** `TestAStandbyReplacesTheLeader` failed once, because a shard had another second owner at the end.
 That failure did not come again in about 90 runs. But in three of the 45 or so whose moves were logged, a shard moved, after more than a minute at rest, when no replica had 300 bytes or had used any CPU.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestWhenAllAreReplacedOneLeadsAndTheRestInherit`, which failed now and then.
+
 **How it showed.** `TestWhenAllAreReplacedOneLeadsAndTheRestInherit/silent` failed twice in about 200 runs, both times with several threads on a crowded core. Shards had moved.
 In such a run, a new replica reported a quarter of a core for its flushes, where the simulator's flushes take no time at all. That came to 50 ms in sum, which is a core's lease.
 

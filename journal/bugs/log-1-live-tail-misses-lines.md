@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A line that was over two minutes late, or older than a full first batch, was never sent. A template that read the clock made a line come twice.
 After a restart `Follow` missed the lines that were not newer than its newest, and all but 100 if it had seen none.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A push of one row with a time and one without, sent twice without a key, gave four lines. An OTLP record whose attributes came in another order gave two.
 
 **Cause.** Any row without a time made the write's id random. And the id hashed OTLP's attributes in the order in which they came.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With `"port": 8080` in one stream, the push got 400 and its good streams were not stored.
 
 **Cause.** `jsonStream` returned the error of `jsonPairs`.

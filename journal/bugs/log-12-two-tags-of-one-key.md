@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `tag=event:exception&tag=event:retry` also found a trace without `exception`.
 
 **Cause.** The tags were a map by key.

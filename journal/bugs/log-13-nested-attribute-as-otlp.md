@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Maps 33 deep were accepted, and `/api/v3/traces` then said "exceeded max recursion depth".
 
 **Cause.** The reply went through pdata's decoder of protobuf, whose limit is lower than Pail's.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A list of services held 207 MiB of footers, uncharged, with the shares of a node of 128 MiB.
 
 **Cause.** Scans opened blocks outside `inFlight` and `Borrow`.

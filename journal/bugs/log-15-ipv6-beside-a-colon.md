@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** It missed `from 2001:db8::1: 11: Bye` and `peer:2001:db8::1`.
 
 **Cause.** Each whole run of hex digits and colons was parsed as one address.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A service was left out before a flush, and listed after it.
 
 **Cause.** A listing took every name of a block that overlapped its window.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A block had `meta_userId` and `meta_userID`. DuckDB renamed the second, so a name gave the other's values.
 
 **Cause.** `writer.columnOf` gave each spelling a column, and `census.commonest` did the same for spans.

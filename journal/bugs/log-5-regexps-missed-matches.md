@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `E[0-9]|[Ee]rror` missed `error`, and `(?i:b)|a` matched `A`, in both languages.
 
 **Cause.** Prometheus's matchers use a fork of `regexp` that takes `E` and `[Ee]` for one prefix. Their shortcuts also fold case for all of a class that has the flag.

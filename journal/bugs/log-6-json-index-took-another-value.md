@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** On `{"errors":null,"tags":["prod"]}` it gave `prod`.
 
 **Cause.** `jsonparser.Get` goes on to the next array when a key's value is none. It also takes the key `"[0]"` for an index.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 34 spans of 4 MiB with one start got 422. So did 40,000 ordinary spans on a node of 1 GiB, one span with 900,000 events, and any search in which such a trace was the best of its shard.
 
 **Cause.** A shard and the front end each held whole traces, and the reply was built whole besides.

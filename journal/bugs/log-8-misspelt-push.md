@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `"Streams"`, `"value"` for `"values"`, or a stream outside `"streams"` got 204 and a token.
 
 **Cause.** `eachElement` passed over every key that it did not know.

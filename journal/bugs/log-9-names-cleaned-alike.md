@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `用户` and `订单` both became `__`, and `x.y` and `x_y` both `x_y`. The record was acknowledged whole, with one value.
 Metadata `app`, beside a stream label `app`, took the name of the metadata `app_extracted`, and which value showed changed with a flush.
 

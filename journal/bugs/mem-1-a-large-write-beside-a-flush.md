@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** One sender's pushes of 30 MB took a node of 256 MiB to 300, from the second push on.
 
 **Cause.** A write that is alone needs no room, and nor does a flush that is alone. The flush of one push ran beside the decoding of the next.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys`.
+
 **How it showed.** `TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys` (lab/sim, large) failed in 9 runs of 11, after its node of 512 KiB had restarted.
 In six a write got 429, "other work is using this node's memory". In three a read of metrics got 503, "no memory for more of the tail".
 

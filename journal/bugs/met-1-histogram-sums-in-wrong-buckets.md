@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 99 observations between 1 and 2, and one between 64 and 128, had a median of 90.5.
 
 **Cause.** Prometheus's addition takes a first span of length 0 for a bucket. Its OTLP translator makes such a span when a point begins with empty buckets.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `sum(count_over_time(m[5m]))` over two such series failed on one shard, as in Prometheus, and gave 2 on sixteen.
 
 **Cause.** Functions drop `__type__` and `__unit__` with the name. A series' key leaves out only the name, so no shard saw both series.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `vector(1)[1m:0.0001]` divided by zero. `sum(h)` over buckets 2^31 apart indexed out of range.
 
 **Cause.** Any step of a subquery was taken, and any index of a bucket.

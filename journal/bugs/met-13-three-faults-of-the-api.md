@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Remote write 2.0 reported a stale histogram as a sample. An exemplar at the least timestamp made `query_exemplars` invalid JSON.
 `rate(m[step()])` got 400 from `query_exemplars` and `format_query`.
 

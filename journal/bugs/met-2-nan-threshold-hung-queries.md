@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** After a histogram with a zero threshold of NaN was written, every `sum(h)` kept a core for ever.
 
 **Cause.** Prometheus's `Validate` lets NaN pass, and its addition widens zero buckets until two thresholds are equal.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Two resources differed in `k8s.pod.name` and had no `service.instance.id`. They reported deltas of 3 and 4 in one millisecond, and the sum was 4.
 
 **Cause.** Prometheus's translation makes labels only of the service's name, namespace and instance id. Both points got the same labels, and a series keeps one sample for a timestamp.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With a timeout of 0.5 s, `quantile_over_time(0.9, m[7d])` at 101 steps ran for 10 s, and a window under `@` for 14 s.
 
 **Cause.** The engine looks at its context between series, or when it reads a sample. Over the windows of one series it does neither. The shards' own aggregation looked after every 32 windows, however long.

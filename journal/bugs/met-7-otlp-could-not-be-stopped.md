@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Many resources with points years apart kept the decoder from looking at its request for 16 s.
 
 **Cause.** For `target_info`, the translator walks from a resource's first point to its last, 150 s at a time, and calls Pail only for times that are new.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** One bad point got a batch of 8,192 refused with 413. An exemplar without a value cost a histogram its buckets. A resource attribute named `环境` got 100 stored points reported as rejected.
 
 **Cause.** After any error the decoder translated the request again, with the whole resource and its `target_info` for every point.

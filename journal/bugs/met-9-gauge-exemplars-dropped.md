@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A gauge's point with an exemplar gave no exemplar and no rejection.
 
 **Cause.** Prometheus's translator does not read a gauge's exemplars.

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the forty-node check, with seed 1457122988.
+
 **How it shows.** `pail-lab check --seconds 360 --seed 1457122988 --ingesters 34 --queriers 4 --both 2 --memory 512MiB --node-arg=--compact-interval=5s`, on three cores.
 `TestLongFortyNodesPassTheCheckOnThreeCores` in e2e has that command, under the tag `long`, since it is too long for CI. Each row is one run. All but the first were on a machine whose other cores were busy.
 

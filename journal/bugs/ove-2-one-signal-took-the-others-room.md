@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys`.
+
 **How it showed.** `TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys` began to fail. While logs could not be flushed, a read of metrics got 503, "no memory for more of the tail", though the tail of metrics was empty.
 
 **Cause.** A replica that has any room takes a whole commit, and only then knows what that cost. One commit took the tail of logs from 69% to 96% of the tails' memory.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the forty-node check.
+
 **How it showed.** In the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md), the query nodes held their cores for 155 s in half a minute, and got 30 s of CPU.
 
 **Cause.** The scheduler measured CPU by the time that a core was held, so a scan of 4 ms passed for a long one.

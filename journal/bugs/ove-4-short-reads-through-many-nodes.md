@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the forty-node check.
+
 **How it showed.** After the last fault of the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md), a read that was answered took 10 to 19 s, and many timed out.
 With only OVE-3 and a plain refusal of new scans, one search of traces in 15 was answered, while they took a quarter of the query nodes' CPU.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the forty-node check.
+
 **How it showed.** In the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md), the query nodes sent 725 requests for a proof to another lender in half a minute because the last was suspect, and 7 because it was late.
 
 **Cause.** A node asked the first standby that it did not suspect, so all nine could survey at once, and each survey calls every writer. And a survey read the lanes of every suspect writer from the store.

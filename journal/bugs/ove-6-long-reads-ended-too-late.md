@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the forty-node check, at 2bde345.
+
 **How it showed.** At 2bde345 the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md) had 40 `incident` on six cores. A minute after the last fault writes took about a second, and 80 reads a second were answered.
 But in 39 s, none of one tenant's 1,058 searches of traces was. Nine in ten got 429, and the rest passed the client's 20 s. Every node must answer such a search for the check to pass.
 

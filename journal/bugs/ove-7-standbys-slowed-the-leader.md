@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the forty-node check.
+
 **How it showed.** In the check of [forty nodes](ove-1-forty-nodes-on-three-cores.md), most reads had no proof for about a minute after each restart of all nodes. In one, the first of 78 lanes was fenced 48 s after a leader was found.
 Dumps of the goroutines showed 13 nodes that surveyed at 11 s, most of them three times at once, and 13 still at 40 s. The store took about a second for each request.
 

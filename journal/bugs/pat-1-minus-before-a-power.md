@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** docs/logs.md says that operators behave as in PromQL, where it is -4.
 
 **Cause.** The sign was read as a part of the number.

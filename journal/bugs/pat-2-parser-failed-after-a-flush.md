@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** reading the code. Who read it was not recorded.
+
 **How it showed.** By reading, and then in the pipeline alone: a line failed with `TooManyLabelsErr` or not, by how much metadata came with it. It was not shown through a real flush.
 
 **Cause.** The limit of 1,000 labels counted the stored ones too, and storage may give metadata that no stage asked for.

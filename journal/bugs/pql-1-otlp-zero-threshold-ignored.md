@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A point with a zero threshold of 16 was stored with one of 1e-128. So what it counted between -16 and 16 was read as about 0.
 
 **Cause.** Prometheus's translator does not read the field.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** One histogram had schema -1 and a zero threshold of 2. Another had schema 0, and 10 observations between 1 and 2. Their sum had a count of 11, with 11 in the zero bucket and 10 more between 1 and 4.
 
 **Cause.** Prometheus's addition counts the finer histogram's low buckets into the zero bucket. It then makes that histogram coarser, and leaves out only the coarse buckets that lie wholly inside the zero bucket.

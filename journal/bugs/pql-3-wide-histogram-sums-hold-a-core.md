@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** `sum(h)` over ten histograms of 20,000 buckets, none in common, ran for 32 s with a timeout of 0.5 s. So did `sum by` over 200 groups of 34,000 buckets.
 
 **Cause.** Prometheus inserts buckets one at a time, and moves all that follow, so the time grows with the square of the buckets. The engine looks at its context only between steps.

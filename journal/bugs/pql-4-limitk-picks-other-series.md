@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** `limitk(3, sum by (i) (h))` over three steps gave other series each time, when the histograms had to be aligned (PQL-2) or summed ahead (PQL-3).
 So did `limitk` above a `label_replace` that is too large to be left to the engine. Each value is right; only the choice changes.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Three histograms had a zero threshold of 4, and one observation each in the bucket from 1 to 2. Their sum had a count of 3, and buckets that held 1.
 Such a histogram contradicts itself, since its zero bucket should hold that observation. What is stored is whole.
 

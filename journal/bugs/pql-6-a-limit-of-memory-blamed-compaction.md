@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** reading the code. Who read it was not recorded.
+
 **How it showed.** By reading. A slow scan is ended when the flushed commits that it keeps take more memory than the tails have left. After eight starts its 503 blamed compaction, against promise 7.
 
 **Cause.** Both reasons for starting again shared one error.

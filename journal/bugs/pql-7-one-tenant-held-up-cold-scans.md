@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a test that held a scan of a warming shard.
+
 **How it showed.** In a test, a scan of a warming shard was held in a read. Another tenant's scans did not start until it ended or the cache was loaded. A costly regular expression holds a scan likewise.
 
 **Cause.** One scan on a node could read the blocks that are about to be cached, whoever it belonged to.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With a timeout of 0.5 s, a sort of 3,000 series by a label of 10 KB still ran after 100 s. Sorting two series by labels of 2 MB allocated 494 MB. `label_join` makes such labels from short ones.
 
 **Cause.** For every comparison, the engine splits both values into runs with a regular expression. It looks at its context only between steps.

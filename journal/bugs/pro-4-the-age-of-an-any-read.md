@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An answer lacked a write of an hour ago and said "in the last 0s". A second warning said that a shard was further behind, but gave no age.
 
 **Cause.** `Reader.Read` fell back to what a lagging shard had, and kept the age of the proof that it had just given up.

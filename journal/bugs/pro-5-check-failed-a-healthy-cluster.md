@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 `pail-lab check --seconds 60 --seed 1 --faults none --profile stalls --node-arg=--compact-interval=5s` ended with "compaction does not keep up", for a backlog of 3 epochs.
 
 The rule wanted to see the backlog fall. Since 4fd9358 the shards are flushed evenly apart, so the one that is furthest behind is always about as far behind,

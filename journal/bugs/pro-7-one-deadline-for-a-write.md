@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 503 after 21 and 22 s, while a slow bucket went down.
 
 **Cause.** The write waited up to 10 s for its stamp, and only then did the writer's 15 s begin.

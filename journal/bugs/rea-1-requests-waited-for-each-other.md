@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Of 60 panels with a variable of 1,000 values, 49 hung for two minutes on an idle node (REA-1). A query that had once met another waited two minutes
 for more than tails and connections left its tenant (REA-8). In seed 1700019 of the simulation a small node never answered a read again (WRI-16).
 

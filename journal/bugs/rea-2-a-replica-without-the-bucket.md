@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A minute after one of two query nodes was cut from the bucket, 7 of 16 reads through the healthy node got 422 after two minutes.
 With the whole bucket down, a token read got the same 422, which no client retries.
 

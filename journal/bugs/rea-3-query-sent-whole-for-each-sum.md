@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Three nodes of 512 MiB were asked one query of 127 kB, which adds 200 sums. One of the sums has a regular
 expression of 5,000 values. Each node went to 1.3 to 1.6 GiB.
 

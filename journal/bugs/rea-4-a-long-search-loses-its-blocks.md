@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A search of 90 s was answered on a quiet store. With a line written every 5 s, 2 of 10 got 422 after two minutes.
 
 **Cause.** Merged blocks were swept after 45 s. The scan found one gone and started again from nothing, under its first deadline.

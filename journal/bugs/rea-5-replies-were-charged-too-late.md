@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 16 searches for 100 MB of lines each, through an ingester of 1 GiB to a query node of 8 GiB, took the ingester to 1,896 MiB. All got 422.
 
 **Cause.** A scan's reply was charged only once it had arrived whole, and the replica goes by its own limit.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Twelve clients pushed 26 MiB each, through an ingester of 4 GiB to a query node of 512 MiB. Of another tenant's 102 reads, 61 got 503, "no memory for more of the tail".
 
 **Cause.** The flood got 429 only seconds after its rows had come. By then the tail was full and took no more commits, and every read needs all commits.

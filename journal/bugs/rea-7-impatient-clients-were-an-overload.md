@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Blocks took 8 s, and eight clients gave up after 5 s. Of 60 reads that needed no block, 50 got 429, on a node that used no CPU.
 
 **Cause.** A scan that was cancelled never said why it had taken so long, so all its time was counted as a wait for a core.

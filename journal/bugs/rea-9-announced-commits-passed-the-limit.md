@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A tail with a limit of 10,000 bytes took 123,891.
 
 **Cause.** Each commit asked for room before it waited for the replica's lock, so up to 128 passed together. Their rows were in no account meanwhile.

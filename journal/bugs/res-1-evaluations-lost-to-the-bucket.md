@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The rule was `ok` again afterwards, and never fired.
 
 **Cause.** Only a retryable error made an evaluation owed. The time limit was `OverLimit`, and a missing block is `Damaged`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A name with `ESC]0;title BEL ESC[2J` was printed raw. `--json` printed a stored U+009B raw, which some terminals obey.
 
 **Cause.** `describeGroups` printed names with `%s`, and JSON escapes only the controls below U+0020.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 500 rules wrote three times as fast as the query node could upload, and most of another tenant's reads got 503.
 
 **Cause.** The refusal of a tenant that outruns compaction never reached its rules.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An ingester was cut from the bucket, and then a credential was added. 345 s later it still showed a tenant's new lines, and took its writes, without one.
 A node also stayed open if `access` was put and deleted between two of its reads.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Of 300 alerts of 5 KB, none arrived, and neither did a later small one.
 
 **Cause.** Batches were cut by count alone, and sending stopped at the first that failed.

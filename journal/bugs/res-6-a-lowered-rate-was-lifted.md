@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Two nodes took 390,500 rows in the 15 s after a rate was lowered from 1,000 to 500.
 
 **Cause.** Each write brings the limit that its own node knows, and a higher limit forgave all debt. While the nodes disagreed, that happened at every other write.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A state held 7.7 MB, and a rule that found nothing failed.
 
 **Cause.** Only the rules before this one were counted, and a result that shrank was refused too.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An alert was never announced after 25 hours without Alertmanager. Owed evaluations were dropped after 6 hours
 without a count.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The counter had its last value by the first scrape, so `increase` was 0.
 
 **Cause.** A counter cannot show what happened before it was first scraped.

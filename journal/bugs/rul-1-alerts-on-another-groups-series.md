@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An oven was hot for 40 s within an outage of 70 s. Nothing was sent, and every rule showed `ok`.
 
 **Cause.** Groups caught up side by side. The alert's group read the missed times before the other had committed them, and never

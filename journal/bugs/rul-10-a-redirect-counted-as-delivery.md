@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** After a 301 the alert counted as accepted, and no POST had arrived.
 
 **Cause.** The client followed the redirect with a GET, which answers 200.

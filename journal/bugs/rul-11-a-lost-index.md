@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** New nodes had no rules, and `pail fsck` found no damage.
 
 **Cause.** Nothing told a lost index from one that was never stored.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** No metric changed in an hour of failed commits.
 
 **Cause.** They were counted only after a commit.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Ends came for 5 minutes while the new group sent the alert as firing.
 
 **Cause.** Alertmanager knows an alert by its labels, and the old group repeated its end.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** It did so every 5 minutes, though it knew that the group had moved.
 
 **Cause.** It emptied its outbox only after it had read the store.

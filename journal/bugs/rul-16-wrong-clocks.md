@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A group loaded from a fast machine was not evaluated for hours. A slow node sent alerts that had expired. A
 node 25 s ahead missed lines.
 

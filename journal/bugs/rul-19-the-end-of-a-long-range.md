@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With "Last 30 days", a series that began a minute ago gave "Nothing matches", and the history said that no alert had fired while one did.
 
 **Cause.** The steps of a graph are round, so that they stay put, and the last was the one before the range's end: up to two hours before it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A recording rule kept a gap, and the alert on it made up its evaluations over that gap. docs/rules.md promised
 otherwise.
 

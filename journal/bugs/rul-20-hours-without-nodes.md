@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** After 7 hours without nodes, the alert from just before the crash was never sent. Neither was one whose commit
 landed after 17 minutes.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** No end was sent if the group's node was dead, or for up to a day if that was its interval.
 
 **Cause.** Only the running runner knew of a deletion.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A rule fired for what happened 40 minutes before it was written. A node showed no alert while one fired.
 
 **Cause.** The new interval was applied to the time of a state that was made under the old one.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** An annotation said 1 where 9 had just been recorded.
 
 **Cause.** Only the expression was looked at.

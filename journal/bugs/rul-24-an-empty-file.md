@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** It was listed as `""`, and could not be deleted.
 
 **Cause.** `decodeShelf` took the zero `File` for an earlier copy.

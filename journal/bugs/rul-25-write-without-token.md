@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A proxy redirected a write to its sign-in page, and `WriteLogs` returned nil.
 
 **Cause.** `Client.do` took any 2xx for a success, also that of the GET which follows a redirect.

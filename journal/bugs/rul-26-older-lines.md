@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With 300 lines of one time, every click showed the same 200.
 
 **Cause.** The next range ended just after the oldest line shown, so as to skip none of its millisecond.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With Alertmanager's default settings, and another alert firing in the same group, the receiver heard only of
 the end.
 

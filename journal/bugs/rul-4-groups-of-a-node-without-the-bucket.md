@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Four of twelve alerts never fired, or eight if the file was loaded after the cut.
 
 **Cause.** A node that answers its peers stays a member, and groups were shared among members alone.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A rule whose query took 3 s still owed evaluations three hours after a refusal. A group that was slower than
 its interval fell further behind for ever.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `/api/v1/rules` gave the whole tenant 422, and a successor sent nothing.
 
 **Cause.** Alerts were counted before JSON, which makes `<` six bytes, and a state was read with one query, under the limit for

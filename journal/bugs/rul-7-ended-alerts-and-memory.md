@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 70 groups took a node of 1 GiB to 1,293 MiB.
 
 **Cause.** Ends had a limit for each group, and none for the node.

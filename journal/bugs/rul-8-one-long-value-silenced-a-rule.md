@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With one user name of 40 KB, the alert for `root` was never sent.
 
 **Cause.** One series that could not be stored failed the whole rule.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A line stamped 2 s before an evaluation, and acknowledged 2 s after it, raised nothing.
 
 **Cause.** Each time was evaluated as soon as it was due.

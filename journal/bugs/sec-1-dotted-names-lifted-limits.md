@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Two queries that began with `a.b` each ended a node of 512 MiB, where `ab` got 422. The rule `room.heat @ end()`, evaluated late, recorded a later value.
 
 **Cause.** Pail's parser takes names with dots and letters beyond ASCII. The lexer that Prometheus exports stops at them with an error, and both

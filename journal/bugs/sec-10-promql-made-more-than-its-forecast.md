@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `info`, `group_left` and sums of histograms held over 380 MiB where they were charged under 12. `info` and the sums ended a node of 512 MiB.
 
 **Cause.** The forecast took the largest input for the result. What is joined can be the sum of its inputs, or their product.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** One LogQL query to an empty store killed a node of 512 MiB. So did 100 slow readers of a list of 10,000 rules.
 
 **Cause.** `call.samples` spelt each point, in up to 330 bytes, into one slice. Streams, lists and traces were encoded whole too, from maps and structs made for the purpose.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Two gzipped bodies each ended a node of 256 MiB: 16 million empty keys of an entity, and an array with 31 MB of control characters.
 
 **Cause.** The size check counted only nested messages, and the translator spells an array as JSON, at up to six bytes for one.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 200,000 samples were stored in 2.2 s at a limit of 100 a second, by writes with one long series that had a place and many short ones that had none.
 
 **Cause.** The keeper gave back rows in proportion to the refused series, as if each had equally many.

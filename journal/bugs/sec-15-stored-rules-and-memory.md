@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 100,000 groups, two small files of regular expressions, a file of 8 MB from `pail rules load`, and 100 groups
 that were catching up each did it.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A group with a chosen name got the id of another tenant's group, and with it its state and its runner.
 
 **Cause.** The id is an unkeyed xxh3, and nothing else told groups apart.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Six tenants wrote and read beside 2,048 idle connections, and a node of 256 MiB reached 357.
 
 **Cause.** A profile of the heap showed three.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** While one tenant asked from 500 clients, another's first request got 429.
 
 **Cause.** States were read as the one tenant `/rules`, with one limiter and one account.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `(.?)` written 15,000 times, in `label_replace`, `| regexp` or a template, ended a node of 512 MiB, and then the next owner.
 `a)(?:` before 3 million instructions got 200, where the limit is 200,000.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the generator of hostile requests, in its first run.
+
 **How it showed.** Four clients send random queries, writes and rule files of `lab/extreme` to a node of 512 MiB, beside a quiet tenant. In its first run of a minute the node reached 560 MiB.
 
 **Test.** cmd/pail `TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant`, with `-hostile-for` and `-hostile-seed`.

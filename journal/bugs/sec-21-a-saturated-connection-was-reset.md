@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** reading the code. Who read it was not recorded.
+
 **How it showed.** 249 requests of one connection were given up, and their handlers took a while to end. The client sent more. After 3 s the node
 reset the connection, and its one patient request failed. Behind a proxy that would be another tenant's. Peers are not affected: their connections are not metered.
 

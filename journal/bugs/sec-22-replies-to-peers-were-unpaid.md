@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** tests of one package.
+
 **How it showed.** 100 fetches of one commit of 2 MiB, by callers that were slow to take them, made a node of 64 MiB hold 200 MiB.
 And gRPC kept a reply of 32 MiB after its handler had returned. Both were shown in tests of one package, not on real nodes.
 

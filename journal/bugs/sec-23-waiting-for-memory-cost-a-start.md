@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** Beside two queries of its tenant that took 5 s each, a third got "compaction has passed the query's snapshot", against promise 7.
 
 **Cause.** It waited for memory, ran at the snapshot from before the wait, and was overtaken. Its next start gave the memory back and waited again, eight times.

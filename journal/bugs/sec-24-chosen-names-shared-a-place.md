@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** 100 series with chosen names and job had one identity, so a tenant could store any number of series past its limit.
 
 **Cause.** The name and the job were hashed with XXH3 and no secret. With a known seed, eight chosen letters make it ignore the next eight.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of the simulator.
+
 **How it showed.** In the simulation, the first replica of a shard could not read blocks. After 60 flushes the shard had 61 blocks. With its puts refused it had 31.
 Such blocks do not expire either. A node that loses all of the bucket stops serving, and did no harm.
 

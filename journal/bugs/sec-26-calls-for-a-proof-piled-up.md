@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** With a lender that does not answer, a node began a new call for each strong read, and each lasted 20 s though its read had gone.
 At 2,000 strong reads a second the leader would hold 40,000. That it then runs out of memory was not shown.
 

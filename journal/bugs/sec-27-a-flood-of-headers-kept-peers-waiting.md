@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestFloodsOfConnectionsLeaveRoomForPeers` on saturated cores.
+
 **How it showed.** `TestFloodsOfConnectionsLeaveRoomForPeers/streams` failed now and then on saturated cores: `pail status` did not get the node's meter in its 2 s.
 On three cores that other nodes kept busy it failed 2 runs of 8 with 6aee70d, and 2 of 12 after [SEC-4](sec-4-strangers-took-the-memory.md) was fixed, whose account of it was wrong.
 

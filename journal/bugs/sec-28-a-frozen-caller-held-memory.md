@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of real nodes, one of which was stopped with SIGSTOP.
+
 **How it showed.** A real node was stopped with SIGSTOP while 30 of its queries had replies of 5 MB under way from a node of 256 MiB. The tenant's next large query there had no answer in 20 s, in three tries of three.
 
 **Cause.** Since [SEC-22](sec-22-replies-to-peers-were-unpaid.md) a reply stays in its tenant's account until the caller takes it. Only gRPC's keepalive, of 70 s, found that the caller never would.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** the outside check of the promises, with seed 610 at 0703708.
+
 **How it showed.** The outside check ran three nodes of 256 MiB with a flooding tenant, on cores that were 95% busy. Three minutes after the last fault, 68 merges were due and none held any memory.
 Each signal had about 100 blocks, and another tenant's rules were 200 s late. How much of that came from the merges, and how much from the cores, is not known.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A query computed for minutes after its client had left, in one match or in the stages of one line. Meanwhile it kept the tail from being trimmed, or held its lock,
 and another tenant's reads got 503 or no answer.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** 151 requests with short headers and no body killed a node of 1 GiB. So did 56 HTTP/2 connections whose refusals nobody read, at 512 MiB.
 45 requests without a credential, or one tenant's five live tails, got every other request 503.
 

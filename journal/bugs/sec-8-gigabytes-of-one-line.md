@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A template of 115 bytes ended a node of 512 MiB. So did many fields that unescape one value, many labels of one value, 15,000 templates, and templates that compile expressions.
 
 **Cause.** A template's budget did not see methods such as `Time.Format`, and counted a struct as nothing. Nothing bounded a row's scratch space or its labels. Each template had its own copy of the labels, and its own 64 expressions.

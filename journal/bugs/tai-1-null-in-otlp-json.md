@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** `"traceId": null` or `"doubleValue": null` got 400, which no sender retries. Protobuf's JSON says that a null field is an absent one, and many serializers write them.
 
 **Cause.** pdata's decoder refuses null for some fields. For others it sets the field, so `"sum": null` after a gauge replaced the gauge.

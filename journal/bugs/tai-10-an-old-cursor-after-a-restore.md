@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** a run of the simulator.
+
 **How it showed.** In the simulator, a tail read three lines, and their lane was retired. Its cursor was cut down to what c82c954 gives. The bucket was put back as it had been before the lines, and new ones were written.
 The tail lacked those and gave no error, whether it went on at once, after a repair, or after 34 changes of leader.
 

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** a run of real nodes of two builds.
+
 **How it showed.** Two real nodes of c82c954 served the logs, and a new one joined. A tail at the new node sent its backlog and then nothing. When that node was restarted,
 `pail logs --follow` ended: with "malformed data" (503) at the new node, or with "the cursor is not one that a tail has sent" (400) at an old one. Both break P55. No line was skipped in silence.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the outside check of the promises, whose tails closed with seeds 5, 7, 221 and 10. It also showed in the simulator.
+
 **How it showed.** The tail's own node is paused or cut off from everything, or `Follow` cannot reach any node, while the others go on. In the simulator a pause of 30 s was waited out.
 After 40 s the tail closed with "cannot go on without a gap". That breaks P50's "waits out errors".
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** The retry is flushed before the tail reads it, and the tail has sent over 131,072 groups since the first copy. The line comes twice, against P50 and P114. Queries count it once.
 
 **Cause.** A shard could not look for the first copy in blocks that may hold the retry itself, since a block did not say which commit brought a row.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** 120,000 lines with one timestamp closed the tail, with a reason. So would fewer on a small node. A tail that catches up reads whole epochs since TAI-2's fix, and would have met this sooner.
 
 **Cause.** A step that cannot be divided was read in pages by time, and by nothing else.

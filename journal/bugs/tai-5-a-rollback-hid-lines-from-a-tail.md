@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of the simulator.
+
 **How it showed.** In the simulator, the catalog was put back before anything had been swept. Queries found all five lines. A tail sent four, and no error.
 
 **Cause.** The new branch numbers its epochs as the lost one did. A cursor holds all commits up to its epoch, so it took new commits for ones that it had read.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A follower that had sent 32,768 groups held 1.1 MiB between its polls. That grows eightfold, so some hundred busy tails would take a node past its memory. No node was run until it died.
 
 **Cause.** It remembered up to 262,144 groups, to leave out their retries. The shards have done that since blocks list their commits.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of 80 tails on a real node.
+
 **How it showed.** 80 tails resumed on a real node of 256 MiB, each 80,000 lines behind. After about 230 s on crowded cores they had been sent 0.4 million of the 6.4 million lines, and none had caught up.
 The node stayed within its memory.
 

@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** whom was not recorded.
+
 **How it shows.** The tail closes with "cannot go on without a gap", where P50 says that it waits out errors. It skips no line in silence, and a query finds them all.
 That takes a tail which has yet to read some lines when one of these happens:
 

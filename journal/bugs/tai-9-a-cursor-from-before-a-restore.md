@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of the simulator.
+
 **How it showed.** In the simulator, a tail read three lines, and the whole bucket was put back as it had been before them. New lines were written.
 The tail went on only after a repair, or after 34 changes of leader. It lacked some of the new lines, and gave no error. A tail that goes on sooner is closed, as [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md) says.
 

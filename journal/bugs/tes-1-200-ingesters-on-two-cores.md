@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it shows.** `TestLargeCompactionHoldsWhile200IngestersFlushAlone` was written for two cores, and had been given the whole machine. It is back as it was, and marked as expected to fail.
 With the fixes of COL-1 to COL-4 it failed on two cores after 251 s. Commits timed out, and 1,165 lanes had piled up.
 

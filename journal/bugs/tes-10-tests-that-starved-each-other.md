@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** CI.
+
 **How it showed.** Four tests of lab/bench failed in CI, their generators over 8 s late, and so did `TestSlowClientsHoldBoundedMemoryAndLeaveOthersRoom`.
 With all 32 cores of a like machine busy, its host withheld 59% of their time.
 

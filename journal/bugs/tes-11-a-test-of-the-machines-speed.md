@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** CI.
+
 **How it showed.** `TestLargeOverloadFindsACapacityAndDoublesIt` failed in CI, and on a like machine: "not even the fleet's own load was borne". No answer was wrong.
 
 **Cause.** It demands that three ingesters on one core bear 1.2% of the fleet's load, about 300 writes a second, with a p99 under a second. That is a target of speed, and the core of a virtual machine can have less than two thirds of its time.

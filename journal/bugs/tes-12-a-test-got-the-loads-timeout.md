@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of 100 rolling restarts at c1f840f.
+
 **How it showed.** `TestLargeRollingRestartsLoseNothing` with `-restarts 100` failed in one zone at c1f840f, after 61 restarts. A write that had 20 s ended after 146 ms with `context deadline exceeded`. No node's log showed a fault.
 
 **Cause.** The test's client, and not Pail. Go's `net/http` puts a connection back in its pool before it hands over a reply that has no body. If that request's context ends in between, it closes the connection,

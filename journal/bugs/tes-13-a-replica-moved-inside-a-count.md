@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestACommitEntersEachZoneOnceThroughTheBucket`, which failed now and then.
+
 **How it showed.** `TestACommitEntersEachZoneOnceThroughTheBucket` failed in about one run of 150, with a segment that had one reader or three, for two.
 
 **Cause.** The test's first writes give the shards a cost. In each of six traced failures the leader then changed the roster, 2.5 s into the count, and the replica that moved fetched the older commits, as it must.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `queriers` at 12 and 48 nodes, `overload` at 48, and `third` and `overload` at 260 and 1,000 were no longer played. A scenario's time limit had gone from 25 minutes to 2 hours.
 
 **Fix.** All are back, with the 25 minutes. `queriers` is in `make test-large`. The others take from 3 minutes up, and `make scenarios` plays them.

@@ -2,6 +2,8 @@
 
 Status: unexplained
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 At 1cbfa37 two of four nodes were not listening a minute after the last fault. The script of faults was blamed, without proof.
 
 `TestLargeOutsideNodesKeepThePromisesUnderFaults` now makes the same check on one machine. The checker has only the addresses of four nodes and of the store.

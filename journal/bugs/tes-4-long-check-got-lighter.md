@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 After 1,200 books, new tenants took over every 200, because a read of a tenant with much data costs more. So no tenant's data grew old or large under faults.
 
 The same three tenants now write for the whole run, as they did at first. `TestTheSameTenantsWriteHoweverLongTheRun` shows it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 Each was reviewed by someone who had not made it. One was too lax, and is strict again.
 
 | Commit | Change | Verdict |

@@ -2,6 +2,8 @@
 
 Status: unexplained
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 One end-to-end test failed once on a crowded machine. Neither its name nor its output was kept, so there is no test to mark.
 
 The suite has since been run once on 32 cores at a load of 100 to 230. Three tests that go by the wall clock failed there for want of time:

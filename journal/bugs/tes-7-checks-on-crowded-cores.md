@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 Two checks of ten nodes failed at c771f6d, on four cores that other tests used too. The calm one (seed 1036342512) had 18 `unavailable`.
 In the one with wrong clocks (seed 3582778023), two nodes did not serve a minute after the last fault.
 

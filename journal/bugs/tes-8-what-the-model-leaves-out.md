@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 spec/lanes.pml has no witness, no rebuild, no retired lanes and no early sweep of losing copies. A reader could take `make spec` to cover them.
 
 docs/architecture.md now lists them under the seven rules, each with the tests that cover it, and the model's own header names them.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** runs of `TestAFewThatAreCutOffFromACrowdSendTheirClientsToIt`, which failed now and then.
+
 **How it showed.** lab/sim `TestAFewThatAreCutOffFromACrowdSendTheirClientsToIt` allows such a write 2 s. It failed in 1 of 20 runs at c82c954, and in 7 of 40 once lanes were registered twice.
 
 **Cause.** The ingester asked eight others for a turn, one after another, before it went alone. That took 1.85 to 2.1 s.

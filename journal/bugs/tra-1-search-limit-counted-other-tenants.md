@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A tenant with one span in each of 856 blocks, beside 20,000 of another tenant, got 422 for a search that had to read them all: "passes the limit of 16777216 spans".
 
 **Cause.** The limit counted every row of the row groups that were read, and small spans of several tenants share row groups.

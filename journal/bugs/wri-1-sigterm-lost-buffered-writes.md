@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Three ingesters were restarted in turn. One took 25 s, exited with 1, and a few acknowledged lines were gone.
 
 **Cause.** `Writer.Drain` only waited for a turn. A draining node has left the roster, so the other flushers no longer cue it, and as

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The line was read twice if its retry came 62 minutes later, or at once across a jump of 62 minutes. Collectors retry for ever.
 
 **Cause.** The copies agreed on a time through stamps that were named by the bucket's hour, and swept one to two hours later.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The catalog and the witness were put back after the retention had been raised, and a row was deleted by the old one. After a rollback and 40 terms, a flush from the lost branch was accepted.
 
 **Cause.** A change of retention left no trace outside those two objects. A proposal older than the known terms counted as made from an ancestor.

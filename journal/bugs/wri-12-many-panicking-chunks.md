@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With a planted bug, eight such writes became holes, and nine kept the watermark at 0 for good.
 
 **Cause.** A flush gave up after eight, and each attempt began with the same chunks.

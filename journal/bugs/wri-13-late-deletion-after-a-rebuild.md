@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A deletion that was asked for before the damage landed 20 s late, and took a block that the rebuild had made live again.
 
 **Cause.** Without a complete base, a rebuild cannot tell garbage from live objects.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** No block was left, and with the retention back at 30 days a query counted six series again.
 
 **Cause.** The cache of recent samples kept them, and was hidden only by the present retention.

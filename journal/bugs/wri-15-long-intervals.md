@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** At `--flush-interval 10s` a quarter of the writes got 429. At `--compact-interval 2h` all did, after an hour.
 
 **Cause.** Writes are refused once one has waited 6 s, or a shard is an hour behind. Nothing held the flags below those limits.

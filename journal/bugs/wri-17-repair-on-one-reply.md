@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A rebuild left out a block after one bit of one reply was flipped.
 
 **Cause.** It read the block's label once. So did its other reads, and one wrong "not found" was enough for any of them.

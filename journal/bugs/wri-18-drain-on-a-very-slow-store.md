@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** a run of 250 random drains.
+
 **How it showed.** Of 250 random drains after a burst of buffered writes, 22 ran out of time. Each had puts of 5 s, or a link of 0.4 MB/s to the bucket.
 With links that narrow just as the burst comes, and puts of up to 9 s, 229 of 400 did. Strict writes were not affected.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** The bucket's clock was 35 days behind, the node was restarted, and a line 33 days old was acknowledged. 75 minutes after the clock was put right, the line was gone.
 The same happened when no node had run for those 35 days.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A zone's first ingester answered calls and could make none, or could call and not be called. Writes got 503 or 429 for as long as that lasted.
 
 **Cause.** A sender flushed alone only if its dispatcher was silent. One that answered was trusted for ever.

@@ -2,6 +2,8 @@
 
 Status: partly fixed
 
+**Found by** whom was not recorded.
+
 **How it shows.** The node exits with 1 after 25 s, and says how many buffered writes may be lost. Strict writes are not affected. It used to happen from puts of 8 s on.
 
 **Cause.** A node without a lane needed three puts, one after another: the registration, the segment and the record.

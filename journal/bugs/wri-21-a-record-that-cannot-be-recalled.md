@@ -2,6 +2,8 @@
 
 Status: open
 
+**Found by** whom was not recorded.
+
 **How it shows.** Reads of every tenant and signal fail, though the record held one tenant's log line. No answer is wrong, and writes go on. It is what WRI-9's fix left:
 
 - The record is a dead writer's last, and is corrupt before a checkpoint has counted it.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** whom was not recorded.
+
 **How it showed.** A record was lost, and so was the correction that says which segments it named. The repair kept every segment that may have been the record's, and one of those was never committed.
 A shard that had flushed the record did not read it again. So only the other shards' rows of that upload appeared. Nor did a running node that had the record in memory, so it answered otherwise than one that started later.
 

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A buffered push of 28 MB got 204 on a link of 3.45 MB/s. For minutes afterwards another tenant's one-line writes got 429.
 
 **Cause.** A batch was late after 300 ms whatever its size, so up to four copies shared each link, and each was cancelled after 15 s. A buffered write was queued again

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** With the bucket's clock a year ahead for ten seconds, today's rows were gone. After a retention was set by a fast clock, one block was put 160 times in ten idle minutes.
 
 **Cause.** Expiry trusted the Last-Modified of one checkpoint. A change of retention that was dated ahead made every rewrite seem to precede it.

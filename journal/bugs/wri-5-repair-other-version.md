@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** `pail repair --apply` dropped a block, or a chunk, of spans whose version it did not know.
 
 **Cause.** Repair knew another version by the words of the error, and the two checks of spans used other words.

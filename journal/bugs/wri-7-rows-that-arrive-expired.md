@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** A line 40 days old got 204. After 65 minutes a read with its token got 200 and nothing.
 
 **Cause.** A block was spared for only an hour after its arrival.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** Strong reads left out the two intact records after a vanished one for 12 s. A read with the token of a vanished last record got 200 without it.
 
 **Cause.** A survey took an empty slot for the end of a lane. A replica took any slot of a retired lane to be in blocks.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+**Found by** the review of 6aee70d that opened the round of fixes.
+
 **How it showed.** The record of one tenant's log line was corrupt or missing, and two minutes later another tenant's metrics query got 500. A repair then gave up the record's intact segments.
 
 **Cause.** Only the record said which segments were its own, and what they held.
