@@ -21,6 +21,7 @@ import (
 
 const (
 	// An attempt gets a little longer than a node gives itself, so only a node that hangs is left.
+	// That time begins anew whenever some of the request or the reply has moved.
 	writeTimeout = 20 * time.Second
 	readTimeout  = 130 * time.Second
 	minBackoff   = 100 * time.Millisecond
@@ -149,15 +150,33 @@ type request struct {
 	isWrite      bool
 }
 
+// attempt returns the request for one node, which calls moved as its body is sent.
+func (r request) attempt(ctx context.Context, base string, moved func()) (*http.Request, error) {
+	attempt, err := http.NewRequestWithContext(ctx, r.method, base+r.path, nil)
+	if err != nil {
+		return nil, err
+	}
+	attempt.Header = r.header.Clone()
+	if len(r.body) > 0 {
+		body := func() io.ReadCloser { return io.NopCloser(progress{bytes.NewReader(r.body), moved}) }
+		attempt.Body = body()
+		attempt.GetBody = func() (io.ReadCloser, error) { return body(), nil }
+		attempt.ContentLength = int64(len(r.body))
+	}
+	return attempt, nil
+}
+
 func (c *Client) do(ctx context.Context, r request) (body []byte, err error) {
 	err = c.retry(ctx, func(base string) error {
-		ctx, cancel := context.WithTimeout(ctx, r.timeout)
-		defer cancel()
-		attempt, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		hung := time.AfterFunc(r.timeout, func() { cancel(context.DeadlineExceeded) })
+		defer hung.Stop()
+		moved := func() { hung.Reset(r.timeout) }
+		attempt, err := r.attempt(ctx, base, moved)
 		if err != nil {
 			return err
 		}
-		attempt.Header = r.header.Clone()
 		reply, err := c.config.HTTP.Do(attempt)
 		if err != nil {
 			return err
@@ -168,7 +187,7 @@ func (c *Client) do(ctx context.Context, r request) (body []byte, err error) {
 		if token != "" {
 			c.tokens[r.signal].add(token)
 		}
-		body, err = io.ReadAll(reply.Body)
+		body, err = io.ReadAll(progress{reply.Body, moved})
 		switch {
 		case err != nil:
 			return err

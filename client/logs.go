@@ -11,15 +11,20 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 
 	"pail/internal/base/recent"
 )
 
-const pingEvery = 10 * time.Second
+const (
+	pingEvery = 10 * time.Second
+	// leastAttempts is how often Follow tries one step, however long each try lasts. Nodes may die during one or two.
+	leastAttempts = 5
+)
 
 // stream is lines with the same labels, as Loki's API has them.
 type stream struct {
@@ -58,6 +63,7 @@ func (c *Client) Logs(ctx context.Context, query string, start, end time.Time, l
 // Follow passes to each the last limit lines since start that match a LogQL query, and then every
 // new one as it is committed, until ctx ends or there is an error. If its node fails, it goes on at
 // another from the same commit. If it cannot do so without a gap, it returns an error.
+// So it does if one connection after another ends before it has got any further, for RetryFor and at least five times.
 func (c *Client) Follow(ctx context.Context, query string, start time.Time, limit int, each func(Line) error) error {
 	f := &follower{each: each, cursor: "none"}
 	for {
@@ -67,6 +73,12 @@ func (c *Client) Follow(ctx context.Context, query string, start time.Time, limi
 		}
 		if err := f.receive(ctx, conn); err != nil {
 			return err
+		}
+		if f.failures > 0 {
+			c.node.Add(1)
+		}
+		if f.failures >= leastAttempts && time.Since(f.firstFailure) > c.config.RetryFor {
+			return fmt.Errorf("gave up after %d connections that ended before the tail got any further: %w", f.failures, f.lastFailure)
 		}
 		select {
 		case <-time.After(minBackoff):
@@ -109,25 +121,33 @@ type follower struct {
 	cursor string
 	// passed is the last groups that were passed on. A new node may take their retries for new lines.
 	passed recent.Set
+	// failures counts the connections in a row that have got no further.
+	failures     int
+	firstFailure time.Time
+	lastFailure  error
 }
 
 // receive returns nil when the connection is lost, and an error if another would do no better.
 // It passes lines on only once it has the cursor that follows them, so that none comes again.
 func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 	defer func() { _ = conn.CloseNow() }()
-	go closeIfSilent(ctx, conn)
+	var heard atomic.Bool
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	watcher.Go(func() { closeIfSilent(watching, conn, &heard) })
 	conn.SetReadLimit(-1)
+	from := f.cursor
+	idle := false // a cursor is the last that has come
 	var streams []stream
 	for {
-		var message struct {
-			Streams []stream
-			Cursor  string
-			More    bool
-		}
-		err := wsjson.Read(ctx, conn, &message)
+		message, begun, err := readMessage(ctx, conn, &heard)
+		idle = idle && !begun
 		if closed, ok := errors.AsType[websocket.CloseError](err); ok && closed.Code == websocket.StatusPolicyViolation {
 			return fmt.Errorf("the node ended the tail: %s", closed.Reason)
 		} else if err != nil {
+			f.noteEnd(err, f.cursor != from || idle && websocket.CloseStatus(err) != websocket.StatusInternalError)
 			return ctx.Err()
 		}
 		streams = append(streams, message.Streams...)
@@ -142,7 +162,40 @@ func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 		}
 		f.cursor = message.Cursor
 		streams = nil
+		idle = true
 	}
+}
+
+// noteEnd counts a connection that has ended as a failure, unless it got further or had nothing to bring.
+func (f *follower) noteEnd(err error, served bool) {
+	if served {
+		f.failures = 0
+		return
+	}
+	if f.failures == 0 {
+		f.firstFailure = time.Now()
+	}
+	f.failures++
+	f.lastFailure = err
+}
+
+type tailMessage struct {
+	Streams []stream
+	Cursor  string
+	More    bool
+}
+
+// readMessage sets heard as the message arrives, and reports whether any of it has.
+func readMessage(ctx context.Context, conn *websocket.Conn, heard *atomic.Bool) (message tailMessage, begun bool, err error) {
+	_, r, err := conn.Reader(ctx)
+	if err != nil {
+		return message, false, err
+	}
+	text, err := io.ReadAll(progress{r, func() { heard.Store(true) }})
+	if err == nil {
+		err = json.Unmarshal(text, &message)
+	}
+	return message, true, err
 }
 
 // pass passes on the lines of groups that are new.
@@ -169,11 +222,13 @@ func (f *follower) pass(streams []stream) error {
 	return nil
 }
 
-// closeIfSilent closes conn once its node stops answering, and ends if conn is closed.
-func closeIfSilent(ctx context.Context, conn *websocket.Conn) {
-	for err := error(nil); err == nil; {
+// closeIfSilent closes conn once its node neither answers nor sends. A pong may be late behind lines.
+func closeIfSilent(ctx context.Context, conn *websocket.Conn, heard *atomic.Bool) {
+	for alive := true; alive && ctx.Err() == nil; {
+		heard.Store(false)
 		interval, cancel := context.WithTimeout(ctx, pingEvery)
-		if err = conn.Ping(interval); err == nil {
+		alive = conn.Ping(interval) == nil || heard.Load()
+		if alive {
 			<-interval.Done()
 		}
 		cancel()

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -83,6 +84,19 @@ func (u *Unsent) Free() {
 		t.End()
 	}
 	*u = Unsent{}
+}
+
+// Awaited reports whether another tenant, or the node itself, waits for memory and holds none that it could free.
+func (u *Unsent) Awaited() bool {
+	if len(u.tasks) == 0 {
+		return false
+	}
+	t := u.tasks[0]
+	t.s.mu.Lock()
+	defer t.s.mu.Unlock()
+	return t.group != nil && slices.ContainsFunc(t.s.memory.waiting, func(a *Account) bool {
+		return a.held == 0 && a.tasks.tenant != t.group.tenant
+	})
 }
 
 // Keep has u hold the reply of a scan that is about to end, in its tenant's account. If the scan ran without

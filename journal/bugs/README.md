@@ -208,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
+- [TAI-12](tai-12-a-slow-link-and-a-large-step.md): on a slow link a live tail never got past one large step, and `Follow` said nothing
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return

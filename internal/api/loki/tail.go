@@ -3,6 +3,8 @@ package loki
 import (
 	"cmp"
 	"context"
+	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"sort"
@@ -10,7 +12,6 @@ import (
 	"time"
 
 	"github.com/coder/websocket"
-	"github.com/coder/websocket/wsjson"
 
 	"pail/internal/api"
 	"pail/internal/base/refusal"
@@ -23,7 +24,7 @@ import (
 const (
 	pollEvery      = 500 * time.Millisecond
 	pingEvery      = 20 * time.Second
-	tailTimeout    = 30 * time.Second // of a poll, or of a write to the client
+	tailTimeout    = 30 * time.Second // of a poll, or for the client to read a window
 	maxDelayFor    = 5                // seconds
 	entriesAtOnce  = 100
 	maxCloseReason = 123 // bytes, by the protocol
@@ -40,6 +41,8 @@ type tailer struct {
 	turns    *turns
 	lagging  bool   // so its next poll may be large, and needs a turn
 	place    *place // in the queue for that, or nil
+	// tooLong is the size of the step that the last poll had no time for, or zero.
+	tooLong int
 	// A resumable tail tells its client the cursors, and the group of each line.
 	resumable bool
 	told      signal.Cursor
@@ -78,15 +81,11 @@ func newTailer(c *call, turns *turns) *tailer {
 func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
 	t := newTailer(newCall(s, w, r), turns)
 	defer t.leaveQueue()
-	defer func() {
-		for _, p := range t.waiting {
-			p.unsent.Free()
-		}
-	}()
+	defer t.free()
 	if t.err == nil {
 		t.err = t.poll(r.Context())
 	}
-	if t.err != nil {
+	if t.err != nil && t.tooLong == 0 { // a new request would begin with that step again
 		api.Fail(w, t.err)
 		return
 	}
@@ -95,6 +94,7 @@ func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
 		return // Accept has answered
 	}
 	err = t.run(conn.CloseRead(r.Context()), conn)
+	t.free() // closing may wait for the client
 	status, reason := websocket.StatusPolicyViolation, err.Error()
 	if refusal.Of(err).Retryable() {
 		status = websocket.StatusTryAgainLater
@@ -102,6 +102,16 @@ func tail(s *api.Server, turns *turns, w http.ResponseWriter, r *http.Request) {
 		status = websocket.StatusInternalError
 	}
 	_ = conn.Close(status, strings.ToValidUTF8(reason[:min(len(reason), maxCloseReason)], "")) // the client may be gone
+}
+
+func (t *tailer) free() {
+	for _, p := range t.waiting {
+		p.unsent.Free()
+	}
+}
+
+func (t *tailer) memoryAwaited() bool {
+	return slices.ContainsFunc(t.waiting, func(p *polled) bool { return p.unsent.Awaited() })
 }
 
 // authorize fails once the credential has been revoked.
@@ -141,14 +151,22 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 	}
 	p := &polled{at: time.Now()}
 	t.waiting = append(t.waiting, p)
-	ctx, cancel := context.WithTimeout(p.unsent.Context(ctx), tailTimeout)
-	defer cancel()
+	ctx = p.unsent.Context(ctx)
+	if t.tooLong != 1 { // a step that cannot be made smaller gets the time of any query, which refuses it if that is not enough
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, tailTimeout)
+		defer cancel()
+	}
 	p.entries, err = t.follower.Poll(ctx, func(ctx context.Context, run func(context.Context, logql.Reader) error) error {
 		_, err := t.server.Backend.Read(ctx, t.snapshot, func(ctx context.Context, s signal.Scanner) error {
 			return run(ctx, t.reader(s))
 		})
 		return err
 	}, p.at.UnixNano())
+	t.tooLong = 0
+	if err != nil && refusal.Of(err).Retryable() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		t.tooLong = t.follower.FailedStep()
+	}
 	slow := time.Since(p.at) > pollEvery // quick polls do not crowd each other, or they would not be quick
 	t.lagging = slow && (err != nil || t.follower.Behind())
 	return err
@@ -157,14 +175,13 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 // run goes on through errors that may pass, and returns the first that will not.
 func (t *tailer) run(ctx context.Context, conn *websocket.Conn) (err error) {
 	defer round.Catch(&err)
-	pinged := time.Now()
+	client := &pacer{conn: conn, authorize: t.authorize, awaited: t.memoryAwaited, answered: time.Now()}
 	for {
-		if err := t.sendDue(ctx, conn); err != nil {
+		if err := t.sendDue(ctx, client); err != nil {
 			return err
 		}
-		if time.Since(pinged) > pingEvery {
-			pinged = time.Now()
-			if err := ping(ctx, conn); err != nil {
+		if time.Since(client.answered) > pingEvery {
+			if err := client.ping(ctx); err != nil {
 				return err
 			}
 		}
@@ -184,14 +201,8 @@ func (t *tailer) run(ctx context.Context, conn *websocket.Conn) (err error) {
 	}
 }
 
-func ping(ctx context.Context, conn *websocket.Conn) error {
-	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
-	defer cancel()
-	return conn.Ping(ctx)
-}
-
 // sendDue sends, oldest first, the entries that have waited for the delay since their own time or since they were found.
-func (t *tailer) sendDue(ctx context.Context, conn *websocket.Conn) error {
+func (t *tailer) sendDue(ctx context.Context, client *pacer) error {
 	horizon := time.Now().Add(-t.delay)
 	var due []logql.Entry
 	for _, p := range t.waiting {
@@ -203,7 +214,7 @@ func (t *tailer) sendDue(ctx context.Context, conn *websocket.Conn) error {
 		p.entries = p.entries[n:]
 	}
 	slices.SortStableFunc(due, func(a, b logql.Entry) int { return cmp.Compare(a.Time, b.Time) })
-	err := t.send(ctx, conn, due)
+	err := t.send(ctx, client, due)
 	t.waiting = slices.DeleteFunc(t.waiting, func(p *polled) bool {
 		if len(p.entries) == 0 {
 			p.unsent.Free()
@@ -213,11 +224,11 @@ func (t *tailer) sendDue(ctx context.Context, conn *websocket.Conn) error {
 	return err
 }
 
-func (t *tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) error {
-	ctx, cancel := context.WithTimeout(ctx, tailTimeout)
-	defer cancel()
+func (t *tailer) send(ctx context.Context, client *pacer, entries []logql.Entry) error {
+	to := client.begin(ctx)
+	defer to.end()
 	for some := range slices.Chunk(entries, entriesAtOnce) {
-		if err := t.sendLines(ctx, conn, some); err != nil {
+		if err := t.sendLines(to, some); err != nil {
 			return err
 		}
 	}
@@ -226,16 +237,15 @@ func (t *tailer) send(ctx context.Context, conn *websocket.Conn, entries []logql
 		return nil
 	}
 	t.told = cursor
-	return wsjson.Write(ctx, conn, map[string]any{"streams": []any{}, "cursor": cursor})
-}
-
-func (t *tailer) sendLines(ctx context.Context, conn *websocket.Conn, entries []logql.Entry) error {
-	message, err := conn.Writer(ctx, websocket.MessageText)
-	if err != nil {
+	if err := json.NewEncoder(to).Encode(map[string]any{"streams": []any{}, "cursor": cursor}); err != nil {
 		return err
 	}
+	return to.endMessage()
+}
+
+func (t *tailer) sendLines(to *transfer, entries []logql.Entry) error {
 	flags := encodingFlags(t.request)
-	w := api.NewJSONWriter(message)
+	w := api.NewJSONWriter(to)
 	w.Raw("{")
 	writeFlags(w, flags)
 	w.Raw(`"streams":`)
@@ -247,5 +257,5 @@ func (t *tailer) sendLines(ctx context.Context, conn *websocket.Conn, entries []
 	if err := w.Flush(); err != nil {
 		return err
 	}
-	return message.Close()
+	return to.endMessage()
 }

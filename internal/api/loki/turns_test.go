@@ -139,12 +139,16 @@ func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
 	return near, nil
 }
 
-func (l *liveTail) openInMemory() {
+func (l *liveTail) serveInMemory() pipes {
 	listener := pipes{accepted: make(chan net.Conn)}
 	server := &http.Server{Handler: l.server, ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }()
 	l.t.Cleanup(func() { _ = server.Close() })
-	client := &http.Client{Transport: &http.Transport{DialContext: listener.dial}}
+	return listener
+}
+
+func (l *liveTail) openInMemory() {
+	client := &http.Client{Transport: &http.Transport{DialContext: l.serveInMemory().dial}}
 	var err error
 	l.conn, _, err = websocket.Dial(l.t.Context(), "http://node/loki/api/v1/tail?query="+url.QueryEscape(`{app="a"}`), &websocket.DialOptions{HTTPClient: client})
 	require.NoError(l.t, err)

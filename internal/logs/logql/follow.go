@@ -46,6 +46,7 @@ type Follower struct {
 	cursor  signal.Cursor
 	behind  bool
 	size    int    // that the next step may have
+	failed  int    // the size of the step that the last poll could not read, or zero
 	paging  []page // what is left of a step that is partly read
 	// unsentFrom, unless it is zero, is the time from which entries that were stamped ahead did not fit in the first poll.
 	unsentFrom int64
@@ -96,6 +97,9 @@ func (f *Follower) Cursor() signal.Cursor {
 // Behind reports whether the last poll has left something for the next.
 func (f *Follower) Behind() bool { return f.behind }
 
+// FailedStep returns how many commits or epochs the last poll failed to read. It is zero if that did not fail, or came to no step.
+func (f *Follower) FailedStep() int { return f.failed }
+
 // Read runs its argument on a snapshot, perhaps more than once. The Reader's Scanner must be a signal.History.
 type Read func(ctx context.Context, run func(context.Context, Reader) error) error
 
@@ -114,8 +118,10 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 		f.replacePage()
 	}
 	if err != nil {
+		f.failed = p.step.Size
 		return nil, f.askForLess(p, err)
 	}
+	f.failed = 0
 	entries = slices.DeleteFunc(entries, f.hasReturned)
 	f.note(entries)
 	f.behind = len(f.paging) > 0 || !p.step.Last
