@@ -143,7 +143,7 @@ func (c *Cluster) beat(ctx context.Context, to commit.Writer, in *calls.Heartbea
 	if to.Node == c.Self.Node {
 		err = c.handle(ctx, request, read)
 	} else {
-		err = c.transport.Call(ctx, to, request, read)
+		err = c.send(ctx, to, request, read)
 	}
 	if err != nil {
 		return err

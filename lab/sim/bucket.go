@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -44,7 +45,9 @@ type link struct {
 	bucket bucket.Bucket
 }
 
-func newLink(h *Host) link { return link{h, faults.Wrap(h.world.Store, h.world.Model)} }
+func newLink(h *Host) link {
+	return link{h, faults.Wrap(cmp.Or(h.Store, h.world.Store), h.world.Model)}
+}
 
 // send takes a request past the obstacles to the store, and its reply back.
 func send[T any](ctx context.Context, l link, op, key string, do func(context.Context, bucket.Bucket) (T, error)) (none T, err error) {

@@ -31,6 +31,8 @@ type Spec struct {
 	Echoes int
 	// Costs is what its work takes of its Cores.
 	Costs Costs
+	// Store, unless it is nil, is its bucket in place of the world's.
+	Store *bucket.Memory
 }
 
 // Host is one run of one process.

@@ -1,0 +1,185 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/base/round"
+	"pail/internal/base/wire"
+	"pail/internal/cluster/peer"
+	"pail/internal/compact"
+	"pail/internal/health"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// A copy of a bucket has the store's secret, and a catalog that names the nodes of the original. So the nodes that a new
+// one finds named are strangers, and each is unreachable until it has read an object that the new one has just put.
+// One that has also says which nodes are still strangers to itself, and so vouches for all the rest.
+
+// longestMeetingGap is the most time between two tries to meet a stranger.
+const longestMeetingGap = time.Minute
+
+// meetingLimit lets a stranger that has lost the bucket hold a new node up for as long as a dead one would.
+var meetingLimit = bucket.Limit{Timeout: health.DeadAfter}
+
+var errOtherBucket = errors.New("it does not find what this node has put, so one of them runs on a copy of the other's bucket")
+
+// strangers are the nodes that may be running on another copy of this store.
+type strangers struct {
+	mu   sync.Mutex
+	byID map[commit.NodeID]*stranger
+	puts atomic.Uint64
+}
+
+type stranger struct {
+	meeting *meeting // the last, or nil
+	// failures counts the meetings in which it answered, and showed nothing.
+	failures int
+	again    time.Time // when the next meeting may begin
+}
+
+type meeting struct {
+	done chan struct{}
+	err  error
+}
+
+// NamedBy returns the nodes that a catalog names, some of them twice.
+func NamedBy(c *catalog.Catalog) (named []commit.NodeID) {
+	roster := c.Roster()
+	for _, m := range roster.Members {
+		named = append(named, m.Node)
+	}
+	for _, a := range roster.Absent {
+		named = append(named, a.Node)
+	}
+	for _, w := range roster.Standbys {
+		named = append(named, w.Node)
+	}
+	for _, lane := range c.Current().Lanes {
+		named = append(named, lane.Writer)
+	}
+	return named
+}
+
+// send is the only way to the network. A ping of a stranger waits for no meeting until one has failed, since a slow store makes no peer suspect.
+func (c *Cluster) send(ctx context.Context, to commit.Writer, request []byte, each func([]byte) error) error {
+	if m := c.meetingWith(to, method(request[0]) == methodPing); m != nil {
+		select {
+		case <-m.done:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		if m.err != nil {
+			return m.err
+		}
+	}
+	return c.transport.Call(ctx, to, request, each)
+}
+
+// meetingWith returns nil if a node may be called at once.
+func (c *Cluster) meetingWith(to commit.Writer, ping bool) *meeting {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	s := c.strangers.byID[to.Node]
+	if s == nil || ping && s.failures == 0 {
+		return nil
+	}
+	if s.meeting != nil && (s.meeting.err == nil || time.Now().Before(s.again)) {
+		return s.meeting
+	}
+	m := &meeting{done: make(chan struct{})}
+	s.meeting = m
+	round.Go(func() error { return c.introduce(to) }, func(err error) {
+		c.strangers.mu.Lock()
+		defer c.strangers.mu.Unlock()
+		defer close(m.done)
+		m.err = err
+		if err == nil || errors.Is(err, peer.ErrUnreachable) {
+			return
+		}
+		if errors.Is(err, errOtherBucket) && s.failures == 0 {
+			c.Log.Warn("a node that the bucket names is kept apart", "addr", to.Addr, "why", err)
+		}
+		m.err = fmt.Errorf("%w: %s has not shown that it shares this node's bucket: %v", peer.ErrUnreachable, to.Addr, err)
+		s.again = time.Now().Add(min(health.SuspectAfter<<min(s.failures, 16), longestMeetingGap))
+		s.failures++
+	})
+	return m
+}
+
+// introduce has a stranger show that it shares this node's bucket. The first call spares a put for one that is dead.
+func (c *Cluster) introduce(to commit.Writer) error {
+	_, err := c.askToFind(to, "")
+	if isUnknownCall(err) { // an older build can show nothing, and an upgrade must go on
+		c.forgetStrangers(func(id commit.NodeID) bool { return id == to.Node })
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	ctx := bucket.WithLimit(c.life, bucket.JobLimit)
+	key := fmt.Sprintf("%s%s/%d", compact.ProbesFolder, c.Self.Node, c.strangers.puts.Add(1))
+	if _, err := c.Client.Put(ctx, key, []byte(key), bucket.Condition{}); err != nil {
+		return err
+	}
+	theirs, err := c.askToFind(to, key)
+	go func() { _ = c.Client.Delete(ctx, []string{key}) }() // the sweeper gets what this misses
+	if err == nil {
+		c.forgetStrangers(func(id commit.NodeID) bool { return !slices.Contains(theirs, id) })
+	}
+	return err
+}
+
+func (c *Cluster) forgetStrangers(known func(commit.NodeID) bool) {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	maps.DeleteFunc(c.strangers.byID, func(id commit.NodeID, _ *stranger) bool { return known(id) })
+}
+
+// askToFind returns the strangers of a node that finds a key in its bucket. It need not look for the empty key.
+func (c *Cluster) askToFind(to commit.Writer, key string) (theirs []commit.NodeID, err error) {
+	ctx, cancel := context.WithTimeoutCause(c.life, 2*meetingLimit.Timeout, fmt.Errorf("%w: %s is silent", peer.ErrUnreachable, to.Addr))
+	defer cancel()
+	found := false
+	err = c.transport.Call(ctx, to, request(methodFind, func(w *wire.Writer) { w.Text(key) }), func(reply []byte) error {
+		r := wire.NewReader(reply)
+		found = r.Bool()
+		theirs = wire.ReadList(r, func(r *wire.Reader) commit.NodeID { return commit.NodeID(r.Uint()) })
+		return r.Done()
+	})
+	if err == nil && key != "" && !found {
+		return nil, errOtherBucket
+	}
+	return theirs, err
+}
+
+func (c *Cluster) serveFind(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
+	key := r.Text()
+	if err := r.Done(); err != nil {
+		return err
+	}
+	found := false
+	var own []commit.NodeID
+	if key != "" {
+		_, err := c.Client.Get(bucket.WithLimit(ctx, meetingLimit), key, bucket.GetOptions{})
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return err
+		}
+		found = err == nil
+		c.strangers.mu.Lock()
+		own = slices.Sorted(maps.Keys(c.strangers.byID))
+		c.strangers.mu.Unlock()
+	}
+	return reply(message(func(w *wire.Writer) {
+		w.Bool(found)
+		wire.WriteList(w, own, func(id commit.NodeID, w *wire.Writer) { w.Uint(uint64(id)) })
+	}))
+}

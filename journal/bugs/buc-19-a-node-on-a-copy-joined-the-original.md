@@ -1,0 +1,25 @@
+# BUC-19: a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
+
+Status: fixed
+
+**Found by** a tester of the operator's tools, on real processes.
+
+**How it showed.** A node was started on a snapshot of a running store, as for a drill of a restore. It joined the running nodes, and if its id made it the zone's flusher, it committed their writes to the copy.
+They acknowledged those with tokens. 153 of 306 strict writes were lost, strong reads lacked them without a word, and `pail fsck` found no damage in either bucket.
+
+**Cause.** A copy has the store's secret, and a catalog that names the original's nodes. Nothing else was asked of a peer.
+
+**Fix.** The nodes that the roster and the checkpoint name when a node starts are strangers to it. It calls none of them, but for pings, until that one has read an object that the new node has just put under `probes/`.
+One that does not find it counts as unreachable, and the log says why. So the copy becomes a cluster of its own, as after the death of all its nodes.
+One that finds it says which nodes are strangers to itself, and so vouches for all the rest. That makes it one meeting for each start, and passes the doubt on if the original was out of reach at first.
+
+**Tests.** lab/sim/copy_test.go. `TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal` and `TestACopyStaysApartFromAnOriginalThatComesBackIntoReach` failed in every run without the fix.
+`TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket` guards it. The tester's script lost nothing afterwards.
+
+**Tried first.** With only the roster's nodes as strangers, a second node on the copy asked the original's writers how far their lanes were, and reported damage.
+Comparing the buckets' URLs was not tried: one bucket can have several, and two can have the same.
+
+**Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and turns to a standby.
+If every running node has lost it, the new one goes on without them. There is one new call between nodes. A node of an older build cannot answer it and is believed, so that an upgrade can go on.
+
+**What it does not cover.** Both sides must have this fix, and nothing may go on copying into a bucket that has nodes. docs/bucket.md says so.
