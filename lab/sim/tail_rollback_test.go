@@ -161,3 +161,36 @@ func tailsAcrossARollback(s *stage, prefixes []string) {
 		require.ElementsMatch(s.t, c.allLines(), tail.lines)
 	}
 }
+
+// Each repair puts the epochs further ahead of the clock, and the last finds no checkpoint that says so.
+func TestALiveTailSendsEachLineOnceAfterRepairsThatOutranTheClock(t *testing.T) {
+	for name, lost := range map[string][]string{
+		"both checkpoints":            {catalog.CheckpointKey, catalog.WitnessKey},
+		"the mark of a retention too": {catalog.CheckpointKey, catalog.WitnessKey, catalog.RetentionKey},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				at := time.Now()
+				h := s.start(both)
+				tail := s.openTail(h)
+				s.sendTailed(h, 0, at)
+				s.rest()
+				tail.catchUp(h)
+				forgettings["a repair"](s)
+				forgettings["a repair"](s)
+				s.sendTailed(s.start(both), 1, at)
+				s.rest()
+				time.Sleep(time.Minute)
+
+				s.killAll()
+				s.erase(lost...)
+				s.repair()
+				h = s.start(both)
+				s.sendTailed(h, 2, at)
+				tail.resume()
+				tail.catchUp(h)
+				require.ElementsMatch(t, []string{"0", "1", "2"}, tail.lines)
+			})
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
@@ -41,8 +42,10 @@ type FoundLane struct {
 func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c := First(random())
 	start := uint64(max(found.Now.UnixMilli(), 1))
+	if highest := r.highest(found.Blocks); highest > 0 {
+		start = max(start, highest+leap)
+	}
 	for _, old := range slices.Backward(r.All()) {
-		start = max(start, old.Generation+leap, old.Epoch+leap)
 		c.Shards = old.Shards
 		c.lag = old.lag
 	}
@@ -58,12 +61,27 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.Epoch = start
 	c.Holes = found.Holes
 	c.Retention = found.Retention
-	c.Retention.Version = max(start, r.RetentionVersion+1)
+	c.Retention.Version = start
 	c.terms = []term{{start, c.nonce}}
 	c.setLanes(slices.SortedFunc(slices.Values(found.Lanes), func(a, b FoundLane) int { return cmp.Compare(a.Lane.Lane, b.Lane.Lane) }))
 	c.blocks.inline = slices.SortedFunc(slices.Values(found.Blocks), func(a, b Block) int { return a.sortKey().compare(b.sortKey()) })
 	c.repage(random)
 	return c
+}
+
+// highest returns the highest generation or epoch of which a trace is left. Each earlier
+// rebuild may have leapt further ahead of the clock, and left its start as the version of the retention.
+func (r *Remains) highest(blocks []Block) uint64 {
+	highest := r.RetentionVersion
+	for _, old := range r.All() {
+		highest = max(highest, old.Generation, old.Epoch)
+	}
+	for _, b := range blocks {
+		if b.Kind == signal.Logs {
+			highest = max(highest, signal.ReadArrivals(b.Note).Last)
+		}
+	}
+	return highest
 }
 
 // setLanes sets the lanes, and the epochs from Floor on.
