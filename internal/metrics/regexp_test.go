@@ -99,3 +99,21 @@ func TestInfoIsNeitherSlowNorWrongForARegexp(t *testing.T) {
 	_, err = ask(`info(` + longName + `, {__name__=~"` + strings.Repeat("(?:a*){1000}", 5) + `[bc]"})`)
 	require.ErrorContains(t, err, "the regular expressions of info pass the limit")
 }
+
+// A function over a subquery drops the names of the series that are marked to lose them.
+func TestANameThatLabelReplaceHasSetIsKept(t *testing.T) {
+	b := newBench(t, nil)
+	b.write([]row{{labels: labels.FromStrings("__name__", "m", "job", "api"), t: epoch, f: 1}})
+	for arguments, want := range map[string]float64{
+		`"__name__", "x", "", ""`:       1,
+		`"__name__", "x", "job", "api"`: 1,
+		`"__name__", "x", "job", "web"`: 0,
+		`"other", "x", "", ""`:          0,
+	} {
+		series := `last_over_time(label_replace(m * 1, ` + arguments + `)[1s:1ms])`
+		named := `label_replace(` + series + `, "name", "$1", "__name__", "(.+)") unless on (name) vector(0)`
+		count, err := evaluate(t.Context(), b.Scanner(tenant), `count(`+named+`) or vector(0)`, epoch)
+		require.NoError(t, err)
+		require.Equal(t, want, count, arguments)
+	}
+}

@@ -27,14 +27,20 @@ func init() {
 type relabeler interface {
 	// prepare is called once, at the first step. Its error is the query's fault.
 	prepare() error
-	relabel(context.Context, labels.Labels) (labels.Labels, error)
+	relabel(context.Context, labels.Labels) (relabeled, error)
+}
+
+type relabeled struct {
+	labels labels.Labels
+	// named means that the name was set, so that it stays even if the series had lost its own.
+	named bool
 }
 
 // adopted is one call of a relabeler, over all its steps.
 type adopted struct {
 	relabeler
 	ctx  context.Context
-	made map[labels.Labels]labels.Labels // nil before the first step
+	made map[labels.Labels]relabeled // nil before the first step
 }
 
 // calls holds each *adopted by the last argument of its call. The engine gives a function nothing else.
@@ -82,7 +88,7 @@ func relabelStep(vectors []promql.Vector, _ promql.Matrix, args parser.Expressio
 	found, _ := calls.Load(args[len(args)-1])
 	call := found.(*adopted)
 	if call.made == nil {
-		call.made = map[labels.Labels]labels.Labels{}
+		call.made = map[labels.Labels]relabeled{}
 		if err := call.prepare(); err != nil {
 			panic(err)
 		}
@@ -96,7 +102,8 @@ func relabelStep(vectors []promql.Vector, _ promql.Matrix, args parser.Expressio
 			}
 			call.made[sample.Metric] = made
 		}
-		sample.Metric = made
+		sample.Metric = made.labels
+		sample.DropName = sample.DropName && !made.named
 		h.Out = append(h.Out, sample)
 	}
 	return h.Out, nil

@@ -69,20 +69,20 @@ func (c *infoCheck) prepare() error {
 	return nil
 }
 
-func (c *infoCheck) relabel(ctx context.Context, metric labels.Labels) (labels.Labels, error) {
+func (c *infoCheck) relabel(ctx context.Context, metric labels.Labels) (relabeled, error) {
 	name := metric.Get(model.MetricNameLabel)
 	c.steps += c.forSeries + c.forByte*len(name)
 	if c.steps > maxInfoSteps {
-		return metric, errInfoSteps
+		return relabeled{}, errInfoSteps
 	}
 	for given, own := range c.names {
 		matches, err := own.Matches(ctx, name)
 		if err != nil {
-			return metric, err
+			return relabeled{}, err
 		}
 		if matches != given.Matches(name) {
-			return metric, refusal.Invalid.Errorf("info cannot tell whether %.100q matches %.200s: list the names, without folding case", name, given)
+			return relabeled{}, refusal.Invalid.Errorf("info cannot tell whether %.100q matches %.200s: list the names, without folding case", name, given)
 		}
 	}
-	return metric, nil
+	return relabeled{labels: metric}, nil
 }

@@ -58,12 +58,12 @@ func (r *replacement) prepare() (err error) {
 	return nil
 }
 
-func (r *replacement) relabel(ctx context.Context, metric labels.Labels) (labels.Labels, error) {
+func (r *replacement) relabel(ctx context.Context, metric labels.Labels) (relabeled, error) {
 	value := metric.Get(r.source)
 	places, err := r.compiled.Find(ctx, value)
 	if err != nil || places == nil {
-		return metric, err
+		return relabeled{labels: metric}, err
 	}
 	replaced := r.compiled.Expand(nil, r.template, value, places)
-	return labels.NewBuilder(metric).Set(r.target, string(replaced)).Labels(), nil
+	return relabeled{labels: labels.NewBuilder(metric).Set(r.target, string(replaced)).Labels(), named: r.target == model.MetricNameLabel}, nil
 }
