@@ -65,7 +65,8 @@ type Builder struct {
 	src        signal.Source
 	write      signal.Write
 	size, paid int
-	held       int // by Hold
+	held       int   // by Hold
+	refused    error // by the source, which is no fault of the request
 	// content is the request in a form that does not depend on how it was
 	// encoded. The write's id is its hash.
 	content wire.Writer
@@ -90,13 +91,17 @@ func Build(src signal.Source, fill func(*Builder) error) (signal.Write, error) {
 	defer b.release()
 	b.src, b.write, b.size, b.paid, b.timeless = src, signal.Write{Kind: signal.Logs}, 0, 0, false
 	b.held = 0
+	b.refused = nil
 	b.timed = false
 	b.content.Byte(byte(signal.Logs))
 	b.content.Text(src.Tenant)
 	b.content.Text(src.IdempotencyKey)
-	if err := fill(b); refusal.Of(err) != refusal.Unavailable {
+	switch err := fill(b); {
+	case b.refused != nil:
+		return signal.Write{}, b.refused
+	case refusal.Of(err) != refusal.Unavailable:
 		return signal.Write{}, err
-	} else if err != nil {
+	case err != nil:
 		return signal.Write{}, refusal.Invalid.Errorf("read the logs: %w", err)
 	}
 	if err := b.finish(); err != nil {
@@ -121,7 +126,7 @@ func (b *Builder) Spend(bytes int) error {
 	}
 	if due := b.size - b.paid; due > chargeStep {
 		b.paid = b.size
-		return b.src.Charge(2 * due) // a slice grows by being copied
+		return b.charge(2 * due) // a slice grows by being copied
 	}
 	return nil
 }
@@ -133,7 +138,13 @@ func (b *Builder) Hold(bytes int) error {
 		return nil
 	}
 	b.held = bytes
-	return b.src.Charge(due)
+	return b.charge(due)
+}
+
+func (b *Builder) charge(bytes int) error {
+	err := b.src.Charge(bytes)
+	b.refused = cmp.Or(b.refused, err)
+	return err
 }
 
 func (b *Builder) keep(v []byte) span {

@@ -2,15 +2,19 @@ package group
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql"
+	"pail/internal/signal"
 )
 
 func TestEveryTextComesBackFromTheCodecThatSuitsIt(t *testing.T) {
@@ -110,4 +114,16 @@ func FuzzColumns(f *testing.F) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(compressed, text))
 	})
+}
+
+func TestAWriteThatTheNodeStopsDecodingIsNotCalledInvalid(t *testing.T) {
+	for _, stop := range []error{context.Canceled, refusal.Unavailable.Errorf("this node is shutting down")} {
+		src := signal.Source{Memory: func(int64) error { return stop }}
+		for _, charge := range []func(*Builder, int) error{(*Builder).Spend, (*Builder).Hold} {
+			_, err := Build(src, func(b *Builder) error { return fmt.Errorf("a stream: %w", charge(b, 2*chargeStep)) })
+			require.Equal(t, stop, err)
+		}
+	}
+	_, err := Build(signal.Source{}, func(*Builder) error { return io.ErrUnexpectedEOF })
+	require.Equal(t, refusal.Invalid, refusal.Of(err))
 }
