@@ -2,6 +2,7 @@ package traces
 
 import (
 	"bytes"
+	"math"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -228,7 +229,7 @@ func (c *canonicalizer) appendValue(b []byte, num protowire.Number, src []byte, 
 			case valueInt:
 				b = appendNumber(b[:start], num, protowire.VarintType, f.Uint())
 			case valueDouble:
-				b = appendNumber(b[:start], num, protowire.Fixed64Type, f.Fixed64())
+				b = appendNumber(b[:start], num, protowire.Fixed64Type, oneNaN(f.Fixed64()))
 			case valueArray, valueMap:
 				b = c.appendList(b[:start], num, f.Bytes(), depth+1)
 			}
@@ -256,4 +257,12 @@ func (c *canonicalizer) appendList(b []byte, num protowire.Number, src []byte, d
 		c.finish(&f)
 		return b
 	})
+}
+
+// oneNaN gives every NaN the bits that most senders give it. JSON does not carry them.
+func oneNaN(bits uint64) uint64 {
+	if math.IsNaN(math.Float64frombits(bits)) {
+		return 0x7FF8 << 48
+	}
+	return bits
 }

@@ -127,6 +127,15 @@ func TestIdentityIgnoresEncodingButNotContent(t *testing.T) {
 	require.Equal(t, before, findSpans(t, s, 1))
 }
 
+func TestASpanCountsOnceWhateverTheBitsOfItsNaN(t *testing.T) {
+	s := newStore()
+	for _, bits := range []uint64{0x7FF8 << 48, 0xFFF8 << 48, math.Float64bits(math.NaN())} {
+		value := appendNumber(nil, valueDouble, protowire.Fixed64Type, bits)
+		commitSpans(t, s, spanOf(1, 1, nest(spanAttributes, nest(pairKey, []byte("ratio")), nest(pairValue, value))))
+	}
+	require.Len(t, findSpans(t, s, 1), 1)
+}
+
 func TestInvalidSpansAreRejectedAlone(t *testing.T) {
 	deep := nest(valueString)
 	for range maxDepth + 1 {
