@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
 - [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
+- [BUC-19](buc-19-a-node-on-a-copy-joined-the-original.md): a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
@@ -108,6 +109,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-16](log-16-names-of-other-hours.md): a list of services for the last hour had those of five hours ago
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
+- [LOG-18](log-18-a-write-cut-short-was-called-invalid.md): a log write that a node stopped decoding as it shut down got 400
 - [LOG-5, MET-10](log-5-regexps-missed-matches.md): regular expressions missed what they match, or matched too much
 - [LOG-6](log-6-json-index-took-another-value.md): `| json first="errors[0]"` returned another field's value
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -142,6 +144,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PQL-6](pql-6-a-limit-of-memory-blamed-compaction.md): a query that was stopped for the tails' memory at all eight starts was told that compaction had passed it
 - [PQL-7](pql-7-one-tenant-held-up-cold-scans.md): while a cache warmed, one tenant's slow scan held up those of all others
 - [PQL-8](pql-8-sort-by-label-could-not-be-stopped.md): `sort_by_label` over long labels could not be stopped, and took memory that nobody paid for
+- [PQL-9](pql-9-a-name-from-label-replace-was-dropped.md): a name that `label_replace` had set was dropped again over a subquery
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
@@ -209,6 +212,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-12](tai-12-a-slow-link-and-a-large-step.md): on a slow link a live tail never got past one large step, and `Follow` said nothing
+- [TAI-13](tai-13-a-repair-numbered-epochs-again.md): a third repair numbered its epochs below those in the blocks, so tails skipped lines or sent them twice
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return
@@ -226,6 +230,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
 - [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
+- [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows
