@@ -48,6 +48,10 @@ type pass struct {
 	state         *state
 	// recorded holds, by rule, the series to mark stale if they do not come again.
 	recorded map[string][]labels.Labels
+	// strays has an entry for each rule that has looked for them.
+	strays map[string][]stray
+	// earlyCommits counts its commits of samples without a state, which may leave strays.
+	earlyCommits int
 	// lenient makes a query that is refused its rule's failure, and not the pass's.
 	lenient   bool
 	templates *expander // of the evaluation under way
@@ -90,6 +94,7 @@ func (p *pass) fork() *pass {
 	c := *p
 	c.state = p.state.clone()
 	c.recorded = maps.Clone(p.recorded)
+	c.strays = maps.Clone(p.strays)
 	c.postponed = maps.Clone(p.postponed)
 	c.unmade = maps.Clone(p.unmade)
 	c.writes = slices.Clip(p.writes)
@@ -118,6 +123,10 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 		sofar := p.fork()
 		if err := p.evaluate(ctx, at); err != nil {
 			sofar.group = p.group // which the answers read ahead belong to
+			if p.earlyCommits > sofar.earlyCommits {
+				sofar.earlyCommits = p.earlyCommits
+				clear(sofar.strays)
+			}
 			*p = *sofar
 			if at == first {
 				return err
@@ -229,6 +238,7 @@ func (p *pass) commitSamples(ctx context.Context) error {
 	if len(p.writes) == 0 {
 		return nil
 	}
+	p.earlyCommits++
 	if err := p.Commit(ctx, p.writes...); err != nil {
 		return err
 	}
@@ -288,7 +298,7 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 }
 
 func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
-	before, err := p.recordedBefore(ctx, r.key, at)
+	before, err := p.liveSeries(ctx, r.key, at)
 	if err != nil {
 		return err
 	}
@@ -297,21 +307,45 @@ func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 			return err
 		}
 		p.recorded[r.key] = seriesOf(samples)
+		if strays := p.strays[r.key]; len(strays) > 0 {
+			p.strays[r.key] = straysFrom(strays, p.dataTime(at).UnixMilli())
+		}
 		return nil
 	})
+}
+
+// liveSeries returns the series that an evaluation of a rule must mark stale, unless it gives them.
+func (p *pass) liveSeries(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
+	before, err := p.recordedBefore(ctx, key, at)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.lookForStrays(ctx, key, before, at); err != nil {
+		return nil, err
+	}
+	return withStrays(before, p.strays[key], p.dataTime(at).UnixMilli()), nil
+}
+
+// lastEvaluation returns the time of a rule's evaluation before one, or of that one if it is the first.
+func (p *pass) lastEvaluation(key string, at int64) int64 {
+	result, evaluated := p.state.Rules[key]
+	if !evaluated {
+		return at
+	}
+	if last := p.state.evaluated(); last < at {
+		return last
+	}
+	return cmp.Or(result.Last, at-p.group.Interval.Milliseconds())
 }
 
 // recordedBefore returns the series of a rule's last evaluation. If another node made that, making it again finds them.
 func (p *pass) recordedBefore(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
 	before, known := p.recorded[key]
-	result, evaluated := p.state.Rules[key]
+	_, evaluated := p.state.Rules[key]
 	if known || !evaluated {
 		return before, nil
 	}
-	last := p.state.evaluated()
-	if last >= at {
-		last = cmp.Or(result.Last, at-p.group.Interval.Milliseconds())
-	}
+	last := p.lastEvaluation(key, at)
 	text := p.latest.textAt(last)
 	r := text.rule(key)
 	if r == nil || r.Alerting || r.broken != nil {

@@ -264,7 +264,7 @@ func (p *pass) rulesAt(at int64) (rules []*Rule) {
 
 // end is the evaluation of a rule that has been removed.
 func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) error {
-	series, err := p.recordedBefore(ctx, r.key, at)
+	series, err := p.liveSeries(ctx, r.key, at)
 	if err != nil {
 		return err
 	}
@@ -280,6 +280,7 @@ func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) error
 	_ = p.write(nil, series, at)
 	*result = Result{Alerts: active, Owed: result.Owed}
 	p.recorded[r.key] = nil
+	p.strays[r.key] = nil
 	clear(p.ahead) // they may hold those series
 	return nil
 }
@@ -290,6 +291,7 @@ func (p *pass) forgetRemoved(key string, at int64) {
 	if len(result.Alerts) == 0 && (result.Owed == 0 || !p.latest.hasRuleSince(key, at)) {
 		delete(p.state.Rules, key)
 		delete(p.recorded, key)
+		delete(p.strays, key)
 	}
 }
 

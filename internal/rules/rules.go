@@ -74,6 +74,8 @@ type Group struct {
 	sources map[*Rule][]source // of the rules of all its texts
 	written map[string]bool    // the metrics that its tenant's rules write
 	local   *local
+	// namesakes has all the writers of each metric that it records, if there are several.
+	namesakes map[string][]source
 }
 
 // groupID spreads groups over times, nodes and streams. A tenant can choose names that give another's id.

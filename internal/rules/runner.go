@@ -55,6 +55,7 @@ type runner struct {
 	// Only run uses these.
 	state         *state // the last one committed, with what others have since; nil until it has been read
 	recorded      map[string][]labels.Labels
+	strays        map[string][]stray
 	inDoubt       bool // its last commit failed, and may have landed
 	refusedSince  time.Time
 	oldSince      time.Time        // since when it has had evaluations to make that are older than maxBehind
@@ -231,6 +232,9 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 	}
 	err = r.work(ctx, p)
 	r.wanted = memory.wanted
+	if err != nil && p.earlyCommits > 0 {
+		clear(r.strays)
+	}
 	if errors.Is(err, errOutgrown) {
 		return nil // the next step waits for more memory
 	}
@@ -239,6 +243,7 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 	}
 	if err := p.commit(ctx, r.state); err != nil {
 		r.inDoubt = true
+		clear(r.strays)
 		return err
 	}
 	r.keep(p, time.Since(began))
@@ -296,7 +301,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	p := &pass{
 		store: store{watched{r.store.Backend, r}}, throttle: r.Throttle, latest: g, group: g, state: r.state.clone(), recorded: maps.Clone(r.recorded), unwritten: map[string]bool{},
 		until: until.UnixMilli(), ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers,
-		paces: paces, made: map[string]int{}, stuck: map[string]bool{},
+		strays: maps.Clone(r.strays), paces: paces, made: map[string]int{}, stuck: map[string]bool{},
 		postponed: map[string]bool{}, unmade: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
@@ -373,6 +378,7 @@ func (r *runner) keep(p *pass, took time.Duration) {
 	r.inDoubt = false
 	r.state = p.state
 	r.recorded = p.recorded
+	r.strays = p.strays
 	if !p.excused {
 		r.refusedSince = time.Time{}
 	}
@@ -407,11 +413,15 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 	}
 	if r.state == nil || found.At != known.At {
 		r.recorded, r.refusedSince = map[string][]labels.Labels{}, time.Time{}
+		r.strays = map[string][]stray{}
 	}
 	// A rival that committed for the same time may have gone further with what a rule owes.
-	maps.DeleteFunc(r.recorded, func(key string, _ []labels.Labels) bool {
-		return heard.Rules[key].Owed != known.Rules[key].Owed
-	})
+	for key := range r.recorded {
+		if heard.Rules[key].Owed != known.Rules[key].Owed {
+			delete(r.recorded, key)
+			delete(r.strays, key)
+		}
+	}
 	heard.endAgain(known)
 	if r.state == nil && r.now().Sub(time.UnixMilli(heard.evaluated())) > g.Interval+resendEvery { // no node would have seen a restart
 		heard.forgetYoung()

@@ -51,6 +51,7 @@ func link(groups []*Group) (complete bool) {
 	}
 	for _, g := range groups {
 		g.written = written
+		g.namesakes = l.namesakesOf(g)
 		g.sources = map[*Rule][]source{}
 		l.addReaders(g, g)
 	}
@@ -81,6 +82,19 @@ func (l *linker) addWriters(g *Group) {
 			}
 		}
 	}
+}
+
+func (l *linker) namesakesOf(g *Group) (found map[string][]source) {
+	for _, r := range g.rulesSince(0) {
+		if r.Alerting || len(l.writers[r.Name]) < 2 {
+			continue
+		}
+		if found == nil {
+			found = map[string][]source{}
+		}
+		found[r.Name] = l.writers[r.Name]
+	}
+	return found
 }
 
 func (l *linker) addReaders(g, text *Group) {

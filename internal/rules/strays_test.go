@@ -1,0 +1,115 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/signal"
+)
+
+const (
+	recordDown = "record: down, expr: up == 0"
+	alertDown  = "alert: Down, expr: down, for: 1m"
+)
+
+func TestASuccessorEndsASeriesThatALateSampleTookFromTheLastEvaluation(t *testing.T) {
+	for name, next := range map[string]string{"kept": recordDown, "removed": "record: other, expr: up"} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(recordDown, alertDown)
+				r.write(plus(t0, 15), 0, "up")
+				kill := r.start()
+				until(t0, 22)
+				r.write(plus(t0, 19), 1, "up")
+				kill()
+				r.load(next, alertDown)
+				r.start()
+				until(t0, 31)
+				assert.Empty(r.t, r.values("down"))
+				until(t0, 200)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
+}
+
+// stateless is a Backend that can be made to take samples, but no state.
+type stateless struct {
+	Backend
+	on *atomic.Bool
+}
+
+func (b stateless) Commit(ctx context.Context, writes ...signal.Write) error {
+	if b.on.Load() && slices.ContainsFunc(writes, func(w signal.Write) bool { return w.Kind == signal.Logs }) {
+		return errDown
+	}
+	return b.Backend.Commit(ctx, writes...)
+}
+
+func TestASeriesThatWasCommittedWithoutAStateIsEnded(t *testing.T) {
+	for _, second := range []int{0, 20} {
+		for _, replaced := range []bool{false, true} {
+			t.Run(fmt.Sprint(second, replaced), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0, failing := r.load(recordDown, alertDown), new(atomic.Bool)
+					r.write(plus(t0, second-5), 0, "up")
+					node := r.newRuler()
+					node.store = store{stateless{r, failing}}
+					failing.Store(second == 0)
+					kill := r.run(node)
+					until(t0, second-1)
+					failing.Store(true)
+					until(t0, second+2)
+					assert.NotEmpty(r.t, r.values("down"))
+					r.write(plus(t0, second-1), 1, "up")
+					failing.Store(false)
+					if replaced {
+						kill()
+						r.start()
+					}
+					until(t0, 200)
+					assert.Empty(r.t, r.story())
+				})
+			})
+		}
+	}
+}
+
+func TestASuccessorEndsASeriesFromBeforeAFailedEvaluation(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, "groups: [{name: g, interval: 10s, limit: 1, rules: [{"+recordDown+"}]}]")
+		r.write(plus(t0, 5), 0, "up", "job", "a")
+		r.write(plus(t0, 15), 0, "up", "job", "b")
+		r.write(plus(t0, 35), 1, "up", "job", "a")
+		kill := r.start()
+		until(t0, 32)
+		kill()
+		r.start()
+		until(t0, 41)
+		assert.Empty(r.t, r.values(`down{job="a"}`))
+	})
+}
+
+// Every sample of b and of c has a time of the group g, or will have had when that is taken over.
+func TestASuccessorEndsNoSeriesOfAnotherWriter(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, `groups:
+- {name: slow, interval: 1m, rules: [{record: down, expr: 'up{job="b"} == 0'}]}
+- {name: g, interval: 1s, rules: [{record: down, expr: 'up{job="a"} == 0'}]}
+- {name: h, interval: 10s, rules: [{record: down, expr: 'up{job="d"} == 0'}]}`)
+		r.write(t0, 0, "up", "job", "b")
+		r.write(plus(t0, 60), 0, "down", "job", "c")
+		r.write(plus(t0, 45).Add(1e6), 0, "down", "job", "c")
+		kill := r.start()
+		until(t0, 60)
+		kill()
+		r.start()
+		until(t0, 100)
+		assert.Len(r.t, r.values("down"), 2)
+	})
+}
