@@ -61,8 +61,8 @@ func TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound(t *testing.T) {
 		}
 		return new(catalog.Remains).Rebuild(found, rand.Uint64)
 	}
-	a := anchorOf(rebuild(1000, 1, 2))
-	require.False(t, a.holdsIn(rebuild(2000)), "the first writer may have recorded nothing")
-	require.True(t, a.holdsIn(rebuild(2000, 1)), "the block is there")
-	require.True(t, a.holdsIn(rebuild(1000)), "the repair is the same")
+	a := anchorOf(rebuild(1e9, 1, 2))
+	require.False(t, a.holdsIn(rebuild(2e9)), "the first writer may have recorded nothing")
+	require.True(t, a.holdsIn(rebuild(2e9, 1)), "the block is there")
+	require.True(t, a.holdsIn(rebuild(1e9)), "the repair is the same")
 }

@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** It starts past every trace: both checkpoints, the version of the retention, which each rebuild sets to its start, and the epochs in the notes of log blocks.
 
 **Test.** lab/sim `TestALiveTailSendsEachLineOnceAfterRepairsThatOutranTheClock`, which failed 5 of 5 without the fix. The tester's script passed afterwards.
+`TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound` had set the clock to 17 minutes after 1970, which is less than one leap. It now uses 2001, and demands the same.
 
 **Cost.** None.
