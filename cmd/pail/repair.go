@@ -23,7 +23,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	var plan *inspect.Plan
 	var failure error
 	err := c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		plan, failure = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: c.Apply, Signals: node.Signals, Random: random})
+		plan, failure = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: c.Apply, Signals: node.Signals, Random: random, Patience: inspect.DefaultPatience})
 		if len(plan.Steps) == 0 {
 			return plan, failure
 		}

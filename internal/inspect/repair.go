@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ const (
 	maxPasses = 10
 	// longestRequest is how late a request may land after its sender has given up.
 	longestRequest = time.Minute
+	// DefaultPatience outlasts the time between two sweeps, each of which begins with any objection.
+	DefaultPatience = 15 * time.Second
 )
 
 // RepairOptions configures Repair.
@@ -31,6 +34,8 @@ type RepairOptions struct {
 	Apply   bool
 	Signals func(*keys.Hasher) signal.Set
 	Random  func() uint64
+	// Patience is how long running nodes may take to store a checkpoint, or to object to one that was put back.
+	Patience time.Duration
 }
 
 // Repair mends what Fsck finds, or only says how it would.
@@ -52,11 +57,40 @@ func Repair(ctx context.Context, client *bucket.Client, opt RepairOptions) (*Pla
 		if errors.Is(err, commit.ErrLaneOver) {
 			continue // the bucket stalled, and the leader took the repair's own lane for a dead one
 		}
-		if err != nil || !r.Apply || !r.acted {
+		if err != nil || !r.Apply {
+			return &r.plan, err
+		}
+		if r.acted {
+			continue
+		}
+		if again, err := r.awaitObjections(ctx); err != nil || !again {
 			return &r.plan, err
 		}
 	}
 	return &r.plan, fmt.Errorf("the store is still damaged after %d passes: find what keeps changing it", maxPasses)
+}
+
+// awaitObjections reports, once, that a store which seemed sound must be checked again, since no node went on from its checkpoint.
+// A bucket that was put back whole is sound until a running node has stored its own checkpoint as the witness.
+func (r *repairer) awaitObjections(ctx context.Context) (again bool, err error) {
+	if r.Patience == 0 || len(r.plan.Steps)+len(r.plan.Unmendable) > 0 {
+		return false, nil
+	}
+	until := time.Now().Add(r.Patience)
+	r.Patience = 0
+	var first string
+	for time.Now().Before(until) {
+		object, err := r.client.Get(ctx, catalog.CheckpointKey, bucket.GetOptions{})
+		if errors.Is(err, bucket.ErrNotFound) {
+			return true, nil
+		}
+		first = cmp.Or(first, object.ETag)
+		if err != nil || object.ETag != first {
+			return false, err
+		}
+		round.Sleep(ctx, time.Second)
+	}
+	return true, nil
 }
 
 type repairer struct {

@@ -84,6 +84,33 @@ func (s *stage) repair() *inspect.Plan {
 	return plan
 }
 
+func TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore(t *testing.T) {
+	for _, idle := range []time.Duration{8 * time.Second, 11 * time.Second, 14 * time.Second} {
+		t.Run(idle.String(), func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.ExpectDamage()
+				usual := both
+				usual.Sweep = compact.DefaultSweepTimes
+				h := s.start(usual)
+				require.True(t, bucketPush(s, h, "kept"))
+				time.Sleep(5 * time.Second)
+				old := s.backUp("")
+				time.Sleep(idle)
+				s.erase(s.Keys("")...)
+				s.putBack(old)
+
+				client := bucket.NewClient(s.Store, bucket.ClientOptions{})
+				defer client.Close()
+				_, err := inspect.Repair(s.life, client, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: inspect.DefaultPatience})
+				require.NoError(t, err)
+				time.Sleep(time.Minute)
+				lines, exchange := bucketLines(s, h)
+				require.Equal(t, []string{"kept"}, lines, exchange.Text)
+			})
+		})
+	}
+}
+
 // rightOrRefused requires that no read is answered without each of the first slots.
 func (s *stage) rightOrRefused(h *Host, slots int, tokens []string) {
 	for _, book := range s.books {
