@@ -298,7 +298,7 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 }
 
 func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
-	before, err := p.liveSeries(ctx, r.key, at)
+	before, later, err := p.liveSeries(ctx, r.key, at)
 	if err != nil {
 		return err
 	}
@@ -307,23 +307,33 @@ func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 			return err
 		}
 		p.recorded[r.key] = seriesOf(samples)
-		if strays := p.strays[r.key]; len(strays) > 0 {
-			p.strays[r.key] = straysFrom(strays, p.dataTime(at).UnixMilli())
-		}
+		p.strays[r.key] = later
 		return nil
 	})
 }
 
-// liveSeries returns the series that an evaluation of a rule must mark stale, unless it gives them.
-func (p *pass) liveSeries(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
-	before, err := p.recordedBefore(ctx, key, at)
+// liveSeries returns the series that an evaluation of a rule must mark stale unless it gives them, and those that a later one must.
+func (p *pass) liveSeries(ctx context.Context, key string, at int64) (before []labels.Labels, later []stray, err error) {
+	before, err = p.recordedBefore(ctx, key, at)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := p.lookForStrays(ctx, key, before, at); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return withStrays(before, p.strays[key], p.dataTime(at).UnixMilli()), nil
+	inherited, err := p.inheritedSeries(ctx, key, at)
+	if err != nil {
+		return nil, nil, err
+	}
+	before = slices.Clip(before)
+	for _, s := range slices.Concat(p.strays[key], inherited) {
+		if s.last < p.dataTime(at).UnixMilli() {
+			before = append(before, s.series)
+		} else {
+			later = append(later, s)
+		}
+	}
+	return before, later, nil
 }
 
 // lastEvaluation returns the time of a rule's evaluation before one, or of that one if it is the first.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 
 	"pail/internal/base/refusal"
@@ -259,12 +260,18 @@ func (p *pass) rulesAt(at int64) (rules []*Rule) {
 			rules = append(rules, &Rule{key: key, removed: true})
 		}
 	}
+	for _, key := range p.passedThrough(at) {
+		rules = append(rules, &Rule{key: key, removed: true})
+	}
 	return append(rules, p.group.Rules...)
 }
 
 // end is the evaluation of a rule that has been removed.
-func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) error {
-	series, err := p.liveSeries(ctx, r.key, at)
+func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) (err error) {
+	var series []labels.Labels
+	if !p.latest.hasMoved(r.key, at) {
+		series, _, err = p.liveSeries(ctx, r.key, at)
+	}
 	if err != nil {
 		return err
 	}

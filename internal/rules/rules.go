@@ -76,6 +76,9 @@ type Group struct {
 	local   *local
 	// namesakes has all the writers of each metric that it records, if there are several.
 	namesakes map[string][]source
+	// movedOut has the rules of its earlier texts whose series another has taken over. movedIn has, by key, those whose series its own have.
+	movedOut map[*Rule]bool
+	movedIn  map[string][]recorder
 }
 
 // groupID spreads groups over times, nodes and streams. A tenant can choose names that give another's id.
@@ -307,7 +310,7 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		}
 		maps.Copy(r.Labels, from.Labels)
 		maps.Copy(r.Labels, f.Labels)
-		identity := fmt.Sprintf("%t%q%q", r.Alerting, r.Name, r.Labels)
+		identity := r.identity()
 		hash := xxh3.HashString128(identity)
 		seen[hash]++
 		r.key = fmt.Sprintf("%x", xxh3.HashStringSeed(identity, uint64(seen[hash])))
@@ -328,6 +331,9 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 	g.layered = isLayered(g.Rules)
 	return g, nil
 }
+
+// identity is what rules have in common if they write the same series, or send the same alerts, for the same answer.
+func (r *Rule) identity() string { return fmt.Sprintf("%t%q%q", r.Alerting, r.Name, r.Labels) }
 
 // compile finds the expression's language. The few expressions that are valid in
 // both, such as count_over_time({service_name="a"}[5m]), are PromQL only if

@@ -62,6 +62,7 @@ func link(groups []*Group) (complete bool) {
 		}
 	}
 	order(groups)
+	linkMoves(groups)
 	return complete
 }
 

@@ -66,6 +66,9 @@ type Result struct {
 	Replay  replay   `json:"replay,omitzero"`
 }
 
+// hasFailed reports whether the last evaluation failed for good.
+func (r Result) hasFailed() bool { return r.Error != "" && r.Owed == 0 }
+
 // Alert is one series of an alerting rule, from when it first appeared. Times are in Unix milliseconds.
 type Alert struct {
 	Labels      labels.Labels     `json:"labels"`

@@ -76,20 +76,26 @@ func (p *pass) lookForStrays(ctx context.Context, key string, known []labels.Lab
 		return nil
 	}
 	since := w.dataTime(last)
-	if result := p.state.Rules[key]; result.Error != "" && result.Owed == 0 { // a failure leaves its series as they were
+	if p.state.Rules[key].hasFailed() { // a failure leaves its series as they were
 		since -= lookback.Milliseconds()
 	}
-	found, err := p.storedSeries(ctx, w, since)
-	if err == nil {
-		isKnown := hashesOf(known)
-		found = slices.DeleteFunc(found, func(s stray) bool { return s.last <= w.dataTime(last) && isKnown[s.series.Hash()] })
-		found, err = p.withoutOthers(ctx, w, found)
-	}
+	found, err := p.straysOf(ctx, w, since, known, w.dataTime(last))
 	if p.waitsForStrays(key, err) {
 		return err
 	}
 	p.strays[key] = found
 	return nil
+}
+
+// straysOf returns the series that a rule has stored since some time, but for some that are known up to another.
+func (p *pass) straysOf(ctx context.Context, w recorder, since int64, known []labels.Labels, knownUntil int64) ([]stray, error) {
+	found, err := p.storedSeries(ctx, w, since)
+	if err != nil {
+		return nil, err
+	}
+	isKnown := hashesOf(known)
+	found = slices.DeleteFunc(found, func(s stray) bool { return s.last <= knownUntil && isKnown[s.series.Hash()] })
+	return p.withoutOthers(ctx, w, found)
 }
 
 // waitsForStrays reports whether a rule should try again to find them. It does not for longer than they would stay in sight.
@@ -183,27 +189,6 @@ func (p *pass) seriesAt(ctx context.Context, w recorder, t int64) ([]labels.Labe
 		return nil, err
 	}
 	return seriesOf(found), nil
-}
-
-// withStrays adds to some series the strays whose last sample is before a time.
-func withStrays(series []labels.Labels, strays []stray, t int64) []labels.Labels {
-	series = slices.Clip(series)
-	for _, s := range strays {
-		if s.last < t {
-			series = append(series, s.series)
-		}
-	}
-	return series
-}
-
-// straysFrom returns the strays that withStrays leaves for a later time.
-func straysFrom(strays []stray, t int64) (later []stray) {
-	for _, s := range strays {
-		if s.last >= t {
-			later = append(later, s)
-		}
-	}
-	return later
 }
 
 func hashesOf(series []labels.Labels) map[uint64]bool {
