@@ -86,9 +86,11 @@ func (g *Group) remains(now int64) *Group {
 func (g *Group) inherit(old *Group, now int64) {
 	if old == nil {
 		g.age = age{created: now}
+		g.setNumbers(g.numbersInOrder())
 		return
 	}
 	g.age = old.age
+	g.setNumbers(g.numbersAfter(old))
 	if !g.sameText(old) {
 		g.edited = max(now, old.edited)
 	}

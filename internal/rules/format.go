@@ -79,7 +79,8 @@ func shelfTenant(data []byte) (tenant string, ok bool) {
 // storedAge is what a shelf has of a group besides its text.
 type storedAge struct {
 	age
-	since []int64 // for each rule, or for none
+	// since has a time for each rule, or for none. The rules' numbers follow unless they are in order, and older builds pass over those.
+	since []int64
 }
 
 func (f File) ages() []storedAge {
@@ -98,6 +99,7 @@ func (g *Group) storedAge() storedAge {
 	for _, r := range g.Rules {
 		a.since = append(a.since, r.since)
 	}
+	a.since = append(a.since, g.storedNumbers()...)
 	return a
 }
 
@@ -105,6 +107,9 @@ func (g *Group) setAge(a storedAge) {
 	g.age = a.age
 	for i, since := range a.since[:min(len(g.Rules), len(a.since))] {
 		g.Rules[i].since = since
+	}
+	if len(a.since) == 2*len(g.Rules) {
+		g.setNumbers(a.since[len(g.Rules):])
 	}
 }
 
@@ -168,7 +173,7 @@ func (s *Shelf) encodedBytes() int {
 	for _, f := range s.Files {
 		size += numbersBytes + len(f.Name) + len(f.Text)
 		for _, g := range f.Groups {
-			size += numbersBytes + binary.MaxVarintLen64*len(g.Rules)
+			size += numbersBytes + 2*binary.MaxVarintLen64*len(g.Rules)
 		}
 	}
 	for _, g := range s.deleted {

@@ -102,8 +102,9 @@ type Rule struct {
 
 	// key tells the rule from the others of its group. It outlasts a change of
 	// the expression, the durations or the annotations, and so do the rule's alerts.
-	key   string
-	place int // in its group
+	key    string
+	place  int   // in its group
+	number int64 // among those with its identity
 	// since is when a rule with this name was first loaded, in Unix milliseconds. It is evaluated for no earlier time.
 	since int64
 	logs  syntax.Expr // nil for PromQL
@@ -301,8 +302,6 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 	if err := grown.keep(groupBytes + ruleBytes*int64(len(from.Rules))); err != nil {
 		return g, err
 	}
-	seen := map[xxh3.Uint128]int{}
-	g.byKey = make(map[string]*Rule, len(from.Rules))
 	for _, f := range from.Rules {
 		r := &Rule{
 			Name: cmp.Or(f.Alert, f.Record), Alerting: f.Alert != "", Expr: strings.TrimSpace(f.Expr),
@@ -310,10 +309,6 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		}
 		maps.Copy(r.Labels, from.Labels)
 		maps.Copy(r.Labels, f.Labels)
-		identity := r.identity()
-		hash := xxh3.HashString128(identity)
-		seen[hash]++
-		r.key = fmt.Sprintf("%x", xxh3.HashStringSeed(identity, uint64(seen[hash])))
 		r.place = len(g.Rules)
 		r.queries = r.Alerting && (mayQuery(r.Labels) || mayQuery(r.Annotations))
 		if err := r.compile(grown); err != nil {
@@ -325,8 +320,8 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 		}
 		g.readsLogs = g.readsLogs || r.logs != nil
 		g.Rules = append(g.Rules, r)
-		g.byKey[r.key] = r
 	}
+	g.setNumbers(g.numbersInOrder())
 	g.stretches = takesStretches(g.Rules)
 	g.layered = isLayered(g.Rules)
 	return g, nil
