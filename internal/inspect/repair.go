@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/rules"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -256,6 +257,9 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	next := remains.Rebuild(inv.found, r.Random)
 	err = r.take(inv.step, func() error {
 		if err := catalog.ReserveRetention(ctx, r.client, next); err != nil {
+			return err
+		}
+		if err := rules.EnsureIndex(ctx, r.client); err != nil {
 			return err
 		}
 		if err := remains.Replace(ctx, r.client, next); err != nil && !errors.Is(err, bucket.ErrConflict) {

@@ -307,6 +307,24 @@ func TestRepairKeepsTheRulesThatCanBeRead(t *testing.T) {
 	})
 }
 
+// That is what a restore leaves, if its snapshot is from before the first rule file.
+func TestARebuildTellsRunningNodesThatThereAreNoRules(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		library := rules.NewLibrary(t.Context(), n.Client, n.Random)
+		file := map[string][]byte{"file": []byte("groups: [{name: g, rules: [{record: r, expr: up}]}]")}
+		require.NoError(t, library.Change(t.Context(), "a", file))
+		n.Write(row(1))
+		n.Checkpoint()
+		erase(t, n, append(n.Keys("rules/"), catalog.CheckpointKey)...)
+
+		repair(t, n)
+		shelf, err := library.Shelf(t.Context(), "a")
+		require.NoError(t, err)
+		assert.Empty(t, shelf.Files)
+		assert.NoError(t, library.Change(t.Context(), "a", file))
+	})
+}
+
 func TestRepairSaysWhatItCannotMend(t *testing.T) {
 	for key, object := range map[string][]byte{
 		catalog.StoreKey:      []byte("and there is no witness"),

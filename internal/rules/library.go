@@ -117,6 +117,8 @@ func (l *Library) readIndex(ctx context.Context) (index, error) {
 	switch {
 	case errors.Is(err, bucket.ErrNotModified):
 		return known, nil
+	case errors.Is(err, bucket.ErrNotFound) && known.etag != "":
+		return known, commit.Damage(IndexKey, errVanished)
 	case errors.Is(err, bucket.ErrNotFound):
 		return known, commit.Damage(IndexKey, errMissing)
 	case err != nil:
@@ -150,7 +152,10 @@ func (l *Library) hadIndex(ctx context.Context) (bool, error) {
 	return len(shelves) > 0, nil
 }
 
-var errMissing = errors.New("it is missing")
+var (
+	errMissing  = errors.New("it is missing")
+	errVanished = errors.New("it is missing; if pail fsck finds no damage, all rule files are gone too, and pail rules load must store them again")
+)
 
 // Shelf returns a tenant's files, with every change made before the call.
 func (l *Library) Shelf(ctx context.Context, tenant string) (*Shelf, error) {

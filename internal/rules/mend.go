@@ -77,6 +77,24 @@ func (m *Mending) findShelves(ctx context.Context, client *bucket.Client) error 
 	return nil
 }
 
+// EnsureIndex stores an empty index if the store has neither one nor any rules. A restore can take both
+// away under running nodes, which cannot tell that from a loss, and go on with the rules that they had.
+func EnsureIndex(ctx context.Context, client *bucket.Client) error {
+	shelves, err := client.ListAll(ctx, shelvesFolder, "")
+	if err != nil {
+		return fmt.Errorf("list the rules: %w", err)
+	}
+	if len(shelves) > 0 {
+		return nil
+	}
+	empty := index{generation: uint64(time.Now().UnixMilli())} // later than any that a node knows
+	_, err = client.Put(ctx, IndexKey, empty.encode(), bucket.Condition{IfAbsent: true})
+	if err != nil && !errors.Is(err, bucket.ErrConflict) {
+		return fmt.Errorf("store the rules: %w", err)
+	}
+	return nil
+}
+
 // Apply stores the new index, unless the old one has changed. It deletes no shelf.
 func (m *Mending) Apply(ctx context.Context, client *bucket.Client) error {
 	_, err := client.Put(ctx, IndexKey, m.next.encode(), bucket.Condition{IfAbsent: m.next.etag == "", IfMatch: m.next.etag})

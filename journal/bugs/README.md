@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-29](ale-29-a-recording-rule-that-moved.md): renaming a group of recording rules ended the alerts of other groups
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-30](ale-30-rules-with-one-name-swapped-states.md): rules with the same name and labels swapped states at an edit
+- [ALE-31](ale-31-a-restore-to-before-the-first-rules.md): running nodes never recovered from a restore to before the first rule file
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
