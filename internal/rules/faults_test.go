@@ -243,3 +243,8 @@ func TestFaultsChangeNeitherWhatIsSentNorWhatIsRecorded(t *testing.T) {
 func TestFaultsChangeNothingThoughRulesAreEditedMeanwhile(t *testing.T) {
 	sameWithFaults(t, 0, 12, true)
 }
+
+// A group is renamed, and deleted before its first evaluation, while no node runs.
+func TestFaultsChangeNothingThoughARuleMovesAndGoesAtOnce(t *testing.T) {
+	sameWithFaults(t, 158, 1, true)
+}

@@ -103,14 +103,42 @@ func possibleHeirs(groups []*Group, gone []recorder) map[likeness][]recorder {
 	return heirs
 }
 
-// hasMoved reports whether a rule that was removed before some time has left its series to another.
-func (g *Group) hasMoved(key string, at int64) bool {
+// ruleBefore returns a rule as it last was in a text that was replaced before some time, or nil.
+func (g *Group) ruleBefore(key string, at int64) *Rule {
 	for _, text := range slices.Backward(g.past) {
 		if r := text.rule(key); r != nil && text.until < at {
-			return g.movedOut[r]
+			return r
 		}
 	}
-	return false
+	return nil
+}
+
+// formerHeirs returns the rules that moved to the group and left it again, and whose ends a state owes.
+func (g *Group) formerHeirs(s *state) (rules []*Rule) {
+	for key := range g.movedIn {
+		if owed := s.Rules[key].Owed; owed != 0 {
+			if r := g.ruleBefore(key, owed); r != nil {
+				rules = append(rules, r)
+			}
+		}
+	}
+	return rules
+}
+
+// seriesToEnd returns the series of a removed rule, unless it has left them to another.
+func (p *pass) seriesToEnd(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
+	was := p.latest.ruleBefore(key, at)
+	if p.latest.movedOut[was] {
+		return nil, nil
+	}
+	// No evaluation of its own may have waited for the sources that it reads to find what it took over.
+	for _, from := range p.openMoves(key, at) {
+		if err := p.waitsFor(was, from.text.until); err != nil {
+			return nil, err
+		}
+	}
+	series, _, err := p.liveSeries(ctx, key, at)
+	return series, err
 }
 
 // passedThrough returns the keys of the rules that moved to the group and left it again between two of its evaluations.
@@ -128,13 +156,19 @@ func (p *pass) passedThrough(at int64) (keys []string) {
 	return keys
 }
 
-// inheritedSeries returns what a rule had recorded before it moved here, unless its evaluations before one have dealt with that.
-func (p *pass) inheritedSeries(ctx context.Context, key string, at int64) (found []stray, err error) {
+// openMoves returns where a rule has come from, unless its evaluations before one have dealt with that.
+func (p *pass) openMoves(key string, at int64) []recorder {
 	last := p.lastEvaluation(key, at)
-	isFirst := last == at || p.state.Rules[key].hasFailed()
-	moves := slices.DeleteFunc(slices.Clone(p.latest.movedIn[key]), func(from recorder) bool {
-		return from.text.until >= at || !isFirst && last >= from.text.until+followedWithin.Milliseconds()
+	result, evaluated := p.state.Rules[key]
+	unsure := !evaluated || result.hasFailed() || result.Owed != 0 && result.Last == 0
+	return slices.DeleteFunc(slices.Clone(p.latest.movedIn[key]), func(from recorder) bool {
+		return from.text.until >= at || !unsure && last >= from.text.until+followedWithin.Milliseconds()
 	})
+}
+
+// inheritedSeries returns what a rule had recorded before its open moves.
+func (p *pass) inheritedSeries(ctx context.Context, key string, at int64) (found []stray, err error) {
+	moves := p.openMoves(key, at)
 	for i := 0; i < len(moves); i++ {
 		from := moves[i]
 		if from.text.until <= at-lookback.Milliseconds() { // its series are out of sight

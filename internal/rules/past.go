@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/rulefmt"
 
 	"pail/internal/base/refusal"
@@ -267,11 +266,8 @@ func (p *pass) rulesAt(at int64) (rules []*Rule) {
 }
 
 // end is the evaluation of a rule that has been removed.
-func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) (err error) {
-	var series []labels.Labels
-	if !p.latest.hasMoved(r.key, at) {
-		series, _, err = p.liveSeries(ctx, r.key, at)
-	}
+func (p *pass) end(ctx context.Context, r *Rule, result *Result, at int64) error {
+	series, err := p.seriesToEnd(ctx, r.key, at)
 	if err != nil {
 		return err
 	}

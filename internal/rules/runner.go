@@ -282,7 +282,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		g = g.withoutPast()
 	}
 	rules := g.rulesSince(r.state.lastOfAll())
-	barriers, err := r.barriers(ctx, g, rules, until)
+	barriers, err := r.barriers(ctx, g, slices.Concat(rules, g.formerHeirs(r.state)), until)
 	if err != nil {
 		return nil, err
 	}

@@ -20,3 +20,6 @@ also if it moves on or is deleted before its first evaluation. This follows from
 ends at the new group's next time, and not within 10 s. No format changes. While older nodes evaluate one of the two groups, there can still be a gap, or a series can stay for 5 minutes.
 
 **Not chosen.** Writing no markers at all would keep ended series for 5 minutes. A marker at the new group's next time would hide the series from the rules before the moved one.
+
+**A fault of the first fix.** In 1 of 300 further seeds of the random edits, a rule moved and was deleted before its first evaluation while no node ran. Its end did not wait for its sources,
+and so missed a series. It now does (`TestFaultsChangeNothingThoughARuleMovesAndGoesAtOnce`).
