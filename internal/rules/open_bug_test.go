@@ -146,3 +146,14 @@ func TestBugASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen(t *testing.T)
 		assert.GreaterOrEqual(r.t, longestFiring(r.take()), 50*time.Second-time.Millisecond)
 	})
 }
+
+// Its successor has stopped looking for such series by then.
+func TestBugASeriesThatLandsLongAfterATakeoverIsEnded(t *testing.T) {
+	if known.Bug(t, "ALE-28") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		landRivalsSample(r, 61)
+		assert.Empty(r.t, r.story())
+	})
+}

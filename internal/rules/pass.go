@@ -50,6 +50,8 @@ type pass struct {
 	recorded map[string][]labels.Labels
 	// strays has an entry for each rule that has looked for them.
 	strays map[string][]stray
+	// tookOverAt is when its node took the group over, if it looks for them a second time, and otherwise 0.
+	tookOverAt int64
 	// earlyCommits counts its commits of samples without a state, which may leave strays.
 	earlyCommits int
 	// lenient makes a query that is refused its rule's failure, and not the pass's.

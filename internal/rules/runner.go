@@ -56,7 +56,8 @@ type runner struct {
 	state         *state // the last one committed, with what others have since; nil until it has been read
 	recorded      map[string][]labels.Labels
 	strays        map[string][]stray
-	inDoubt       bool // its last commit failed, and may have landed
+	tookOverAt    int64 // in Unix milliseconds, until it has looked for strays a second time
+	inDoubt       bool  // its last commit failed, and may have landed
 	refusedSince  time.Time
 	oldSince      time.Time        // since when it has had evaluations to make that are older than maxBehind
 	reach         map[string]int64 // by rule, how long its next stretch may be
@@ -305,6 +306,10 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		postponed: map[string]bool{}, unmade: map[string]bool{}, rooms: r.rooms,
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
 	}
+	if r.tookOverAt != 0 && p.until >= r.tookOverAt+lookAgainAfter.Milliseconds() {
+		p.tookOverAt = r.tookOverAt
+		clear(p.strays)
+	}
 	p.recheckTime = recheckTime(g, r.state)
 	p.replayTime = p.recheckTime
 	retention := r.Members.Current().Retention
@@ -379,6 +384,9 @@ func (r *runner) keep(p *pass, took time.Duration) {
 	r.state = p.state
 	r.recorded = p.recorded
 	r.strays = p.strays
+	if p.tookOverAt != 0 && p.first != 0 {
+		r.tookOverAt = 0
+	}
 	if !p.excused {
 		r.refusedSince = time.Time{}
 	}
@@ -414,6 +422,9 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 	if r.state == nil || found.At != known.At {
 		r.recorded, r.refusedSince = map[string][]labels.Labels{}, time.Time{}
 		r.strays = map[string][]stray{}
+		if found.At != 0 {
+			r.tookOverAt = r.now().Add(-g.delay()).UnixMilli()
+		}
 	}
 	// A rival that committed for the same time may have gone further with what a rule owes.
 	for key := range r.recorded {

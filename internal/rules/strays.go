@@ -17,12 +17,14 @@ import (
 
 // No state lists the series that a rule has recorded. Making its last evaluation again finds most of them, but not
 // those that late rows have since taken from its answer, nor those of a pass that committed samples and no state.
-// So a node that may not know them all looks once at what is stored.
+// So a node that may not know them all looks at what is stored.
 const (
 	// A series is someone else's if, from strayMargin before the search, it has a sample at a time that is not the rule's.
 	strayMargin = time.Minute
 	// maxNamesakes bounds the other rules that are asked whether they record a series.
 	maxNamesakes = 16
+	// A node looks again this long after it took a group over, since the last commit of the one before may still have been on its way.
+	lookAgainAfter = 15 * time.Second
 )
 
 // stray is a series that needs a staleness marker, unless its rule gives it at the first evaluation after a time.
@@ -78,6 +80,9 @@ func (p *pass) lookForStrays(ctx context.Context, key string, known []labels.Lab
 	since := w.dataTime(last)
 	if p.state.Rules[key].hasFailed() { // a failure leaves its series as they were
 		since -= lookback.Milliseconds()
+	}
+	if p.tookOverAt != 0 {
+		since = min(since, w.dataTime(p.tookOverAt-(w.text.Interval+lookAgainAfter).Milliseconds()))
 	}
 	found, err := p.straysOf(ctx, w, since, known, w.dataTime(last))
 	if p.waitsForStrays(key, err) {

@@ -80,6 +80,28 @@ func TestASeriesThatWasCommittedWithoutAStateIsEnded(t *testing.T) {
 	}
 }
 
+// landRivalsSample has the commit of an earlier node's evaluation land at some second, after its successor has made that one with a later sample.
+func landRivalsSample(r *rig, second int) {
+	t0 := r.load(recordDown, alertDown)
+	kill := r.start()
+	until(t0, 15)
+	kill()
+	r.write(plus(t0, 15), 0, "up")
+	r.write(plus(t0, 19), 1, "up")
+	until(t0, 22)
+	r.start()
+	until(t0, second)
+	r.write(plus(t0, 20), 0, "down")
+	until(t0, 200)
+}
+
+func TestASeriesThatLandsJustAfterATakeoverIsEnded(t *testing.T) {
+	withRig(t, func(r *rig) {
+		landRivalsSample(r, 31)
+		assert.Empty(r.t, r.story())
+	})
+}
+
 func TestASuccessorEndsASeriesFromBeforeAFailedEvaluation(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := loadFile(r, "groups: [{name: g, interval: 10s, limit: 1, rules: [{"+recordDown+"}]}]")

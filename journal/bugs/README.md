@@ -24,6 +24,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-26](ale-26-a-late-alert-shown-for-a-moment.md): a long late alert was shown for only a moment, and paged nobody
+- [ALE-28](ale-28-a-successor-left-a-series-alive.md): a successor left a recorded series alive, and an alert on it paged falsely
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
@@ -58,7 +59,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-24](ale-24-info-on-a-recorded-series.md): a replay paged falsely for `info()` on a recorded `target_info`
 - [ALE-25](ale-25-a-restart-between-two-requests.md): a short alert paged nobody if Alertmanager restarted between two requests
 - [ALE-27](ale-27-a-deleted-group-that-waited-for-memory.md): a deleted group that waited for memory lost its last alerts
-- [ALE-28](ale-28-a-successor-left-a-series-alive.md): a successor left a recorded series alive, and an alert on it paged falsely
 - [ALE-29](ale-29-a-recording-rule-that-moved.md): renaming a group of recording rules ended the alerts of other groups
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-30](ale-30-rules-with-one-name-swapped-states.md): rules with the same name and labels swapped states at an edit
