@@ -44,7 +44,7 @@ func (p *pass) audit(ctx context.Context, r *Rule, c replay, from, to, at int64)
 	if err != nil || len(spells) == 0 {
 		return err
 	}
-	fired, err := p.lastFired(ctx, r, from-sameAlertWithin.Milliseconds(), at)
+	fired, err := p.lastFired(ctx, r, spells, from-sameAlertWithin.Milliseconds(), at)
 	switch {
 	case err != nil || len(unfiredSpells(spells, fired)) == 0:
 		return err

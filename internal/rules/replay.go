@@ -9,7 +9,6 @@ import (
 	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -216,7 +215,7 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	if err != nil || len(spells) == 0 {
 		return nil, err
 	}
-	fired, err := p.lastFired(ctx, r, from-sameAlertWithin.Milliseconds(), at)
+	fired, err := p.lastFired(ctx, r, spells, from-sameAlertWithin.Milliseconds(), at)
 	if err != nil {
 		return nil, errors.Join(ctx.Err(), err)
 	}
@@ -383,15 +382,35 @@ func (s *state) lastFired() map[uint64]int64 {
 	return fired
 }
 
-// lastFired returns when a rule's alerts last fired between two times, by the hash of their labels in ALERTS.
-func (p *pass) lastFired(ctx context.Context, r *Rule, from, before int64) (map[uint64]int64, error) {
-	text := fmt.Sprintf(`ts_of_last_over_time(%s{%s=%s, %s="firing"}[%dms])`, alertsMetric, model.AlertNameLabel, strconv.Quote(r.Name), stateLabel, before-from)
-	found, err := p.promQL(ctx, p.group.Tenant, text, p.dataTime(before-1))
-	fired := make(map[uint64]int64, len(found))
-	for _, s := range found {
-		fired[shownHash(s.Metric)] = int64(math.Round(s.F*1000)) + p.group.QueryOffset.Milliseconds()
+// lastFired returns when a rule's alerts last fired between two times, by the hash of their labels in ALERTS. It has at least those of some spells.
+func (p *pass) lastFired(ctx context.Context, r *Rule, spells []spell, from, before int64) (map[uint64]int64, error) {
+	fired := map[uint64]int64{}
+	for kind := range kindsOf(spells) {
+		selector := fmt.Sprintf(`%s{%s=%q, %s="firing", %s=%q, %s=%q}`, alertsMetric, model.AlertNameLabel, r.Name, stateLabel,
+			model.MetricTypeLabel, kind.metricType, model.MetricUnitLabel, kind.unit)
+		found, err := p.promQL(ctx, p.group.Tenant, fmt.Sprintf("ts_of_last_over_time(%s[%dms])", selector, before-from), p.dataTime(before-1))
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range found {
+			set := labels.NewBuilder(s.Metric).Set(model.MetricTypeLabel, kind.metricType).Set(model.MetricUnitLabel, kind.unit).Labels()
+			fired[shownHash(set)] = int64(math.Round(s.F*1000)) + p.group.QueryOffset.Milliseconds()
+		}
 	}
-	return fired, err
+	return fired, nil
+}
+
+// seriesKind is the labels that an alert keeps, and that PromQL's functions drop with the name. So each kind is asked for by itself.
+type seriesKind struct{ metricType, unit string }
+
+func kindsOf(spells []spell) map[seriesKind]bool {
+	kinds := map[seriesKind]bool{}
+	for _, s := range spells {
+		for _, set := range []labels.Labels{s.whole.Labels, s.short.Labels} {
+			kinds[seriesKind{set.Get(model.MetricTypeLabel), set.Get(model.MetricUnitLabel)}] = true
+		}
+	}
+	return kinds
 }
 
 // shownHash is the same for an alert's labels and for those of its series in ALERTS.

@@ -178,3 +178,48 @@ func TestLookingBackUsesNoneOfThePresentsTemplateWork(t *testing.T) {
 		}
 	})
 }
+
+// Functions drop these two labels. An alert that fired on time must not fire again, nor hide a late one that differs only in them.
+func TestAReplayKnowsAnAlertByItsTypeAndUnitToo(t *testing.T) {
+	kinds := [][]string{{}, {"__type__", "gauge"}, {"__unit__", "celsius"}, {"__type__", "gauge", "__unit__", "kelvin"}}
+	for late := -1; late < len(kinds); late++ {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load(hot)
+				heat := func(kind []string) {
+					r.write(plus(t0, 10), 9, "heat", kind...)
+					r.write(plus(t0, 30), 0, "heat", kind...)
+				}
+				for i, kind := range kinds {
+					if i != late {
+						heat(kind)
+					}
+				}
+				r.start()
+				until(t0, 100)
+				if late >= 0 {
+					heat(kinds[late])
+				}
+				until(t0, 2000)
+				assert.Equal(r.t, len(kinds), episodesIn(r.take()))
+			})
+		})
+	}
+}
+
+func TestAnAlertFiresOnceWhateverItsLabels(t *testing.T) {
+	for _, name := range []string{"__type__", "__unit__", "__other__", "alertstate", "alertname", "le", "quantile", "job", "a.b", cutLabel, TenantLabel} {
+		for _, text := range []string{"1", `"\\é`, strings.Repeat("x", 20_000)} {
+			t.Run(fmt.Sprint(name, len(text)), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := r.load(hot, fmt.Sprintf("alert: Labelled, expr: sum(heat) > 5, labels: {%s: '%.300s'}", name, text))
+					r.write(plus(t0, 10), 9, "heat", name, text)
+					r.write(plus(t0, 30), 0, "heat", name, text)
+					r.start()
+					until(t0, 900)
+					assert.Equal(r.t, 2, episodesIn(r.take()))
+				})
+			})
+		}
+	}
+}

@@ -114,7 +114,7 @@ func (p *pass) withoutContinued(ctx context.Context, r *Rule, c replay, spells [
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.replayTime/2)
 	defer cancel()
-	fired, _ := p.lastFired(ctx, r, max(start-maxReplayLag.Milliseconds(), c.From-1), start)
+	fired, _ := p.lastFired(ctx, r, spells, max(start-maxReplayLag.Milliseconds(), c.From-1), start)
 	var earliest int64
 	for _, s := range spells {
 		if mayContinue(s) {
