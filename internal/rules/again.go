@@ -367,9 +367,11 @@ func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
 func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, held *loan) (promql.Matrix, error) {
 	g := s.group
 	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
-	born := g.id.after(max(g.created, s.since), g.Interval)
+	loaded := max(g.created, s.since)
+	lowered := max(g.textAt(loaded).QueryOffset-g.QueryOffset, 0)
+	born := g.id.after(loaded-lowered.Milliseconds(), g.Interval)
 	from := max(g.id.after(since+offset-(1+s.rule.remembers(g))*interval, g.Interval), born)
-	if s.until != 0 || !g.hasAlwaysHad(s.rule, from) {
+	if s.until != 0 || !g.hasAlwaysHad(s.rule, from, g.key == p.group.key) {
 		return nil, errNoReplay
 	}
 	if from > until+offset {
@@ -390,12 +392,15 @@ func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, he
 	return matrix, err
 }
 
-// hasAlwaysHad reports whether a group has evaluated one of its rules in the same way since some time.
-func (g *Group) hasAlwaysHad(r *Rule, since int64) bool {
+// hasAlwaysHad reports whether a group has evaluated one of its rules in the same way since some time. A query_offset that has been
+// lowered makes no difference if the rows' times have stayed the same, or if the reader is in the group, since its replays then begin at the change.
+func (g *Group) hasAlwaysHad(r *Rule, since int64, hasReader bool) bool {
 	texts := g.textsSince(since)
 	return texts[0].edited < since && !slices.ContainsFunc(texts, func(text *Group) bool {
 		own := text.rule(r.key)
-		return own == nil || own.Expr != r.Expr || own.For != r.For || own.KeepFiringFor != r.KeepFiringFor || text.Interval != g.Interval || text.QueryOffset != g.QueryOffset
+		lowered := text.QueryOffset - g.QueryOffset
+		sameTimes := text.Interval == g.Interval && lowered >= 0 && (hasReader || lowered%g.Interval == 0)
+		return own == nil || own.Expr != r.Expr || own.For != r.For || own.KeepFiringFor != r.KeepFiringFor || !sameTimes
 	})
 }
 
@@ -461,16 +466,22 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 // areRecordedBy reports whether each sample has the time of an evaluation of one of some sources.
 func areRecordedBy(sources []source, samples promql.Vector) bool {
 	for _, sample := range samples {
-		recorded := slices.ContainsFunc(sources, func(s source) bool {
-			g := s.group
-			at := sample.T + g.QueryOffset.Milliseconds()
-			return at > max(g.created, s.since) && g.id.after(at-1, g.Interval) == at
-		})
-		if !recorded {
+		if !slices.ContainsFunc(sources, func(s source) bool { return s.recordsFor(sample.T) }) {
 			return false
 		}
 	}
 	return true
+}
+
+// recordsFor reports whether a source has an evaluation for the rows of some time, with its present query_offset or an earlier one.
+func (s source) recordsFor(t int64) bool {
+	g := s.group
+	recordsWith := func(text *Group) bool {
+		at := t + text.QueryOffset.Milliseconds()
+		inForce := text == g || text.edited < at && at <= text.until
+		return inForce && at > max(g.created, s.since) && g.id.after(at-1, g.Interval) == at
+	}
+	return recordsWith(g) || slices.ContainsFunc(g.past, recordsWith)
 }
 
 // readOver answers a query that finds the series of some sources in a tail, and all others in the store.

@@ -18,7 +18,7 @@ const annotationsOverhead = 350
 
 // alert evaluates an alerting rule, and keeps the outcome if there is room for it.
 func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) error {
-	result.Replay = p.nextReplay(r, result.Replay, at)
+	result.Replay = p.nextReplay(r, *result, at)
 	found, err := p.findAlerts(ctx, r, at)
 	if err != nil {
 		return err

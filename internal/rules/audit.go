@@ -65,6 +65,8 @@ type missedAlert struct {
 	From int64 `json:"from"`
 	To   int64 `json:"to"`
 	At   int64 `json:"at"`
+	// Skipped says that it is no audit's: those evaluations were skipped by a lower query_offset, and have never been made.
+	Skipped bool `json:"skipped,omitempty"`
 }
 
 func (m missedAlert) overlaps(o missedAlert) bool { return m.From <= o.To && o.From <= m.To }
@@ -75,5 +77,8 @@ func (m missedAlert) errorAt(now time.Time) string {
 		return ""
 	}
 	text := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	if m.Skipped {
+		return fmt.Sprintf("query_offset was lowered, and the evaluations that this skipped from %s to %s could not be made: query its expression for that time", text(m.From), text(m.To))
+	}
 	return fmt.Sprintf("rows came late, and it may have missed an alert between %s and %s: query its expression for that time, and set query_offset to the senders' lag", text(m.From), text(m.To))
 }

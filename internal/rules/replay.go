@@ -45,7 +45,9 @@ type replay struct {
 	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
 	Query uint32 `json:"query"`
 	From  int64  `json:"from"`
-	// Audits says that no alert which they give may be sent, and Missed is the last such.
+	// Skipped is the number of the first evaluation after those that a lower query_offset has skipped, or 0.
+	Skipped int64 `json:"skipped,omitempty"`
+	// Audits says that no alert which they give may be sent. Missed is the last such, or the skipped evaluations that could not be made.
 	Audits bool        `json:"audits,omitempty"`
 	Missed missedAlert `json:"missed,omitzero"`
 	// Edition is the latest that the rule has been evaluated in.
@@ -82,8 +84,8 @@ func (p *pass) horizonWithin(r *Rule, keep time.Duration) time.Duration {
 }
 
 // nextReplay moves a rule's replay on to an evaluation.
-func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
-	g := p.group
+func (p *pass) nextReplay(r *Rule, result Result, at int64) replay {
+	g, c := p.group, result.Replay
 	horizon := p.replayHorizon(r)
 	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
 	audits := !p.latest.takesReplays(r)
@@ -91,13 +93,18 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 		p.unreplayed += max(c.intervalsTo(g, at-1)+1-slices.Min(c.Next[:]), 0)
 		c = replay{}
 	}
-	if horizon == 0 {
-		return c
-	}
 	if c.From == 0 {
-		c = replay{Query: query, From: at, Audits: audits}
+		c = p.beginReplay(r, result, at)
+		c.Query = query
+		c.Audits = audits
 	} else if p.edition.lostSince(c.Edition) {
 		c.LostAt = at
+	}
+	if horizon == 0 || audits {
+		p.missSkipped(g, &c, c.Skipped, at)
+	}
+	if horizon == 0 {
+		return replay{Missed: c.Missed}
 	}
 	kept := p.keptFrom(r, c)
 	if p.edition.Version >= c.Edition.Version {
@@ -110,8 +117,13 @@ func (p *pass) nextReplay(r *Rule, c replay, at int64) replay {
 		} else if c.time(g, c.Held[i]) <= at {
 			c.Held[i] = 0
 		}
-		c.Next[i] = max(c.Next[i], kept, c.intervalsTo(g, at-horizon.Milliseconds())+1)
-		if oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds()); c.Next[i] < oldest {
+		youngEnough := max(kept, c.intervalsTo(g, at-horizon.Milliseconds())+1)
+		oldest := c.intervalsTo(g, at-(age+maxReplayLag).Milliseconds())
+		if i == 0 {
+			p.missSkipped(g, &c, max(youngEnough, oldest), at)
+		}
+		c.Next[i] = max(c.Next[i], youngEnough)
+		if c.Next[i] < oldest {
 			p.unreplayed += oldest - c.Next[i]
 			c.Next[i] = oldest
 		}
@@ -149,7 +161,11 @@ func (p *pass) dueIn(r *Rule, c replay, i int, at int64) (first, last int64, due
 		return max(int64(max(span, r.For/2)/g.Interval)>>p.paces[r.key].rounds[i].shift, 1)
 	}
 	first = c.Next[i]
-	last = min(ripe, first+count(max(maxStretch, 2*g.Interval))-1) // with only one, it would never catch up
+	last = first + count(max(maxStretch, 2*g.Interval)) - 1 // with only one, it would never catch up
+	if i == 0 && first < c.Skipped {
+		return first, min(last, c.Skipped-1), true
+	}
+	last = min(last, ripe)
 	return first, last, c.Held[i] == 0 && last-first+1 >= count(min(age, maxStretch))
 }
 

@@ -80,6 +80,9 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 		if tried.failed {
 			p.unreplayed += tried.last - c.Next[i] + 1
 		}
+		if tried.failed && i == 0 {
+			p.missSkipped(p.group, c, tried.last+1, at)
+		}
 		missed := missedAlert{From: c.time(p.group, tried.first), To: c.time(p.group, tried.last), At: at}
 		if tried.missed && !missed.overlaps(c.Missed) { // each later round finds it again
 			p.missed++

@@ -1,0 +1,65 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+)
+
+// When a group's query_offset is lowered, its evaluations jump over the rows of that much time. So its alerting rules' replays begin
+// that much earlier, and the first round makes the skipped evaluations at once. Those that it cannot make are counted as missed.
+
+// beginReplay returns the replay that follows the one of a rule's result. That may have skipped evaluations of its own left to make.
+func (p *pass) beginReplay(r *Rule, result Result, at int64) replay {
+	g, old := p.group, result.Replay
+	last := p.state.evaluated()
+	if last >= at {
+		last = cmp.Or(result.Last, at-g.Interval.Milliseconds())
+	}
+	c := replay{From: at}
+	if old.Missed.Skipped {
+		c.Missed = old.Missed
+	}
+	if last <= r.since || c.Missed.At == at { // the rule is new, or this evaluation has been tried before
+		return c
+	}
+	before := p.latest.textAt(last)
+	if before.deleted {
+		return c
+	}
+	was := before.rule(r.key)
+	goesOn := old.From != 0 && was != nil && was.Expr == r.Expr && !p.edition.lostSince(old.Edition)
+	interval := g.Interval.Milliseconds()
+	skipped := (before.QueryOffset - g.QueryOffset).Milliseconds()
+	if unmade := old.Next[0] < old.Skipped; unmade && goesOn {
+		skipped += at - old.time(before, old.Next[0])
+	} else if unmade {
+		p.missSkipped(before, &old, old.Skipped, at)
+		c.Missed = old.Missed
+	}
+	if skipped <= 0 {
+		return c
+	}
+	var made int64 // those before them tell which alerts were pending, and which had fired
+	if goesOn {
+		made = min(r.pendingFor(g)+1, (last-old.From)/interval+1)
+	}
+	c.Skipped = made + (skipped+interval-1)/interval
+	c.From = at - c.Skipped*interval
+	c.Next = [len(replayAges)]int64(slices.Repeat([]int64{made}, len(replayAges)))
+	return c
+}
+
+// missSkipped counts the skipped evaluations, before the one with some number, that the first round has not made and never will.
+func (p *pass) missSkipped(g *Group, c *replay, before, at int64) {
+	before = min(before, c.Skipped)
+	if c.Next[0] >= before {
+		return
+	}
+	p.missed += before - c.Next[0]
+	missed := missedAlert{From: c.time(g, c.Next[0]), To: c.time(g, before-1), At: at, Skipped: true}
+	if c.Missed.Skipped && c.Missed.From >= c.From {
+		missed.From = min(missed.From, c.Missed.From)
+	}
+	c.Missed = missed
+	c.Next[0] = before
+}

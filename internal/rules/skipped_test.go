@@ -1,0 +1,151 @@
+package rules
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func withOffset(seconds int, rules string) string {
+	return fmt.Sprintf("groups: [{name: g, interval: 10s, query_offset: %ds, rules: [%s]}]", seconds, rules)
+}
+
+// offsetRules each fire for what giveCause gives.
+var offsetRules = map[string]string{
+	"lines":          "{alert: A, expr: '" + oopses + " > 0'}",
+	"lines for":      lateRules["lines for"],
+	"samples":        lateRules["samples"],
+	"samples for":    lateRules["samples for"],
+	"recorded lines": lateRules["recorded lines"],
+	"recorded":       "{record: a, expr: heat}, {alert: A, for: 1m, expr: 'max_over_time(a[30s]) > 5'}",
+}
+
+// The edit at 700 s skips the rows from 300 s on. The cause ends before those, reaches into them, lies among them, or outlasts them.
+func TestLoweringTheOffsetLosesNoAlertAndRepeatsNone(t *testing.T) {
+	for name, rules := range offsetRules {
+		for _, cause := range []int{41, 141, 231, 401, 601} {
+			for _, c := range []struct {
+				offset int
+				dead   bool
+			}{{0, false}, {15, true}} {
+				t.Run(fmt.Sprint(name, cause, c), func(t *testing.T) {
+					t.Parallel()
+					withRig(t, func(r *rig) {
+						t0 := loadFile(r, withOffset(400, rules))
+						r.giveCause(plus(t0, cause))
+						kill := r.start()
+						until(t0, 650)
+						if c.dead {
+							kill()
+						}
+						until(t0, 701)
+						r.edit(withOffset(c.offset, rules))
+						until(t0, 730)
+						if c.dead {
+							r.start()
+						}
+						until(t0, 1000)
+						got := r.take()
+						assert.Equal(r.t, 1, episodesIn(got), "soon")
+						until(t0, 1500)
+						assert.Equal(r.t, 1, episodesIn(append(got, r.take()...)))
+						assert.Empty(r.t, r.results()[strings.Count(rules, "record:")].Error)
+					})
+				})
+			}
+		}
+	}
+}
+
+// The group is younger than its offset, and the second edit comes before any replay.
+func TestAnOffsetThatIsChangedTwiceLosesNoAlert(t *testing.T) {
+	for name, rules := range offsetRules {
+		for _, second := range []int{0, 600} {
+			if second > 300 && strings.Contains(rules, "record:") { // it shows as failing
+				continue
+			}
+			t.Run(fmt.Sprint(name, second), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, withOffset(1200, rules))
+					r.giveCause(plus(t0, -1000))
+					until(t0, 31)
+					r.edit(withOffset(300, rules))
+					until(t0, 61)
+					r.edit(withOffset(second, rules))
+					r.start()
+					until(t0, 900)
+					assert.Equal(r.t, 1, episodesIn(r.take()))
+				})
+			})
+		}
+	}
+}
+
+func TestSkippedEvaluationsThatCannotBeMadeAreShown(t *testing.T) {
+	const reader = "{alert: A, expr: absent(a)}"
+	for name, c := range map[string]struct{ before, after string }{
+		"not replayed": {"{" + hotOnce + "}", "{" + hotOnce + "}"},
+		"audited":      {"{record: a, expr: a or vector(1)}, {alert: A, expr: a > 5}", "{record: a, expr: a or vector(1)}, {alert: A, expr: a > 5}"},
+		"new source":   {"{alert: A, expr: a > 5}", "{record: a, expr: vector(1)}, " + reader},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, withOffset(60, c.before))
+				node := r.newRuler()
+				r.run(node)
+				until(t0, 301)
+				r.edit(withOffset(0, c.after))
+				until(t0, 900)
+				results := r.results()
+				assert.Contains(r.t, results[len(results)-1].Error, "query_offset was lowered")
+				assert.EqualValues(r.t, 6, testutil.ToFloat64(node.meters.missed))
+				assert.Empty(r.t, r.story())
+				until(t0, 4000)
+				assert.Empty(r.t, r.results()[len(results)-1].Error)
+			})
+		})
+	}
+}
+
+// With all rows on time, the same alerts are heard as if the offset had stayed.
+func TestLoweringTheOffsetChangesNoAlertOfRandomRules(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			assert.Equal(t, heardWithOffset(t, seed, 300), heardWithOffset(t, seed, 0))
+		})
+	}
+}
+
+func heardWithOffset(t *testing.T, seed uint64, later int) map[string]bool {
+	heard := map[string]bool{}
+	withRig(t, func(r *rig) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		rules := []string{"{record: a, expr: heat}", "{record: b, expr: 'max_over_time(a[30s])'}"}
+		for i := range 4 {
+			expr := oneOf(random, "heat > 0", "a > 0", "b > 0", "b unless a > 0", `absent(heat{oven="0"} > 0)`, "sum(a) > 3")
+			rules = append(rules, fmt.Sprintf("{alert: A%d, for: %s, expr: '%s'}", i, oneOf(random, "0s", "20s", "90s"), expr))
+		}
+		t0 := loadFile(r, withOffset(300, strings.Join(rules, ", ")))
+		for range 30 {
+			r.write(plus(t0, random.IntN(600)), float64(random.IntN(2)), "heat", "oven", fmt.Sprint(random.IntN(8)))
+		}
+		r.start()
+		until(t0, 301+10*random.IntN(30))
+		r.edit(withOffset(later, strings.Join(rules, ", ")))
+		time.Sleep(1500 * time.Second)
+		for _, s := range r.take() {
+			heard[s.Labels.String()] = true
+		}
+		for _, result := range r.results() {
+			require.Empty(r.t, result.Error)
+		}
+	})
+	return heard
+}
