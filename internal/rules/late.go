@@ -172,6 +172,7 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 	}
 	given := map[uint64]bool{}
 	size := 0
+	ends := p.state.longEnds()
 	for _, series := range matrix {
 		last := series.Floats[len(series.Floats)-1]
 		lastAt := last.T + p.group.QueryOffset.Milliseconds()
@@ -180,6 +181,11 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 			return nil, err
 		}
 		if max(c.Seen[a.Labels.Hash()], c.Seen[short.Labels.Hash()]) >= lastAt {
+			continue
+		}
+		_, length, _ := lastRun(samplesOf(series), interval, 1)
+		if end, known := ends[a.Labels.Hash()]; known && lastAt-(length-1)*interval <= end.ResolvedAt && p.isSurelyAnnounced(ctx, end) {
+			c.Seen[a.Labels.Hash()] = lastAt
 			continue
 		}
 		if size+alertBytes([]Alert{a}) > maxAlertBytes/2 {
@@ -197,6 +203,27 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 		}
 	}
 	return late, nil
+}
+
+// longEnds returns, by the hash of their labels, the ended alerts that have fired for as long as a default route needs to look at them.
+func (s *state) longEnds() map[uint64]Alert {
+	ends := map[uint64]Alert{}
+	for _, a := range s.Resolved {
+		if a.ResolvedAt-a.FiredAt >= defaultHold.Milliseconds() {
+			ends[a.Labels.Hash()] = a
+		}
+	}
+	return ends
+}
+
+// isSurelyAnnounced reports whether an ended alert has fired for longer than any route waits. Late lines that only make such an
+// alert longer do not fire it again. They do fire a shorter one again, since a second page is better than none.
+func (p *pass) isSurelyAnnounced(ctx context.Context, end Alert) bool {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	return !slices.ContainsFunc(p.alertmanagers, func(m *Alertmanager) bool {
+		return end.ResolvedAt-end.FiredAt < m.longestHold(ctx, p.group.Tenant).Milliseconds()
+	})
 }
 
 // wholeAndShortAlert returns a sample's alert, and the one that an evaluation gives when it must cut long values.

@@ -147,3 +147,64 @@ func episodesIn(all []sent) int {
 	}
 	return len(episodes)
 }
+
+// playLateEnd writes a line every 4 s from 1 s on. Those of the last 30 s are held up until 15 s after them, so the alert has ended by then.
+func playLateEnd(r *rig, seconds int, more ...int) []sent {
+	t0 := loadFile(r, fmt.Sprintf(oops, 5, 10))
+	r.start()
+	for s := 1; s < seconds; s += 4 {
+		if s >= seconds-30 {
+			until(t0, seconds+15)
+		}
+		r.log(plus(t0, s), "oops")
+	}
+	for _, s := range more {
+		until(t0, s+30)
+		r.log(plus(t0, s), "oops")
+	}
+	until(t0, seconds+1500)
+	return r.take()
+}
+
+func TestALongAlertWhoseEndCameLatePagesOnce(t *testing.T) {
+	withRig(t, func(r *rig) {
+		assert.Equal(r.t, 1, episodesIn(playLateEnd(r, 600)))
+	})
+}
+
+func TestALateLineAfterALongAlertAndAGapPagesAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		assert.Equal(r.t, 2, episodesIn(playLateEnd(r, 600, 630)))
+	})
+}
+
+// A route that waits 30 s has said nothing of the part that was on time.
+func TestAnAlertThatFiredForAMomentIsShownInFullIfItsEndComesLate(t *testing.T) {
+	withRig(t, func(r *rig) {
+		assert.GreaterOrEqual(r.t, longestFiring(playLateEnd(r, 34)), 40*time.Second-time.Millisecond)
+	})
+}
+
+func TestAnAlertWhoseEndCameLateFiresAgainIfARouteMayNotHaveLooked(t *testing.T) {
+	for _, route := range []string{"{group_interval: 30m}", ""} {
+		withRig(t, func(r *rig) {
+			r.route.Store(&route)
+			assert.Equal(r.t, 2, episodesIn(playLateEnd(r, 600)))
+		})
+	}
+}
+
+func TestALongAlertWhoseLinesGoOnComingLateDoesNotStayResolved(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, fmt.Sprintf(oops, 5, 10))
+		r.start()
+		for s := 1; s < 900; s += 4 {
+			if s > 600 {
+				until(t0, s+30)
+			}
+			r.log(plus(t0, s), "oops")
+		}
+		got := r.take()
+		assert.True(r.t, got[len(got)-1].firing())
+	})
+}

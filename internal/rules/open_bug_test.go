@@ -157,3 +157,13 @@ func TestBugASeriesThatLandsLongAfterATakeoverIsEnded(t *testing.T) {
 		assert.Empty(r.t, r.story())
 	})
 }
+
+// The evaluations see the first 50 s of the cause. A route may have announced that, or not.
+func TestBugAShortAlertWhoseEndCameLatePagesOnce(t *testing.T) {
+	if known.Bug(t, "ALE-42") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		assert.Equal(r.t, 1, episodesIn(playLateEnd(r, 80)))
+	})
+}

@@ -43,6 +43,8 @@ const (
 type pass struct {
 	store
 	throttle Throttle // may be nil
+	// alertmanagers are only asked how long their routes wait.
+	alertmanagers []*Alertmanager
 	// latest is the group as it is now, and group its text for the evaluation under way.
 	latest, group *Group
 	state         *state

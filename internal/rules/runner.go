@@ -310,6 +310,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		p.tookOverAt = r.tookOverAt
 		clear(p.strays)
 	}
+	p.alertmanagers = r.Alertmanagers
 	p.recheckTime = recheckTime(g, r.state)
 	p.replayTime = p.recheckTime
 	retention := r.Members.Current().Retention

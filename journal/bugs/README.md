@@ -25,6 +25,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-26](ale-26-a-late-alert-shown-for-a-moment.md): a long late alert was shown for only a moment, and paged nobody
 - [ALE-28](ale-28-a-successor-left-a-series-alive.md): a successor left a recorded series alive, and an alert on it paged falsely
+- [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came

@@ -17,7 +17,7 @@ Status: partly fixed
 **Tried and undone.** An alert that had fired for at most 30 s was taken to have paged nobody, and fired anew if late rows made it longer. With real nodes, an outage that held a write up for 44 s then paged twice for one cause:
 the alert fired for 8 s at the node, but Alertmanager had it for 50 s. Any outage of half a minute could do so, as could any `group_wait` under 30 s. `TestACauseWhoseBeginningCameLatePagesOnce` failed with it.
 
-**Why the rest stays.** An alert that has fired counts as heard. If its route waits longer than it fired, late rows which make it longer do not bring it back. To fire it anew would page twice wherever the first part was announced, and nothing tells a node whether it was.
+**Why the rest stays.** For a replay, an alert that has fired counts as heard. (For the looking back of LogQL rules, see ALE-42.) If its route waits longer than it fired, late rows which make it longer do not bring it back. To fire it anew would page twice wherever the first part was announced, and nothing tells a node whether it was.
 `TestBugAnAlertThatFiredForAMomentDoesNotHideALongLateOne`, `TestBugABriefLateAlertThatIsFoundFirstDoesNotHideALongOne` and `TestBugAnAlertThatFiredForAMinuteDoesNotHideALongLateOne` show it.
 
 **Meanwhile.** Set `query_offset` to the senders' lag.
