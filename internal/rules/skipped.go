@@ -1,9 +1,6 @@
 package rules
 
-import (
-	"cmp"
-	"slices"
-)
+import "slices"
 
 // When a group's query_offset is lowered, its evaluations jump over the rows of that much time. So its alerting rules' replays begin
 // that much earlier, and the first round makes the skipped evaluations at once. Those that it cannot make are counted as missed.
@@ -11,10 +8,7 @@ import (
 // beginReplay returns the replay that follows the one of a rule's result. That may have skipped evaluations of its own left to make.
 func (p *pass) beginReplay(r *Rule, result Result, at int64) replay {
 	g, old := p.group, result.Replay
-	last := p.state.evaluated()
-	if last >= at {
-		last = cmp.Or(result.Last, at-g.Interval.Milliseconds())
-	}
+	last := min(p.lastEvaluation(r.key, at), p.state.evaluated()) // the group's, if the rule has new labels
 	c := replay{From: at}
 	if old.Missed.Skipped {
 		c.Missed = old.Missed
