@@ -478,8 +478,7 @@ func (s source) recordsFor(t int64) bool {
 	g := s.group
 	recordsWith := func(text *Group) bool {
 		at := t + text.QueryOffset.Milliseconds()
-		inForce := text == g || text.edited < at && at <= text.until
-		return inForce && at > max(g.created, s.since) && g.id.after(at-1, g.Interval) == at
+		return at > max(g.created, s.since) && g.id.after(at-1, g.Interval) == at
 	}
 	return recordsWith(g) || slices.ContainsFunc(g.past, recordsWith)
 }

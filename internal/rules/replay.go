@@ -42,7 +42,7 @@ var errNoReplay = refusal.Invalid.Errorf("its evaluations cannot be made again")
 
 // replay is how far a rule's evaluations have been made again.
 type replay struct {
-	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds.
+	// Query is a hash of what was asked, and From the first evaluation that asked it, in Unix milliseconds. From is 0 if none is made again.
 	Query uint32 `json:"query"`
 	From  int64  `json:"from"`
 	// Skipped is the number of the first evaluation after those that a lower query_offset has skipped, or 0.
@@ -83,11 +83,16 @@ func (p *pass) horizonWithin(r *Rule, keep time.Duration) time.Duration {
 	return min(keep/2, keep-p.latest.readsBack(r, depth)-r.For-2*p.group.Interval)
 }
 
+// queryHash tells apart the texts whose evaluations of a rule ask different things.
+func (g *Group) queryHash(r *Rule) uint32 {
+	return uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
+}
+
 // nextReplay moves a rule's replay on to an evaluation.
 func (p *pass) nextReplay(r *Rule, result Result, at int64) replay {
 	g, c := p.group, result.Replay
 	horizon := p.replayHorizon(r)
-	query := uint32(xxh3.HashString(fmt.Sprintf("%d %d %d %d %s", g.Interval, g.QueryOffset, g.changed, r.For, r.Expr)))
+	query := g.queryHash(r)
 	audits := !p.latest.takesReplays(r)
 	if c.From != 0 && (horizon == 0 || c.Query != query || c.Audits != audits || p.edition.lostSince(c.Edition) && !p.latest.firesOnlyForRows(r)) {
 		p.unreplayed += max(c.intervalsTo(g, at-1)+1-slices.Min(c.Next[:]), 0)
@@ -104,7 +109,7 @@ func (p *pass) nextReplay(r *Rule, result Result, at int64) replay {
 		p.missSkipped(g, &c, c.Skipped, at)
 	}
 	if horizon == 0 {
-		return replay{Missed: c.Missed}
+		return replay{Query: query, Missed: c.Missed}
 	}
 	kept := p.keptFrom(r, c)
 	if p.edition.Version >= c.Edition.Version {

@@ -8,16 +8,12 @@ import "slices"
 // beginReplay returns the replay that follows the one of a rule's result. That may have skipped evaluations of its own left to make.
 func (p *pass) beginReplay(r *Rule, result Result, at int64) replay {
 	g, old := p.group, result.Replay
-	last := min(p.lastEvaluation(r.key, at), p.state.evaluated()) // the group's, if the rule has new labels
 	c := replay{From: at}
 	if old.Missed.Skipped {
 		c.Missed = old.Missed
 	}
-	if last <= r.since || c.Missed.At == at { // the rule is new, or this evaluation has been tried before
-		return c
-	}
-	before := p.latest.textAt(last)
-	if before.deleted {
+	before, last := p.lastText(r, old, at)
+	if before == nil || before.deleted {
 		return c
 	}
 	was := before.rule(r.key)
@@ -41,6 +37,24 @@ func (p *pass) beginReplay(r *Rule, result Result, at int64) replay {
 	c.From = at - c.Skipped*interval
 	c.Next = [len(replayAges)]int64(slices.Repeat([]int64{made}, len(replayAges)))
 	return c
+}
+
+// lastText returns the text and the time of a rule's last evaluation, or its group's if its labels are new. The text is nil if the rule is new.
+// The time alone does not tell the text, since a node goes on with the earlier one until it hears of an edit.
+func (p *pass) lastText(r *Rule, old replay, at int64) (text *Group, last int64) {
+	last = p.lastEvaluation(r.key, at)
+	if last == at {
+		last = min(p.state.evaluated(), p.group.edited)
+	}
+	if last <= r.since {
+		return nil, 0
+	}
+	for _, text := range slices.Backward(p.latest.textsSince(0)) {
+		if was := text.rule(r.key); was != nil && text.edited <= p.group.edited && text.queryHash(was) == old.Query {
+			return text, last
+		}
+	}
+	return p.latest.textAt(last), last
 }
 
 // missSkipped counts the skipped evaluations, before the one with some number, that the first round has not made and never will.

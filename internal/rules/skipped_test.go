@@ -149,3 +149,30 @@ func heardWithOffset(t *testing.T, seed uint64, later int) map[string]bool {
 	})
 	return heard
 }
+
+// A node takes seconds to hear of an edit, and meanwhile evaluates later times with the earlier text.
+func TestAnOffsetThatIsLoweredJustBeforeAnEvaluationLosesNoAlert(t *testing.T) {
+	for name, c := range map[string]struct{ before, after, shows string }{
+		"same":         {before: lateRules["samples"], after: lateRules["samples"]},
+		"recorded":     {before: offsetRules["recorded"], after: offsetRules["recorded"]},
+		"relabelled":   {before: lateRules["samples"], after: "{alert: A, expr: heat > 5, labels: {a: b}}"},
+		"not replayed": {before: "{" + hotOnce + "}", after: "{" + hotOnce + "}", shows: "query_offset was lowered"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, withOffset(400, c.before))
+				r.giveCause(plus(t0, 401))
+				time.Sleep(time.Second / 2) // so that it polls at no evaluation's time
+				r.start()
+				time.Sleep(time.Until(plus(t0, 700).Add(-time.Millisecond)))
+				r.edit(withOffset(15, c.after))
+				until(t0, 800)
+				if c.shows != "" {
+					assert.Contains(r.t, r.results()[0].Error, c.shows)
+				} else {
+					assert.Equal(r.t, 1, episodesIn(r.take()))
+				}
+			})
+		})
+	}
+}

@@ -14,7 +14,10 @@ If the evaluations cannot be made, they are counted as missed and the rule shows
 
 **Tests.** `TestLoweringTheOffsetLosesNoAlertAndRepeatsNone`, `TestAnOffsetThatIsChangedTwiceLosesNoAlert`, `TestSkippedEvaluationsThatCannotBeMadeAreShown` and `TestLoweringTheOffsetChangesNoAlertOfRandomRules`. All failed before.
 
-**Cost.** Two optional fields in a state, and one replay for each 10 minutes that were skipped. Its alerts are late ones, so ALE-26 holds for them, and a rule that is removed before that replay does not make it.
+**A first try** took the earlier offset from the text that was in force at the last evaluation. A real node still lost the alert in one tenant of two, since it had made that evaluation before it heard of the edit.
+The state now says which text it was (`TestAnOffsetThatIsLoweredJustBeforeAnEvaluationLosesNoAlert`, which failed with that try).
+
+**Cost.** Two optional fields in a state, about 25 bytes there for each rule that is not replayed, and one replay for each 10 minutes that were skipped. Its alerts are late ones, so ALE-26 holds for them, and a rule that is removed before that replay does not make it.
 Recorded series keep their gap. If the difference is no multiple of the interval, a replay makes the group's recorded series at the new times, and may see a brief peak that lay between the old ones.
 
 **Weighed, and not built.** Extra evaluations with the old text would fill the recorded series too. But a state has one time, which orders it and runs the timers of `for`, and they have none to take.
