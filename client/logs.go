@@ -22,6 +22,7 @@ import (
 
 const (
 	pingEvery = 10 * time.Second
+	noCursor  = "none"
 	// leastAttempts is how often Follow tries one step, however long each try lasts. Nodes may die during one or two.
 	leastAttempts = 5
 )
@@ -62,16 +63,18 @@ func (c *Client) Logs(ctx context.Context, query string, start, end time.Time, l
 
 // Follow passes to each the last limit lines since start that match a LogQL query, and then every
 // new one as it is committed, until ctx ends or there is an error. If its node fails, it goes on at
-// another from the same commit. If it cannot do so without a gap, it returns an error.
+// another from the same commit, however long it reaches none. If it cannot do so without a gap, it returns an error.
 // So it does if one connection after another ends before it has got any further, for RetryFor and at least five times.
 func (c *Client) Follow(ctx context.Context, query string, start time.Time, limit int, each func(Line) error) error {
-	f := &follower{each: each, cursor: "none"}
+	f := &follower{each: each, cursor: noCursor}
 	for {
 		conn, err := c.dial(ctx, url.Values{"query": {query}, "start": {stamp(start)}, "limit": {strconv.Itoa(limit)}, "cursor": {f.cursor}})
-		if err != nil {
-			return err
+		if err == nil {
+			err = f.receive(ctx, conn)
+		} else if _, again := retryable(err); again && f.cursor != noCursor {
+			err = nil // only this call has the cursor, so it outlasts any outage
 		}
-		if err := f.receive(ctx, conn); err != nil {
+		if err != nil {
 			return err
 		}
 		if f.failures > 0 {

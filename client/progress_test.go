@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -92,6 +93,34 @@ func TestFollowSaysSoIfNoConnectionGetsAnyFurther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowThatHasACursorOutlastsAnyOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		var begun atomic.Bool
+		c := clientInMemory(t, func(w http.ResponseWriter, r *http.Request) {
+			message := sameCursor
+			switch {
+			case time.Since(began) > time.Hour && r.FormValue("cursor") != noCursor:
+				message = `{"streams":[{"values":[["1","after ` + r.FormValue("cursor") + `"]]}],"cursor":"two"}`
+			case begun.Swap(true):
+				http.Error(w, "starting", http.StatusServiceUnavailable)
+				return
+			}
+			if conn, err := websocket.Accept(w, r, nil); assert.NoError(t, err) {
+				conn.CloseRead(t.Context())
+				_ = conn.Write(t.Context(), websocket.MessageText, []byte(message))
+				time.Sleep(time.Second)
+				_ = conn.CloseNow()
+			}
+		})
+		follow := func() error {
+			return c.Follow(t.Context(), "{}", time.Now(), 10, func(l Line) error { return errors.New(l.Text) })
+		}
+		require.EqualError(t, follow(), "after one")
+		require.ErrorContains(t, follow(), "gave up", "one that has not begun has nothing to lose")
+	})
 }
 
 func TestFollowOutlastsLostConnectionsThatHadNothingToBring(t *testing.T) {

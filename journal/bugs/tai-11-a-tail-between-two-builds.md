@@ -11,7 +11,7 @@ Status: partly fixed
 
 **Fix.** `Follow` takes that 400 as a reason to try the next node, since its cursor came from a node. client `TestFollowPassesOverANodeThatIsTooOldForItsCursor` failed without that. A client of c82c954 still ends.
 
-**What is left.** The steps. A tail waits until its node and the replicas are of one build, and `Follow` gives up if it must reconnect and that takes longer than it retries.
+**What is left.** The steps. A tail waits until its node and the replicas are of one build. `Follow` [no longer gives up](tai-14-follow-gave-up-in-an-outage.md) meanwhile.
 An old step has no time and no second epoch, and an old replica cannot read flushed commits from blocks. So each node would need both ways of reading a step. That was not built.
 cluster `TestBugAReplicaReadsTheStepOfAnOlderBuild` fails so.
 
