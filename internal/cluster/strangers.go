@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,19 +25,27 @@ import (
 // one finds named are strangers, and each is unreachable until it has read an object that the new one has just put.
 // One that has also says which nodes are still strangers to itself, and so vouches for all the rest.
 
-// longestMeetingGap is the most time between two tries to meet a stranger.
-const longestMeetingGap = time.Minute
+const (
+	// longestMeetingGap is the most time between two tries to meet a stranger that is on another bucket.
+	longestMeetingGap = time.Minute
+	// looksForCheckpoint is how often the checkpoint is read for a sign of an older build. A slow store makes that take longer.
+	looksForCheckpoint = 10
+)
 
-// meetingLimit lets a stranger that has lost the bucket hold a new node up for as long as a dead one would.
-var meetingLimit = bucket.Limit{Timeout: health.DeadAfter}
-
-var errOtherBucket = errors.New("it does not find what this node has put, so one of them runs on a copy of the other's bucket")
+var (
+	errOtherBucket = errors.New("it does not find what this node has put, so one of them runs on a copy of the other's bucket")
+	errOlderBuild  = errors.New("it is of an older build, and no leader of its own has stored a checkpoint in this bucket")
+)
 
 // strangers are the nodes that may be running on another copy of this store.
 type strangers struct {
 	mu   sync.Mutex
-	byID map[commit.NodeID]*stranger
-	puts atomic.Uint64
+	byID map[commit.NodeID]*stranger // that the roster named when this node started
+	// writers are those of the last survey that were no members. Nobody can vouch for them.
+	writers map[commit.NodeID]*stranger
+	// generation is that of the checkpoint when this node started.
+	generation uint64
+	puts       atomic.Uint64
 }
 
 type stranger struct {
@@ -51,9 +60,8 @@ type meeting struct {
 	err  error
 }
 
-// NamedBy returns the nodes that a catalog names, some of them twice.
-func NamedBy(c *catalog.Catalog) (named []commit.NodeID) {
-	roster := c.Roster()
+// NamedBy returns the nodes that a roster names, some of them twice.
+func NamedBy(roster *catalog.Roster) (named []commit.NodeID) {
 	for _, m := range roster.Members {
 		named = append(named, m.Node)
 	}
@@ -63,10 +71,29 @@ func NamedBy(c *catalog.Catalog) (named []commit.NodeID) {
 	for _, w := range roster.Standbys {
 		named = append(named, w.Node)
 	}
-	for _, lane := range c.Current().Lanes {
-		named = append(named, lane.Writer)
-	}
 	return named
+}
+
+// withoutUnmet drops the writers that only their lanes name, until each has been met. It has them met meanwhile.
+func (c *Cluster) withoutUnmet(roster *catalog.Roster, writers []commit.Writer) []commit.Writer {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	before := c.strangers.writers
+	c.strangers.writers = map[commit.NodeID]*stranger{}
+	return slices.DeleteFunc(writers, func(to commit.Writer) bool {
+		if _, member := roster.Member(to.Node); member || to.Node == c.Self.Node {
+			return false
+		}
+		s := cmp.Or(before[to.Node], new(stranger))
+		c.strangers.writers[to.Node] = s
+		m := c.meetingOf(to, s)
+		select {
+		case <-m.done:
+			return m.err != nil
+		default:
+			return true
+		}
+	})
 }
 
 // send is the only way to the network. A ping of a stranger waits for no meeting until one has failed, since a slow store makes no peer suspect.
@@ -92,6 +119,11 @@ func (c *Cluster) meetingWith(to commit.Writer, ping bool) *meeting {
 	if s == nil || ping && s.failures == 0 {
 		return nil
 	}
+	return c.meetingOf(to, s)
+}
+
+// meetingOf returns a stranger's last meeting, or begins one that is due. It needs c.strangers.mu to be held.
+func (c *Cluster) meetingOf(to commit.Writer, s *stranger) *meeting {
 	if s.meeting != nil && (s.meeting.err == nil || time.Now().Before(s.again)) {
 		return s.meeting
 	}
@@ -105,11 +137,15 @@ func (c *Cluster) meetingWith(to commit.Writer, ping bool) *meeting {
 		if err == nil || errors.Is(err, peer.ErrUnreachable) {
 			return
 		}
-		if errors.Is(err, errOtherBucket) && s.failures == 0 {
+		longest := heartbeatEvery
+		if errors.Is(err, errOtherBucket) {
+			longest = longestMeetingGap
+		}
+		if s.failures == 0 && c.life.Err() == nil {
 			c.Log.Warn("a node that the bucket names is kept apart", "addr", to.Addr, "why", err)
 		}
 		m.err = fmt.Errorf("%w: %s has not shown that it shares this node's bucket: %v", peer.ErrUnreachable, to.Addr, err)
-		s.again = time.Now().Add(min(health.SuspectAfter<<min(s.failures, 16), longestMeetingGap))
+		s.again = time.Now().Add(min(health.SuspectAfter<<min(s.failures, 16), longest))
 		s.failures++
 	})
 	return m
@@ -117,10 +153,10 @@ func (c *Cluster) meetingWith(to commit.Writer, ping bool) *meeting {
 
 // introduce has a stranger show that it shares this node's bucket. The first call spares a put for one that is dead.
 func (c *Cluster) introduce(to commit.Writer) error {
-	_, err := c.askToFind(to, "")
-	if isUnknownCall(err) { // an older build can show nothing, and an upgrade must go on
-		c.forgetStrangers(func(id commit.NodeID) bool { return id == to.Node })
-		return nil
+	_, err := c.askToFind(to, "", health.DeadAfter)
+	defer time.AfterFunc(health.DeadAfter, c.meetAnother).Stop()
+	if isUnknownCall(err) {
+		return c.awaitCheckpointOf(to.Node)
 	}
 	if err != nil {
 		return err
@@ -130,12 +166,53 @@ func (c *Cluster) introduce(to commit.Writer) error {
 	if _, err := c.Client.Put(ctx, key, []byte(key), bucket.Condition{}); err != nil {
 		return err
 	}
-	theirs, err := c.askToFind(to, key)
+	theirs, err := c.askToFind(to, key, bucket.JobLimit.Timeout+health.DeadAfter)
 	go func() { _ = c.Client.Delete(ctx, []string{key}) }() // the sweeper gets what this misses
 	if err == nil {
 		c.forgetStrangers(func(id commit.NodeID) bool { return !slices.Contains(theirs, id) })
 	}
 	return err
+}
+
+// meetAnother begins to meet the next of the succession, since the last stranger may have lost the bucket.
+func (c *Cluster) meetAnother() {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	for _, to := range succession(c.Catalog.Roster()) {
+		if s := c.strangers.byID[to.Node]; s != nil && s.meeting == nil {
+			c.meetingOf(to, s)
+			return
+		}
+	}
+}
+
+// awaitCheckpointOf meets a node of an older build, which cannot be asked to look. If it leads, it shows itself by storing
+// a checkpoint in this node's bucket, and then stands for all. If it does not, the meeting with its leader may vouch for it.
+func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
+	ctx := bucket.WithLimit(c.life, bucket.JobLimit)
+	named := c.isStranger(id)
+	for looks := 0; ; looks++ {
+		cp := c.Catalog.Current()
+		if cp.Leader == id && cp.Generation > c.strangers.generation && !cp.Amended() {
+			c.forgetStrangers(func(commit.NodeID) bool { return true })
+			return nil
+		}
+		if named && !c.isStranger(id) {
+			return nil
+		}
+		if looks == looksForCheckpoint || !round.Sleep(ctx, compact.CheckpointInterval/4) {
+			return errOlderBuild
+		}
+		if named {
+			_, _ = c.Catalog.Refresh(ctx) // the next try may do better
+		}
+	}
+}
+
+func (c *Cluster) isStranger(id commit.NodeID) bool {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	return c.strangers.byID[id] != nil
 }
 
 func (c *Cluster) forgetStrangers(known func(commit.NodeID) bool) {
@@ -145,8 +222,8 @@ func (c *Cluster) forgetStrangers(known func(commit.NodeID) bool) {
 }
 
 // askToFind returns the strangers of a node that finds a key in its bucket. It need not look for the empty key.
-func (c *Cluster) askToFind(to commit.Writer, key string) (theirs []commit.NodeID, err error) {
-	ctx, cancel := context.WithTimeoutCause(c.life, 2*meetingLimit.Timeout, fmt.Errorf("%w: %s is silent", peer.ErrUnreachable, to.Addr))
+func (c *Cluster) askToFind(to commit.Writer, key string, timeout time.Duration) (theirs []commit.NodeID, err error) {
+	ctx, cancel := context.WithTimeoutCause(c.life, timeout, fmt.Errorf("%w: %s is silent", peer.ErrUnreachable, to.Addr))
 	defer cancel()
 	found := false
 	err = c.transport.Call(ctx, to, request(methodFind, func(w *wire.Writer) { w.Text(key) }), func(reply []byte) error {
@@ -169,7 +246,7 @@ func (c *Cluster) serveFind(ctx context.Context, r *wire.Reader, reply func([]by
 	found := false
 	var own []commit.NodeID
 	if key != "" {
-		_, err := c.Client.Get(bucket.WithLimit(ctx, meetingLimit), key, bucket.GetOptions{})
+		_, err := c.Client.Get(bucket.WithLimit(ctx, bucket.JobLimit), key, bucket.GetOptions{})
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}

@@ -9,17 +9,23 @@ They acknowledged those with tokens. 153 of 306 strict writes were lost, strong 
 
 **Cause.** A copy has the store's secret, and a catalog that names the original's nodes. Nothing else was asked of a peer.
 
-**Fix.** The nodes that the roster and the checkpoint name when a node starts are strangers to it. It calls none of them, but for pings, until that one has read an object that the new node has just put under `probes/`.
+**Fix.** The nodes that the stored roster names when a node starts are strangers to it. It calls none of them, but for pings, until that one has read an object that the new node has just put under `probes/`.
 One that does not find it counts as unreachable, and the log says why. So the copy becomes a cluster of its own, as after the death of all its nodes.
 One that finds it says which nodes are strangers to itself, and so vouches for all the rest. That makes it one meeting for each start, and passes the doubt on if the original was out of reach at first.
+A lane's writer that is no member is met in the same way before a survey asks it, and until then its lane is read from the bucket.
+A node of an older build cannot be asked to look. If it leads, it is believed once it has stored a checkpoint in the new node's bucket, and then stands for all.
 
 **Tests.** lab/sim/copy_test.go. `TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal` and `TestACopyStaysApartFromAnOriginalThatComesBackIntoReach` failed in every run without the fix.
 `TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket` guards it. The tester's script lost nothing afterwards.
 
 **Tried first.** With only the roster's nodes as strangers, a second node on the copy asked the original's writers how far their lanes were, and reported damage.
+Adding the writers in the checkpoint left those that only a registration names, as the tester then showed with a node that started while the copy was made. Test: `TestACopyDoesNotAskAWriterThatOnlyItsLanesName`.
+Older builds were at first believed outright, so a rehearsal of an upgrade on a copy still lost the original's writes, which the same tester showed.
+A peer at first had 3 s for its read, so on a slower store a new node never joined, and took the lead again and again. A second tester showed that. Test: `TestANewNodeJoinsThoughTheStoreIsSlow`.
 Comparing the buckets' URLs was not tried: one bucket can have several, and two can have the same.
 
-**Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and turns to a standby.
-If every running node has lost it, the new one goes on without them. There is one new call between nodes. A node of an older build cannot answer it and is believed, so that an upgrade can go on.
+**Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and asks a standby too.
+If every running node has lost it, the new one goes on without them after 20 s or more. There is one new call between nodes.
+A node that joins an older leader waits up to 2 s for its next checkpoint.
 
-**What it does not cover.** Both sides must have this fix, and nothing may go on copying into a bucket that has nodes. docs/bucket.md says so.
+**What it does not cover.** The nodes on the copy must have this fix, and nothing may go on copying into a bucket that has nodes. docs/bucket.md says so.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
 )
 
 // twins is a running store, and a copy of its bucket. Each must hold the lines that its own nodes acknowledged, and no others.
@@ -19,20 +20,24 @@ type twins struct {
 	ofLive, ofCopy []string
 }
 
-func (s *stage) twins(nodes int) *twins {
+func (s *stage) twins(nodes int, spec Spec) *twins {
 	w := &twins{stage: s, onCopy: both}
 	for range nodes {
-		w.live = append(w.live, s.startIn("a", both))
+		w.live = append(w.live, s.startIn("a", spec))
 	}
 	w.ofLive = w.push(w.live[0], "before")
 	w.ofCopy = w.ofLive[:len(w.ofLive):len(w.ofLive)]
 	time.Sleep(time.Minute)
 	w.onCopy.Store = bucket.NewMemory()
-	for key, data := range s.backUp("") {
-		_, err := w.onCopy.Store.Put(s.life, key, data, bucket.Condition{})
-		require.NoError(s.t, err)
-	}
+	w.copy("")
 	return w
+}
+
+func (w *twins) copy(prefixes ...string) {
+	for key, data := range w.backUp(prefixes...) {
+		_, err := w.onCopy.Store.Put(w.life, key, data, bucket.Condition{})
+		require.NoError(w.t, err)
+	}
 }
 
 func (w *twins) push(h *Host, name string) (lines []string) {
@@ -65,14 +70,65 @@ func (w *twins) eachHoldsItsOwn() {
 
 // Which node commits a zone's writes turns on the ids, so several are tried.
 func TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal(t *testing.T) {
+	for name, spec := range map[string]Spec{"of this build": both, "of an older build": withoutFind(both)} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				w := s.twins(2, spec)
+				for range 4 {
+					drill := s.startIn("a", w.onCopy)
+					time.Sleep(3 * time.Second)
+					w.pushToBoth(drill)
+					drill.Drain()
+				}
+				w.eachHoldsItsOwn()
+			})
+		})
+	}
+}
+
+// withoutFind cannot be asked to find an object, which is the nineteenth kind of call.
+func withoutFind(spec Spec) Spec {
+	spec.Calls = 18
+	return spec
+}
+
+func TestANewNodeJoinsNodesOfAnOlderBuildOnItsOwnBucket(t *testing.T) {
 	playDamaged(t, func(s *stage) {
-		w := s.twins(2)
+		leader := s.start(withoutFind(both))
+		s.start(withoutFind(both))
+		time.Sleep(5 * time.Second)
+		s.joins(leader)
+	})
+}
+
+func TestANewNodeJoinsThoughTheStoreIsSlow(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		leader := s.start(both)
+		s.start(both)
+		time.Sleep(5 * time.Second)
 		for range 4 {
-			drill := s.startIn("a", w.onCopy)
-			time.Sleep(3 * time.Second)
-			w.pushToBoth(drill)
-			drill.Drain()
+			defer s.Obstruct(Crawl, requests(nil, "get", "probes/")).Lift()
 		}
+		s.joins(leader)
+	})
+}
+
+// joins requires that a new node is a member within 5 s of being ready, and has not taken the lead.
+func (s *stage) joins(leader *Host) {
+	joiner := s.start(both)
+	time.Sleep(5 * time.Second)
+	_, listed := leader.Node().Roster().Member(joiner.ID())
+	require.True(s.t, listed)
+	require.Equal(s.t, leader.ID(), joiner.Node().Roster().Leader)
+}
+
+func TestACopyDoesNotAskAWriterThatOnlyItsLanesName(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		w := s.twins(2, both)
+		w.live = append(w.live, s.start(ingester))
+		w.copy(commit.RegistrationsPrefix)
+		w.ofLive = append(w.ofLive, w.push(w.live[2], "after the copy")...)
+		w.pushToBoth(s.startIn("a", w.onCopy))
 		w.eachHoldsItsOwn()
 	})
 }
@@ -80,7 +136,7 @@ func TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal(t *testing.T) {
 // The copy takes over while the original is out of reach. The node that leads it afterwards has met only the first.
 func TestACopyStaysApartFromAnOriginalThatComesBackIntoReach(t *testing.T) {
 	playDamaged(t, func(s *stage) {
-		w := s.twins(7)
+		w := s.twins(7, both)
 		cut := s.Obstruct(Lose, apart(slices.Clone(w.live)...))
 		first := s.startIn("a", w.onCopy)
 		second := s.startIn("a", w.onCopy)
@@ -105,10 +161,6 @@ func TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket(t *testing.
 		require.Equal(t, leader.ID(), leader.Node().Roster().Leader)
 		time.Sleep(5 * time.Second)
 		defer s.Obstruct(Lose, requests(leader, "get", "probes/")).Lift()
-		joiner := s.start(both)
-		time.Sleep(5 * time.Second)
-		_, listed := leader.Node().Roster().Member(joiner.ID())
-		require.True(t, listed)
-		require.Equal(t, leader.ID(), joiner.Node().Roster().Leader)
+		s.joins(leader)
 	})
 }

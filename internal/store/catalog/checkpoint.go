@@ -111,6 +111,9 @@ func (b *Block) Dated() block.Meta {
 	return m
 }
 
+// Amended reports whether a command stored this checkpoint, and not its Leader.
+func (c *Checkpoint) Amended() bool { return c.surveyed != 0 }
+
 // Surveyed returns when the bucket stored the last checkpoint that took in the lanes' new records.
 func (c *Checkpoint) Surveyed() time.Time {
 	if c.surveyed == 0 {
