@@ -106,9 +106,7 @@ func TestANewNodeJoinsThoughTheStoreIsSlow(t *testing.T) {
 		leader := s.start(both)
 		s.start(both)
 		time.Sleep(5 * time.Second)
-		for range 4 {
-			defer s.Obstruct(Crawl, requests(nil, "get", "probes/")).Lift()
-		}
+		defer s.Obstruct(Creep, requests(nil, "get", "probes/")).Lift()
 		s.joins(leader)
 	})
 }

@@ -193,11 +193,13 @@ const (
 	Slow Effect = "slow"
 	// Crawl is Slow by a second.
 	Crawl Effect = "crawl"
+	// Creep is Slow by 4 s, which is longer than a peer may be silent.
+	Creep Effect = "creep"
 	// queue is the effect of Ration.
 	queue Effect = "queue"
 )
 
-var delayOf = map[Effect]time.Duration{Slow: 100 * time.Millisecond, Crawl: time.Second}
+var delayOf = map[Effect]time.Duration{Slow: 100 * time.Millisecond, Crawl: time.Second, Creep: 4 * time.Second}
 
 // Obstacle stands in the way of some hops.
 type Obstacle struct {
