@@ -23,3 +23,6 @@ ends at the new group's next time, and not within 10 s. No format changes. While
 
 **A fault of the first fix.** In 1 of 300 further seeds of the random edits, a rule moved and was deleted before its first evaluation while no node ran. Its end did not wait for its sources,
 and so missed a series. It now does (`TestFaultsChangeNothingThoughARuleMovesAndGoesAtOnce`).
+
+With far more and closer moves, 1 of 300 seeds still differed, by one evaluation of an alert. A group was renamed and renamed back within 2 s, and both names had the same times. Their texts then read
+each other, and in such a cycle the order of equal times is left to chance.
