@@ -216,24 +216,25 @@ func (g *Group) presentSources(r *Rule) []source {
 }
 
 // answerAgain answers a rule of some group for its evaluations from one time to another, with the rows that there are now.
-func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int64, held *loan) (matrix promql.Matrix, err error) {
+func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int64, held *loan) (got answers, err error) {
 	offset := g.QueryOffset.Milliseconds()
 	asked := query.Query{Text: g.beyondRounding(r), Start: from - offset, End: to - offset, Step: g.Interval.Milliseconds()}
 	switch {
 	case r.logs != nil:
-		matrix, err = p.logsRange(ctx, g.Tenant, r, asked)
+		got, err = p.answerRange(ctx, asked, false, func(asked query.Query) (query.Result, error) {
+			matrix, err := p.logsRange(ctx, g.Tenant, r, asked)
+			return query.Result{Value: matrix}, err
+		})
 	case len(g.sources[r]) > 0:
-		matrix, err = p.answerFromSources(ctx, g, r, asked, held)
+		got, err = p.answerFromSources(ctx, g, r, asked, held)
 	default:
-		matrix, err = p.answerStored(ctx, g, r, asked)
+		got, err = p.answerStored(ctx, g, r, asked)
 	}
 	if err != nil {
-		return nil, err
+		return answers{}, err
 	}
-	if g.Limit > 0 && len(matrix) > g.Limit {
-		return nil, errNoReplay
-	}
-	return matrix, held.hold(answerBytes(matrix))
+	got = got.within(g.Limit)
+	return got, held.hold(answerBytes(got.matrix))
 }
 
 const pointBytes = 16
@@ -242,37 +243,7 @@ func answerBytes(matrix promql.Matrix) int64 {
 	return int64(matrixBytes(matrix) + matrix.TotalSamples()*pointBytes)
 }
 
-// answerRange answers a range query, if need be with an instant query for each step.
-func (p *pass) answerRange(asked query.Query, stepwise bool, ask func(query.Query) (query.Result, error)) (promql.Matrix, error) {
-	if !stepwise {
-		result, err := ask(asked)
-		matrix, _ := result.Value.(promql.Matrix)
-		return matrix, err
-	}
-	held := loan{from: p.memory}
-	defer held.giveBack()
-	all := gathered{places: map[uint64]int{}}
-	for at := asked.Start; at <= asked.End; at += asked.Step {
-		result, err := ask(query.Instant(asked.Text, time.UnixMilli(at)))
-		if err != nil {
-			return nil, err
-		}
-		found, _ := vectorOf(result.Value)
-		for _, s := range found {
-			s.T = at
-			all.add(s.Metric.Hash(), s)
-		}
-		if all.bytes > stretchBytes {
-			return nil, errAgainBytes
-		}
-		if err := held.hold(all.bytes - held.bytes); err != nil {
-			return nil, err
-		}
-	}
-	return all.matrix, nil
-}
-
-// gathered makes series of samples that come in the order of their times.
+// gathered makes series of samples, in the order in which they come.
 type gathered struct {
 	matrix promql.Matrix
 	places map[uint64]int // by the series' id
@@ -306,7 +277,7 @@ func (s store) logsRange(ctx context.Context, tenant string, r *Rule, asked quer
 }
 
 // answerFromSources answers a query from what the rules whose series it reads would record now, and from the other series as they are stored.
-func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked query.Query, held *loan) (promql.Matrix, error) {
+func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked query.Query, held *loan) (answers, error) {
 	sources := g.presentSources(r)
 	lags := slices.ContainsFunc(sources, source.comesLater)
 	since := asked.Start - r.reachInto(g.sources[r]).Milliseconds()
@@ -321,36 +292,36 @@ func (p *pass) answerFromSources(ctx context.Context, g *Group, r *Rule, asked q
 			continue
 		}
 		if !g.hasKeptOrder(r, s, since) {
-			return nil, errNoReplay
+			return answers{}, errNoReplay
 		}
-		matrix, err := p.recordAgain(ctx, s, since, asked.End, held)
+		got, err := p.recordAgain(ctx, s, since, asked.End, 0, held)
 		if err != nil {
-			return nil, err
+			return answers{}, err
 		}
-		rows += matrix.TotalSamples()
+		rows += got.matrix.TotalSamples()
 		if rows > passRows {
-			return nil, errAgainRows
+			return answers{}, errAgainRows
 		}
-		for _, series := range matrix {
+		for _, series := range got.matrix {
 			made[series.Metric.Hash()] = true
-			addRecorded(b, series, s.group.Interval.Milliseconds())
+			got.addRecorded(b, series, s.group.Interval.Milliseconds())
 		}
 	}
 	if err := p.checkNoOtherWriter(ctx, g, r, since, asked.End, made); err != nil {
-		return nil, err
+		return answers{}, err
 	}
 	w, err := b.Finish()
 	if err != nil {
-		return nil, err
+		return answers{}, err
 	}
 	if err := held.hold(int64(rows * sampleBytes)); err != nil {
-		return nil, err
+		return answers{}, err
 	}
 	tail := metrics.New(p.Hasher()).NewTail(keys.All, nil)
 	if err := tail.Add(0, w.Chunks); err != nil {
-		return nil, err
+		return answers{}, err
 	}
-	return p.answerRange(asked, r.stepwise || lags, func(asked query.Query) (query.Result, error) {
+	return p.answerRange(ctx, asked, r.stepwise || lags, func(asked query.Query) (query.Result, error) {
 		return p.readOver(ctx, g.Tenant, asked, tail, sources)
 	})
 }
@@ -363,33 +334,43 @@ func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
 	})
 }
 
-// recordAgain returns what a source would record now for the rows between two times, and in the last evaluation before them.
-func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, held *loan) (promql.Matrix, error) {
+// recordAgain returns what a source would record now for the rows between two times, and in the last evaluation before them, or from further back.
+func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, back time.Duration, held *loan) (answers, error) {
 	g := s.group
 	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
 	loaded := max(g.created, s.since)
 	lowered := max(g.textAt(loaded).QueryOffset-g.QueryOffset, 0)
 	born := g.id.after(loaded-lowered.Milliseconds(), g.Interval)
-	from := max(g.id.after(since+offset-(1+s.rule.remembers(g))*interval, g.Interval), born)
+	from := max(g.id.after(since-back.Milliseconds()+offset-(1+s.rule.remembers(g))*interval, g.Interval), born)
 	if s.until != 0 || !g.hasAlwaysHad(s.rule, from, g.key == p.group.key) {
-		return nil, errNoReplay
+		return answers{}, errNoReplay
 	}
 	if from > until+offset {
-		return nil, nil
+		return answers{}, nil
 	}
-	matrix, err := p.answerAgain(ctx, g, s.rule, from, until+offset, held)
-	if err == nil && s.rule.Alerting {
-		return p.showAgain(ctx, s, matrix, span{from: from - offset, sure: since - interval + 1, to: until, fresh: from == born})
+	got, err := p.answerAgain(ctx, g, s.rule, from, until+offset, held)
+	if err != nil {
+		return answers{}, err
 	}
-	for i, series := range matrix {
+	if got.unknown > 0 || s.rule.Alerting && len(got.failed) > 0 {
+		return answers{}, errNoReplay
+	}
+	if s.rule.Alerting {
+		got.matrix, err = p.showAgain(ctx, s, got.matrix, span{from: from - offset, sure: since - interval + 1, to: until, fresh: from == born})
+		return got, err
+	}
+	if got.failed[from-offset] && back == 0 { // what it recorded before that is still seen
+		return p.recordAgain(ctx, s, since, until, lookback, held)
+	}
+	for i, series := range got.matrix {
 		one := promql.Vector{{Metric: series.Metric}}
 		_ = s.rule.relabel(one) // one series has no twin
-		matrix[i].Metric = one[0].Metric
+		got.matrix[i].Metric = one[0].Metric
 	}
-	if err == nil && matrix.ContainsSameLabelset() {
-		return nil, errSameLabels
+	if got.matrix.ContainsSameLabelset() {
+		return answers{}, errSameLabels
 	}
-	return matrix, err
+	return got, nil
 }
 
 // hasAlwaysHad reports whether a group has evaluated one of its rules in the same way since some time. A query_offset that has been
@@ -405,7 +386,7 @@ func (g *Group) hasAlwaysHad(r *Rule, since int64, hasReader bool) bool {
 }
 
 // addRecorded adds a series as its rule would write it, with a staleness marker where it breaks off.
-func addRecorded(b *chunk.Builder, series promql.Series, interval int64) {
+func (a answers) addRecorded(b *chunk.Builder, series promql.Series, interval int64) {
 	b.Series(series.Metric)
 	samples := samplesOf(series)
 	for i, s := range samples {
@@ -414,8 +395,8 @@ func addRecorded(b *chunk.Builder, series promql.Series, interval int64) {
 		} else {
 			b.Float(s.T, s.F)
 		}
-		if i == len(samples)-1 || samples[i+1].T != s.T+interval {
-			b.Float(s.T+interval, math.Float64frombits(value.StaleNaN))
+		if next := a.after(s.T, interval); i == len(samples)-1 || samples[i+1].T != next {
+			b.Float(next, math.Float64frombits(value.StaleNaN))
 		}
 	}
 }

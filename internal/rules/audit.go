@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/promql"
-
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
 )
@@ -31,16 +29,16 @@ func (g *Group) takesAudits(r *Rule) bool {
 func (p *pass) audit(ctx context.Context, r *Rule, c replay, from, to, at int64) error {
 	g := p.group
 	asked := query.Query{Text: g.beyondRounding(r), Start: p.dataTime(from).UnixMilli(), End: p.dataTime(to).UnixMilli(), Step: g.Interval.Milliseconds()}
-	matrix, err := p.answerStored(ctx, g, r, asked)
+	got, err := p.answerStored(ctx, g, r, asked)
 	if err != nil {
 		return err
 	}
 	held := loan{from: p.memory}
 	defer held.giveBack()
-	if err := held.hold(answerBytes(matrix)); err != nil {
+	if err := held.hold(answerBytes(got.matrix)); err != nil {
 		return err
 	}
-	spells, err := p.spellsIn(ctx, r, matrix, r.pendingFor(g), p.state.lastFired())
+	spells, err := p.spellsIn(ctx, r, got.within(g.Limit), r.pendingFor(g), p.state.lastFired())
 	if err != nil || len(spells) == 0 {
 		return err
 	}
@@ -55,8 +53,8 @@ func (p *pass) audit(ctx context.Context, r *Rule, c replay, from, to, at int64)
 }
 
 // answerStored answers a rule in PromQL from the store alone.
-func (p *pass) answerStored(ctx context.Context, g *Group, r *Rule, asked query.Query) (promql.Matrix, error) {
-	return p.answerRange(asked, r.stepwise, func(asked query.Query) (query.Result, error) { return p.readMetrics(ctx, g.Tenant, asked) })
+func (p *pass) answerStored(ctx context.Context, g *Group, r *Rule, asked query.Query) (answers, error) {
+	return p.answerRange(ctx, asked, r.stepwise, func(asked query.Query) (query.Result, error) { return p.readMetrics(ctx, g.Tenant, asked) })
 }
 
 // missedAlert is what a rule's audits last found. Its times are in Unix milliseconds.

@@ -183,7 +183,7 @@ func (p *pass) findLateAlerts(ctx context.Context, r *Rule, c *recheck, at int64
 		if max(c.Seen[a.Labels.Hash()], c.Seen[short.Labels.Hash()]) >= lastAt {
 			continue
 		}
-		_, length, _ := lastRun(samplesOf(series), interval, 1)
+		_, length, _ := answers{}.lastRun(samplesOf(series), interval, 1)
 		if end, known := ends[a.Labels.Hash()]; known && lastAt-(length-1)*interval <= end.ResolvedAt && p.isSurelyAnnounced(ctx, end) {
 			c.Seen[a.Labels.Hash()] = lastAt
 			continue

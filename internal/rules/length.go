@@ -22,11 +22,11 @@ func (p *pass) lengthen(ctx context.Context, r *Rule, spells []spell, fired map[
 	}
 	ctx, cancel := context.WithTimeout(ctx, p.replayTime/4)
 	defer cancel()
-	matrix, err := p.answerAgain(ctx, g, r, from, further, held)
+	got, err := p.answerAgain(ctx, g, r, from, further, held)
 	if err != nil {
 		return
 	}
-	longer, _ := p.spellsIn(ctx, r, matrix, r.pendingFor(g), nil)
+	longer, _ := p.spellsIn(ctx, r, got, r.pendingFor(g), nil)
 	byLabels := map[uint64]spell{}
 	for _, s := range longer {
 		byLabels[s.whole.Labels.Hash()] = s

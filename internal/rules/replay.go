@@ -209,8 +209,8 @@ func (b *backoff) note(err error) (again bool) {
 	return false
 }
 
-// replay returns the alerts that some evaluations would fire now, and that have not fired since.
-func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at int64) (late []Alert, err error) {
+// replay returns the alerts that some evaluations would fire now, and that have not fired since. It also counts those that have no answer.
+func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at int64) (late []Alert, leftOut int64, err error) {
 	defer round.Catch(&err)
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, p.replayTime)
@@ -224,32 +224,33 @@ func (p *pass) replay(ctx context.Context, r *Rule, c replay, first, last, at in
 	from := c.time(g, max(first-pending, 0))
 	if c.Audits {
 		if err := p.audit(ctx, r, c, from, c.time(g, last), at); err != nil {
-			return nil, errors.Join(ctx.Err(), err)
+			return nil, 0, errors.Join(ctx.Err(), err)
 		}
-		return nil, nil
+		return nil, 0, nil
 	}
-	matrix, err := p.answerAgain(ctx, g, r, from, c.time(g, last), &held)
+	got, err := p.answerAgain(ctx, g, r, from, c.time(g, last), &held)
 	if err != nil {
-		return nil, errors.Join(ctx.Err(), err)
+		return nil, 0, errors.Join(ctx.Err(), err)
 	}
-	spells, err := p.spellsIn(ctx, r, matrix, pending, p.state.lastFired())
+	leftOut = got.leftOut(p.dataTime(c.time(g, first)).UnixMilli())
+	spells, err := p.spellsIn(ctx, r, got, pending, p.state.lastFired())
 	if err != nil || len(spells) == 0 {
-		return nil, err
+		return nil, leftOut, err
 	}
 	fired, err := p.lastFired(ctx, r, spells, from-sameAlertWithin.Milliseconds(), at)
 	if err != nil {
-		return nil, errors.Join(ctx.Err(), err)
+		return nil, 0, errors.Join(ctx.Err(), err)
 	}
 	spells = p.withoutContinued(ctx, r, c, unfiredSpells(spells, fired), first, last, &held)
 	if len(spells) > 0 && from <= c.LostAt {
 		complete := p.addFiredInStates(ctx, fired, from)
 		spells = unfiredSpells(spells, fired)
 		if p.paces[r.key].putsOff(complete || len(spells) == 0) {
-			return nil, errPutOff
+			return nil, 0, errPutOff
 		}
 	}
 	p.lengthen(ctx, r, spells, fired, from, c.time(g, last), at, &held)
-	return alertsOf(spells), nil
+	return alertsOf(spells), leftOut, nil
 }
 
 // pendingFor returns for how many evaluations a rule's alert is pending.
@@ -264,7 +265,8 @@ type spell struct {
 }
 
 // spellsIn returns a spell for each series that is there for more than some evaluations in a row, but for those that are known to have fired.
-func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pending int64, known map[uint64]int64) (spells []spell, err error) {
+func (p *pass) spellsIn(ctx context.Context, r *Rule, got answers, pending int64, known map[uint64]int64) (spells []spell, err error) {
+	matrix := got.matrix
 	if !r.hasFixedLabels() {
 		if matrix, err = p.splitByLabels(ctx, p.group, r, matrix, false); err != nil {
 			return nil, err
@@ -273,7 +275,7 @@ func (p *pass) spellsIn(ctx context.Context, r *Rule, matrix promql.Matrix, pend
 	interval, offset := p.group.Interval.Milliseconds(), p.group.QueryOffset.Milliseconds()
 	size := 0
 	for _, series := range matrix {
-		last, length, longest := lastRun(samplesOf(series), interval, pending+1)
+		last, length, longest := got.lastRun(samplesOf(series), interval, pending+1)
 		if length == 0 {
 			continue
 		}
@@ -374,14 +376,16 @@ func samplesOf(series promql.Series) (samples promql.Vector) {
 	return samples
 }
 
-// lastRun returns the end and the length of the last run of at least so many samples without a gap, or a length of 0. It also returns the greatest length.
-func lastRun(samples promql.Vector, step, least int64) (last promql.Sample, length, longest int64) {
+// lastRun returns the end and the length of the last run of at least so many evaluations without a gap, or a length of 0. It also returns the greatest length.
+// Evaluations that failed are no gap.
+func (a answers) lastRun(samples promql.Vector, step, least int64) (last promql.Sample, length, longest int64) {
 	var run int64
 	for i, s := range samples {
-		if i > 0 && s.T-samples[i-1].T != step {
-			run = 0
+		if i > 0 && s.T == a.after(samples[i-1].T, step) {
+			run += (s.T - samples[i-1].T) / step
+		} else {
+			run = 1
 		}
-		run++
 		if run >= least {
 			last = s
 			length = run

@@ -12,6 +12,7 @@ import (
 // trial is how a replay ended that was made between two evaluations.
 type trial struct {
 	from, first, last int64 // the replay's From, and the numbers of the evaluations
+	leftOut           int64 // those that have no answer
 	gaveAlerts        bool
 	failed            bool // for good
 	missed            bool // an alert, which may not be sent
@@ -54,9 +55,9 @@ func (p *pass) tryRound(ctx context.Context, r *Rule, c replay, i int, at int64)
 	if !due || round.tried.covers(c, i) || !p.hasTimeToReplay() || time.Now().Before(round.after) {
 		return
 	}
-	late, err := p.replay(ctx, r, c, first, last, at)
+	late, leftOut, err := p.replay(ctx, r, c, first, last, at)
 	if !round.note(err) {
-		round.tried = trial{from: c.From, first: first, last: last, gaveAlerts: len(late) > 0, failed: err != nil, missed: errors.Is(err, errMissedAlert)}
+		round.tried = trial{from: c.From, first: first, last: last, leftOut: leftOut, gaveAlerts: len(late) > 0, failed: err != nil, missed: errors.Is(err, errMissedAlert)}
 	}
 }
 
@@ -70,7 +71,7 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 			continue
 		}
 		if tried.gaveAlerts {
-			found, err := p.replay(ctx, r, *c, c.Next[i], tried.last, at)
+			found, _, err := p.replay(ctx, r, *c, c.Next[i], tried.last, at)
 			if round.note(err) {
 				continue
 			}
@@ -79,6 +80,8 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 		}
 		if tried.failed {
 			p.unreplayed += tried.last - c.Next[i] + 1
+		} else {
+			p.unreplayed += tried.leftOut
 		}
 		if tried.failed && i == 0 {
 			p.missSkipped(p.group, c, tried.last+1, at)

@@ -125,11 +125,11 @@ func (p *pass) withoutContinued(ctx context.Context, r *Rule, c replay, spells [
 		return spells
 	}
 	pending := r.pendingFor(g)
-	matrix, err := p.answerAgain(ctx, g, r, c.time(g, max(c.intervalsTo(g, earliest)-pending, 0)), c.time(g, last), held)
+	got, err := p.answerAgain(ctx, g, r, c.time(g, max(c.intervalsTo(g, earliest)-pending, 0)), c.time(g, last), held)
 	if err != nil {
 		return spells
 	}
-	whole, _ := p.spellsIn(ctx, r, matrix, pending, nil)
+	whole, _ := p.spellsIn(ctx, r, got, pending, nil)
 	continued := map[uint64]bool{}
 	for _, s := range whole {
 		continued[s.whole.Labels.Hash()] = s.lastFired(fired) >= s.since

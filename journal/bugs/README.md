@@ -67,6 +67,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-40](ale-40-alerts-with-a-type-or-unit-paged-again.md): an alert with a `__type__` or `__unit__` label paged again in each round of replays
 - [ALE-41](ale-41-a-lower-offset-skipped-rows.md): lowering `query_offset` skipped that much time, and its alerts were lost
+- [ALE-43](ale-43-one-failing-evaluation-spoilt-a-replay.md): one evaluation that failed lost the late alerts of the minutes around it
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
