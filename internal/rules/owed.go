@@ -105,6 +105,7 @@ type pace struct {
 	// lost is how much longer its evaluations have taken than the time that they covered.
 	lost, lastLoss             time.Duration
 	damagedSince, failingSince time.Time
+	workedAt                   time.Time // when its query last worked, in an evaluation that failed for another
 	putOffSince                time.Time // since when its late alerts have waited for earlier states
 	rounds                     [len(replayAges)]backoff
 	givenUp                    string // an expression of an earlier text
@@ -157,7 +158,7 @@ func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) e
 		c.damagedSince = time.Time{}
 		c.failingSince = time.Time{}
 		p.made[r.key]++
-	case p.isHopeless(ctx, r, at, c.failingFor()):
+	case p.isHopeless(ctx, r, at, min(c.failingFor(), time.Since(c.workedAt))):
 		c.givenUp = r.Expr
 	case r.removed:
 	case refusal.Of(err) != refusal.Damaged:

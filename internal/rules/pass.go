@@ -303,6 +303,9 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 
 func (p *pass) record(ctx context.Context, r *Rule, at int64) error {
 	before, later, err := p.liveSeries(ctx, r.key, at)
+	if mayPass(err) && p.group != p.latest && p.works(ctx, r, at) {
+		p.paces[r.key].workedAt = time.Now()
+	}
 	if err != nil {
 		return err
 	}

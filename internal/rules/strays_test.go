@@ -6,9 +6,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
+	"pail/internal/metrics/query"
 	"pail/internal/signal"
 )
 
@@ -134,4 +138,42 @@ func TestASuccessorEndsNoSeriesOfAnotherWriter(t *testing.T) {
 		until(t0, 100)
 		assert.Len(r.t, r.values("down"), 2)
 	})
+}
+
+// Its own query works from the 200th second on, but for a moment at the 5th minute. The search for its series works only later.
+func TestAnEarlierTextIsNotGivenUpForASearchThatFails(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(`record: warmth, expr: 'heat{job="a"}'`)
+		r.write(t0, 9, "heat", "job", "a")
+		old := r.keysOf(`heat{job="a"}`)
+		node := r.newRuler()
+		node.store = store{refusing{r, func(q signal.Query) bool {
+			second := time.Since(t0) / time.Second
+			return second < 330 && (q.Keys == keys.All || q.Keys == old && (second < 200 || second > 290))
+		}}}
+		r.run(node)
+		until(t0, 101)
+		r.load(`record: warmth, expr: 'heat{job="b"}'`)
+		until(t0, 400)
+		assert.Equal(r.t, []float64{11}, r.values("count_over_time(warmth[1h])"))
+	})
+}
+
+func (r *rig) keysOf(text string) keys.Range {
+	statement, err := query.Parse(query.Instant(text, time.Now()))
+	require.NoError(r.t, err)
+	return statement.Keys(r.Hasher(), tenant)
+}
+
+// refusing is a Backend that refuses some of the tenant's queries.
+type refusing struct {
+	Backend
+	refuses func(signal.Query) bool
+}
+
+func (b refusing) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Tenant == tenant && b.refuses(q) {
+		return nil, errDown
+	}
+	return b.Backend.Read(ctx, q, run)
 }
