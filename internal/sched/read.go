@@ -25,10 +25,23 @@ type Read struct {
 	MaxBytes int64
 }
 
-const rulesSuffix = "/rules"
+const (
+	rulesSuffix = "/rules"
+	tailsSuffix = "/tails"
+)
 
 // RulesOf returns the payer for a tenant's rules. It is not the tenant itself, so that no client can keep an alert from firing.
 func RulesOf(tenant string) string { return tenant + rulesSuffix }
+
+// TailsOf returns the payer for a tenant's live tails. They keep memory for as long as their clients
+// take to read, so the tenant's queries must neither share their account nor queue behind them.
+func TailsOf(tenant string) string { return tenant + tailsSuffix }
+
+// tenant returns the tenant that the payer stands for.
+func (r Read) tenant() string {
+	tenant, _, _ := strings.Cut(r.Payer, "/")
+	return tenant
+}
 
 // Priority returns the class in which a scan starts.
 func (r Read) Priority() Priority {
@@ -53,7 +66,7 @@ func (r Read) Charger(t *Task) func(bytes int64) error {
 		case within:
 			return err
 		case limit == r.MaxBytes:
-			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", strings.TrimSuffix(r.Payer, rulesSuffix), humanize.IBytes(uint64(limit)))
+			return refusal.OverLimit.Errorf("the query passes tenant %s's query size limit of %s: narrow it", r.tenant(), humanize.IBytes(uint64(limit)))
 		default:
 			return errOverNodeLimit(limit)
 		}
@@ -86,7 +99,7 @@ func (u *Unsent) Free() {
 	*u = Unsent{}
 }
 
-// Awaited reports whether another tenant, or the node itself, waits for memory and holds none that it could free.
+// Awaited reports whether another payer, or the node itself, waits for memory and holds none that it could free.
 func (u *Unsent) Awaited() bool {
 	if len(u.tasks) == 0 {
 		return false

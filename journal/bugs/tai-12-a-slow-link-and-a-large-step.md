@@ -14,7 +14,7 @@ and had downloaded 70 MB on five connections. So it went with 8,000 lines at 1 M
 If five connections in a row end before it has got further, and `RetryFor` has passed, it returns an error. It tries another node after each.
 
 Since one poll may now take very long to send, two things are checked after each window. A revoked credential ends the tail.
-So does memory that others need: the tail closes with status 1013 once another tenant, or the node itself, has waited for memory during 30 s of one poll's windows.
+So does memory that others need: the tail closes with status 1013 once anything but its tenant's tails has waited for memory during 30 s of one poll's windows.
 
 **Of the same kind.**
 
@@ -28,7 +28,25 @@ The other tests in `pace_test.go` and `progress_test.go` hold the other side: a 
 On a real node, the two cases above printed every line over one connection, within 50 s and 40 s. So did 4,000 lines at 160 kbit/s, within 110 s.
 
 **Cost.** A tail sends at most 256 KiB in a round trip, which is 2.6 MB/s at 100 ms. A client that answers no pings is dropped at the first window's end, and not only when idle.
-A link must carry 256 KiB in 30 s. A slow tail keeps its poll's memory for longer, so its own tenant's large queries may wait. Others may wait for up to a minute, where it was 30 s.
+A link must carry 256 KiB in 30 s. A slow tail keeps its poll's memory for longer, so its tenant's other tails may wait. Other work may wait for up to a minute, where it was 30 s.
 A hung read of one commit may keep a tail's turn for two minutes. No format changed.
 
 **Not chosen.** A deadline for each message would not have been enough. One message may have megabytes, and the websocket library closes the connection if it cannot write a ping or a pong into a full socket within 5 s.
+
+## The first fix held up the tenant's own queries
+
+**Found by** a tester of that fix, on real processes. On a node of 512 MiB, six tails at 40 kB/s each and two writes of 20,000 lines made a query of 5,000 lines take two minutes, or get 503. It had taken 5 s at most.
+
+**Cause.** A tenant's tails and queries had one account, whose waits end in order. The tails that were sending filled it, a further tail's poll waited, and the queries queued behind that. A tail gave way only to other tenants.
+
+**Fix.** A tenant's tails pay from a share of their own, as its rules do (`sched.TailsOf`). So no query queues behind them, and they give way to their tenant's queries as to another's.
+They still do not give way to each other, since they could then end each other in turn, and none finish.
+
+**Tests.** These failed without it: `TestAQueryDoesNotQueueBehindTheSlowTailsOfItsTenant` and `TestASlowTailGivesWayToAllThatWaitForMemoryButItsTenantsTails`.
+The second replaces a test which required a tail to keep its tenant's query waiting. It now requires that of the tenant's tails.
+On a real node with the six tails, the slowest query took under a second.
+
+**Cost.** A tenant that both tails and queries has two shares of the cores and memory. While slow tails fill theirs, a quick tail of that tenant on that node waits with any large step.
+During an upgrade, an older node's error for the query size limit may call a tail's tenant `name/tails`.
+
+**Not chosen.** Keeping the 30 s for a poll that only waited for memory, or ending tails for their tenant's queries in the one account, would still have held each query up for 30 s.

@@ -17,7 +17,7 @@ const (
 	frameBytes = 16 << 10
 )
 
-var errInTheWay = refusal.Busy.Errorf("the client reads too slowly, and other tenants are waiting for the memory of its lines")
+var errInTheWay = refusal.Busy.Errorf("the client reads too slowly, and queries or other tenants are waiting for the memory of its lines")
 
 // pacer sends at the client's pace. After each window it waits for a pong, which shows that the client has read so far.
 //

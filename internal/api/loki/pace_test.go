@@ -1,6 +1,7 @@
 package loki_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -150,9 +151,9 @@ type heavyReads struct {
 }
 
 func (b heavyReads) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
-	_, task := b.scheduler.Start(ctx, sched.LongRead, q.Tenant)
+	_, task := b.scheduler.Start(ctx, sched.LongRead, cmp.Or(q.Payer, q.Tenant))
 	defer task.Finish(ctx)
-	if err := task.Charge(b.scheduler.TaskBytes() / 2); err != nil {
+	if err := task.Retry(ctx, func() error { return task.Charge(b.scheduler.TaskBytes() / 2) }); err != nil {
 		return nil, err
 	}
 	return b.Backend.Read(ctx, q, run)
@@ -182,8 +183,32 @@ func TestATailWhoseClientHasStoppedReadingFreesItsMemory(t *testing.T) {
 	})
 }
 
-func TestASlowTailGivesWayOnlyToAnotherTenantThatWaitsForMemory(t *testing.T) {
-	for tenant, givesWay := range map[string]bool{"other": true, api.DefaultTenant: false} {
+func TestAQueryDoesNotQueueBehindTheSlowTailsOfItsTenant(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := liveTail{readFixture: newReadFixture(), t: t}
+		scheduler := sched.New(sched.Config{Cores: 1, Memory: 256 << 20})
+		l.server.Backend = heavyReads{l.server.Backend, scheduler}
+		l.writeBurst(burstLines)
+		for range 6 { // five have room, and one may run without
+			link, _ := l.slowLink(1000)
+			slow := liveTail{readFixture: l.readFixture, t: t}
+			slow.openThrough(link, fmt.Sprint("&limit=", burstLines), nil)
+		}
+		var further sync.WaitGroup
+		defer further.Wait()
+		further.Go(func() { l.ask(http.MethodGet, "tail", `query={app="a"}`) })
+		synctest.Wait()
+		require.True(t, scheduler.MemoryAwaited())
+
+		began := time.Now()
+		status, _ := l.ask(http.MethodGet, "query_range", `query={app="a"}`)
+		require.Equal(t, http.StatusOK, status)
+		require.Zero(t, time.Since(began))
+	})
+}
+
+func TestASlowTailGivesWayToAllThatWaitForMemoryButItsTenantsTails(t *testing.T) {
+	for tenant, givesWay := range map[string]bool{"other": true, api.DefaultTenant: true, sched.TailsOf(api.DefaultTenant): false} {
 		t.Run(tenant, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				l := liveTail{readFixture: newReadFixture(), t: t}

@@ -67,6 +67,7 @@ func newTailer(c *call, turns *turns) *tailer {
 	if delay > 0 && cursor != "" {
 		c.wrong("delay_for", "0 if there is a cursor")
 	}
+	c.snapshot.Payer = sched.TailsOf(c.snapshot.Tenant)
 	t := &tailer{call: c, delay: time.Duration(delay) * time.Second, turns: turns, resumable: cursor != ""}
 	if cursor == "" || cursor == firstCursor {
 		t.follower = logql.Follow(q, c.time("start", c.now-int64(time.Hour)), c.limit("limit", 100))
