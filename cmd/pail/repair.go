@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"pail/internal/inspect"
 	"pail/internal/node"
@@ -23,7 +24,9 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	var plan *inspect.Plan
 	var failure error
 	err := c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		plan, failure = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: c.Apply, Signals: node.Signals, Random: random, Patience: inspect.DefaultPatience})
+		plan, failure = inspect.Repair(ctx, client, inspect.RepairOptions{
+			Apply: c.Apply, Signals: node.Signals, Random: random, Taking: warnOfLosses, Patience: inspect.DefaultPatience,
+		})
 		if len(plan.Steps) == 0 {
 			return plan, failure
 		}
@@ -38,4 +41,10 @@ func (c *repairCommand) Run(ctx context.Context) error {
 		return errors.New("some damage cannot be mended")
 	}
 	return nil
+}
+
+func warnOfLosses(step inspect.Step) {
+	for _, loss := range step.Losses {
+		fmt.Fprintf(os.Stderr, "pail: giving up, for %s: %s\n", step.Key, loss)
+	}
 }

@@ -219,6 +219,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		return err
 	}
 	c.followers.record(heard, c.Catalog.Roster())
+	c.calledBy(heard.Node)
 	c.Health.Greeted(heard.Node)
 	if in.Authentication {
 		c.Guard.PeerAuthenticates()

@@ -169,7 +169,7 @@ func (c *Cluster) introduce(to commit.Writer) error {
 	theirs, err := c.askToFind(to, key, bucket.JobLimit.Timeout+health.DeadAfter)
 	go func() { _ = c.Client.Delete(ctx, []string{key}) }() // the sweeper gets what this misses
 	if err == nil {
-		c.forgetStrangers(func(id commit.NodeID) bool { return !slices.Contains(theirs, id) })
+		c.forgetAllBut(theirs)
 	}
 	return err
 }
@@ -194,7 +194,7 @@ func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
 	for looks := 0; ; looks++ {
 		cp := c.Catalog.Current()
 		if cp.Leader == id && cp.Generation > c.strangers.generation && !cp.Amended() {
-			c.forgetStrangers(func(commit.NodeID) bool { return true })
+			c.forgetAllBut(nil)
 			return nil
 		}
 		if named && !c.isStranger(id) {
@@ -205,8 +205,27 @@ func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
 		}
 		if named {
 			_, _ = c.Catalog.Refresh(ctx) // the next try may do better
+			c.askLeaderAgain()
 		}
 	}
+}
+
+// askLeaderAgain has a leader that is no stranger vouch for those that have followed it since it was met.
+func (c *Cluster) askLeaderAgain() {
+	leader, found := c.actingLeader()
+	if !found || leader.Node == c.Self.Node || c.isStranger(leader.Node) {
+		return
+	}
+	if theirs, err := c.askToFind(leader, "", health.DeadAfter); err == nil {
+		c.forgetAllBut(theirs)
+	}
+}
+
+// calledBy notes that a node has sent this one a heartbeat. The original of a copy never hears of the copy's nodes.
+func (c *Cluster) calledBy(id commit.NodeID) {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	delete(c.strangers.byID, id)
 }
 
 func (c *Cluster) isStranger(id commit.NodeID) bool {
@@ -215,10 +234,10 @@ func (c *Cluster) isStranger(id commit.NodeID) bool {
 	return c.strangers.byID[id] != nil
 }
 
-func (c *Cluster) forgetStrangers(known func(commit.NodeID) bool) {
+func (c *Cluster) forgetAllBut(doubted []commit.NodeID) {
 	c.strangers.mu.Lock()
 	defer c.strangers.mu.Unlock()
-	maps.DeleteFunc(c.strangers.byID, func(id commit.NodeID, _ *stranger) bool { return known(id) })
+	maps.DeleteFunc(c.strangers.byID, func(id commit.NodeID, _ *stranger) bool { return !slices.Contains(doubted, id) })
 }
 
 // askToFind returns the strangers of a node that finds a key in its bucket. It need not look for the empty key.
@@ -244,17 +263,16 @@ func (c *Cluster) serveFind(ctx context.Context, r *wire.Reader, reply func([]by
 		return err
 	}
 	found := false
-	var own []commit.NodeID
 	if key != "" {
 		_, err := c.Client.Get(bucket.WithLimit(ctx, bucket.JobLimit), key, bucket.GetOptions{})
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
 		found = err == nil
-		c.strangers.mu.Lock()
-		own = slices.Sorted(maps.Keys(c.strangers.byID))
-		c.strangers.mu.Unlock()
 	}
+	c.strangers.mu.Lock()
+	own := slices.Sorted(maps.Keys(c.strangers.byID))
+	c.strangers.mu.Unlock()
 	return reply(message(func(w *wire.Writer) {
 		w.Bool(found)
 		wire.WriteList(w, own, func(id commit.NodeID, w *wire.Writer) { w.Uint(uint64(id)) })

@@ -35,6 +35,8 @@ type RepairOptions struct {
 	Apply   bool
 	Signals func(*keys.Hasher) signal.Set
 	Random  func() uint64
+	// Taking, which may be nil, is told of each step before it is taken. A repair that is killed returns no plan.
+	Taking func(Step)
 	// Patience is how long running nodes may take to store a checkpoint, or to object to one that was put back.
 	Patience time.Duration
 }
@@ -106,6 +108,9 @@ type repairer struct {
 func (r *repairer) take(step Step, do func() error) error {
 	if !slices.ContainsFunc(r.plan.Steps, func(s Step) bool { return s.Key == step.Key && s.Why == step.Why }) {
 		r.plan.Steps = append(r.plan.Steps, step)
+		if r.Apply && r.Taking != nil {
+			r.Taking(step)
+		}
 	}
 	if !r.Apply {
 		return nil

@@ -79,6 +79,22 @@ func TestRepairMendsEachObjectThatFsckNames(t *testing.T) {
 	}
 }
 
+func TestARepairTellsOfEachLossBeforeItGivesThatUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := variedStore(t)
+		live := slices.Collect(n.Refresh().Blocks())[0].ID
+		erase(t, n, live.Key())
+		var told []inspect.Step
+		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: func(step inspect.Step) {
+			assert.NotNil(t, n.Refresh().Block(live))
+			told = append(told, step)
+		}})
+		require.NoError(t, err)
+		require.NotEmpty(t, plan.Losses())
+		require.Equal(t, plan.Steps, told)
+	})
+}
+
 // Alerting rules go by it, and replay no evaluation that may have seen the rows.
 func TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention(t *testing.T) {
 	for _, folder := range []string{segment.Folder, block.Folder} {

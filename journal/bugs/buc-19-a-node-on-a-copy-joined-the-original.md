@@ -14,6 +14,7 @@ One that does not find it counts as unreachable, and the log says why. So the co
 One that finds it says which nodes are strangers to itself, and so vouches for all the rest. That makes it one meeting for each start, and passes the doubt on if the original was out of reach at first.
 A lane's writer that is no member is met in the same way before a survey asks it, and until then its lane is read from the bucket.
 A node of an older build cannot be asked to look. If it leads, it is believed once it has stored a checkpoint in the new node's bucket, and then stands for all.
+A stranger that sends the node a heartbeat is believed too, since the original never hears of a copy's nodes.
 
 **Tests.** lab/sim/copy_test.go. `TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal` and `TestACopyStaysApartFromAnOriginalThatComesBackIntoReach` failed in every run without the fix.
 `TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket` guards it. The tester's script lost nothing afterwards.
@@ -22,6 +23,7 @@ A node of an older build cannot be asked to look. If it leads, it is believed on
 Adding the writers in the checkpoint left those that only a registration names, as the tester then showed with a node that started while the copy was made. Test: `TestACopyDoesNotAskAWriterThatOnlyItsLanesName`.
 Older builds were at first believed outright, so a rehearsal of an upgrade on a copy still lost the original's writes, which the same tester showed.
 A peer at first had 3 s for its read, so on a slower store a new node never joined, and took the lead again and again. A second tester showed that. Test: `TestANewNodeJoinsThoughTheStoreIsSlow`.
+Without the rule of heartbeats, a new node that took the lead while older ones were paused kept them apart for good, as a third showed. Test: `TestNodesOfAnOlderBuildServeNewOnesThatTookTheLeadWhileTheyWerePaused`.
 Comparing the buckets' URLs was not tried: one bucket can have several, and two can have the same.
 
 **Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and asks a standby too.

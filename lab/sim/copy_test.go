@@ -101,6 +101,20 @@ func TestANewNodeJoinsNodesOfAnOlderBuildOnItsOwnBucket(t *testing.T) {
 	})
 }
 
+func TestNodesOfAnOlderBuildServeNewOnesThatTookTheLeadWhileTheyWerePaused(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		old := s.start(withoutFind(ingester))
+		time.Sleep(5 * time.Second)
+		paused := old.Pause()
+		upgraded := []*Host{s.start(querier), s.start(querier)}
+		paused.Lift()
+		time.Sleep(15 * time.Second)
+		for _, h := range upgraded {
+			require.True(t, bucketPush(s, h, h.Name))
+		}
+	})
+}
+
 func TestANewNodeJoinsThoughTheStoreIsSlow(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		leader := s.start(both)

@@ -83,6 +83,15 @@ func TestAStoreInUseIsNeverGivenANewIdentity(t *testing.T) {
 	})
 }
 
+// A restore copies the keys in order, and blocks come first.
+func TestNoStoreIsMadeInABucketThatHoldsOnlyBlocks(t *testing.T) {
+	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	defer client.Close()
+	_, err := client.Put(t.Context(), block.ID{Lane: 1}.Key(), []byte("rows"), bucket.Condition{})
+	require.NoError(t, err)
+	assert.ErrorContains(t, catalog.Create(t.Context(), client, rand.Uint64), "the bucket is in use")
+}
+
 func TestAnUnreadableCheckpointIsDamageUntilItIsRestored(t *testing.T) {
 	for name, spoil := range map[string]func(*rig, string){
 		"missing": func(r *rig, key string) { r.remove(key) },

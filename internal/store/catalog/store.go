@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"pail/internal/base/wire"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
@@ -103,9 +104,9 @@ func Exists(ctx context.Context, c *bucket.Client) (bool, error) {
 }
 
 // InUse reports whether any node has written to a store in the bucket, which
-// then has an identity. The records alone do not tell: all may have been swept.
+// then has an identity. The records alone do not tell: all may have been swept, and a restore may have brought only blocks so far.
 func InUse(ctx context.Context, c *bucket.Client) (bool, error) {
-	for _, folder := range []string{commit.LanesFolder, commit.CommitsFolder} {
+	for _, folder := range []string{commit.LanesFolder, commit.CommitsFolder, block.Folder} {
 		page, err := c.List(ctx, folder, "")
 		if err != nil {
 			return false, fmt.Errorf("see whether the bucket is in use: %w", err)
