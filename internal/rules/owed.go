@@ -105,7 +105,7 @@ type pace struct {
 	// lost is how much longer its evaluations have taken than the time that they covered.
 	lost, lastLoss             time.Duration
 	damagedSince, failingSince time.Time
-	workedAt                   time.Time // when its query last worked, in an evaluation that failed for another
+	workedAt                   time.Time // when its query last worked, for a rival or in an evaluation that failed for another query
 	putOffSince                time.Time // since when its late alerts have waited for earlier states
 	rounds                     [len(replayAges)]backoff
 	givenUp                    string // an expression of an earlier text

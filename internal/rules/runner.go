@@ -434,6 +434,11 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 			delete(r.strays, key)
 		}
 	}
+	for key, pace := range r.paces {
+		if heard.Rules[key].Owed != known.Rules[key].Owed {
+			pace.workedAt = time.Now()
+		}
+	}
 	heard.endAgain(known)
 	if r.state == nil && r.now().Sub(time.UnixMilli(heard.evaluated())) > g.Interval+resendEvery { // no node would have seen a restart
 		heard.forgetYoung()

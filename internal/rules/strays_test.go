@@ -177,3 +177,27 @@ func (b refusing) Read(ctx context.Context, q signal.Query, run func(context.Con
 	}
 	return b.Backend.Read(ctx, q, run)
 }
+
+func TestAnEarlierTextIsNotGivenUpWhileARivalGetsOnWithIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(`record: warmth, expr: heat`)
+		r.write(t0, 9, "heat")
+		node := r.newRuler()
+		node.store = store{refusing{r, func(q signal.Query) bool { return q.Keys == keys.All && time.Since(t0) < 330*time.Second }}}
+		r.run(node)
+		until(t0, 101)
+		r.load(`record: warmth, expr: 'heat{job="b"}'`)
+		until(t0, 201)
+
+		r.reveal()
+		g := node.allGroups()[0]
+		rivals, err := store{r}.latest(r.t.Context(), g, &state{})
+		require.NoError(r.t, err)
+		rivals.Rules[g.Rules[0].key] = Result{Owed: plus(t0, 50).UnixMilli()}
+		w, err := store{r}.stateWrite(g, rivals)
+		require.NoError(r.t, err)
+		r.accept(w)
+		until(t0, 400)
+		assert.Equal(r.t, []float64{6}, r.values("count_over_time(warmth[1h])"))
+	})
+}

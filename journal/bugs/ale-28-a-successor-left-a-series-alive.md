@@ -23,7 +23,7 @@ A rule waits for up to 5 minutes if that query is refused. A client's series tha
 **Tried.** Giving each group the writers of all metrics kept a tenant's old texts in memory. A group now knows only those that share a name with one of its rules.
 
 **A fault of the first fix.** Failures of the new query counted towards the 5 minutes after which an earlier text is given up, and one seed of the random edits then failed now and then.
-That time now counts from when the rule's own query last worked (`TestAnEarlierTextIsNotGivenUpForASearchThatFails`).
+That time now counts from when the rule's own query last worked, on this node or for a rival (`TestAnEarlierTextIsNotGivenUpForASearchThatFails`, `TestAnEarlierTextIsNotGivenUpWhileARivalGetsOnWithIt`).
 
 **Why the rest stays.** Two nodes can evaluate a group for one time, and read different late rows. If the one that goes on does not look after the other's commit has landed,
 a series that only the other recorded stays for 5 minutes. That takes a commit which lands over 15 s after a takeover, or a rival beside a node that never lost the group. Nothing tells a node of such a commit unless it starts an alert.
