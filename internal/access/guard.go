@@ -99,8 +99,8 @@ func (g *Guard) refresh(ctx context.Context) error {
 		return errors.Join(err, g.shutIfOutdated(ctx, old.Policy))
 	case err != nil:
 		return err
-	case etag == "" && old.Authentication:
-		return commit.Damage(Key, errLost)
+	case etag == "" && old.Authentication: // a restore may have taken the mark too, without which no other would know
+		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Version))
 	case etag == "" || etag != old.etag || old.refusal == errStale:
 		g.adopt(p, etag)
 	}

@@ -1,0 +1,15 @@
+# BUC-23: after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
+
+Status: fixed
+
+**Found by** a tester of the operator's tools, who read the code, and a second who showed it on real processes.
+
+**How it showed.** From five minutes after the restore, running nodes gave 503 and told the operator to run fsck and repair. Those found no damage.
+
+**Cause.** The restore took away both the policy and the mark that there had been one. Only the running nodes remembered.
+
+**Fix.** A node that asks for credentials and finds no policy puts the mark back. New nodes then do not start, fsck names the loss, and a repair or `pail access add` ends it, as for any lost policy.
+
+**Test.** access `TestARunningNodeKeepsAStoreShutThatWasPutBackToBeforeItsFirstCredential`, seen to fail without the fix.
+
+**Cost.** A bucket that is emptied under such a node stays shut too. Stop the nodes first.
