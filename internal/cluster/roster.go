@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"pail/internal/base/round"
@@ -22,7 +23,7 @@ var rosterLimit = bucket.Limit{Timeout: takeOverAfter, Failures: 2}
 // its rivals. A node that has lost the leader reads it there, and may replace it. Nothing else waits for this.
 func (c *Cluster) keepRoster(ctx context.Context) {
 	ctx = bucket.WithLimit(ctx, rosterLimit)
-	k := rosterKeeper{Cluster: c, read: time.Now()}
+	k := rosterKeeper{Cluster: c, read: time.Now(), history: c.Catalog.Current().Version()}
 	for ctx.Err() == nil {
 		judged := c.Health.Changed()
 		changed := c.Catalog.Changed()
@@ -47,12 +48,45 @@ type rosterKeeper struct {
 	read   time.Time
 	// failures counts the searches in a row that the bucket has failed.
 	failures int
+	// history is this node's checkpoint when it last believed the stored roster, and doubts says that it does not now.
+	history catalog.Version
+	doubts  bool
 }
 
-func (k *rosterKeeper) reread(ctx context.Context) (err error) {
+// reread takes a roster that it does not believe for an empty one, which any other replaces.
+func (k *rosterKeeper) reread(ctx context.Context) error {
 	k.read = time.Now()
-	k.stored, err = k.Catalog.ReadRoster(ctx, k.stored)
-	return err
+	known := k.stored
+	if k.doubts {
+		known = catalog.StoredRoster{}
+	}
+	stored, err := k.Catalog.ReadRoster(ctx, known)
+	if err != nil {
+		return err
+	}
+	k.stored = stored
+	k.doubts = !k.believes(ctx, stored.Roster)
+	if k.doubts {
+		k.stored.Roster = new(catalog.Roster)
+	} else if stored.Leader == k.Catalog.Roster().Leader {
+		k.history = k.Catalog.Current().Version()
+	}
+	return nil
+}
+
+// believes reports false of a roster that may have come with a snapshot of another cluster's bucket. That names
+// a leader which this node does not know and cannot meet, and the checkpoint beside it is not of this node's history.
+func (k *rosterKeeper) believes(ctx context.Context, stored *catalog.Roster) bool {
+	own := k.Catalog.Roster()
+	familiar := slices.Contains(NamedBy(own), stored.Leader) && !k.isStranger(stored.Leader)
+	if familiar || stored.Leader == k.Self.Node || !stored.After(own.RosterVersion) || !k.standing.known() {
+		return true
+	}
+	if cp, err := k.Catalog.Refresh(ctx); err == nil && cp.SurelyDescends(k.history) {
+		return true
+	}
+	leader, named := stored.Member(stored.Leader)
+	return named && k.introduce(leader.Writer) == nil
 }
 
 // store makes the leader's roster the stored one, or gives way to a later one. It does not

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,9 +44,7 @@ type strangers struct {
 	byID map[commit.NodeID]*stranger // that the roster named when this node started
 	// writers are those of the last survey that were no members. Nobody can vouch for them.
 	writers map[commit.NodeID]*stranger
-	// generation is that of the checkpoint when this node started.
-	generation uint64
-	puts       atomic.Uint64
+	puts    atomic.Uint64
 }
 
 type stranger struct {
@@ -191,9 +190,13 @@ func (c *Cluster) meetAnother() {
 func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
 	ctx := bucket.WithLimit(c.life, bucket.JobLimit)
 	named := c.isStranger(id)
+	first := uint64(math.MaxUint64)
 	for looks := 0; ; looks++ {
-		cp := c.Catalog.Current()
-		if cp.Leader == id && cp.Generation > c.strangers.generation && !cp.Amended() {
+		cp, err := c.Catalog.Refresh(ctx)
+		if err == nil {
+			first = min(first, cp.Generation)
+		}
+		if err == nil && cp.Leader == id && cp.Generation > first && !cp.Amended() {
 			c.forgetAllBut(nil)
 			return nil
 		}
@@ -204,7 +207,6 @@ func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
 			return errOlderBuild
 		}
 		if named {
-			_, _ = c.Catalog.Refresh(ctx) // the next try may do better
 			c.askLeaderAgain()
 		}
 	}

@@ -15,6 +15,7 @@ One that finds it says which nodes are strangers to itself, and so vouches for a
 A lane's writer that is no member is met in the same way before a survey asks it, and until then its lane is read from the bucket.
 A node of an older build cannot be asked to look. If it leads, it is believed once it has stored a checkpoint in the new node's bucket, and then stands for all.
 A stranger that sends the node a heartbeat is believed too, since the original never hears of a copy's nodes.
+A running node takes a stored roster with an unknown leader only if the checkpoint beside it is of its own history, or it has met that leader. Otherwise its own leader replaces it.
 
 **Tests.** lab/sim/copy_test.go. `TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal` and `TestACopyStaysApartFromAnOriginalThatComesBackIntoReach` failed in every run without the fix.
 `TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket` guards it. The tester's script lost nothing afterwards.
@@ -24,10 +25,11 @@ Adding the writers in the checkpoint left those that only a registration names, 
 Older builds were at first believed outright, so a rehearsal of an upgrade on a copy still lost the original's writes, which the same tester showed.
 A peer at first had 3 s for its read, so on a slower store a new node never joined, and took the lead again and again. A second tester showed that. Test: `TestANewNodeJoinsThoughTheStoreIsSlow`.
 Without the rule of heartbeats, a new node that took the lead while older ones were paused kept them apart for good, as a third showed. Test: `TestNodesOfAnOlderBuildServeNewOnesThatTookTheLeadWhileTheyWerePaused`.
+That tester also made a copy anew under its running node, which then read the original's roster and joined. Test: `TestARunningNodeStaysApartWhenItsCopyIsMadeAnew`.
 Comparing the buckets' URLs was not tried: one bucket can have several, and two can have the same.
 
 **Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and asks a standby too.
 If every running node has lost it, the new one goes on without them after 20 s or more. There is one new call between nodes.
 A node that joins an older leader waits up to 2 s for its next checkpoint.
 
-**What it does not cover.** The nodes on the copy must have this fix, and nothing may go on copying into a bucket that has nodes. docs/bucket.md says so.
+**What it does not cover.** The nodes on the copy must have this fix. And nothing may go on copying into a bucket that has nodes: an older leader's checkpoints would then pass for a proof. docs/bucket.md says so.

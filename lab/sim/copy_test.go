@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
@@ -143,6 +144,31 @@ func TestACopyDoesNotAskAWriterThatOnlyItsLanesName(t *testing.T) {
 		w.pushToBoth(s.startIn("a", w.onCopy))
 		w.eachHoldsItsOwn()
 	})
+}
+
+// The original's nodes have all been replaced by then, and its roster is the later one.
+func TestARunningNodeStaysApartWhenItsCopyIsMadeAnew(t *testing.T) {
+	for name, spec := range map[string]Spec{"of this build": both, "of an older build": withoutFind(both)} {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				w := s.twins(2, spec)
+				drill := s.startIn("a", w.onCopy)
+				for range 4 {
+					w.live = append(w.live, s.startIn("a", spec))
+					w.live[0].Drain()
+					w.live = w.live[1:]
+					time.Sleep(5 * time.Second)
+				}
+				w.copy(catalog.CheckpointKey)
+				w.copy("")
+				for range 6 {
+					time.Sleep(5 * time.Second)
+					_, joined := w.live[0].Node().Roster().Member(drill.ID())
+					require.False(t, joined)
+				}
+			})
+		})
+	}
 }
 
 // The copy takes over while the original is out of reach. The node that leads it afterwards has met only the first.
