@@ -51,3 +51,4 @@ So the scenario got a second rule. Without the time for which the balancer held 
 
 For a while that rule stood alone, but it is not as strict. With 100 ms added to each put for 2 s after the deaths, seed 1 has a p99 of 673 ms, and passes the second rule at 509.
 So both rules hold now. Seeds 1 to 3 meet the first at 542, 570 and 594 ms. A change of timing can still tip it, and the line about the balancer's time then shows whether Pail became slower: it is 325 to 339 ms.
+One did tip it: see [TES-15](tes-15-two-scenarios-miss-their-targets.md).

@@ -2,7 +2,11 @@
 
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"pail/lab/known"
+)
 
 // Those that take many minutes each are in TestLongScenarios.
 func TestLargeScenarios(t *testing.T) {
@@ -13,4 +17,18 @@ func TestLargeScenarios(t *testing.T) {
 func TestLargeReplacingEveryQueryNodeMeetsItsTarget(t *testing.T) {
 	playScenarios(t, 12, "queriers")
 	playScenarios(t, 48, "queriers")
+}
+
+func TestLargeBugASilentZoneKeepsTheP99Within600ms(t *testing.T) {
+	if known.Bug(t, "TES-15") {
+		return
+	}
+	playScenario(t, Scenario{Name: "zone", Nodes: 48, Silent: true, Seed: *firstSeed})
+}
+
+func TestLargeBugReplacingEveryQueryNodeMeetsItsTargetWithAnotherSeed(t *testing.T) {
+	if known.Bug(t, "TES-15") {
+		return
+	}
+	playScenario(t, Scenario{Name: "queriers", Nodes: 48, Seed: 6})
 }
