@@ -74,10 +74,11 @@ func (c *Client) Follow(ctx context.Context, query string, start time.Time, limi
 		} else if _, again := retryable(err); again && f.cursor != noCursor {
 			err = nil // only this call has the cursor, so it outlasts any outage
 		}
-		if err != nil {
+		unavailable := errors.Is(err, errUnavailable)
+		if err != nil && !unavailable {
 			return err
 		}
-		if f.failures > 0 {
+		if unavailable || f.failures > 0 {
 			c.node.Add(1)
 		}
 		if f.failures >= leastAttempts && time.Since(f.firstFailure) > c.config.RetryFor {
@@ -130,7 +131,9 @@ type follower struct {
 	lastFailure  error
 }
 
-// receive returns nil when the connection is lost, and an error if another would do no better.
+var errUnavailable = errors.New("the node cannot read")
+
+// receive returns nil when the connection is lost, errUnavailable if the node says so, and any other error if another would do no better.
 // It passes lines on only once it has the cursor that follows them, so that none comes again.
 func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 	defer func() { _ = conn.CloseNow() }()
@@ -152,6 +155,10 @@ func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 		} else if err != nil {
 			f.noteEnd(err, f.cursor != from || idle && websocket.CloseStatus(err) != websocket.StatusInternalError)
 			return ctx.Err()
+		}
+		if message.Unavailable && f.cursor != noCursor {
+			f.failures = 0 // an outage is waited out, however long
+			return errUnavailable
 		}
 		streams = append(streams, message.Streams...)
 		if message.More {
@@ -183,9 +190,10 @@ func (f *follower) noteEnd(err error, served bool) {
 }
 
 type tailMessage struct {
-	Streams []stream
-	Cursor  string
-	More    bool
+	Streams     []stream
+	Cursor      string
+	More        bool
+	Unavailable bool
 }
 
 // readMessage sets heard as the message arrives, and reports whether any of it has.

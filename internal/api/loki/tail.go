@@ -25,6 +25,7 @@ const (
 	pollEvery      = 500 * time.Millisecond
 	pingEvery      = 20 * time.Second
 	tailTimeout    = 30 * time.Second // of a poll, or for the client to read a window
+	outageAfter    = 10 * time.Second // of failed polls, so that a stall of the bucket moves no client
 	maxDelayFor    = 5                // seconds
 	entriesAtOnce  = 100
 	maxCloseReason = 123 // bytes, by the protocol
@@ -43,6 +44,8 @@ type tailer struct {
 	place    *place // in the queue for that, or nil
 	// tooLong is the size of the step that the last poll had no time for, or zero.
 	tooLong int
+	// failing is when the polls that have failed in a row began, or zero.
+	failing time.Time
 	// A resumable tail tells its client the cursors, and the group of each line.
 	resumable bool
 	told      signal.Cursor
@@ -195,11 +198,45 @@ func (t *tailer) run(ctx context.Context, conn *websocket.Conn) (err error) {
 			return ctx.Err()
 		case <-time.After(pause):
 		}
+		began := time.Now()
 		err = t.poll(ctx)
 		if err != nil && !refusal.Of(err).Retryable() {
 			return err
 		}
+		if t.noteOutage(began, err) && t.resumable {
+			if err := sendUnavailable(ctx, client); err != nil {
+				return err
+			}
+		}
 	}
+}
+
+// noteOutage takes the end of each poll, and reports whether the node has been unable to read for another outageAfter.
+// It is not so while the tail awaits its turn or has a smaller step to try, which a new request would begin anew.
+func (t *tailer) noteOutage(began time.Time, err error) bool {
+	if err == nil {
+		t.failing = time.Time{}
+		return false
+	}
+	if t.failing.IsZero() {
+		t.failing = began
+	}
+	gettingOn := refusal.Of(err) == refusal.Busy || t.tooLong != 0 || t.follower.FailedStep() > 1
+	if gettingOn || time.Since(t.failing) < outageAfter {
+		return false
+	}
+	t.failing = time.Now()
+	return true
+}
+
+// sendUnavailable tells the client that another node may do better. The tail stays open, for one that would rather wait.
+func sendUnavailable(ctx context.Context, client *pacer) error {
+	to := client.begin(ctx)
+	defer to.end()
+	if err := json.NewEncoder(to).Encode(map[string]any{"streams": []any{}, "more": true, "unavailable": true}); err != nil {
+		return err
+	}
+	return to.endMessage()
 }
 
 // sendDue sends, oldest first, the entries that have waited for the delay since their own time or since they were found.
