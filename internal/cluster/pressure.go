@@ -65,7 +65,14 @@ func (c *Cluster) lagging(behind bool) []string {
 	if behind {
 		return blamed
 	}
-	return slices.DeleteFunc(blamed, func(tenant string) bool { return !slices.Contains(crowdedOut, tenant) })
+	return thatPayAs(blamed, crowdedOut)
+}
+
+// thatPayAs keeps the tenants whose queries or live tails have one of the payers.
+func thatPayAs(tenants, payers []string) []string {
+	return slices.DeleteFunc(tenants, func(tenant string) bool {
+		return !slices.Contains(payers, tenant) && !slices.Contains(payers, sched.TailsOf(tenant))
+	})
 }
 
 // flushesStarve reports whether new rows take the cores from flushes that are needed to make room. Left alone,

@@ -227,6 +227,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-12](tai-12-a-slow-link-and-a-large-step.md): on a slow link a live tail never got past one large step, and `Follow` said nothing
 - [TAI-13](tai-13-a-repair-numbered-epochs-again.md): a third repair numbered its epochs below those in the blocks, so tails skipped lines or sent them twice
 - [TAI-14](tai-14-follow-gave-up-in-an-outage.md): `pail logs --follow` ended, and lost its place, if it reached no node for 5 s
+- [TAI-15](tai-15-follow-stayed-on-a-node-that-was-cut-off.md): `Follow` stayed for ever, in silence, on a node that had lost both the bucket and its peers
 - [TAI-2](tai-2-a-tail-that-is-away-closes.md): a live tail that is away for over half a minute closes, where it should wait the error out
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return

@@ -50,3 +50,11 @@ On a real node with the six tails, the slowest query took under a second.
 During an upgrade, an older node's error for the query size limit may call a tail's tenant `name/tails`.
 
 **Not chosen.** Keeping the 30 s for a poll that only waited for memory, or ending tails for their tenant's queries in the one account, would still have held each query up for 30 s.
+
+## The second fix hid the tails from back-pressure
+
+**Found by** a review of that fix, by reading. It was not shown on real processes.
+
+**Cause.** A query node has a tenant's writes slowed when indexing them crowds out that tenant's own reads. It looked for the tenant's name among the payers that wait, and a tail's was now `name/tails`.
+
+**Fix.** It looks for both. cluster `TestWritesAreSlowedForTheTenantsOwnQueriesAndTailsAlone` failed without that.
