@@ -233,7 +233,7 @@ func (p *pass) answerAgain(ctx context.Context, g *Group, r *Rule, from, to int6
 	if err != nil {
 		return answers{}, err
 	}
-	got = got.within(g.Limit)
+	got = got.within(g)
 	return got, held.hold(answerBytes(got.matrix))
 }
 
@@ -338,9 +338,7 @@ func (g *Group) hasKeptOrder(r *Rule, s source, since int64) bool {
 func (p *pass) recordAgain(ctx context.Context, s source, since, until int64, back time.Duration, held *loan) (answers, error) {
 	g := s.group
 	offset, interval := g.QueryOffset.Milliseconds(), g.Interval.Milliseconds()
-	loaded := max(g.created, s.since)
-	lowered := max(g.textAt(loaded).QueryOffset-g.QueryOffset, 0)
-	born := g.id.after(loaded-lowered.Milliseconds(), g.Interval)
+	born := g.firstEvaluation(g, s.since)
 	from := max(g.id.after(since-back.Milliseconds()+offset-(1+s.rule.remembers(g))*interval, g.Interval), born)
 	if s.until != 0 || !g.hasAlwaysHad(s.rule, from, g.key == p.group.key) {
 		return answers{}, errNoReplay
@@ -429,7 +427,7 @@ func (p *pass) checkNoOtherWriter(ctx context.Context, g *Group, r *Rule, since,
 			}
 			earlier = earlier || !isMade
 		}
-		if !earlier {
+		if !earlier || slices.ContainsFunc(sources, func(s source) bool { return s.mayHaveSkipped(since) }) {
 			continue
 		}
 		// Only an instant query tells whether such a series had been marked stale.

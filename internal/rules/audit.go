@@ -38,7 +38,7 @@ func (p *pass) audit(ctx context.Context, r *Rule, c replay, from, to, at int64)
 	if err := held.hold(answerBytes(got.matrix)); err != nil {
 		return err
 	}
-	spells, err := p.spellsIn(ctx, r, got.within(g.Limit), r.pendingFor(g), p.state.lastFired())
+	spells, err := p.spellsIn(ctx, r, got.within(g), r.pendingFor(g), p.state.lastFired())
 	if err != nil || len(spells) == 0 {
 		return err
 	}

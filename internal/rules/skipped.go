@@ -29,14 +29,39 @@ func (p *pass) beginReplay(r *Rule, result Result, at int64) replay {
 	if skipped <= 0 {
 		return c
 	}
+	possible := (at - p.latest.firstEvaluation(g, r.since)) / interval
+	if possible <= 0 {
+		return c
+	}
+	count := min((skipped+interval-1)/interval, possible)
 	var made int64 // those before them tell which alerts were pending, and which had fired
 	if goesOn {
-		made = min(r.pendingFor(g)+1, (last-old.From)/interval+1)
+		made = min(r.pendingFor(g)+1, (last-old.From)/interval+1, possible-count)
 	}
-	c.Skipped = made + (skipped+interval-1)/interval
+	c.Skipped = made + count
 	c.From = at - c.Skipped*interval
 	c.Next = [len(replayAges)]int64(slices.Repeat([]int64{made}, len(replayAges)))
 	return c
+}
+
+// firstEvaluation returns the time at which one of a group's texts would read the first rows of a rule that was loaded at some time.
+// Replays go back no further, neither for an alerting rule nor for its sources.
+func (g *Group) firstEvaluation(text *Group, since int64) int64 {
+	loaded := max(text.created, since)
+	offset := max(g.textAt(loaded).QueryOffset, g.textAt(loaded+1).QueryOffset) // on either side of the edit that brought it
+	lowered := max(offset-text.QueryOffset, 0)
+	return text.id.after(loaded-lowered.Milliseconds(), text.Interval)
+}
+
+// mayHaveSkipped reports whether some time is in or near one that a source's lower query_offset has skipped.
+// A series that has ended in that is marked stale only after it.
+func (s source) mayHaveSkipped(t int64) bool {
+	g := s.group
+	return slices.ContainsFunc(g.past, func(text *Group) bool {
+		from := text.until - (text.QueryOffset + text.Interval).Milliseconds()
+		to := text.until + (g.Interval + lookback - g.QueryOffset).Milliseconds()
+		return text.QueryOffset > g.QueryOffset && from <= t && t <= to
+	})
 }
 
 // lastText returns the text and the time of a rule's last evaluation, or its group's if its labels are new. The text is nil if the rule is new.
@@ -70,4 +95,16 @@ func (p *pass) missSkipped(g *Group, c *replay, before, at int64) {
 	}
 	c.Missed = missed
 	c.Next[0] = before
+}
+
+// missPending takes note that the first round cannot make its next evaluations, if an alert of those may have been pending in skipped ones.
+func (p *pass) missPending(r *Rule, c *replay, at int64) {
+	g := p.group
+	first := c.Next[0] - r.pendingFor(g)
+	follows := c.Skipped > 0 && first < c.Skipped && c.Skipped <= c.Next[0]
+	shown := c.Missed.At >= c.time(g, c.Skipped)
+	if follows && !shown {
+		p.missed++
+		c.Missed = missedAlert{From: c.time(g, max(first, 0)), To: c.time(g, c.Skipped-1), At: at, Skipped: true}
+	}
 }

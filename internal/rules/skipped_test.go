@@ -2,12 +2,15 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -172,6 +175,75 @@ func TestAnOffsetThatIsLoweredJustBeforeAnEvaluationLosesNoAlert(t *testing.T) {
 				} else {
 					assert.Equal(r.t, 1, episodesIn(r.take()))
 				}
+			})
+		})
+	}
+}
+
+// The group is younger than the offset that it has for 30 s.
+func TestAnOffsetThatIsRaisedAndPutBackFiresNothingFromBeforeTheRule(t *testing.T) {
+	for name, rules := range map[string]string{
+		"absent":     "{record: a, expr: vector(1)}, {alert: A, expr: absent(a)}",
+		"absent for": "{record: a, expr: vector(1)}, {alert: A, for: 20s, expr: absent(a)}",
+		"earlier":    "{alert: A, expr: heat > 5}",
+	} {
+		for _, raised := range []int{125, 300} {
+			t.Run(fmt.Sprint(name, raised), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, withOffset(0, rules))
+					r.heat("1", plus(t0, -41), plus(t0, -21))
+					r.start()
+					until(t0, 31)
+					r.edit(withOffset(raised, rules))
+					until(t0, 61)
+					r.edit(withOffset(0, rules))
+					until(t0, 900)
+					assert.Empty(r.t, r.story())
+				})
+			})
+		}
+	}
+}
+
+func TestARuleThatCameWithAHigherOffsetLosesNoAlertWhenThatIsLowered(t *testing.T) {
+	const other = "{record: b, expr: vector(1)}"
+	const rules = other + ", {alert: A, expr: heat > 5}"
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(0, other))
+		r.heat("1", plus(t0, -101), plus(t0, -81))
+		r.start()
+		until(t0, 31)
+		r.edit(withOffset(300, rules))
+		until(t0, 61)
+		r.edit(withOffset(0, rules))
+		until(t0, 900)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+// The edit at 301 s skips the rows from 181 s on, among which oven 2 cools. Oven 1 is hot for under its for on either side of the edit.
+func TestACauseThatOutlastsTheSkippedTimeFiresOrIsShown(t *testing.T) {
+	const rules = "{record: a, expr: heat > 5}, {alert: A, for: 50s, expr: a}"
+	for _, otherWriter := range []bool{false, true} {
+		t.Run(fmt.Sprint(otherWriter), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, withOffset(120, rules))
+				r.heat("2", plus(t0, 161), plus(t0, 201))
+				r.heat("1", plus(t0, 271), plus(t0, 341))
+				if otherWriter {
+					r.write(plus(t0, 333), 1, "a", "oven", "3")
+					r.write(plus(t0, 334), math.Float64frombits(value.StaleNaN), "a", "oven", "3")
+				}
+				r.start()
+				until(t0, 301)
+				r.edit(withOffset(0, rules))
+				until(t0, 900)
+				if otherWriter {
+					assert.Contains(r.t, r.results()[1].Error, "query_offset was lowered")
+					return
+				}
+				assert.Equal(r.t, []string{"A true", "A false"}, slices.Compact(r.story()))
+				assert.Empty(r.t, r.results()[1].Error)
 			})
 		})
 	}

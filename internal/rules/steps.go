@@ -93,9 +93,9 @@ func (g *gathered) addAnswer(result query.Result, at int64) {
 	}
 }
 
-// within returns the answers once each evaluation that gives more series than a group's limit has failed. A limit of 0 is none.
-func (a answers) within(limit int) answers {
-	if limit <= 0 || len(a.matrix) <= limit {
+// within returns the answers once each evaluation that gives more series than its group allows has failed. A limit of 0 is none.
+func (a answers) within(g *Group) answers {
+	if g.Limit <= 0 || len(a.matrix) <= g.Limit {
 		return a
 	}
 	counts := map[int64]int{}
@@ -108,7 +108,7 @@ func (a answers) within(limit int) answers {
 		a.failed = map[int64]bool{}
 	}
 	for t, count := range counts {
-		if count > limit {
+		if count > g.Limit && !g.hasAllowed(count, t+g.QueryOffset.Milliseconds()) {
 			a.failed[t] = true
 		}
 	}
@@ -118,6 +118,12 @@ func (a answers) within(limit int) answers {
 	}
 	a.matrix = slices.DeleteFunc(a.matrix, func(series promql.Series) bool { return len(series.Floats)+len(series.Histograms) == 0 })
 	return a
+}
+
+// hasAllowed reports whether any of a group's texts since some time lets an evaluation give so many series.
+// One that worked must not count as failed under a later limit, since it would then hide a gap in a cause.
+func (g *Group) hasAllowed(series int, since int64) bool {
+	return slices.ContainsFunc(g.textsSince(since), func(text *Group) bool { return text.Limit <= 0 || series <= text.Limit })
 }
 
 // after returns the time of the first evaluation after another that has not failed.

@@ -113,3 +113,37 @@ func spoiltEpisodes(t *testing.T, seed uint64, retention time.Duration) (count i
 	})
 	return count
 }
+
+// Four others are hot from 41 s to 121 s, when no limit applies. Oven 1 is hot for 20 s as that begins, and again as it ends.
+func TestALimitThatIsLoweredFailsNoEarlierEvaluation(t *testing.T) {
+	const reader = `{alert: A, for: 1m, expr: 'a{oven="1"}'}`
+	for name, file := range map[string]string{
+		"direct":      "groups: [{name: g, interval: 10s, limit: %d, rules: [{alert: A, for: 100s, expr: heat > 5}]}]",
+		"recorded":    "groups: [{name: g, interval: 10s, limit: %d, rules: [{record: a, expr: heat > 5}, " + reader + "]}]",
+		"other group": "groups: [{name: g, interval: 10s, limit: %d, rules: [{record: a, expr: heat > 5}]}, {name: h, interval: 10s, rules: [" + reader + "]}]",
+	} {
+		for _, before := range []int{0, 50} {
+			t.Run(fmt.Sprint(name, before), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, fmt.Sprintf(file, before))
+					r.heat("1", plus(t0, 21), plus(t0, 41))
+					r.heat("1", plus(t0, 121), plus(t0, 141))
+					for _, oven := range []string{"2", "3", "4", "5"} {
+						r.heat(oven, plus(t0, 41), plus(t0, 121))
+					}
+					r.start()
+					until(t0, 171)
+					r.edit(fmt.Sprintf(file, 3))
+					until(t0, 1000)
+					assert.Empty(r.t, r.story())
+				})
+			})
+		}
+	}
+}
+
+// heat makes an oven hot from one time to another, which is under 5 minutes later.
+func (r *rig) heat(oven string, from, to time.Time) {
+	r.write(from, 9, "heat", "oven", oven)
+	r.write(to, 0, "heat", "oven", oven)
+}

@@ -84,6 +84,7 @@ func (p *pass) replayRounds(ctx context.Context, r *Rule, c *replay, at int64) (
 			p.unreplayed += tried.leftOut
 		}
 		if tried.failed && i == 0 {
+			p.missPending(r, c, at)
 			p.missSkipped(p.group, c, tried.last+1, at)
 		}
 		missed := missedAlert{From: c.time(p.group, tried.first), To: c.time(p.group, tried.last), At: at}

@@ -15,6 +15,7 @@ A late line after a gap still fires. So does a cause whose lines are still late 
 **Tests.** `TestALongAlertWhoseEndCameLatePagesOnce` and `TestALateLineAfterALongAlertAndAGapPagesAgain`, which failed before, and `TestALongAlertWhoseLinesGoOnComingLateDoesNotStayResolved`.
 
 **Cost.** Such an evaluation can wait up to a second for Alertmanager's routes.
+Under a lasting lag of 40 s, a long alert stays resolved for 125 s, against 35 s before. A tester measured that on real processes, with one run each.
 
 **Tried and undone.** Leaving out every alert that goes on from an earlier one. The case above was then sent once, but a cause of 40 s whose first 10 s were on time was shown for only those, and so paged nobody under the default `group_wait`.
 `TestAnAlertThatFiredForAMomentIsShownInFullIfItsEndComesLate` and `TestAnAlertWhoseEndCameLateFiresAgainIfARouteMayNotHaveLooked` failed with it. It would have brought ALE-26 to these rules.
