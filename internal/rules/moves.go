@@ -113,7 +113,7 @@ func (g *Group) ruleBefore(key string, at int64) *Rule {
 	return nil
 }
 
-// formerHeirs returns the rules that moved to the group and left it again, and whose ends a state owes.
+// formerHeirs returns the rules that moved to the group and left it again, and whose ends a state owes or may have missed.
 func (g *Group) formerHeirs(s *state) (rules []*Rule) {
 	for key := range g.movedIn {
 		if owed := s.Rules[key].Owed; owed != 0 {
@@ -121,8 +121,30 @@ func (g *Group) formerHeirs(s *state) (rules []*Rule) {
 				rules = append(rules, r)
 			}
 		}
+		if r := g.unheardOf(key, s.evaluated()); r != nil {
+			rules = append(rules, r)
+		}
 	}
 	return rules
+}
+
+// unheardOf returns a rule that moved to the group and left it so shortly before an evaluation that its node may have heard of neither, or nil.
+func (g *Group) unheardOf(key string, at int64) *Rule {
+	isRecent := func(from recorder) bool {
+		return from.text.until < at && from.text.until >= at-followedWithin.Milliseconds()
+	}
+	if g.textAt(at).rule(key) != nil || !slices.ContainsFunc(g.movedIn[key], isRecent) {
+		return nil
+	}
+	return g.lastTextWith(key, at).rule(key)
+}
+
+// gainedNamesake reports whether a rule with some name has been added to any group between two times.
+func (g *Group) gainedNamesake(name string, from, until int64) bool {
+	return slices.ContainsFunc(g.namesakes[name], func(s source) bool {
+		has := func(t int64) bool { return s.group.created < t && s.group.textAt(t).rule(s.rule.key) != nil }
+		return !has(from) && has(until)
+	})
 }
 
 // seriesToEnd returns the series of a removed rule, unless it has left them to another.
@@ -149,11 +171,19 @@ func (p *pass) passedThrough(at int64) (keys []string) {
 			continue
 		}
 		had := func(text *Group) bool { return text.until != 0 && text.until < at && text.rule(key) != nil }
-		if slices.ContainsFunc(p.latest.textsSince(p.state.evaluated()), had) {
+		last := p.state.evaluated()
+		if slices.ContainsFunc(p.latest.textsSince(last), had) || p.mayHaveMissed(key, last, at) {
 			keys = append(keys, key)
 		}
 	}
 	return keys
+}
+
+// mayHaveMissed reports whether the last evaluation may have missed a rule's end. It may also have
+// made it, so it is not made again if a rule that has been added since may be recording those series.
+func (p *pass) mayHaveMissed(key string, last, at int64) bool {
+	r := p.latest.unheardOf(key, last)
+	return r != nil && !p.latest.gainedNamesake(r.Name, p.latest.lastTextWith(key, last).until+1, at)
 }
 
 // openMoves returns where a rule has come from, unless its evaluations before one have dealt with that.
@@ -164,6 +194,28 @@ func (p *pass) openMoves(key string, at int64) []recorder {
 	return slices.DeleteFunc(slices.Clone(p.latest.movedIn[key]), func(from recorder) bool {
 		return from.text.until >= at || !unsure && last >= from.text.until+followedWithin.Milliseconds()
 	})
+}
+
+// withoutMoved leaves out of the last evaluation's series those of a rule that has moved away, if another has its key by now.
+func (p *pass) withoutMoved(ctx context.Context, key string, before []labels.Labels, at int64) ([]labels.Labels, error) {
+	present := p.group.rule(key)
+	if present == nil || len(before) == 0 || len(p.latest.movedOut) == 0 {
+		return before, nil
+	}
+	last := p.lastEvaluation(key, at)
+	for _, text := range p.latest.textsSince(last - followedWithin.Milliseconds()) {
+		was := recorder{p.latest, text, text.rule(key)}
+		if !p.latest.movedOut[was.rule] || text.until >= at || was.rule.Expr == present.Expr {
+			continue
+		}
+		series, err := p.seriesAt(ctx, was, was.dataTime(last))
+		if p.waitsForStrays(key, err) {
+			return nil, err
+		}
+		moved := hashesOf(series)
+		before = slices.DeleteFunc(slices.Clone(before), func(s labels.Labels) bool { return moved[s.Hash()] })
+	}
+	return before, nil
 }
 
 // inheritedSeries returns what a rule had recorded before its open moves.
@@ -180,7 +232,8 @@ func (p *pass) inheritedSeries(ctx context.Context, key string, at int64) (found
 		}
 		found = append(found, left...)
 		for _, earlier := range from.group.movedIn[from.rule.key] { // it may have moved on before it was evaluated
-			if earlier.text.until < from.text.until && !slices.Contains(moves, earlier) {
+			unsettled := from.lastEvaluation() < earlier.text.until+followedWithin.Milliseconds()
+			if earlier.text.until < from.text.until && unsettled && !slices.Contains(moves, earlier) {
 				moves = append(moves, earlier)
 			}
 		}
@@ -188,13 +241,18 @@ func (p *pass) inheritedSeries(ctx context.Context, key string, at int64) (found
 	return found, nil
 }
 
+// lastEvaluation returns the group's last time before the text was replaced, or 0 if that is out of sight.
+func (w recorder) lastEvaluation() (last int64) {
+	for at := w.group.next(w.text.until - lookback.Milliseconds()); at <= w.text.until; at = w.group.after(at) {
+		last = at
+	}
+	return last
+}
+
 // leftBy returns the series that a rule recorded last before it moved, whether or not its group has come that far.
 func (p *pass) leftBy(ctx context.Context, from recorder) (left []stray, err error) {
 	g := from.group
-	var last int64
-	for at := g.next(from.text.until - lookback.Milliseconds()); at <= from.text.until; at = g.after(at) {
-		last = at
-	}
+	last := from.lastEvaluation()
 	then := recorder{group: g, text: g.textAt(last)}
 	then.rule = then.text.rule(from.rule.key)
 	since := from.dataTime(from.text.until)
@@ -207,8 +265,31 @@ func (p *pass) leftBy(ctx context.Context, from recorder) (left []stray, err err
 		return nil, err
 	}
 	left, err = p.straysOf(ctx, from, since, series, since)
+	if err == nil {
+		left, err = p.withoutLater(ctx, from, left)
+	}
 	for _, s := range series {
 		left = append(left, stray{s, since})
 	}
 	return left, err
+}
+
+// withoutLater leaves out the series that were stored after a rule had moved, since another may have its place by then.
+// It keeps those that the rule itself gives for a time at which a node may not have heard of the move.
+func (p *pass) withoutLater(ctx context.Context, from recorder, found []stray) (own []stray, err error) {
+	moved := from.dataTime(from.text.until)
+	given := map[int64]map[uint64]bool{}
+	for _, s := range found {
+		if s.last > moved && s.last <= moved+followedWithin.Milliseconds() && given[s.last] == nil {
+			series, err := p.seriesAt(ctx, from, s.last)
+			if mayPass(err) {
+				return nil, err
+			}
+			given[s.last] = hashesOf(series)
+		}
+		if s.last <= moved || given[s.last][s.series.Hash()] {
+			own = append(own, s)
+		}
+	}
+	return own, nil
 }

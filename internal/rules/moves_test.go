@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -82,4 +83,113 @@ func TestADeletedRuleEndsItsSeriesThoughAnotherHasItsName(t *testing.T) {
 		until(t0, 20)
 		assert.Empty(r.t, r.values("down"))
 	})
+}
+
+// jobsFile returns a file with an alert, and with groups that each record down for some jobs, as in "x:a".
+func jobsFile(groups ...string) string {
+	var texts []string
+	for _, g := range groups {
+		name, jobs, _ := strings.Cut(g, ":")
+		texts = append(texts, fmt.Sprintf(`{name: %s, interval: 10s, rules: [{record: down, expr: 'up{job=~"%s"}'}]}`, name, jobs))
+	}
+	return "groups: [" + strings.Join(texts, ", ") + `, {name: alerts, interval: 1s, rules: [{alert: Down, expr: 'down{job="b"}'}]}]`
+}
+
+// The rule for b has the name, the labels and the group that the other had.
+func TestARuleThatMovesEndsNoSeriesOfOneThatTakesItsPlace(t *testing.T) {
+	for _, first := range []string{"x:a", "x:a|b"} {
+		for second := 20; second < 30; second += 3 {
+			t.Run(fmt.Sprint(first, " at ", second), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, jobsFile(first))
+					r.write(plus(t0, -5), 0, "up", "job", "a")
+					r.write(plus(t0, -5), 0, "up", "job", "b")
+					r.start()
+					until(t0, second)
+					r.edit(jobsFile("y:a"))
+					until(t0, second+30)
+					r.edit(jobsFile("x:b", "y:a"))
+					until(t0, second+55)
+					r.take()
+					r.edit(jobsFile("x:b", "z:a"))
+					until(t0, 200)
+					assert.Equal(r.t, []string{"Down true"}, slices.Compact(r.story()))
+				})
+			})
+		}
+	}
+}
+
+// oftenFile returns a file whose groups x and y are evaluated each second, so that some evaluations fall between an edit and the next poll.
+func oftenFile(x, y string) string {
+	const group = "{name: %s, interval: 1s, rules: [{record: %[1]s, expr: up}, %s]}"
+	return "groups: [" + fmt.Sprintf(group, "x", x) + ", " + fmt.Sprintf(group, "y", y) + "]"
+}
+
+// editUnheard starts a node, and makes edits 100 ms apart that it has not heard of when it returns, two evaluations later.
+func editUnheard(r *rig, first string, edits ...string) (kill func()) {
+	loadFile(r, first)
+	t0 := time.Now()
+	r.write(t0, 0, "up", "job", "a")
+	r.write(t0, 0, "up", "job", "b")
+	kill = r.start()
+	until(t0, 21)
+	for _, text := range edits {
+		time.Sleep(100 * time.Millisecond)
+		r.edit(text)
+	}
+	time.Sleep(2 * time.Second)
+	return kill
+}
+
+func TestARuleThatMovesAndIsDeletedWithinOnePollEndsItsSeries(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const rule = "{" + recordDown + "}"
+		editUnheard(r, oftenFile(rule, ""), oftenFile("", rule), oftenFile("", ""))
+		time.Sleep(20 * time.Second)
+		assert.Empty(r.t, r.values("down"))
+	})
+}
+
+func TestASuccessorEndsARuleThatWasEvaluatedAfterItWasDeleted(t *testing.T) {
+	withRig(t, func(r *rig) {
+		kill := editUnheard(r, oftenFile("{"+recordDown+"}", ""), oftenFile("", ""))
+		kill()
+		r.start()
+		time.Sleep(20 * time.Second)
+		assert.Empty(r.t, r.values("down"))
+	})
+}
+
+// The twin moves to a group that is seldom evaluated, so a marker would stand.
+func TestASuccessorEndsNoSeriesOfATwinThatHasJustMoved(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const a, b = `{record: down, expr: 'up{job="a"}'}`, `{record: down, expr: 'up{job="b"}'}`
+		moved := strings.Replace(oftenFile(a, ""), "[", "[{name: z, interval: 1d, rules: ["+b+"]}, ", 1)
+		kill := editUnheard(r, oftenFile(a, b), moved)
+		kill()
+		r.start()
+		time.Sleep(30 * time.Second)
+		assert.Len(r.t, r.values("down"), 2)
+	})
+}
+
+// The group is not evaluated between the two edits.
+func TestARuleEndsNoSeriesOfOneWhosePlaceItTakesAtOnce(t *testing.T) {
+	for second := 20; second < 30; second++ {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, jobsFile("x:b"))
+				r.write(plus(t0, -5), 0, "up", "job", "a")
+				r.write(plus(t0, -5), 0, "up", "job", "b")
+				r.start()
+				until(t0, second)
+				r.edit(jobsFile("y:b"))
+				until(t0, second+1)
+				r.edit(jobsFile("x:a", "y:b"))
+				until(t0, 200)
+				assert.Equal(r.t, []string{"Down true"}, slices.Compact(r.story()))
+			})
+		})
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -186,5 +187,35 @@ func TestBugASeriesThatEndsWhileTheOffsetIsRaisedIsMarkedStale(t *testing.T) {
 		assert.Empty(r.t, r.values("a"))
 		until(t0, 1200)
 		assert.Empty(r.t, r.story())
+	})
+}
+
+// The alert comes before the rule that it reads, so it sees the heat one evaluation later. The groups g and g10 have the same times.
+func TestBugAGroupThatIsRenamedAndBackKeepsTheOrderOfItsRules(t *testing.T) {
+	if known.Bug(t, "ALE-35") {
+		return
+	}
+	for range 10 { // the order is left to chance
+		playRenamedAndBack(t)
+	}
+}
+
+func playRenamedAndBack(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const rules = ", interval: 10s, rules: [{alert: Hot, expr: warmth}, {record: warmth, expr: heat > 0}]}]"
+		t0 := loadFile(r, "groups: [{name: g"+rules)
+		r.write(plus(t0, 35), 1, "heat")
+		kill := r.start()
+		until(t0, 25)
+		kill()
+		r.edit("groups: [{name: g10" + rules)
+		until(t0, 27)
+		r.edit("groups: [{name: g" + rules)
+		until(t0, 100)
+		r.start()
+		until(t0, 200)
+		got := r.take()
+		require.NotEmpty(r.t, got)
+		assert.Equal(r.t, plus(t0, 50), got[0].StartsAt)
 	})
 }

@@ -332,6 +332,10 @@ func (p *pass) liveSeries(ctx context.Context, key string, at int64) (before []l
 	if err != nil {
 		return nil, nil, err
 	}
+	before, err = p.withoutMoved(ctx, key, before, at)
+	if err != nil {
+		return nil, nil, err
+	}
 	before = slices.Clip(before)
 	for _, s := range slices.Concat(p.strays[key], inherited) {
 		if s.last < p.dataTime(at).UnixMilli() {
@@ -355,6 +359,15 @@ func (p *pass) lastEvaluation(key string, at int64) int64 {
 	return cmp.Or(result.Last, at-p.group.Interval.Milliseconds())
 }
 
+// evaluatedText returns the text of a rule's last evaluation. If the state has a rule
+// that was gone for good by then, its node had not yet heard of the edit.
+func (p *pass) evaluatedText(key string, last int64) *Group {
+	if _, evaluated := p.state.Rules[key]; evaluated && !p.latest.hasRuleSince(key, last) {
+		return p.latest.lastTextWith(key, last)
+	}
+	return p.latest.textAt(last)
+}
+
 // recordedBefore returns the series of a rule's last evaluation. If another node made that, making it again finds them.
 func (p *pass) recordedBefore(ctx context.Context, key string, at int64) ([]labels.Labels, error) {
 	before, known := p.recorded[key]
@@ -363,7 +376,7 @@ func (p *pass) recordedBefore(ctx context.Context, key string, at int64) ([]labe
 		return before, nil
 	}
 	last := p.lastEvaluation(key, at)
-	text := p.latest.textAt(last)
+	text := p.evaluatedText(key, last)
 	r := text.rule(key)
 	if r == nil || r.Alerting || r.broken != nil {
 		return nil, nil

@@ -226,6 +226,17 @@ func (g *Group) textsSince(t int64) []*Group {
 // textAt returns the text that was in force at some time, or the oldest that is kept.
 func (g *Group) textAt(t int64) *Group { return g.textsSince(t)[0] }
 
+// lastTextWith returns the text of some time or, if that lacks a rule, the last with it that a node may still have been using.
+func (g *Group) lastTextWith(key string, t int64) *Group {
+	for _, text := range slices.Backward(g.textsSince(t - followedWithin.Milliseconds())) {
+		begun := text == g.textAt(t) || text.until != 0 && text.until < t
+		if begun && text.rule(key) != nil {
+			return text
+		}
+	}
+	return g.textAt(t)
+}
+
 // rulesSince returns the rules of all the texts since some time.
 func (g *Group) rulesSince(t int64) (rules []*Rule) {
 	for _, text := range g.textsSince(t) {

@@ -283,7 +283,8 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 		g = g.withoutPast()
 	}
 	rules := g.rulesSince(r.state.lastOfAll())
-	barriers, err := r.barriers(ctx, g, slices.Concat(rules, g.formerHeirs(r.state)), until)
+	withHeirs := slices.Concat(rules, g.formerHeirs(r.state))
+	barriers, err := r.barriers(ctx, g, withHeirs, until)
 	if err != nil {
 		return nil, err
 	}
@@ -292,7 +293,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until time.Time) (*pass,
 	}
 	r.keepRoomFor(rules)
 	paces := make(map[string]*pace, len(rules))
-	for _, rule := range rules {
+	for _, rule := range withHeirs {
 		paces[rule.key] = cmp.Or(r.paces[rule.key], new(pace))
 	}
 	for key := range r.state.Rules {

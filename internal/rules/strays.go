@@ -72,7 +72,7 @@ func (p *pass) lookForStrays(ctx context.Context, key string, known []labels.Lab
 		return nil
 	}
 	last := p.lastEvaluation(key, at)
-	w := recorder{group: p.latest, text: p.latest.textAt(last)}
+	w := recorder{group: p.latest, text: p.evaluatedText(key, last)}
 	w.rule = w.text.rule(key)
 	if w.rule == nil || w.rule.Alerting {
 		return nil
@@ -160,7 +160,7 @@ func (p *pass) withoutOthers(ctx context.Context, w recorder, found []stray) (ow
 // namesakes returns the other rules that may have recorded one of some series for a time. It stops once there are too many.
 func (p *pass) namesakes(w recorder, strays []stray, t int64) (others []recorder) {
 	for _, s := range w.group.namesakes[w.rule.Name] {
-		other := recorder{group: s.group, text: s.group.textAt(t + s.group.QueryOffset.Milliseconds())}
+		other := recorder{group: s.group, text: s.group.lastTextWith(s.rule.key, t+s.group.QueryOffset.Milliseconds())}
 		other.rule = other.text.rule(s.rule.key)
 		itself := s.group.key == w.group.key && s.rule.key == w.rule.key
 		if itself || other.rule == nil || other.rule.Alerting || !other.recordsAt(t) {

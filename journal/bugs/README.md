@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
+- [ALE-35](ale-35-a-group-renamed-and-back.md): a group that is renamed and renamed back can be evaluated out of order
 - [ALE-47](ale-47-no-marker-after-a-raised-offset.md): a recorded series that ends while `query_offset` is raised gets no staleness marker once that is put back
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
@@ -66,6 +67,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-3](ale-3-edits-during-an-outage.md): a rule that was edited during an outage lost the alerts of that outage
 - [ALE-30](ale-30-rules-with-one-name-swapped-states.md): rules with the same name and labels swapped states at an edit
 - [ALE-31](ale-31-a-restore-to-before-the-first-rules.md): running nodes never recovered from a restore to before the first rule file
+- [ALE-32](ale-32-a-moved-rule-ended-anothers-series.md): a recording rule that had moved ended the live series of another
+- [ALE-33](ale-33-a-rule-that-moved-and-went-within-a-poll.md): a rule that was moved and deleted within one poll left its series alive
+- [ALE-34](ale-34-a-rule-deleted-just-before-a-restart.md): a recording rule that was deleted just before a restart left its series alive
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-40](ale-40-alerts-with-a-type-or-unit-paged-again.md): an alert with a `__type__` or `__unit__` label paged again in each round of replays
 - [ALE-41](ale-41-a-lower-offset-skipped-rows.md): lowering `query_offset` skipped that much time, and its alerts were lost

@@ -25,4 +25,6 @@ ends at the new group's next time, and not within 10 s. No format changes. While
 and so missed a series. It now does (`TestFaultsChangeNothingThoughARuleMovesAndGoesAtOnce`).
 
 With far more and closer moves, 1 of 300 seeds still differed, by one evaluation of an alert. A group was renamed and renamed back within 2 s, and both names had the same times. Their texts then read
-each other, and in such a cycle the order of equal times is left to chance.
+each other, and in such a cycle the order of equal times is left to chance (ALE-35).
+
+The fix also caused ALE-32 and ALE-33.

@@ -1,0 +1,15 @@
+# ALE-35: a group that is renamed and renamed back can be evaluated out of order
+
+Status: open
+
+**Found by** the random comparison of runs with and without faults, with far more and closer moves than usual (ALE-29).
+
+**How it shows.** A group is renamed, and renamed back 2 s later, while no node runs. Both names have the same evaluation times.
+When a node catches up, an alert that comes before the recording rule that it reads can start or end one evaluation early.
+An alert on another's `ALERTS` has also differed by one evaluation. `TestBugAGroupThatIsRenamedAndBackKeepsTheOrderOfItsRules` shows the first.
+
+**Cause**, as far as is known. The texts of the two names read each other, and in such a cycle the order of equal times is left to chance.
+
+**Tried.** No fix was tried. It would change how all groups are ordered (`order` in `rules/sources.go`), for a difference of one evaluation.
+
+**Meanwhile.** Rename a group back only once it has caught up.
