@@ -23,8 +23,9 @@ var corePackages = []string{
 
 // guardedGoroutines names the functions elsewhere that start goroutines themselves, and what catches their panics.
 var guardedGoroutines = map[string]string{
-	"rules.Run": "Ruler.poll, runner.step and runner.refresh",
-	"rules.run": "runner.send",
+	"api/loki.begin": "nothing needs to, since its timer only cancels a context",
+	"rules.Run":      "Ruler.poll, runner.step and runner.refresh",
+	"rules.run":      "runner.send",
 }
 
 // TestGoroutinesCatchTheirPanics keeps all that works on requests and their data
