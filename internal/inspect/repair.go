@@ -1,7 +1,6 @@
 package inspect
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +36,7 @@ type RepairOptions struct {
 	Random  func() uint64
 	// Taking, which may be nil, is told of each step before it is taken. A repair that is killed returns no plan.
 	Taking func(Step)
-	// Patience is how long running nodes may take to store a checkpoint, or to object to one that was put back.
+	// Patience is how long running nodes may take to object to a checkpoint that was put back.
 	Patience time.Duration
 }
 
@@ -63,37 +62,22 @@ func Repair(ctx context.Context, client *bucket.Client, opt RepairOptions) (*Pla
 		if err != nil || !r.Apply {
 			return &r.plan, err
 		}
-		if r.acted {
-			continue
-		}
-		if again, err := r.awaitObjections(ctx); err != nil || !again {
-			return &r.plan, err
+		if !r.acted && !r.awaitObjections(ctx) {
+			return &r.plan, nil
 		}
 	}
 	return &r.plan, fmt.Errorf("the store is still damaged after %d passes: find what keeps changing it", maxPasses)
 }
 
-// awaitObjections reports, once, that a store which seemed sound must be checked again, since no node went on from its checkpoint.
+// awaitObjections waits, once, and reports that a store which seemed sound must be checked again.
 // A bucket that was put back whole is sound until a running node has stored its own checkpoint as the witness.
-func (r *repairer) awaitObjections(ctx context.Context) (again bool, err error) {
+func (r *repairer) awaitObjections(ctx context.Context) (again bool) {
 	if r.Patience == 0 || len(r.plan.Steps)+len(r.plan.Unmendable) > 0 {
-		return false, nil
+		return false
 	}
-	until := time.Now().Add(r.Patience)
+	round.Sleep(ctx, r.Patience)
 	r.Patience = 0
-	var first string
-	for time.Now().Before(until) {
-		object, err := r.client.Get(ctx, catalog.CheckpointKey, bucket.GetOptions{})
-		if errors.Is(err, bucket.ErrNotFound) {
-			return true, nil
-		}
-		first = cmp.Or(first, object.ETag)
-		if err != nil || object.ETag != first {
-			return false, err
-		}
-		round.Sleep(ctx, time.Second)
-	}
-	return true, nil
+	return true
 }
 
 type repairer struct {

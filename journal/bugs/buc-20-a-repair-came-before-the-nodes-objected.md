@@ -8,8 +8,9 @@ Status: fixed
 
 **Cause.** A restore puts the old witness back too. The bucket is then a sound old store, until a running node's next sweep stores that node's checkpoint as the witness.
 
-**Fix.** A repair that has found nothing waits until a node stores a checkpoint. If none does in 15 s, it checks the store again.
+**Fix.** A repair that has found nothing waits for 15 s, and checks the store again.
+At first it stopped waiting when a checkpoint was stored. But a node that starts after the restore stores them too, as a second tester showed.
 
 **Test.** lab/sim `TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore`, which failed 15 of 15 without the wait. The tester's script passed afterwards.
 
-**Cost.** `pail repair --apply` on a sound store takes about 2 s longer, and 15 s if no node runs. A node that is frozen for that long is still [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).
+**Cost.** `pail repair --apply` on a sound store takes 15 s longer. A node that is frozen for that long is still [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).

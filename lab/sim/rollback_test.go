@@ -101,6 +101,9 @@ func TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore(t *testing.T
 
 				client := bucket.NewClient(s.Store, bucket.ClientOptions{})
 				defer client.Close()
+				if idle == 8*time.Second { // something goes on from the old checkpoint, as a new node may
+					time.AfterFunc(500*time.Millisecond, func() { _, _ = inspect.SetRetention(s.life, client, "other", 1000*time.Hour, rand.Uint64) })
+				}
 				_, err := inspect.Repair(s.life, client, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: inspect.DefaultPatience})
 				require.NoError(t, err)
 				time.Sleep(time.Minute)
