@@ -179,7 +179,7 @@ func (c *Cluster) adoptEncoded(encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode a peer's roster: %w", err)
 	}
-	c.Catalog.Adopt(roster)
+	c.adopt(roster)
 	return nil
 }
 
@@ -219,7 +219,7 @@ func (c *Cluster) serveHeartbeat(ctx context.Context, r *wire.Reader, reply func
 		return err
 	}
 	c.followers.record(heard, c.Catalog.Roster())
-	c.calledBy(heard.Node)
+	c.vouchedFor(heard.Node) // the original of a copy never hears of the copy's nodes
 	c.Health.Greeted(heard.Node)
 	if in.Authentication {
 		c.Guard.PeerAuthenticates()

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"pail/internal/base/round"
@@ -77,9 +76,7 @@ func (k *rosterKeeper) reread(ctx context.Context) error {
 // believes reports false of a roster that may have come with a snapshot of another cluster's bucket. That names
 // a leader which this node does not know and cannot meet, and the checkpoint beside it is not of this node's history.
 func (k *rosterKeeper) believes(ctx context.Context, stored *catalog.Roster) bool {
-	own := k.Catalog.Roster()
-	familiar := slices.Contains(NamedBy(own), stored.Leader) && !k.isStranger(stored.Leader)
-	if familiar || stored.Leader == k.Self.Node || !stored.After(own.RosterVersion) || !k.standing.known() {
+	if !stored.After(k.Catalog.Roster().RosterVersion) || !k.standing.known() || k.knows(stored.Leader) {
 		return true
 	}
 	if cp, err := k.Catalog.Refresh(ctx); err == nil && cp.SurelyDescends(k.history) {
@@ -110,7 +107,7 @@ func (k *rosterKeeper) store(ctx context.Context) error {
 		own = k.succeeding(own, k.stored.Term)
 		k.lead(own, "its rival has fewer followers")
 	}
-	k.Catalog.Adopt(k.stored.Roster)
+	k.adopt(k.stored.Roster)
 	if !own.After(k.stored.RosterVersion) {
 		return nil
 	}
@@ -181,7 +178,7 @@ func (k *rosterKeeper) takeOver(ctx context.Context) error {
 	if err := k.reread(ctx); err != nil {
 		return err
 	}
-	k.Catalog.Adopt(k.stored.Roster)
+	k.adopt(k.stored.Roster)
 	if !due() || !wasDue {
 		return nil
 	}
@@ -198,6 +195,6 @@ func (k *rosterKeeper) takeOver(ctx context.Context) error {
 	if stored.Leader == k.Self.Node {
 		k.lead(stored.Roster, "nobody else writes the checkpoint")
 	}
-	k.Catalog.Adopt(stored.Roster)
+	k.adopt(stored.Roster)
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -24,7 +23,7 @@ import (
 
 // A copy of a bucket has the store's secret, and a catalog that names the nodes of the original. So the nodes that a new
 // one finds named are strangers, and each is unreachable until it has read an object that the new one has just put.
-// One that has also says which nodes are still strangers to itself, and so vouches for all the rest.
+// One that has also vouches for those that its own roster names, and that are no strangers to it.
 
 const (
 	// longestMeetingGap is the most time between two tries to meet a stranger that is on another bucket.
@@ -41,7 +40,7 @@ var (
 // strangers are the nodes that may be running on another copy of this store.
 type strangers struct {
 	mu   sync.Mutex
-	byID map[commit.NodeID]*stranger // that the roster named when this node started
+	byID map[commit.NodeID]*stranger // that the roster named when this node started, or that came with an unknown leader
 	// writers are those of the last survey that were no members. Nobody can vouch for them.
 	writers map[commit.NodeID]*stranger
 	puts    atomic.Uint64
@@ -71,6 +70,28 @@ func NamedBy(roster *catalog.Roster) (named []commit.NodeID) {
 		named = append(named, w.Node)
 	}
 	return named
+}
+
+// knows reports whether this node's roster names a node that is no stranger.
+func (c *Cluster) knows(id commit.NodeID) bool {
+	return id == c.Self.Node || slices.Contains(NamedBy(c.Catalog.Roster()), id) && !c.isStranger(id)
+}
+
+// adopt takes a roster that another node has made. If this node does not know its leader, then all that it
+// names for the first time are strangers, since that leader may have found them in a copy of another's bucket.
+func (c *Cluster) adopt(roster *catalog.Roster) {
+	own := c.Catalog.Roster()
+	if roster.After(own.RosterVersion) && roster.Leader != own.Leader && c.standing.known() && !c.knows(roster.Leader) {
+		named := append(NamedBy(own), c.Self.Node)
+		c.strangers.mu.Lock()
+		for _, id := range NamedBy(roster) {
+			if c.strangers.byID[id] == nil && !slices.Contains(named, id) {
+				c.strangers.byID[id] = new(stranger)
+			}
+		}
+		c.strangers.mu.Unlock()
+	}
+	c.Catalog.Adopt(roster)
 }
 
 // withoutUnmet drops the writers that only their lanes name, until each has been met. It has them met meanwhile.
@@ -165,10 +186,10 @@ func (c *Cluster) introduce(to commit.Writer) error {
 	if _, err := c.Client.Put(ctx, key, []byte(key), bucket.Condition{}); err != nil {
 		return err
 	}
-	theirs, err := c.askToFind(to, key, bucket.JobLimit.Timeout+health.DeadAfter)
+	known, err := c.askToFind(to, key, bucket.JobLimit.Timeout+health.DeadAfter)
 	go func() { _ = c.Client.Delete(ctx, []string{key}) }() // the sweeper gets what this misses
 	if err == nil {
-		c.forgetAllBut(theirs)
+		c.vouchedFor(known...)
 	}
 	return err
 }
@@ -197,7 +218,7 @@ func (c *Cluster) awaitCheckpointOf(id commit.NodeID) error {
 			first = min(first, cp.Generation)
 		}
 		if err == nil && cp.Leader == id && cp.Generation > first && !cp.Amended() {
-			c.forgetAllBut(nil)
+			c.forgetAllStrangers()
 			return nil
 		}
 		if named && !c.isStranger(id) {
@@ -218,16 +239,9 @@ func (c *Cluster) askLeaderAgain() {
 	if !found || leader.Node == c.Self.Node || c.isStranger(leader.Node) {
 		return
 	}
-	if theirs, err := c.askToFind(leader, "", health.DeadAfter); err == nil {
-		c.forgetAllBut(theirs)
+	if known, err := c.askToFind(leader, "", health.DeadAfter); err == nil {
+		c.vouchedFor(known...)
 	}
-}
-
-// calledBy notes that a node has sent this one a heartbeat. The original of a copy never hears of the copy's nodes.
-func (c *Cluster) calledBy(id commit.NodeID) {
-	c.strangers.mu.Lock()
-	defer c.strangers.mu.Unlock()
-	delete(c.strangers.byID, id)
 }
 
 func (c *Cluster) isStranger(id commit.NodeID) bool {
@@ -236,27 +250,35 @@ func (c *Cluster) isStranger(id commit.NodeID) bool {
 	return c.strangers.byID[id] != nil
 }
 
-func (c *Cluster) forgetAllBut(doubted []commit.NodeID) {
+func (c *Cluster) vouchedFor(known ...commit.NodeID) {
 	c.strangers.mu.Lock()
 	defer c.strangers.mu.Unlock()
-	maps.DeleteFunc(c.strangers.byID, func(id commit.NodeID, _ *stranger) bool { return !slices.Contains(doubted, id) })
+	for _, id := range known {
+		delete(c.strangers.byID, id)
+	}
 }
 
-// askToFind returns the strangers of a node that finds a key in its bucket. It need not look for the empty key.
-func (c *Cluster) askToFind(to commit.Writer, key string, timeout time.Duration) (theirs []commit.NodeID, err error) {
+func (c *Cluster) forgetAllStrangers() {
+	c.strangers.mu.Lock()
+	defer c.strangers.mu.Unlock()
+	clear(c.strangers.byID)
+}
+
+// askToFind has a node find a key in its bucket, and returns those that it vouches for. It need not look for the empty key.
+func (c *Cluster) askToFind(to commit.Writer, key string, timeout time.Duration) (known []commit.NodeID, err error) {
 	ctx, cancel := context.WithTimeoutCause(c.life, timeout, fmt.Errorf("%w: %s is silent", peer.ErrUnreachable, to.Addr))
 	defer cancel()
 	found := false
 	err = c.transport.Call(ctx, to, request(methodFind, func(w *wire.Writer) { w.Text(key) }), func(reply []byte) error {
 		r := wire.NewReader(reply)
 		found = r.Bool()
-		theirs = wire.ReadList(r, func(r *wire.Reader) commit.NodeID { return commit.NodeID(r.Uint()) })
+		known = wire.ReadList(r, func(r *wire.Reader) commit.NodeID { return commit.NodeID(r.Uint()) })
 		return r.Done()
 	})
 	if err == nil && key != "" && !found {
 		return nil, errOtherBucket
 	}
-	return theirs, err
+	return known, err
 }
 
 func (c *Cluster) serveFind(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {
@@ -272,11 +294,9 @@ func (c *Cluster) serveFind(ctx context.Context, r *wire.Reader, reply func([]by
 		}
 		found = err == nil
 	}
-	c.strangers.mu.Lock()
-	own := slices.Sorted(maps.Keys(c.strangers.byID))
-	c.strangers.mu.Unlock()
+	known := append(slices.DeleteFunc(NamedBy(c.Catalog.Roster()), c.isStranger), c.Self.Node)
 	return reply(message(func(w *wire.Writer) {
 		w.Bool(found)
-		wire.WriteList(w, own, func(id commit.NodeID, w *wire.Writer) { w.Uint(uint64(id)) })
+		wire.WriteList(w, known, func(id commit.NodeID, w *wire.Writer) { w.Uint(uint64(id)) })
 	}))
 }

@@ -11,11 +11,12 @@ They acknowledged those with tokens. 153 of 306 strict writes were lost, strong 
 
 **Fix.** The nodes that the stored roster names when a node starts are strangers to it. It calls none of them, but for pings, until that one has read an object that the new node has just put under `probes/`.
 One that does not find it counts as unreachable, and the log says why. So the copy becomes a cluster of its own, as after the death of all its nodes.
-One that finds it says which nodes are strangers to itself, and so vouches for all the rest. That makes it one meeting for each start, and passes the doubt on if the original was out of reach at first.
+One that finds it vouches for those in its own roster that are no strangers to it. That makes it one meeting for each start, and passes the doubt on if the original was out of reach at first.
 A lane's writer that is no member is met in the same way before a survey asks it, and until then its lane is read from the bucket.
 A node of an older build cannot be asked to look. If it leads, it is believed once it has stored a checkpoint in the new node's bucket, and then stands for all.
 A stranger that sends the node a heartbeat is believed too, since the original never hears of a copy's nodes.
 A running node takes a stored roster with an unknown leader only if the checkpoint beside it is of its own history, or it has met that leader. Otherwise its own leader replaces it.
+And when it takes any roster with an unknown leader, all the nodes that are new to it are strangers.
 
 **Tests.** lab/sim/copy_test.go. `TestANodeOnACopyOfTheBucketStaysApartFromTheOriginal` and `TestACopyStaysApartFromAnOriginalThatComesBackIntoReach` failed in every run without the fix.
 `TestANewNodeJoinsThoughTheLeaderCannotShowThatItSharesTheBucket` guards it. The tester's script lost nothing afterwards.
@@ -26,6 +27,7 @@ Older builds were at first believed outright, so a rehearsal of an upgrade on a 
 A peer at first had 3 s for its read, so on a slower store a new node never joined, and took the lead again and again. A second tester showed that. Test: `TestANewNodeJoinsThoughTheStoreIsSlow`.
 Without the rule of heartbeats, a new node that took the lead while older ones were paused kept them apart for good, as a third showed. Test: `TestNodesOfAnOlderBuildServeNewOnesThatTookTheLeadWhileTheyWerePaused`.
 That tester also made a copy anew under its running node, which then read the original's roster and joined. Test: `TestARunningNodeStaysApartWhenItsCopyIsMadeAnew`.
+A fourth then started a second node on that copy, whose doubts the first did not take on. The test of that also showed that a node vouched for those that it had never heard of. Test: `TestARunningNodeTakesOnTheDoubtsOfOneThatStartedOnItsNewCopy`.
 Comparing the buckets' URLs was not tried: one bucket can have several, and two can have the same.
 
 **Cost.** A node that joins running ones first waits for a put and a get, about 0.1 s, and makes a deletion. If the leader has lost the bucket, it waits 3 s and asks a standby too.

@@ -171,6 +171,40 @@ func TestARunningNodeStaysApartWhenItsCopyIsMadeAnew(t *testing.T) {
 	}
 }
 
+// The second node takes the lead with the original's roster, and the first follows it. Then the second leaves.
+func TestARunningNodeTakesOnTheDoubtsOfOneThatStartedOnItsNewCopy(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		w := s.twins(1, both)
+		first := s.startIn("a", w.onCopy)
+		for range 8 {
+			w.live = append(w.live, s.startIn("a", both))
+		}
+		w.replaceLeaders(3)
+		paused := first.Pause()
+		w.copy("")
+		second := s.startIn("a", w.onCopy)
+		paused.Lift()
+		time.Sleep(30 * time.Second)
+		second.Drain()
+		w.replaceLeaders(4)
+		for range 6 {
+			time.Sleep(5 * time.Second)
+			_, joined := w.live[0].Node().Roster().Member(first.ID())
+			require.False(t, joined)
+		}
+	})
+}
+
+func (w *twins) replaceLeaders(times int) {
+	for range times {
+		leader := slices.IndexFunc(w.live, func(h *Host) bool { return h.ID() == h.Node().Roster().Leader })
+		require.NotEqual(w.t, -1, leader, "a node of the copy leads")
+		w.live[leader].Drain()
+		w.live = slices.Delete(w.live, leader, leader+1)
+		time.Sleep(5 * time.Second)
+	}
+}
+
 // The copy takes over while the original is out of reach. The node that leads it afterwards has met only the first.
 func TestACopyStaysApartFromAnOriginalThatComesBackIntoReach(t *testing.T) {
 	playDamaged(t, func(s *stage) {
@@ -179,12 +213,7 @@ func TestACopyStaysApartFromAnOriginalThatComesBackIntoReach(t *testing.T) {
 		first := s.startIn("a", w.onCopy)
 		second := s.startIn("a", w.onCopy)
 		first.Drain()
-		for range 3 { // so that the original's roster is the later one
-			leader := slices.IndexFunc(w.live, func(h *Host) bool { return h.ID() == h.Node().Roster().Leader })
-			w.live[leader].Drain()
-			w.live = slices.Delete(w.live, leader, leader+1)
-			time.Sleep(5 * time.Second)
-		}
+		w.replaceLeaders(3) // so that the original's roster is the later one
 		cut.Lift()
 		time.Sleep(30 * time.Second)
 		w.pushToBoth(second)
