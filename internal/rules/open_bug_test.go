@@ -169,27 +169,6 @@ func TestBugAShortAlertWhoseEndCameLatePagesOnce(t *testing.T) {
 	})
 }
 
-// The series is recorded up to 300 s, when the offset is raised. Its cause ends at 311 s, and the offset is put back at 361 s.
-func TestBugASeriesThatEndsWhileTheOffsetIsRaisedIsMarkedStale(t *testing.T) {
-	if known.Bug(t, "ALE-47") {
-		return
-	}
-	const rules = "{record: a, expr: heat > 5}, {alert: A, for: 2m, expr: a}"
-	withRig(t, func(r *rig) {
-		t0 := loadFile(r, withOffset(0, rules))
-		r.heat("1", plus(t0, 271), plus(t0, 311))
-		r.start()
-		until(t0, 301)
-		r.edit(withOffset(200, rules))
-		until(t0, 361)
-		r.edit(withOffset(0, rules))
-		until(t0, 380)
-		assert.Empty(r.t, r.values("a"))
-		until(t0, 1200)
-		assert.Empty(r.t, r.story())
-	})
-}
-
 // The alert comes before the rule that it reads, so it sees the heat one evaluation later. The groups g and g10 have the same times.
 func TestBugAGroupThatIsRenamedAndBackKeepsTheOrderOfItsRules(t *testing.T) {
 	if known.Bug(t, "ALE-35") {

@@ -336,8 +336,12 @@ func (p *pass) liveSeries(ctx context.Context, key string, at int64) (before []l
 	if err != nil {
 		return nil, nil, err
 	}
+	overtaken, err := p.overtakenSeries(ctx, key, at)
+	if err != nil {
+		return nil, nil, err
+	}
 	before = slices.Clip(before)
-	for _, s := range slices.Concat(p.strays[key], inherited) {
+	for _, s := range slices.Concat(p.strays[key], inherited, overtaken) {
 		if s.last < p.dataTime(at).UnixMilli() {
 			before = append(before, s.series)
 		} else {

@@ -94,7 +94,7 @@ func (p *pass) lookForStrays(ctx context.Context, key string, known []labels.Lab
 
 // straysOf returns the series that a rule has stored since some time, but for some that are known up to another.
 func (p *pass) straysOf(ctx context.Context, w recorder, since int64, known []labels.Labels, knownUntil int64) ([]stray, error) {
-	found, err := p.storedSeries(ctx, w, since)
+	found, err := p.storedSeries(ctx, w, since, w.dataTime(p.until), w.recordsAt)
 	if err != nil {
 		return nil, err
 	}
@@ -108,9 +108,8 @@ func (p *pass) waitsForStrays(key string, err error) bool {
 	return errors.Is(err, errOutgrown) || mayPass(err) && p.paces[key].failingFor() <= lookback
 }
 
-// storedSeries returns the series that have had a sample since some time, and that a rule may have written.
-func (p *pass) storedSeries(ctx context.Context, w recorder, since int64) (found []stray, err error) {
-	until := w.dataTime(p.until)
+// storedSeries returns the series that have had a sample between two times, and that a rule may have written.
+func (p *pass) storedSeries(ctx context.Context, w recorder, since, until int64, isOwnTime func(int64) bool) (found []stray, err error) {
 	text := fmt.Sprintf("%s[%dms]", w.rule.ownSelector(), max(until-since, 0)+strayMargin.Milliseconds())
 	result, err := p.readMetrics(ctx, w.group.Tenant, query.Instant(text, time.UnixMilli(until)))
 	if err != nil {
@@ -122,7 +121,7 @@ func (p *pass) storedSeries(ctx context.Context, w recorder, since int64) (found
 	if err := held.hold(answerBytes(stored)); err != nil {
 		return nil, err
 	}
-	isForeign := func(s promql.Sample) bool { return !w.recordsAt(s.T) }
+	isForeign := func(s promql.Sample) bool { return !isOwnTime(s.T) }
 	for _, series := range stored {
 		samples := samplesOf(series)
 		last := samples[len(samples)-1].T

@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [ALE-35](ale-35-a-group-renamed-and-back.md): a group that is renamed and renamed back can be evaluated out of order
-- [ALE-47](ale-47-no-marker-after-a-raised-offset.md): a recorded series that ends while `query_offset` is raised gets no staleness marker once that is put back
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
@@ -77,6 +76,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-44](ale-44-a-lower-limit-failed-earlier-evaluations.md): a `limit` that was lowered after a storm made replays page for causes that never lasted their `for`
 - [ALE-45](ale-45-a-replay-went-back-before-its-rule.md): a `query_offset` that was raised and put back paged for the time before a rule was loaded
 - [ALE-46](ale-46-a-cause-that-outlasted-the-skipped-time.md): a lower `query_offset` still lost an alert whose cause lay on both sides of the edit
+- [ALE-47](ale-47-no-marker-after-a-raised-offset.md): a recorded series that ends while `query_offset` is raised gets no staleness marker once that is put back
 - [ALE-5](ale-5-chains-and-slow-commits.md): a group whose rules read each other fell behind while commits were slow, and left evaluations out
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
