@@ -198,3 +198,22 @@ func playRenamedAndBack(t *testing.T) {
 		assert.Equal(r.t, plus(t0, 50), got[0].StartsAt)
 	})
 }
+
+// The series is recorded up to 300 s, when the offset is raised. Its rule is removed at 331 s, and marks it only before that sample.
+func TestBugTheSeriesOfARuleThatIsRemovedWhileTheOffsetIsRaisedIsMarkedStale(t *testing.T) {
+	if known.Bug(t, "ALE-48") {
+		return
+	}
+	const rules = "{record: a, expr: heat > 5}"
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(0, rules))
+		r.heat("1", plus(t0, 271), plus(t0, 311))
+		r.start()
+		until(t0, 301)
+		r.edit(withOffset(200, rules))
+		until(t0, 331)
+		r.edit(withOffset(200, "{record: b, expr: heat}"))
+		until(t0, 380)
+		assert.Empty(r.t, r.values("a"))
+	})
+}

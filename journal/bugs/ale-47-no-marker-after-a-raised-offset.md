@@ -21,4 +21,4 @@ Of 400 random runs with two to four edits of the offset and with restarts, 81 le
 
 **Cost.** A few more queries for each recording rule, in the evaluations of about 10 s and one interval after a raised offset is lowered. Other evaluations are unchanged.
 
-**Limits.** In doubt a series is left for its 5 minutes: if late rows have taken it from the earlier text's answer, if the rule was failing at the raise, or if the rule is removed or moved while the offset is raised.
+**Left open.** In doubt a series is left for its 5 minutes, as when its rule is removed while the offset is raised ([ALE-48](ale-48-a-rule-removed-under-a-raised-offset.md)).

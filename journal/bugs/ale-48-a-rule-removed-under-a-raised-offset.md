@@ -1,0 +1,16 @@
+# ALE-48: a recording rule that is removed soon after `query_offset` was raised leaves its series for 5 minutes
+
+Status: open
+
+**Found by** the developer who fixed ALE-47, by reading. It is what that fix leaves.
+
+**How it showed.** In a test, a group's offset was raised by 200 s and its recording rule was removed 30 s later. The series stayed in sight after its last sample, so an alert on it could page falsely.
+
+**Cause.** A removed rule marks its series at the time of its group's rows, which is then before their newest samples, and is forgotten.
+The search of ALE-47 also leaves a series if late rows have taken it from the last evaluation before the raise, if its rule was failing then, or if that has moved to another group. Those cases have no test.
+
+**Test.** `TestBugTheSeriesOfARuleThatIsRemovedWhileTheOffsetIsRaisedIsMarkedStale`.
+
+**Not yet tried.** A removed rule could stay in the state until its group's rows have passed its last samples.
+
+**Meanwhile.** After raising an offset, leave the group as it is for as long as it was raised by.
