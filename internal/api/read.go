@@ -61,8 +61,11 @@ func (s *Server) Read(ctx context.Context, w http.ResponseWriter, q signal.Query
 		ctx = reply.unsent.Context(ctx)
 	}
 	warnings, err := s.Backend.Read(ctx, q, run)
+	if err != nil {
+		return warnings, err // the handler may read again, and the age of that answer is another
+	}
 	for _, warning := range warnings {
 		w.Header().Add("Warning", "110 pail "+strconv.Quote(warning))
 	}
-	return warnings, err
+	return warnings, nil
 }

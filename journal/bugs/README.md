@@ -171,6 +171,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
 - [REA-1, REA-8, WRI-16](rea-1-requests-waited-for-each-other.md): a query waited for memory that would never be free
+- [REA-10](rea-10-the-age-of-a-read-that-had-failed.md): an `any` search of traces also stated the age of an attempt that had failed
 - [REA-2, PRO-3](rea-2-a-replica-without-the-bucket.md): one query node that lost the bucket hung half of all reads of blocks, which then got 422
 - [REA-3](rea-3-query-sent-whole-for-each-sum.md): one PromQL query took every query node to three times its memory
 - [REA-4](rea-4-a-long-search-loses-its-blocks.md): a long search failed because compaction deleted its blocks
