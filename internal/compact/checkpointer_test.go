@@ -16,6 +16,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/lab/known"
 )
 
 // slowSlots is a store in which a put to a slot takes effect only if it is waited for, for 5 s.
@@ -46,5 +47,35 @@ func TestASlowFenceLandsAndHoldsUpNoCheckpoint(t *testing.T) {
 		}
 		lane, _ := n.Refresh().Lane(dead)
 		require.True(t, lane.Closed)
+	})
+}
+
+// c82c954 lists only the first registrations, and writes no checkpoint while an open lane lacks that.
+func TestBugNoCheckpointHasAnOpenLaneWithoutItsFirstRegistration(t *testing.T) {
+	if known.Bug(t, "BUC-24") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := compacttest.Start(t, bucket.NewMemory(), 1)
+		const dead = commit.LaneID(7)
+		require.NoError(t, commit.Register(t.Context(), n.Client, commit.Registration{Lane: dead, Kind: commit.Ingest}))
+		require.NoError(t, n.Client.Delete(t.Context(), []string{dead.Key()}))
+		c := compact.Checkpointer{
+			Node: 1, Catalog: n.Catalog, Survey: &catalog.Survey{Catalog: n.Catalog},
+			Random: n.Random, Log: slog.New(slog.DiscardHandler),
+		}
+		for range 12 {
+			_, err := c.Step(t.Context(), func(_, _ *catalog.Checkpoint) bool { return true })
+			require.NoError(t, err)
+			if lane, listed := n.Refresh().Lane(dead); listed && !lane.Closed {
+				require.Contains(t, n.Keys(commit.LanesFolder), dead.Key())
+			}
+			time.Sleep(compact.CheckpointInterval)
+		}
+		lane, _ := n.Refresh().Lane(dead)
+		require.True(t, lane.Closed)
+		n.Sweep()
+		require.NotContains(t, n.Keys(""), dead.Key())
+		require.NotContains(t, n.Keys(""), dead.KeyIn(commit.SecondLanesFolder))
 	})
 }

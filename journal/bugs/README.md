@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-35](ale-35-a-group-renamed-and-back.md): a group that is renamed and renamed back can be evaluated out of order
 - [ALE-48](ale-48-a-rule-removed-under-a-raised-offset.md): a recording rule that is removed soon after `query_offset` was raised leaves its series for 5 minutes
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
+- [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
