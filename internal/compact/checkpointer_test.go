@@ -16,7 +16,6 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
-	"pail/lab/known"
 )
 
 // slowSlots is a store in which a put to a slot takes effect only if it is waited for, for 5 s.
@@ -51,10 +50,7 @@ func TestASlowFenceLandsAndHoldsUpNoCheckpoint(t *testing.T) {
 }
 
 // c82c954 lists only the first registrations, and writes no checkpoint while an open lane lacks that.
-func TestBugNoCheckpointHasAnOpenLaneWithoutItsFirstRegistration(t *testing.T) {
-	if known.Bug(t, "BUC-24") {
-		return
-	}
+func TestNoCheckpointHasAnOpenLaneWithoutItsFirstRegistration(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := compacttest.Start(t, bucket.NewMemory(), 1)
 		const dead = commit.LaneID(7)

@@ -9,7 +9,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-35](ale-35-a-group-renamed-and-back.md): a group that is renamed and renamed back can be evaluated out of order
 - [ALE-48](ale-48-a-rule-removed-under-a-raised-offset.md): a recording rule that is removed soon after `query_offset` was raised leaves its series for 5 minutes
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
-- [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
@@ -95,6 +94,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-22](buc-22-a-killed-repair-named-no-loss.md): a repair that was killed never said what it had given up
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
+- [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it

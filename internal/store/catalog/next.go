@@ -28,8 +28,16 @@ type Sighting struct {
 	// Unlisted means that the lane was heard of, but no registration was listed. It is left out of
 	// the next checkpoint, since other nodes take a lane without one for damage once a checkpoint has it.
 	Unlisted bool
+	// OnlySecond means that only the second registration was listed, which earlier builds do not see.
+	OnlySecond bool
 	// Records are a compaction lane's records, in order, up to Position.
 	Records []commit.Record
+}
+
+// halfOpened reports a lane whose writer may never put the first registration. No checkpoint takes it in until
+// it has that, a record or a fence, since earlier builds take an open lane without it for damage.
+func (s Sighting) halfOpened() bool {
+	return s.OnlySecond && !s.Answered && !s.Fenced && s.Position.Next == 0
 }
 
 // First returns the checkpoint of an empty store.
@@ -65,7 +73,7 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 	}
 	var closed []commit.LaneID
 	for _, s := range sightings {
-		if s.Unlisted {
+		if s.Unlisted || s.halfOpened() {
 			continue
 		}
 		lane := c.openLane(s.Registration)
