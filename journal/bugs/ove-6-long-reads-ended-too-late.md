@@ -36,8 +36,8 @@ A scan gets its place before it waits for memory, and in an overload it then tak
 **Cost.** While a query node refuses reads, short ones get less CPU if long ones are waiting, those of other tenants too. On crowded cores long reads are refused sooner. No format or protocol changed.
 
 **The larger share slowed a recovery.** Long reads also had half of the cores when only they were refused, as while a new node's cache is cold. That took the cores from its warming.
-When all of 48 simulated nodes' query nodes were replaced, 1 seed of 8 recovered in 20 s, where 8 of 8 had before. Now they have it only while short ones are refused too, and 10 seeds of 12 do.
-With that share switched off altogether it was 16 of 19, so the rest has another cause, which was not found. `TestLargeReplacingEveryQueryNodeMeetsItsTarget` showed it.
+When all of 48 simulated nodes' query nodes were replaced, 1 seed of 8 recovered in 20 s, where 8 of 8 had before. Now they have it then only while no work of keeping up waits, and 14 seeds of 17 do.
+With that share switched off altogether it was 16 of 19, so the rest has another cause, which was not found. Giving it only while short ones are refused did as well there, but `overload` then missed with 3 seeds of 6. `TestLargeReplacingEveryQueryNodeMeetsItsTarget` showed it.
 
 **What the fix broke.** With no burst within 3 s of a refusal, an overload could outlast its cause for ever. A dashboard of 40 long panels, refreshed every 4 or 4.9 s, needs 60 to 75% of two cores.
 After an overload, 5 or 6 panels of every refresh were refused, each time because some of the last had been. Before the fix none was.

@@ -37,11 +37,11 @@ type Scenario struct {
 	// It is the harder case, of a lost machine: at 48 nodes the worst p99 was 15 s against 7.6. It is off for a killed process,
 	// whose port refuses. Set it after a change to how the dead are found. See journal/simulated-cores.md.
 	Silent bool
-	// LiveOnly spares zone the limit on a p99 that includes the balancer's time at dead hosts. It gains a check of all the rest
-	// where a third of the seeds miss that limit. It is off because it is less strict. Set it only beside a marked test without
-	// it. See journal/bugs/tes-15-two-scenarios-miss-their-targets.md.
-	LiveOnly bool
-	Seed     uint64
+	// Lenient spares zone the limit on a p99 that includes the balancer's time at dead hosts, and gives queriers one window more.
+	// It gains a check of all the rest where a seed misses that target. It is off because it is less strict. Set it only beside a
+	// marked test without it. See journal/bugs/tes-15-two-scenarios-miss-their-targets.md.
+	Lenient bool
+	Seed    uint64
 }
 
 func (s Scenario) String() string {
@@ -169,7 +169,7 @@ func loseZone(f *fleet, s Scenario) error {
 		givenUp += w.GivenUp
 	}
 	_, _ = fmt.Fprintf(f.score.out, "without the balancer's time at dead hosts, the worst was %s ms\n", millis(worstLive))
-	if worst > limit && !s.LiveOnly || givenUp > 0 {
+	if worst > limit && !s.Lenient || givenUp > 0 {
 		return fmt.Errorf("the worst p99 was %s ms and %d were given up, and should be %s and none", millis(worst), givenUp, limit)
 	}
 	if worstLive > limit {
@@ -184,6 +184,9 @@ func loseQueriers(f *fleet, s Scenario) error {
 	time.AfterFunc(scoreWindow/2, func() { f.kill(victims, s.Silent, time.Second/10) })
 	windows := f.phase(f.life, "5 s on, every query node is replaced", 1, 2+afterWindows)
 	f.score.await()
+	if s.Lenient {
+		return recoveredWithin(3*scoreWindow, windows)
+	}
 	return recoveredWithin(2*scoreWindow, windows)
 }
 

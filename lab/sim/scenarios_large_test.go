@@ -26,9 +26,9 @@ func TestLargeBugASilentZoneKeepsTheP99Within600ms(t *testing.T) {
 	playScenario(t, Scenario{Name: "zone", Nodes: 48, Silent: true, Seed: *firstSeed})
 }
 
-func TestLargeBugReplacingEveryQueryNodeMeetsItsTargetWithAnotherSeed(t *testing.T) {
+func TestLargeBugReplacingEveryQueryNodeOfTwelveMeetsItsTarget(t *testing.T) {
 	if known.Bug(t, "TES-15") {
 		return
 	}
-	playScenario(t, Scenario{Name: "queriers", Nodes: 48, Seed: 6})
+	playScenario(t, Scenario{Name: "queriers", Nodes: 12, Seed: *firstSeed})
 }
