@@ -47,3 +47,7 @@ This is c82c954 and 6f4f7be by turns, in the same way. So it includes the fixes 
 | Dollars a month, over the whole run | 2,317, 2,272, 2,391 | 2,279, 2,238, 2,347 |
 
 The main job's p99 is about 15 ms higher, or 5%, in all three runs. Which fix costs that was not traced. The rest is within the spread of one build, and no answer was wrong.
+
+## The fixes of the testers' finds
+
+Those after 46085cc were not measured by turns. None adds a request to a write or a read. Each page in [bugs](bugs/README.md) says what its fix costs: most of all, a node that starts waits for a put and a get, and a live tail sends at most 256 KiB in a round trip.

@@ -85,7 +85,9 @@ That node had up to 70 and 87 blocks of logs, against 51 before: it merges by pa
 
 The refusal of new groups was tried after a restart, with 220 deleted groups of five shapes (an interval of 7 days, an offset, firing alerts with no Alertmanager), run before or not. None stayed counted as ending.
 
-**What is left.** No run has lasted the hour.
+**Seed 3001 a fourth time,** at 0e3593f on three cores that compilers and tests used now and then, **passed its hour,** with a peak of 486 MiB. That is one run, and the scheduler has changed twice since, so the mark stays.
+
+**What is left.**
 
 - The reservations are estimates. A merge of two blocks of 4 MiB spans that do not compress peaked at 101 MiB, by a measure that includes some garbage, and reserves 93.
   Under about 300 MiB of `--memory`, two large blocks need more than the half of the budget that a job may take.
@@ -94,7 +96,7 @@ The refusal of new groups was tried after a restart, with 220 deleted groups of 
   An account of their own would let them end during a flood. It was not tried: their short reads would then go before other tenants' long ones.
 - A search reads up to 1 MiB of other tenants' index in each block, so the quiet tenant's becomes a long read. When nothing is free, it may wait for another tenant's scan that runs without room.
 
-**Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB. No run has lasted the hour that would close this.
+**Before the generator was widened,** in runs of 90 s: seeds 78, 101, 102 and 105 to 110 have passed at 424 to 450 MiB.
 
 **Cost.** A scan of very many recent points may wait for memory, and counts as a long read sooner. A tenant has fewer slow or large passes under way, and its small ones wait in order behind them. A query whose answer finds no room is asked again.
 A node whose collector falls behind stops all work for about 0.2 s at a time: 12% of the time in the run of seed 2003. Its caches are then smaller by up to an eighth of Go's limit, and merges may take a quarter of its cores from reads. Its heap's profile is coarser, and may stop.
