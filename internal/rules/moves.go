@@ -192,8 +192,15 @@ func (p *pass) openMoves(key string, at int64) []recorder {
 	result, evaluated := p.state.Rules[key]
 	unsure := !evaluated || result.hasFailed() || result.Owed != 0 && result.Last == 0
 	return slices.DeleteFunc(slices.Clone(p.latest.movedIn[key]), func(from recorder) bool {
-		return from.text.until >= at || !unsure && last >= from.text.until+followedWithin.Milliseconds()
+		dealtWith := !unsure && last >= from.text.until+followedWithin.Milliseconds()
+		return from.text.until >= at || dealtWith || p.tookPlace(key, from.text.until, at)
 	})
+}
+
+// tookPlace reports whether a rule has the key of one that moved away between two times.
+func (p *pass) tookPlace(key string, after, at int64) bool {
+	movedOn := func(text *Group) bool { return text.until < at && p.latest.movedOut[text.rule(key)] }
+	return p.group.rule(key) != nil && slices.ContainsFunc(p.latest.textsSince(after+1), movedOn)
 }
 
 // withoutMoved leaves out of the last evaluation's series those of a rule that has moved away, if another has its key by now.

@@ -193,3 +193,25 @@ func TestARuleEndsNoSeriesOfOneWhosePlaceItTakesAtOnce(t *testing.T) {
 		})
 	}
 }
+
+// The rule for b passes through z, where the one for a later has the name and the labels that it had.
+func TestARuleEndsNoSeriesOfOneThatMovedThroughItsGroup(t *testing.T) {
+	for second := 20; second < 30; second += 3 {
+		t.Run(fmt.Sprint(second), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, jobsFile("x:b"))
+				r.write(plus(t0, -5), 0, "up", "job", "a")
+				r.write(plus(t0, -5), 0, "up", "job", "b")
+				r.start()
+				until(t0, second)
+				r.edit(jobsFile("z:b"))
+				until(t0, second+25)
+				r.edit(jobsFile("y:b"))
+				until(t0, second+50)
+				r.edit(jobsFile("y:b", "z:a"))
+				until(t0, 200)
+				assert.Equal(r.t, []string{"Down true"}, slices.Compact(r.story()))
+			})
+		})
+	}
+}
