@@ -11,7 +11,7 @@ import (
 // overtakenSeries returns the series that a rule left when its offset was raised, if one of its evaluations has just jumped over them.
 func (p *pass) overtakenSeries(ctx context.Context, key string, at int64) (found []stray, err error) {
 	for _, w := range p.overtakenTexts(key, at) {
-		left, err := p.leftAtRaise(ctx, w)
+		left, err := p.leftAtEdit(ctx, w)
 		if p.waitsForStrays(key, err) {
 			return nil, err
 		}
@@ -46,8 +46,22 @@ func (p *pass) overtakenTexts(key string, at int64) (overtaken []recorder) {
 	return overtaken
 }
 
-// leftAtRaise returns the series whose last sample is from one of a text's last evaluations, and which that still gives.
-func (p *pass) leftAtRaise(ctx context.Context, w recorder) ([]stray, error) {
+// beforeLowering returns a rule as it was with a higher offset, if the node that made an evaluation may not have heard of the edit.
+// It leaves out a text with another expression, whose series may be another rule's by now.
+func (p *pass) beforeLowering(key string, last int64) (unheard []recorder) {
+	present := p.group.rule(key)
+	for _, text := range p.latest.textsSince(last - followedWithin.Milliseconds()) {
+		was := text.rule(key)
+		lowered := text.until < last && text.QueryOffset > p.latest.textAt(last).QueryOffset
+		if lowered && present != nil && was != nil && was.Expr == present.Expr {
+			unheard = append(unheard, recorder{p.latest, text, was})
+		}
+	}
+	return unheard
+}
+
+// leftAtEdit returns the series whose last sample is from one of a text's last evaluations, and which that still gives.
+func (p *pass) leftAtEdit(ctx context.Context, w recorder) ([]stray, error) {
 	reached := w.dataTime(w.text.until)
 	isOwnTime := func(t int64) bool {
 		return slices.ContainsFunc(w.group.textsSince(0), func(text *Group) bool { return recorder{group: w.group, text: text}.recordsAt(t) })

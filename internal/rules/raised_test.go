@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 )
@@ -80,4 +81,30 @@ func TestASeriesOfTwoOffsetsIsMarkedStaleAfterAThird(t *testing.T) {
 		until(t0, 380)
 		assert.Empty(r.t, r.values("a"))
 	})
+}
+
+// The node has not heard of the lower offset when it evaluates last. The cause of oven 1 ends in the time that is skipped.
+func TestASuccessorEndsASeriesThatWasRecordedWithTheOffsetBefore(t *testing.T) {
+	for _, offset := range []time.Duration{30 * time.Second, 30500 * time.Millisecond} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				const file = "groups: [{name: g, interval: 1s, query_offset: %dms, rules: [{record: a, expr: heat > 5}]}]"
+				t0 := time.Now()
+				loadFile(r, fmt.Sprintf(file, offset.Milliseconds()))
+				r.heat("1", plus(t0, -20), plus(t0, 10))
+				r.heat("2", plus(t0, -20), plus(t0, 100))
+				kill := r.start()
+				until(t0, 21)
+				r.edit(fmt.Sprintf(file, 0))
+				until(t0, 23)
+				kill()
+				r.start()
+				for second := 24; second < 60; second++ {
+					until(t0, second)
+					assert.Len(r.t, r.values(`a{oven="2"}`), 1, "at %d s", second)
+				}
+				assert.Empty(r.t, r.values(`a{oven="1"}`))
+			})
+		})
+	}
 }

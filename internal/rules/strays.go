@@ -88,6 +88,13 @@ func (p *pass) lookForStrays(ctx context.Context, key string, known []labels.Lab
 	if p.waitsForStrays(key, err) {
 		return err
 	}
+	for _, unheard := range p.beforeLowering(key, last) {
+		left, err := p.leftAtEdit(ctx, unheard)
+		if p.waitsForStrays(key, err) {
+			return err
+		}
+		found = append(found, left...)
+	}
 	p.strays[key] = found
 	return nil
 }

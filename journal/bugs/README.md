@@ -71,6 +71,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-33](ale-33-a-rule-that-moved-and-went-within-a-poll.md): a rule that was moved and deleted within one poll left its series alive
 - [ALE-34](ale-34-a-rule-deleted-just-before-a-restart.md): a recording rule that was deleted just before a restart left its series alive
 - [ALE-36](ale-36-a-rule-that-moved-through-a-group.md): a recording rule ended the live series of one that had moved through its group
+- [ALE-37](ale-37-a-lowered-offset-and-a-restart.md): a recorded series got no staleness marker if `query_offset` was lowered just before a restart
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-40](ale-40-alerts-with-a-type-or-unit-paged-again.md): an alert with a `__type__` or `__unit__` label paged again in each round of replays
 - [ALE-41](ale-41-a-lower-offset-skipped-rows.md): lowering `query_offset` skipped that much time, and its alerts were lost

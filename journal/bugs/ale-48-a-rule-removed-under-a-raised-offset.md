@@ -7,7 +7,8 @@ Status: open
 **How it showed.** In a test, a group's offset was raised by 200 s and its recording rule was removed 30 s later. The series stayed in sight after its last sample, so an alert on it could page falsely.
 
 **Cause.** A removed rule marks its series at the time of its group's rows, which is then before their newest samples, and is forgotten.
-The search of ALE-47 also leaves a series if late rows have taken it from the last evaluation before the raise, if its rule was failing then, or if that has moved to another group. Those cases have no test.
+The search of ALE-47 also leaves a series if late rows have taken it from the last evaluation before the raise, if its rule was failing then, or if that has moved to another group.
+That of ALE-37 leaves one if the expression was edited along with a lowered offset, just before a restart. Those cases have no test.
 
 **Test.** `TestBugTheSeriesOfARuleThatIsRemovedWhileTheOffsetIsRaisedIsMarkedStale`.
 
