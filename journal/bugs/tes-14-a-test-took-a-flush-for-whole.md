@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The test reads from the catalog which lines the block holds. It demands exactly those, and at least one, before the restore, and those and both new lines after it, or else an error that names the gap.
 With three lines in the block, that is what it demanded before. It then passed 200 runs of 200, and failed 60 of 60 without the fix of [TAI-9](tai-9-a-cursor-from-before-a-restore.md) that it is for.
 
+An independent review found the old test wrong, and the new one as strict.
+
 **Cost.** None: only the test changed.

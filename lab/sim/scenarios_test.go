@@ -22,7 +22,7 @@ var (
 	// played.
 	silentDeath = flag.Bool("silent", false, "in -scenario, the dead answer nothing")
 	// lenient sets Scenario.Lenient, which says when to.
-	lenient    = flag.Bool("lenient", false, "in -scenario, waive the target of speed that TES-15 is about")
+	lenient    = flag.Bool("lenient", false, "in -scenario, ease the target of speed that TES-15 is about")
 	cpuProfile = flag.String("scenarioprofile", "", "write a profile of -scenario's process to this file")
 )
 
