@@ -138,6 +138,8 @@ func TestALimitOutlastsAMomentWithoutRequestsAndIsThenForgotten(t *testing.T) {
 		assert.ErrorIs(t, err, errOverloaded)
 		first.End()
 		time.Sleep(time.Minute)
+		b.mu.Lock()
+		defer b.mu.Unlock()
 		assert.Empty(t, b.limiters)
 	})
 }
