@@ -47,11 +47,19 @@ func (s *queried) push(key string, lines ...line) {
 func (s *queried) age(random *rand.Rand) {
 	switch random.IntN(6) {
 	case 0, 1:
-		require.NoError(s.t, s.Flush(s.t.Context()))
-		s.Trim()
+		s.flush()
 	case 2:
-		require.NoError(s.t, s.Merge(s.t.Context(), func(string) int64 { return math.MinInt64 }))
+		s.merge()
 	}
+}
+
+func (s *queried) flush() {
+	require.NoError(s.t, s.Flush(s.t.Context()))
+	s.Trim()
+}
+
+func (s *queried) merge() {
+	require.NoError(s.t, s.Merge(s.t.Context(), func(string) int64 { return math.MinInt64 }))
 }
 
 func (s *queried) reader() logql.Reader {
@@ -196,4 +204,25 @@ func TestAnEarlierReleasesKeyMayLookShipped(t *testing.T) {
 	sel := always()
 	sel.Lines, sel.Limited = false, true
 	require.Len(t, s.read("t", sel), 1)
+}
+
+// The pods fill several sections of the second block's index.
+func TestACountOfOnePodChangesNoLaterCount(t *testing.T) {
+	var retried, others []line
+	for i := range int64(3000) {
+		l := line{map[string]string{"service_name": "other", "k8s_pod_name": fmt.Sprintf("%01000d", i)}, nil, epoch + 1 + i, "done"}
+		if i%30 == 0 {
+			retried = append(retried, l)
+		} else {
+			others = append(others, l)
+		}
+	}
+	s := newQueried(t)
+	s.push("", retried...)
+	s.flush()
+	s.push("", retried...)
+	s.push("", others...)
+	s.flush()
+	require.Equal(t, 1, s.count(fmt.Sprintf(`{k8s_pod_name="%01000d"}`, 0)))
+	require.Equal(t, 3000, s.count(`{service_name="other"}`))
 }

@@ -197,12 +197,13 @@ func (c *comparison) withTail(ctx context.Context, rivals *Rivals) error {
 }
 
 // overlapping returns, for each of the stretch's runs, those of its stream in a block that overlap it.
+// The query's matchers play no part, since the doubts are remembered for every query.
 func (c *comparison) overlapping(ctx context.Context, other *File, room columns.Room) (map[*run][]*run, error) {
 	first, last := &c.runs[0].stream.Stream, &c.runs[len(c.runs)-1].stream.Stream
 	if c.query.Backward {
 		first, last = last, first
 	}
-	q := &Query{Tenant: first.Tenant, Selection: &logql.Selection{Matchers: c.query.Matchers}}
+	q := &Query{Tenant: first.Tenant, Selection: new(logql.Selection)}
 	q.Keys = keys.Range{Lo: uint64(first.Service) << 32, Hi: uint64(last.Service) << 32}
 	q.Window.Set(c.MinTime, c.MaxTime)
 	sections, err := other.Sections(ctx, q, room)
