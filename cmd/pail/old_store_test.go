@@ -38,7 +38,7 @@ func (s *site) dir() string { return strings.TrimPrefix(s.bucket, "file://") }
 
 func TestAStoreOfAnOlderBuildIsReadWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"6aee70d", "b2bf69e", "8170ebf0"} {
+	for _, release := range []string{"6aee70d", "b2bf69e", "8170ebf0", "872a33df"} {
 		t.Run(release, func(t *testing.T) { readWhole(t, "testdata/old-stores/"+release) })
 	}
 }
@@ -54,7 +54,9 @@ func readWhole(t *testing.T, folder string) {
 	assert.Contains(t, s.pail("fsck"), "No damage found")
 	assert.Contains(t, s.pail("repair"), "No damage found")
 	assert.Contains(t, s.pail("rules", "show", "shop.yml"), "QueueIsDeep")
-	assert.Contains(t, s.refused("rules", "delete", "shop.yml"), "has yet to be upgraded")
+	if !strings.HasSuffix(folder, "872a33df") { // which needs no upgrade
+		assert.Contains(t, s.refused("rules", "delete", "shop.yml"), "has yet to be upgraded")
+	}
 	node := s.serve("--compact-interval", "1s")
 	old.isAnsweredBy(s, node)
 

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
-"""Writes RELEASE/bucket/ and RELEASE/answers.json with the pail of that release. Usage: make.py RELEASE PAIL PORT"""
-import json, os, shutil, subprocess, sys, tempfile, time, urllib.parse, urllib.request
+"""Writes RELEASE/bucket/, RELEASE/answers.json and, from format 4 on, RELEASE/requests.json.gz with the pail of that release. Usage: make.py RELEASE PAIL PORT"""
+import base64, gzip, json, os, shutil, subprocess, sys, tempfile, time, urllib.parse, urllib.request
+
+import drawn
 
 RELEASE, PAIL, PORT = sys.argv[1:]
 HERE = os.path.join(os.path.dirname(os.path.abspath(__file__)), RELEASE)
@@ -10,7 +12,8 @@ os.environ["PAIL_BUCKET"] = "file://" + BUCKET
 START = int(time.time()) - 60
 RULES = "groups:\n- name: shop\n  interval: 1s\n  rules:\n  - alert: QueueIsDeep\n    expr: queue_depth > 0\n"
 NUMBERED = RELEASE not in ("6aee70d", "b2bf69e")
-tokens = []
+FOURTH = NUMBERED and RELEASE != "8170ebf0"
+tokens, requests = [], []
 
 
 def pail(*args):
@@ -47,6 +50,16 @@ def write(n, place):
     call("/loki/api/v1/push", untimed, {"Idempotency-Key": str(n)})
     if NUMBERED:
         write_since_format_3(n, place)
+    if FOURTH and n % 2 == 0:
+        write_drawn(n)
+
+
+def write_drawn(n):
+    """Random requests in a tenant of their own, which are kept so that a later build can be sent them again."""
+    for path, headers, body in drawn.requests(START + 5 * n):
+        headers = headers | {"X-Scope-OrgID": "drawn"}
+        urllib.request.urlopen(urllib.request.Request(f"http://127.0.0.1:{PORT}{path}", body, headers)).close()
+        requests.append({"path": path, "headers": headers, "body": base64.b64encode(body).decode()})
 
 
 def text(key, value):
@@ -88,6 +101,8 @@ write(3, "segments")
 time.sleep(15)
 end = int(time.time()) - 5
 write(4, "segments")
+if FOURTH:
+    pail("delete", "--url", "http://127.0.0.1:" + PORT, "--logs", '{service_name="till"} |= "order 55"', "--apply")
 logs = "/loki/api/v1/query_range?start=%d&end=%d&direction=forward&query=" % (START * 10**9, (end + 60) * 10**9)
 paths = [f"/api/v1/query?time={end}&query=" + urllib.parse.quote(q) for q in ("queue_depth[10m]", 'ALERTS{queue="blocks"}')]
 paths += [logs + urllib.parse.quote('{service_name="%s"}' % service) for service in ("shop", "untimed")]
@@ -105,6 +120,9 @@ node.wait()
 answers = {path: data["result"] if "result" in data else data for path, data in answers.items()}
 with open(HERE + "/answers.json", "w") as file:
     json.dump({"tokens": tokens, "answers": answers}, file, indent=1)
+if requests:
+    with gzip.open(HERE + "/requests.json.gz", "wt") as file:
+        json.dump(requests, file)
 print(pail("fsck"))
 shutil.copytree(BUCKET, HERE + "/bucket", ignore=shutil.ignore_patterns(".incoming"))
 shutil.rmtree(BUCKET)
