@@ -20,6 +20,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/compact"
 	"pail/internal/rules"
 	"pail/internal/signal"
@@ -212,7 +213,7 @@ func readIdentity(ctx context.Context, client *bucket.Client) (catalog.Store, er
 
 var (
 	errMissing  = errors.New("it is missing")
-	errUnfenced = errors.New("it holds a record, though a fence won it")
+	errUnfenced = refusal.Damaged.Errorf("it holds a record, though a fence won it")
 )
 
 // judge sorts the suspects into damaged and moved, by a checkpoint read after they were.
@@ -237,10 +238,13 @@ func (c *checker) judge(cp *catalog.Checkpoint) (moved int) {
 
 // blame makes the object at key a suspect if err is its fault, and else returns err.
 func (c *checker) blame(ctx context.Context, key string, err error) error {
-	if err == nil || ctx.Err() != nil || errors.Is(err, bucket.ErrDenied) {
+	if err == nil || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
 	why := err.Error()
+	if !isVerdict(err) && !wire.SaysOtherVersion(why) {
+		return fmt.Errorf("check %s: %w", key, err)
+	}
 	if flaw, ok := errors.AsType[commit.Flaw](err); ok {
 		why = flaw.Why
 	} else if errors.Is(err, bucket.ErrNotFound) && refusal.Of(err) != refusal.Damaged {
@@ -289,7 +293,7 @@ func (c *checker) checkBlock(ctx context.Context, m block.Meta) error {
 	}
 	if found != m.Contents {
 		c.locked(func() { c.miscounted[m.ID.Key()] = found })
-		return fmt.Errorf("it holds %+v, and the catalog says %+v", found, m.Contents)
+		return refusal.Damaged.Errorf("it holds %+v, and the catalog says %+v", found, m.Contents)
 	}
 	c.locked(func() {
 		c.sound[m.ID.Key()] = true

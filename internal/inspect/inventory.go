@@ -6,11 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
-	"time"
-
-	"github.com/prometheus/common/model"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -23,11 +19,7 @@ import (
 	"pail/internal/store/segment"
 )
 
-const (
-	// forEver is the retention of a store whose own was lost.
-	forEver      = 100 * 365 * 24 * time.Hour
-	labelsAtOnce = 32
-)
+const labelsAtOnce = 32
 
 // inventory finds what a new catalog must hold. It takes a row twice rather than
 // not at all, since every scan and merge drops duplicates.
@@ -43,8 +35,10 @@ type inventory struct {
 	// base, which may be nil, is a whole checkpoint after which nothing was swept.
 	// What it needs and the bucket lacks was lost, and not merged away.
 	base *catalog.Remnant
-	// complete means that there is a base, and that the bucket has all its live blocks.
+	// complete means that there is a base, that the bucket has all its live blocks, and that no other checkpoint was put back.
 	complete bool
+	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
+	restored bool
 
 	mu         sync.Mutex
 	found      catalog.Inventory
@@ -62,26 +56,30 @@ func (v *inventory) take(ctx context.Context) error {
 	if err := v.list(ctx); err != nil {
 		return err
 	}
-	current := slices.DeleteFunc(v.remains.All(), func(c *catalog.Remnant) bool {
-		stale := c == v.remains.Stored && v.remains.Witness != nil && !c.Descends(v.remains.Witness.Version())
-		return stale || c.Outlived(v.slots, v.registered)
-	})
-	if i := slices.IndexFunc(current, func(c *catalog.Remnant) bool { return c.Whole }); i >= 0 {
-		v.base = current[i]
+	recent := slices.DeleteFunc(v.remains.All(), func(c *catalog.Remnant) bool { return c.Outlived(v.slots, v.registered) })
+	mayBeBase := func(c *catalog.Remnant) bool { return c.Whole && (c != v.remains.Stored || !v.remains.PutBack()) }
+	if i := slices.IndexFunc(recent, mayBeBase); i >= 0 {
+		v.base = recent[i]
 		v.found.Holes = slices.Clone(v.base.Holes)
-		v.takeMissingBlocks()
+		v.complete = !v.remains.PutBack()
+		for b := range v.base.Blocks() {
+			v.complete = v.complete && v.has(b)
+		}
 	}
-	v.chooseRetention(current)
+	v.chooseRetention(recent)
+	v.tellOfDeletions()
 	if err := v.takeLanes(ctx); err != nil {
 		return err
 	}
 	if err := v.takeBlocks(ctx); err != nil {
 		return err
 	}
+	v.takeMissingBlocks()
 	source := "the bucket alone"
 	if v.base != nil {
 		source = fmt.Sprintf("checkpoint %d and all that was written since", v.base.Generation)
 	} else {
+		v.step.UnknownLosses = true
 		v.advise("No whole and recent checkpoint is left to say what the store should hold. So rows whose objects were deleted by anything but Pail cannot be listed here.")
 	}
 	v.step.Action = fmt.Sprintf("rebuild the catalog from %s, with %d blocks and %d lanes", source, len(v.found.Blocks), len(v.found.Lanes))
@@ -98,7 +96,7 @@ func (v *inventory) list(ctx context.Context) error {
 	v.registered = map[commit.LaneID]bool{}
 	v.blocks = map[block.ID]bucket.Entry{}
 	for _, folder := range []string{commit.CommitsFolder, commit.LanesFolder, commit.SecondLanesFolder, segment.Folder, block.Folder, catalog.CheckpointKey, catalog.WitnessKey} {
-		entries, err := v.client.ListAll(ctx, folder, "")
+		entries, err := listTwice(ctx, v.client, folder)
 		if err != nil {
 			return fmt.Errorf("list %s: %w", folder, err)
 		}
@@ -107,6 +105,7 @@ func (v *inventory) list(ctx context.Context) error {
 				v.found.Now = e.Modified
 			}
 			v.note(folder, e)
+			v.restored = v.restored || v.cameBack(e.Key)
 		}
 	}
 	return nil
@@ -139,50 +138,42 @@ func (v *inventory) objectsOf(id commit.LaneID) *laneObjects {
 	return v.lanes[id]
 }
 
-// chooseRetention keeps the rules only if no later ones can have been lost.
-// Whoever changes them makes that checkpoint the witness.
-func (v *inventory) chooseRetention(current []*catalog.Remnant) {
-	all := v.remains.All()
-	disputed := v.remains.Forked() && describeRetention(all[0].Retention) != describeRetention(all[1].Retention)
-	if len(current) > 0 && !disputed && current[0].Retention.Version >= v.remains.RetentionVersion {
-		v.found.Retention = current[0].Retention
-		return
-	}
-	v.found.Retention = catalog.Retention{Default: forEver}
-	v.advise("The retention may have been changed after the last checkpoint that can be read, so it becomes %s for all tenants. Set it again with pail retention.", model.Duration(forEver))
-	if len(all) > 0 {
-		v.advise("The last known retention was %s.", describeRetention(all[0].Retention))
-	}
-}
-
-func describeRetention(r catalog.Retention) string {
-	parts := []string{model.Duration(r.Default).String()}
-	for tenant, keep := range r.Tenants {
-		parts = append(parts, fmt.Sprintf("%s for %s", model.Duration(keep), tenant))
-	}
-	for kind, own := range r.Signals {
-		for tenant, keep := range own {
-			parts = append(parts, fmt.Sprintf("%s for the %s of %s", model.Duration(keep), signal.Kind(kind), cmp.Or(tenant, "any other")))
-		}
-	}
-	slices.Sort(parts[1:])
-	return strings.Join(parts, ", ")
-}
-
-// takeMissingBlocks takes the live blocks of the base that the bucket lacks, for the next pass to give up.
+// takeMissingBlocks takes the blocks that a checkpoint names and the bucket lacks, for the next pass to give up.
+// It leaves out those that were replaced: a successor of that checkpoint shows it, or else a later block does.
 func (v *inventory) takeMissingBlocks() {
-	v.complete = true
-	for b := range v.base.Blocks() {
-		if _, there := v.blocks[b.ID]; !there {
-			v.complete = false
-			v.found.Blocks = append(v.found.Blocks, *b)
+	all := v.remains.All()
+	if len(all) == 2 && all[0].Whole && !v.remains.Forked() && all[1] != v.base {
+		all = all[:1]
+	}
+	stored := v.found.Blocks
+	taken := map[block.ID]bool{}
+	for _, c := range all {
+		later := slices.DeleteFunc(slices.Clone(stored), func(b catalog.Block) bool {
+			return c == v.base || c.Block(b.ID) != nil || compact.Garbage(c.Checkpoint, b.ID.Key())
+		})
+		for b := range c.Blocks() {
+			if !v.has(b) && !taken[b.ID] && !slices.ContainsFunc(later, func(l catalog.Block) bool { return mayBeMergedFrom(&l, b) }) {
+				taken[b.ID] = true
+				v.found.Blocks = append(v.found.Blocks, *b)
+			}
 		}
 	}
+}
+
+func (v *inventory) has(b *catalog.Block) bool {
+	_, there := v.blocks[b.ID]
+	return there
+}
+
+// mayBeMergedFrom reports whether a block has all the keys, times and tenants of another, and as many rows.
+func mayBeMergedFrom(merged, input *catalog.Block) bool {
+	return merged.Kind == input.Kind && merged.Keys.Covers(input.Keys) && merged.MinTime <= input.MinTime && input.MaxTime <= merged.MaxTime &&
+		input.Tenants&^merged.Tenants == 0 && merged.Rows >= input.Rows
 }
 
 // takeBlocks takes every block but those that the base shows to be garbage, which
-// a sweeper may be deleting. If a live block is missing it takes those too, since
-// they may be the ones that it was merged from.
+// a sweeper may be deleting. Unless the inventory is complete it takes those too, since
+// a missing block may have been merged from them, or a restore may have brought them back.
 func (v *inventory) takeBlocks(ctx context.Context) error {
 	var unknown []block.ID
 	for id, e := range v.blocks {

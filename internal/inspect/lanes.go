@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
@@ -84,7 +85,7 @@ func (c *checker) passDeleted(ctx context.Context, cp *catalog.Checkpoint, slot 
 		}
 		recalled, err := recallTwice(ctx, c.client, slot, cp.Positions(slot.Lane))
 		if err != nil || !recalled.Found {
-			return slot.Seq, cmp.Or(err, c.blame(ctx, slot.Key(), catalog.ErrSlotDeleted))
+			return slot.Seq, cmp.Or(err, c.blame(ctx, slot.Key(), commit.Damage(slot.Key(), catalog.ErrSlotDeleted)))
 		}
 	}
 }
@@ -154,7 +155,7 @@ func (c *checker) checkSlot(ctx context.Context, lane catalog.Lane, slot commit.
 	case err != nil:
 		return err
 	case rec.Fence && (!last || slot.Seq < lane.Next):
-		return errors.New("it holds a fence, though a record won it")
+		return refusal.Damaged.Errorf("it holds a fence, though a record won it")
 	case rec.Fence:
 		c.locked(func() { c.report.Fences++ })
 		return nil
@@ -166,7 +167,7 @@ func (c *checker) checkSlot(ctx context.Context, lane catalog.Lane, slot commit.
 		if lane.Kind == commit.Compaction {
 			p, err := catalog.DecodeProposal(entry)
 			if err != nil {
-				return err
+				return commit.Damage(slot.Key(), err)
 			}
 			c.locked(func() {
 				c.proposed = append(c.proposed, p.Outputs...)
@@ -178,7 +179,7 @@ func (c *checker) checkSlot(ctx context.Context, lane catalog.Lane, slot commit.
 		}
 		index, err := segment.DecodeIndex(entry)
 		if err != nil {
-			return err
+			return commit.Damage(slot.Key(), err)
 		}
 		key := commit.ObjectKey(segment.Folder, slot.Lane, index.Number)
 		c.locked(func() { c.namedBy[key] = slot })
@@ -200,7 +201,7 @@ func (c *checker) checkSegment(ctx context.Context, rec commit.Record) error {
 		for _, chunk := range slice[kind] {
 			n, err := c.signals[kind].Count(chunk)
 			if err != nil {
-				return fmt.Errorf("a chunk of %s: %w", kind, err)
+				return refusal.Damaged.Errorf("a chunk of %s: %w", kind, err)
 			}
 			rows += int64(n)
 			c.locked(func() { c.tenants[chunk.Tenant] = true })

@@ -174,7 +174,7 @@ func (m *mender) settleKind(ctx context.Context, id commit.LaneID) (commit.Kind,
 	for {
 		v := &inventory{client: m.client, lanes: map[commit.LaneID]*laneObjects{}, blocks: map[block.ID]bucket.Entry{}}
 		for _, folder := range []string{commit.CommitsFolder, segment.Folder, block.Folder} {
-			entries, err := m.client.ListAll(ctx, folder+id.String()+"/", "")
+			entries, err := listTwice(ctx, m.client, folder+id.String()+"/")
 			if err != nil {
 				return 0, err
 			}

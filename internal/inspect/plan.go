@@ -3,6 +3,7 @@ package inspect
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,8 @@ type Step struct {
 	Why    string `json:"why"`
 	Action string `json:"action"`
 	Losses []Loss `json:"losses,omitempty"`
+	// UnknownLosses means that nothing is left to show whether Losses has them all.
+	UnknownLosses bool `json:"unknown_losses,omitempty"`
 	// Advice is what the operator must know or do afterwards.
 	Advice []string `json:"advice,omitempty"`
 }
@@ -86,6 +89,8 @@ func (p *Plan) WriteText(out io.Writer) error {
 	losses := "No loss was found"
 	if n := len(p.Losses()); n > 0 {
 		losses = fmt.Sprintf("Losses: %d", n)
+	} else if slices.ContainsFunc(p.Steps, func(s Step) bool { return s.UnknownLosses }) {
+		losses = "Nothing is left to show whether rows are missing"
 	}
 	switch {
 	case len(p.Steps) > 0 && p.Applied:

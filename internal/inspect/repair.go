@@ -59,25 +59,20 @@ func Repair(ctx context.Context, client *bucket.Client, opt RepairOptions) (*Pla
 		if errors.Is(err, commit.ErrLaneOver) {
 			continue // the bucket stalled, and the leader took the repair's own lane for a dead one
 		}
-		if err != nil || !r.Apply {
+		if err != nil || !r.acted {
 			return &r.plan, err
-		}
-		if !r.acted && !r.awaitObjections(ctx) {
-			return &r.plan, nil
 		}
 	}
 	return &r.plan, fmt.Errorf("the store is still damaged after %d passes: find what keeps changing it", maxPasses)
 }
 
-// awaitObjections waits, once, and reports that a store which seemed sound must be checked again.
-// A bucket that was put back whole is sound until a running node has stored its own checkpoint as the witness.
-func (r *repairer) awaitObjections(ctx context.Context) (again bool) {
-	if r.Patience == 0 || len(r.plan.Steps)+len(r.plan.Unmendable) > 0 {
-		return false
+// awaitObjections waits, once. After a restore, the bucket shows nothing of what running nodes remember
+// until one of them has stored its own checkpoint as the witness.
+func (r *repairer) awaitObjections(ctx context.Context) {
+	if r.Apply && r.Patience > 0 {
+		round.Sleep(ctx, r.Patience)
+		r.Patience = 0
 	}
-	round.Sleep(ctx, r.Patience)
-	r.Patience = 0
-	return true
 }
 
 type repairer struct {
@@ -130,6 +125,7 @@ func (r *repairer) pass(ctx context.Context) error {
 	if err != nil || !ok {
 		return err
 	}
+	r.awaitObjections(ctx)
 	found, err := examineTwice(func() (findings, error) { return r.examine(ctx, store) })
 	if err != nil {
 		return err

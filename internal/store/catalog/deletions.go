@@ -43,6 +43,21 @@ func (ds *Deletions) Find(id uint64) *Deletion {
 	return nil
 }
 
+// Without returns the deletions that stand in ds and not in other, which may be of another history.
+func (ds *Deletions) Without(other Deletions) []Deletion {
+	return slices.DeleteFunc(slices.Clone(ds.Standing), func(d Deletion) bool { return other.FindEqual(d.Deletion) != nil })
+}
+
+// FindEqual is Find for a deletion whose ID is not known.
+func (ds *Deletions) FindEqual(d signal.Deletion) *Deletion {
+	for i := range ds.Standing {
+		if o := &ds.Standing[i]; o.Tenant == d.Tenant && o.Kind == d.Kind && o.Start == d.Start && o.End == d.End && slices.Equal(o.Selectors, d.Selectors) {
+			return o
+		}
+	}
+	return nil
+}
+
 // Lift ends a deletion, in a candidate.
 func (ds *Deletions) Lift(id uint64) {
 	ds.Version++

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,13 +56,24 @@ func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
 	return stale(CheckpointKey, "it is an old one: it has version %d of the deletions, and the store has had %d", cp.Deletions.Version, copied.Version)
 }
 
-// deletions returns the newest that are left.
-func (r *Remains) deletions() Deletions {
-	newest := r.copiedDeletions
-	for _, old := range r.All() {
-		if old.Deletions.Version > newest.Version {
-			newest = old.Deletions
+// Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer.
+//
+// A deletion is copied before it is acknowledged. So one that the witness alone has is of a history that a restore has undone,
+// and a node that remembered it has put it there. The witness counts only in place of a checkpoint that is lost.
+func (r *Remains) Deletions() Deletions {
+	kept := r.copiedDeletions
+	if own := cmp.Or(r.Stored, r.Witness); own != nil && own.Deletions.Version > kept.Version {
+		kept = own.Deletions
+	}
+	if !r.PutBack() {
+		return kept
+	}
+	// To the nodes that know the other history, the change must look like a lift.
+	if other := r.Witness.Deletions; other.Version > kept.Version || len(other.Without(kept)) > 0 {
+		kept.Version = max(kept.Version, other.Version) + 1
+		for kind := range kept.Lifted {
+			kept.Lifted[kind] = kept.Version
 		}
 	}
-	return newest
+	return kept
 }

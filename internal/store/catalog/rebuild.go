@@ -69,7 +69,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.terms = []term{{start, c.nonce}}
 	c.setLanes(slices.SortedFunc(slices.Values(found.Lanes), func(a, b FoundLane) int { return cmp.Compare(a.Lane.Lane, b.Lane.Lane) }))
 	c.blocks.inline = slices.SortedFunc(slices.Values(found.Blocks), func(a, b Block) int { return a.sortKey().compare(b.sortKey()) })
-	c.Deletions = r.deletions()
+	c.Deletions = r.Deletions()
 	if c.Deletions.Version > 0 {
 		c.Format = max(c.Format, FormatFourth)
 	}

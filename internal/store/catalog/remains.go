@@ -111,6 +111,11 @@ func (r *Remains) All() []*Remnant {
 	return all
 }
 
+// PutBack reports whether the stored checkpoint does not follow from the witness.
+func (r *Remains) PutBack() bool {
+	return r.Stored != nil && r.Witness != nil && !r.Stored.Descends(r.Witness.Version())
+}
+
 // Forked reports whether neither remnant follows from the other.
 func (r *Remains) Forked() bool {
 	all := r.All()

@@ -71,6 +71,30 @@ func (r Retention) Lengthens(old Retention, kind signal.Kind) bool {
 	return longer
 }
 
+// AtLeast returns rules that keep each row for as long as either r or other does.
+func (r Retention) AtLeast(other Retention) Retention {
+	both := Retention{Changed: max(r.Changed, other.Changed), Default: max(r.Default, other.Default), Tenants: map[string]time.Duration{}}
+	named := []string{""}
+	for _, one := range []Retention{r, other} {
+		for tenant := range one.Tenants {
+			both.Tenants[tenant] = max(cmp.Or(r.Tenants[tenant], r.Default), cmp.Or(other.Tenants[tenant], other.Default))
+			named = append(named, tenant)
+		}
+		for _, rules := range one.Signals {
+			named = slices.AppendSeq(named, maps.Keys(rules))
+		}
+	}
+	for kind := range signal.Kinds {
+		both.Signals[kind] = map[string]time.Duration{}
+		for _, tenant := range named {
+			if keep := max(r.Of(tenant, kind), other.Of(tenant, kind)); keep != both.Of(tenant, kind) {
+				both.Signals[kind][tenant] = keep
+			}
+		}
+	}
+	return both
+}
+
 // BySignal reports whether any rule is for one signal alone.
 func (r Retention) BySignal() bool {
 	return slices.ContainsFunc(r.Signals[:], func(rules map[string]time.Duration) bool { return len(rules) > 0 })

@@ -1,0 +1,246 @@
+package inspect_test
+
+import (
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/compact/compacttest"
+	"pail/internal/inspect"
+	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+)
+
+// snapshot is a copy of some objects.
+type snapshot map[string][]byte
+
+func (s snapshot) take(n *compacttest.Node, prefixes ...string) snapshot {
+	for _, prefix := range prefixes {
+		for _, key := range n.Keys(prefix) {
+			s[key] = n.Object(key)
+		}
+	}
+	return s
+}
+
+func (s snapshot) putBack(t *testing.T, n *compacttest.Node) {
+	erase(t, n, n.Keys("")...)
+	for key, object := range s {
+		n.Plant(key, object)
+	}
+}
+
+// testify has a node find that the checkpoint has gone back, and store its own as the witness.
+func testify(t *testing.T, n *compacttest.Node) {
+	_, err := n.Catalog.Refresh(t.Context())
+	assert.ErrorIs(t, err, catalog.ErrStale)
+	assert.NoError(t, n.Catalog.Testify(t.Context()))
+}
+
+func textOf(t *testing.T, plan *inspect.Plan) string {
+	var text strings.Builder
+	require.NoError(t, plan.WriteText(&text))
+	return text.String()
+}
+
+func keepFor(t *testing.T, n *compacttest.Node, keep time.Duration) {
+	_, err := inspect.SetSignalRetention(t.Context(), n.Client, compacttest.Kind, "", keep, n.Random)
+	require.NoError(t, err)
+	n.Refresh()
+}
+
+func expire(n *compacttest.Node) {
+	for range 2 {
+		time.Sleep(20 * time.Second)
+		n.Compact()
+	}
+	n.Merge()
+	n.Checkpoint()
+	n.Sweep()
+}
+
+func deleteTenant(t *testing.T, n *compacttest.Node, tenant string) {
+	n.Checkpoint(func(c *catalog.Checkpoint) {
+		c.Deletions.Add(signal.Deletion{Tenant: tenant, Kind: signal.WholeTenant, Start: math.MinInt64, End: math.MaxInt64, Keys: keys.All})
+	})
+	require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
+}
+
+func TestARestoreUndoesARetentionThatWasTooShort(t *testing.T) {
+	for _, flushed := range []bool{true, false} {
+		for _, putRight := range []bool{true, false} {
+			withNode(t, func(t *testing.T, n *compacttest.Node) {
+				n.Write(row(1))
+				n.Compact()
+				n.Write(row(2))
+				if flushed {
+					n.Compact()
+				}
+				before := snapshot{}.take(n, "")
+				keepFor(t, n, time.Second)
+				expire(n)
+				require.Empty(t, n.Rows())
+				if putRight {
+					keepFor(t, n, 0)
+				}
+
+				before.putBack(t, n)
+				testify(t, n)
+				plan := repair(t, n)
+				expire(n)
+				assert.Len(t, slices.Compact(n.Rows()), 2)
+				assert.Equal(t, !putRight, strings.Contains(textOf(t, plan), "It becomes 30d."))
+			})
+		}
+	}
+}
+
+func TestANodeThatSleptThroughARestoreBringsBackNoDeletion(t *testing.T) {
+	withNode(t, func(t *testing.T, sleeper *compacttest.Node) {
+		sleeper.Write(row(1))
+		sleeper.Compact()
+		before := snapshot{}.take(sleeper, "")
+		deleteTenant(t, sleeper, "undone")
+		deleteTenant(t, sleeper, "undone-too")
+		before.putBack(t, sleeper)
+		n := compacttest.Start(t, sleeper.Bucket, 2)
+		deleteTenant(t, n, "meant")
+
+		testify(t, sleeper)
+		assert.Contains(t, textOf(t, repair(t, n)), "has undone deletion 2 (all rows) of the tenant undone-too")
+		deletions := n.Refresh().Deletions
+		require.Len(t, deletions.Standing, 1)
+		assert.Equal(t, "meant", deletions.Standing[0].Tenant)
+		assert.Greater(t, deletions.Version, sleeper.Catalog.Current().Deletions.Version)
+	})
+}
+
+func TestRepairNamesADeletionThatOutlastsACheckpointWhichWasPutBack(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Compact()
+		old := n.Object(catalog.CheckpointKey)
+		deleteTenant(t, n, "default")
+		n.Plant(catalog.CheckpointKey, old)
+		testify(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: any restored rows of deletion 1")
+		assert.Len(t, n.Refresh().Deletions.Standing, 1)
+	})
+}
+
+func TestRepairNamesTheBlocksThatALiveCopyLacks(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1), row(2), row(3))
+		copied := snapshot{}.take(n, block.Folder)
+		n.Compact()
+		n.Sweep()
+		copied.take(n, "catalog/", "commits/", "lanes")
+		restarted := compacttest.Start(t, n.Bucket, 2)
+		restarted.Write(row(4))
+		restarted.Compact()
+		restarted.Sweep()
+		copied.take(n, "segments/", catalog.StoreKey, catalog.WitnessKey).putBack(t, n)
+
+		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: the block, 3 rows")
+	})
+}
+
+func TestRepairFindsNoLossOnlyWhereACheckpointShowsThat(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Compact()
+		n.Sweep()
+		erase(t, n, catalog.CheckpointKey)
+		assert.Contains(t, textOf(t, repair(t, n)), "No loss")
+		erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
+		assert.NotContains(t, textOf(t, repair(t, n)), "No loss")
+	})
+}
+
+func TestRepairWaitsForTheNodesBeforeItsFirstStep(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Compact()
+		n.Sweep()
+		before := snapshot{}.take(n, "")
+		n.Write(row(2))
+		n.Checkpoint()
+		before.putBack(t, n)
+		erase(t, n, catalog.CheckpointKey)
+		time.AfterFunc(9*time.Second, func() {
+			_, _ = n.Catalog.Refresh(t.Context())
+			assert.NoError(t, n.Catalog.Testify(t.Context()))
+		})
+
+		_, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Patience: inspect.DefaultPatience})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		n.Write(row(3))
+		assert.Len(t, n.Rows(), 2)
+	})
+}
+
+// badLink spoils what a sound bucket says of its blocks.
+type badLink struct {
+	bucket.Bucket
+	// soundGets is how many replies come whole. Each later one is damaged in its own way.
+	soundGets int64
+	// emptyList is the number of the one listing that lacks its keys.
+	emptyList   int64
+	gets, lists atomic.Int64
+}
+
+func (b *badLink) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := b.Bucket.Get(ctx, key, opt)
+	if err != nil || !strings.HasPrefix(key, block.Folder) {
+		return object, err
+	}
+	if n := b.gets.Add(1); n > b.soundGets {
+		object.Data = slices.Clone(object.Data)
+		object.Data[int(n)%len(object.Data)] ^= 1
+	}
+	return object, nil
+}
+
+func (b *badLink) List(ctx context.Context, prefix, after string) (bucket.Page, error) {
+	if prefix == block.Folder && b.lists.Add(1) == b.emptyList {
+		return bucket.Page{}, nil
+	}
+	return b.Bucket.List(ctx, prefix, after)
+}
+
+func TestRepairKeepsABlockWhoseRepliesAreAllDamagedOnTheirWay(t *testing.T) {
+	for soundGets := range int64(2) {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			n.Compact()
+			operator := compacttest.Connect(t, &badLink{Bucket: n.Bucket, soundGets: soundGets}, 2)
+			_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			assert.ErrorIs(t, err, bucket.ErrSpoiltReply)
+			assert.Len(t, n.Rows(), 1)
+		})
+	}
+}
+
+func TestRepairLeavesNothingOutOnOneWrongListing(t *testing.T) {
+	for wrong := range int64(8) {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			n.Compact()
+			n.Sweep()
+			erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
+			tryRepair(t, compacttest.Connect(t, &badLink{Bucket: n.Bucket, soundGets: math.MaxInt64, emptyList: wrong + 1}, 2))
+			assert.Len(t, n.Rows(), 1, "listing %d", wrong+1)
+		})
+	}
+}
