@@ -179,6 +179,24 @@ func TestAnOpenStoreIsNotServedBeyondLoopback(t *testing.T) {
 	assert.Regexp(t, "pail access add.*--insecure", s.refused("serve", "--listen", s.sparePort()))
 }
 
+func TestAnOpenStoreBeyondLoopbackTakesNoDeletion(t *testing.T) {
+	s := newSite(t)
+	port := s.sparePort()
+	serving := s.command(s.Context(), "serve", "--insecure", "--listen", port, "--advertise", "127.0.0.1"+port)
+	require.NoError(t, serving.Start())
+	t.Cleanup(func() { _ = serving.Wait() })
+	node := "http://127.0.0.1" + port
+	s.pail("delete", "--url", node, "--metrics", "m") // which only counts, and tries until the node is up
+
+	assert.Contains(t, s.refused("delete", "--url", node, "--whole-tenant", "--tenant", "acme", "--apply"), "pail access add")
+	assert.Contains(t, s.refused("delete", "--url", node, "--lift", "1"), "pail access add")
+	paths := []string{"/api/v1/admin/tsdb/delete_series?match[]=m", "/loki/api/v1/delete?start=0&query=" + url.QueryEscape(ofShop)}
+	for _, path := range paths {
+		assert.Equal(t, http.StatusForbidden, s.send(node+path, "{}").status, path)
+	}
+	assert.Equal(t, http.StatusNoContent, s.send(node+paths[0], "{}", bearer(s.credential("boss", "acme", "admin"))...).status)
+}
+
 func TestLimitsHoldAcrossNodes(t *testing.T) {
 	s := newSite(t)
 	s.pail("access", "limit", "few", "--series", "4")

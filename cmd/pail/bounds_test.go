@@ -107,7 +107,7 @@ func TestExpiredSamplesAreNotServedFromTheCache(t *testing.T) {
 	}
 	s.rowsInBlocks(map[string]int64{"metrics": 6}) // with a row of metadata each
 	require.Contains(t, count("brief"), `"2"`)
-	s.pail("retention", "--tenant", "brief", "1s")
+	s.pail("retention", "--tenant", "brief", "1s", "--apply")
 	s.rowsInBlocks(map[string]int64{"metrics": 3})
 	assert.EventuallyWithT(t, func(t *assert.CollectT) { assert.Contains(t, count("brief"), `"result":[]`) }, 15*time.Second, 200*time.Millisecond)
 	assert.Contains(t, count("lasting"), `"2"`)

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 
 	"pail/internal/access"
@@ -18,6 +20,8 @@ type retentionCommand struct {
 	Tenant *string `help:"Set this tenant's retention, not the store's."`
 	Signal *string `enum:"metrics,logs,traces" help:"Set the retention of metrics, logs or traces alone."`
 	Keep   string  `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant or a signal, 0 takes its own rule away. Without it, nothing is changed."`
+	// Apply has no variable, so that no environment can turn a slip into a loss.
+	Apply bool `env:"-" help:"Set a shorter retention though it removes stored rows, which cannot be undone. Without it they are only counted."`
 }
 
 func (c *retentionCommand) Run(ctx context.Context) error {
@@ -36,11 +40,35 @@ func (c *retentionCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, fmt.Errorf("%w: give a retention such as 12h, 30d or 1y", err)
 		}
+		rule := inspect.Rule{Tenant: tenant, Keep: time.Duration(keep)}
 		for kind := range signal.Kinds {
 			if c.Signal != nil && *c.Signal == kind.String() {
-				return inspect.SetSignalRetention(ctx, client, kind, tenant, time.Duration(keep), random)
+				rule.Kind = &kind
 			}
 		}
-		return inspect.SetRetention(ctx, client, tenant, time.Duration(keep), random)
+		if !c.Apply {
+			if err := refuseLosses(ctx, client, rule); err != nil {
+				return nil, err
+			}
+		}
+		return rule.Set(ctx, client, random)
 	})
+}
+
+// refuseLosses returns an error that says which stored rows a rule would remove, if there are any.
+func refuseLosses(ctx context.Context, client *bucket.Client, rule inspect.Rule) error {
+	losses, err := rule.Losses(ctx, client)
+	if err != nil || len(losses) == 0 {
+		return err
+	}
+	cause := "the retention without this rule"
+	if rule.Keep > 0 {
+		var zero time.Time
+		cause = "a retention of " + strings.TrimSpace(humanize.RelTime(zero, zero.Add(rule.Keep), "", ""))
+	}
+	var list strings.Builder
+	for _, loss := range losses {
+		fmt.Fprintf(&list, "  %s\n", loss)
+	}
+	return fmt.Errorf("%s would remove stored rows for good, at most these:\n%sNothing was changed: if you mean that, run this again with --apply", cause, &list)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // A script runs `pail retention --tenant "$TENANT" 1d` with the variable unset. The other commands refuse an empty tenant.
@@ -23,4 +24,24 @@ func TestRetentionRefusesNamesThatNoTenantCanHave(t *testing.T) {
 		assert.Error(t, s.command(s.Context(), "retention", flag, "1d").Run(), flag)
 	}
 	assert.Equal(t, before, s.pail("retention"))
+}
+
+func TestARetentionThatRemovesStoredRowsNeedsApply(t *testing.T) {
+	for interval, named := range map[string]string{"1s": "metrics, 2 rows", "30m": "metrics"} {
+		t.Run(interval, func(t *testing.T) {
+			s := newSite(t)
+			node := s.serve("--compact-interval", interval)
+			require.Equal(t, "{}", s.send(node+"/v1/metrics", s.metrics(point{"a", 0, 1})).body)
+			if interval == "1s" {
+				s.rowsInBlocks(map[string]int64{"metrics": 2})
+			}
+			s.pail("retention", "7d")
+			s.pail("retention", "--signal", "traces", "1m")
+			before := s.pail("retention", "--tenant", "other", "1m")
+
+			assert.Regexp(t, "(?s)1 minute.*"+named+".*--apply", s.refused("retention", "1m"))
+			assert.Equal(t, before, s.pail("retention"))
+			assert.NotEqual(t, before, s.pail("retention", "1m", "--apply"))
+		})
+	}
 }

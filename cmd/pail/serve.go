@@ -132,6 +132,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Addr:            cmp.Or(c.Advertise, reachableAddr(addr)),
 		Exposed:         exposed,
 		Local:           !c.Insecure,
+		BeyondLoopback:  !addr.IP.IsLoopback(),
 		TLS:             secure,
 		Zone:            c.Zone,
 		Cores:           cores,

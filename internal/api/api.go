@@ -62,6 +62,8 @@ type Server struct {
 	// It keeps other sites' pages from reading an open node. It is off unless node.Config.Local is set, which says when to do
 	// that. The gain was not measured. See journal/security-review.md.
 	Local bool
+	// BeyondLoopback means that other machines may reach the node.
+	BeyondLoopback bool
 	// WrapDecoder, unless it is nil, is put around the decoder of each route that is added.
 	WrapDecoder func(Decoder) Decoder
 	// Wrote, unless it is nil, is told how each write has ended. The tenant is empty if the write had no valid one.

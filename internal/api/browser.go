@@ -25,6 +25,16 @@ func (s *Server) checkBrowser(r *http.Request, need Need) error {
 	return nil
 }
 
+// CheckDeleter refuses a request that would change the deletions, if it needed no credential and may have come from another machine.
+func (s *Server) CheckDeleter(r *http.Request) error {
+	caller, err := s.Guard.Identify(r.Header.Get("Authorization"))
+	if caller != nil || err != nil || !s.BeyondLoopback && localName(r.Host) {
+		return err
+	}
+	return refusal.Forbidden.Errorf("this node is served beyond loopback and its store asks for no credentials, so it makes and lifts no deletions: " +
+		"add credentials for your clients and an admin with `pail access add`, and send the admin's")
+}
+
 // localName reports whether no stranger can own a host's name, and point it at loopback.
 func localName(host string) bool {
 	name := strings.ToLower((&url.URL{Host: host}).Hostname())

@@ -121,7 +121,7 @@ func guessKind(ctx context.Context, client *bucket.Client, id commit.LaneID, obj
 			return kind, false, err
 		}
 		for _, entry := range rec.Entries {
-			if _, err := catalog.DecodeProposal(entry); err == nil {
+			if isProposal(entry) {
 				return commit.Compaction, true, nil
 			} else if _, err := segment.DecodeIndex(entry); err == nil {
 				return commit.Ingest, true, nil

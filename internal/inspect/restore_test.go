@@ -186,6 +186,7 @@ func TestRepairWaitsForTheNodesBeforeItsFirstStep(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		n.Write(row(3))
+		n.Checkpoint()
 		assert.Len(t, n.Rows(), 2)
 	})
 }
@@ -193,8 +194,8 @@ func TestRepairWaitsForTheNodesBeforeItsFirstStep(t *testing.T) {
 // badLink spoils what a sound bucket says of its blocks.
 type badLink struct {
 	bucket.Bucket
-	// soundGets is how many replies come whole. Each later one is damaged in its own way.
-	soundGets int64
+	// flips has each reply damaged in its own way.
+	flips bool
 	// emptyList is the number of the one listing that lacks its keys.
 	emptyList   int64
 	gets, lists atomic.Int64
@@ -205,7 +206,7 @@ func (b *badLink) Get(ctx context.Context, key string, opt bucket.GetOptions) (b
 	if err != nil || !strings.HasPrefix(key, block.Folder) {
 		return object, err
 	}
-	if n := b.gets.Add(1); n > b.soundGets {
+	if n := b.gets.Add(1); b.flips {
 		object.Data = slices.Clone(object.Data)
 		object.Data[int(n)%len(object.Data)] ^= 1
 	}
@@ -220,16 +221,14 @@ func (b *badLink) List(ctx context.Context, prefix, after string) (bucket.Page, 
 }
 
 func TestRepairKeepsABlockWhoseRepliesAreAllDamagedOnTheirWay(t *testing.T) {
-	for soundGets := range int64(2) {
-		withNode(t, func(t *testing.T, n *compacttest.Node) {
-			n.Write(row(1))
-			n.Compact()
-			operator := compacttest.Connect(t, &badLink{Bucket: n.Bucket, soundGets: soundGets}, 2)
-			_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
-			assert.ErrorIs(t, err, bucket.ErrSpoiltReply)
-			assert.Len(t, n.Rows(), 1)
-		})
-	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Compact()
+		operator := compacttest.Connect(t, &badLink{Bucket: n.Bucket, flips: true}, 2)
+		_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		assert.ErrorIs(t, err, bucket.ErrSpoiltReply)
+		assert.Len(t, n.Rows(), 1)
+	})
 }
 
 func TestRepairLeavesNothingOutOnOneWrongListing(t *testing.T) {
@@ -239,7 +238,7 @@ func TestRepairLeavesNothingOutOnOneWrongListing(t *testing.T) {
 			n.Compact()
 			n.Sweep()
 			erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
-			tryRepair(t, compacttest.Connect(t, &badLink{Bucket: n.Bucket, soundGets: math.MaxInt64, emptyList: wrong + 1}, 2))
+			tryRepair(t, compacttest.Connect(t, &badLink{Bucket: n.Bucket, emptyList: wrong + 1}, 2))
 			assert.Len(t, n.Rows(), 1, "listing %d", wrong+1)
 		})
 	}

@@ -53,25 +53,39 @@ func Retention(ctx context.Context, client *bucket.Client) (Rules, error) {
 // store's default. A tenant that is given zero goes back to the default.
 // It returns the rules of a stored checkpoint that has the change.
 func SetRetention(ctx context.Context, client *bucket.Client, tenant string, keep time.Duration, random func() uint64) (Rules, error) {
-	if keep == 0 && tenant == "" {
-		return Rules{}, tooShort(keep)
-	}
-	return setRetention(ctx, client, keep, random, func(r *catalog.Retention) (was time.Duration) {
-		if tenant != "" {
-			return setRule(&r.Tenants, tenant, keep)
-		}
-		was, r.Default = r.Default, keep
-		return was
-	})
+	return Rule{Tenant: tenant, Keep: keep}.Set(ctx, client, random)
 }
 
 // SetSignalRetention is SetRetention for one signal's rows. Zero takes the rule away, with or without a tenant.
 func SetSignalRetention(ctx context.Context, client *bucket.Client, kind signal.Kind, tenant string, keep time.Duration, random func() uint64) (Rules, error) {
-	return setRetention(ctx, client, keep, random, func(r *catalog.Retention) time.Duration { return setRule(&r.Signals[kind], tenant, keep) })
+	return Rule{Kind: &kind, Tenant: tenant, Keep: keep}.Set(ctx, client, random)
 }
 
-func tooShort(keep time.Duration) error {
-	return fmt.Errorf("a retention of %s is too short: give at least a second", keep)
+// Rule is one rule of a retention. Without a Kind it is for all signals, and without a Tenant for the store.
+type Rule struct {
+	Kind   *signal.Kind
+	Tenant string
+	Keep   time.Duration
+}
+
+func (rule Rule) validate() error {
+	takenAway := rule.Keep == 0 && (rule.Kind != nil || rule.Tenant != "")
+	if rule.Keep < time.Second && !takenAway {
+		return fmt.Errorf("a retention of %s is too short: give at least a second", rule.Keep)
+	}
+	return nil
+}
+
+// putIn puts the rule in its place, and returns what was there.
+func (rule Rule) putIn(r *catalog.Retention) (was time.Duration) {
+	switch {
+	case rule.Kind != nil:
+		return setRule(&r.Signals[*rule.Kind], rule.Tenant, rule.Keep)
+	case rule.Tenant != "":
+		return setRule(&r.Tenants, rule.Tenant, rule.Keep)
+	}
+	was, r.Default = r.Default, rule.Keep
+	return was
 }
 
 // setRule replaces some rules, which other checkpoints share, with a changed copy.
@@ -86,10 +100,10 @@ func setRule(rules *map[string]time.Duration, tenant string, keep time.Duration)
 	return was
 }
 
-// setRetention has set put keep in its place, and return what was there.
-func setRetention(ctx context.Context, client *bucket.Client, keep time.Duration, random func() uint64, set func(*catalog.Retention) time.Duration) (Rules, error) {
-	if keep < time.Second && keep != 0 {
-		return Rules{}, tooShort(keep)
+// Set returns the rules of a stored checkpoint that has this one.
+func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() uint64) (Rules, error) {
+	if err := rule.validate(); err != nil {
+		return Rules{}, err
 	}
 	cat, err := catalog.Open(ctx, client)
 	if err != nil {
@@ -102,7 +116,7 @@ func setRetention(ctx context.Context, client *bucket.Client, keep time.Duration
 	var own uint64 // the version that this call has reserved
 	for base := cat.Current(); ; {
 		r := base.Retention
-		if set(&r) == keep && r.Version >= reserved {
+		if rule.putIn(&r) == rule.Keep && r.Version >= reserved {
 			return rulesOf(r), markRetention(ctx, cat, base)
 		}
 		r.Version = max(r.Version, reserved) + 1

@@ -134,6 +134,7 @@ func (n *Node) API() *api.Server {
 	s.Guard = n.guard
 	s.Wrote = n.wrote
 	s.Local = n.cfg.Local
+	s.BeyondLoopback = n.cfg.BeyondLoopback
 	otlp.Register(s, [signal.Kinds]func(signal.Source, []byte) (signal.Write, error){
 		signal.Metrics: metrics.DecodeOTLP, signal.Logs: logs.DecodeOTLP, signal.Traces: traces.DecodeOTLP,
 	})

@@ -234,6 +234,41 @@ func TestRepairGivesUpNothingOnOneWrongReply(t *testing.T) {
 	}
 }
 
+// spoilt damages every reply for a block after the first few, each in its own way.
+type spoilt struct {
+	bucket.Bucket
+	left *atomic.Int64
+}
+
+func (s spoilt) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := s.Bucket.Get(ctx, key, opt)
+	if err != nil || !strings.HasPrefix(key, block.Folder) {
+		return object, err
+	}
+	if n := s.left.Add(-1); n < 0 {
+		object.Data = slices.Clone(object.Data)
+		object.Data[int(-n)%len(object.Data)] ^= 1
+	}
+	return object, nil
+}
+
+func TestRepairBlamesNoBlockOfAnySignalForALinkThatTurnsBad(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.write(s.start(both), 0)
+		s.rest()
+		s.killAll()
+		for range 2 {
+			var left atomic.Int64
+			for n := int64(0); left.Load() <= 0; n++ {
+				left.Store(n)
+				plan, err := s.repairThrough(spoilt{s.Store, &left}, false, 1)
+				require.Empty(t, plan.Losses(), "from reply %d on: %v", n, err)
+			}
+			s.erase(catalog.CheckpointKey, catalog.WitnessKey)
+		}
+	})
+}
+
 // The checkpoint is an old one, so nothing has looked at the blocks when the rebuild begins.
 func TestARebuildThatMeetsABlockOfAnotherVersionChangesNothing(t *testing.T) {
 	playDamaged(t, func(s *stage) {

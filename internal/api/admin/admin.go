@@ -37,14 +37,22 @@ func Register(s *api.Server, deleter *deletion.Deleter) {
 			}
 		})
 	}
+	guarded := func(change func(*call) (any, error)) func(*call) (any, error) {
+		return func(c *call) (any, error) {
+			if err := s.CheckDeleter(c.Request); err != nil {
+				return nil, err
+			}
+			return change(c)
+		}
+	}
 	handle("GET /api/v1/deletions", api.Fail, (*call).list)
-	handle("POST /api/v1/deletions", api.Fail, (*call).delete)
+	handle("POST /api/v1/deletions", api.Fail, guarded((*call).delete))
 	handle("POST /api/v1/deletions/preview", api.Fail, (*call).preview)
-	handle("DELETE /api/v1/deletions/{id}", api.Fail, (*call).lift)
+	handle("DELETE /api/v1/deletions/{id}", api.Fail, guarded((*call).lift))
 	for _, method := range []string{"POST ", "PUT "} {
-		handle(method+"/api/v1/admin/tsdb/delete_series", prom.Refuse, (*call).deleteSeries)
+		handle(method+"/api/v1/admin/tsdb/delete_series", prom.Refuse, guarded((*call).deleteSeries))
 		handle(method+"/api/v1/admin/tsdb/clean_tombstones", prom.Refuse, (*call).cleanTombstones)
-		handle(method+lokiPath, api.Fail, (*call).deleteLines)
+		handle(method+lokiPath, api.Fail, guarded((*call).deleteLines))
 	}
 	handle("GET "+lokiPath, api.Fail, (*call).listForLoki)
 	handle("DELETE "+lokiPath, api.Fail, (*call).cancel)

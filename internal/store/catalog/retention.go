@@ -71,22 +71,37 @@ func (r Retention) Lengthens(old Retention, kind signal.Kind) bool {
 	return longer
 }
 
+// Shortened returns the least retention of a signal among the tenants that may be in the set, and whose rows r keeps for less long than old.
+func (r Retention) Shortened(old Retention, tenants signal.TenantSet, kind signal.Kind) (least time.Duration, found bool) {
+	for _, tenant := range tenantsIn(kind, r, old) {
+		keep := r.Of(tenant, kind)
+		if keep < old.Of(tenant, kind) && (tenant == "" || tenants&signal.TenantOf(tenant) != 0) {
+			least = min(cmp.Or(least, keep), keep)
+		}
+	}
+	return least, least > 0
+}
+
+// tenantsIn returns the empty name, and then the tenants that have a rule of their own for a signal in any of some retentions.
+func tenantsIn(kind signal.Kind, all ...Retention) []string {
+	names := []string{""}
+	for _, r := range all {
+		names = slices.AppendSeq(names, maps.Keys(r.For(kind).Tenants))
+	}
+	return names
+}
+
 // AtLeast returns rules that keep each row for as long as either r or other does.
 func (r Retention) AtLeast(other Retention) Retention {
 	both := Retention{Changed: max(r.Changed, other.Changed), Default: max(r.Default, other.Default), Tenants: map[string]time.Duration{}}
-	named := []string{""}
 	for _, one := range []Retention{r, other} {
 		for tenant := range one.Tenants {
 			both.Tenants[tenant] = max(cmp.Or(r.Tenants[tenant], r.Default), cmp.Or(other.Tenants[tenant], other.Default))
-			named = append(named, tenant)
-		}
-		for _, rules := range one.Signals {
-			named = slices.AppendSeq(named, maps.Keys(rules))
 		}
 	}
 	for kind := range signal.Kinds {
 		both.Signals[kind] = map[string]time.Duration{}
-		for _, tenant := range named {
+		for _, tenant := range tenantsIn(kind, r, other) {
 			if keep := max(r.Of(tenant, kind), other.Of(tenant, kind)); keep != both.Of(tenant, kind) {
 				both.Signals[kind][tenant] = keep
 			}

@@ -1,0 +1,96 @@
+package inspect
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"pail/internal/base/round"
+	"pail/internal/signal"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+// lookAhead is the time that an operator has to notice a wrong rule. Rows that would expire sooner count as its losses.
+const lookAhead = time.Hour
+
+// Losses returns the most stored rows that would expire because the rule is shorter than the present one.
+func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []Loss, err error) {
+	if err := rule.validate(); err != nil {
+		return nil, err
+	}
+	cat, err := catalog.Open(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	old := cat.Current().Retention
+	next := old
+	rule.putIn(&next)
+	expires := func(kind signal.Kind, tenants signal.TenantSet, oldest time.Time) bool {
+		keep, shortened := next.Shortened(old, tenants, kind)
+		return shortened && time.Since(oldest) >= keep-lookAhead
+	}
+	unflushed, err := unflushedBytes(ctx, client, cat.Current(), expires)
+	if err != nil {
+		return nil, err
+	}
+	cp, err := cat.Refresh(ctx) // which has the rows that were flushed meanwhile
+	if err != nil {
+		return nil, err
+	}
+	var held [signal.Kinds]signal.Contents
+	var bytes [signal.Kinds]int64
+	for b := range cp.Blocks() {
+		if expires(b.Kind, b.Tenants, time.UnixMilli(b.MinTime)) {
+			held[b.Kind].Include(b.Contents)
+			bytes[b.Kind] += b.Size
+		}
+	}
+	for kind := range signal.Kinds {
+		if c := held[kind]; c.Rows > 0 {
+			losses = append(losses, Loss{What: kind.String(), Rows: c.Rows, Bytes: bytes[kind], Oldest: printableTime(c.MinTime), Newest: printableTime(c.MaxTime)})
+		}
+		if unflushed[kind] > 0 {
+			losses = append(losses, Loss{What: kind.String() + " that are not yet in blocks", Bytes: unflushed[kind]})
+		}
+	}
+	return losses, nil
+}
+
+// unflushedBytes adds up the sections of segments that would expire. They count as new, since rows are kept for the retention from their arrival.
+func unflushedBytes(ctx context.Context, client *bucket.Client, cp *catalog.Checkpoint, expires func(signal.Kind, signal.TenantSet, time.Time) bool) (bytes [signal.Kinds]int64, err error) {
+	slots, err := client.ListAll(ctx, commit.CommitsFolder, "")
+	if err != nil {
+		return bytes, fmt.Errorf("list the commits: %w", err)
+	}
+	var mu sync.Mutex
+	err = round.Each(ctx, slots, smallAtOnce, func(ctx context.Context, e bucket.Entry) error {
+		lane, seq, ok := commit.ParseKey(commit.CommitsFolder, e.Key)
+		slot := commit.ID{Lane: lane, Seq: seq}
+		if !ok || cp.Compacted(slot) {
+			return nil
+		}
+		rec, _, err := readSlot(ctx, client, slot)
+		mu.Lock()
+		defer mu.Unlock()
+		for _, entry := range slices.DeleteFunc(rec.Entries, isProposal) {
+			index, _ := segment.DecodeIndex(entry) // what is damaged is not this rule's loss
+			for _, s := range index.Sections {
+				if expires(s.Kind, s.Tenants, time.Now()) {
+					bytes[s.Kind] += s.Length
+				}
+			}
+		}
+		return err
+	})
+	return bytes, err
+}
+
+func isProposal(entry []byte) bool {
+	_, err := catalog.DecodeProposal(entry)
+	return err == nil
+}
