@@ -52,7 +52,7 @@ func newBridge(from, to placement) *Group {
 	bridge := rows.remains(edit)
 	bridge.File = from.group.File
 	bridge.past = []*Group{start, rows}
-	if bridge.next(0) > resumes {
+	if bridge.next(0) > resumes && to.text.tickBy(resumes) <= reached {
 		return nil
 	}
 	return bridge

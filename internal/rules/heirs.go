@@ -35,6 +35,9 @@ type precedent struct{ arrived, row int64 }
 func linkMoves(groups []*Group) (bridges []*Group) {
 	pairs, bridges := bridged(findHeirs(groups))
 	for _, pair := range pairs {
+		if pair[0].arrived <= pair[0].text.until {
+			pair[0].addSeamFor(pair[1])
+		}
 		if pair[0].handsOver() {
 			noteMove(pair[0], pair[1])
 		}

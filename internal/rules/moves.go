@@ -43,8 +43,8 @@ func (p *pass) keepEstate(e estate) {
 }
 
 // handOver leaves a rule's series to its heir, if it has moved away since it gave them. Another may have its key by now.
-func (p *pass) handOver(key string, result *Result, at int64) {
-	for _, text := range p.latest.past[:p.latest.placeOf(at)] {
+func (p *pass) handOver(key string, result *Result) {
+	for _, text := range p.latest.past[:p.place()] {
 		r := text.rule(key)
 		if p.latest.movedOut[r] && r != p.group.rule(key) && result.Text != 0 && result.Text <= text.began() {
 			left := result.estate(placement{group: p.latest, text: text, rule: r}.move())
@@ -235,7 +235,7 @@ func (p *pass) settleIn(ctx context.Context, r *Rule, result *Result, at int64) 
 			return err
 		}
 	}
-	p.handOver(key, result, at)
+	p.handOver(key, result)
 	result.Text = p.group.began()
 	return p.inherit(ctx, r, result, at)
 }

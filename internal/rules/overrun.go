@@ -18,8 +18,8 @@ func (p *progress) overruns(g *Group) []overrun {
 	return append(slices.Clip(p.noted), overrun{Text: p.text, At: p.at, Owed: p.owed})
 }
 
-func (p *pass) noteOverruns(before *progress) {
-	p.state.Overruns = slices.DeleteFunc(slices.Clone(before.overruns(p.latest)), func(o overrun) bool {
+func (p *pass) noteOverruns() {
+	p.state.Overruns = slices.DeleteFunc(slices.Clone(p.before.overruns(p.latest)), func(o overrun) bool {
 		return o.At < p.state.At-ledgerSpan.Milliseconds() || o.Text < p.latest.oldest().began()
 	})
 	p.state.Text = p.latest.began()
@@ -40,6 +40,7 @@ func (g *Group) asEvaluated(key string) *Group {
 			if owed := o.Owed[key]; owed != 0 {
 				text.overran = owed - 1
 			}
+			c.seams = slices.DeleteFunc(slices.Clone(c.seams), func(s seam) bool { return g.past[i].lastRow() <= s.row && s.row < text.overran })
 			c.past[i] = &text
 		}
 	}

@@ -40,19 +40,19 @@ func refused(err error) bool {
 // makeUp makes, in order, as many as it can of the evaluations that rules owe.
 func (p *pass) makeUp(ctx context.Context) error {
 	for budget := p.newBudget(); budget.left(); budget.used() {
-		at := p.firstOwed()
+		at, text := p.firstOwed()
 		if at == 0 {
 			break
 		}
 		p.templates = p.newExpander()
-		for _, r := range p.rulesAt(at) {
-			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] {
+		for _, r := range p.rulesAt(text, at) {
+			if p.state.Rules[r.key].Owed != at || p.stuck[r.key] || p.latest.textFor(r.key, at) != text {
 				continue
 			}
 			if err := p.turn(ctx, r, at); err != nil {
 				return err
 			}
-			if !p.hasText(at) && !r.removed && p.state.Rules[r.key].Owed != at {
+			if !p.hasText(at) && !p.latest.hadPassed(r.key, at) && !r.removed && p.state.Rules[r.key].Owed != at {
 				p.missed++
 			}
 		}
@@ -61,14 +61,18 @@ func (p *pass) makeUp(ctx context.Context) error {
 	return nil
 }
 
-// firstOwed returns the earliest evaluation that is owed and has not failed in this pass, or 0.
-func (p *pass) firstOwed() (at int64) {
+// firstOwed returns the earliest evaluation that is owed and has not failed in this pass, or 0, and its text.
+func (p *pass) firstOwed() (at int64, text *Group) {
 	for key, result := range p.state.Rules {
-		if !p.stuck[key] {
-			at = earlier(at, result.Owed)
+		if p.stuck[key] || !p.latest.isOwedBy(key, result.Owed, p.dueBy) {
+			continue
+		}
+		own := p.latest.textFor(key, result.Owed)
+		if at == 0 || result.Owed < at || result.Owed == at && own.began() < text.began() {
+			at, text = result.Owed, own
 		}
 	}
-	return at
+	return at, text
 }
 
 // earlier returns the earlier of two times, of which zero is none.
@@ -79,9 +83,9 @@ func earlier(a, b int64) int64 {
 	return min(a, b)
 }
 
-// owedAfter returns the first evaluation after a time that the group has gone past, or 0.
-func (p *pass) owedAfter(t int64) int64 {
-	if next := p.latest.next(t); next <= p.state.At {
+// owedAfter returns a rule's first evaluation after a time, if the group has gone past that, or 0.
+func (p *pass) owedAfter(key string, t int64) int64 {
+	if next := p.latest.nextOf(key, t); next <= p.state.At || p.latest.hadPassed(key, next) {
 		return next
 	}
 	return 0
@@ -91,9 +95,9 @@ func (p *pass) owedAfter(t int64) int64 {
 func (p *pass) forgive(horizon int64) {
 	horizon = min(horizon, p.state.At)
 	for key, result := range p.state.Rules {
-		if result.Owed != 0 && result.Owed <= horizon {
+		if result.Owed != 0 && result.Owed <= horizon && !p.latest.hadPassed(key, result.Owed) {
 			p.missed += 1 + (horizon-result.Owed)/p.group.Interval.Milliseconds()
-			result.Owed = p.owedAfter(horizon)
+			result.Owed = p.owedAfter(key, horizon)
 			p.state.Rules[key] = result
 		}
 	}

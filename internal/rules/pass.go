@@ -38,8 +38,9 @@ type pass struct {
 	throttle Throttle // may be nil
 	// latest is the group as it is now, and group its text for the evaluation under way.
 	latest, group *Group
-	// contents are what it will leave in the record.
+	// contents are what it will leave in the record, and before is how the group stood.
 	contents
+	before *progress
 	// results are its samples so far, for the rules that read them. It is nil if none can.
 	results *query.Overlay
 	// changed says that it has changed what only the record holds.
@@ -56,8 +57,8 @@ type pass struct {
 	templates *expander // of the evaluation under way
 	barriers  map[ruleIn]barrier
 	paces     map[string]*pace // the runner's, by rule
-	// until is the time up to which evaluations are due, and now the clock's when the pass began.
-	until, now int64
+	// until is the time up to which evaluations are due, by the clock's time dueBy. now is the clock's when the pass began.
+	until, dueBy, now int64
 	// ahead has, by rule, the answers read for some of those evaluations.
 	ahead map[string]*stretch
 	reach map[string]int64 // the runner's
@@ -122,7 +123,8 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 
 // evaluate takes the group to its next time. A rule that owes earlier evaluations owes this one too.
 func (p *pass) evaluate(ctx context.Context, at int64) error {
-	rules := p.rulesAt(at)
+	p.admitNewcomers()
+	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool { return p.latest.sitsOut(r.key, at) })
 	mustWait := func(r *Rule) bool { return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0 }
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, mustWait) {
 		return errWaiting
@@ -172,14 +174,14 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 		result.Owed = at
 	} else {
 		p.count(err)
-		result.Owed = p.owedAfter(at)
+		result.Owed = p.owedAfter(r.key, at)
 		result.Last = at
 		if r.Alerting {
 			result.Followers.evaluated(at, p.until)
 		}
 		if err != nil {
 			_ = p.showAlerts(result.Alerts, result.Alerts, at) // they could be written before
-		} else if result.Owed != 0 {
+		} else if p.latest.isOwedBy(r.key, result.Owed, p.dueBy) {
 			err = errMakingUp
 		}
 	}
@@ -190,7 +192,7 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 	result.Micros = time.Since(began).Microseconds()
 	p.state.Rules[r.key] = result
 	// A removed rule is kept only for the evaluations of a later text that it owes.
-	if r.removed && !mayPass(err) && (result.Owed == 0 || !p.latest.hasRuleSince(r.key, at)) {
+	if r.removed && !mayPass(err) && (result.Owed == 0 || !p.hasRuleAhead(r.key)) {
 		delete(p.state.Rules, r.key)
 	}
 	return nil

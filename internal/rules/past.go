@@ -216,6 +216,7 @@ func (s *Shelf) givePast(groups []*Group) {
 			edited = past[first].edited
 		}
 		g.past = withSkipped(past[first:], g)
+		g.addOwnSeams()
 	}
 }
 
@@ -233,6 +234,14 @@ func (g *Group) rule(key string) *Rule { return g.byKey[key] }
 // hasRuleSince reports whether any text since some time has a rule with a key.
 func (g *Group) hasRuleSince(key string, t int64) bool {
 	return slices.ContainsFunc(g.textsSince(t), func(text *Group) bool { return text.rule(key) != nil })
+}
+
+// place returns that of the pass's text among its group's.
+func (p *pass) place() int { return slices.Index(p.latest.textsSince(0), p.group) }
+
+// hasRuleAhead reports whether the pass's text or a later one has a rule with a key.
+func (p *pass) hasRuleAhead(key string) bool {
+	return slices.ContainsFunc(p.latest.textsSince(0)[p.place():], func(text *Group) bool { return text.rule(key) != nil })
 }
 
 // useText makes the pass go by one of its group's texts.
@@ -272,14 +281,14 @@ func (p *pass) isHopeless(ctx context.Context, r *Rule, at int64, failing time.D
 // withoutPast returns the group as if its earlier texts were not kept.
 func (g *Group) withoutPast() *Group {
 	c := *g
-	c.past = nil
+	c.past, c.seams, c.newcomers = nil, nil, nil
 	return &c
 }
 
-// rulesAt makes the pass go by the text of some time, and returns its rules. Before them come
+// rulesAt makes the pass go by a text, and returns its rules for some time. Before them come
 // those that the state has and the text has not, each as a rule that only ends its alerts and series.
-func (p *pass) rulesAt(at int64) (rules []*Rule) {
-	p.useText(p.latest.textAt(at))
+func (p *pass) rulesAt(text *Group, at int64) (rules []*Rule) {
+	p.useText(text)
 	for _, key := range append(slices.Collect(maps.Keys(p.state.Rules)), p.passedThrough(at)...) {
 		if p.group.rule(key) == nil {
 			rules = append(rules, &Rule{key: key, removed: true})

@@ -17,14 +17,14 @@ type progress struct {
 	owed                 map[string]int64 // by rule
 	rules                []string         // the keys of those that have not ended
 	generation           uint64
-	text                 int64
+	text, admitted       int64
 	noted                []overrun
 	empty                bool // it has no rules, and nothing left to send
 }
 
 func progressOf(s *state) *progress {
 	p := &progress{at: s.At, evaluated: s.Evaluated, stamp: s.Stamp, owed: map[string]int64{}, generation: s.Generation, empty: s.empty()}
-	p.text, p.noted = s.Text, s.Overruns
+	p.text, p.admitted, p.noted = s.Text, s.Admitted, s.Overruns
 	for key, result := range s.Rules {
 		p.rules = append(p.rules, key)
 		if result.Owed != 0 {
@@ -50,10 +50,13 @@ func (s source) next() int64 {
 	if owed, owes := known.owed[s.rule.key]; owes {
 		return owed
 	}
+	if first := s.group.firstOf(s.rule.key, known); first != 0 {
+		return first
+	}
 	if s.until != 0 && (known.at > s.until || s.group.isOver(known)) {
 		return math.MaxInt64
 	}
-	return s.group.next(max(known.at, s.since))
+	return s.group.nextOf(s.rule.key, max(known.at, s.since))
 }
 
 // clearUntil returns the last row time to which a rule of some text may go, while a source has yet to be evaluated for another.
@@ -63,7 +66,8 @@ func (s source) clearUntil(next int64, text *Group) int64 {
 	if next == math.MaxInt64 {
 		return next
 	}
-	theirs, due := s.group.textAt(next), s.group.timeOf(next)
+	theirs := s.group.textFor(s.rule.key, next)
+	due := next + theirs.offset()
 	if theirs.skipped {
 		due = theirs.until
 	}
@@ -183,7 +187,7 @@ func (p *pass) waitsFor(r *Rule, at int64) error {
 	}
 	for _, s := range p.latest.awaited(r) {
 		owed := p.state.Rules[s.rule.key].Owed
-		if s.group.key == p.group.key && owed != 0 && (owed < at || owed == at && s.first) {
+		if s.group.key == p.group.key && p.latest.isOwedBy(s.rule.key, owed, at+p.group.offset()) && (owed < at || owed == at && s.first) {
 			return s.errWaiting()
 		}
 	}

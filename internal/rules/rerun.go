@@ -67,7 +67,7 @@ func (f follower) run(ctx context.Context, p *plan, w window, rough bool) (*reru
 }
 
 func (run *rerun) begin(f follower, t *track) {
-	t.group = t.group.asEvaluated(t.key)
+	t.group = t.group.asEvaluated(t.key).seenBy(t.key)
 	g := t.group
 	t.start = run.from - t.lead.Milliseconds()
 	for _, text := range slices.Backward(g.textsSince(t.start - lookback.Milliseconds())) {
@@ -76,13 +76,13 @@ func (run *rerun) begin(f follower, t *track) {
 		}
 	}
 	t.start = max(t.start, g.keptAfter())
-	t.next = g.next(t.start)
+	t.next = g.nextOf(t.key, t.start)
 	t.pass = &pass{
 		store: f.store, latest: g, rerun: run, memory: f.memory, contents: contents{state: new(state).clone()},
 		ahead: map[string]*stretch{}, reach: map[string]int64{t.key: maxStretch.Milliseconds()},
 	}
 	for _, from := range g.movedIn[t.key] {
-		if g.next(max(g.dueBy(from.arrived), from.lastRow())) <= t.start { // what is stored has all of that move
+		if g.nextOf(t.key, max(g.dueBy(from.arrived), from.lastRow())) <= t.start { // what is stored has all of that move
 			t.pass.keepEstate(estate{move: from.move(), at: from.lastRow(), taken: true, final: true})
 		}
 	}
@@ -111,7 +111,7 @@ func (run *rerun) contentsAfter(from placement) (*contents, error) {
 // resume gives an alerting rule that others read, before its track's first evaluation of it, the alerts that ALERTS shows. A new rule has none.
 func (t *track) resume(ctx context.Context, r *Rule, at int64) error {
 	g := t.group
-	isOld := at == g.next(t.start) && t.start > g.keptAfter() && g.textAt(t.start).rule(t.key) != nil
+	isOld := at == g.nextOf(t.key, t.start) && t.start > g.keptAfter() && g.textAt(t.start).rule(t.key) != nil
 	if !r.Alerting || !t.isRead || !isOld && len(g.movedIn[t.key]) == 0 {
 		return nil
 	}
@@ -255,7 +255,7 @@ func (run *rerun) step(ctx context.Context, t *track, limit int64) error {
 	case p.rows > passRows:
 		return errLookTooLarge
 	}
-	t.next, t.result.Last = t.group.next(at), at
+	t.next, t.result.Last = t.group.nextOf(t.key, at), at
 	if t != run.judged {
 		return nil
 	}
@@ -339,7 +339,7 @@ func (g *Group) isRepeatableIn(r *Rule, text string) bool {
 
 // observe extends or begins an episode for each alert that fires after an evaluation.
 func (run *rerun) observe(t *track, at int64) error {
-	first := t.group.timeOf(t.group.next(t.start))
+	first := t.group.timeOf(t.group.nextOf(t.key, t.start))
 	for _, a := range t.result.Alerts {
 		fires := a.FiredAt != 0 || run.rough && a.ActiveAt <= first
 		if !fires {
@@ -368,7 +368,7 @@ func (run *rerun) sift(set labels.Labels) func(at int64, stale bool) query.Fate 
 	late, isRecorded := set.Has(lateLabel), name != alertsMetric && name != forStateMetric
 	return func(at int64, stale bool) (fate query.Fate) {
 		for _, t := range writers {
-			if at <= t.start || !t.evaluates(at) || t.group.next(at-1) != at && !late {
+			if at <= t.start || !t.evaluates(at) || t.group.nextOf(t.key, at-1) != at && !late {
 				continue
 			}
 			if at >= t.next || late {

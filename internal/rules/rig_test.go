@@ -265,10 +265,16 @@ func (r *rig) values(text string) (values []float64) {
 	return values
 }
 
-// results returns what a node that evaluates nothing shows of the rules.
-func (r *rig) results() []Result {
+// statuses returns what a node that evaluates nothing shows of the groups.
+func (r *rig) statuses() []Status {
 	statuses, err := r.newRuler().Status(r.t.Context(), tenant, func(*Group) bool { return true })
 	require.NoError(r.t, err)
+	return statuses
+}
+
+// results returns those of the only group.
+func (r *rig) results() []Result {
+	statuses := r.statuses()
 	require.Len(r.t, statuses, 1)
 	return statuses[0].Results
 }

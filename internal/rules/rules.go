@@ -99,11 +99,13 @@ type Group struct {
 	readsLogs bool
 
 	// Only a Ruler's own copy of a group has these.
-	past    []*Group           // its earlier texts, in order
-	sources map[*Rule][]source // of the rules of all its texts
-	written map[string]bool    // the metrics that its tenant's rules write
-	shared  map[string]bool    // those of them that several groups write
-	local   *local
+	past      []*Group            // its earlier texts, in order
+	seams     []seam              // in order
+	newcomers map[string]newcomer // by key
+	sources   map[*Rule][]source  // of the rules of all its texts
+	written   map[string]bool     // the metrics that its tenant's rules write
+	shared    map[string]bool     // those of them that several groups write
+	local     *local
 	// readers has, for a rule, those that read it and come before it at equal times. precedesSource says that one of its own is such a reader in another group.
 	readers        map[*Rule][]source
 	precedesSource bool

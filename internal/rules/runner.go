@@ -219,11 +219,23 @@ func (r *runner) untilDue(g *Group) time.Duration {
 
 // owes reports whether a pass has work though no evaluation is due: owed ones, receipts, late alerts, or rules to end.
 func (r *runner) owes(g *Group) bool {
-	return r.inDoubt || r.state.firstOwed() != 0 || r.outbox.unnoted.Load() || r.report.hasNews() || len(g.endedInPause(r.state, r.due(g))) > 0
+	dueBy := r.dueBy(g)
+	for key, result := range r.state.Rules {
+		if g.isOwedBy(key, result.Owed, dueBy) {
+			return true
+		}
+	}
+	if len(g.newcomers) > 0 && r.state.Text < g.began() {
+		return true
+	}
+	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || len(g.endedInPause(r.state, r.due(g))) > 0
 }
 
 // due returns the row time up to which the group's evaluations are due.
-func (r *runner) due(g *Group) int64 { return g.dueBy(r.now().Add(-g.delay()).UnixMilli()) }
+func (r *runner) due(g *Group) int64 { return g.dueBy(r.dueBy(g)) }
+
+// dueBy returns the time of the latest evaluation that may be made.
+func (r *runner) dueBy(g *Group) int64 { return r.now().Add(-g.delay()).UnixMilli() }
 
 // step makes the evaluations that are owed and those that are due, or as many as fit in a pass.
 func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
@@ -235,7 +247,8 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 	if hasOwnObject(r.etag) {
 		t.arrived()
 	}
-	began, until := time.Now(), r.due(g)
+	began, dueBy := time.Now(), r.dueBy(g)
+	until := g.dueBy(dueBy)
 	if err := r.refresh(ctx, g, r.tolerated(g)); err != nil {
 		r.refusedSince = time.Time{}
 		if r.state == nil && r.outbox.postedETag() == "" {
@@ -258,7 +271,7 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 		r.followLate(g, until)
 		return nil
 	}
-	p, err := r.newPass(ctx, g, until, memory)
+	p, err := r.newPass(ctx, g, dueBy, memory)
 	if err != nil {
 		return err
 	}
@@ -326,8 +339,8 @@ func (r *runner) post(episodes []Alert, etag string, sureUntil time.Time) {
 	}
 }
 
-func (r *runner) newPass(ctx context.Context, g *Group, until int64, memory *passMemory) (*pass, error) {
-	texts := g.textsSince(r.state.lastOfAll())
+func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *passMemory) (*pass, error) {
+	until, texts := g.dueBy(dueBy), g.textsSince(r.state.lastOfAll())
 	if g.deleted && !r.grace.isLeft(r.stalls.Load()) {
 		g, texts = g.withoutPast(), nil
 	}
@@ -344,7 +357,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until int64, memory *pas
 	r.keepPacesFor(g, rules)
 	p := &pass{
 		store: r.store, records: r.records(), throttle: r.Throttle, latest: g, group: g, rooms: r.rooms, memory: memory,
-		until: until, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
+		before: progressOf(r.state), until: until, dueBy: dueBy, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
 		ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers, paces: r.paces,
 		made: map[string]int{}, stuck: map[string]bool{}, ended: map[episode]bool{},
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
@@ -356,7 +369,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, until int64, memory *pas
 		p.results = new(query.Overlay)
 	}
 	p.state.Generation = g.local.shelf.generation.Load()
-	p.noteOverruns(progressOf(r.state))
+	p.noteOverruns()
 	p.noteEdition(r.edition(g))
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
@@ -388,6 +401,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	defer stop()
 	horizon := r.horizon(p)
 	p.forgive(horizon)
+	p.admitNewcomers()
 	if err := p.makeUp(ctx); err != nil {
 		return err
 	}
@@ -397,6 +411,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	if errors.Is(err, errQuery) && r.refusedSince.IsZero() {
 		r.refusedSince = time.Now()
 	}
+	p.admitNewcomers()
 	if err := p.endWhilePaused(ctx); err != nil {
 		return err
 	}
@@ -404,7 +419,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	case p.state.At != r.state.At:
 		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))
 		p.first = first
-	case p.turns+p.missed > 0 || r.outbox.unnoted.Load() || r.report.hasNews():
+	case p.turns+p.missed > 0 || p.changed || len(g.newcomers) > 0 && p.state.Text > r.state.Text || r.outbox.unnoted.Load() || r.report.hasNews():
 		p.excused = p.excused || errors.Is(err, errQuery)
 	default:
 		return cmp.Or(err, errWaiting)

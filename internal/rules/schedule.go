@@ -54,6 +54,26 @@ func (g *Group) keptAfter() int64 { return g.oldest().began() - g.oldest().offse
 
 // next returns the row time that follows a cursor, which is 0 if there has been no evaluation.
 func (g *Group) next(at int64) int64 {
+	if i, _ := g.seamFrom(at + 1); i < len(g.seams) {
+		return min(g.seams[i].row, g.nextTick(at))
+	}
+	return g.nextTick(at)
+}
+
+// nextOf is next for one rule.
+func (g *Group) nextOf(key string, at int64) int64 {
+	if g.hadPassed(key, at+1) {
+		g = g.seenBy(key)
+	}
+	at = g.next(at)
+	for g.sitsOut(key, at) {
+		at = g.next(at)
+	}
+	return at
+}
+
+// nextTick is next without the seams.
+func (g *Group) nextTick(at int64) int64 {
 	if at == 0 {
 		at = g.created - g.oldest().offset()
 	}

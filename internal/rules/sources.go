@@ -68,7 +68,7 @@ func (l *linker) addWriters(g *Group) {
 	since := map[string]int64{}
 	for i, text := range slices.Backward(texts) {
 		for _, r := range text.Rules {
-			since[r.key] = r.since - text.offset()
+			since[r.key] = max(r.since, g.created) - text.offset()
 			if i > 0 {
 				since[r.key] = texts[i-1].lastRow()
 			}

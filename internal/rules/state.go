@@ -26,6 +26,8 @@ type state struct {
 	// Text is when the group's latest text began, for all that its node knew.
 	Text     int64     `json:"text,omitempty"`
 	Overruns []overrun `json:"overruns,omitempty"`
+	// Admitted is when the last text began whose newcomers have been given their first row times.
+	Admitted int64 `json:"admitted,omitempty"`
 	// Resolved are the alerts whose end Alertmanager may not have been told of.
 	Resolved []Alert `json:"resolved,omitempty"`
 	// SenderAt is when a node that has an Alertmanager last committed a state.

@@ -1,0 +1,74 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+)
+
+// endWithin is how long a rule that has left its group waits for the group's next time, before it is ended or handed over.
+// One that is loaded elsewhere within a poll has moved, as when a tool makes a request for each group.
+const endWithin = followWithin + pollEvery
+
+// seam is a row time that an edit adds to a group's own. Removed rules end at it, as at any other.
+// Of the rest, only those are evaluated whose next evaluation would otherwise be over an interval after their last.
+type seam struct {
+	row  int64
+	keys map[string]bool
+}
+
+// seamFrom returns the place of the first seam that is not before a row time, and whether it is at that time.
+func (g *Group) seamFrom(row int64) (int, bool) {
+	return slices.BinarySearchFunc(g.seams, row, func(s seam, row int64) int { return cmp.Compare(s.row, row) })
+}
+
+func (g *Group) addSeam(row int64, rules ...*Rule) {
+	if g.nextTick(row-1) == row {
+		return
+	}
+	i, there := g.seamFrom(row)
+	if !there {
+		g.seams = slices.Insert(g.seams, i, seam{row, map[string]bool{}})
+	}
+	for _, r := range rules {
+		g.seams[i].keys[r.key] = true
+	}
+}
+
+// sitsOut reports whether a row time is a seam that leaves a rule as it is.
+func (g *Group) sitsOut(key string, row int64) bool {
+	i, there := g.seamFrom(row)
+	return there && !g.seams[i].keys[key] && g.textAt(row).rule(key) != nil
+}
+
+// tickBy returns the last of a text's row times up to some other, as if it had always been in force.
+func (g *Group) tickBy(row int64) int64 {
+	return g.tickAfter(row+g.offset(), g.Interval) - g.Interval.Milliseconds() - g.offset()
+}
+
+// addOwnSeams adds those that the group's own texts call for.
+func (g *Group) addOwnSeams() {
+	texts, reached := g.textsSince(0), int64(0)
+	for i, text := range g.past {
+		next := texts[i+1]
+		reached = max(reached, text.lastRow())
+		if last := g.textAt(reached); !last.deleted && !next.deleted && next.tickBy(reached) > last.tickBy(reached) {
+			g.addSeam(reached, last.Rules...)
+		}
+		isRemoved := func(r *Rule) bool { return next.rule(r.key) == nil }
+		if row := reached + endWithin.Milliseconds(); g.textAt(row).Interval > endWithin && slices.ContainsFunc(text.Rules, isRemoved) {
+			g.addSeam(row)
+		}
+	}
+}
+
+// addSeamFor has a rule evaluated once more where it was, if the one that goes on for it would leave some rows between them.
+func (w placement) addSeamFor(to placement) {
+	reached := w.lastRow()
+	_, resumes := to.beginning(w.text.until)
+	if to.text.began() >= w.text.until {
+		resumes = max(resumes, reached)
+	}
+	if to.text.tickBy(resumes) > w.group.textAt(reached).tickBy(reached) {
+		w.group.addSeam(reached, w.rule)
+	}
+}
