@@ -17,6 +17,8 @@ type Alert struct {
 	Value       string            `json:"value"`
 	ActiveAt    int64             `json:"active_at"`
 	FiredAt     int64             `json:"fired_at,omitempty"`
+	// Rule is the key of its rule, in the group that has it. An end that an earlier build stored has none.
+	Rule string `json:"rule,omitempty"`
 	// Row is the row time of the evaluation that fired it.
 	Row int64 `json:"row,omitempty"`
 	// AbsentAt is since when only keep_firing_for has kept it firing.
@@ -49,7 +51,7 @@ type Alert struct {
 	LookBy int64 `json:"look_by,omitempty"`
 	// Doubt says why it may be a false page, or a second one.
 	Doubt string `json:"doubt,omitempty"`
-	// Removed says that it ended with its rule. Another group may have that rule now, so the end is not repeated.
+	// Removed says that an edit has ended it, or will. Another rule may give it now, so the end is not repeated.
 	Removed bool `json:"removed,omitempty"`
 
 	// link is its generatorURL, while it is being sent.
@@ -107,7 +109,7 @@ func byLabels(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) }
 // advance returns what becomes of a rule's alerts when its expression gives found at a time. Both lists are in the order of their labels.
 func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Alert) {
 	for _, now := range found {
-		a := Alert{Labels: now.Labels, ActiveAt: at}
+		a := Alert{Labels: now.Labels, Rule: r.key, ActiveAt: at}
 		if i, known := slices.BinarySearchFunc(before, now, byLabels); known {
 			a = before[i]
 		}

@@ -171,9 +171,14 @@ func (p *pass) showAlerts(before, active []Alert, at int64) error {
 		for _, a := range alerts {
 			b := labels.NewBuilder(a.Labels)
 			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, forStateMetric).Labels(), F: float64(a.ActiveAt / 1000)})
-			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels(), F: 1})
+			samples = append(samples, promql.Sample{Metric: a.series(), F: 1})
 		}
 		return samples
 	}
 	return p.write(show(active), seriesOf(show(before)), at)
+}
+
+// series returns the labels that the alert has in ALERTS.
+func (a Alert) series() labels.Labels {
+	return labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, a.State()).Labels()
 }

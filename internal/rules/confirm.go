@@ -157,7 +157,7 @@ func (r *runner) yieldToSuccessors(ctx context.Context, p *parcel, g *Group) err
 		r.outbox.mu.Unlock()
 	}
 	for _, to := range g.successors {
-		if !slices.ContainsFunc(p.alerts, to.rule.owesEnd) {
+		if !slices.ContainsFunc(p.alerts, func(a Alert) bool { return a.EndInDoubt && to.rule.mayHaveFired(a) }) {
 			continue
 		}
 		if err := r.readOnce(ctx, to.group, states); err != nil {
@@ -245,7 +245,7 @@ func (o *outbox) drop(p parcel, isOvertaken func(Alert) bool) []Alert {
 func (c contents) hasHandedOver(g *Group, a Alert) bool {
 	return slices.ContainsFunc(c.estates, func(e estate) bool {
 		_, back := c.state.Rules[e.rule]
-		if r := g.lastRule(e.rule); r != nil && !back && !e.taken && r.mayHaveFired(a) {
+		if r := g.lastRule(e.rule); r != nil && !back && !e.taken && r.owns(a) {
 			return true
 		}
 		return !e.taken && slices.ContainsFunc(e.alerts, func(left Alert) bool { return left.episode() == a.episode() })

@@ -20,7 +20,7 @@ func (p *pass) lookBeforeEnding(ctx context.Context, t *report) {
 		switch {
 		case a.LookBy > p.now+endMargin.Milliseconds():
 			p.ended[a.episode()] = true
-		case p.ended[a.episode()] && a.hold() < defaultHold && slices.ContainsFunc(p.latest.Rules, func(r *Rule) bool { return r.mayHaveFired(a) }):
+		case p.ended[a.episode()] && a.hold() < defaultHold && slices.ContainsFunc(p.latest.Rules, func(r *Rule) bool { return r.owns(a) }):
 			p.state.Resolved[i].LookBy = p.now + endWait.Milliseconds()
 		case a.LookBy <= p.now:
 			p.state.Resolved[i].LookBy = 0
@@ -57,7 +57,7 @@ func (p *pass) lookBeforeEnding(ctx context.Context, t *report) {
 // awaitingLook returns the ends of a rule that wait for a look.
 func (s *state) awaitingLook(r *Rule) (waiting []episode) {
 	for _, a := range s.Resolved {
-		if a.LookBy != 0 && r.mayHaveFired(a) {
+		if a.LookBy != 0 && r.owns(a) {
 			waiting = append(waiting, a.episode())
 		}
 	}
@@ -104,7 +104,7 @@ func (p *pass) reviewOpenEnds(before *state) {
 			continue
 		}
 		k := slices.IndexFunc(g.Rules, func(r *Rule) bool {
-			return before.Rules[r.key].Last != 0 && r.mayHaveFired(*end)
+			return before.Rules[r.key].Last != 0 && r.owns(*end)
 		})
 		switch {
 		case k >= 0 && p.now-nextDue(before, g.Rules[k]) > doubtAfter.Milliseconds():

@@ -46,7 +46,7 @@ func (e External) describe(g *Group, alerts []Alert) []Alert {
 	}
 	alerts = slices.Clone(alerts)
 	for i, a := range alerts {
-		if k := slices.IndexFunc(byName[a.name()], func(r *Rule) bool { return r.mayHaveFired(a) }); k >= 0 {
+		if k := slices.IndexFunc(byName[a.name()], func(r *Rule) bool { return r.owns(a) }); k >= 0 {
 			alerts[i].link = e.linkTo(byName[a.name()][k])
 		}
 		b := labels.NewBuilder(a.Labels)

@@ -45,6 +45,7 @@ func linkMoves(groups []*Group) (bridges []*Group) {
 	for _, pair := range slices.Backward(pairs) {
 		notePrecedent(pair[0], pair[1])
 	}
+	linkNamesakes(groups, pairs)
 	return bridges
 }
 
@@ -92,13 +93,13 @@ func (g *Group) writtenElsewhere(key string, text *Group) (row int64) {
 
 // findHeirs pairs each rule that has left a group with the one that writes its series next. The latest come first.
 func findHeirs(groups []*Group) (pairs [][2]placement) {
-	gone := departures(groups)
+	gone := changes(groups, func(_, next *Rule) bool { return next == nil })
 	heirs := possibleHeirs(groups, gone)
 	moves := map[trackID]int{} // to each heir
 	for _, from := range gone {
 		edit, identity := from.text.until, from.rule.identity()
 		alike := slices.Concat(heirs[likeness{identity: identity, expr: from.rule.Expr}], heirs[likeness{identity: identity, edit: edit}])
-		alike = slices.DeleteFunc(alike, func(to placement) bool { return to.text.began() > edit || to.text.until != 0 && to.text.until <= edit })
+		alike = slices.DeleteFunc(alike, func(to placement) bool { return !to.follows(edit) })
 		later := slices.DeleteFunc(slices.Clone(heirs[likeness{identity: identity}]), func(to placement) bool { return to.text.began() <= edit })
 		if len(later) > 0 {
 			alike = append(alike, slices.MinFunc(later, func(a, b placement) int { return cmp.Compare(a.text.began(), b.text.began()) }))
@@ -131,13 +132,13 @@ func noteMove(from, to placement) {
 	to.group.movedIn[to.rule.key] = append(to.group.movedIn[to.rule.key], from)
 }
 
-// departures returns the rules that an edit took from their groups. The latest come first.
-func departures(groups []*Group) (gone []placement) {
+// changes returns the rules that an edit has changed in some way. next is nil if it took the rule from its group. The latest come first.
+func changes(groups []*Group, isChanged func(r, next *Rule) bool) (gone []placement) {
 	for _, g := range groups {
 		texts := g.textsSince(0)
 		for i, text := range texts[:len(texts)-1] {
 			for _, r := range text.Rules {
-				if texts[i+1].rule(r.key) == nil {
+				if isChanged(r, texts[i+1].rule(r.key)) {
 					gone = append(gone, placement{group: g, text: text, rule: r})
 				}
 			}
@@ -163,8 +164,8 @@ func possibleHeirs(groups []*Group, gone []placement) map[likeness][]placement {
 		texts := g.textsSince(0)
 		for i, text := range texts {
 			for _, r := range text.Rules {
-				if !names[r.Name] || r.Alerting && text.Interval > resendInDoubt {
-					continue // nobody would repeat its alerts until its first evaluation
+				if !names[r.Name] {
+					continue
 				}
 				to := placement{group: g, text: text, rule: r}
 				add(likeness{identity: r.identity(), expr: r.Expr}, to)

@@ -192,7 +192,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 				continue
 			}
 			ends[hash] = len(p.state.Resolved)
-			p.owe(f, c.doubt())
+			p.owe(r, f, c.doubt())
 			if f.ongoing {
 				c.awaitLooks(&p.state.Resolved[ends[hash]])
 			}
@@ -300,9 +300,9 @@ func (c claim) doubt() string {
 }
 
 // owe adds a late episode to those that Alertmanager is owed. It starts now, and is held for as long as it would have fired.
-func (p *pass) owe(f finding, doubt string) {
+func (p *pass) owe(r *Rule, f finding, doubt string) {
 	p.state.Resolved = append(p.state.Resolved, Alert{
-		Labels: f.alert.Labels, Annotations: f.alert.Annotations, Value: f.alert.Value, Doubt: doubt, Row: f.from,
+		Labels: f.alert.Labels, Annotations: f.alert.Annotations, Value: f.alert.Value, Doubt: doubt, Rule: r.key, Row: f.from,
 		ActiveAt: p.now - 1, FiredAt: p.now - 1, ResolvedAt: p.now, Carried: f.length() - 1, EndInDoubt: true,
 	})
 	shown := labels.NewBuilder(f.alert.Labels).Set(model.MetricNameLabel, alertsMetric).Set(stateLabel, "firing").Set(lateLabel, "true").Labels()

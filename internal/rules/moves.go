@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -62,7 +63,7 @@ func (p *pass) handOver(key string, result *Result) {
 // taken over those series for good, they are out of sight, or it has moved on.
 func (p *pass) openMoves(key string, at int64) []placement {
 	texts := p.latest.textsSince(0)[:p.latest.placeOf(at)+1]
-	evaluated := earlier(max(at+p.group.offset(), p.group.began()+1), p.group.until) // the rows that a lower offset would skip are evaluated late
+	evaluated := p.evaluatedAt(at)
 	return slices.DeleteFunc(slices.Clone(p.latest.movedIn[key]), func(from placement) bool {
 		taken, _ := p.estateOf(from.move(), true)
 		movedOn := slices.ContainsFunc(texts[:len(texts)-1], func(text *Group) bool {
@@ -71,6 +72,11 @@ func (p *pass) openMoves(key string, at int64) []placement {
 		outOfSight := from.isOld(evaluated) || !from.rule.Alerting && from.lastRow() <= at-lookback.Milliseconds()
 		return movedOn || from.arrived >= evaluated || outOfSight || taken.final && !p.hasPending(from)
 	})
+}
+
+// evaluatedAt returns the time of the evaluation under way. The rows that a lower offset would skip are evaluated late.
+func (p *pass) evaluatedAt(at int64) int64 {
+	return earlier(max(at+p.group.offset(), p.group.began()+1), p.group.until)
 }
 
 // hasPending reports whether a group has asked for what a move left, or one that led up to it, and does not have all of that yet.
@@ -166,8 +172,8 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 		p.keepEstate(e)
 	}
 	for _, e := range found {
-		result.series = append(slices.Clip(result.series), e.series...)
-		p.takeAlerts(result, e.alerts)
+		p.takeEstate(r.key, result, e)
+		result.Divided = min(result.Divided, e.edit-1)
 	}
 	return nil
 }
@@ -184,17 +190,31 @@ func pendingBy(alerts []Alert, at int64) []Alert {
 	return alerts
 }
 
-// takeAlerts adds to a rule's alerts those of another group that it neither has nor has ended, and owes the ends among them.
-func (p *pass) takeAlerts(result *Result, alerts []Alert) {
-	known := labelsOf(slices.Concat(result.Alerts, p.state.Resolved))
+// takeEstate gives a rule the series of another, and the alerts that it has neither fired nor ended itself. It owes the ends among them.
+func (p *pass) takeEstate(key string, result *Result, e estate) {
+	result.series = append(slices.Clip(result.series), e.series...)
+	ended := map[uint64]int64{}
+	for _, a := range p.state.Resolved {
+		ended[a.Labels.Hash()] = max(ended[a.Labels.Hash()], a.ResolvedAt)
+	}
 	if len(result.Alerts) == 0 {
 		result.Offset = 0
 	}
-	for _, a := range alerts {
-		if a.ResolvedAt != 0 {
+	had := len(result.Alerts)
+	for _, a := range e.alerts {
+		a.Rule = key
+		i, has := slices.BinarySearchFunc(result.Alerts[:had], a, byLabels)
+		switch end := ended[a.Labels.Hash()]; {
+		case a.ResolvedAt != 0:
 			p.state.Resolved = append(p.state.Resolved, a)
-		} else if !known[a.Labels.Hash()] {
+		case !has && end == 0:
 			result.Alerts = append(result.Alerts, a.shifted(result.Offset))
+		case !has || result.Alerts[i].FiredAt != 0 || end > a.ActiveAt:
+		case a.FiredAt == 0:
+			result.Alerts[i].ActiveAt = min(result.Alerts[i].ActiveAt, a.shifted(result.Offset).ActiveAt)
+		default:
+			_ = p.write(nil, []labels.Labels{result.Alerts[i].series()}, result.Last+1) // it could be written before
+			result.Alerts[i] = a.shifted(result.Offset)
 		}
 	}
 	slices.SortFunc(result.Alerts, byLabels)
@@ -237,7 +257,50 @@ func (p *pass) settleIn(ctx context.Context, r *Rule, result *Result, at int64) 
 	}
 	p.handOver(key, result)
 	result.Text = p.group.began()
-	return p.inherit(ctx, r, result, at)
+	if err := p.inherit(ctx, r, result, at); err != nil {
+		return err
+	}
+	return p.divide(ctx, r, result, at)
+}
+
+// mayInherit reports whether an edit may have left a rule the alerts of another.
+func (g *Group) mayInherit(r *Rule) bool {
+	return r.Alerting && len(g.movedIn[r.key])+len(g.divisions[r.key]) > 0
+}
+
+// inheritsEarly reports whether the group may have alerts to take over, and is too slow, or paused for too long, to leave that to its next evaluation.
+func (r *runner) inheritsEarly(g *Group) bool {
+	return r.inherited != g.local && r.untilDue(g) > endWithin && slices.ContainsFunc(g.Rules, g.mayInherit)
+}
+
+// inheritEarly takes over alerts between two evaluations, since nobody else repeats them. It reports whether it has all that will come.
+func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
+	g, at := p.latest, max(p.state.At, p.until)+1
+	p.useText(g)
+	complete = true
+	for _, r := range g.Rules {
+		result, evaluated := p.state.Rules[r.key]
+		if !g.mayInherit(r) || result.Owed != 0 {
+			continue
+		}
+		if p.settleIn(ctx, r, &result, at) != nil || slices.ContainsFunc(p.openMoves(r.key, at), placement.isUnderWay) {
+			complete = false
+		}
+		if !evaluated {
+			result.Micros = -1
+		}
+		if taken := p.takenUntil(r.key); taken != 0 || len(result.Alerts) > 0 { // for an heir of its own
+			result.Last = cmp.Or(result.Last, taken, g.dueBy(result.Divided))
+		}
+		p.state.Rules[r.key] = result
+	}
+	return complete
+}
+
+// isUnderWay reports whether the group that a rule has left has yet to hand it over.
+func (w placement) isUnderWay() bool {
+	known := w.group.local.progress.Load()
+	return known.at <= w.lastRow() && slices.Contains(known.rules, w.rule.key)
 }
 
 // giveUpEnds takes from a state the ends of a rule that has moved, and returns those that are still owed. Sent from here, they could end the heir's alerts.
@@ -246,13 +309,17 @@ func (s *state) giveUpEnds(r *Rule) (owed []Alert) {
 		if r.owesEnd(a) {
 			owed = append(owed, a)
 		}
-		return r.mayHaveFired(a)
+		return r.owns(a)
 	})
 	return owed
 }
 
-func (r *Rule) owesEnd(a Alert) bool { return a.EndInDoubt && r.mayHaveFired(a) }
+func (r *Rule) owesEnd(a Alert) bool { return a.EndInDoubt && r.owns(a) }
 
+// owns reports whether an alert of the rule's group is the rule's.
+func (r *Rule) owns(a Alert) bool { return a.Rule == r.key || a.Rule == "" && r.mayHaveFired(a) }
+
+// mayHaveFired reports whether the rule could give an alert with the same labels, whichever has given this one.
 func (r *Rule) mayHaveFired(a Alert) bool {
 	return r.Alerting && r.Name == a.name() && r.mayWrite(labels.NewBuilder(a.Labels).Set(model.MetricNameLabel, alertsMetric).Labels())
 }
@@ -260,7 +327,7 @@ func (r *Rule) mayHaveFired(a Alert) bool {
 // mayHaveMoved reports whether an alert may be of a rule whose last departure from the group was for another.
 func (g *Group) mayHaveMoved(a Alert) bool {
 	for r := range g.movedOut {
-		if r.mayHaveFired(a) && g.lastRule(r.key) == r {
+		if r.owns(a) && g.lastRule(r.key) == r {
 			return true
 		}
 	}

@@ -47,6 +47,8 @@ type pass struct {
 	changed bool
 	// ended are the episodes that it has ended.
 	ended map[episode]bool
+	// inherited says that it has taken over, between two evaluations, all alerts that edits have left its rules.
+	inherited bool
 	// crowded says that some late episodes have found no room among the ends.
 	crowded bool
 	// rerun is not nil if it is a follower's, and stores nothing. That may keep each series' alert in expanded, by the hash of its labels.

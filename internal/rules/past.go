@@ -237,7 +237,12 @@ func (g *Group) hasRuleSince(key string, t int64) bool {
 }
 
 // place returns that of the pass's text among its group's.
-func (p *pass) place() int { return slices.Index(p.latest.textsSince(0), p.group) }
+func (p *pass) place() (i int) {
+	for i < len(p.latest.past) && p.latest.past[i] != p.group {
+		i++
+	}
+	return i
+}
 
 // hasRuleAhead reports whether the pass's text or a later one has a rule with a key.
 func (p *pass) hasRuleAhead(key string) bool {
@@ -313,7 +318,7 @@ func (p *pass) end(r *Rule, result *Result, at int64) {
 	p.keepEnds(resolved, at)
 	_ = p.showAlerts(result.Alerts, nil, at) // they could be written before
 	_ = p.write(nil, result.series, at)
-	*result = Result{Owed: result.Owed}
+	*result = Result{Owed: result.Owed, Divided: result.Divided}
 	clear(p.ahead) // they may hold those series
 }
 
@@ -337,7 +342,11 @@ func (p *pass) endRow(key string, result *Result, at int64) int64 {
 
 // writtenElsewhere is the group's, or how far a node that had not heard of a move really took the rule.
 func (p *pass) writtenElsewhere(key string) int64 {
-	row := p.latest.writtenElsewhere(key, p.group)
+	return max(p.latest.writtenElsewhere(key, p.group), p.takenUntil(key))
+}
+
+// takenUntil returns the row time as of which a rule has taken over from other groups, or 0.
+func (p *pass) takenUntil(key string) (row int64) {
 	for _, from := range p.latest.movedIn[key] {
 		taken, _ := p.estateOf(from.move(), true)
 		row = max(row, taken.at)

@@ -291,7 +291,7 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 	case r == nil:
 		at = p.endRow(t.key, result, at)
 		err := errors.Join(t.show(nil, at), p.write(nil, result.series, at))
-		*result, t.running = Result{}, false
+		*result, t.running = Result{Divided: result.Divided}, false
 		return err
 	case !t.evaluates(at):
 		return nil

@@ -113,6 +113,7 @@ type Group struct {
 	movedOut   map[*Rule]bool
 	movedIn    map[string][]placement
 	heirs      []placement            // of those in movedOut
+	divisions  map[string][]*division // by key
 	precedents map[string][]precedent // by key
 	// successors are the rules that began anew in other groups, after its own like them had ended. predecessors are the reverse.
 	successors, predecessors []placement

@@ -61,6 +61,7 @@ type runner struct {
 	report         *report // of its followers, until a pass has committed it
 	startFollowers func(func(context.Context))
 	announced      *local // of the copy of its group that it last announced its state with
+	inherited      *local // of the copy whose moves it has taken over early
 	sureUntil      time.Time
 	refusedSince   time.Time
 	sourceDue      time.Time        // when the first evaluation that it waits for is to be made
@@ -217,7 +218,7 @@ func (r *runner) untilDue(g *Group) time.Duration {
 	return time.UnixMilli(g.timeOf(g.next(r.state.At))).Sub(r.now()) + g.delay()
 }
 
-// owes reports whether a pass has work though no evaluation is due: owed ones, receipts, late alerts, or rules to end.
+// owes reports whether a pass has work though no evaluation is due: owed ones, receipts, late alerts, or what an edit asks for.
 func (r *runner) owes(g *Group) bool {
 	dueBy := r.dueBy(g)
 	for key, result := range r.state.Rules {
@@ -228,7 +229,7 @@ func (r *runner) owes(g *Group) bool {
 	if len(g.newcomers) > 0 && r.state.Text < g.began() {
 		return true
 	}
-	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || len(g.endedInPause(r.state, r.due(g))) > 0
+	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || r.inheritsEarly(g) || len(g.endedInPause(r.state, r.due(g))) > 0
 }
 
 // due returns the row time up to which the group's evaluations are due.
@@ -415,6 +416,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	if err := p.endWhilePaused(ctx); err != nil {
 		return err
 	}
+	p.inherited = r.inheritsEarly(g) && p.inheritEarly(ctx)
 	switch {
 	case p.state.At != r.state.At:
 		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))
@@ -422,6 +424,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	case p.turns+p.missed > 0 || p.changed || len(g.newcomers) > 0 && p.state.Text > r.state.Text || r.outbox.unnoted.Load() || r.report.hasNews():
 		p.excused = p.excused || errors.Is(err, errQuery)
 	default:
+		r.noteInherited(p)
 		return cmp.Or(err, errWaiting)
 	}
 	p.lookBeforeEnding(ctx, r.report)
@@ -449,6 +452,7 @@ func (r *runner) horizon(p *pass) int64 {
 
 // keep takes note of a pass that is published.
 func (r *runner) keep(p *pass, took time.Duration) {
+	r.noteInherited(p)
 	for key, made := range p.made {
 		if !p.stuck[key] {
 			r.paces[key].note(took-p.wasted, time.Duration(made)*p.group.Interval)
@@ -460,5 +464,11 @@ func (r *runner) keep(p *pass, took time.Duration) {
 	}
 	if !p.excused {
 		r.refusedSince = time.Time{}
+	}
+}
+
+func (r *runner) noteInherited(p *pass) {
+	if p.inherited {
+		r.inherited = p.latest.local
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// fileWith returns a file with some groups.
-func fileWith(groups ...string) string {
+// ruleFile returns a file with some groups.
+func ruleFile(groups ...string) string {
 	text := "groups:\n"
 	for _, g := range groups {
 		text += "- " + g + "\n"
@@ -29,18 +29,18 @@ const bystander = "{record: one, expr: vector(1)}"
 func TestNoEditLeavesLinesBetweenTwoWindows(t *testing.T) {
 	const panics = `{alert: Panic, expr: 'sum by (id) (count_over_time({service_name="shop"} | logfmt [20s])) > 0'}`
 	for name, edited := range map[string]string{
-		"renamed":              fileWith(groupWith("h", 20, 7, panics)),
-		"offset raised":        fileWith(groupWith("g", 20, 17, panics)),
-		"offset lowered":       fileWith(groupWith("g", 20, 0, panics)),
-		"aligned":              fileWith(groupWith("g, align_evaluation_time_on_interval: true", 20, 7, panics)),
-		"moved":                fileWith(groupWith("g", 20, 7, bystander), groupWith("i", 20, 7, panics)),
-		"moved to later rows":  fileWith(groupWith("g", 20, 7, bystander), groupWith("i", 20, 0, panics)),
-		"moved to former rows": fileWith(groupWith("g", 20, 7, bystander), groupWith("i", 20, 50, panics)),
+		"renamed":              ruleFile(groupWith("h", 20, 7, panics)),
+		"offset raised":        ruleFile(groupWith("g", 20, 17, panics)),
+		"offset lowered":       ruleFile(groupWith("g", 20, 0, panics)),
+		"aligned":              ruleFile(groupWith("g, align_evaluation_time_on_interval: true", 20, 7, panics)),
+		"moved":                ruleFile(groupWith("g", 20, 7, bystander), groupWith("i", 20, 7, panics)),
+		"moved to later rows":  ruleFile(groupWith("g", 20, 7, bystander), groupWith("i", 20, 0, panics)),
+		"moved to former rows": ruleFile(groupWith("g", 20, 7, bystander), groupWith("i", 20, 50, panics)),
 	} {
 		for second := 41; second < 61; second += 4 {
 			t.Run(fmt.Sprint(name, " at ", second), func(t *testing.T) {
 				withRig(t, func(r *rig) {
-					t0 := loadFile(r, fileWith(groupWith("g", 20, 7, bystander+", "+panics)))
+					t0 := loadFile(r, ruleFile(groupWith("g", 20, 7, bystander+", "+panics)))
 					for id := range 100 {
 						r.log(plus(t0, id), fmt.Sprint("id=", id))
 					}
@@ -61,10 +61,10 @@ func TestNoEditLeavesLinesBetweenTwoWindows(t *testing.T) {
 
 func TestTheRulesThatStayAreNotEvaluatedForOneThatMoves(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, fileWith(groupWith("g", 60, 0, bystander+", {"+hot+"}")))
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, bystander+", {"+hot+"}")))
 		r.start()
 		until(t0, 119)
-		r.edit(fileWith(groupWith("g", 60, 0, bystander), groupWith("h", 1, 0, "{"+hot+"}")))
+		r.edit(ruleFile(groupWith("g", 60, 0, bystander), groupWith("h", 1, 0, "{"+hot+"}")))
 		until(t0, 170)
 		assert.Equal(r.t, []float64{3}, r.values("count_over_time(one[1h])"))
 	})
@@ -74,13 +74,13 @@ func TestTheRulesThatStayAreNotEvaluatedForOneThatMoves(t *testing.T) {
 func TestARuleThatComesIntoAPausedGroupBeginsAtItsOffset(t *testing.T) {
 	const source, readers = "{record: a, expr: heat}, {record: b, expr: vector(1)}", "{alert: Hot, expr: a > 5}, {alert: Gone, expr: absent(b)}"
 	for name, edited := range map[string]string{
-		"alone":          fileWith(groupWith("g", 10, 300, bystander+", {"+hot+"}")),
-		"with a source":  fileWith(groupWith("g", 10, 300, bystander+", "+source+", "+readers)),
-		"in another one": fileWith(groupWith("g", 10, 300, bystander+", "+source), groupWith("h", 10, 290, "{alert: Hot, expr: 'a offset 10s > 5'}")),
+		"alone":          ruleFile(groupWith("g", 10, 300, bystander+", {"+hot+"}")),
+		"with a source":  ruleFile(groupWith("g", 10, 300, bystander+", "+source+", "+readers)),
+		"in another one": ruleFile(groupWith("g", 10, 300, bystander+", "+source), groupWith("h", 10, 290, "{alert: Hot, expr: 'a offset 10s > 5'}")),
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {
-				t0 := loadFile(r, fileWith(groupWith("g", 10, 0, bystander), groupWith("h", 10, 0, "")))
+				t0 := loadFile(r, ruleFile(groupWith("g", 10, 0, bystander), groupWith("h", 10, 0, "")))
 				r.heat("1", plus(t0, -101), plus(t0, -81))
 				r.start()
 				until(t0, 31)
@@ -101,11 +101,11 @@ func TestARuleThatComesIntoAPausedGroupBeginsAtItsOffset(t *testing.T) {
 func TestNoRuleWaitsForATimeBeforeItsSourcesGroupWasLoaded(t *testing.T) {
 	withRig(t, func(r *rig) {
 		quick := groupWith("g", 10, 0, "{record: a, expr: heat}, {alert: Hot, expr: a > 5}")
-		t0 := loadFile(r, fileWith(quick))
+		t0 := loadFile(r, ruleFile(quick))
 		r.heat("1", plus(t0, 650), plus(t0, 750))
 		r.start()
 		until(t0, 610)
-		r.edit(fileWith(quick, groupWith("slow, align_evaluation_time_on_interval: true", 600, 0, "{record: a, expr: cold}")))
+		r.edit(ruleFile(quick, groupWith("slow, align_evaluation_time_on_interval: true", 600, 0, "{record: a, expr: cold}")))
 		until(t0, 670)
 		assert.Equal(r.t, []string{"Hot true"}, r.story())
 	})
@@ -113,10 +113,10 @@ func TestNoRuleWaitsForATimeBeforeItsSourcesGroupWasLoaded(t *testing.T) {
 
 func TestARuleThatIsRemovedFromASlowGroupEndsAtOnce(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, fileWith(groupWith("g", 3600, 0, bystander+", {alert: A, expr: vector(1)}")))
+		t0 := loadFile(r, ruleFile(groupWith("g", 3600, 0, bystander+", {alert: A, expr: vector(1)}")))
 		r.start()
 		until(t0, 10)
-		r.edit(fileWith(groupWith("g", 3600, 0, bystander)))
+		r.edit(ruleFile(groupWith("g", 3600, 0, bystander)))
 		until(t0, 30)
 		assert.Equal(r.t, []string{"A true", "A false"}, r.story())
 		assert.Empty(r.t, r.values("ALERTS"))

@@ -64,6 +64,8 @@ type Result struct {
 	// Text is when the text that gave its series was loaded. Offset is the query_offset that its alerts' timers go by.
 	Text   int64 `json:"text,omitempty"`
 	Offset int64 `json:"offset,omitempty"`
+	// Divided is the last edit after which it has divided its alerts or series with its namesakes.
+	Divided int64 `json:"divided,omitempty"`
 	// Unlisted says that a recording rule's series are not known, because its record was built from a state line.
 	Unlisted bool `json:"unlisted,omitempty"`
 	// Followers is how far an alerting rule has been followed for late rows. Unfollowed says why it is not.
@@ -84,6 +86,9 @@ func (s *state) clone() *state {
 	c.Resolved = slices.Clone(s.Resolved)
 	for key, result := range s.Rules {
 		result.Alerts = slices.Clone(result.Alerts)
+		for i := range result.Alerts {
+			result.Alerts[i].Rule = key
+		}
 		c.Rules[key] = result
 	}
 	return &c

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,11 +65,11 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	}
 	defer release()
 	groups, now := shelf.Groups(), time.Now()
-	states := r.shown.get(tenant, groups)
+	states, edited := r.shown.get(tenant, groups), shelf.lastEdit()
 	lookups, ctx := round.NewGroup(ctx)
 	lookups.SetLimit(lookupsAtOnce)
 	for i, g := range groups {
-		if wanted(g) && mayHaveChanged(g, states[i], now) {
+		if wanted(g) && mayHaveChanged(g, states[i], edited, now) {
 			lookups.Go(func() error {
 				found, err := reader.latest(ctx, g, states[i].state)
 				if err == nil {
@@ -92,10 +93,18 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 }
 
 // mayHaveChanged reports whether a group may have committed since a state was read.
-func mayHaveChanged(g *Group, s shownState, now time.Time) bool {
-	// A node goes on with a group's old times until it has read an edit.
-	retimed := s.readAt < max(g.changed, g.edited)+overdueAfter.Milliseconds()
+func mayHaveChanged(g *Group, s shownState, edited int64, now time.Time) bool {
+	// A node goes on with a group's old times until it has read an edit, and any edit may give the group another's alerts.
+	retimed := s.readAt < edited+overdueAfter.Milliseconds()
 	return retimed || s.firstOwed() != 0 || g.next(s.At) <= g.dueBy(now.UnixMilli())
+}
+
+// lastEdit returns when any of the shelf's groups was last changed or deleted.
+func (s *Shelf) lastEdit() (at int64) {
+	for _, g := range slices.Concat(s.deleted, s.Groups()) {
+		at = max(at, g.changed, g.edited)
+	}
+	return at
 }
 
 func statusOf(g *Group, s *state, now time.Time) Status {
