@@ -220,3 +220,19 @@ func TestARuleReadsStoredSamplesAndThoseOfItsPassAsOneSeries(t *testing.T) {
 		assert.Equal(r.t, []float64{55}, r.values("sum_over_time(seen[1h])"))
 	})
 }
+
+func TestARuleReadsWhatItsGroupRecordsOfAPairOnce(t *testing.T) {
+	for _, label := range []string{"prometheus_replica", "__replica__"} {
+		withRig(t, func(r *rig) {
+			t0 := r.load("record: each, expr: 'sum by (job, "+label+") (queue)'", "record: all, expr: sum(each)",
+				"record: servers, expr: 'count(sum by ("+label+") (each))'", "alert: Full, expr: sum(each) > 15")
+			r.write(plus(t0, -1), 10, "queue", "job", "shop", label, "a")
+			r.write(plus(t0, -1), 10, "queue", "job", "shop", label, "b")
+			r.start()
+			until(t0, 200)
+			assert.Equal(r.t, []float64{10}, r.values("max_over_time(all[1h])"))
+			assert.Equal(r.t, []float64{2}, r.values("min_over_time(servers[1h])"))
+			assert.Empty(r.t, r.story())
+		})
+	}
+}

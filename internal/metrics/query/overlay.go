@@ -113,12 +113,55 @@ func (o overlaid) takes(_ context.Context, a *aggregation) bool {
 }
 
 func (o overlaid) selectSeries(ctx context.Context, s series.Selector) ([]*selected, error) {
-	found, err := o.Client.selectSeries(ctx, s)
 	names := o.covered(s.Matchers)
-	if err != nil || len(names) == 0 {
-		return found, err
+	if len(names) == 0 {
+		return o.Client.selectSeries(ctx, s)
 	}
 	added, err := o.added(ctx, names, s)
+	if err != nil {
+		return nil, err
+	}
+	apart := s // an added sample belongs to one server of a pair, so those are joined only afterwards
+	for _, one := range added {
+		for _, place := range []int{series.Replica, series.OperatorReplica} {
+			if one.labels.Has(series.HiddenLabels[place]) {
+				apart.Shown |= 1 << place
+			}
+		}
+	}
+	found, err := o.selectWith(ctx, apart, added)
+	if err != nil || apart.Shown == s.Shown {
+		return found, err
+	}
+	return Piece{Stored: scanOf(found).InOneBatch, Whole: func(string) bool { return true }, Charge: o.charge}.selectSeries(ctx, s)
+}
+
+// scanOf returns a scan of series that have been selected, as if they were stored with all their labels.
+func scanOf(found []*selected) series.Scan {
+	slices.SortStableFunc(found, func(a, b *selected) int {
+		by := func(name string) int { return cmp.Compare(a.labels.Get(name), b.labels.Get(name)) }
+		return cmp.Or(by(model.MetricNameLabel), by(model.JobLabel))
+	})
+	return func(ctx context.Context, _ series.Selector, visit series.Visit) (err error) {
+		var codec series.Codec
+		for i := 0; i < len(found) && err == nil; i++ {
+			set := found[i].labels
+			one := series.Series{Name: set.Get(model.MetricNameLabel), Job: set.Get(model.JobLabel), Siblings: true}
+			labels.NewBuilder(set).Del(model.MetricNameLabel, model.JobLabel).Labels().Range(func(l labels.Label) {
+				one.Pairs = append(one.Pairs, series.AppendPair(nil, []byte(l.Name), []byte(l.Value)))
+			})
+			one.Points, err = found[i].decode(&codec)
+			if err = cmp.Or(malformed(err), sched.Yield(ctx)); err == nil {
+				err = visit(&one)
+			}
+		}
+		return err
+	}
+}
+
+// selectWith returns the stored series, sifted, together with some that were added.
+func (o overlaid) selectWith(ctx context.Context, s series.Selector, added map[uint64]*addedSeries) ([]*selected, error) {
+	found, err := o.Client.selectSeries(ctx, s)
 	if err != nil {
 		return nil, err
 	}
