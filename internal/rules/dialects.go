@@ -2,11 +2,16 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
+	"math"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -23,6 +28,7 @@ var foreignFields = []string{"evaluation_delay", "align_evaluation_time_on_inter
 
 // plainFile turns a file for Mimir, Loki, Thanos or the Prometheus Operator into one for Prometheus. It also returns the groups that are aligned.
 func plainFile(text []byte, grown *growth) (plain []byte, aligned map[string]bool, err error) {
+	text = asYAML(text)
 	roots, err := documents(text, grown)
 	switch sole := slices.IndexFunc(roots, func(n *yaml.Node) bool { return !isNull(n) }); {
 	case err != nil || sole < 0 || len(roots) == 1 && isPlain(roots[0]): // so that errors have its own lines
@@ -47,9 +53,28 @@ func plainFile(text []byte, grown *growth) (plain []byte, aligned map[string]boo
 	return plain, aligned, err
 }
 
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// asYAML spells the escapes of a text that is JSON as YAML does, which knows neither \/ nor pairs of surrogates.
+func asYAML(text []byte) []byte {
+	hasEscapes := func(text []byte) bool {
+		return bytes.Contains(text, []byte(`\u`)) || bytes.Contains(text, []byte(`\/`))
+	}
+	if !hasEscapes(text) || !json.Valid(text) {
+		return text
+	}
+	return jsonString.ReplaceAllFunc(text, func(quoted []byte) []byte {
+		var s string
+		if !hasEscapes(quoted) || json.Unmarshal(quoted, &s) != nil {
+			return quoted
+		}
+		return strconv.AppendQuote(nil, s)
+	})
+}
+
 // documents returns the roots of a text's YAML documents, up to the last that is not empty. It refuses what a decoder must not be given.
 func documents(text []byte, grown *growth) (roots []*yaml.Node, err error) {
-	for d, filled := yaml.NewDecoder(bytes.NewReader(text)), 0; ; {
+	for d, filled := yaml.NewDecoder(bytes.NewReader(asYAML(text))), 0; ; {
 		var document yaml.Node
 		if err := d.Decode(&document); errors.Is(err, io.EOF) {
 			return roots[:filled], nil
@@ -117,10 +142,73 @@ func groupTextsIn(roots []*yaml.Node) (groups []GroupText, err error) {
 			return nil, fmt.Errorf("the document at line %d has no list named groups", roots[i].Line)
 		}
 		for _, g := range list.Content {
-			groups = append(groups, GroupText{inlined(g)})
+			if g = inlined(g); root != roots[i] {
+				dropEmptyDurations(g)
+			}
+			groups = append(groups, GroupText{g})
 		}
 	}
 	return groups, nil
+}
+
+// dropEmptyDurations takes them from a resource's group and its rules, where they stand for none.
+func dropEmptyDurations(n *yaml.Node) {
+	if n.Kind != yaml.MappingNode {
+		return
+	}
+	var kept []*yaml.Node
+	for pair := range slices.Chunk(n.Content, 2) {
+		switch pair[0].Value {
+		case "rules":
+			for _, rule := range pair[1].Content {
+				dropEmptyDurations(rule)
+			}
+		case "interval", "query_offset", "for", "keep_firing_for":
+			if pair[1].Kind == yaml.ScalarNode && pair[1].Value == "" {
+				continue
+			}
+		}
+		kept = append(kept, pair...)
+	}
+	n.Content = kept
+}
+
+// checkWhole refuses a file of which some part would not be read, or that has nothing at all, as when the command that was to write it has failed.
+// Either would take rules away in silence. It is only for a file that is being loaded.
+func checkWhole(text []byte) error {
+	if text != nil && len(bytes.TrimSpace(text)) == 0 {
+		return errors.New(`it is empty: to remove its rules, delete it, or load "groups: []"`)
+	}
+	roots, err := documents(text, &growth{room: math.MaxInt64})
+	return cmp.Or(err, checkDocuments(roots))
+}
+
+func checkDocuments(roots []*yaml.Node) (err error) {
+	for i := 0; i < len(roots) && err == nil; i++ {
+		switch root, items := roots[i], field(roots[i], "items"); field(root, "kind").Value {
+		case "":
+			err = checkFields(root, "namespace", "groups")
+		case "PrometheusRule":
+			err = cmp.Or(checkFields(root, "apiVersion", "kind", "metadata", "spec", "status"), checkFields(field(root, "spec"), "groups"))
+		default:
+			if items.IsZero() || items.Kind != yaml.SequenceNode && !isNull(items) {
+				return fmt.Errorf("the document at line %d has no list named items", root.Line)
+			}
+			err = cmp.Or(checkFields(root, "apiVersion", "kind", "metadata", "items"), checkDocuments(items.Content))
+		}
+	}
+	return err
+}
+
+func checkFields(n *yaml.Node, known ...string) error {
+	var fields map[string]yaml.Node
+	err := n.Decode(&fields)
+	for _, key := range slices.Sorted(maps.Keys(fields)) {
+		if !slices.Contains(known, key) {
+			return fmt.Errorf("line %d: the field %.100q does not belong beside %s: check its spelling and indentation", fields[key].Line, key, strings.Join(known, ", "))
+		}
+	}
+	return err
 }
 
 // inlined returns a copy of a node with no aliases and no merge keys, so that it can stand alone.

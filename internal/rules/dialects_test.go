@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ func TestFilesForOtherSystemsGiveTheSameGroups(t *testing.T) {
 		"groups: [&a {name: a, query_offset: 1m, partial_response_strategy: warn, " + rules + "}, {<<: *a, name: b, query_offset: 0s}]",
 		resource(a + ", {name: *name, " + rules + "}"),
 		"---\n# Source: chart\n---\n" + resource(a) + "\n---\n---\n" + resource(b) + "\n---\n",
+		resource(a + `, {name: b, interval: "", ` + strings.Replace(rules, "expr", `for: "", expr`, 1) + "}"),
 		"kind: List\nitems: [" + resource(a) + ", " + resource(b) + "]",
 	} {
 		got, err := Parse("t", "f", []byte(text))
@@ -36,6 +38,12 @@ func TestFilesForOtherSystemsGiveTheSameGroups(t *testing.T) {
 		"groups: [{name: a, source_tenants: [x, y]}]":                 "source_tenants",
 		"groups: [{name: a, remote_write: [{url: u}]}]":               "remote_write",
 		"groups: [{name: a, evaluation_delay: 1m, query_offset: 2m}]": "keep one",
+		"": "it is empty",
+		"namespace: n\ngroups: [{name: a}]\n" + rules:                                             `"rules" does not belong`,
+		"groups: [{name: a, partial_response_strategy: warn}]\n" + rules:                          `"rules" does not belong`,
+		"kind: PrometheusRule\nspec: {groups: [{name: a}]}\n" + rules:                             `"rules" does not belong`,
+		"kind: List\nitems: [{kind: PrometheusRule, spec: {groups: [{name: a}], " + rules + "}}]": `"rules" does not belong`,
+		"kind: List\nitem: [" + resource(a) + "]":                                                 "no list named items",
 		"kind: ConfigMap":                     "no PrometheusRule",
 		"namespace: n\ngruops: []":            "no list named groups",
 		resource("{name: a, intervall: 1m}"):  "intervall",
@@ -68,5 +76,34 @@ func TestGroupsThatAreSetAtOnceAreAllKept(t *testing.T) {
 		shelf, err := r.newRuler().Library.Shelf(r.t.Context(), tenant)
 		require.NoError(r.t, err)
 		assert.Len(r.t, shelf.Groups(), 8)
+	})
+}
+
+func TestAFileInJSONHasItsEscapes(t *testing.T) {
+	groups, err := Parse("t", "f", []byte(`{"groups": [{"name": "\ud83d\udd25 a\/b \\u \"\u00e9\"\n"}]}`))
+	require.NoError(t, err)
+	assert.Equal(t, "🔥 a/b \\u \"é\"\n", groups[0].Name)
+}
+
+func TestAStoredFileWithAMisplacedKeyIsStillRead(t *testing.T) {
+	f, err := parseRules("t", "f", []byte("namespace: n\nnote: x\ngroups: [{name: a}]"), 1<<20)
+	require.NoError(t, err)
+	assert.Len(t, f.Groups, 1)
+}
+
+func TestEverySpellingOfALineBreakCostsTheSame(t *testing.T) {
+	want := ParseBytes([]byte(strings.Repeat("-\n", 100)))
+	for _, end := range []string{"\r", "\r\n", "\u0085", "\u2028", "\u2029"} {
+		assert.Equal(t, want, ParseBytes([]byte(strings.Repeat("-"+end, 100))), "%q", end)
+	}
+	assert.Equal(t, want, ParseBytes([]byte("\xff\xfe"+strings.Repeat("-\x00\x28\x20", 100))), "in UTF-16")
+}
+
+func TestAChangePaysForItsRegularExpressions(t *testing.T) {
+	withRig(t, func(r *rig) {
+		ctx := PaidBy(r.t.Context(), func(int64) error { return errDown })
+		for _, expr := range []string{`up{job=~"a.{900}"}`, `count_over_time({service_name="a"} |~ "a.{900}" [1m])`} {
+			assert.Equal(r.t, errDown, r.library.SetGroup(ctx, tenant, Mimir.File("n"), []byte("{name: g, rules: [{alert: A, expr: '"+expr+"'}]}")))
+		}
 	})
 }

@@ -277,9 +277,12 @@ func (f File) failing(tenant string, why error) File {
 	g := namedGroup(tenant, f.Name, "")
 	g.Interval = defaultInterval
 	g.created = time.Now().Add(-defaultInterval).UnixMilli()
-	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("none of the file's rules is evaluated: %.*s", maxErrorBytes/2, why)}}
+	g.Rules = []*Rule{{Name: f.Name, key: "file", broken: refusal.Invalid.Errorf("this node can neither evaluate nor show the file's rules: %.*s", maxErrorBytes/2, why)}}
 	g.byKey = map[string]*Rule{"file": g.Rules[0]}
 	f.Groups = []*Group{g}
 	f.kept = int64(len(f.Text)) + groupBytes
 	return f
 }
+
+// Unread reports whether the group only stands for a file that the node cannot read. Its one rule says why.
+func (g *Group) Unread() bool { return g.Name == "" }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -34,6 +36,17 @@ type growth struct {
 	bytes int64
 	// kept is about all that the parsed file takes of a node's memory. It must not pass room.
 	kept, room int64
+	// pay, unless it is nil, is charged for compiling regular expressions. paid is for the costliest expression so far, and refused is its error.
+	pay     func(bytes int64) error
+	paid    int64
+	refused error
+}
+
+type payerKey struct{}
+
+// PaidBy returns a context in which a Library's changes are charged for the regular expressions that they compile.
+func PaidBy(ctx context.Context, pay func(bytes int64) error) context.Context {
+	return context.WithValue(ctx, payerKey{}, pay)
 }
 
 // keep counts what the parsed file will take.
@@ -62,9 +75,17 @@ func (g *growth) err() error {
 	return g.errRoom()
 }
 
-// regexps returns the count for one expression.
+// regexps returns the count for one expression. Most of what compiling it takes is free again for the next.
 func (g *growth) regexps() *regex.Budget {
-	return &regex.Budget{Pay: func(bytes int64) error { return g.add(bytes / keptPart) }}
+	var own int64
+	return &regex.Budget{Pay: func(bytes int64) error {
+		own += bytes
+		if g.pay != nil && g.refused == nil {
+			g.refused = g.pay(max(own-g.paid, bytes/keptPart))
+			g.paid = max(g.paid, own)
+		}
+		return cmp.Or(g.refused, g.add(bytes/keptPart))
+	}}
 }
 
 // addAliases counts what the aliases under n name, and returns the size of n once they are expanded.

@@ -259,7 +259,7 @@ const maxNameLength = 200
 func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]byte) error {
 	var files []File
 	for name, text := range texts {
-		f, err := newFile(tenant, name, text)
+		f, err := newFile(ctx, tenant, name, text)
 		if err != nil {
 			return err
 		}
@@ -268,7 +268,7 @@ func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]
 	return l.change(ctx, tenant, func(*Shelf) ([]File, error) { return files, nil })
 }
 
-func newFile(tenant, name string, text []byte) (File, error) {
+func newFile(ctx context.Context, tenant, name string, text []byte) (File, error) {
 	namespace := Namespace(name)
 	switch short := utf8.RuneCountInString(namespace) <= maxNameLength; {
 	case namespace == name && (!short || !validName.MatchString(name)):
@@ -276,7 +276,10 @@ func newFile(tenant, name string, text []byte) (File, error) {
 	case !short || namespace == "" || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl):
 		return File{}, refusal.Invalid.Errorf("%q cannot name a namespace: use up to 200 printable characters", namespace)
 	}
-	return parseFile(tenant, name, text)
+	grown := growth{room: math.MaxInt64}
+	grown.pay, _ = ctx.Value(payerKey{}).(func(int64) error)
+	f, err := parseNewFile(tenant, name, text, &grown)
+	return f, cmp.Or(grown.refused, err)
 }
 
 // change stores the files that a function makes of the tenant's latest shelf. It may call that several times.

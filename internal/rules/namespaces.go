@@ -94,7 +94,7 @@ func (l *Library) editGroups(ctx context.Context, tenant, file, name string, ins
 		if err != nil {
 			return nil, err
 		}
-		f, err := newFile(tenant, file, text)
+		f, err := newFile(ctx, tenant, file, text)
 		return []File{f}, err
 	})
 }

@@ -54,6 +54,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/zeebo/xxh3"
 	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding/unicode"
 
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql"
@@ -236,8 +237,18 @@ func Parse(tenant, file string, text []byte) ([]*Group, error) {
 
 // parseFile refuses a file with any fault.
 func parseFile(tenant, file string, text []byte) (File, error) {
-	f, err := parseRules(tenant, file, text, math.MaxInt64)
+	return parseNewFile(tenant, file, text, &growth{room: math.MaxInt64})
+}
+
+func parseNewFile(tenant, file string, text []byte, grown *growth) (File, error) {
+	f, err := parseGroups(tenant, file, text, grown)
+	if err != nil {
+		return File{}, err
+	}
 	var errs []error
+	if err := checkWhole(text); err != nil {
+		errs = append(errs, err)
+	}
 	for _, g := range f.Groups {
 		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil || r.ambiguous }); i >= 0 && len(errs) < maxComplaints {
 			errs = append(errs, fmt.Errorf("group %q: rule %q: %w", g.Name, g.Rules[i].Name, cmp.Or(g.Rules[i].broken, errAmbiguous)))
@@ -246,21 +257,25 @@ func parseFile(tenant, file string, text []byte) (File, error) {
 	if len(errs) > 0 {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, errors.Join(errs...))
 	}
-	return f, err
+	return f, nil
 }
 
 // parseRules takes a file even if some of its expressions are refused. Those rules are broken.
 // It refuses one that would take more than some room.
 func parseRules(tenant, file string, text []byte, room int64) (File, error) {
-	grown := growth{kept: 2 * int64(len(text)), room: room}
-	document, aligned, err := plainFile(text, &grown)
+	return parseGroups(tenant, file, text, &growth{room: room})
+}
+
+func parseGroups(tenant, file string, text []byte, grown *growth) (File, error) {
+	grown.kept = 2 * int64(len(text))
+	document, aligned, err := plainFile(text, grown)
 	if err != nil {
 		return File{}, refusal.Invalid.Errorf("rule file %s: %w", file, err)
 	}
 	parsed, errs := rulefmt.Parse(document, false, model.UTF8Validation, eitherLanguage{query.Parser}, slog.New(slog.DiscardHandler))
 	var groups []*Group
 	for i := 0; len(errs) == 0 && i < len(parsed.Groups); i++ {
-		g, err := newGroup(tenant, file, parsed.Groups[i], &grown)
+		g, err := newGroup(tenant, file, parsed.Groups[i], grown)
 		g.aligned = aligned[g.Name]
 		if groups = append(groups, g); err != nil {
 			errs = append(errs, fmt.Errorf("group %q: %w", g.Name, err))
@@ -275,10 +290,13 @@ func parseRules(tenant, file string, text []byte, room int64) (File, error) {
 // ParseBytes is about the most memory that Parse takes for the YAML nodes of a file. A node can be two bytes of it.
 func ParseBytes(text []byte) (total int64) {
 	const nodeBytes = 500
-	for _, opener := range []string{"\n", ",", "[", "{", "- ", "? "} {
+	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
+		text, _ = unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewDecoder().Bytes(text) // it replaces what is invalid
+	}
+	for _, opener := range []string{"\n", "\r", "\u0085", "\u2028", "\u2029", ",", "[", "{", "- ", "? ", "-\t", "?\t"} {
 		total += nodeBytes * int64(bytes.Count(text, []byte(opener)))
 	}
-	return total
+	return total - nodeBytes*int64(bytes.Count(text, []byte("\r\n")))
 }
 
 // checkNodes refuses bad keys, and a template with more actions than one of the greatest size can have.

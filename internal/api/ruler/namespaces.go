@@ -1,7 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -26,37 +28,60 @@ type namespaces struct {
 
 func (n namespaces) file() string { return n.api.File(n.r.PathValue("namespace")) }
 
-// groups returns those of the request's namespace, or of all if it names none.
-func (n namespaces) groups(ctx context.Context) (map[string][]rules.GroupText, error) {
+// files returns that of the request's namespace, or those of all if it names none.
+func (n namespaces) files(ctx context.Context) ([]rules.File, error) {
 	shelf, err := n.Library.Shelf(ctx, n.tenant)
 	if err != nil {
 		return nil, err
 	}
-	found := map[string][]rules.GroupText{}
-	for _, f := range shelf.Files {
-		namespace := rules.Namespace(f.Name)
-		if f.Name != n.api.File(namespace) || n.r.PathValue("namespace") != "" && f.Name != n.file() {
-			continue
-		}
-		if err := api.Payer(n.r)(f.TextsBytes()); err != nil {
-			return nil, err
-		}
-		if found[namespace], err = f.GroupTexts(); err != nil {
-			return nil, err
-		}
+	return slices.DeleteFunc(slices.Clone(shelf.Files), func(f rules.File) bool {
+		return f.Name != n.api.File(rules.Namespace(f.Name)) || n.r.PathValue("namespace") != "" && f.Name != n.file()
+	}), nil
+}
+
+// groups returns those of the request's namespace, and pays for them.
+func (n namespaces) groups(ctx context.Context) ([]rules.GroupText, error) {
+	files, err := n.files(ctx)
+	if err != nil || len(files) == 0 {
+		return nil, err
 	}
-	return found, nil
+	return groupsIn(files[0], api.Payer(n.r))
+}
+
+func groupsIn(f rules.File, pay func(bytes int64) error) ([]rules.GroupText, error) {
+	if err := pay(f.TextsBytes()); err != nil {
+		return nil, err
+	}
+	return f.GroupTexts()
 }
 
 func (n namespaces) list(ctx context.Context) (any, error) {
-	found, err := n.groups(ctx)
-	if err != nil {
+	files, err := n.files(ctx)
+	switch {
+	case err != nil:
 		return nil, err
-	} else if len(found) == 0 && (n.api == rules.Loki || n.r.PathValue("namespace") != "") {
+	case len(files) > 0:
+		return listOf(files, api.Payer(n.r))
+	case n.api == rules.Loki || n.r.PathValue("namespace") != "":
 		return nil, errNoGroups
 	}
-	body, err := yaml.Marshal(found)
-	return text(body), err
+	return text("{}\n"), nil
+}
+
+// listOf parses one namespace at a time, since that takes many times the memory of its text.
+func listOf(files []rules.File, pay func(bytes int64) error) (body text, err error) {
+	for _, f := range files {
+		groups, err := groupsIn(f, pay)
+		if err != nil {
+			return nil, err
+		}
+		entry, err := yaml.Marshal(map[string][]rules.GroupText{rules.Namespace(f.Name): groups})
+		if err := cmp.Or(err, pay(2*int64(len(entry))-f.TextsBytes())); err != nil {
+			return nil, err
+		}
+		body = append(body, entry...)
+	}
+	return body, nil
 }
 
 func (n namespaces) getGroup(ctx context.Context) (any, error) {
@@ -64,7 +89,7 @@ func (n namespaces) getGroup(ctx context.Context) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, g := range found[n.r.PathValue("namespace")] {
+	for _, g := range found {
 		if g.Name() == n.r.PathValue("group") {
 			body, err := yaml.Marshal(g)
 			return text(body), err

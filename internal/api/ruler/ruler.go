@@ -46,7 +46,7 @@ func Register(s *api.Server, ruler *rules.Ruler) {
 			var data any
 			tenant, err := s.Tenant(r.Header)
 			if err == nil {
-				data, err = serve(call{ruler, r, tenant}, ctx)
+				data, err = serve(call{ruler, r, tenant}, rules.PaidBy(ctx, api.Payer(r)))
 			}
 			reply(w, data, err)
 		})

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/api"
+	"pail/internal/base/refusal"
 	"pail/internal/rules"
 )
 
@@ -37,4 +38,28 @@ func TestRulesAreShownAsPrometheusShowsThem(t *testing.T) {
 
 	failing := ruleOf(down, rules.Result{Error: "no"}, time.Now())
 	assert.Equal(t, []string{"err", "no", "unknown"}, []string{failing.Health, failing.LastError, failing.State}, "it must not look quiet")
+}
+
+func TestAListingHoldsOneNamespaceAtATime(t *testing.T) {
+	var files []rules.File
+	for _, name := range []string{"a", "b", "c"} {
+		files = append(files, rules.File{Name: rules.Mimir.File(name), Text: []byte("groups: [{name: g, rules: [{alert: A, expr: up}]}]")})
+	}
+	var held, most int64
+	body, err := listOf(files, func(bytes int64) error {
+		held += bytes
+		most = max(most, held)
+		return nil
+	})
+	require.NoError(t, err)
+	const groups = ": [{name: g, rules: [{alert: A, expr: up}]}]\n"
+	assert.YAMLEq(t, "a"+groups+"b"+groups+"c"+groups, string(body))
+	assert.Less(t, most, 2*files[0].TextsBytes())
+}
+
+func TestANodeThatCannotReadAFileListsNoAlerts(t *testing.T) {
+	unread := rules.Status{Group: &rules.Group{File: "large"}, Results: []rules.Result{{Error: "no room"}}}
+	_, err := listAlerts([]rules.Status{unread})
+	require.ErrorContains(t, err, "no room")
+	assert.True(t, refusal.Of(err).Retryable())
 }

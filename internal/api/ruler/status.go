@@ -179,19 +179,29 @@ func alertOf(a *rules.Alert) alert {
 
 func (c call) alerts(ctx context.Context) (any, error) {
 	statuses, err := c.statuses(ctx, func(g *rules.Group) bool {
-		return slices.ContainsFunc(g.Rules, func(r *rules.Rule) bool { return r.Alerting })
+		return g.Unread() || slices.ContainsFunc(g.Rules, func(r *rules.Rule) bool { return r.Alerting })
 	})
+	if err != nil {
+		return nil, err
+	}
+	return listAlerts(statuses)
+}
+
+func listAlerts(statuses []rules.Status) (listing, error) {
 	var alerts []*rules.Alert
 	for _, s := range statuses {
+		if s.Unread() {
+			return nil, refusal.Busy.Errorf("this node cannot list the alerts of the rule file %s, so ask a query node with more memory: %s", s.File, s.Results[0].Error)
+		}
 		for _, result := range s.Results {
 			for i := range result.Alerts {
 				alerts = append(alerts, &result.Alerts[i])
 			}
 		}
 	}
-	return listing(func(w *api.JSONWriter) {
+	return func(w *api.JSONWriter) {
 		w.Raw(`{"alerts":`)
 		writeList(w, len(alerts), func(i int) { w.Value(alertOf(alerts[i])) })
 		w.Raw("}")
-	}), err
+	}, nil
 }
