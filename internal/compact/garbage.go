@@ -11,6 +11,7 @@ package compact
 
 import (
 	"iter"
+	"path"
 	"slices"
 	"strings"
 
@@ -31,6 +32,11 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 	if page, ok := catalog.ParsePageKey(key); ok {
 		return page.Generation <= cp.Generation && !slices.Contains(cp.Pages(), page)
 	}
+	if part, ok := strings.CutPrefix(key, bucket.PartsFolder+block.Folder); ok {
+		id, n, ok := commit.ParseKey(block.Folder, block.Folder+path.Dir(part))
+		lane, _ := cp.Lane(id)
+		return ok && isDoneWith(lane, n)
+	}
 	folder := key[:strings.IndexByte(key, '/')+1]
 	id, n, ok := commit.ParseKey(folder, key)
 	if !ok || key != id.KeyIn(folder) && key != commit.ObjectKey(folder, id, n) {
@@ -49,9 +55,14 @@ func Garbage(cp *catalog.Checkpoint, key string) bool {
 		spent := segment.Original(n) < past.Done || lane.Closed && past.Next == lane.Next
 		return lane.Kind == commit.Ingest && spent && !cp.KeepsSegment(segment.ID{Lane: id, Number: n})
 	case block.Folder:
-		return (lane.Closed || lane.Kind == commit.Compaction && n < lane.Done) && cp.Block(block.ID{Lane: uint64(id), N: n}) == nil
+		return isDoneWith(lane, n) && cp.Block(block.ID{Lane: uint64(id), N: n}) == nil
 	}
 	return false
+}
+
+// isDoneWith reports whether no further proposal of a lane can name its block of some number.
+func isDoneWith(lane catalog.Lane, n uint64) bool {
+	return lane.Closed || lane.Kind == commit.Compaction && n < lane.Done
 }
 
 // aged reports whether an object that no checkpoint speaks of has been kept for long enough.

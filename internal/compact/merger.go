@@ -57,7 +57,7 @@ type Merger struct {
 	opt      MergerOptions
 	standby  standby
 
-	mu      sync.Mutex // guards resting while merges run
+	mu      sync.Mutex // guards resting and standby
 	resting map[block.ID]rest
 
 	merges, bytes *prometheus.CounterVec
@@ -88,8 +88,11 @@ func NewMerger(proposer *Proposer, signals signal.Set, opt MergerOptions) *Merge
 	}
 }
 
-// Run merges until ctx ends.
+// Run merges and purges until ctx ends.
 func (m *Merger) Run(ctx context.Context) {
+	var purging sync.WaitGroup
+	defer purging.Wait()
+	purging.Go(func() { (&purger{Merger: m, cores: sched.Cores(ctx)}).run(ctx) })
 	for ctx.Err() == nil {
 		changed := m.proposer.catalog.Changed()
 		cp := m.proposer.catalog.Current()
@@ -112,12 +115,12 @@ func (m *Merger) Run(ctx context.Context) {
 }
 
 // Pass plans from the node's current checkpoint, works on that plan, and returns
-// how many proposals it made. It must not run twice at once.
+// how many proposals it made. It leaves out purges, and must not run twice at once.
 func (m *Merger) Pass(ctx context.Context) (proposed int, failures error) {
 	ctx = bucket.WithLimit(ctx, bucket.Limit{Timeout: longWait})
 	cp := m.proposer.catalog.Current()
 	began := time.Now()
-	plan := m.plan(ctx, cp)
+	plan := slices.DeleteFunc(m.plan(ctx, cp), func(merge Merge) bool { return merge.Reason == Purge })
 	var jobs []job
 	var offered [signal.Kinds][]keys.Range
 	var backlog int64
@@ -180,6 +183,8 @@ func (m *Merger) try(ctx context.Context, cp *catalog.Checkpoint, j job) (propos
 }
 
 func (m *Merger) plan(ctx context.Context, cp *catalog.Checkpoint) []Merge {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	maps.DeleteFunc(m.resting, func(id block.ID, r rest) bool { return time.Until(r.until) <= 0 || cp.Block(id) == nil })
 	damaged := 0
 	for _, r := range m.resting {
@@ -226,7 +231,7 @@ func (m *Merger) settled(cp *catalog.Checkpoint, merge Merge, offered *[]keys.Ra
 
 // merge has no timeout, or one that took too long would start over for ever. Each of its requests has one.
 func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge, settled []signal.Block) error {
-	ctx, task := sched.Start(ctx, sched.Merge, "")
+	ctx, task := sched.Start(ctx, sched.Merge, merge.Tenant)
 	defer task.End()
 	if m.opt.Meter != nil {
 		m.opt.Meter(ctx, merge.Kind, merge.Inputs[0].Keys)
@@ -246,7 +251,7 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 		err := round.Try(func() error {
 			s := m.signals[merge.Kind]
 			if merge.Reason == Purge {
-				return purge(ctx, s, inputs[0], cp.Deletions.Unpurged(merge.Inputs[0]), &proposal, out)
+				return m.purge(ctx, cp, merge, inputs[0], &proposal, out)
 			}
 			if len(settled) > 0 {
 				return s.(signal.Digester).MergeBeside(ctx, settled, inputs, merge.horizon(cp), out)
@@ -258,16 +263,6 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 		}
 		return proposal, task.Reserve(ctx, 0) // the next merge can have the memory while this one is proposed
 	})
-}
-
-// purge rewrites a block without the rows of some deletions, or has the proposal spare it.
-func purge(ctx context.Context, s signal.Signal, b signal.Block, deletions []signal.Deletion, p *catalog.Proposal, out signal.BlockSink) error {
-	covered, err := signal.Covers(ctx, s, b, deletions)
-	p.Spared = !covered
-	if err != nil || p.Spared {
-		return err
-	}
-	return s.Purge(ctx, b, deletions, out)
 }
 
 // unreadable is a failure that may be the fault of a merge's inputs.

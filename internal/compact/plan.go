@@ -15,6 +15,8 @@ type Merge struct {
 	Kind   signal.Kind
 	Inputs []*catalog.Block
 	Reason Reason
+	// Tenant is that of the oldest deletion that a purge is for.
+	Tenant string
 }
 
 // Reason says why blocks are replaced, and so how.
@@ -117,7 +119,8 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 	groupOf := p.grouping(cp)
 	for b := range cp.Blocks() {
 		reason := rules.due(b)
-		if reason != Expire && len(cp.Deletions.Unpurged(b)) > 0 {
+		unpurged := cp.Deletions.Unpurged(b)
+		if reason != Expire && len(unpurged) > 0 {
 			reason = Purge // before it merges, so that all copies of a row that meet have been treated alike
 		}
 		if reason == "" && p.Tiers.full(b) {
@@ -129,9 +132,9 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 			expired[b.Kind] = append(expired[b.Kind], b)
 		case p.Unreadable != nil && p.Unreadable(b):
 		case reason == Purge:
-			purges = append(purges, Merge{b.Kind, []*catalog.Block{b}, Purge})
+			purges = append(purges, Merge{b.Kind, []*catalog.Block{b}, Purge, unpurged[0].Tenant})
 		case reason == Thin:
-			plan = append(plan, Merge{b.Kind, []*catalog.Block{b}, Thin})
+			plan = append(plan, Merge{Kind: b.Kind, Inputs: []*catalog.Block{b}, Reason: Thin})
 		default:
 			if rules.waits(b) {
 				g.waiting = 1
@@ -147,7 +150,7 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 		at := moment{now: cp.Steady(), caughtUp: cp.Shards[g.kind][g.first].Watermark == cp.Epoch, retention: rules.longest[g.kind]}
 		for _, inputs := range p.Tiers.merges(groups[g], at) {
 			for _, part := range p.divide(inputs) {
-				plan = append(plan, Merge{g.kind, part, Grow})
+				plan = append(plan, Merge{Kind: g.kind, Inputs: part, Reason: Grow})
 			}
 		}
 	}
@@ -204,7 +207,7 @@ func expiries(expired [signal.Kinds][]*catalog.Block) (plan []Merge) {
 	const inputsAtOnce = 256
 	for kind := range signal.Kinds {
 		for inputs := range slices.Chunk(expired[kind], inputsAtOnce) {
-			plan = append(plan, Merge{kind, inputs, Expire})
+			plan = append(plan, Merge{Kind: kind, Inputs: inputs, Reason: Expire})
 		}
 	}
 	return plan

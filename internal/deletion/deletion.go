@@ -9,9 +9,9 @@ package deletion
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"pail/internal/base/keys"
@@ -19,6 +19,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/compact"
+	"pail/internal/ingest"
 	"pail/internal/logs/group"
 	"pail/internal/query"
 	"pail/internal/sched"
@@ -30,6 +31,10 @@ import (
 const (
 	// maxBytes bounds the deletions that stand, since every query node reads them with each checkpoint.
 	maxBytes = 512 << 10
+	// maxCompiled bounds the memory of a tenant's selectors of one signal, since a scan may need them all at once.
+	maxCompiled = 64 << 20
+	// uploadTime is how long a write that has been sent may take to show in a healthy bucket, by the time of a checkpoint.
+	uploadTime = ingest.MaxFlushInterval + compact.CheckpointInterval
 	// spreadTime is how long healthy query nodes take to read a checkpoint. Waiting for that hides the rows from ordinary reads too.
 	spreadTime = compact.CheckpointInterval + time.Second
 )
@@ -44,10 +49,30 @@ type Deleter struct {
 	Random  func() uint64
 	// Read is api.Backend's.
 	Read func(context.Context, signal.Query, func(context.Context, signal.Scanner) error) ([]string, error)
+
+	began   time.Time
+	changes *round.Shared[struct{}]
+	prices  map[string]int64 // of encoded deletions
+
+	mu      sync.Mutex
+	waiting []*edit
+	holders map[question]holders
 }
 
+// Start readies a Deleter, which then works until life ends.
+func (s *Deleter) Start(life context.Context) *Deleter {
+	s.began = time.Now()
+	s.changes = round.New(life, 0, changeTimeout, s.storeWaiting).AtMost(1)
+	s.prices = map[string]int64{}
+	s.holders = map[question]holders{}
+	return s
+}
+
+// Payer is charged for the memory that a request's selectors take. It may be nil.
+type Payer = func(bytes int64) error
+
 // check refuses a deletion that is not plainly meant, and sets its Keys.
-func (s *Deleter) check(ctx context.Context, d *signal.Deletion) (err error) {
+func (s *Deleter) check(ctx context.Context, d *signal.Deletion, pay Payer) (err error) {
 	switch {
 	case d.Kind == signal.WholeTenant && (len(d.Selectors) > 0 || d.Start != math.MinInt64 || d.End != math.MaxInt64):
 		return refusal.Invalid.Errorf("a whole tenant is deleted with no selector, no start and no end")
@@ -62,6 +87,9 @@ func (s *Deleter) check(ctx context.Context, d *signal.Deletion) (err error) {
 	if err := checkRoom(sizeOf(*d), 0); err != nil {
 		return err
 	}
+	if err := s.Signals.Price(*d, pay); err != nil {
+		return err
+	}
 	d.Keys, err = s.Signals[d.Kind].Reach(ctx, s.Hasher, *d)
 	return err
 }
@@ -74,15 +102,17 @@ func checkRoom(own, others int) error {
 	return nil
 }
 
-func sizeOf(d signal.Deletion) int {
+func sizeOf(d signal.Deletion) int { return len(encode(d)) }
+
+func encode(d signal.Deletion) []byte {
 	var w wire.Writer
 	d.Encode(&w)
-	return len(w.B)
+	return w.B
 }
 
 // Preview counts, for each signal, the acknowledged rows that a deletion would remove.
-func (s *Deleter) Preview(ctx context.Context, d signal.Deletion) (tallies [signal.Kinds]signal.Tally, err error) {
-	err = s.check(ctx, &d)
+func (s *Deleter) Preview(ctx context.Context, d signal.Deletion, pay Payer) (tallies [signal.Kinds]signal.Tally, err error) {
+	err = s.check(ctx, &d, pay)
 	for kind := range signal.Kinds {
 		if err != nil || !d.Concerns(kind, keys.All) {
 			continue
@@ -97,35 +127,91 @@ func (s *Deleter) Preview(ctx context.Context, d signal.Deletion) (tallies [sign
 }
 
 // Delete makes a deletion stand, unless an equal one does. After an error that allows a retry it may stand or not.
-func (s *Deleter) Delete(ctx context.Context, d signal.Deletion) (catalog.Deletion, error) {
-	if err := s.check(ctx, &d); err != nil {
+func (s *Deleter) Delete(ctx context.Context, d signal.Deletion, pay Payer) (catalog.Deletion, error) {
+	if err := s.check(ctx, &d, pay); err != nil {
 		return catalog.Deletion{}, err
 	}
-	var stands catalog.Deletion
-	err := s.change(ctx, spreadTime, func(base *catalog.Checkpoint, next *catalog.Deletions) error {
-		own, others := sizeOf(d), 0
-		for _, stands = range base.DatedDeletions() {
-			if stands.Tenant == d.Tenant && stands.Kind == d.Kind && stands.Start == d.Start && stands.End == d.End && slices.Equal(stands.Selectors, d.Selectors) {
-				return nil
-			}
-			if stands.Tenant == d.Tenant {
-				own += sizeOf(stands.Deletion)
-			} else {
-				others += sizeOf(stands.Deletion)
-			}
+	cp, err := s.change(ctx, spreadTime, func(next *catalog.Deletions) error {
+		if next.FindEqual(d) != nil {
+			return nil
 		}
-		if err := checkRoom(own, others); err != nil {
+		if err := s.checkBeside(next.Standing, d); err != nil {
 			return err
 		}
 		next.Add(d)
 		return nil
 	})
-	return stands, err
+	if err != nil {
+		return catalog.Deletion{}, err
+	}
+	dated := catalog.Deletions{Standing: cp.DatedDeletions()}
+	return *dated.FindEqual(d), nil
 }
 
-// Lift ends a tenant's deletion, so that rows which it covers can be stored again. It reports false, and
-// does nothing, while the bucket may have such rows from up to storedBy, which is that of Survey.
-func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy int64) (lifted bool, err error) {
+// checkBeside refuses a deletion for which those that stand leave no room. Only an edit may call it.
+func (s *Deleter) checkBeside(standing []catalog.Deletion, d signal.Deletion) error {
+	if len(s.prices) > 2*len(standing) {
+		clear(s.prices)
+	}
+	own, others, compiled := sizeOf(d), 0, s.priceOf(d)
+	for _, stands := range standing {
+		if stands.Tenant != d.Tenant {
+			others += sizeOf(stands.Deletion)
+			continue
+		}
+		own += sizeOf(stands.Deletion)
+		if compiled > 0 && compiled <= maxCompiled && stands.Kind == d.Kind {
+			compiled += s.priceOf(stands.Deletion)
+		}
+	}
+	if compiled > maxCompiled {
+		return refusal.OverLimit.Errorf("the regular expressions of the tenant's deletions of %s would pass the limit of %d MiB when compiled: end old ones with pail delete --lift, or use plain filters", d.Kind, maxCompiled>>20)
+	}
+	return checkRoom(own, others)
+}
+
+func (s *Deleter) priceOf(d signal.Deletion) int64 {
+	key := string(encode(d))
+	price, known := s.prices[key]
+	if !known {
+		_ = s.Signals.Price(d, func(bytes int64) error { // it has been checked
+			price += bytes
+			return nil
+		})
+		s.prices[key] = price
+	}
+	return price
+}
+
+// Lift ends a tenant's deletion, so that rows which it covers can be stored again. It reports false, and does nothing, while
+// the bucket may have such rows from up to storedBy. For 0 it takes, and returns, a time by which all that were sent so far are stored.
+func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy int64) (lifted bool, _ int64, err error) {
+	if storedBy == 0 {
+		now, err := s.Survey(ctx, tenant, 0, func(catalog.Deletion) bool { return false })
+		if err != nil {
+			return false, 0, err
+		}
+		storedBy = max(now.Newest, s.Catalog.Current().Stored.Unix()) + int64(uploadTime/time.Second)
+	}
+	gone, err := s.mayLift(ctx, tenant, id, storedBy)
+	if gone && s.Catalog.Current().Stored.Unix() <= storedBy {
+		round.Sleep(ctx, uploadTime)
+		gone, err = s.mayLift(ctx, tenant, id, storedBy)
+	}
+	if !gone {
+		return false, storedBy, err
+	}
+	// A read with an older proof could still leave out a row that is written next.
+	_, err = s.change(ctx, query.Staleness, func(next *catalog.Deletions) error {
+		if next.Find(id) != nil {
+			next.Lift(id)
+		}
+		return nil
+	})
+	return true, storedBy, err
+}
+
+func (s *Deleter) mayLift(ctx context.Context, tenant string, id uint64, storedBy int64) (bool, error) {
 	report, err := s.Survey(ctx, tenant, storedBy, func(d catalog.Deletion) bool { return d.ID == id })
 	if err != nil {
 		return false, err
@@ -135,18 +221,11 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 	case id == 0 || id > cp.Deletions.Version || d != nil && len(report.Deletions) == 0:
 		return false, refusal.Invalid.Errorf("the tenant %s has no deletion %d: see pail delete --list", tenant, id)
 	case d == nil: // this is a retry
+		return true, nil
 	case mayHaveCutGroups(cp, d.Deletion):
 		return false, refusal.Invalid.Errorf("a deletion of log lines can be lifted only once the other lines of its time have expired, or a retry of their write could be counted wrongly")
-	case !report.Deletions[0].Gone():
-		return false, nil
 	}
-	// A read with an older proof could still leave out a row that is written next.
-	return true, s.change(ctx, query.Staleness, func(_ *catalog.Checkpoint, next *catalog.Deletions) error {
-		if next.Find(id) != nil {
-			next.Lift(id)
-		}
-		return nil
-	})
+	return report.Deletions[0].Gone(), nil
 }
 
 // mayHaveCutGroups reports whether a block may have a group of logs that lacks some of its lines because of d.
@@ -155,30 +234,4 @@ func mayHaveCutGroups(cp *catalog.Checkpoint, d signal.Deletion) bool {
 	d.Start = max(d.Start, 0) - group.MaxSpan
 	d.End = min(d.End, math.MaxInt64-group.MaxSpan) + group.MaxSpan
 	return d.Kind == signal.Logs && slices.ContainsFunc(cp.BlocksIn(d.Kind, d.Keys), func(b *catalog.Block) bool { return d.MayCover(b.Kind, &b.Contents) })
-}
-
-// change stores what edit makes of the deletions, until that changes nothing, and then waits for other nodes to learn of it.
-func (s *Deleter) change(ctx context.Context, wait time.Duration, edit func(base *catalog.Checkpoint, next *catalog.Deletions) error) error {
-	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
-	base, err := s.Catalog.Refresh(ctx)
-	for err == nil {
-		next := catalog.Amend(base, base.Leader, s.Random) // it keeps its leader, who goes on to write the next
-		if err := edit(base, &next.Deletions); err != nil {
-			return err
-		}
-		if next.Deletions.Version == base.Deletions.Version {
-			break
-		}
-		base, err = s.Catalog.Replace(ctx, base, next)
-	}
-	if err == nil {
-		err = s.Catalog.CopyDeletions(ctx, base)
-	}
-	if err == nil && !round.Sleep(ctx, wait) {
-		err = context.Cause(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("the change to the deletions may not be stored, so ask for it again: %w", err)
-	}
-	return nil
 }

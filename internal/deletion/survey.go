@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/sched"
-	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -19,7 +20,10 @@ import (
 	"pail/internal/store/segment"
 )
 
-const blocksAtOnce = 8
+const (
+	blocksAtOnce  = 8
+	mostQuestions = 1024
+)
 
 // Progress says what keeps the bytes of a deletion's rows in the bucket.
 type Progress struct {
@@ -44,6 +48,7 @@ type Report struct {
 // Rows move from segments to live blocks to garbage, so it looks in that order, and none can slip past it.
 func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wanted func(catalog.Deletion) bool) (report Report, err error) {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
+	passed := s.Catalog.Current().Stored.Unix() > storedBy
 	segments, err := s.Client.ListAll(ctx, segment.Folder, "")
 	if err != nil {
 		return report, fmt.Errorf("list the segments: %w", err)
@@ -55,22 +60,75 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 	if err != nil {
 		return report, err
 	}
+	identity, err := s.Client.Get(ctx, catalog.StoreKey, bucket.GetOptions{})
+	if err != nil {
+		return report, fmt.Errorf("read the store's identity: %w", err)
+	}
 	for _, d := range cp.DatedDeletions() {
-		if d.Tenant == tenant && wanted(d) {
-			report.Deletions = append(report.Deletions, progressBy(cp, segments, d, storedBy))
+		if d.Tenant != tenant || !wanted(d) {
+			continue
 		}
+		bound := max(d.Since, storedBy)
+		// A copy or a restore has given the segments new dates, as it has the identity. It ended before this node began, or before a repair did.
+		if renewed := identity.Modified.Unix(); renewed > d.Since {
+			began := max(cp.Stored.Unix(), report.Newest) - int64(time.Since(s.began)/time.Second)
+			bound = max(bound, max(renewed, began)+int64(uploadTime/time.Second))
+		}
+		report.Deletions = append(report.Deletions, progressBy(cp, segments, d, bound))
 	}
 	if !slices.ContainsFunc(report.Deletions, Progress.Gone) {
 		return report, nil
 	}
-	return report, s.searchBlocks(ctx, cp, report.Deletions)
+	found, err := s.searchBlocks(ctx, cp, report.Deletions)
+	for i, p := range report.Deletions {
+		switch {
+		case err != nil || !p.Gone():
+		case !passed:
+			report.Deletions[i].Blocks = len(found[i])
+		default:
+			report.Deletions[i].Blocks = s.countOld(cp, question{cp.Rebuilt, p.ID, storedBy}, found[i])
+		}
+	}
+	return report, err
+}
+
+// question is what a caller asks of Survey again and again.
+type question struct {
+	rebuilt, deletion uint64
+	storedBy          int64
+}
+
+// holders is the keys of some objects that have rows of a deletion. Its values say whether the object is a live block that a merge made.
+type holders map[string]bool
+
+// countOld counts the objects whose rows may have been stored by the time that is asked about.
+//
+// A sender that goes on has rows in some block at all times, and a block does not say when each came. But when the first search
+// is made, the old rows have left the segments, and no merge takes a block that has some. So they are in what that search finds.
+func (s *Deleter) countOld(cp *catalog.Checkpoint, q question, found holders) (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first, asked := s.holders[q]
+	if !asked {
+		if len(s.holders) > mostQuestions+2*len(cp.Deletions.Standing) {
+			clear(s.holders) // those who still ask wait a little longer
+		}
+		s.holders[q] = found
+		return len(found)
+	}
+	for key, merged := range found {
+		if _, old := first[key]; old || merged {
+			count++
+		}
+	}
+	return count
 }
 
 // progressBy counts what can be told without reading an object. It leaves out the blocks that came after the deletion, of which a busy store always has some.
 func progressBy(cp *catalog.Checkpoint, segments []bucket.Entry, d catalog.Deletion, storedBy int64) Progress {
 	p := Progress{Deletion: d}
 	for _, e := range segments {
-		if e.Modified.Unix() <= max(d.Since, storedBy) {
+		if e.Modified.Unix() <= storedBy {
 			p.Segments++
 		}
 	}
@@ -82,25 +140,38 @@ func progressBy(cp *catalog.Checkpoint, segments []bucket.Entry, d catalog.Delet
 	return p
 }
 
-// searchBlocks counts, for the deletions that seem gone, the stored blocks that have their rows, whether those are live or not.
-func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all []Progress) error {
+// searchBlocks finds, for the deletions that seem gone, the stored blocks that have their rows, whether those are live or not.
+// The parts that an upload has left behind cannot be read, so all of them count.
+func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all []Progress) ([]holders, error) {
 	stored, err := s.Client.ListAll(ctx, block.Folder, "")
 	if err != nil {
-		return fmt.Errorf("list the blocks: %w", err)
+		return nil, fmt.Errorf("list the blocks: %w", err)
 	}
-	ctx, task := sched.Start(s.Sched.Context(ctx), sched.LongRead, all[0].Tenant)
-	defer task.End()
-	before := slices.Clone(all)
+	parts, err := s.Client.ListAll(ctx, bucket.PartsFolder, "")
+	if err != nil {
+		return nil, fmt.Errorf("list the parts of uploads: %w", err)
+	}
+	parts = slices.DeleteFunc(parts, func(e bucket.Entry) bool { return !compact.Garbage(cp, e.Key) })
+	found := make([]holders, len(all))
+	for i := range found {
+		found[i] = holders{}
+		for _, e := range parts {
+			found[i][path.Dir(e.Key)] = false
+		}
+	}
 	var mu sync.Mutex
-	return round.Each(ctx, stored, blocksAtOnce, func(ctx context.Context, e bucket.Entry) error {
+	return found, round.Each(sched.Unhurried(s.Sched.Context(ctx)), stored, blocksAtOnce, func(ctx context.Context, e bucket.Entry) error {
+		ctx, task := sched.Start(ctx, sched.LongRead, all[0].Tenant)
+		defer task.End()
 		b, unreadable := s.describe(ctx, cp, e)
-		for i, p := range before {
+		for i, p := range all {
 			if !p.Gone() {
 				continue
 			}
 			holds, err := false, unreadable
 			if b != nil && p.MayBeIn(b) {
-				holds, err = signal.Covers(ctx, s.Signals[b.Kind], block.OpenUncached(s.Client, b.Meta), []signal.Deletion{p.Deletion.Deletion})
+				search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
+				holds, err = search.Covers(ctx, p.Deletion.Deletion)
 			}
 			switch {
 			case errors.Is(err, bucket.ErrNotFound):
@@ -112,7 +183,7 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 			}
 			if holds {
 				mu.Lock()
-				all[i].Blocks++
+				found[i][e.Key] = b != nil && b.Level > 0
 				mu.Unlock()
 			}
 		}

@@ -12,6 +12,9 @@ import (
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -25,6 +28,17 @@ func (logs) Reach(ctx context.Context, h *keys.Hasher, d signal.Deletion) (keys.
 		return keys.All, err
 	}
 	return logql.Keys(h, d.Tenant, q), nil
+}
+
+// Price implements signal.Pricer.
+func (logs) Price(d signal.Deletion, pay func(bytes int64) error) error {
+	regexps := regex.Budget{Pay: pay}
+	for _, text := range d.Selectors {
+		if _, err := syntax.ParseLogQueryWithin(text, &regexps); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Purge implements signal.Signal.
@@ -46,8 +60,10 @@ func (t *tail) Cover(ctx context.Context, v signal.View, d signal.Deletion, foun
 	if err != nil {
 		return err
 	}
+	loan := &signal.Loan{From: &v}
+	defer loan.Repay()
 	all := &source{tail: t, view: v}
-	return all.masking(all).Scan(ctx, erasers[0].Selection, withErasers([]signal.Deletion{d}, func(own logql.Erasers) logql.Consumer {
+	return all.masking(all).Scan(ctx, erasers[0].Selection, withErasers([]signal.Deletion{d}, erasers, loan, func(own logql.Erasers) logql.Consumer {
 		return func(ctx context.Context, b *logql.Batch) error {
 			covered, _, err := own[0].Divide(ctx, b)
 			if covered == nil {
@@ -59,10 +75,18 @@ func (t *tail) Cover(ctx context.Context, v signal.View, d signal.Deletion, foun
 	}))
 }
 
-// withErasers gives each goroutine of a scan its own.
-func withErasers(deletions []signal.Deletion, newConsumer func(logql.Erasers) logql.Consumer) func() logql.Consumer {
+// withErasers gives each goroutine of a scan its own, which cost as much as those that it is given.
+func withErasers(deletions []signal.Deletion, like logql.Erasers, loan *signal.Loan, newConsumer func(logql.Erasers) logql.Consumer) func() logql.Consumer {
+	var bytes int64
+	for _, e := range like {
+		bytes += e.Bytes
+	}
 	return func() logql.Consumer {
-		own, err := logql.NewErasers(deletions...)
+		var own logql.Erasers
+		err := loan.Borrow(bytes)
+		if err == nil {
+			own, err = logql.NewErasers(deletions...)
+		}
 		if err != nil {
 			return func(context.Context, *logql.Batch) error { return err }
 		}
@@ -95,32 +119,58 @@ func narrowed(sel, by *logql.Selection) *logql.Selection {
 }
 
 // deletedFrom returns the deletions whose rows a scan may meet. So one costs next to nothing once its rows are gone.
-func (m mask) deletedFrom(ctx context.Context, sel *logql.Selection) (met []signal.Deletion, all logql.Erasers, err error) {
+func (m mask) deletedFrom(ctx context.Context, sel *logql.Selection, loan *signal.Loan) (met []signal.Deletion, all logql.Erasers, err error) {
 	for _, d := range m.of.view.Deleted {
 		if !sel.Window.Overlaps(d.Start, d.End) || !d.Keys.Overlaps(m.of.view.Keys) {
 			continue
 		}
-		erasers, err := logql.NewErasers(d.Deletion)
-		mayMeet := d.InBlocks
-		if !mayMeet && err == nil {
-			err = m.of.withVisible(ctx, narrowed(sel, erasers[0].Selection), func(groups []*entry) error {
-				mayMeet = len(groups) > 0
-				return nil
-			})
+		eraser, err := m.eraserIfMet(ctx, sel, d)
+		if eraser != nil {
+			met = append(met, d.Deletion)
+			all = append(all, eraser)
+			err = loan.Borrow(eraser.Bytes)
 		}
 		if err != nil {
 			return nil, nil, err
-		}
-		if mayMeet {
-			met = append(met, d.Deletion)
-			all = append(all, erasers...)
 		}
 	}
 	return met, all, nil
 }
 
+// eraserIfMet returns nil if a scan meets no row of d. It compiles nothing if the times alone show that.
+func (m mask) eraserIfMet(ctx context.Context, sel *logql.Selection, d signal.Hidden) (*logql.Eraser, error) {
+	mayMeet := func(by *logql.Selection) (may bool, err error) {
+		if d.InBlocks {
+			return true, nil
+		}
+		err = m.of.withVisible(ctx, narrowed(sel, by), func(groups []*entry) error {
+			may = len(groups) > 0
+			return nil
+		})
+		return may, err
+	}
+	times := new(logql.Selection)
+	times.Window.Set(max(d.Start, 0), d.End)
+	if may, err := mayMeet(times); !may || err != nil {
+		return nil, err
+	}
+	if err := sched.Yield(ctx); err != nil {
+		return nil, err
+	}
+	erasers, err := logql.NewErasers(d.Deletion)
+	if err != nil {
+		return nil, err
+	}
+	if may, err := mayMeet(erasers[0].Selection); !may || err != nil {
+		return nil, err
+	}
+	return erasers[0], nil
+}
+
 func (m mask) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	deletions, erasers, err := m.deletedFrom(ctx, sel)
+	loan := &signal.Loan{From: &m.of.view}
+	defer loan.Repay()
+	deletions, erasers, err := m.deletedFrom(ctx, sel, loan)
 	if err != nil {
 		return err
 	} else if len(deletions) == 0 {
@@ -137,7 +187,7 @@ func (m mask) Scan(ctx context.Context, sel *logql.Selection, newConsumer func()
 		plain.Lines = plain.Lines || e.Selection.Lines
 		plain.AllMetadata = plain.AllMetadata || e.Selection.AllMetadata
 	}
-	return m.rows.Scan(ctx, plain, withErasers(deletions, func(own logql.Erasers) logql.Consumer {
+	return m.rows.Scan(ctx, plain, withErasers(deletions, erasers, loan, func(own logql.Erasers) logql.Consumer {
 		consume := newConsumer()
 		return func(ctx context.Context, b *logql.Batch) error {
 			b, err := own.Spare(ctx, b)
@@ -153,7 +203,9 @@ func (m mask) Scan(ctx context.Context, sel *logql.Selection, newConsumer func()
 
 // Streams reads rows only of the streams that a deletion matches.
 func (m mask) Streams(ctx context.Context, sel *logql.Selection, found func(labels.Labels) error) error {
-	_, erasers, err := m.deletedFrom(ctx, sel)
+	loan := &signal.Loan{From: &m.of.view}
+	defer loan.Repay()
+	_, erasers, err := m.deletedFrom(ctx, sel, loan)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"pail/internal/metrics/block"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
@@ -42,6 +43,11 @@ func (*metrics) Reach(_ context.Context, h *keys.Hasher, d signal.Deletion) (rea
 		}
 	}
 	return reach, nil
+}
+
+// Price implements signal.Pricer.
+func (*metrics) Price(d signal.Deletion, pay func(bytes int64) error) error {
+	return query.CheckText(&regex.Budget{Pay: pay}, d.Selectors...)
 }
 
 func compile(ctx context.Context, deletions ...signal.Deletion) (deleted series.Deleted, err error) {
@@ -121,7 +127,9 @@ func (s *shard) stored(v signal.View) series.Spread {
 		return all
 	}
 	return func(ctx context.Context, selector series.Selector, work series.Work) error {
-		deleted, err := s.deletedFrom(ctx, v, selector)
+		loan := &signal.Loan{From: &v}
+		defer loan.Repay()
+		deleted, err := s.deletedFrom(ctx, v, selector, loan)
 		switch {
 		case err != nil:
 			return err
@@ -149,12 +157,16 @@ func narrowed(s series.Selector, f *series.Filter, minTime, maxTime int64) serie
 }
 
 // deletedFrom returns the deletions whose points a scan may meet. So one costs next to nothing once its points are gone.
-func (s *shard) deletedFrom(ctx context.Context, v signal.View, selector series.Selector) (met series.Deleted, err error) {
+func (s *shard) deletedFrom(ctx context.Context, v signal.View, selector series.Selector, loan *signal.Loan) (met series.Deleted, err error) {
 	for _, d := range v.Deleted {
 		minTime, maxTime := d.Millis()
 		if max(minTime, selector.MinTime) > min(maxTime, selector.MaxTime) || !d.Keys.Overlaps(v.Keys) {
 			continue
 		}
+		if err := sched.Yield(ctx); err != nil {
+			return nil, err
+		}
+		before := len(met)
 		deleted, err := compile(ctx, d.Deletion)
 		for _, f := range deleted {
 			mayMeet := d.InBlocks || !s.warmth.done() // the warming may be reading older blocks
@@ -164,6 +176,9 @@ func (s *shard) deletedFrom(ctx context.Context, v signal.View, selector series.
 			if mayMeet {
 				met = append(met, f)
 			}
+		}
+		if err == nil && len(met) > before {
+			err = query.CheckText(&regex.Budget{Pay: loan.Borrow}, d.Selectors...)
 		}
 		if err != nil {
 			return nil, err

@@ -143,7 +143,8 @@ func (n *Node) API() *api.Server {
 	jaeger.Register(s)
 	tempo.Register(s)
 	ruler.Register(s, n.ruler)
-	admin.Register(s, &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read})
+	deleter := &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read}
+	admin.Register(s, deleter.Start(n.life))
 	return s
 }
 

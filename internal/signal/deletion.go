@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/keys"
@@ -68,6 +69,46 @@ func DecodeDeletion(r *wire.Reader) Deletion {
 		r.Fail()
 	}
 	return d
+}
+
+// Pricer is a Signal whose selectors can take far more memory than their text.
+type Pricer interface {
+	// Price has pay charged for the selectors of a deletion, before it compiles any.
+	Price(d Deletion, pay func(bytes int64) error) error
+}
+
+// Price is that of the deletion's signal. It charges nothing unless that is a Pricer.
+func (s Set) Price(d Deletion, pay func(bytes int64) error) error {
+	if d.Kind == WholeTenant {
+		return nil
+	}
+	if p, ok := s[d.Kind].(Pricer); ok {
+		return p.Price(d, pay)
+	}
+	return nil
+}
+
+// Loan adds up what a scan borrows for its compiled deletions. It is safe for concurrent use.
+type Loan struct {
+	From  *View
+	bytes atomic.Int64
+}
+
+// Borrow is that of the view.
+func (l *Loan) Borrow(bytes int64) error {
+	if bytes == 0 {
+		return nil
+	}
+	err := l.From.Borrow(bytes)
+	if err == nil {
+		l.bytes.Add(bytes)
+	}
+	return err
+}
+
+// Repay gives all back.
+func (l *Loan) Repay() {
+	_ = l.Borrow(-l.bytes.Load()) // which cannot fail
 }
 
 // Hidden is a Deletion whose rows a scan must leave out. They may be in the tail.

@@ -105,7 +105,7 @@ func (c *call) delete() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stands, err := c.deleter.Delete(c.Context(), d)
+	stands, err := c.deleter.Delete(c.Context(), d, api.Payer(c.Request))
 	return describe(stands), err
 }
 
@@ -123,7 +123,7 @@ func (c *call) preview() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	tallies, err := c.deleter.Preview(c.Context(), d)
+	tallies, err := c.deleter.Preview(c.Context(), d, api.Payer(c.Request))
 	var signals []counted
 	for kind := range signal.Kinds {
 		t := tallies[kind]
@@ -167,14 +167,7 @@ func (c *call) lift() (any, error) {
 	if err := cmp.Or(c.only("stored_by"), err); err != nil {
 		return nil, err
 	}
-	if storedBy == 0 { // every row that has been sent so far must be gone first
-		now, err := c.deleter.Survey(c.Context(), c.tenant, 0, func(catalog.Deletion) bool { return false })
-		if err != nil {
-			return nil, err
-		}
-		storedBy = now.Newest
-	}
-	lifted, err := c.deleter.Lift(c.Context(), c.tenant, id, storedBy)
+	lifted, storedBy, err := c.deleter.Lift(c.Context(), c.tenant, id, storedBy)
 	return map[string]any{"lifted": lifted, "stored_by": storedBy}, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/deletion"
@@ -27,7 +28,7 @@ func (c *call) deleteUpToNow(kind signal.Kind, selectors []string) error {
 		return err
 	}
 	d.End = min(d.End, time.Now().UnixNano())
-	_, err = c.deleter.Delete(c.Context(), d)
+	_, err = c.deleter.Delete(c.Context(), d, api.Payer(c.Request))
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched/regex"
 	"pail/internal/signal"
 )
 
@@ -61,6 +62,8 @@ func passes(ctx context.Context, p *pipeline.Pipeline, line string) bool {
 type Eraser struct {
 	// Selection has those rows, among others.
 	Selection *Selection
+	// Bytes is about the memory that its regular expressions take.
+	Bytes int64
 	worker
 }
 
@@ -75,7 +78,8 @@ func NewErasers(deletions ...signal.Deletion) (all Erasers, err error) {
 			selectors = []string{"{}"}
 		}
 		for _, text := range selectors {
-			q, err := syntax.ParseLogQuery(text)
+			var regexps regex.Budget
+			q, err := syntax.ParseLogQueryWithin(text, &regexps)
 			if err != nil {
 				return nil, err
 			}
@@ -87,7 +91,7 @@ func NewErasers(deletions ...signal.Deletion) (all Erasers, err error) {
 			sel.Lines = p.ReadsLine
 			sel.AllMetadata = p.ReadsAll || p.MakesLabels || len(p.Reads) > 0
 			sel.Window.Set(max(d.Start, 0), d.End)
-			all = append(all, &Eraser{sel, worker{pipeline: p}})
+			all = append(all, &Eraser{sel, regexps.Bytes(), worker{pipeline: p}})
 		}
 	}
 	return all, nil

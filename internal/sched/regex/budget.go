@@ -55,6 +55,9 @@ func OfTask(ctx context.Context) *Budget {
 	}}
 }
 
+// Bytes returns what Pay is charged for all that has been counted.
+func (b *Budget) Bytes() int64 { return int64(b.size) * instructionBytes }
+
 // counted returns a Budget without a limit, for what has been counted before.
 func counted() *Budget { return &Budget{size: math.MinInt / 2, negated: math.MinInt / 2} }
 

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/api"
+	"pail/internal/base/keys"
+	"pail/internal/compact"
+	"pail/internal/signal"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/segment"
+	"pail/lab/check"
+)
+
+const deletionsPath = "/api/v1/deletions"
+
+func rowNow(kind signal.Kind) []plainRow { return []plainRow{{kind: kind, at: time.Now()}} }
+
+// lift asks once, and keeps the first reply's stored_by for the next time.
+func (s *stage) lift(h *Host, id uint64, storedBy *int64) bool {
+	var reply struct {
+		Lifted   bool
+		StoredBy int64 `json:"stored_by"`
+	}
+	body := s.must(h, "default", http.MethodDelete, fmt.Sprint(deletionsPath, "/", id), fmt.Sprint("stored_by=", *storedBy))
+	require.NoError(s.t, json.Unmarshal(body, &reply))
+	*storedBy = reply.StoredBy
+	return reply.Lifted
+}
+
+func (s *stage) showsSamples(h *Host, at time.Time) bool {
+	return strings.Contains(string(s.must(h, "default", http.MethodGet, "/api/v1/query", "query=m0[1h]", "time="+at.Format(time.RFC3339Nano))), "values")
+}
+
+func TestADeletionIsLiftedThoughItsRowsKeepComing(t *testing.T) {
+	play(t, func(s *stage) {
+		usual := both
+		usual.Sweep = compact.DefaultSweepTimes
+		h := s.start(usual)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", fmt.Sprint("end=", time.Now().Add(time.Hour).Unix()))
+		s.sendRows(h, "default", rowNow(signal.Metrics))
+		asked := time.Now()
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool {
+			lifted := s.lift(h, 1, &storedBy)
+			time.Sleep(3 * time.Second)
+			s.sendRows(h, "default", rowNow(signal.Metrics))
+			return lifted
+		})
+		require.False(t, s.showsSamples(h, asked))
+		require.True(t, s.showsSamples(h, time.Now()))
+	})
+}
+
+func liftDuringStall(s *stage, stall time.Duration) {
+	h := s.start(both)
+	write := plainWrite(rowNow(signal.Metrics))
+	write.Header.Set("X-Write-Mode", "buffered")
+	s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+	time.AfterFunc(stall, s.Obstruct(Hold, requests(nil, "put", segment.Folder)).Lift)
+	sent, _, _ := s.insist(h, "default", http.MethodPost, write)
+	require.True(s.t, sent.OK())
+	var storedBy int64
+	s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+	time.Sleep(stall)
+	require.False(s.t, s.showsSamples(h, time.Now()))
+}
+
+func TestALiftShowsNoBufferedWriteFromBeforeIt(t *testing.T) {
+	play(t, func(s *stage) { liftDuringStall(s, 3*time.Second) })
+}
+
+func TestOnACopyADeletionIsNotGoneWhileASegmentHasItsRows(t *testing.T) {
+	play(t, func(s *stage) {
+		slow := both
+		slow.CompactInterval = 10 * time.Minute
+		noFlushes := s.Obstruct(Refuse, requests(nil, "put", "blocks/"))
+		h := s.start(slow)
+		s.sendRows(h, "default", rowNow(signal.Logs))
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="s0"}`)
+		s.killAll()
+		s.reset(s.backUp(""))
+
+		h = s.start(both)
+		require.False(t, s.deletionsAreGone(h, "default"))
+		noFlushes.Lift()
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}
+
+func TestRowsAreFlushedDuringAFloodOfDeletions(t *testing.T) {
+	play(t, func(s *stage) {
+		hosts := []*Host{s.start(both), s.start(both)}
+		end := time.Now().Add(30 * time.Second)
+		var clients []func() bool
+		for i := range 100 {
+			clients = append(clients, meanwhile(func() (accepted bool) {
+				time.Sleep(time.Duration(i) * 30 * time.Millisecond)
+				for n := 1; time.Now().Before(end); n++ {
+					path := withParams(deletionsPath, "signal=traces", fmt.Sprintf("match[]=%016x%016x", i, n))
+					e, _, _ := s.Client.Do(s.life, hosts[i%2].Door(), http.MethodPost, check.Request{Path: path, Header: http.Header{api.HeaderTenant: {"rude"}}})
+					if !e.OK() {
+						return false
+					}
+				}
+				return true
+			}))
+		}
+		time.Sleep(5 * time.Second)
+		s.sendRows(hosts[0], "quiet", rowNow(signal.Metrics))
+		time.Sleep(20 * time.Second)
+		flushed := s.checkpoint().BlocksIn(signal.Metrics, keys.All)
+		for _, accepted := range clients {
+			require.True(t, accepted())
+		}
+		require.NotEmpty(t, flushed)
+	})
+}
+
+// dearSelector matches the rows of rowNow, and compiles to 20 MB.
+func dearSelector(kind signal.Kind, n int) string {
+	label := map[signal.Kind]string{signal.Metrics: "job", signal.Logs: "service_name"}[kind]
+	return fmt.Sprintf(`{%s=~"%s%d|s0"}`, label, strings.Repeat("a{999}", 99), n)
+}
+
+func TestATenantsDeletionsAreBoundedByWhatTheyCompileTo(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		for _, kind := range []signal.Kind{signal.Metrics, signal.Logs} {
+			var last check.Exchange
+			for n := range 4 {
+				last, _, _ = s.insist(h, "rude", http.MethodPost, check.Request{Path: withParams(deletionsPath, "signal="+kind.String(), "match[]="+dearSelector(kind, n))})
+			}
+			require.Contains(t, last.Text, "the limit of 64 MiB when compiled")
+			s.must(h, "rude", http.MethodPost, deletionsPath, "signal="+kind.String(), `match[]={job="plain"}`)
+		}
+	})
+}
+
+func TestAScanPaysForTheDeletionsThatItCompiles(t *testing.T) {
+	play(t, func(s *stage) {
+		small := both
+		small.Memory = 256 << 20
+		h := s.start(small)
+		noFlushes := s.Obstruct(Refuse, requests(nil, "put", "blocks/"))
+		operator := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer operator.Close()
+		cat, err := catalog.Open(s.life, operator)
+		require.NoError(t, err)
+		next := catalog.Amend(cat.Current(), cat.Current().Leader, rand.Uint64)
+		reads := map[signal.Kind]string{signal.Metrics: withParams("/api/v1/query", "query=m0"), signal.Logs: withParams("/loki/api/v1/query_range", `query={service_name="s0"}`)}
+		for _, kind := range []signal.Kind{signal.Metrics, signal.Logs} {
+			for n := range 5 { // which are more than a node accepts
+				next.Deletions.Add(signal.Deletion{Tenant: "rude", Kind: kind, Selectors: []string{dearSelector(kind, n)}, End: math.MaxInt64, Keys: keys.All})
+			}
+		}
+		_, err = cat.Replace(s.life, cat.Current(), next)
+		require.NoError(t, err)
+		s.sendRows(h, "rude", append(rowNow(signal.Metrics), rowNow(signal.Logs)...))
+
+		for _, kind := range []signal.Kind{signal.Metrics, signal.Logs} {
+			refused, _, _ := s.insist(h, "rude", http.MethodGet, check.Request{Path: reads[kind]})
+			require.Contains(t, refused.Text, "limit")
+		}
+		noFlushes.Lift()
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "rude") })
+	})
+}
