@@ -16,20 +16,26 @@ func (s *scan) answerTraceQL(ctx context.Context, request *scanRequest) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	var reply wire.Writer
 	switch {
 	case request.Verb == valuesVerb:
 		lists, err := s.values(ctx, q, w, asked.Fields)
-		wire.WriteList(&reply, lists, traceql.WriteValues)
-		return reply.B, err
+		return replyOf(lists, traceql.WriteValues, err)
 	case q.Metric != nil:
 		groups, err := s.measure(ctx, q, w, asked.Grid)
-		wire.WriteList(&reply, groups, traceql.Group.Write)
-		return reply.B, err
+		return replyOf(groups, traceql.Group.Write, err)
 	}
 	matches, err := s.match(ctx, q, w, request.IDs, min(max(request.Limit, 1), MaxTraces), asked.Spans)
-	wire.WriteList(&reply, matches, Match.write)
-	return reply.B, err
+	return replyOf(matches, Match.write, err)
+}
+
+// replyOf encodes what a scan has found, unless it has failed. What it found may then be far more than it has paid for.
+func replyOf[T any](found []T, write func(T, *wire.Writer), failure error) ([]byte, error) {
+	if failure != nil {
+		return nil, failure
+	}
+	var reply wire.Writer
+	wire.WriteList(&reply, found, write)
+	return reply.B, nil
 }
 
 func (s *scan) match(ctx context.Context, q *traceql.Query, w Window, only []ID, limit, spans int) ([]Match, error) {

@@ -248,8 +248,17 @@ func scanWithin(t *testing.T, store *signaltest.Store, limit int64, request scan
 		return nil
 	}
 	s := scan{view: view, seed: signaltest.Hasher.Seed("a"), inFlight: newInFlight(limit / 2)}
-	_, err := s.answerTraceQL(t.Context(), &request)
+	reply, err := s.answerTraceQL(t.Context(), &request)
+	if err != nil {
+		require.Zero(t, len(reply), "a refused answer is not built")
+	}
 	return err
+}
+
+func TestAnAnswerThatIsRefusedForItsSizeIsNotBuilt(t *testing.T) {
+	text := "{} | by(span:id) | by(." + strings.Repeat("x", 60_000) + ")"
+	request := scanRequest{Verb: matchVerb, Filter: Filter{Window: AllTime}, TraceQL: traceQLRequest{Text: text}}
+	require.ErrorIs(t, scanWithin(t, wideStore(t, 1, 1, 1), 500<<10, request), errAnswerTooLarge)
 }
 
 func TestTracesThatFitOnlyOneAtATimeAreEvaluatedSo(t *testing.T) {
