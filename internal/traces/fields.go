@@ -123,13 +123,7 @@ func ofEach[T any](r *fieldReader, all iter.Seq[T], value func(T) traceql.Value)
 			items = r.add(items, v)
 		}
 	}
-	switch len(items) {
-	case 0:
-		return traceql.Value{}
-	case 1:
-		return items[0]
-	}
-	return traceql.Value{Type: traceql.List, Items: items}
+	return traceql.OneOrList(items)
 }
 
 // holders returns the messages that have a scope's attributes, and the number of that field in them. It is not for the span's own.

@@ -289,7 +289,7 @@ func (d dice) combination(a, b naiveStage) naiveStage {
 func naiveAggregate(function string, values []any) any {
 	var numbers []float64
 	var sum float64
-	for _, v := range values {
+	for _, v := range naiveItems(naiveList(len(values), func(i int) any { return values[i] })) {
 		if n, ok := v.(float64); ok {
 			numbers, sum = append(numbers, n), sum+n
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"pail/internal/base/refusal"
 	"pail/internal/sched"
 )
 
@@ -18,7 +19,9 @@ type Evaluator struct {
 	charge func(bytes int) error
 	trace  *Trace
 	steps  int
-	err    error
+	// mostItems is the longest List that calculate has paid for.
+	mostItems int
+	err       error
 }
 
 // Evaluator returns an Evaluator, which charges for the spansets that it makes.
@@ -72,7 +75,7 @@ func (ev *Evaluator) value(e expr, of subject) Value {
 	case aggregate:
 		return ev.aggregate(e, of.spans)
 	case arithmetic:
-		return calculate(e.op, ev.value(e.left, of), ev.value(e.right, of))
+		return ev.calculate(e.op, ev.value(e.left, of), ev.value(e.right, of))
 	case comparison:
 		return BoolOf(ev.compare(&e, ev.value(e.left, of), ev.value(e.right, of)))
 	case logical:
@@ -81,11 +84,40 @@ func (ev *Evaluator) value(e expr, of subject) Value {
 		}
 		return BoolOf(ev.value(e.right, of).isTrue())
 	case not:
-		if v := ev.value(e.of, of); v.Type == Bool {
+		if v := ev.value(e.of, of); v.hasBool() {
 			return BoolOf(!v.isTrue())
 		}
 	}
 	return Value{}
+}
+
+var errTwoLists = refusal.Invalid.Errorf("arithmetic between two fields that both have several values in one span, as arrays, events and links do, is not supported")
+
+// calculate takes a List item by item.
+func (ev *Evaluator) calculate(op string, left, right Value) Value {
+	if left.Type != List && right.Type != List {
+		return calculate(op, left, right)
+	}
+	if len(left.Items) > 1 && len(right.Items) > 1 {
+		ev.err = cmp.Or(ev.err, errTwoLists)
+	}
+	n := len(left.Items) + len(right.Items)
+	if n > ev.mostItems { // the operand and the result are held together
+		ev.hold(2 * ValueBytes * (n - ev.mostItems))
+		ev.mostItems = n
+	}
+	if !ev.work(n) {
+		return Value{}
+	}
+	items := make([]Value, 0, n)
+	for a := range left.Each {
+		for b := range right.Each {
+			if v := calculate(op, a, b); v.Type != Nil {
+				items = append(items, v)
+			}
+		}
+	}
+	return OneOrList(items)
 }
 
 func isNil(e expr) bool {
@@ -124,22 +156,23 @@ func (ev *Evaluator) quantify(forAll bool, items []Value, test func(Value) bool)
 	return forAll
 }
 
-// aggregate leaves out the spans that have no number, and is Nil if that is all of them.
+// aggregate takes every number that the spans have, and is Nil if there is none.
 func (ev *Evaluator) aggregate(a aggregate, spans []int) (result Value) {
 	if a.function == "count" {
 		return IntOf(int64(len(spans)))
 	}
 	var count int64
 	for _, span := range spans {
-		v := ev.valueOf(a.of, span)
-		if !v.isMeasure() {
-			continue
-		}
-		switch count++; {
-		case count == 1, a.function == "min" && compare(v, result) < 0, a.function == "max" && compare(v, result) > 0:
-			result = v
-		case a.function == "sum" || a.function == "avg":
-			result = calculate("+", result, v)
+		for v := range ev.valueOf(a.of, span).Each {
+			if !v.isMeasure() || !ev.work(1) {
+				continue
+			}
+			switch count++; {
+			case count == 1, a.function == "min" && compare(v, result) < 0, a.function == "max" && compare(v, result) > 0:
+				result = v
+			case a.function == "sum" || a.function == "avg":
+				result = calculate("+", result, v)
+			}
 		}
 	}
 	if a.function == "avg" {

@@ -135,3 +135,8 @@ func (f Field) String() string {
 	}
 	return string(f.Scope) + "." + f.Key
 }
+
+// isOfParts reports whether each of a span's events or links may have the field.
+func (f Field) isOfParts() bool {
+	return f.Scope == EventScope || f.Scope == LinkScope || slices.Contains([]Intrinsic{EventName, EventTimeSinceStart, LinkTraceID, LinkSpanID}, f.Intrinsic)
+}

@@ -138,7 +138,7 @@ func (ev *Evaluator) Sample(s *Sample, values []Value) error {
 	m := ev.query.Metric
 	s.group = s.group[:0]
 	for _, g := range m.by {
-		s.group = append(s.group, ev.value(g.by, subject{values: values}))
+		s.group = append(s.group, g.keyOf(ev, values))
 	}
 	s.value = ev.value(m.of, subject{values: values})
 	if m.contrast != nil {

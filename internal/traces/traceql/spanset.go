@@ -96,11 +96,21 @@ func (h having) apply(ev *Evaluator, in spanset) []spanset {
 	return []spanset{in}
 }
 
+// keyOf returns what a span is grouped by. Of its events or links that is their distinct values, so two that are alike count as one.
+func (g grouping) keyOf(ev *Evaluator, values []Value) Value {
+	v := ev.value(g.by, subject{values: values})
+	if v.Type != List || !slices.ContainsFunc(appendFields(nil, g.by), Field.isOfParts) || !ev.work(len(v.Items)) {
+		return v
+	}
+	items := slices.SortedFunc(slices.Values(v.Items), Order)
+	return OneOrList(slices.CompactFunc(items, func(a, b Value) bool { return Order(a, b) == 0 }))
+}
+
 func (g grouping) apply(ev *Evaluator, in spanset) (groups []spanset) {
 	places := map[string]int{}
 	var key []byte
 	for _, span := range in.spans {
-		v := ev.valueOf(g.by, span)
+		v := g.keyOf(ev, ev.trace.Spans[span].Values)
 		if key = v.AppendKey(key[:0]); !ev.work(len(key) >> 8) {
 			return nil
 		}

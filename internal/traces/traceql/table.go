@@ -42,6 +42,7 @@ type Table struct {
 	charge func(bytes int) error
 	groups map[string]int
 	cells  map[cellKey]int
+	added  []Cell
 	key    []byte
 	// keyRoom is the size of key that has been charged for.
 	keyRoom int
@@ -69,16 +70,23 @@ func (m *Metric) Table(grid Grid, charge func(bytes int) error) *Table {
 	return &Table{metric: m, grid: grid, charge: charge, groups: map[string]int{}, cells: map[cellKey]int{}}
 }
 
-// Add adds the sample of a span, unless that has no number. The span must not start after the last point.
+// Add adds each number in the sample of a span. The span must not start after the last point.
 func (t *Table) Add(start uint64, s *Sample) error {
 	if t.metric.contrast != nil {
 		return t.addToContrast(start, s)
 	}
-	if !s.value.isMeasure() {
+	t.added = t.added[:0]
+	for item := range s.value.Each {
+		if !item.isMeasure() {
+			continue
+		}
+		v := item.Float()
+		t.added = append(t.added, Cell{t.grid.pointOf(start), t.metric.bucketOf(v), 1, v, v, v})
+	}
+	if len(t.added) == 0 {
 		return nil
 	}
-	v := s.value.Float()
-	return t.Merge(s.group, Cell{t.grid.pointOf(start), t.metric.bucketOf(v), 1, v, v, v})
+	return t.Merge(s.group, t.added...)
 }
 
 // Merge adds some cells of a group.

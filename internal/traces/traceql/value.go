@@ -68,7 +68,23 @@ func BoolOf(b bool) Value {
 	return Value{Type: Bool}
 }
 
-func (v Value) isTrue() bool { return v.Type == Bool && v.Number != 0 }
+// OneOrList returns Nil for no items, the item for one, and a List for more.
+func OneOrList(items []Value) Value {
+	switch len(items) {
+	case 0:
+		return Value{}
+	case 1:
+		return items[0]
+	}
+	return Value{Type: List, Items: items}
+}
+
+// isTrue needs one item of a List to be true, as a comparison with true does.
+func (v Value) isTrue() bool {
+	return v.Type == Bool && v.Number != 0 || slices.ContainsFunc(v.Items, Value.isTrue)
+}
+
+func (v Value) hasBool() bool { return v.Type == Bool || slices.ContainsFunc(v.Items, Value.hasBool) }
 
 // Float returns any number as a float.
 func (v Value) Float() float64 {
