@@ -3,7 +3,6 @@ package logs
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +41,7 @@ func answerAdded(ctx context.Context, earlier *source, request []byte) ([]byte, 
 	view.Visible = func(signal.Ref) bool { return true }
 	view.Blocks = func(minTime, maxTime int64) []signal.Block { return blocksOfStep(&earlier.view, minTime, maxTime) }
 	step := &source{tail: own, view: view}
-	return logql.Answer(ctx, step.masking(&added{step, earlier}), request)
+	return step.answer(ctx, &added{step, earlier}, request)
 }
 
 // blocksOfStep returns the blocks that may have rows of the view's step.
@@ -70,23 +69,20 @@ func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func
 		sel.Lines = true
 		sel.AllMetadata = true
 	}
-	o := a.newOnce(ctx)
-	o.mostLines = math.MaxInt // its two scans must share all, and a follower takes a smaller step if they do not fit
-	if err := a.passEarlierLines(ctx, sel, found, o); err != nil {
-		return err
+	own := a.newScan(found.isNew, a.query(sel), newConsumer)
+	if found.resent == (span{}) {
+		return a.scanInTurn(ctx, own)
 	}
-	return a.scanOnly(ctx, found.isNew, o, a.query(sel), newConsumer)
+	return a.scanInTurn(ctx, a.earlierLines(sel, found), own)
 }
 
-// passEarlierLines shows o the lines from before the step that a shipper may have sent again in it.
-func (a *added) passEarlierLines(ctx context.Context, sel *logql.Selection, found *candidates, o *once) error {
-	if found.resent == (span{}) {
-		return nil
-	}
-	lines := &logql.Selection{Matchers: sel.Matchers, Lines: true, AllMetadata: true}
+// earlierLines returns a scan that throws away the lines from before the step which a shipper may have sent again in it.
+func (a *added) earlierLines(sel *logql.Selection, found *candidates) *scan {
+	lines := &logql.Selection{Matchers: sel.Matchers, Contains: sel.Contains, Equals: sel.Equals, Clues: sel.Clues, Lines: true, AllMetadata: true}
 	lines.Window.Set(found.resent.minTime, found.resent.maxTime)
+	lines.Window.Narrow(sel.Window.Bounds())
 	discard := func(context.Context, *logql.Batch) error { return nil }
-	return a.earlier.scanOnly(ctx, found.retries.has, o, &block.Query{Selection: lines}, func() logql.Consumer { return discard })
+	return a.earlier.newScan(found.retries.has, &block.Query{Selection: lines}, func() logql.Consumer { return discard })
 }
 
 // span encloses some groups. Its zero value is empty.
@@ -133,7 +129,7 @@ const (
 )
 
 func (c *candidates) add(h *group.Header) error {
-	if _, err := c.groups.count(h); err != nil {
+	if _, _, err := c.groups.add(h.ID, group.Rank{}); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -161,7 +157,7 @@ func (c *candidates) addEarlier(h *group.Header) (err error) {
 		c.resent = c.resent.with(h)
 	}
 	if overlaps || c.groups.has(h.ID) {
-		_, err = c.retries.count(h)
+		_, _, err = c.retries.add(h.ID, group.Rank{})
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package logs
 
 import (
-	"math"
 	"sync"
 	"unsafe"
 
@@ -24,38 +23,28 @@ type counted struct {
 type slot struct {
 	serial uint64
 	key    uint32
-	// from is the low half of the millisecond from which on the group's rows are counted.
-	from uint32
+	// The rank of its first copy.
+	worth   uint32
+	arrival int64
 }
 
 func (s *slot) empty() bool { return s.serial == 0 && s.key == 0 }
 
-// count notes some rows of one copy of a group. It returns the time before which they count, and zero if none does.
-//
-// That is all of the first copy and nothing of the others, unless the retention of an
-// older build has cut the first copy. It then lacks the rows before some millisecond.
-func (c *counted) count(h *group.Header) (before int64, err error) {
+// add notes a copy of a group. It returns the rank of the first that it was given, and whether that is this one.
+func (c *counted) add(id group.ID, rank group.Rank) (first group.Rank, isNew bool, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if 4*c.used >= 3*len(c.slots) {
 		if err := c.grow(); err != nil {
-			return 0, err
+			return first, false, err
 		}
 	}
-	from := group.Millis(h.MinTime)
-	s := c.find(h.Serial, serviceOf(h.Key))
-	if s.empty() {
-		*s = slot{h.Serial, serviceOf(h.Key), uint32(from)}
+	s := c.find(id.Serial, serviceOf(id.Key))
+	if isNew = s.empty(); isNew {
+		*s = slot{id.Serial, serviceOf(id.Key), rank.Worth, rank.Arrival}
 		c.used++
-		return math.MaxInt64, nil
 	}
-	earlier := int64(int32(s.from - uint32(from)))
-	if earlier <= 0 {
-		return 0, nil
-	}
-	s.from = uint32(from)
-	before, _ = group.Nanos(from+earlier, 0)
-	return before, nil
+	return group.Rank{Worth: s.worth, Arrival: s.arrival}, isNew, nil
 }
 
 func (c *counted) has(id group.ID) bool {

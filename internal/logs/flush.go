@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	"pail/internal/base/keys"
 	"pail/internal/columns"
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
-	"pail/internal/logs/logql/pipeline"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -18,12 +18,12 @@ import (
 // Flush holds each stream's labels once, a few bytes for each group, and two row
 // groups for each class of lateness. That is less than a tail takes for the same chunks.
 func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
-	f := flush{chunks: chunks}
+	f := flush{chunks: chunks, oldKeys: map[uint64]uint64{}}
 	median, err := f.gather(ctx, r)
 	if err != nil {
 		return err
 	}
-	if err := columns.Sort(ctx, f.groups, f.compare); err != nil {
+	if err := f.sort(ctx); err != nil {
 		return err
 	}
 
@@ -35,7 +35,7 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 	var decoder group.Decoder
 	for rest := f.groups; len(rest) > 0; {
 		origins, copies := f.copiesOfFirst(rest)
-		ref := f.earliest(&decoder, rest[:copies])
+		ref := f.best(&decoder, rest[:copies])
 		rest = rest[copies:]
 		labels, g := f.at(ref)
 		rows, err := decoder.Decode(&g, group.Whole)
@@ -63,6 +63,8 @@ type flush struct {
 	groups []groupRef
 	folder block.Folder
 	copies []signal.Origin // a buffer
+	// oldKeys has, by serial, the keys of the groups that an earlier release stored, and whose retries have another.
+	oldKeys map[uint64]uint64
 }
 
 // groupRef locates a group, and has what it takes to sort most of them.
@@ -85,22 +87,22 @@ func (f *flush) copiesOfFirst(groups []groupRef) (origins block.Origins, copies 
 	return block.Join(f.copies), copies
 }
 
-// earliest returns the copy of a group that arrived first, where that makes a difference.
-func (f *flush) earliest(d *group.Decoder, copies []groupRef) groupRef {
-	arrival := func(g *group.Group) int64 {
-		rows, err := d.Decode(g, &group.Wanted{Metadata: []string{pipeline.DelayName}})
+// best returns the copy of a group that counts.
+func (f *flush) best(d *group.Decoder, copies []groupRef) groupRef {
+	rank := func(g *group.Group) group.Rank {
+		rows, err := d.Decode(g, &group.Wanted{AllMetadata: true})
 		if err != nil {
-			return 0 // so it is chosen, and fails the flush
+			return group.Rank{Worth: math.MaxUint32} // so it is chosen, and fails the flush
 		}
-		return rows.Arrival()
+		return group.RankOf(g.ID, rows)
 	}
 	return slices.MinFunc(copies, func(a, b groupRef) int {
 		_, x := f.at(a)
 		_, y := f.at(b)
-		if bytes.Equal(x.Columns, y.Columns) {
+		if x.ID == y.ID && bytes.Equal(x.Columns, y.Columns) {
 			return 0
 		}
-		return cmp.Compare(arrival(&x), arrival(&y))
+		return rank(&x).Compare(rank(&y))
 	})
 }
 
@@ -145,7 +147,36 @@ func (f *flush) gather(ctx context.Context, r keys.Range) (median int64, err err
 	return group.Millis(times[len(times)/2]), nil
 }
 
+// sort brings the copies of a group together, though they may have two keys.
+func (f *flush) sort(ctx context.Context) error {
+	bySerial := func(x, y group.Header) int { return cmp.Compare(x.Serial, y.Serial) }
+	if err := columns.Sort(ctx, f.groups, func(a, b groupRef) int { return f.compareBy(a, b, bySerial) }); err != nil {
+		return err
+	}
+	var last group.ID
+	for _, ref := range f.groups {
+		_, g := f.at(ref)
+		if g.Serial != last.Serial || g.IsShipped() == last.IsShipped() {
+			last = g.ID
+		} else if g.IsShipped() {
+			f.oldKeys[g.Serial] = last.Key
+		} else {
+			f.oldKeys[g.Serial] = g.Key
+		}
+	}
+	return columns.Sort(ctx, f.groups, f.compare)
+}
+
 func (f *flush) compare(a, b groupRef) int {
+	return f.compareBy(a, b, func(x, y group.Header) int {
+		x.Key = cmp.Or(f.oldKeys[x.Serial], x.Key)
+		y.Key = cmp.Or(f.oldKeys[y.Serial], y.Key)
+		return x.Compare(&y)
+	})
+}
+
+// compareBy orders groups by stream and last time, and then by their headers.
+func (f *flush) compareBy(a, b groupRef, headers func(x, y group.Header) int) int {
 	if a.stream != b.stream {
 		return a.stream.Compare(b.stream)
 	}
@@ -154,5 +185,5 @@ func (f *flush) compare(a, b groupRef) int {
 	}
 	_, x := f.at(a)
 	_, y := f.at(b)
-	return x.Compare(&y.Header)
+	return headers(x.Header, y.Header)
 }

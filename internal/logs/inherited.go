@@ -8,8 +8,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"pail/internal/base/keys"
 	"pail/internal/logs/block"
+	"pail/internal/logs/derive"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
@@ -20,10 +23,11 @@ import (
 // never changes and is in every snapshot that has the retry, so the shard looks for itself, and asks no other.
 
 // findInherited returns the selected groups of the view that an earlier release has stored outside it.
-func (s *source) findInherited(ctx context.Context, sel *logql.Selection) (retries block.Groups, err error) {
+func (s *source) findInherited(ctx context.Context, sel *logql.Selection) (block.Groups, error) {
 	if s.view.Inherited == nil {
-		return nil, nil
+		return block.Groups{}, nil
 	}
+	var retries []group.Header
 	minTime, maxTime := sel.Window.Bounds()
 	minTime = max(minTime, 0)
 	for _, rest := range restOfServices(s.view.Keys) {
@@ -32,13 +36,23 @@ func (s *source) findInherited(ctx context.Context, sel *logql.Selection) (retri
 		for _, times := range joinSpans(s.view.Inherited.Spans(rest, group.Millis(minTime), group.Millis(maxTime))) {
 			found, err := own.retriesOf(ctx, rest, streamsBetween(sel, max(times.minTime, minTime), min(times.maxTime, maxTime)))
 			if err != nil {
-				return nil, err
+				return block.Groups{}, err
 			}
 			retries = append(retries, found...)
 		}
 	}
-	retries.Sort()
-	return retries, s.Charge(copyBytes * int64(len(retries)))
+	return block.GroupsOf(retries), s.Charge(copyBytes * int64(len(retries)))
+}
+
+// allowForOldLevels drops the hints about the level where a row and its retry may have two. They would choose the copy that counts.
+func (s *source) allowForOldLevels(sel *logql.Selection) {
+	isLevel := func(l labels.Label) bool { return l.Name == derive.LevelName }
+	if s.view.Inherited == nil || !slices.ContainsFunc(sel.Equals, isLevel) {
+		return
+	}
+	if minTime, maxTime := sel.Window.Bounds(); len(s.view.Inherited.Spans(s.view.Keys, group.Millis(minTime), group.Millis(maxTime))) > 0 {
+		sel.Equals = slices.DeleteFunc(slices.Clone(sel.Equals), isLevel)
+	}
 }
 
 // restOfServices returns the keys that r lacks of the services at its two ends.
@@ -69,7 +83,7 @@ func joinSpans(all []signal.Contents) (joined []span) {
 var errManyGroups = errors.New("too many groups to remember at once")
 
 // retriesOf is findInherited for a view of one service, and some other keys of that.
-func (s *source) retriesOf(ctx context.Context, rest keys.Range, sel *logql.Selection) (retries block.Groups, err error) {
+func (s *source) retriesOf(ctx context.Context, rest keys.Range, sel *logql.Selection) (retries []group.Header, err error) {
 	shipped, err := s.shippedGroups(ctx, sel)
 	if minTime, maxTime := sel.Window.Bounds(); errors.Is(err, errManyGroups) {
 		middle := minTime + (maxTime-minTime)/2
@@ -87,7 +101,7 @@ func (s *source) retriesOf(ctx context.Context, rest keys.Range, sel *logql.Sele
 		times = times.with(&h)
 	}
 	var mu sync.Mutex
-	var unsure block.Groups
+	var unsure []group.Header
 	meet := func(other *group.Header) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -152,6 +166,6 @@ func (s *source) hasKeyOfStream(ctx context.Context, sel *logql.Selection, h *gr
 		return nil
 	}
 	wanted := func(id group.ID) bool { return id == h.ID }
-	err = s.scanAll(ctx, wanted, s.newOnce(ctx), &block.Query{Selection: whole}, func() logql.Consumer { return look })
+	err = s.scanThrough(ctx, s.newOnce(ctx), s.newScan(wanted, &block.Query{Selection: whole}, func() logql.Consumer { return look }))
 	return has, err
 }

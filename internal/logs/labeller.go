@@ -64,8 +64,8 @@ func (l *labeller) add(r group.Row, severity int32) error {
 	if level, needed := l.level(severity, r.Line); needed {
 		l.pairs = append(append(l.pairs[:0], r.Pairs...), levelPairs[level]...)
 		r.Pairs = l.pairs
-		if numbered := l.numbered(severity); numbered != level {
-			r.Level = numbered
+		if numbered := l.numbered(severity); numbered != level && numbered != derive.Unknown {
+			r.Extra = append(r.Extra, levelPairs[numbered]...)
 		}
 	}
 	return l.builder.Add(r)

@@ -43,8 +43,8 @@ func (sc *scan) visitFirst(ctx context.Context, read, again func(context.Context
 
 // keep returns those of some rows of a group that count at this visit, or nil.
 func (sc *scan) keep(v *visit, h *group.Header, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
-	if sc.later == nil {
-		kept, putOff, err := sc.once.keep(h, b, prints)
+	if sc.once.later == nil {
+		kept, putOff, err := sc.once.keep(sc.sel, h, b, prints)
 		if putOff {
 			v.putOff = append(v.putOff, h.Serial)
 			v.span = v.with(h)
@@ -54,66 +54,84 @@ func (sc *scan) keep(v *visit, h *group.Header, b *logql.Batch, prints []uint64)
 	if _, found := slices.BinarySearch(v.putOff, h.Serial); !found || len(prints) == 0 {
 		return nil, nil
 	}
-	return sc.later.keepLater(h, b, prints, sc.once)
+	return sc.once.keepLater(sc.sel, h, b, prints)
 }
 
-// visitAgain hands over the lines that were put off.
-func (sc *scan) visitAgain(ctx context.Context) error {
-	if len(sc.visits) == 0 {
+// visitAgain has some scans hand over the lines that o has put off.
+func (s *source) visitAgain(ctx context.Context, o *once, scans []*scan) error {
+	if o.putOff == 0 {
 		return nil
 	}
-	from := int64(0)
-	for _, to := range append(sc.once.cuts(), math.MaxInt64) {
-		sc.later = sc.newOnce(ctx)
-		sc.later.earliest = nil
-		sc.later.due = span{from, to}
-		var tasks []task
-		for _, v := range sc.visits {
-			if v.minTime <= to && from <= v.maxTime {
-				tasks = append(tasks, task{minTime: max(v.minTime, from), maxTime: min(v.maxTime, to), run: func(ctx context.Context) ([]task, error) { return nil, v.again(ctx, v) }})
+	var from lineKey
+	for _, before := range append(o.cuts(), lineKey{math.MaxInt64, math.MaxUint64}) {
+		o.later = s.newOnce(ctx)
+		o.later.dueFrom = from
+		o.later.dueBefore = before
+		for _, sc := range scans {
+			if err := runTasks(ctx, sc.sel, sc.visitsBetween(from.time, before.time)); err != nil {
+				return err
 			}
 		}
-		if err := runTasks(ctx, sc.sel, tasks); err != nil || to == math.MaxInt64 {
-			return err
-		}
-		sc.later.groups.release()
-		_ = sc.Charge(-sc.later.charged) // giving back cannot fail
-		from = to + 1
+		o.later.groups.release()
+		_ = s.Charge(-o.later.charged) // giving back cannot fail
+		from = before
 	}
 	return nil
 }
 
-// samplesPerCut is how many of the times that are put off once notes, for each stretch.
+func (sc *scan) visitsBetween(from, to int64) (tasks []task) {
+	for _, v := range sc.visits {
+		if v.minTime <= to && from <= v.maxTime {
+			tasks = append(tasks, task{minTime: max(v.minTime, from), maxTime: min(v.maxTime, to), run: func(ctx context.Context) ([]task, error) { return nil, v.again(ctx, v) }})
+		}
+	}
+	return tasks
+}
+
+// lineKey orders the lines that are put off, so that those of one time can be divided too.
+type lineKey struct {
+	time  int64
+	print uint64
+}
+
+func (p lineKey) compare(o lineKey) int {
+	return cmp.Or(cmp.Compare(p.time, o.time), cmp.Compare(p.print, o.print))
+}
+
+// samplesPerCut is how many of the lines that are put off once notes, for each stretch.
 const samplesPerCut = 16
 
 // putsOff reports whether a line is left for later, and otherwise notes that it is known.
-func (o *once) putsOff(print uint64, time int64) bool {
-	if o.known[print] || len(o.known) < o.mostLines {
-		o.known[print] = true
+func (o *once) putsOff(line lineKey) bool {
+	if o.known[line.print] || len(o.known) < o.mostLines {
+		o.known[line.print] = true
 		return false
 	}
 	if o.putOff++; o.putOff%max(o.mostLines/samplesPerCut, 1) == 0 {
-		o.samples = append(o.samples, time)
+		o.samples = append(o.samples, line)
 	}
 	return true
 }
 
-// cuts returns the last times of stretches that each have about mostLines of what was put off.
-func (o *once) cuts() (cuts []int64) {
-	slices.Sort(o.samples)
+// cuts returns the ends of stretches that each have about mostLines of what was put off.
+func (o *once) cuts() (cuts []lineKey) {
+	slices.SortFunc(o.samples, lineKey.compare)
 	for i := samplesPerCut; i < len(o.samples); i += samplesPerCut {
 		cuts = append(cuts, o.samples[i])
 	}
 	return slices.Compact(cuts)
 }
 
-// keepLater is keep for the lines that first has put off, and that are due.
-func (o *once) keepLater(h *group.Header, b *logql.Batch, prints []uint64, first *once) (*logql.Batch, error) {
-	if before, err := o.groups.count(h); before == 0 { // one visit to the tail may meet a retry too
+// keepLater is keep for the lines that o has put off, and that are due.
+func (o *once) keepLater(sel *logql.Selection, h *group.Header, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
+	later := o.later
+	// One visit to the tail may meet a retry too.
+	if first, err := o.isFirstOfGroup(&later.groups, h.ID, group.RankWithin(sel, h.ID, b)); !first || err != nil {
 		return nil, err
 	}
-	return o.only(b, func(row int) bool {
-		isDue := o.due.minTime <= b.Times[row] && b.Times[row] <= o.due.maxTime
-		return isDue && prints[row] != 0 && !first.known[prints[row]] && o.isFirstOfLine(h, b, row, prints[row])
+	return later.only(b, func(row int) bool {
+		line := lineKey{b.Times[row], prints[row]}
+		isDue := later.dueFrom.compare(line) <= 0 && line.compare(later.dueBefore) < 0
+		return isDue && line.print != 0 && !o.known[line.print] && later.isFirstOfLine(h, line.print, rankOfLine(sel, h, b, row))
 	})
 }

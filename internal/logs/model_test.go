@@ -85,6 +85,9 @@ func drawExport(t *rapid.T, r *request) {
 			put(record.Attributes(), metadata.Draw(t, "metadata"), l.metadata)
 			if rapid.Bool().Draw(t, "severe") {
 				record.SetSeverityText("b")
+				if sent := l.metadata["severity_text"]; sent != "" && sent != "b" {
+					l.metadata["severity_text_2"] = sent
+				}
 				l.metadata["severity_text"] = "b"
 			}
 			record.SetTimestamp(pcommon.Timestamp(l.time))

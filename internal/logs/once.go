@@ -13,30 +13,31 @@ import (
 	"pail/internal/signal"
 )
 
-// once lets through the first copy that a scan meets of each group, and of each line that a shipper has sent again.
+// once lets through one copy of each group, and of each line that a shipper has sent again: the first that its choices allow.
 // If one write has a line n times and no write has it more often, it counts n times. It is safe for concurrent use.
 type once struct {
 	groups counted
 	size   atomic.Int64 // how many groups and lines it has been shown
 
-	mu     sync.Mutex
-	memory signal.Tab
+	mu      sync.Mutex
+	memory  signal.Tab
+	charged int64
+	choices *choices
 	// inWrite counts a line's equals in each write.
 	inWrite map[copyID]uint32
-	// Copies differ in their arrival, which orders lines of one time, and the earliest must count. passed has the earliest that was
-	// met, and missed says that a later one was let through before it. The scan is then made again, with passed as its earliest.
-	passed, earliest map[copyID]int64
-	missed           bool
-	charged          int64
+	// passed has the least rank that was met of each line.
+	passed map[copyID]int64
 
 	// known has the prints of up to mostLines lines. The others are put off: see visit.
 	known             map[uint64]bool
 	mostLines, putOff int
-	samples           []int64 // of their times
-	due               span    // if o is for those
+	samples           []lineKey // of those
+	// later takes them when they are visited again, as far as they are from dueFrom on, and before dueBefore.
+	later              *once
+	dueFrom, dueBefore lineKey
 }
 
-// copyID is a group's serial and zero, or a line's fingerprint and its number among its equals. In once.inWrite the number is the write's.
+// copyID is a line's fingerprint and its number among its equals. In once.inWrite the number is the write's.
 type copyID struct {
 	hash   uint64
 	number uint32
@@ -46,7 +47,7 @@ const copyBytes = 64 // of an entry in a map
 
 func (s *source) newOnce(ctx context.Context) *once {
 	o := &once{
-		groups: counted{charge: s.Charge}, earliest: s.earliest, mostLines: s.mostLines(ctx),
+		groups: counted{charge: s.Charge}, choices: s.takeChoices(), mostLines: s.mostLines(ctx),
 		inWrite: map[copyID]uint32{}, passed: map[copyID]int64{}, known: map[uint64]bool{},
 	}
 	o.memory.Charge = func(bytes int64) error {
@@ -57,28 +58,42 @@ func (s *source) newOnce(ctx context.Context) *once {
 }
 
 // keep returns those of some rows of a group that count, or nil, and whether it has put off any. Prints is empty, or has their group.Fingerprints.
-func (o *once) keep(h *group.Header, b *logql.Batch, prints []uint64) (kept *logql.Batch, putOff bool, err error) {
+func (o *once) keep(sel *logql.Selection, h *group.Header, b *logql.Batch, prints []uint64) (kept *logql.Batch, putOff bool, err error) {
 	o.size.Add(int64(1 + len(prints)))
-	if arrival := b.Arrival(); arrival != 0 {
-		if first, err := o.isFirstOfGroup(h.Serial, arrival); !first {
-			return nil, false, err
-		}
-	}
-	before, err := o.groups.count(h)
-	if err != nil || before == 0 {
+	if first, err := o.isFirstOfGroup(&o.groups, h.ID, group.RankWithin(sel, h.ID, b)); !first || err != nil {
 		return nil, false, err
 	}
-	if len(prints) == 0 || before != math.MaxInt64 { // only a group from before there were prints can have been cut
-		return b.Before(before), false, nil
+	if len(prints) == 0 {
+		return b, false, nil
 	}
 	kept, err = o.only(b, func(row int) bool {
-		if prints[row] != 0 && o.putsOff(prints[row], b.Times[row]) {
+		if prints[row] != 0 && o.putsOff(lineKey{b.Times[row], prints[row]}) {
 			putOff = true
 			return false
 		}
-		return prints[row] == 0 || o.isFirstOfLine(h, b, row, prints[row])
+		return prints[row] == 0 || o.isFirstOfLine(h, prints[row], rankOfLine(sel, h, b, row))
 	})
 	return kept, putOff, err
+}
+
+// isFirstOfGroup reports whether to let a copy through, and adds it to those that were.
+func (o *once) isFirstOfGroup(passed *counted, id group.ID, rank group.Rank) (bool, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c := o.choices
+	if best, known := c.groups[id.Serial]; known && best.Compare(rank) < 0 {
+		return false, nil
+	}
+	first, isNew, err := passed.add(id, rank)
+	if isNew || err != nil || first == rank {
+		return isNew, err
+	}
+	c.groups[id.Serial] = first
+	if rank.Compare(first) < 0 {
+		c.groups[id.Serial] = rank
+		c.missedGroup = true
+	}
+	return false, o.memory.Add(copyBytes)
 }
 
 // only is Batch.Only under o's lock, and pays for what that adds to o.
@@ -90,31 +105,35 @@ func (o *once) only(b *logql.Batch, wanted func(row int) bool) (*logql.Batch, er
 	return b, o.memory.Add(copyBytes * (len(o.inWrite) + len(o.passed) + len(o.known)/2 - before))
 }
 
-func (o *once) isFirstOfLine(h *group.Header, b *logql.Batch, row int, print uint64) bool {
+// rankOfLine is least for the copy that gives a line its place among those of its time. A shipper goes on through its file, so the
+// order in which lines first arrive is theirs. A line that has no arrival was stored by an earlier release. If that has a place, its write has all
+// the lines of its time, and otherwise nothing is known.
+func rankOfLine(sel *logql.Selection, h *group.Header, b *logql.Batch, row int) int64 {
+	if !sel.Ordered {
+		return math.MinInt64
+	}
+	if arrival := pipeline.Arrival(b.Times[row], b.Metadata(row)); arrival != 0 {
+		return arrival
+	}
+	if slices.ContainsFunc(b.Metadata(row), func(p logql.Pair) bool { return string(p.Name) == pipeline.PlaceName }) {
+		return -int64(h.Write())
+	}
+	return math.MaxInt64 - int64(h.Write())
+}
+
+func (o *once) isFirstOfLine(h *group.Header, print uint64, rank int64) bool {
 	ofWrite := copyID{print, h.Write()}
 	o.inWrite[ofWrite]++
-	arrival := pipeline.Arrival(b.Times[row], b.Metadata(row))
-	if !slices.ContainsFunc(b.Metadata(row), func(p logql.Pair) bool { return pipeline.IsHidden(string(p.Name)) }) {
-		arrival = math.MaxInt64 // a copy that knows its place is better
-	}
-	return o.isFirst(copyID{print, o.inWrite[ofWrite]}, arrival)
-}
-
-func (o *once) isFirstOfGroup(serial uint64, arrival int64) (bool, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	err := o.memory.Add(copyBytes)
-	return err == nil && o.isFirst(copyID{hash: serial}, arrival), err
-}
-
-func (o *once) isFirst(id copyID, arrival int64) bool {
-	if least, known := o.earliest[id]; known && arrival > least {
+	id := copyID{print, o.inWrite[ofWrite]}
+	if least, known := o.choices.lines[id]; known && rank > least {
 		return false
 	}
 	passed, isCopy := o.passed[id]
-	if !isCopy || arrival < passed {
-		o.passed[id] = arrival
-		o.missed = o.missed || isCopy
+	if !isCopy || rank < passed {
+		o.passed[id] = rank
+	}
+	if isCopy && rank < passed {
+		o.choices.missedLines = o.passed
 	}
 	return !isCopy
 }

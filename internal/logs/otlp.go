@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -42,6 +43,8 @@ func (d *otlpDecoder) release() {
 	}
 	d.builder, d.labeller.builder = nil, nil
 	d.plain.forget()
+	d.hidden = nil
+	d.scopeFields = [2][]byte{}
 	otlpDecoders.Put(d)
 }
 
@@ -71,6 +74,11 @@ type otlpDecoder struct {
 	// speller is one of these three, for the pairs being gathered.
 	speller                       *speller
 	ofResource, ofScope, ofRecord speller
+	// hidden has what is lost where a field and an attribute have one name. The first hiddenInScope hold for all the scope's records.
+	hidden        []spelt
+	hiddenInScope int
+	// scopeFields has the values of scopeFieldNames.
+	scopeFields [2][]byte
 }
 
 // gatherFor begins the pairs of a resource, a scope or a record.
@@ -141,7 +149,10 @@ func (d *otlpDecoder) takePromotion() func(name string) bool {
 
 func (d *otlpDecoder) scopeLogs(message []byte) error {
 	d.gatherFor(&d.ofScope, &d.ofResource)
+	d.hidden = nil
+	d.scopeFields = [2][]byte{}
 	err := d.keepApart(eachField(message, 1, d.scope))
+	d.hiddenInScope = len(d.hidden)
 	if err == nil {
 		err = d.ofScope.share(d.pairs, d.builder)
 	}
@@ -159,6 +170,7 @@ func (d *otlpDecoder) scopeLogs(message []byte) error {
 		return err
 	}
 	d.plain.enter(&d.ofScope)
+	d.plain.givenUp = d.plain.givenUp || d.hiddenInScope > 0
 	return eachField(message, 2, func(record []byte) error {
 		err := d.record(record)
 		if errors.Is(err, errTooDeep) || errors.Is(err, group.ErrLongRow) {
@@ -198,7 +210,8 @@ func (d *otlpDecoder) scope(message []byte) error {
 	if err == nil {
 		err = eachField(message, 3, d.attribute)
 	}
-	return cmp.Or(err, d.add("scope_name", name), d.add("scope_version", version))
+	d.scopeFields = [2][]byte{name, version}
+	return cmp.Or(err, d.add(scopeFieldNames[0], name), d.add(scopeFieldNames[1], version))
 }
 
 // record is the fields of a LogRecord but its attributes.
@@ -211,7 +224,7 @@ func (d *otlpDecoder) record(message []byte) error {
 	var r record
 	if pairs, ok := d.plain.read(message, &r, &d.labeller.own); ok {
 		if body, err := readValue(r.body); err == nil {
-			return d.addRow(&r, body, pairs)
+			return d.addRow(&r, body, pairs, nil)
 		}
 	}
 	d.plain.givenUp = true
@@ -235,6 +248,10 @@ func (d *otlpDecoder) anyRecord(message []byte) error {
 		return err
 	}
 	attributes := len(d.speller.spellings)
+	d.hidden = d.hidden[:d.hiddenInScope]
+	for i, name := range scopeFieldNames {
+		d.noteHidden(name, d.scopeFields[i], d.speller.sentAs(d.pairs, name))
+	}
 	err = cmp.Or(
 		d.add("severity_text", r.severityText),
 		d.addNumber("severity_number", int64(int32(r.severity))),
@@ -250,15 +267,39 @@ func (d *otlpDecoder) anyRecord(message []byte) error {
 		return err
 	}
 	d.labeller.own.Set(d.list)
-	return d.addRow(&r, body, d.pairs)
+	extra, err := d.renameHidden()
+	if err != nil {
+		return err
+	}
+	return d.addRow(&r, body, d.pairs, extra)
 }
 
-func (d *otlpDecoder) addRow(r *record, body value, pairs []byte) error {
+// noteHidden keeps a value whose name another takes.
+func (d *otlpDecoder) noteHidden(name string, value, by []byte) {
+	if len(value) > 0 && len(by) > 0 && !bytes.Equal(value, by) {
+		d.hidden = append(d.hidden, spelt{Pair: logql.Pair{Name: []byte(name), Value: bytes.Clone(value)}})
+	}
+}
+
+// renameHidden returns the hidden pairs under names that the record leaves free.
+func (d *otlpDecoder) renameHidden() (pairs []byte, err error) {
+	if len(d.hidden) == 0 {
+		return nil, nil
+	}
+	moved := slices.Clone(d.hidden)
+	tried := d.speller.rename(moved)
+	for _, p := range moved {
+		pairs = group.AppendPair(pairs, p.Name, p.Value)
+	}
+	return pairs, d.builder.Spend(tried)
+}
+
+func (d *otlpDecoder) addRow(r *record, body value, pairs, extra []byte) error {
 	line, err := body.text(&d.line)
 	if err != nil {
 		return err
 	}
-	row := group.Row{Time: cmp.Or(r.time, r.observed), Observed: r.observed, Line: line, Pairs: pairs}
+	row := group.Row{Time: cmp.Or(r.time, r.observed), Observed: r.observed, Line: line, Pairs: pairs, Extra: extra}
 	return d.labeller.add(row, int32(r.severity))
 }
 
@@ -286,6 +327,7 @@ func (r *record) set(f *pack.Fields) {
 }
 
 func (d *otlpDecoder) add(name string, value []byte) (err error) {
+	d.noteHidden(name, d.speller.sentAs(d.pairs, name), value)
 	d.pairs, err = d.speller.gather(d.pairs, []byte(name), value, asSent)
 	return err
 }

@@ -26,6 +26,9 @@ const (
 // fieldNames are those that a record's own fields have as metadata.
 var fieldNames = []string{"severity_text", "severity_number", "trace_id", "span_id", "flags", "event_name"}
 
+// scopeFieldNames are those of its scope's fields.
+var scopeFieldNames = []string{"scope_name", "scope_version"}
+
 // plainReader reads in one pass the records that need no repair, as nearly all are: they are short and
 // well formed, no attribute is a map, and no name hides another. It cleans and hashes a key when it first meets it.
 //
@@ -63,7 +66,10 @@ type plainAttribute struct {
 func (p *plainReader) enter(outer *speller) {
 	p.outer = outer
 	p.scope++
-	p.givenUp = slices.ContainsFunc(fieldNames, func(name string) bool { return outer.isHiddenBy(xxh3.HashString(name), asSent) })
+	p.givenUp = slices.ContainsFunc(fieldNames, func(name string) bool {
+		_, found := outer.find(xxh3.HashString(name))
+		return found
+	})
 }
 
 // read returns the pairs of a record until the next call, and sets r and own. It reports whether the record is plain.
@@ -125,7 +131,7 @@ func (p *plainReader) addAttribute(message []byte) bool {
 	}
 	name := p.nameOf(key)
 	if name.clearIn != p.scope {
-		if name.text == "" || p.outer.isHiddenBy(name.hash, name.spelling) || slices.Contains(fieldNames, name.text) {
+		if name.text == "" || p.outer.isHiddenBy(name.hash, name.spelling) || slices.Contains(fieldNames, name.text) || slices.Contains(scopeFieldNames, name.text) {
 			return false
 		}
 		name.clearIn = p.scope

@@ -26,7 +26,8 @@ const (
 // scan is one call of source.Scan.
 type scan struct {
 	*source
-	sel         *logql.Selection
+	query       *block.Query
+	sel         *logql.Selection // the query's
 	newConsumer func() logql.Consumer
 	// wanted, unless it is nil, chooses among the groups. The rows of shipped ones must then be whole.
 	wanted  func(group.ID) bool
@@ -39,9 +40,8 @@ type scan struct {
 	busy chan struct{}
 	mu   sync.Mutex
 	idle []*worker
-	// visits have put off lines, which pass through later.
+	// visits have put off lines.
 	visits []*visit
-	later  *once
 }
 
 // worker is what a task needs to decode rows and hand them over.
@@ -77,40 +77,58 @@ type decoders struct {
 var decoderPool = sync.Pool{New: func() any { return new(decoders) }}
 
 func (s *source) Scan(ctx context.Context, sel *logql.Selection, newConsumer func() logql.Consumer) error {
-	return s.scanOnly(ctx, nil, s.newOnce(ctx), &block.Query{Selection: sel}, newConsumer)
+	return s.scanInTurn(ctx, s.newScan(nil, &block.Query{Selection: sel}, newConsumer))
 }
 
-// scanOnly is Scan for some of the groups, and for what o has not yet let through.
-func (s *source) scanOnly(ctx context.Context, wanted func(group.ID) bool, o *once, q *block.Query, newConsumer func() logql.Consumer) (err error) {
-	if q.Without, err = s.findInherited(ctx, q.Selection); err != nil {
-		return err
+func (s *source) newScan(wanted func(group.ID) bool, q *block.Query, newConsumer func() logql.Consumer) *scan {
+	return &scan{source: s, query: q, sel: q.Selection, newConsumer: newConsumer, wanted: wanted, needles: needlesOf(q.Selection)}
+}
+
+// scanInTurn runs some scans. Each hands over only the rows of which none before it has met a copy.
+func (s *source) scanInTurn(ctx context.Context, scans ...*scan) (err error) {
+	o := s.newOnce(ctx)
+	for _, sc := range scans {
+		sc.allowForOldLevels(sc.sel)
+		if sc.query.Without, err = sc.findInherited(ctx, sc.sel); err != nil {
+			return err
+		}
 	}
-	return s.scanAll(ctx, wanted, o, q, newConsumer)
+	return s.scanThrough(ctx, o, scans...)
 }
 
-// scanAll is scanOnly, whatever lies outside the view.
-func (s *source) scanAll(ctx context.Context, wanted func(group.ID) bool, o *once, q *block.Query, newConsumer func() logql.Consumer) error {
-	sel := q.Selection
-	sc := &scan{source: s, sel: sel, newConsumer: newConsumer, wanted: wanted, once: o, busy: make(chan struct{}, sched.Cores(ctx))}
-	sc.needles = needlesOf(sel)
-	blocks := s.blocksOf(sel)
-	tasks := s.blockTasks(blocks, q, s.planBlock(sc.scanStretch))
-	err := s.withVisible(ctx, sel, func(groups []*entry) error {
-		groups = slices.DeleteFunc(groups, func(g *entry) bool { return q.Without.Has(&g.Header) })
-		sc.rivals = block.Rivals{Blocks: blocks, Room: columns.Borrowed(s.view), Borrow: s.view.Borrow, InTail: timesAmong(groups), Resent: func(id group.ID) { sc.resent.LoadOrStore(id, nil) }}
+// scanThrough is scanInTurn, whatever lies outside the view.
+func (s *source) scanThrough(ctx context.Context, o *once, scans ...*scan) error {
+	defer o.groups.release()
+	for _, sc := range scans {
+		sc.once = o
+		sc.busy = make(chan struct{}, sched.Cores(ctx))
+		defer sc.dismiss(ctx)
+		if err := sc.start(ctx); err != nil {
+			return err
+		}
+	}
+	return s.visitAgain(ctx, o, scans)
+}
+
+// start hands over all but the lines that are put off.
+func (sc *scan) start(ctx context.Context) error {
+	blocks := sc.blocksOf(sc.sel)
+	tasks := sc.blockTasks(blocks, sc.query, sc.planBlock(sc.scanStretch))
+	return sc.withVisible(ctx, sc.sel, func(groups []*entry) error {
+		groups = slices.DeleteFunc(groups, func(g *entry) bool { return sc.query.Without.Has(g.ID) })
+		sc.rivals = block.Rivals{Blocks: blocks, Room: columns.Borrowed(sc.view), Borrow: sc.view.Borrow, InTail: timesAmong(groups), Resent: func(id group.ID) { sc.resent.LoadOrStore(id, nil) }}
 		return sc.run(ctx, tasks, groups)
 	})
-	if o.missed && sel.Ordered {
-		s.earliest = o.passed
-	}
+}
+
+// dismiss gives up the workers, which must all be idle.
+func (sc *scan) dismiss(ctx context.Context) {
 	for _, w := range sc.idle {
 		if w.charged <= sched.From(ctx).SpareBytes() { // the next scan would not pay for it
 			decoderPool.Put(w.decoders)
 		}
-		_ = s.Charge(-w.charged) // giving back cannot fail
+		_ = sc.Charge(-w.charged) // giving back cannot fail
 	}
-	o.groups.release()
-	return err
 }
 
 // run runs the tasks of the blocks, and scans some groups of the tail.
@@ -129,17 +147,14 @@ func (sc *scan) run(ctx context.Context, tasks []task, groups []*entry) error {
 		}
 		tasks = nil
 	}
-	if err := runTasks(ctx, sc.sel, sc.appendTailTasks(tasks, groups)); err != nil {
-		return err
-	}
-	return sc.visitAgain(ctx)
+	return runTasks(ctx, sc.sel, sc.appendTailTasks(tasks, groups))
 }
 
 // receiver hands over to a worker the rows that count.
 func (sc *scan) receiver(ctx context.Context, w *worker) block.Receiver {
 	return block.Receiver{
 		Single: func(b *logql.Batch) error {
-			if sc.later != nil {
+			if sc.once.later != nil {
 				return nil
 			}
 			return w.consume(ctx, b)

@@ -20,8 +20,8 @@ import (
 type source struct {
 	tail *tail
 	view signal.View
-	// earliest is nil, unless a scan has to be made again: see once.
-	earliest map[copyID]int64
+	// choices is for the next scan, and may be nil: see settle.
+	choices *choices
 	// linesAtOnce, unless it is zero, replaces what mostLines makes of the node's memory.
 	linesAtOnce int
 }

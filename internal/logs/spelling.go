@@ -84,6 +84,20 @@ func (s *speller) find(hash uint64) (spelt, bool) {
 	return spelt{}, false
 }
 
+// sentAs returns the value that was sent under just this name: the last among the pairs being gathered, or else one further out.
+func (s *speller) sentAs(pairs []byte, name string) []byte {
+	hash := xxh3.HashString(name)
+	for i := range slices.Backward(s.hashes) {
+		if s.hashes[i] == hash && s.spellings[i] == asSent {
+			return group.ReadPairs(make([]logql.Pair, 0, len(s.hashes)), pairs)[i].Value
+		}
+	}
+	if p, ok := s.outer.find(hash); ok && p.spelling == asSent {
+		return p.Value
+	}
+	return nil
+}
+
 // isHiddenBy reports whether s, or one further out, has a name that was sent in another spelling.
 func (s *speller) isHiddenBy(hash uint64, sent spelling) bool {
 	p, ok := s.find(hash)

@@ -2,6 +2,8 @@ package logs
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,4 +83,83 @@ func TestNoAttributeHidesOneThatWasSentWithAnotherName(t *testing.T) {
 			require.Contains(r, row, value, name)
 		}
 	})
+}
+
+func TestNoFieldHidesAnAttributeOfItsName(t *testing.T) {
+	names := slices.Concat(fieldNames, []string{"scope_name", "scope_version", "trace.id", "scope.name", "flags_2", "scope_name_2"})
+	rapid.Check(t, func(r *rapid.T) {
+		export := plog.NewLogs()
+		resource := export.ResourceLogs().AppendEmpty()
+		scope := resource.ScopeLogs().AppendEmpty()
+		scope.Scope().SetName("<scope>")
+		scope.Scope().SetVersion("<version>")
+		record := scope.LogRecords().AppendEmpty()
+		record.SetTimestamp(pcommon.Timestamp(epoch))
+		record.SetSeverityText("<severity>")
+		record.SetSeverityNumber(17)
+		record.SetTraceID(pcommon.TraceID{15: 1})
+		record.SetSpanID(pcommon.SpanID{7: 2})
+		record.SetFlags(1)
+		record.SetEventName("<event>")
+		want := map[string]string{}
+		for level, attributes := range []pcommon.Map{resource.Resource().Attributes(), scope.Scope().Attributes(), record.Attributes()} {
+			for i, name := range rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, 4, rapid.ID).Draw(r, "names") {
+				want[name] = fmt.Sprintf("<%d.%d>", level, i)
+				attributes.PutStr(name, want[name])
+			}
+		}
+		s := newStore(t, nil)
+		s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+		for range 2 {
+			stored := s.read("t", always())[0].metadata
+			require.Subset(r, slices.Collect(maps.Values(stored)), slices.AppendSeq([]string{"<scope>", "<version>"}, maps.Values(want)))
+			require.Subset(r, stored, map[string]string{
+				"severity_text": "<severity>", "severity_number": "17", "flags": "1", "event_name": "<event>",
+				"trace_id": record.TraceID().String(), "span_id": record.SpanID().String(),
+			})
+			s.flush()
+		}
+	})
+}
+
+// The other clash keeps the long attributes out of the write's id, by which its groups are measured.
+func TestLongAttributesThatAFieldHidesCanBeRead(t *testing.T) {
+	export := plog.NewLogs()
+	records := export.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords()
+	for range 9 {
+		record := records.AppendEmpty()
+		record.SetTimestamp(pcommon.Timestamp(epoch))
+		record.SetFlags(1)
+		require.NoError(t, record.Attributes().FromRaw(map[string]any{"a.b": 1, "a_b": 2, "flags": strings.Repeat("f", 1e6)}))
+	}
+	s := newStore(t, nil)
+	s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+	s.flush()
+	rows := s.read("t", always())
+	require.Len(t, rows, 9)
+	require.Equal(t, int(1e6), len(rows[8].metadata["flags_2"]))
+}
+
+func TestLinesKeepTheirOrderUnderSeveralScopes(t *testing.T) {
+	for _, at := range []int64{epoch, epoch + 1, 0} {
+		export := plog.NewLogs()
+		resource := export.ResourceLogs().AppendEmpty()
+		resource.Resource().Attributes().PutStr("service.name", "s")
+		sent := []string{"begin", "insert failed", "abort"}
+		for i, text := range sent {
+			scope := resource.ScopeLogs().AppendEmpty()
+			scope.Scope().SetName(fmt.Sprint(i % 2))
+			record := scope.LogRecords().AppendEmpty()
+			record.SetTimestamp(pcommon.Timestamp(at))
+			record.Body().SetStr(text)
+		}
+		s := newQueried(t)
+		w, err := DecodeOTLP(sourceOf("t", "", nil), marshal(t, export))
+		require.NoError(t, err)
+		_, err = s.Commit(w)
+		require.NoError(t, err)
+		require.Equal(t, sent, s.search(ofS), at)
+		s.flush()
+		require.Equal(t, sent, s.search(ofS), at)
+	}
 }

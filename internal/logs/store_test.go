@@ -151,7 +151,10 @@ func readFrom(ctx context.Context, src *source, sel *logql.Selection) (found []l
 		}
 		return nil
 	}
-	err = src.Scan(ctx, sel, func() logql.Consumer { return consume })
+	err = src.settle(func() error {
+		found = nil
+		return src.Scan(ctx, sel, func() logql.Consumer { return consume })
+	})
 	return found, err
 }
 

@@ -269,10 +269,15 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	if v.Added != nil {
 		return answerAdded(ctx, all, request)
 	}
-	reply, err := logql.Answer(ctx, all.masking(all), request)
-	if err == nil && all.earliest != nil {
-		return logql.Answer(ctx, all.masking(all), request)
-	}
+	return all.answer(ctx, all, request)
+}
+
+// answer answers from some of the rows of s.
+func (s *source) answer(ctx context.Context, rows logql.Source, request []byte) (reply []byte, err error) {
+	err = s.settle(func() (err error) {
+		reply, err = logql.Answer(ctx, s.masking(rows), request)
+		return err
+	})
 	return reply, err
 }
 

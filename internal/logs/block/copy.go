@@ -78,14 +78,18 @@ func (m *merge) noteCopied(ids *columns.Vector) {
 	}
 	first := m.out.current.origins.next() - len(rows)
 	for entry := range rows {
-		m.unsorted.add(ids.Strings.At(entry), first+entry, rows[entry])
+		h := group.Header{ID: readID(0, ids.Strings.At(entry)), Rows: rows[entry]}
+		m.unsorted.add(ids.Strings.At(entry), first+entry, h.Worth())
 	}
 }
 
 // keepsAll reports whether the merge keeps every row of c's row group, and every instance of its stream.
 func (m *merge) keepsAll(c *cursor, ids *columns.Strings) bool {
+	var serials columns.Interner
 	for i := range ids.Len() {
-		if _, found := m.unsorted.find(ids.At(i)); found {
+		id := ids.At(i)
+		_, isWritten := m.unsorted.find(id)
+		if isWritten || len(id) != idBytes || m.apart[readID(0, id).Serial] != nil || int(serials.Add(serialOf(id))) != i {
 			return false
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"pail/internal/columns"
 	"pail/internal/logs/group"
@@ -89,20 +90,18 @@ func (c *cursor) compare(o *cursor) int {
 	case o.whole:
 		return 1
 	}
-	// Of two copies of a group the longer comes first, since older stores have groups that the retention has cut.
-	if order := cmp.Or(c.header.Compare(&o.header), cmp.Compare(o.header.Rows, c.header.Rows)); order != 0 {
+	if order := c.header.Compare(&o.header); order != 0 {
 		return order
 	}
-	return cmp.Compare(c.arrival(), o.arrival())
+	return c.rank().Compare(o.rank())
 }
 
-// arrival is logql.Batch.Arrival for the current group.
-func (c *cursor) arrival() int64 {
+func (c *cursor) rank() group.Rank {
 	rows, err := c.decoder.gather(c.decoder.rowsOf(c.group))
 	if err != nil {
-		return 0 // so it comes first, and fails the merge
+		return group.Rank{Worth: math.MaxUint32} // so it comes first, and fails the merge
 	}
-	return rows.Arrival()
+	return group.RankOf(c.header.ID, rows)
 }
 
 // advance moves to the next group, or to the next row group if c is whole.

@@ -306,6 +306,7 @@ func (c *comparison) conclude(ctx context.Context, runs []*fetchedRun, remember 
 	for _, r := range runs {
 		s := c.sides[r.run]
 		var doubts []doubt
+		s.findWholeGroups()
 		for _, row := range slices.Sorted(maps.Keys(s.found)) {
 			d := doubt{row: int32(r.first) + row}
 			if s.found[row] {

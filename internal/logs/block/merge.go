@@ -45,24 +45,32 @@ type merge struct {
 	horizonOf func(tenant string) int64
 	stream    Stream
 	horizon   int64 // of the stream's tenant, in Unix milliseconds
-	// unsorted has the stream's groups that the open block has out of order. The
-	// copies of any other group come one after another, and last is enough for those.
+	// unsorted has the stream's groups that the open block has out of order, and recent the last of the others.
 	unsorted writtenGroups
-	last     group.ID
+	recent   recentGroups
+	last     group.Header
 	copies   []signal.Origin // a buffer
+
+	sink  draftSink
+	apart map[uint64]*apart // by serial
 }
 
-// writtenGroups is some groups of the open block, by their stored ids.
+// writtenGroups is some groups of the open block, by the serials in their stored ids.
 type writtenGroups struct {
 	ids    columns.Interner
 	groups []writtenGroup
 }
 
-type writtenGroup struct{ number, rows int32 }
+type writtenGroup struct {
+	number int32
+	worth  uint32
+}
 
-func (w *writtenGroups) add(id []byte, number, rows int) {
-	if int(w.ids.Add(id)) == len(w.groups) {
-		w.groups = append(w.groups, writtenGroup{int32(number), int32(rows)})
+func serialOf(id []byte) []byte { return id[max(len(id)-8, 0):] }
+
+func (w *writtenGroups) add(id []byte, number int, worth uint32) {
+	if int(w.ids.Add(serialOf(id))) == len(w.groups) {
+		w.groups = append(w.groups, writtenGroup{int32(number), worth})
 	}
 }
 
@@ -70,7 +78,7 @@ func (w *writtenGroups) find(id []byte) (g writtenGroup, found bool) {
 	if len(w.groups) == 0 {
 		return g, false
 	}
-	i := w.ids.Find(id)
+	i := w.ids.Find(serialOf(id))
 	if i < 0 {
 		return g, false
 	}
@@ -83,7 +91,20 @@ func (w *writtenGroups) bytes() int64 {
 
 // Merge is signal.Signal.Merge.
 func Merge(ctx context.Context, inputs []signal.Block, horizonOf func(tenant string) int64, sink signal.BlockSink) error {
-	m := merge{out: Output{Sink: sink, level: levelFor(inputs)}, horizonOf: horizonOf}
+	known := map[uint64]*apart{}
+	for {
+		m := merge{horizonOf: horizonOf, sink: draftSink{BlockSink: sink}, apart: known}
+		if err := m.run(ctx, inputs); err != nil || !m.sink.isSpoilt {
+			return err
+		}
+		for _, a := range known {
+			a.isDue = true
+		}
+	}
+}
+
+func (m *merge) run(ctx context.Context, inputs []signal.Block) error {
+	m.out = Output{Sink: &m.sink, level: levelFor(inputs)}
 	defer m.out.Stop(ctx)
 	for _, b := range inputs {
 		m.out.unknown = max(m.out.unknown, signal.ArrivalsOf(b).Unknown)
@@ -122,18 +143,18 @@ func (m *merge) take(ctx context.Context, cursors []*cursor) error {
 	if *c.stream() != m.stream {
 		m.stream = *c.stream()
 		m.horizon = m.horizonOf(m.stream.Tenant)
-		m.unsorted = writtenGroups{}
+		m.forgetGroups()
 	}
 	if c.whole {
 		return m.takeWhole(ctx, c)
 	}
-	if c.header.ID == m.last {
+	if c.header.Compare(&m.last) == 0 {
 		return nil
 	}
-	m.last = c.header.ID
+	m.last = c.header
 	m.copies = c.groupOrigins().appendTo(m.copies[:0])
 	for _, other := range cursors[1:] {
-		if other.whole || other.header.ID != c.header.ID {
+		if other.whole || other.header.Compare(&c.header) != 0 {
 			break
 		}
 		m.copies = other.groupOrigins().appendTo(m.copies)
@@ -151,11 +172,16 @@ func (m *merge) makeRoom(ctx context.Context) error {
 
 // endBlock forgets the block's groups too. Their origins can no longer be added to, so their other copies must be kept.
 func (m *merge) endBlock(ctx context.Context) error {
-	m.unsorted = writtenGroups{}
+	m.forgetGroups()
 	return m.out.Finish(ctx)
 }
 
-// rewriteGroup writes c's group, unless all its rows have expired or it has been written out of order.
+func (m *merge) forgetGroups() {
+	m.unsorted = writtenGroups{}
+	m.recent = recentGroups{}
+}
+
+// rewriteGroup writes c's group, unless all its rows have expired or another copy stands for it.
 // A group is never cut, since its id must go on standing for all its rows.
 func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) error {
 	h := c.header
@@ -165,11 +191,22 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 	if err := m.makeRoom(ctx); err != nil {
 		return err
 	}
-	if first, found := m.unsorted.find(c.storedID()); found {
-		if int(first.rows) >= h.Rows && m.out.current.origins.addCopy(int(first.number), origins) {
+	if a := m.apart[h.Serial]; a != nil {
+		var write bool
+		if origins, write = a.meet(&h, origins); !write {
 			return nil
 		}
-		// The copy that was written has no room for more origins, or an older build has cut it. A block holds a group once.
+	}
+	first, isUnsorted := m.unsorted.find(c.storedID())
+	if worth := m.recent.worthOf(h.Serial); worth != 0 || isUnsorted && (first.worth < h.Worth() || int(first.number) >= m.out.current.origins.groups) {
+		m.noteApart(&h, origins, max(worth, first.worth))
+		return nil
+	}
+	if isUnsorted {
+		if m.out.current.origins.addCopy(int(first.number), origins) {
+			return nil
+		}
+		// The copy that was written has no room for more origins. A block holds a group once.
 		if err := m.endBlock(ctx); err != nil {
 			return err
 		}
@@ -182,7 +219,9 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 		return err
 	}
 	if c.whole {
-		m.unsorted.add(c.storedID(), m.out.current.origins.next()-1, h.Rows)
+		m.unsorted.add(c.storedID(), m.out.current.origins.next()-1, h.Worth())
+	} else {
+		m.recent.add(&h)
 	}
 	return nil
 }

@@ -37,21 +37,30 @@ type Query struct {
 	Uncached bool
 }
 
-// Groups is a few groups, in the order that Sort gives them.
-type Groups []group.Header
-
-// Sort orders them by their last times.
-func (g Groups) Sort() { slices.SortFunc(g, func(a, b group.Header) int { return a.Compare(&b) }) }
-
-// Has reports whether a copy of h is among them.
-func (g Groups) Has(h *group.Header) bool {
-	_, found := sort.Find(len(g), func(i int) int { return h.Compare(&g[i]) })
-	return found
+// Groups is a set of groups. Its zero value is empty.
+type Groups struct {
+	ids      map[group.ID]bool
+	maxTimes []int64 // in order
 }
 
+// GroupsOf returns the set of some groups.
+func GroupsOf(headers []group.Header) Groups {
+	g := Groups{ids: make(map[group.ID]bool, len(headers))}
+	for _, h := range headers {
+		g.ids[h.ID] = true
+		g.maxTimes = append(g.maxTimes, h.MaxTime)
+	}
+	slices.Sort(g.maxTimes)
+	return g
+}
+
+// Has reports whether a group is among them.
+func (g Groups) Has(id group.ID) bool { return g.ids[id] }
+
+// mayBeIn allows for a copy that ends at another time, because a purge has cut one.
 func (g Groups) mayBeIn(r *run) bool {
-	i := sort.Search(len(g), func(i int) bool { return g[i].MaxTime >= r.minTime })
-	return i < len(g) && g[i].MaxTime <= r.maxTime
+	i, _ := slices.BinarySearch(g.maxTimes, r.minTime-group.MaxSpan)
+	return i < len(g.maxTimes) && g.maxTimes[i]-group.MaxSpan <= r.maxTime
 }
 
 // bounds returns the first and the last service that q wants.

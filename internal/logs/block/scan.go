@@ -312,7 +312,7 @@ func (d *Decoder) handOver(q *Query, r *fetchedRun, rows []int32, to Receiver) (
 }
 
 func (q *Query) wants(h *group.Header) bool {
-	return q.Keys.Contains(h.Key) && q.Window.Overlaps(h.MinTime, h.MaxTime) && !q.Without.Has(h)
+	return q.Keys.Contains(h.Key) && q.Window.Overlaps(h.MinTime, h.MaxTime) && !q.Without.Has(h.ID)
 }
 
 // batchOf returns some rows of one group of a run, as a consumer takes them.

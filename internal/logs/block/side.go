@@ -96,6 +96,22 @@ func (s *side) meet(time int64, id group.ID, inSameBlock bool) (needsPrint bool)
 	return needsPrint
 }
 
+// findWholeGroups adds the other rows of the groups that have a row found, since copies are ranked by all their rows.
+func (s *side) findWholeGroups() {
+	if len(s.found) == 0 {
+		return
+	}
+	groups := map[group.ID]bool{}
+	for row := range s.found {
+		groups[s.ids[row]] = true
+	}
+	for row, id := range s.ids {
+		if groups[id] && !s.found[int32(row)] {
+			s.found[int32(row)] = false
+		}
+	}
+}
+
 func (s *side) meetItself() {
 	for row, earlier := range s.next {
 		if earlier != 0 {

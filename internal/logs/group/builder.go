@@ -14,7 +14,6 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
 	"pail/internal/base/wire"
-	"pail/internal/logs/derive"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
 )
@@ -42,9 +41,9 @@ type Row struct {
 	// Observed is not stored, but tells apart writes that are otherwise equal.
 	Observed    uint64
 	Line, Pairs []byte
-	// Level, unless it is unknown, overrides the one in Pairs. It is no part of the write's id, so a better
-	// rule for levels does not make a retry of what an earlier release stored into a new write.
-	Level derive.Level
+	// Extra has more pairs, which override those. It is no part of the write's id, so what a
+	// decoder adds here does not make a retry of what an earlier release stored into a new write.
+	Extra []byte
 }
 
 // span locates bytes in a Builder's content.
@@ -67,9 +66,9 @@ type row struct {
 	origin      uint32
 	// place numbers from 1, as they were sent, the rows that share a stream and a time. For any other it is zero.
 	place uint32
-	level derive.Level // see Row
-	// atEdge says that the write before or after may have lines of the same stream and time.
-	atEdge bool
+	extra span // in Builder.extras
+	// mayShareTime says that the write before or after may have lines of the same stream and time.
+	mayShareTime bool
 }
 
 // Builder turns the rows of one request into a write.
@@ -82,6 +81,7 @@ type Builder struct {
 	// content is the request in a form that does not depend on how it was
 	// encoded. The write's id is its hash.
 	content  wire.Writer
+	extras   []byte
 	origins  []origin
 	byText   map[string]uint32
 	byStream map[string]uint32
@@ -130,6 +130,7 @@ func (b *Builder) release() {
 		return
 	}
 	b.content.B, b.origins, b.rows, b.write = b.content.B[:0], b.origins[:0], b.rows[:0], signal.Write{}
+	b.extras = b.extras[:0]
 	clear(b.byText)
 	clear(b.byStream)
 	builders.Put(b)
@@ -210,7 +211,7 @@ func (b *Builder) Add(r Row) error {
 	}
 	line, o := validText(r.Line), &b.origins[b.current]
 	size := len(line) + len(r.Pairs)
-	if err := b.Spend(size); err != nil {
+	if err := b.Spend(size + len(r.Extra)); err != nil {
 		return err
 	}
 	wrongUnit := unixtime.Check(int64(r.Time), time.Nanosecond)
@@ -219,13 +220,15 @@ func (b *Builder) Add(r Row) error {
 		b.Reject(wrongUnit.Error())
 	case r.Time > math.MaxInt64:
 		b.Reject("a line's time is before 1970 or after 2262")
-	case size > MaxRowBytes:
-		b.Reject(fmt.Sprintf("a line with its labels and metadata has %d bytes, and the limit is %d", size, MaxRowBytes))
+	case size > MaxRowBytes, size+len(r.Extra) > MaxRowBytes+maxBytes:
+		b.Reject(fmt.Sprintf("a line with its labels and metadata has %d bytes, and the limit is %d", size+len(r.Extra), MaxRowBytes))
 	default:
 		b.content.Byte('r')
 		b.content.Fixed(r.Time)
 		b.content.Fixed(r.Observed)
-		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, level: r.Level, pairs: b.keep(r.Pairs), line: b.keep(line)})
+		extra := span{uint32(len(b.extras)), uint32(len(b.extras) + len(r.Extra))}
+		b.extras = append(b.extras, r.Extra...)
+		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, extra: extra, pairs: b.keep(r.Pairs), line: b.keep(line)})
 		b.timeless = b.timeless || r.Time == 0
 		b.timed = b.timed || r.Time != 0
 	}
@@ -274,16 +277,19 @@ func (b *Builder) finish() error {
 		b.chunks[i].Data = b.chunks[i].Data[:0]
 	}
 	var places []place
-	next := arrival
+	stamp := b.stamps(arrival)
 	for rest := b.rows; len(rest) > 0; id.Serial++ {
 		rows := rest[:groupLength(rest)]
+		if n := fittingLength(rows); n < len(rows) {
+			// A release without extras divides the write otherwise from here on, so its groups must not pass for copies.
+			rows = rows[:n]
+			id.Serial += 1 << 24
+		}
 		rest = rest[len(rows):]
 		untimed := rows[0].time == 0
 		if untimed {
-			// Successive nanoseconds keep the lines in the order in which they came.
 			for i := range rows {
-				rows[i].time = next
-				next++
+				rows[i].time = stamp(rows[i])
 			}
 		}
 		at, err := b.encode(id, rows, untimed)
@@ -331,6 +337,18 @@ func groupLength(rows []row) int {
 	return len(rows)
 }
 
+// fittingLength returns how many rows of a group its columns can hold with their extras.
+func fittingLength(rows []row) int {
+	size := 0
+	for i, r := range rows {
+		if size >= MaxRowBytes {
+			return i
+		}
+		size += int(r.line.end-r.pairs.start) + int(r.extra.end-r.extra.start)
+	}
+	return len(rows)
+}
+
 // encode appends one group to the chunk of its piece.
 func (b *Builder) encode(id ID, rows []row, untimed bool) (place, error) {
 	o := &b.origins[rows[0].origin]
@@ -342,7 +360,7 @@ func (b *Builder) encode(id ID, rows []row, untimed bool) (place, error) {
 	}
 	b.write.Services.Next(serviceOf(o.stream.bare(b.content.B))).Rows += len(rows)
 	id.Key |= o.keys.Lo
-	g := Group{Header{id, rows[0].time, rows[len(rows)-1].time, len(rows)}, b.encoder.encode(b.content.B, o.shared, rows, b.src.Arrival)}
+	g := Group{Header{id, rows[0].time, rows[len(rows)-1].time, len(rows)}, b.encoder.encode(b.content.B, b.extras, o.shared, rows, b.src.Arrival)}
 	if err := b.Hold(b.encoder.metadata.size()); err != nil {
 		return place{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"unsafe"
 
 	"pail/internal/base/wire"
-	"pail/internal/logs/derive"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/pipeline"
 )
@@ -43,18 +42,18 @@ func (e *metadataEncoder) size() int {
 	return cap(e.codes.B) + cap(e.texts.B) + cap(e.added) + e.names.size() + e.pairs.size()
 }
 
-// addList adds encoded pairs, and one each for a row's level, place and arrival if it has them.
-func (e *metadataEncoder) addList(pairs []byte, r row, arrival time.Time) {
+// addList adds encoded pairs, and one each for a row's place and arrival if it has them.
+func (e *metadataEncoder) addList(pairs, extra []byte, r row, arrival time.Time) {
 	for len(pairs) > 0 {
 		pairs = e.addPair(pairs)
 	}
-	if r.level != derive.Unknown {
-		e.addOwn(derive.LevelName, []byte(r.level.String()))
+	for len(extra) > 0 {
+		extra = e.addPair(extra)
 	}
 	if r.place != 0 {
 		e.addNumber(pipeline.PlaceName, int64(r.place))
 	}
-	if r.atEdge {
+	if r.mayShareTime {
 		e.addNumber(pipeline.DelayName, arrival.UnixMicro()-r.time/int64(time.Microsecond))
 	}
 	e.codes.Count(endOfList)
@@ -62,12 +61,8 @@ func (e *metadataEncoder) addList(pairs []byte, r row, arrival time.Time) {
 
 func (e *metadataEncoder) addNumber(name string, n int64) {
 	var digits [20]byte
-	e.addOwn(name, strconv.AppendInt(digits[:0], n, 10))
-}
-
-func (e *metadataEncoder) addOwn(name string, value []byte) {
 	start := len(e.added)
-	e.added = AppendPair(e.added, []byte(name), value)
+	e.added = AppendPair(e.added, []byte(name), strconv.AppendInt(digits[:0], n, 10))
 	e.addPair(e.added[start:])
 }
 

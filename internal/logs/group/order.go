@@ -11,7 +11,7 @@ func (b *Builder) sortRows() {
 	slices.SortFunc(b.rows, func(x, y row) int { return compareRows(x, y, b.streamOf(x), b.streamOf(y)) })
 	b.numberTies()
 	if !b.src.Arrival.IsZero() {
-		b.markEdges()
+		b.markShared()
 	}
 	if len(b.byStream) < len(b.origins) {
 		slices.SortFunc(b.rows, func(x, y row) int { return compareRows(x, y, x.origin, y.origin) })
@@ -38,21 +38,36 @@ func (b *Builder) numberTies() {
 	}
 }
 
-// markEdges finds, among rows that are sorted by stream, those that need the write's arrival to be ordered by.
-// A sender cuts its batches anywhere, so a stream's first and last time may go on in another write. Only a time that
-// is likely to be shared pays for that: a coarse one, one that several lines have, or that of a write's only line.
-func (b *Builder) markEdges() {
-	for rest := b.rows; len(rest) > 0; {
-		n := 1
-		for n < len(rest) && b.streamOf(rest[n]) == b.streamOf(rest[0]) {
-			n++
+// markShared finds, among rows that are sorted by stream, those that need the write's arrival to be ordered by: all whose time another
+// write may well have. That is a coarse time, one that several lines have, and a stream's first and last, since a sender cuts its batches anywhere.
+func (b *Builder) markShared() {
+	for i := range b.rows {
+		r := &b.rows[i]
+		isFirst := i == 0 || b.streamOf(b.rows[i-1]) != b.streamOf(*r) || b.rows[i-1].time == 0
+		isLast := i+1 == len(b.rows) || b.streamOf(b.rows[i+1]) != b.streamOf(*r)
+		r.mayShareTime = r.time != 0 && (isFirst || isLast || r.place != 0 || IsCoarse(r.time))
+	}
+}
+
+// stamps returns what gives a time to each of the sorted rows without one. Those are successive nanoseconds, in the order
+// in which the rows came. But if the write may be a retry they follow its groups, as they must to agree with the copy of an earlier release.
+func (b *Builder) stamps(now int64) func(row) int64 {
+	if b.needsStamp() {
+		return func(row) int64 {
+			now++
+			return now - 1
 		}
-		for i := range rest[:n] {
-			if r := &rest[i]; r.time != 0 && (r.time == rest[0].time || r.time == rest[n-1].time) {
-				r.atEdge = IsCoarse(r.time) || r.place != 0 || len(b.rows) == 1
-			}
+	}
+	var starts []uint32
+	for _, r := range b.rows {
+		if r.time == 0 {
+			starts = append(starts, r.line.start)
 		}
-		rest = rest[n:]
+	}
+	slices.Sort(starts)
+	return func(r row) int64 {
+		n, _ := slices.BinarySearch(starts, r.line.start)
+		return now + int64(n)
 	}
 }
 

@@ -31,7 +31,7 @@ type packedEntry struct {
 	time         int64
 	line, labels []byte
 	group        uint64
-	// place is pipeline.Row.Place. Unless that is zero, run is the row's group, which keeps each write's lines together.
+	// place is pipeline.Row.Place. Unless that is zero, run stands for the row's write and stream, and keeps their lines together.
 	run, place uint64
 	// arrival is pipeline.Row.Arrival. Unless that is zero, stream is a hash of the row's stream, within which alone arrivals are compared.
 	stream  uint64
@@ -186,7 +186,7 @@ func (t *finder) offer(row *pipeline.Row, b *Batch) error {
 	e := pack(row, t.spare)
 	e.group = b.Group
 	if e.place != 0 {
-		e.run = b.Group
+		e.run = b.Group>>32 + b.Stream.Hash()
 	}
 	if e.arrival != 0 {
 		e.stream = b.Stream.Hash()

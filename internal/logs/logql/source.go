@@ -1,8 +1,8 @@
 package logql
 
 import (
+	"bytes"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -93,6 +93,20 @@ func (s *Selection) Matches(ctx context.Context, stream labels.Labels) (bool, er
 // HasHints reports whether storage can rule out rows by their content.
 func (s *Selection) HasHints() bool { return len(s.Contains)+len(s.Equals)+len(s.Clues) > 0 }
 
+// MeetsHints reports whether no storage can rule out a row. The batch must have its lines if a hint is about them.
+func (s *Selection) MeetsHints(b *Batch, row int) bool {
+	if !s.HasHints() {
+		return true
+	}
+	lacksText := func(text string) bool { return !bytes.Contains(b.Lines[row], []byte(text)) }
+	lacksClue := func(c pipeline.Clue) bool { return !c.IsIn(b.Lines[row]) }
+	lacksPair := func(l labels.Label) bool {
+		is := func(p Pair) bool { return string(p.Name) == l.Name && string(p.Value) == l.Value }
+		return !slices.ContainsFunc(b.Metadata(row), is) && !slices.ContainsFunc(b.Shared, is) && b.Stream.Get(l.Name) != l.Value
+	}
+	return !slices.ContainsFunc(s.Contains, lacksText) && !slices.ContainsFunc(s.Equals, lacksPair) && !slices.ContainsFunc(s.Clues, lacksClue)
+}
+
 // IsWhole reports whether every part of a row is needed.
 func (s *Selection) IsWhole() bool { return s.Lines && s.AllMetadata }
 
@@ -158,14 +172,6 @@ type Batch struct {
 	// the later counts, and a row's own pairs come after Shared.
 	Pairs []Pair
 	Ends  []int32
-}
-
-// Before returns the rows that are before a time. The greatest time stands for all rows.
-func (b *Batch) Before(time int64) *Batch {
-	if time == math.MaxInt64 {
-		return b
-	}
-	return b.Only(func(row int) bool { return b.Times[row] < time })
 }
 
 // Arrival returns that of the write whose group b is of, or zero if no row says it. See pipeline.Row.Arrival.

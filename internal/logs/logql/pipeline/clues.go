@@ -19,6 +19,14 @@ type Clue struct {
 	Field string
 }
 
+// IsIn reports whether a line has one of the texts as it is written.
+func (c Clue) IsIn(line []byte) bool {
+	if c.AnyCase {
+		line = bytes.ToLower(line)
+	}
+	return slices.ContainsFunc(c.Texts, func(text string) bool { return bytes.Contains(line, []byte(text)) })
+}
+
 const maxTexts = 32
 
 // FoldsOddly reports whether text has a letter outside ASCII that is another case of one inside.

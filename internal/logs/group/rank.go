@@ -1,0 +1,78 @@
+package group
+
+import (
+	"bytes"
+	"cmp"
+
+	"pail/internal/logs/derive"
+	"pail/internal/logs/logql"
+)
+
+// Rank decides which copy of a group counts, for scans, flushes and merges alike. Copies may differ, and the best is, in this order:
+//
+//  1. the one with the most rows, since a purge may have cut another;
+//  2. one that is not shipped, which an earlier release stored under another key;
+//  3. the one with the most of what is no part of a write's id, which Row.Extra describes;
+//  4. the one that arrived first.
+type Rank struct {
+	// Worth stands for the first three.
+	Worth   uint32
+	Arrival int64
+}
+
+const extraBits = 19
+
+// Compare puts the better copy first.
+func (r Rank) Compare(o Rank) int {
+	return cmp.Or(cmp.Compare(o.Worth, r.Worth), cmp.Compare(r.Arrival, o.Arrival))
+}
+
+// Worth is that of the group's Rank, as far as the header tells.
+func (h *Header) Worth() uint32 {
+	worth := uint32(h.Rows) << 1
+	if !h.IsShipped() {
+		worth++
+	}
+	return worth << extraBits
+}
+
+var wholeRows = &logql.Selection{Lines: true, AllMetadata: true, Ordered: true}
+
+// RankOf ranks a copy by all its rows.
+func RankOf(id ID, b *logql.Batch) Rank { return RankWithin(wholeRows, id, b) }
+
+// RankWithin ranks a copy by what a scan is sure to read of it, wherever it lies.
+func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
+	h := Header{ID: id}
+	var extra uint32
+	for row := range b.Times {
+		if sel.MeetsHints(b, row) {
+			h.Rows++
+			extra += worthOfExtra(sel, b.Metadata(row))
+		}
+	}
+	if sel.Ordered {
+		r.Arrival = b.Arrival()
+	}
+	r.Worth = h.Worth() + min(extra, 1<<extraBits-1)
+	return r
+}
+
+// worthOfExtra grows with each numbered name of a row, and is different for each level.
+func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
+	const letters = 32
+	var level byte
+	for _, p := range pairs {
+		if string(p.Name) == derive.LevelName && len(p.Value) > 0 && sel.Needs(derive.LevelName) {
+			level = p.Value[0] % letters
+		} else if isNumbered(p.Name) && sel.Needs(string(p.Name)) {
+			worth += letters
+		}
+	}
+	return worth + uint32(level)
+}
+
+func isNumbered(name []byte) bool {
+	stem := bytes.TrimRightFunc(name, func(c rune) bool { return '0' <= c && c <= '9' })
+	return len(stem) < len(name) && bytes.HasSuffix(stem, []byte("_"))
+}
