@@ -14,9 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"pail/internal/compact"
-	"pail/internal/store/bucket"
-	"pail/internal/store/catalog"
 	"pail/lab/check"
 	"pail/lab/extreme"
 	"pail/lab/launch"
@@ -119,11 +116,11 @@ func (r trial) sendApart() {
 func (r trial) run(sendAndFlush func()) {
 	t := r.t
 	for round := range 3 {
-		before, widened := r.metrics(), r.widenedBytes()
+		before := r.metrics()
 		sendAndFlush()
 		r.progress("flushed")
 		if round > 0 {
-			r.awaitMerges(before, widened)
+			r.awaitMerges(before)
 			r.progress("merged")
 		}
 	}
@@ -214,35 +211,9 @@ func (r trial) awaitFlush() {
 	})
 }
 
-// widenedBytes returns, by signal, the size of the blocks that a merge has made just too wide for the first tier. That
-// happens if all of the ordinary tenant's late rows in a flush are under one span old. New blocks do not merge with such a block.
-func (r trial) widenedBytes() map[string]float64 {
-	ctx, cancel := context.WithCancel(r.t.Context())
-	defer cancel()
-	if *otherBucket == "" {
-		for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "lab", "AWS_SECRET_ACCESS_KEY": "lab", "AWS_REGION": "us-east-1", "AWS_PROFILE": ""} {
-			r.t.Setenv(name, value)
-		}
-	}
-	store, err := bucket.Open(ctx, r.BucketURL())
-	require.NoError(r.t, err)
-	client := bucket.NewClient(store, bucket.ClientOptions{})
-	defer client.Close()
-	stored, err := catalog.Open(ctx, client)
-	require.NoError(r.t, err)
-	span, sizes := compact.DefaultTiers.Span.Milliseconds(), map[string]float64{}
-	for b := range stored.Current().Blocks() {
-		if width := b.MaxTime - b.MinTime; b.Level > 0 && width > span/2 && width <= span*3/2 {
-			sizes[b.Kind.String()] += float64(b.Size)
-		}
-	}
-	r.t.Logf("bytes in widened blocks: %v", sizes)
-	return sizes
-}
-
 // awaitMerges waits until merging has come to rest, and requires that it has rewritten
-// at least as much of each signal as there was when /metrics showed an earlier page, less the widened blocks.
-func (r trial) awaitMerges(before []byte, widened map[string]float64) {
+// at least as much of each signal as there was when /metrics showed an earlier page.
+func (r trial) awaitMerges(before []byte) {
 	const quiet = 10 * time.Second // longer than an idle store waits before it plans a merge
 	var page []byte
 	var merges float64
@@ -259,9 +230,8 @@ func (r trial) awaitMerges(before []byte, widened map[string]float64) {
 	for _, signal := range check.Signals {
 		label := `signal="` + string(signal) + `"`
 		merged := check.Metric(page, "pail_merged_bytes_total", label) - check.Metric(before, "pail_merged_bytes_total", label)
-		had := check.Metric(before, "pail_block_bytes", label)
-		least := max(had-widened[string(signal)], min(had, 1))
-		r.t.Logf("%.0f bytes of %s merged, where there had been %.0f", merged, signal, had)
+		least := check.Metric(before, "pail_block_bytes", label)
+		r.t.Logf("%.0f bytes of %s merged, where there had been %.0f", merged, signal, least)
 		if r.logsMayStayUnmerged && signal == "logs" {
 			least = 1
 		}

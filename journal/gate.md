@@ -97,7 +97,7 @@ The large staged tests still run without it.
 |---|---|---|
 | `internal/ingest` under the race detector, with a segmentation fault | In a `synctest` bubble, goroutines that find their timers due run them at once in one context of the detector. Eight that wait for `time.After(0)` crashed it in 10 of 10 runs, as in Go's issue 78156 | The gate builds with two lines of the runtime changed, and none of 10 crashed |
 | `TestShortCheckOfAlerts`, with two alerts that never ended | A replay may find an alert after the checker has stopped waiting for any. This comes from reading the code | The checker waits again before it kills the audit's nodes. An alert that was owed at the first wait gains no time |
-| `TestHazard24LongNamesAlone`, and later `NumerousNames`, with a block that was not merged in the last round | If the ordinary tenant's late rows in a flush are all 11 to 16 minutes old, their block merges with the extreme one. That is then in the next tier, where new blocks do not join it. We forced such ages twice, and saw that | The tests no longer expect a block of that width to be merged again, which the tiers never promised, but some merge must happen. Their load and limits are the same |
+| `TestHazard24LongNamesAlone`, and later `NumerousNames`, with a block that was not merged in the last round | A small block of rows that are 11 to 16 minutes late widened the extreme block, or ended its run before its copy | The planner is [mended](bugs/tes-17-a-stray-block-keeps-its-neighbours-apart.md), and the tests demand the whole merge |
 | `TestHazard24AMillionStreams` | On a crowded machine, it took twice its usual time. The ordinary tenant got a 429, and an extreme write passed its 20 s | The 429 is mended in b2ab35ee. The slow write is not explained |
 | Three tests of `lab/bench` | They were starved, at a load of 100 on 32 cores | |
 

@@ -16,7 +16,8 @@ import (
 // as wide as that. Within a tier, blocks that end within one span of each other
 // form a run, and only blocks of one run merge. So no merge makes a block wider
 // than one and a half spans, and a wide block of late rows meets narrow ones only
-// when those have been left over from their own tier.
+// when those have been left over from their own tier. A gap of half a span ends a run,
+// so a stray block neither widens its far neighbours nor decides where their run ends.
 //
 // A run merges once it can gain nothing by waiting, and a block takes part only
 // if the merge makes it much larger. So a busy shard's rows are rewritten about
@@ -138,6 +139,10 @@ func (t Tiers) runs(tier []*catalog.Block, span, widest float64) (runs []run) {
 		first := float64(tier[0].MaxTime)
 		end := min(first+span, (math.Floor(first/widest)+1)*widest)
 		for ; n < min(len(tier), t.Inputs) && float64(tier[n].MaxTime) < end; n++ {
+			// The last tier has no next one, in which blocks that are far apart could meet.
+			if span < widest && float64(tier[n].MaxTime)-float64(tier[n-1].MaxTime) > span/2 {
+				break
+			}
 			bytes += bulk(tier[n])
 			if bytes > t.Target {
 				large = true
