@@ -10,11 +10,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -42,8 +44,10 @@ type Config struct {
 	Strong bool
 	// RetryFor is how long after a call's first failure it still retries. The default is a minute.
 	RetryFor time.Duration
-	// HTTP is http.DefaultClient if nil.
+	// HTTP may be nil. One that speaks HTTP/2 should set SendPingTimeout, or behind a balancer every retry goes to a node that hangs.
 	HTTP *http.Client
+	// Warn gets each warning of an answer or a write, before the call returns. If it is nil, they go to slog's default logger.
+	Warn func(ctx context.Context, warning string)
 }
 
 // Client is safe for concurrent use.
@@ -56,7 +60,10 @@ type Client struct {
 
 // New returns a Client. It makes no request.
 func New(config Config) (*Client, error) {
-	config.HTTP, config.RetryFor = cmp.Or(config.HTTP, http.DefaultClient), cmp.Or(config.RetryFor, time.Minute)
+	config.HTTP, config.RetryFor = cmp.Or(config.HTTP, defaultHTTP()), cmp.Or(config.RetryFor, time.Minute)
+	if config.Warn == nil {
+		config.Warn = func(ctx context.Context, warning string) { slog.WarnContext(ctx, "Pail warns", "warning", warning) }
+	}
 	c := &Client{config: config}
 	for _, address := range config.URLs {
 		if u, err := url.Parse(address); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
@@ -69,6 +76,22 @@ func New(config Config) (*Client, error) {
 	}
 	c.node.Store(uint64(rand.IntN(len(c.urls))))
 	return c, nil
+}
+
+var defaultHTTP = sync.OnceValue(func() *http.Client { return withoutHTTP2(*http.DefaultClient) })
+
+// withoutHTTP2 returns a client in which an attempt that is given up takes its connection with it.
+func withoutHTTP2(client http.Client) *http.Client {
+	if usual, ok := cmp.Or(client.Transport, http.DefaultTransport).(*http.Transport); ok {
+		transport := usual.Clone()
+		transport.Protocols = new(http.Protocols)
+		transport.Protocols.SetHTTP1(true)
+		if transport.TLSClientConfig != nil {
+			transport.TLSClientConfig.NextProtos = nil
+		}
+		client.Transport = transport
+	}
+	return &client
 }
 
 // Error is a node's refusal.

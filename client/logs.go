@@ -99,16 +99,14 @@ func (c *Client) Follow(ctx context.Context, query string, start time.Time, limi
 	for {
 		conn, err := c.dial(ctx, url.Values{"query": {query}, "start": {stamp(start)}, "limit": {strconv.Itoa(limit)}, "cursor": {f.cursor}})
 		if err == nil {
+			node := c.node.Load()
 			err = f.receive(ctx, conn)
+			c.node.CompareAndSwap(node, node+1)
 		} else if _, again := retryable(err); again && f.cursor != noCursor {
 			err = nil // only this call has the cursor, so it outlasts any outage
 		}
-		unavailable := errors.Is(err, errUnavailable)
-		if err != nil && !unavailable {
+		if err != nil {
 			return err
-		}
-		if unavailable || f.failures > 0 {
-			c.node.Add(1)
 		}
 		if f.failures >= leastAttempts && time.Since(f.firstFailure) > c.config.RetryFor {
 			return fmt.Errorf("gave up after %d connections that ended before the tail got any further: %w", f.failures, f.lastFailure)
@@ -148,9 +146,7 @@ type follower struct {
 	lastFailure  error
 }
 
-var errUnavailable = errors.New("the node cannot read")
-
-// receive returns nil when the connection is lost, errUnavailable if the node says so, and any other error if another would do no better.
+// receive returns nil when the connection is lost or the node cannot read, and an error if another would do no better.
 // It passes lines on only once it has the cursor that follows them, so that none comes again.
 func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 	defer func() { _ = conn.CloseNow() }()
@@ -175,7 +171,7 @@ func (f *follower) receive(ctx context.Context, conn *websocket.Conn) error {
 		}
 		if message.Unavailable && f.cursor != noCursor {
 			f.failures = 0 // an outage is waited out, however long
-			return errUnavailable
+			return nil
 		}
 		streams = append(streams, message.Streams...)
 		if message.More {

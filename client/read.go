@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -33,13 +34,19 @@ func getData[T any](ctx context.Context, c *Client, s Signal, path string, param
 }
 
 func getDataWith[T any](ctx context.Context, c *Client, s Signal, path string, params url.Values, h http.Header) (T, error) {
-	var reply struct{ Data T }
+	var reply struct {
+		Data            T
+		Warnings, Infos []string
+	}
 	body, err := c.get(ctx, s, path, params, h)
 	if err != nil {
 		return reply.Data, err
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return reply.Data, fmt.Errorf("decode the reply to %s: %w", path, err)
+	}
+	for _, warning := range slices.Concat(reply.Warnings, reply.Infos) {
+		c.config.Warn(ctx, warning)
 	}
 	return reply.Data, nil
 }
@@ -91,7 +98,8 @@ func (c *Client) QueryRange(ctx context.Context, s Signal, query string, start, 
 	return c.evaluate(ctx, s, "query_range", url.Values{"query": {query}, "start": {stamp(start)}, "end": {stamp(end)}, "step": {seconds}})
 }
 
-// Span is one span of a trace.
+// Span is one span of a trace. Its Attributes include Jaeger's tags for its kind and status, such as "error".
+// One whose name is taken gets a number, as in "error_2".
 type Span struct {
 	ID         string         `json:"id"`
 	Parent     string         `json:"parent,omitempty"`
@@ -132,7 +140,11 @@ func (c *Client) Trace(ctx context.Context, id string) (spans []Span, err error)
 				}
 			}
 			for _, tag := range s.Tags {
-				span.Attributes[tag.Key] = tag.Value
+				key := tag.Key
+				for n := 2; span.Attributes[key] != nil; n++ {
+					key = fmt.Sprint(tag.Key, "_", n)
+				}
+				span.Attributes[key] = tag.Value
 			}
 			spans = append(spans, span)
 		}

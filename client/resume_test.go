@@ -47,3 +47,23 @@ func TestFollowPassesEachLineOnceAndReportsAGap(t *testing.T) {
 	assert.ErrorContains(t, err, "a gap")
 	assert.Equal(t, []string{"a", "b", "b"}, seen, "equal lines of one write are all kept")
 }
+
+// The node that a connection was lost to may be frozen.
+func TestFollowGoesToAnotherNodeWhenAConnectionThatServedIsLost(t *testing.T) {
+	hosts := make(chan string, 2)
+	serve := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hosts <- r.Host; r.FormValue("cursor") != noCursor {
+			http.Error(w, "enough", http.StatusBadRequest)
+		} else if conn, err := websocket.Accept(w, r, nil); assert.NoError(t, err) {
+			assert.NoError(t, conn.Write(r.Context(), websocket.MessageText, []byte(`{"cursor":"one"}`)))
+			_ = conn.Close(websocket.StatusGoingAway, "")
+		}
+	})
+	a, b := httptest.NewServer(serve), httptest.NewServer(serve)
+	defer a.Close()
+	defer b.Close()
+	c, err := New(Config{URLs: []string{a.URL, b.URL}})
+	require.NoError(t, err)
+	require.ErrorContains(t, c.Follow(t.Context(), "{}", time.Now(), 10, nil), "enough")
+	assert.NotEqual(t, <-hosts, <-hosts)
+}

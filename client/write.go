@@ -51,10 +51,15 @@ func (c *Client) write(ctx context.Context, s Signal, path, contentType string, 
 // is durable. If some rows are invalid, or pass the series limit, it stores the others and returns an error.
 func (c *Client) WriteOTLP(ctx context.Context, s Signal, protobuf []byte) error {
 	reply, err := c.write(ctx, s, otlpPaths[s], protobufType, protobuf)
-	if partial := field(reply, 1); err == nil && len(partial) > 0 {
+	partial := field(reply, 1)
+	if err != nil || len(partial) == 0 {
+		return err
+	}
+	if rejected, _ := protowire.ConsumeVarint(rawField(partial, 1, protowire.VarintType)); rejected > 0 {
 		return fmt.Errorf("some rows are refused, and the others are stored: %s", field(partial, 2))
 	}
-	return err
+	c.config.Warn(ctx, string(field(partial, 2)))
+	return nil
 }
 
 // WriteRemote is WriteOTLP for a request of Prometheus's remote write, compressed with snappy.
@@ -70,6 +75,9 @@ func (c *Client) WriteLogs(ctx context.Context, lines ...Line) error {
 		if l.Time.IsZero() {
 			l.Time = now
 		}
+		if !time.Unix(0, l.Time.UnixNano()).Equal(l.Time) {
+			return fmt.Errorf("no line is stored, since one has a time in the year %d: is it in the wrong unit?", l.Time.Year())
+		}
 		streams[i] = stream{Labels: l.Labels, Values: [][2]string{{strconv.FormatInt(l.Time.UnixNano(), 10), l.Text}}}
 	}
 	body, err := json.Marshal(map[string]any{"streams": streams})
@@ -81,13 +89,18 @@ func (c *Client) WriteLogs(ctx context.Context, lines ...Line) error {
 
 // field returns a protobuf message's field of bytes, or nil.
 func field(message []byte, number protowire.Number) []byte {
+	value, _ := protowire.ConsumeBytes(rawField(message, number, protowire.BytesType))
+	return value
+}
+
+// rawField returns what follows a field's tag, or nil.
+func rawField(message []byte, number protowire.Number, wanted protowire.Type) []byte {
 	for {
 		n, kind, length := protowire.ConsumeField(message)
 		if length < 0 {
 			return nil
-		} else if n == number && kind == protowire.BytesType {
-			value, _ := protowire.ConsumeBytes(message[protowire.SizeTag(n):])
-			return value
+		} else if n == number && kind == wanted {
+			return message[protowire.SizeTag(n):]
 		}
 		message = message[length:]
 	}

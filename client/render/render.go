@@ -160,7 +160,7 @@ func Trace(spans []client.Span) string {
 	walk(spans, func(s client.Span, depth int) {
 		offset := s.Start.Sub(begin)
 		row := fmt.Sprintf("%s%s\t%s\t+%s\t%s\t%s", strings.Repeat("  ", min(depth, maxIndent)), Plain(s.Name, ""), Plain(s.Service, ""), offset, s.Duration, bar(offset, s.Duration, length))
-		if s.Attributes["error"] == true {
+		if s.Attributes["error"] == true || s.Attributes["otel.status_code"] == "ERROR" {
 			why, _ := s.Attributes["otel.status_description"].(string)
 			row += strings.TrimRight(" ERROR "+Plain(why, ""), " ")
 		}

@@ -45,6 +45,9 @@ func (f *reachFlags) dial(config client.Config) (*client.Client, error) {
 	config.URLs = f.URL
 	config.Secret = f.Secret
 	config.Tenant = f.Tenant
+	config.Warn = func(_ context.Context, warning string) {
+		fmt.Fprintln(os.Stderr, "pail: warning:", render.Plain(warning, ""))
+	}
 	if f.CA != "" {
 		pem, err := os.ReadFile(f.CA)
 		if err != nil {

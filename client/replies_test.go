@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func answering(t *testing.T, body string) *Client {
+	return clientOf(t, func(w *httptest.ResponseRecorder, _ *http.Request) {
+		w.Header().Set("X-Commit-Token", "t")
+		_, _ = w.WriteString(body)
+	})
+}
+
+func TestWarningsArePassedOn(t *testing.T) {
+	var warnings []string
+	warned := func(c *Client) *Client {
+		c.config.Warn = func(_ context.Context, warning string) { warnings = append(warnings, warning) }
+		return c
+	}
+	_, err := warned(answering(t, `{"warnings":["two senders"],"infos":["no counter"],"data":{"resultType":"vector","result":[]}}`)).
+		Query(t.Context(), Metrics, "up", time.Now())
+	require.NoError(t, err)
+	require.NoError(t, warned(answering(t, "\x0a\x05\x12\x03odd")).WriteOTLP(t.Context(), Logs, nil), "no row was refused")
+	assert.Equal(t, []string{"two senders", "no counter", "odd"}, warnings)
+}
+
+func TestASpanKeepsAnAttributeWithTheNameOfATag(t *testing.T) {
+	spans, err := answering(t, `{"data":[{"spans":[{"tags":[{"key":"error","value":"refused"},{"key":"error","value":true}]}]}]}`).Trace(t.Context(), "1")
+	require.NoError(t, err)
+	assert.Equal(t, map[string]any{"error": "refused", "error_2": true}, spans[0].Attributes)
+}
+
+func TestATimeThatNanosecondsCannotHoldIsRefused(t *testing.T) {
+	err := answering(t, "").WriteLogs(t.Context(), Line{Time: time.Unix(time.Now().UnixMilli(), 0)})
+	assert.ErrorContains(t, err, "wrong unit")
+}
+
+// Behind a balancer, only a new connection can reach another node.
+func TestAnAttemptThatIsGivenUpTakesItsConnectionAlong(t *testing.T) {
+	connections := make(chan string, 2)
+	ctx, giveUp := context.WithCancel(t.Context())
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if connections <- r.RemoteAddr; ctx.Err() == nil {
+			giveUp()
+			<-r.Context().Done()
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	c, err := New(Config{URLs: []string{server.URL}, HTTP: withoutHTTP2(*server.Client())})
+	require.NoError(t, err)
+	_, err = c.Get(ctx, Logs, "/", nil)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = c.Get(t.Context(), Logs, "/", nil)
+	require.NoError(t, err)
+	assert.NotEqual(t, <-connections, <-connections)
+}
