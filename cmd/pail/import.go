@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"time"
@@ -63,13 +64,30 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if err != nil || len(pieces) == 0 {
 		return cmp.Or(err, errors.New("there is nothing to import in that time"))
 	}
+	read, err := c.reader(pail)
+	if err != nil {
+		return err
+	}
 	bar := newProgressBar()
-	err = history.Import(ctx, pieces, s, pail.WriteRemote, bar.update)
+	err = history.Import(ctx, pieces, s, pail.WriteRemote, read, bar.update)
 	bar.draw("\n")
 	if err == nil {
 		_, err = fmt.Printf("Imported %s samples.\n", humanize.Comma(bar.Samples))
 	}
 	return err
+}
+
+// reader reads strongly until the writer's plain reads are sure to see all that came before the import.
+func (c *importCommand) reader(writer *client.Client) (history.Read, error) {
+	const visibleWithin = 10 * time.Second
+	began := time.Now()
+	strong, err := c.dial(client.Config{Strong: true})
+	return func(ctx context.Context, path string, params url.Values) ([]byte, error) {
+		if time.Since(began) <= visibleWithin {
+			return strong.Get(ctx, client.Metrics, path, params)
+		}
+		return writer.Get(ctx, client.Metrics, path, params)
+	}, err
 }
 
 func (c *importCommand) pieces(s history.Selection) ([]history.Piece, error) {

@@ -10,6 +10,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,8 +46,10 @@ func TestAnImportThatIsKilledAndRunAgainCountsNothingTwice(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	proxy.ModifyResponse = func(reply *http.Response) error {
-		kill()
-		<-reply.Request.Context().Done()
+		if reply.Request.Method == http.MethodPost {
+			kill()
+			<-reply.Request.Context().Done()
+		}
 		return nil
 	}
 	deadly := httptest.NewServer(proxy)
@@ -62,4 +66,53 @@ func TestAnImportThatIsKilledAndRunAgainCountsNothingTwice(t *testing.T) {
 	assert.Contains(t, s.refused("import", t.TempDir(), "--url", node), "is no block")
 	assert.Contains(t, s.refused("import", dir, "--url", node, "--to", "2001-01-01"), "nothing to import")
 	assert.Contains(t, s.refused("import", deadly.URL, "--url", node), "give --from")
+}
+
+// The old system has a point each minute. Pail's begin ten minutes later, and it has missed one.
+func TestAnImportCountsOnceWhatASenderWithoutAnInstanceIDHasWritten(t *testing.T) {
+	const minutes, first, missed = 20, 10, 14
+	s := newSite(t)
+	secret, blind := s.credential("agent", "acme", "read,write"), s.credential("blind", "acme", "write")
+	node, dir, start := s.serve(), t.TempDir(), s.epoch.Add(-time.Hour).Truncate(time.Second)
+	samples := chunks.GenerateSamples(int(start.UnixMilli()), minutes*60_000)
+	samples = slices.DeleteFunc(samples, func(p chunks.Sample) bool { return (p.T()-start.UnixMilli())%60_000 != 0 })
+	var points []string
+	for _, p := range slices.Concat(samples[first:missed], samples[missed+1:]) {
+		point := fmt.Sprintf(`{"timeUnixNano":"%d000000","asDouble":%v,"attributes":[%%s]}`, p.T(), p.F())
+		points = append(points, fmt.Sprintf(point, ""), fmt.Sprintf(point, `{"key":"instance","value":{"stringValue":"db"}}`))
+	}
+	request := export("Metrics", "metrics", "shop", []string{`{"name":"depth","gauge":{"dataPoints":[` + strings.Join(points, ",") + `]}}`})
+	s.store(node+"/v1/metrics", strings.Replace(request, `"attributes":[`, `"attributes":[{"key":"os.type","value":{"stringValue":"linux"}},`, 1), bearer(secret)...)
+	write := func(dir string, pairs ...string) {
+		series := storage.NewListSeries(labels.FromStrings(append(pairs, "job", "shop")...), samples)
+		_, err := tsdb.CreateBlock([]storage.Series{series}, dir, 0, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+	}
+	write(dir, "__name__", "depth")
+	write(dir, "__name__", "depth", "instance", "db")
+	write(dir, "__name__", "depth", "instance", "other")
+
+	var want []string
+	for _, p := range samples {
+		want = append(want, fmt.Sprintf(`[%d,"3"]`, p.T()/1000))
+	}
+	for range 2 {
+		s.pail("import", dir, "--secret", secret, "--url", node)
+		graph := fmt.Sprintf("%s/api/v1/query_range?query=count(depth)&step=60&start=%d&end=%d", node, start.Unix(), start.Unix()+60*(minutes-1))
+		assert.Contains(t, s.send(graph, "", bearer(secret)...).body, strings.Join(want, ","))
+	}
+
+	plain := t.TempDir()
+	write(plain, "__name__", "up")
+	assert.Equal(t, "Imported 20 samples.", s.pail("import", plain, "--secret", blind, "--url", node))
+	write(plain, "__name__", "target_info", "os_type", "linux")
+	assert.Contains(t, s.refused("import", plain, "--secret", blind, "--url", node), "read rights")
+}
+
+func TestAFlagWithOneValueIsRefusedTwice(t *testing.T) {
+	s := newSite(t)
+	assert.Contains(t, s.refused("import", ".", "--match", "a", "--match", "b"), "--match is given twice")
+	assert.Contains(t, s.refused("import", ".", "--replica-label=a", "--replica-label=b"), "--replica-label is given twice")
+	assert.Contains(t, s.refused("query", "up", "--tenant", "a", "--tenant", "b"), "--tenant is given twice")
+	assert.Contains(t, s.refused("import", t.TempDir(), "--label", "a=1", "--label", "b=2"), "is no block")
 }

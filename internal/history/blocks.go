@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,7 +51,7 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 		case holds(dir, "deletion-mark.json"):
 			note(dir + " is left out, since it is marked for deletion")
 		default:
-			pieces = append(pieces, Piece{dir, b.MinTime, float64(max(b.Stats.NumSamples, 1)), b.read})
+			pieces = append(pieces, Piece{dir, b.MinTime, b.MaxTime, float64(max(b.Stats.NumSamples, 1)), b.read})
 		}
 	}
 	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.from, b.from) })
@@ -85,14 +84,13 @@ func blockFolders(dir string, note func(string)) (dirs []string, err error) {
 }
 
 // external returns the block's labels, but for those with which Mimir and Cortex keep their books, such as __org_id__.
-func (b block) external(given map[string]string) map[string]string {
+func (b block) external() map[string]string {
 	all := map[string]string{}
 	for name, value := range b.Thanos.Labels {
 		if !strings.HasPrefix(name, "__") || name == replicaLabel {
 			all[name] = value
 		}
 	}
-	maps.Copy(all, given)
 	return all
 }
 
@@ -120,7 +118,7 @@ func (b block) read(ctx context.Context, to *sender, done func(float64)) error {
 	if err != nil {
 		return err
 	}
-	external := b.external(to.Labels)
+	external := b.external()
 	var builder labels.ScratchBuilder
 	var places []chunks.Meta
 	for i, ref := range all {
@@ -129,11 +127,12 @@ func (b block) read(ctx context.Context, to *sender, done func(float64)) error {
 		if err := cmp.Or(err, ctx.Err(), names.Series(ref, &builder, &places)); err != nil {
 			return err
 		}
-		series := withLabels(builder.Labels(), external)
-		if slices.ContainsFunc(to.Matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Get(m.Name)) }) {
+		series := builder.Labels()
+		if selected, err := to.begin(series, external); err != nil {
+			return err
+		} else if !selected {
 			continue
 		}
-		to.begin(series)
 		if err := addChunks(to, samples, places, deleted); err != nil {
 			return fmt.Errorf("the series %s: %w", series, err)
 		}

@@ -6,28 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/timestamp"
 )
 
-// Selection says what is imported, and under which labels.
-type Selection struct {
-	// From and To are in milliseconds, and both are included.
-	From, To int64
-	Matchers []*labels.Matcher
-	// Labels are given to each series that lacks them, in place of a block's own. An empty value gives none.
-	Labels map[string]string
-	// ReplicaLabel, unless it is empty, tells the servers of a pair apart.
-	ReplicaLabel string
-}
-
 // Piece is a part of a source: a block, or a span of time.
 type Piece struct {
 	name string
-	// from is at or before its first sample.
-	from int64
+	// Its samples lie between from and to.
+	from, to int64
 	// weight is its size, beside those of the others.
 	weight float64
 	// read adds its samples, and says what part of them that has been.
@@ -40,7 +31,7 @@ type Progress struct {
 	Part float64
 	// Samples counts those of the writes that were stored whole.
 	Samples int64
-	// Reached is the time before which everything has been sent and answered.
+	// Reached is the time before which everything has been stored.
 	Reached time.Time
 }
 
@@ -49,24 +40,48 @@ type Write func(ctx context.Context, compressed []byte) error
 
 // Import sends pieces, which are in the order of their starts. If some rows are
 // refused it goes on with the rest, and fails at the end. It calls report on its caller's goroutine.
-func Import(ctx context.Context, pieces []Piece, s Selection, write Write, report func(Progress)) error {
+func Import(ctx context.Context, pieces []Piece, s Selection, write Write, read Read, report func(Progress)) error {
 	var total, done float64
 	for _, p := range pieces {
 		total += p.weight
 	}
 	out := &outcome{}
+	var reached time.Time
 	for _, p := range pieces {
-		reached := timestamp.Time(max(p.from, s.From))
+		if out.err() == nil {
+			reached = timestamp.Time(max(p.from, s.From))
+		}
 		tell := func(part float64) { report(Progress{(done + part*p.weight) / total, out.stored.Load(), reached}) }
-		to := newSender(ctx, s, write, out)
-		if err := to.finish(p.read(to.ctx, to, tell)); err != nil {
-			if out.err() == nil {
-				err = fmt.Errorf("%w. To go on, run this again with --from %s", err, reached.Format(time.RFC3339))
-			}
-			return errors.Join(fmt.Errorf("import %s: %w", p.name, err), out.err())
+		tell(0)
+		twins, err := p.twins(ctx, s, read)
+		if err == nil {
+			err = p.send(newSender(ctx, s, write, twins, out), tell)
+		}
+		if err != nil {
+			err = fmt.Errorf("import %s: %w. To go on, run this again with --from %s", p.name, err, reached.Format(time.RFC3339))
+			return errors.Join(err, out.err())
 		}
 		tell(1)
 		done += p.weight
 	}
 	return out.err()
+}
+
+func (p Piece) send(to *sender, done func(float64)) error {
+	return to.finish(p.read(to.ctx, to, done))
+}
+
+var errMustRead = errors.New("the source has OTLP senders without a service.instance.id, whose samples Pail may have under other labels: " +
+	"give the import a credential with read rights too, so that they count once")
+
+// twins looks for those in the piece's time. An import that may only write cannot. So it goes on only if the
+// source has no sender that gets a twin, each of which it describes in a target_info without an instance.
+func (p Piece) twins(ctx context.Context, s Selection, read Read) (*twinFinder, error) {
+	twins, err := findTwins(ctx, read, max(p.from, s.From), min(p.to, s.To))
+	if statusOf(err) != http.StatusForbidden {
+		return twins, err
+	}
+	nameless := Selection{From: s.From, To: s.To, Matchers: []*labels.Matcher{matching(model.MetricNameLabel, "target_info"), matching(model.InstanceLabel, "")}}
+	refuse := func(context.Context, []byte) error { return errMustRead }
+	return twins, p.send(newSender(ctx, nameless, refuse, twins, &outcome{}), func(float64) {})
 }

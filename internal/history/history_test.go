@@ -12,6 +12,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync"
@@ -69,10 +70,14 @@ func (s *sink) write(_ context.Context, compressed []byte) error {
 	return nil
 }
 
+func nothingStored(context.Context, string, url.Values) ([]byte, error) {
+	return []byte(`{"data": []}`), nil
+}
+
 func newSink() *sink { return &sink{samples: map[string]any{}} }
 
 func (s *sink) take(t *testing.T, pieces []Piece, selected Selection) error {
-	return Import(t.Context(), pieces, selected, s.write, func(p Progress) {
+	return Import(t.Context(), pieces, selected, s.write, nothingStored, func(p Progress) {
 		assert.GreaterOrEqual(t, p.Part, s.last.Part)
 		s.last = p
 	})
@@ -243,7 +248,10 @@ func TestRemoteReadTakesBothKindsOfReplyAndNoPartOfOne(t *testing.T) {
 func FuzzRemoteReadReplies(f *testing.F) {
 	f.Add(stream(f))
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		to, w := newSender(t.Context(), everything, newSink().write, &outcome{}), window{to: math.MaxInt64}
-		_ = to.finish(w.addStream(to, bufio.NewReader(bytes.NewReader(reply)), func() {}))
+		to, w := newSender(t.Context(), everything, newSink().write, &twinFinder{}, &outcome{}), window{to: math.MaxInt64}
+		_ = to.finish(w.readStream(bufio.NewReader(bytes.NewReader(reply)), func(series labels.Labels, add func(*sender) error) error {
+			_, err := to.begin(series, nil)
+			return cmp.Or(err, add(to))
+		}))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +46,7 @@ type Remote struct {
 func (r Remote) Pieces(s Selection) (pieces []Piece) {
 	for from := s.From; from <= s.To; from += r.Window.Milliseconds() {
 		w := window{r, from, min(from+r.Window.Milliseconds()-1, s.To)}
-		pieces = append(pieces, Piece{"by remote read", from, float64(w.to - from + 1), w.read})
+		pieces = append(pieces, Piece{"by remote read", from, w.to, float64(w.to - from + 1), w.read})
 	}
 	return pieces
 }
@@ -79,26 +80,82 @@ func (w window) ask(ctx context.Context, matchers []*labels.Matcher) (*http.Resp
 	return send(w.transport, request)
 }
 
+// found gets a series of a reply. Calling add sends its samples on.
+type found func(series labels.Labels, add func(*sender) error) error
+
+// A reply does not say which of a series' labels are external. But Prometheus tries a regular expression before
+// it adds those, so read asks apart for the series with and without their own value of each one that the import changes.
 func (w window) read(ctx context.Context, to *sender, done func(float64)) error {
-	done(0)
-	reply, err := w.ask(ctx, to.Matchers)
+	external, err := w.external(ctx, append(slices.Collect(maps.Keys(to.Labels)), to.ReplicaLabel))
+	if err != nil {
+		return err
+	}
+	names := slices.Sorted(maps.Keys(external))
+	for owned := range 1 << len(names) {
+		matchers := to.storedMatchers()
+		var added []string
+		for i, name := range names {
+			if owned>>i&1 == 1 {
+				matchers = append(matchers, matching(name, "(?s).+"))
+			} else {
+				matchers = append(matchers, matching(name, ""))
+				added = append(added, name)
+			}
+		}
+		err := w.each(ctx, matchers, func(series labels.Labels, add func(*sender) error) error {
+			done(0)
+			if selected, err := to.begin(labels.NewBuilder(series).Del(added...).Labels(), external); !selected || err != nil {
+				return err
+			}
+			return add(to)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// external returns those of some labels that the source adds to a series that lacks them.
+func (w window) external(ctx context.Context, names []string) (map[string]string, error) {
+	enough := errors.New("one series tells")
+	external := map[string]string{}
+	for _, name := range names {
+		if name == "" {
+			continue
+		}
+		err := w.each(ctx, []*labels.Matcher{anyName, matching(name, "")}, func(series labels.Labels, _ func(*sender) error) error {
+			if series.Has(name) {
+				external[name] = series.Get(name)
+			}
+			return enough
+		})
+		if err != nil && !errors.Is(err, enough) {
+			return nil, err
+		}
+	}
+	return external, nil
+}
+
+func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) error {
+	reply, err := w.ask(ctx, matchers)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = reply.Body.Close() }()
 	switch kind := reply.Header.Get("Content-Type"); {
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-streamed-protobuf"):
-		return w.addStream(to, bufio.NewReader(reply.Body), func() { done(0) })
+		return w.readStream(bufio.NewReader(reply.Body), f)
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-protobuf"):
-		return w.addSamples(to, reply.Body)
+		return w.readSamples(reply.Body, f)
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
 	return fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))
 }
 
-// addStream reads frames, each of which is a length, a CRC-32C and a message.
-func (w window) addStream(to *sender, stream *bufio.Reader, moved func()) error {
-	for ; ; moved() {
+// readStream reads frames, each of which is a length, a CRC-32C and a message.
+func (w window) readStream(stream *bufio.Reader, f found) error {
+	for {
 		size, err := binary.ReadUvarint(stream)
 		if err == io.EOF {
 			return nil
@@ -109,33 +166,39 @@ func (w window) addStream(to *sender, stream *bufio.Reader, moved func()) error 
 		if len(frame) < int(4+size) || binary.BigEndian.Uint32(frame) != wire.Checksum(frame[4:]) {
 			return errors.Join(errBadStream, err)
 		}
-		if err := w.addFrame(to, frame[4:]); err != nil {
+		if err := w.readFrame(frame[4:], f); err != nil {
 			return err
 		}
 	}
 }
 
-func (w window) addFrame(to *sender, frame []byte) error {
+func (w window) readFrame(frame []byte, f found) error {
 	var message prompb.ChunkedReadResponse
 	if err := message.Unmarshal(frame); err != nil {
 		return err
 	}
 	for _, series := range message.ChunkedSeries {
-		to.begin(withLabels(series.ToLabels(new(labels.ScratchBuilder), nil), to.Labels))
-		for _, c := range series.Chunks {
-			chunk, err := chunkenc.FromData(chunkenc.Encoding(c.Type), c.Data)
-			if err == nil {
-				err = to.addChunk(chunk, w.includes)
-			}
-			if err != nil {
-				return err
-			}
+		if err := f(series.ToLabels(new(labels.ScratchBuilder), nil), func(to *sender) error { return w.addChunks(to, series.Chunks) }); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (w window) addSamples(to *sender, body io.Reader) error {
+func (w window) addChunks(to *sender, chunks []prompb.Chunk) error {
+	for _, c := range chunks {
+		chunk, err := chunkenc.FromData(chunkenc.Encoding(c.Type), c.Data)
+		if err == nil {
+			err = to.addChunk(chunk, w.includes)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w window) readSamples(body io.Reader, f found) error {
 	compressed, err := io.ReadAll(io.LimitReader(body, maxMessage))
 	if err != nil {
 		return err
@@ -149,16 +212,22 @@ func (w window) addSamples(to *sender, body io.Reader) error {
 		return errBadStream
 	}
 	for _, series := range message.Results[0].Timeseries {
-		to.begin(withLabels(series.ToLabels(new(labels.ScratchBuilder), nil), to.Labels))
-		for _, s := range series.Samples {
-			if err == nil && w.includes(s.Timestamp) {
-				err = to.addFloat(s.Timestamp, s.Value)
-			}
+		if err := f(series.ToLabels(new(labels.ScratchBuilder), nil), func(to *sender) error { return w.addSamples(to, series) }); err != nil {
+			return err
 		}
-		for _, h := range series.Histograms {
-			if err == nil && w.includes(h.Timestamp) {
-				err = to.addHistogram(h.Timestamp, h.ToFloatHistogram())
-			}
+	}
+	return nil
+}
+
+func (w window) addSamples(to *sender, series *prompb.TimeSeries) (err error) {
+	for _, s := range series.Samples {
+		if err == nil && w.includes(s.Timestamp) {
+			err = to.addFloat(s.Timestamp, s.Value)
+		}
+	}
+	for _, h := range series.Histograms {
+		if err == nil && w.includes(h.Timestamp) {
+			err = to.addHistogram(h.Timestamp, h.ToFloatHistogram())
 		}
 	}
 	return err

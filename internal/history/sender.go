@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -24,8 +27,6 @@ const (
 	sampleBytes = 18
 	// A write waits for the bucket, so several are under way.
 	writesAtOnce = 8
-	// replicaLabel is the one by which Pail counts a pair of servers once.
-	replicaLabel = "__replica__"
 )
 
 // outcome is what has become of an import's writes.
@@ -48,36 +49,54 @@ type sender struct {
 	writes  *round.Group
 	write   Write
 	outcome *outcome
+	finder  *twinFinder
+
+	labels labels.Labels // of the series that is being read
+	twins  []twin
+	twin   *twin // the one that is being written to, if any
 
 	batch  prompb.WriteRequest
 	series prompb.TimeSeries // which is not yet in the batch
 	bytes  int
 }
 
-func newSender(ctx context.Context, s Selection, write Write, out *outcome) *sender {
+func newSender(ctx context.Context, s Selection, write Write, finder *twinFinder, out *outcome) *sender {
 	writes, ctx := round.NewGroup(ctx)
 	writes.SetLimit(writesAtOnce)
-	return &sender{Selection: s, ctx: ctx, writes: writes, write: write, outcome: out}
+	return &sender{Selection: s, ctx: ctx, writes: writes, write: write, outcome: out, finder: finder}
 }
 
-// withLabels adds those that a series lacks, as Prometheus adds its external labels to a remote write.
-func withLabels(series labels.Labels, external map[string]string) labels.Labels {
-	b := labels.NewBuilder(series)
-	for name, value := range external {
-		if !series.Has(name) {
-			b.Set(name, value)
-		}
+// begin names the series of the samples that follow, and reports whether they are wanted.
+func (s *sender) begin(own labels.Labels, external map[string]string) (selected bool, err error) {
+	if s.labels, selected = s.name(own, external); !selected {
+		return false, nil
 	}
-	return b.Labels()
+	s.writeTo(s.labels)
+	s.twin = nil
+	s.twins, err = s.finder.of(s.ctx, s.labels)
+	return true, err
 }
 
-// begin names the series of the samples that follow.
-func (s *sender) begin(series labels.Labels) {
+func (s *sender) writeTo(series labels.Labels) {
 	s.endSeries()
-	if replica := series.Get(s.ReplicaLabel); replica != "" {
-		series = labels.NewBuilder(series).Del(s.ReplicaLabel).Set(replicaLabel, replica).Labels()
-	}
 	s.series.Labels = prompb.FromLabels(series, nil)
+}
+
+// place chooses the series for a sample, and reports whether Pail lacks it.
+// The source's series ends where its first twin begins, and from then on only fills the twins' gaps.
+func (s *sender) place(at int64) (lacking bool) {
+	t, latest := twinAt(s.twins, at)
+	if t == nil {
+		return true
+	}
+	if s.twin == nil {
+		s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: at, Value: math.Float64frombits(value.StaleNaN)})
+	}
+	if t != s.twin {
+		s.twin = t
+		s.writeTo(t.labels)
+	}
+	return latest != at
 }
 
 func (s *sender) endSeries() {
@@ -104,13 +123,19 @@ func (s *sender) addChunk(chunk chunkenc.Chunk, wanted func(int64) bool) (err er
 	return cmp.Or(err, samples.Err())
 }
 
-func (s *sender) addFloat(at int64, value float64) error {
-	s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: at, Value: value})
+func (s *sender) addFloat(at int64, v float64) error {
+	if !s.place(at) {
+		return s.grow(0)
+	}
+	s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: at, Value: v})
 	return s.grow(sampleBytes)
 }
 
 // addHistogram takes out what depends on the sample's chunk, so that it is the same from every source.
 func (s *sender) addHistogram(at int64, h *histogram.FloatHistogram) error {
+	if !s.place(at) {
+		return s.grow(0)
+	}
 	h = h.Copy().Compact(0)
 	if h.CounterResetHint != histogram.GaugeType {
 		h.CounterResetHint = histogram.UnknownCounterReset
@@ -140,7 +165,7 @@ func (s *sender) flush() {
 func (s *sender) send(batch *prompb.WriteRequest) error {
 	body, err := batch.Marshal()
 	if err == nil {
-		err = s.write(s.ctx, snappy.Encode(nil, body))
+		err = s.writePatiently(snappy.Encode(nil, body))
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusBadRequest {
 		s.outcome.firstRefusal.CompareAndSwap(nil, refusal)
@@ -153,6 +178,23 @@ func (s *sender) send(batch *prompb.WriteRequest) error {
 		s.outcome.stored.Add(int64(len(series.Samples) + len(series.Histograms)))
 	}
 	return nil
+}
+
+// writePatiently waits out the tenant's rate limit, however low that is.
+func (s *sender) writePatiently(compressed []byte) error {
+	for {
+		err := s.write(s.ctx, compressed)
+		if statusOf(err) != http.StatusTooManyRequests || !round.Sleep(s.ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+func statusOf(err error) int {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return refusal.Status
+	}
+	return 0
 }
 
 // finish takes the error of reading, and returns once every write has been answered.

@@ -1,0 +1,74 @@
+package history
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// replicaLabel is the one by which Pail counts a pair of servers once.
+const replicaLabel = "__replica__"
+
+// Selection says what is imported, and under which labels.
+type Selection struct {
+	// From and To are in milliseconds, and both are included.
+	From, To int64
+	// Matchers see a series with its external labels.
+	Matchers []*labels.Matcher
+	// Labels are given to each series that lacks them, in place of the source's external ones. An empty value gives none.
+	Labels map[string]string
+	// ReplicaLabel, unless it is empty, tells the servers of a pair apart.
+	ReplicaLabel string
+}
+
+// name returns the labels under which a series is imported, given its own and the source's external ones, and whether it is.
+func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels.Labels, selected bool) {
+	external := map[string]string{}
+	maps.Copy(external, ofSource)
+	maps.Copy(external, s.Labels)
+	b := labels.NewBuilder(own)
+	for name, value := range external {
+		if !own.Has(name) {
+			b.Set(name, value)
+		}
+	}
+	if slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool { return !m.Matches(b.Get(m.Name)) }) {
+		return labels.EmptyLabels(), false
+	}
+	kept := own.Get(s.ReplicaLabel)
+	replica, isExternal := external[s.ReplicaLabel]
+	if !isExternal { // a store that the pair wrote to has it in each series
+		replica, kept = kept, ""
+	}
+	if replica != "" {
+		b.Set(s.ReplicaLabel, kept).Set(replicaLabel, replica)
+	}
+	return b.Labels(), true
+}
+
+// storedMatchers select all that Matchers do among series that lack their external labels, whichever those are.
+func (s Selection) storedMatchers() (matchers []*labels.Matcher) {
+	for _, m := range s.Matchers {
+		switch {
+		case m.Name == model.MetricNameLabel || m.Matches(""):
+			matchers = append(matchers, m)
+		case m.Type == labels.MatchEqual:
+			matchers = append(matchers, matching(m.Name, "|"+regexp.QuoteMeta(m.Value)))
+		case m.Type == labels.MatchRegexp:
+			matchers = append(matchers, matching(m.Name, "|"+m.Value))
+		}
+	}
+	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
+		matchers = append(matchers, anyName)
+	}
+	return matchers
+}
+
+var anyName = matching(model.MetricNameLabel, ".+")
+
+func matching(name, expression string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchRegexp, name, expression)
+}
