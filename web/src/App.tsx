@@ -1,4 +1,4 @@
-import { useEffect, useErrorBoundary, useRef } from 'preact/hooks';
+import { useEffect, useErrorBoundary, useLayoutEffect, useRef } from 'preact/hooks';
 import { Alerts } from './alerts/Alerts';
 import { Cluster } from './cluster/Cluster';
 import { Find, FindBox } from './find/Find';
@@ -6,7 +6,7 @@ import icon from './icon.svg';
 import { get, rejections, secret, staleness } from './lib/api';
 import { useKeys } from './lib/keys';
 import { useLoad } from './lib/load';
-import { go, href, refresh, route } from './lib/route';
+import { endVisit, go, href, refresh, route, visit } from './lib/route';
 import { theme, useStore, zone } from './lib/store';
 import { Logs } from './logs/Logs';
 import { CallMap } from './map/CallMap';
@@ -50,13 +50,24 @@ function Content({ path }: { path: string }) {
   return view ? <view.View /> : <Empty title="There is no such view">Choose one at the top.</Empty>;
 }
 
-export function App() {
+const locked = (me?: Identity) => me?.authentication && !me.rights?.length;
+
+function signOut() {
+  secret.set('');
+  endVisit();
+}
+
+export const App = () => <Visit key={useStore(visit)} />;
+
+function Visit() {
   const { path, params } = useStore(route);
   const [credential, stale] = [useStore(secret), useStore(staleness)];
   useStore(zone);
   const asked = useLoad((signal) => get<Identity>('api/v1/whoami', {}, signal), [credential, useStore(rejections)]);
   const identity = useRef<Identity | undefined>(undefined);
+  const revoked = !!identity.current?.name && locked(asked.data);
   const me = (identity.current = asked.data ?? identity.current);
+  useLayoutEffect(() => void (revoked && endVisit()));
 
   const here = views.find((v) => v.path === path.replace(/^trace\/.*/, 'traces').replace(/^service$/, 'services'));
   // Each tab leads back to what it last showed, at the present time range.
@@ -74,7 +85,7 @@ export function App() {
     ...Object.fromEntries(views.map((v) => [v.key, () => go(address(v.path))])),
   });
 
-  if (me?.authentication && !me.rights?.length) return <SignIn refused={!!credential && !asked.busy} />;
+  if (locked(me)) return <SignIn refused={!!credential && !asked.busy} />;
   return (
     <>
       <header class="top">
@@ -96,7 +107,7 @@ export function App() {
         </button>
         <Help />
         {me?.authentication && (
-          <button class="quiet" onClick={() => secret.set('')} title={`${me.name}, of tenant ${me.tenant}`}>
+          <button class="quiet" onClick={signOut} title={`${me.name}, of tenant ${me.tenant}`}>
             Sign out
           </button>
         )}

@@ -5,4 +5,5 @@ import './traces.js';
 import './services.js';
 import './find.js';
 import './cluster.js';
+import './open-bugs.js';
 import './operating.js';

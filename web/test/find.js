@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { card, eventually, pageTest, spanID, texts, writeGauge, writeLogs, writeSpans } from './harness.js';
+import { card, send, eventually, pageTest, spanID, texts, writeGauge, writeLogs, writeSpans } from './harness.js';
 
 /** Puts a text in the box, and waits until the page has finished with exactly these cards. */
 async function find(page, text, headings) {
@@ -33,7 +33,7 @@ pageTest('the box finds ids of traces, spans and requests, wherever they are', a
 
   await find(page, ` ${id}\n`, [`Trace ${id}`, '2 lines']);
   await texts(page.locator('.entry .text'), [`by its text ${id}`, 'by its field']);
-  await find(page, `traceparent: 00-${id.toUpperCase()}-00f067aa0ba902b7-01`, [`Trace ${id}`]);
+  await find(page, `traceparent: 00-${id.toUpperCase()}-00f067aa0ba902b7-01`, [`Trace ${id}`, '2 lines']);
   await find(page, old, [`Trace ${old}`]);
   await find(page, spanID(0xabcdef), ['1 trace with it in a span']);
   await find(page, 'let in', ['1 trace with it in a span']);
@@ -77,5 +77,42 @@ pageTest('the box finds names, text, times and queries, and never fails to parse
     assert.equal(await offer.textContent(), `Run as ${language}`);
     await offer.click();
     await page.getByRole('heading', { name: shown }).waitFor();
+  }
+});
+
+pageTest("the box finds a trace's lines however the id is written or pasted", async (page, open) => {
+  const [short, headers] = ['0a1b2c3d4e5f6a7b', { 'X-Scope-OrgID': 'spellings' }];
+  const long = short.padStart(32, '0');
+  const fields = [
+    { trace_id: short },
+    { trace_id: long.toUpperCase() },
+    { traceID: long },
+    { traceId: short.slice(1) },
+  ];
+  const values = fields.map((metadata, i) => [`${Date.now() - 5000 - i}000000`, `line ${i}`, metadata]);
+  await send('/loki/api/v1/push', { streams: [{ stream: { app: 'quiet' }, values }] }, { headers });
+  await writeLogs(
+    'loud',
+    Array.from({ length: 200 }, () => ({ line: 'noise' })),
+    headers,
+  );
+  const order = '7234567890123456789';
+  const at = `${Date.now() - 5000}000000`;
+  const attributes = [{ key: 'request.id', value: { intValue: order } }];
+  const span = {
+    traceId: 'c'.repeat(32),
+    spanId: spanID(1),
+    name: 'order',
+    startTimeUnixNano: at,
+    endTimeUnixNano: at,
+    attributes,
+  };
+  await send('/v1/traces', { resourceSpans: [{ scopeSpans: [{ spans: [span] }] }] }, { headers });
+  await open('find', { find: order, tenant: 'spellings', consistency: 'strong' });
+  await card(page, '1 trace with it in a span').waitFor();
+  for (const find of [short, long, `"${short}"`, `trace_id=${long}`, `traceparent: 00-${long}-00f067aa0ba902b7-01`]) {
+    await page.goto('about:blank');
+    await open('find', { find, tenant: 'spellings', consistency: 'strong' });
+    await texts(page.locator('.entry .text'), ['line 0', 'line 1', 'line 2', 'line 3']);
   }
 });

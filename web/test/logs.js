@@ -94,6 +94,20 @@ pageTest('the live tail says that it may have missed lines after a break', async
   await texts(lines(page), ['second', 'first']);
 });
 
+pageTest('the live view says how many lines it leaves out, and shows a late one', async (page, open) => {
+  await open('logs', { token: await writeLogs('hose', [{ line: 'first' }]), q: '{service_name="hose"}', live: 1 });
+  await texts(lines(page), ['first']);
+  await writeLogs(
+    'hose',
+    Array.from({ length: 300 }, (_, i) => ({ line: `burst ${i}` })),
+  );
+  await page.getByText('101 more are left out').waitFor();
+  await writeLogs('hose', [{ line: 'the late cause', at: Date.now() - 60_000, level: 'ERROR' }]);
+  await page.getByText('the late cause').waitFor();
+  await page.getByText('102 more are left out').waitFor();
+  assert.equal(await lines(page).count(), 200);
+});
+
 pageTest('"Show older lines" gets past 300 lines of one second', async (page, open) => {
   const at = Date.now() - 5000;
   const burst = Array.from({ length: 300 }, (_, i) => ({ at, line: `burst ${i}` }));
@@ -171,3 +185,62 @@ pageTest('typing over a marked bracket keeps to the security policy', async (pag
   });
   await texts(editor, ['over']);
 });
+
+const push = (...streams) => send('/loki/api/v1/push', { streams });
+
+pageTest("a line's context is around that line, whatever the query makes of it", async (page, open) => {
+  const at = `${Date.now() - 5000}000000`;
+  const frames = Array.from({ length: 40 }, (_, i) => `frame ${i}.`);
+  const token = await push(
+    { stream: { app: 'stack', pod: 'a' }, values: frames.map((line) => [at, line]) },
+    { stream: { app: 'stack', pod: 'b' }, values: [[at, 'of another pod']] },
+  );
+  for (const stage of ['', '| line_format "changed"', '| keep app', '| drop pod', '| label_format pod="b"']) {
+    await page.goto('about:blank');
+    await open('logs', { token, q: `{app="stack"} |= "frame 20." ${stage}` });
+    await lines(page).click();
+    await page.getByRole('button', { name: 'Lines around this' }).click();
+    await texts(page.locator('.context span'), frames.slice(10, 31));
+    await texts(page.locator('.context [aria-current="true"] span'), ['frame 20.']);
+  }
+});
+
+pageTest('the histogram counts only the lines in the range', async (page, open) => {
+  const from = Math.floor(Date.now() / 60_000) * 60_000 - 1_800_000 + 3000;
+  const to = from + 900_000;
+  const times = [from - 1, from, from + 60_000, to - 1, to, to + 1];
+  const token = await writeLogs(
+    'edges',
+    times.map((at) => ({ at, line: `${at - from}` })),
+  );
+  await open('logs', {
+    token,
+    q: '{service_name="edges"}',
+    from: new Date(from).toISOString(),
+    to: new Date(to).toISOString(),
+  });
+  await texts(lines(page), ['899999', '60000', '0']);
+  await page.getByRole('heading', { name: '3 lines, in bars of' }).waitFor();
+});
+
+pageTest(
+  'a click on a value keeps the lines that have it as a label, as metadata or in their text',
+  async (page, open) => {
+    const at = Date.now() - 5000;
+    const token = await push(
+      { stream: { app: 'mixed', env: 'prod' }, values: [[`${at}000003`, '{"n":1}']] },
+      {
+        stream: { app: 'mixed' },
+        values: [
+          [`${at}000002`, '{"n":2}', { env: 'prod' }],
+          [`${at}000001`, '{"env":"prod"}'],
+          [`${at}000000`, '{}'],
+        ],
+      },
+    );
+    await open('logs', { token, q: '{app="mixed"} | json' });
+    await lines(page).first().click();
+    await page.locator('.detail').getByRole('button', { name: 'prod', exact: true }).click();
+    await texts(lines(page), ['{"n":1}', '{"n":2}', '{"env":"prod"}']);
+  },
+);

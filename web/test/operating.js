@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import {
   eventually,
+  newStore,
   node,
   pageTest,
   pail,
@@ -136,3 +137,34 @@ pageTest('with authentication on, the page asks for a credential and sends it wi
   await page.reload();
   await page.getByRole('button', { name: 'Sign in' }).waitFor();
 });
+
+for (const reachable of [true, false]) {
+  pageTest(`signing out leaves nothing of the tenant, ${reachable ? 'with' : 'without'} a node`, async (page, open) => {
+    const store = newStore();
+    const [first, second] = ['a', 'b'].map(
+      (name) =>
+        JSON.parse(store.pail('access', 'add', name, '--tenant', name, '--rights', 'read,write', '--json')).secret,
+    );
+    const guarded = await store.startNode();
+    const signIn = async (secret) => {
+      await page.getByLabel('Credential').fill(secret);
+      await page.keyboard.press('Enter');
+      await page.getByRole('button', { name: 'Sign out' }).waitFor();
+    };
+    const clean = () => eventually(async () => assert.doesNotMatch(page.url() + (await page.content()), /payroll/));
+    await writeLogs('payroll', [{ line: 'paid' }], { Authorization: `Bearer ${first}` }, guarded);
+    await open('logs', { q: '{service_name="payroll"}', consistency: 'strong' }, guarded);
+    await signIn(first);
+    await texts(page.locator('.entry .text'), ['paid']);
+    await open('service', { name: 'payroll' }, guarded);
+    await texts(page.locator('h1'), ['payroll']);
+
+    if (!reachable) await page.route('**/api/**', (route) => route.abort());
+    await page.getByRole('button', { name: 'Sign out' }).click();
+    await clean();
+    if (reachable) await signIn(second);
+    await clean();
+    await page.goBack();
+    await clean();
+  });
+}

@@ -117,6 +117,49 @@ pageTest('a service has its graphs, logs, traces and calls in one view', async (
   await texts(page.locator('tbody td:nth-child(4)'), ['0.5']);
 });
 
+pageTest("all of a service's request metrics count, and no request twice", async (page, open) => {
+  const [headers, params] = of('mixed');
+  const modern = 'http_server_request_duration_seconds_count';
+  const resourceMetrics = [
+    counter('both', 'http_requests_total', 2, { code: '200' }),
+    counter('both', 'grpc_server_handled_total', 23, { grpc_code: 'OK' }),
+    counter('both', 'grpc_server_handled_total', 25, { grpc_code: 'Internal' }),
+    counter('eu/split', modern, 10, { http_response_status_code: '200' }),
+    counter('us/split', 'http_requests_total', 10, { code: '500' }),
+    gauge('moved', modern, [10, 20, 30], { http_response_status_code: '200' }, end - 800_000),
+    counter('moved', 'http_requests_total', 6, { code: '200' }),
+    counter('moved', 'http_requests_total', 4, { code: '500' }),
+    counter('moved', 'http_request_duration_seconds_count', 10),
+    counter('cut', modern, 3, { http_response_status_code: '200' }),
+    counter('cut', modern, 1, { error_type: 'timeout' }),
+  ];
+  await send('/v1/metrics', { resourceMetrics }, { headers });
+  const want = [
+    ['both', 50, 50],
+    ['split', 20, 50],
+    ['moved', 10, 40],
+    ['cut', 4, 25],
+  ];
+  await open('services', params);
+  await rows(
+    list(page),
+    want.map(([name, rate, errors]) => `${name} | ${rate}/s | ${errors}% | – | metrics`),
+  );
+  for (const [name, rate, errors] of want) {
+    await open('service', { ...params, name });
+    await texts(panels(page), [`Requests a second ${rate}`, `Errors ${errors}%`]);
+  }
+});
+
+pageTest("a service's headline leaves out the seconds whose lines are still on their way", async (page, open) => {
+  const [headers, { tenant, consistency }] = of('arriving');
+  const steady = Array.from({ length: 1200 }, (_, i) => ({ at: end - 5050 - 100 * i, line: 'tick' }));
+  await writeLogs('clock', steady, headers);
+  await page.clock.setFixedTime(end);
+  await open('service', { tenant, consistency, name: 'clock' });
+  await texts(panels(page), ['Lines a second 10', 'Error lines 0%']);
+});
+
 pageTest('the map shows who calls whom, cycles too', async (page, open) => {
   const [headers, params] = of('map');
   await writeShop(headers);

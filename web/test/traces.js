@@ -149,3 +149,16 @@ pageTest("on a phone, a span's whole name, its bar and its details can be read",
   for (const part of ['.lane', '.spandetail']) assert((await page.locator(part).last().boundingBox()).width > 300);
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
 });
+
+pageTest('the form says that it cannot compare, and takes a long number for no trace', async (page, open) => {
+  for (const tags of ['code>=500', 'code!=200', 'code>500', 'code=~5..']) {
+    await open('traces', {});
+    await page.reload();
+    await page.getByLabel('Tags').fill(tags);
+    await page.keyboard.press('Enter');
+    await page.getByText('To compare, use TraceQL').waitFor();
+  }
+  await page.getByLabel('Tags').fill('7234567890123456789');
+  await page.keyboard.press('Enter');
+  await page.waitForURL(/#\/find/);
+});

@@ -135,7 +135,7 @@ const inSpans: Search = async (text, signal) => {
   if (!sample.length) return { card: false };
   const rows = sample.map((s) => Object.fromEntries([...s.resource, ...s.tags].map((t) => [t.key, String(t.value)])));
   const fields = likelyFields(text, rows, ['request.id', 'request_id', 'http.request.header.x-request-id']);
-  const values = [quote(text), ...(/^[1-9]\d{0,17}$/.test(text) ? [text] : [])];
+  const values = [quote(text), ...(/^[1-9]\d*$/.test(text) && BigInt(text) < 2n ** 63n ? [text] : [])];
   const inFields = fields.flatMap((name) => values.map((value) => `.${quote(name)} = ${value}`));
   // The indexes cannot answer an `||` of attributes and anything else, so that is a query of its own.
   const intrinsic = /^[0-9a-f]{16}$/.test(text) ? 'span:id' : !mayBeID(text) && 'name';
@@ -159,7 +159,10 @@ const inSpans: Search = async (text, signal) => {
 
 const inLines: Search = async (text, signal) => {
   // A pasted stack trace is usually stored as many lines.
-  const find = [...text.split('\n')[0].trim()].slice(0, maxSought).join('');
+  const line = [...text.split('\n')[0].trim()].slice(0, maxSought).join('');
+  // A header, a pair or an address stands for the trace's id in it.
+  const [id] = line.split(/\s+/).length <= 2 ? traceIDsIn(line) : [];
+  const find = (id && new RegExp(id, 'i').exec(line)?.[0]) || line;
   const { entries, fields } = await findLines('{}', find, currentRange(), maxLines, signal);
   const title = (entries.length < maxLines ? '' : 'The newest ') + count(entries.length, 'line');
   return {

@@ -2,7 +2,8 @@
 // with its field's name. So the page guesses the names from some recent rows, and says which it has tried.
 import type { Labels } from './format';
 
-const maxFields = 8;
+/** Besides the usual ones. */
+const maxFields = 7;
 
 /** Whether a text may be an id: one word, with a digit. */
 export const mayBeID = (text: string) => /^(?=.*\d)[\w.:@/+=-]{4,200}$/.test(text);
@@ -20,7 +21,7 @@ export function likelyFields(text: string, sample: Labels[], usual: string[]): s
     if (score > (scores.get(name) ?? 0)) scores.set(name, score);
   }
   const ranked = [...scores].sort((a, b) => b[1] - a[1] || a[0].localeCompare(b[0])).map(([name]) => name);
-  return [...new Set([...(/\s/.test(text) ? [] : usual), ...ranked])].slice(0, maxFields);
+  return [...new Set([...(/\s/.test(text) ? [] : usual), ...ranked.slice(0, maxFields)])];
 }
 
 /** What may be traces' ids in a text, such as a traceparent header, an address or a line. */

@@ -1,6 +1,6 @@
 // All that a view shows follows from the address, so any address can be shared. It is kept in the
 // fragment, because /metrics is the node's own telemetry.
-import { Store, useStore } from './store';
+import { kept, Store, useStore } from './store';
 
 export type Params = Record<string, string | undefined>;
 export interface Route {
@@ -11,13 +11,23 @@ export interface Route {
 /** The parameters that stay the same from view to view. */
 const shared = ['from', 'to', 'token', 'consistency', 'tenant'];
 
+/** Counts the sign-outs in this tab. Each entry of the tab's history belongs to one visit, and no later one shows it. */
+export const visit = kept('sessionStorage', 'visit');
+
 function current(): Route {
+  if (history.state !== visit.value) history.replaceState(visit.value, '', history.state === null ? undefined : '#/');
   const [path, ...search] = location.hash.replace(/^#\/?/, '').split('?');
   return { path: path || 'services', params: Object.fromEntries(new URLSearchParams(search.join('?'))) };
 }
 
 export const route = new Store(current());
 addEventListener('hashchange', () => route.set(current()));
+
+/** Drops all that the page shows or remembers. */
+export function endVisit() {
+  visit.set(`${Number(visit.value) + 1}`);
+  route.set(current());
+}
 
 /** Counts the times that the user, or the timer, has asked for fresh answers. */
 export const refreshes = new Store(0);

@@ -1,5 +1,4 @@
 import { useState } from 'preact/hooks';
-import { seriesName } from '../lib/format';
 import { useLoad } from '../lib/load';
 import { clock } from '../lib/time';
 import { Await } from '../parts/states';
@@ -8,12 +7,12 @@ import { levelOf, queryNeighbours, type Entry } from './entries';
 const [fewest, most] = [10, 1000];
 
 /** The lines of a stream on both sides of one, oldest first. */
-export function Context({ entry }: { entry: Entry }) {
+export function Context({ query, entry }: { query: string; entry: Entry }) {
   const [each, setEach] = useState(fewest);
-  const found = useLoad((signal) => queryNeighbours(seriesName(entry.stream), entry, each, signal), [each]);
+  const found = useLoad((signal) => queryNeighbours(query, entry, each, signal), [each]);
   return (
     <Await of={found}>
-      {(entries) => (
+      {({ entries, marked }) => (
         <div class="context">
           <p class="dim">
             Up to {each} lines of its stream on each side, within an hour, oldest first.{' '}
@@ -24,7 +23,7 @@ export function Context({ entry }: { entry: Entry }) {
             )}
           </p>
           {entries.map((other) => (
-            <div aria-current={other.id === entry.id} class={levelOf(other.fields) === 'error' ? 'bad' : undefined}>
+            <div aria-current={marked.has(other.id)} class={levelOf(other.fields) === 'error' ? 'bad' : undefined}>
               <time>{clock(other.at)}</time>
               <span>{other.line}</span>
             </div>

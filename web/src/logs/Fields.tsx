@@ -10,7 +10,6 @@ const leading = ['service_name', levelLabel];
 
 interface Field {
   name: string;
-  ofStream: boolean;
   counts: Map<string, number>;
 }
 
@@ -18,8 +17,7 @@ function tally(entries: Entry[]): Field[] {
   const fields = new Map<string, Field>();
   for (const entry of entries) {
     for (const [name, value] of Object.entries(entry.fields)) {
-      const field = fields.get(name) ?? { name, ofStream: true, counts: new Map() };
-      field.ofStream &&= Object.hasOwn(entry.stream, name);
+      const field = fields.get(name) ?? { name, counts: new Map() };
       field.counts.set(value, (field.counts.get(value) ?? 0) + 1);
       fields.set(name, field);
     }
@@ -29,20 +27,10 @@ function tally(entries: Entry[]): Field[] {
 }
 
 /** The buttons that keep, or leave out, the lines that have a value. */
-export function Filter({
-  query,
-  name,
-  value,
-  ofStream,
-}: {
-  query: string;
-  name: string;
-  value: string;
-  ofStream: boolean;
-}) {
+export function Filter({ query, name, value }: { query: string; name: string; value: string }) {
   const add = (operator: '=' | '!=') => () => {
     const { find, limit, live, every } = route.value.params;
-    go(href('logs', { q: withFilter(query, name, operator, value, ofStream), find, limit, live, every }));
+    go(href('logs', { q: withFilter(query, name, operator, value), find, limit, live, every }));
   };
   return (
     <>
@@ -66,7 +54,7 @@ export function Fields({ query, entries }: { query: string; entries: Entry[] }) 
   const fields = useMemo(() => tally(entries), [entries]);
   return (
     <Card title="Fields" aside="of the lines shown">
-      {fields.map(({ name, ofStream, counts }) => (
+      {fields.map(({ name, counts }) => (
         <details class="field" key={name} open={leading.includes(name)}>
           <summary>
             <span>{name}</span> <span class="dim">{whole(counts.size)}</span>
@@ -76,7 +64,7 @@ export function Fields({ query, entries }: { query: string; entries: Entry[] }) 
             .slice(0, maxValues)
             .map(([value, n]) => (
               <div class="share" key={value} style={{ '--share': `${(100 * n) / entries.length}%` }}>
-                <Filter query={query} name={name} value={value} ofStream={ofStream} />
+                <Filter query={query} name={name} value={value} />
                 <span class="dim">{whole(n)}</span>
               </div>
             ))}

@@ -106,13 +106,13 @@ function Detail({ entry, query }: { entry: Entry; query: string }) {
         {service && <a href={serviceMetrics(service, around(entry.at))}>Its metrics</a>}
         {service && <a href={serviceTraces(service, around(entry.at))}>Its traces</a>}
       </div>
-      {context && <Context entry={entry} />}
+      {context && <Context query={query} entry={entry} />}
       <dl class="pairs">
         {Object.entries(entry.fields).map(([name, value]) => (
           <div>
             <dt>{name}</dt>
             <dd>
-              <Filter query={query} name={name} value={value} ofStream={Object.hasOwn(entry.stream, name)} />
+              <Filter query={query} name={name} value={value} />
             </dd>
           </div>
         ))}

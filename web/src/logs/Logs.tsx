@@ -14,7 +14,7 @@ import { Editor } from '../parts/Editor';
 import { OverTime } from '../parts/Graph';
 import { Names } from '../parts/Names';
 import { Await, Empty, Failure, NothingYet } from '../parts/states';
-import { queryLines, useTail, type Entry } from './entries';
+import { queryLines, useTail, type Entry, type Tail } from './entries';
 import { Fields } from './Fields';
 import { Lines } from './Lines';
 import { asQuery, isLogQL, logQL, selectsLines } from './logql';
@@ -173,14 +173,14 @@ function Older({ entries }: { entries: Entry[] }) {
 
 function Live({ query, limit }: Props) {
   const tail = useTail(query, limit);
-  const [held, hold] = useState<Entry[]>();
+  const [held, hold] = useState<Tail>();
   // A browser does not say why a websocket was refused, but the same query over HTTP does.
   const check = useLoad(
     !!tail.trouble && ((signal) => queryLines(query, { from: Date.now() - 1000, to: Date.now() }, 1, signal)),
     [query],
   );
-  if (check.error) return <Failure error={check.error} />;
-  const entries = held ?? tail.entries;
+  const { entries, received } = held ?? tail;
+  if (check.error && !entries.length) return <Failure error={check.error} />;
   const title = held
     ? 'Paused'
     : tail.open
@@ -188,7 +188,7 @@ function Live({ query, limit }: Props) {
       : tail.trouble
         ? `Reconnecting: ${tail.trouble}`
         : 'Connecting';
-  const pause = <button onClick={() => hold(held ? undefined : entries)}>{held ? 'Resume' : 'Pause'}</button>;
+  const pause = <button onClick={() => hold(held ? undefined : tail)}>{held ? 'Resume' : 'Pause'}</button>;
   return (
     <Columns query={query} entries={entries}>
       <Card title={title} aside={pause}>
@@ -198,7 +198,13 @@ function Live({ query, limit }: Props) {
             . It may have missed some before then: turn Live off to search for them.
           </p>
         )}
-        <Lines query={query} entries={entries} onOpen={() => hold(entries)} />
+        {received > entries.length && (
+          <p class="caveat">
+            These are the {whole(entries.length)} lines that came last. {whole(received - entries.length)} more are left
+            out: narrow the query, or turn Live off to search for them.
+          </p>
+        )}
+        <Lines query={query} entries={entries} onOpen={() => hold(held ?? tail)} />
         {!entries.length && <Empty title="Waiting for lines">They will show here as they are committed.</Empty>}
       </Card>
     </Columns>

@@ -1,8 +1,9 @@
 import { useEffect, useState } from 'preact/hooks';
 import { getData, socket } from '../lib/api';
-import type { Labels } from '../lib/format';
+import { seriesName, type Labels } from '../lib/format';
 import { useParams } from '../lib/route';
 import { iso, type Range } from '../lib/time';
+import { beforeRewriting } from './logql';
 
 export interface Entry {
   /** The same in every answer. Only lines that are alike in everything share one. */
@@ -56,17 +57,42 @@ export async function queryLines(query: string, range: Range, limit: number, sig
 
 const hour = 3600n * 10n ** 9n;
 
-/** An entry and some on each side of it, oldest first. */
-export async function queryNeighbours(query: string, { nanoseconds: at }: Entry, each: number, signal: AbortSignal) {
-  const [before, after] = await Promise.all([
+const mostOfOneTime = 5000;
+
+const linesAt = (query: string, at: bigint, signal: AbortSignal) =>
+  askLines({ query, limit: mostOfOneTime, start: `${at}`, end: `${at + 1n}`, direction: 'forward' }, signal);
+
+/** The stored lines from which a query may have made an entry. */
+async function originsOf(query: string, entry: Entry, signal: AbortSignal): Promise<Entry[]> {
+  if (beforeRewriting(query) === query) return [entry];
+  const all = await linesAt(beforeRewriting(query), entry.nanoseconds, signal);
+  const likeness = (other: Entry) =>
+    Number(other.line === entry.line) +
+    Object.keys(entry.fields).filter((name) => other.fields[name] === entry.fields[name]).length;
+  const best = Math.max(...all.map(likeness));
+  return all.filter((other) => likeness(other) === best);
+}
+
+/** The stored lines around one of a query's, oldest first, and the ids of those that it may be. */
+export async function queryNeighbours(asked: string, entry: Entry, each: number, signal: AbortSignal) {
+  const [origins, at] = [await originsOf(asked, entry, signal), entry.nanoseconds];
+  const [query, ...others] = new Set(origins.map((origin) => seriesName(origin.stream)));
+  if (!query || others.length) throw new Error('The query rewrites this line so that its stream cannot be told.');
+  const [before, same, after] = await Promise.all([
     askLines({ query, limit: each, start: `${at > hour ? at - hour : 0}`, end: `${at}` }, signal),
-    askLines({ query, limit: each + 1, start: `${at}`, end: `${at + hour}`, direction: 'forward' }, signal),
+    linesAt(query, at, signal),
+    askLines({ query, limit: each, start: `${at + 1n}`, end: `${at + hour}`, direction: 'forward' }, signal),
   ]);
-  return newestFirst([...after.reverse(), ...before]).reverse();
+  const [all, marked] = [[...before.reverse(), ...same, ...after], new Set(origins.map((origin) => origin.id))];
+  const [first, last] = [all.findIndex(({ id }) => marked.has(id)), all.findLastIndex(({ id }) => marked.has(id))];
+  if (first < 0) throw new Error(`The line is not among the first ${mostOfOneTime} of its time.`);
+  return { entries: all.slice(Math.max(first - each, 0), last + each + 1), marked };
 }
 
 export interface Tail {
   entries: Entry[];
+  /** How many lines have come, including those that later ones have pushed out. */
+  received: number;
   open: boolean;
   /** Why the socket closed, while waiting to open another. */
   trouble?: string;
@@ -78,36 +104,40 @@ const backlog = 5 * 60_000;
 const drawEvery = 400;
 const reopenAfter = 3000;
 
-/** Follows a query, keeping its newest lines. After a break it begins again from the newest that are stored. */
+/** Follows a query, keeping the lines that came last. After a break it begins again from the newest that are stored. */
 export function useTail(query: string, limit: number): Tail {
   const { token, consistency } = useParams();
-  const [tail, setTail] = useState<Tail>({ entries: [], open: false });
+  const [tail, setTail] = useState<Tail>({ entries: [], received: 0, open: false });
   useEffect(() => {
-    let [entries, changed] = [[] as Entry[], false];
+    // The entries are in the order of their coming, the last first, so that a late line is shown as long as any other.
+    let [entries, received, changed] = [[] as Entry[], 0, false];
+    const lines = () => ({ entries: newestFirst([...entries]), received });
     let connection: WebSocket;
     let reopening: number | undefined;
     let wasOpen = false;
     const open = () => {
       connection = socket('loki/api/v1/tail', { query, limit, start: iso(Date.now() - backlog) });
       connection.onopen = () => {
-        entries = [];
-        setTail({ entries, open: true, restarted: wasOpen ? Date.now() : undefined });
+        [entries, received] = [[], 0];
+        setTail({ ...lines(), open: true, restarted: wasOpen ? Date.now() : undefined });
         wasOpen = true;
       };
       connection.onmessage = (message) => {
-        entries = newestFirst([...entriesOf(JSON.parse(message.data).streams).reverse(), ...entries]).slice(0, limit);
+        const come = newestFirst(entriesOf(JSON.parse(message.data).streams).reverse());
+        entries = [...come, ...entries].slice(0, limit);
+        received += come.length;
         changed = true;
       };
       connection.onclose = ({ reason }) => {
-        setTail({ entries, open: false, trouble: reason || 'the connection failed' });
+        setTail({ ...lines(), open: false, trouble: reason || 'the connection failed' });
         reopening = setTimeout(open, reopenAfter);
       };
     };
     const drawing = setInterval(() => {
-      if (changed) setTail((last) => ({ ...last, entries }));
+      if (changed) setTail((last) => ({ ...last, ...lines() }));
       changed = false;
     }, drawEvery);
-    setTail({ entries, open: false });
+    setTail({ ...lines(), open: false });
     open();
     return () => {
       clearInterval(drawing);

@@ -11,16 +11,16 @@ const words = `json logfmt regexp pattern unpack line_format label_format drop k
 /** Whether the query's answer is lines, rather than series. */
 export const selectsLines = (query: string) => bare(query).trimStart().startsWith('{');
 
-/** Narrows a query: in its selector for a stream's label, and else at its end. */
-export function withFilter(
-  query: string,
-  name: string,
-  operator: '=' | '!=',
-  value: string,
-  ofStream: boolean,
-): string {
+const rewriting = /\|\s*(line_format|label_format|drop|keep|decolorize|unpack)\b(?!\s*[=!<>])/;
+
+/** A query up to its first stage that changes a line's text or its stream's labels. */
+export const beforeRewriting = (query: string) => query.slice(0, rewriting.exec(bare(query))?.index);
+
+/** Narrows a query, at its end. Only the service can go in the selector, since every stream has it as a label. */
+export function withFilter(query: string, name: string, operator: '=' | '!=', value: string): string {
   const [filter, syntax] = [name + operator + quote(value), bare(query)];
-  if (!ofStream) return `${query.slice(0, syntax.trimEnd().length)} | ${filter}`;
+  if (name !== 'service_name' || beforeRewriting(query) !== query)
+    return `${query.slice(0, syntax.trimEnd().length)} | ${filter}`;
   const head = query.slice(0, syntax.slice(0, syntax.indexOf('}')).trimEnd().length);
   return head + (head.endsWith('{') ? '' : ', ') + filter + query.slice(syntax.indexOf('}'));
 }

@@ -1,18 +1,29 @@
-import { quote } from '../lib/format';
+import { oneOf, quote } from '../lib/format';
 import { likelyFields } from '../lib/ids';
 import type { Range } from '../lib/time';
 import { newestFirst, queryLines } from './entries';
 
 const sampleLines = 200;
 
-/** The fields that a text is looked for in, each with the value that it would have. */
+const traceFields = ['trace_id', 'traceID', 'traceId'];
+const requestFields = ['request_id', 'requestId', 'x_request_id'];
+
+const isHexID = (text: string) => /^([0-9a-f]{15,16}|[0-9a-f]{29,32})$/i.test(text);
+
+/** A trace's id as senders write it: in either case, and with or without the zeros that make it 64 or 128 bits. */
+function spellings(id: string): string[] {
+  const widths = [0, 16, 32].map((width) => id.replace(/^0+(?=.)/, '').padStart(width, '0'));
+  return [id, ...widths.flatMap((text) => [text.toLowerCase(), text.toUpperCase()])];
+}
+
+/** The fields that a text is looked for in, each with the operator and value that match it. */
 async function placesOf(query: string, text: string, range: Range, signal: AbortSignal) {
-  const hex = /^([0-9a-f]{16}){1,2}$/i.test(text);
-  const usual = [...(hex ? ['trace_id'] : []), ...(hex && text.length === 16 ? ['span_id'] : []), 'request_id'];
+  const hex = isHexID(text);
+  const usual = [...(hex ? traceFields : []), ...(hex && text.length === 16 ? ['span_id'] : []), ...requestFields];
   const sample = (await queryLines(query, range, sampleLines, signal)).map((entry) => entry.fields);
   return likelyFields(text, sample, usual).map((name) => ({
     name,
-    value: quote(hex && name === 'trace_id' ? text.toLowerCase().padStart(32, '0') : text),
+    matching: oneOf(hex && traceFields.includes(name) ? spellings(text) : [text]),
   }));
 }
 
@@ -22,11 +33,12 @@ async function placesOf(query: string, text: string, range: Range, signal: Abort
  */
 export async function findLines(query: string, text: string, range: Range, limit: number, signal: AbortSignal) {
   const places = text ? await placesOf(query, text, range, signal) : [];
-  const queries = [text ? `${query}\n|= ${quote(text)}` : query];
-  let others = `!= ${quote(text)}`;
-  for (const { name, value } of places) {
-    queries.push(`${query}\n| ${name}=${value} ${others}`);
-    others += ` | ${name}!=${value}`;
+  const texts = [...new Set(isHexID(text) ? [text, text.toLowerCase(), text.toUpperCase()] : [text])].map(quote);
+  const queries = [text ? `${query}\n|= ${texts.join(' or ')}` : query];
+  let others = texts.map((one) => `!= ${one}`).join(' ');
+  for (const { name, matching } of places) {
+    queries.push(`${query}\n| ${name}${matching} ${others}`);
+    others += ` | ${name}!${matching.replace(/^=~/, '~')}`;
   }
   const parts = await Promise.all(queries.map((part) => queryLines(part, range, limit, signal)));
   return { queries, fields: places.map((place) => place.name), entries: newestFirst(parts.flat()).slice(0, limit) };

@@ -1,6 +1,6 @@
 import { color, duration, number, percent, perSecond, sum } from '../lib/format';
 import { useLoad } from '../lib/load';
-import { href } from '../lib/route';
+import { href, route } from '../lib/route';
 import { metricSteps, queryRange, type Matrix, type Series } from '../lib/series';
 import { currentRange, grid } from '../lib/time';
 import { Card, Swatch } from '../parts/bits';
@@ -12,6 +12,8 @@ import { jobsIn, type Source } from './sources';
 const points = 90;
 /** A counter's rate needs two samples, and OTLP's senders make one a minute. */
 const shortestRate = 150;
+/** For so many seconds spans and lines may be on their way: an SDK's batch, and the time until a write is visible. */
+const arriving = 15;
 
 interface Panel {
   title: string;
@@ -19,6 +21,8 @@ interface Panel {
   matrix: Matrix;
   lines: Line[];
   format: (value: number) => string;
+  /** The time after which points still lack rows, in Unix seconds. */
+  complete?: number;
 }
 
 const total = ({ times }: Matrix, series: Series[]) => times.map((_, i) => sum(series.map((s) => s.values[i])));
@@ -62,7 +66,8 @@ async function requestPanels(service: Service, source: Source, signal: AbortSign
     matrix.series.map(({ values }) => ({ name: ['p99', 'p50'][i], color: color(i + 1), values })),
   );
   if (quantiles.length) panels.push({ ...latencies[0], title: 'Latency', format: duration, lines: quantiles });
-  return panels;
+  const endsNow = (route.value.params.to ?? 'now') === 'now';
+  return panels.map((panel) => ({ ...panel, complete: endsNow && !counted ? range.to / 1000 - arriving : undefined }));
 }
 
 /** What Prometheus's scrapes and client libraries say of nearly any program. */
@@ -82,11 +87,12 @@ async function processPanels(service: Service, signal: AbortSignal): Promise<Pan
   return (await Promise.all(panels)).filter((panel) => panel.lines.length);
 }
 
-function Shown({ title, link, matrix, lines, format }: Panel) {
+function Shown({ title, link, matrix, lines, format, complete = Infinity }: Panel) {
+  const last = matrix.times.findLastIndex((at) => at <= complete);
   const latest = lines.map(({ name, color, values }) => (
-    <span title="At the end of the range">
+    <span title="At the range's last complete step">
       {name && <Swatch color={color} />}
-      {name} <b>{values.at(-1) == null ? '–' : format(values.at(-1)!)}</b>
+      {name} <b>{values.at(last) == null ? '–' : format(values.at(last)!)}</b>
     </span>
   ));
   return (

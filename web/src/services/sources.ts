@@ -52,41 +52,70 @@ const grpcFaults = /^(2|4|12|13|14|15|Unknown|DeadlineExceeded|Unimplemented|Int
 function serverFailed(labels: Labels): boolean | undefined {
   const [http, grpc] = [httpStatuses, grpcStatuses].map((names) => names.map((name) => labels[name]).find(Boolean));
   if (grpc) return grpcFaults.test(grpc);
-  return http ? /^(5|err|fail)/i.test(http) : undefined;
+  return http ? /^(5|err|fail)/i.test(http) : labels.error_type ? true : undefined;
 }
 
-function metricSource({ histogram, counter = '' }: (typeof conventions)[number], stored: string[]): Source[] {
-  const buckets = [`${histogram}_bucket`, histogram].filter((name) => stored.includes(name));
-  const rate = (metric: string, scope: Scope, seconds: number) => `rate(${metric}{${jobsIn(scope)}}[${seconds}s])`;
-  const latency: Source['latency'] = (scope, seconds, quantile) => {
-    // A service may have a job in each of several namespaces, and quantiles cannot be added afterwards.
-    const joined = (rates: string) =>
-      scope?.every((service) => service.jobs.length === 1)
-        ? `sum by (job, le) (${rates})`
-        : `sum by (service, le) (label_replace(sum by (job, le) (${rates}), "service", "$1", "job", "(?:.*/)?(.+)"))`;
-    const unit = histogram.endsWith('_milliseconds') ? ' / 1000' : '';
-    return buckets
-      .map((b) => `histogram_quantile(${quantile}, ${joined(rate(b, scope, seconds))})${unit}`)
-      .join(' or ');
-  };
-  // The histogram's bare name is that of a native one.
-  return [counter, `${histogram}_count`, histogram]
-    .filter((name) => stored.includes(name))
-    .map((name) => ({
+const outcomes = [...httpStatuses, ...grpcStatuses, 'error_type'].join(', ');
+
+const rate = (metric: string, scope: Scope, seconds: number) => `rate(${metric}{${jobsIn(scope)}}[${seconds}s])`;
+
+/** Aggregates the series of several queries, even those that have the same labels. */
+const across = (aggregate: string, queries: string[]) =>
+  queries.length === 1
+    ? queries[0]
+    : `${aggregate} (${queries.map((query, i) => `label_replace(${query}, "part", "${i}", "", "")`).join(' or ')})`;
+
+/** An instance may count one protocol's requests in several metrics, so at each time only its first is taken. */
+function protocolTraffic(names: string[], scope: Scope, seconds: number): string {
+  const rates = names.map((name) =>
+    // A histogram's bare name is that of a native one.
+    conventions.some((c) => c.histogram === name)
+      ? `histogram_count(${rate(name, scope, seconds)})`
+      : rate(name, scope, seconds),
+  );
+  return `sum by (job, ${outcomes}) (${rates.join(' or on (job, instance) ')})`;
+}
+
+function quantileOf(buckets: string, scope: Scope, seconds: number, quantile: number): string {
+  const byJob = `sum by (job, le) (${rate(buckets, scope, seconds)})`;
+  // A service may have a job in each of several namespaces, and quantiles cannot be added afterwards.
+  const joined = scope?.every((service) => service.jobs.length === 1)
+    ? byJob
+    : `sum by (service, le) (label_replace(${byJob}, "service", "$1", "job", "(?:.*/)?(.+)"))`;
+  return `histogram_quantile(${quantile}, ${joined})${buckets.includes('_milliseconds') ? ' / 1000' : ''}`;
+}
+
+/** One source for all of the request metrics that are stored. Its latency is that of the slowest. */
+function metricSource(stored: string[]): Source[] {
+  const isStored = (name: string) => stored.includes(name);
+  const counts = conventions.flatMap(({ histogram: h, counter = '' }) => [counter, `${h}_count`, h]).filter(isStored);
+  const buckets = conventions.flatMap(({ histogram: h }) => [`${h}_bucket`, h]).filter(isStored);
+  const protocols = [true, false]
+    .map((http) => counts.filter((name) => name.startsWith('http') === http))
+    .filter((names) => names.length);
+  const latency: Source['latency'] = (...args) =>
+    across(
+      'max by (job, service)',
+      buckets.map((name) => quantileOf(name, ...args)),
+    );
+  if (!counts.length) return [];
+  return [
+    {
       view: 'metrics',
-      name,
+      name: counts.join(', '),
       unit: 'requests',
       ask: metricSteps,
       has: (service) => service.jobs.length > 0,
-      traffic: (scope, seconds) => {
-        const rates = rate(name, scope, seconds);
-        const by = ['job', ...httpStatuses, ...grpcStatuses].join(', ');
-        return `sum by (${by}) (${name === histogram ? `histogram_count(${rates})` : rates})`;
-      },
+      traffic: (...args) =>
+        across(
+          `sum by (job, ${outcomes})`,
+          protocols.map((names) => protocolTraffic(names, ...args)),
+        ),
       latency: buckets.length ? latency : undefined,
       serviceOf: (labels) => labels.service ?? serviceOfJob(labels.job),
       failed: serverFailed,
-    }));
+    },
+  ];
 }
 
 const spanService = 'resource.service.name';
@@ -125,6 +154,6 @@ export async function sourcesOf(scope: Scope, range: Range, signal: AbortSignal)
   const selector = `{__name__${oneOf(known)}, ${jobsIn(scope)}}`;
   const none = scope?.every((service) => !service.jobs.length);
   const stored = none ? [] : await labelValues('__name__', range, signal, selector);
-  const all = [...conventions.flatMap((convention) => metricSource(convention, stored)), spans, lines];
+  const all = [...metricSource(stored), spans, lines];
   return all.filter((source) => !scope || scope.some(source.has));
 }

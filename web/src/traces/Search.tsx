@@ -60,9 +60,9 @@ function ByForm() {
   useKeys({ '/': () => tagsInput.current!.focus() });
   const apply = (event: Event) => {
     const fields = submitted(event);
-    if (/^[0-9a-f]{16,32}$/i.test(fields.tags)) go(trace(fields.tags));
+    if (/^(?!\d{16,31}$)[0-9a-f]{16,32}$/i.test(fields.tags)) go(trace(fields.tags));
     else if (/^[(\s]*\{/.test(fields.tags)) go(href('traces', { q: fields.tags }));
-    else if (fields.tags && !fields.tags.includes('=')) go(href('find', { find: fields.tags }));
+    else if (fields.tags && !/[=<>]/.test(fields.tags)) go(href('find', { find: fields.tags }));
     else submit(fields);
   };
   /** Every control searches with all that the form shows, also what has only been typed. */

@@ -12,6 +12,9 @@ export function bounds() {
 
 /** Reads `key=value key="two words"`. */
 function parseTags(text: string): Record<string, string> {
+  if (/[<>]|!=|!~|=~|^[^=]*==/.test(text.replace(/"[^"]*"/g, ''))) {
+    throw new Error('Tags take only key=value, or key="<any text>". To compare, use TraceQL, as in { .size >= 500 }.');
+  }
   const pair = /([^\s=]+)=(?:"([^"]*)"|(\S*))/g;
   const rest = text.replace(pair, '').trim();
   if (rest) throw new Error(`"${rest}" is not a tag. Write key=value, or key="two words".`);
