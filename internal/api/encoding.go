@@ -31,6 +31,10 @@ const (
 	lz4Bytes = 16 << 20
 )
 
+// emptyLz4Frames is a run of legacy frames without content. The reader calls itself for each, so a long run would
+// overflow the stack. No encoder makes one, not even as content, which it would compress.
+var emptyLz4Frames = bytes.Repeat([]byte("\x02\x21\x4c\x18"), 1000)
+
 var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 
 var zstdReaders = sync.Pool{New: func() any {
@@ -149,6 +153,9 @@ func (b *buffer) unsnappy(src []byte) error {
 }
 
 func (b *buffer) unlz4(src []byte) error {
+	if bytes.Contains(src, emptyLz4Frames) {
+		return errors.New("it has a thousand empty frames in a row")
+	}
 	if err := b.account.charge(lz4Bytes); err != nil {
 		return err
 	}

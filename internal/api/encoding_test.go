@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/klauspost/compress/s2"
@@ -106,5 +107,24 @@ func TestAZstdWindowIsCharged(t *testing.T) {
 		r.Header.Set("Content-Encoding", "zstd")
 		_, _, err := readBody(t.Context(), httptest.NewRecorder(), r, &account{limit: limit}, false)
 		require.Equal(t, fits, err == nil, "%v", err)
+	}
+}
+
+func TestARunOfEmptyLz4FramesIsRefusedWhereverItBegins(t *testing.T) {
+	content := []byte("some lines")
+	legacy := packer(t, func(to io.Writer) *lz4.Writer {
+		w := lz4.NewWriter(to)
+		require.NoError(t, w.Apply(lz4.LegacyOption(true)))
+		return w
+	})(content)
+	body, err := readEncoded(t, "lz4", legacy)
+	require.NoError(t, err)
+	require.Equal(t, content, body)
+
+	run := bytes.Repeat(legacy[:4], 1<<20)
+	for _, before := range [][]byte{nil, legacy, packer(t, lz4.NewWriter)(content)} {
+		_, err := readEncoded(t, "lz4", slices.Concat(before, run))
+		require.Equal(t, refusal.Invalid, refusal.Of(err))
+		require.ErrorContains(t, err, "empty frames")
 	}
 }
