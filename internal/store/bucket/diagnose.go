@@ -32,6 +32,8 @@ func Diagnose(err error) Diagnosis {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	_, local := errors.AsType[*fs.PathError](err)
 	switch {
+	case errors.Is(err, errNoCredentials):
+		return Diagnosis{Problem: "the credentials cannot be fetched", Advice: "check the profile or role in use, and the service that issues its credentials"}
 	case unresolved:
 		return Diagnosis{Problem: "the store's name cannot be resolved", Advice: "check the endpoint and region in the bucket's URL, and this machine's DNS"}
 	case untrusted:

@@ -63,7 +63,7 @@ func openGoogle(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 // googleTokens returns the Application Default Credentials, once they have given a token.
 func googleTokens(ctx context.Context) (oauth2.TokenSource, error) {
 	// They keep this context for each renewal.
-	ctx = context.WithValue(context.WithoutCancel(ctx), oauth2.HTTPClient, &http.Client{Timeout: credentialsTimeout})
+	ctx = context.WithValue(context.WithoutCancel(ctx), oauth2.HTTPClient, &http.Client{Timeout: renewalTimeout})
 	tokens, err := google.DefaultTokenSource(ctx, storage.DevstorageReadWriteScope)
 	if err == nil {
 		_, err = tokens.Token()

@@ -1,7 +1,9 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -9,9 +11,12 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/ec2rolecreds"
+	"github.com/aws/aws-sdk-go-v2/credentials/endpointcreds"
 	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
@@ -23,7 +28,11 @@ const (
 	maxConnections = 512 // of each client
 	// credentialsTimeout bounds the first search for credentials, which may ask a service that is out of reach.
 	credentialsTimeout = 20 * time.Second
+	// renewalTimeout bounds each request to a source of credentials. All calls share one renewal, which their own deadlines do not end.
+	renewalTimeout = 5 * time.Second
 )
+
+var errNoCredentials = errors.New("fetch credentials")
 
 func openS3(ctx context.Context, u *url.URL) (*s3Bucket, error) {
 	query, err := parametersOf(u, "endpoint", "region", "addressing")
@@ -34,11 +43,16 @@ func openS3(ctx context.Context, u *url.URL) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	byPath, err := addressesByPath(query.Get("addressing"), s3.NewFromConfig(cfg).Options().BaseEndpoint)
+	// The endpoint is the store's alone. In cfg it would be that of the token service too.
+	endpoint := s3.NewFromConfig(cfg).Options().BaseEndpoint
+	if query.Get("endpoint") != "" {
+		endpoint = new(query.Get("endpoint"))
+	}
+	byPath, err := addressesByPath(query.Get("addressing"), endpoint)
 	if err != nil {
 		return nil, err
 	}
-	b := &s3Bucket{client: newS3Client(cfg, byPath), name: u.Host, prefix: prefixOf(u), expired: forgetter(cfg.Credentials)}
+	b := &s3Bucket{client: newS3Client(cfg, endpoint, byPath), name: u.Host, prefix: prefixOf(u), expired: forgetter(cfg.Credentials)}
 	if err := b.objects.connect(ctx, b.name, b.client.Options(), func() aws.HTTPClient { return ownConnections(cfg) }); err != nil {
 		return nil, err
 	}
@@ -72,15 +86,19 @@ func forgetter(credentials aws.CredentialsProvider) func() {
 	return func() { sometimes.Do(cache.Invalidate) }
 }
 
-// ownConnections returns a copy of cfg's HTTP client.
+// ownConnections returns a copy of cfg's HTTP client, for requests to the store. Each of those has a deadline of its own.
 func ownConnections(cfg aws.Config) aws.HTTPClient {
-	return cfg.HTTPClient.(*awshttp.BuildableClient).WithTransportOptions()
+	return cfg.HTTPClient.(*awshttp.BuildableClient).WithTimeout(0).WithTransportOptions(tuneTransport)
 }
 
-func newS3Client(cfg aws.Config, byPath bool) *s3.Client {
+func newS3Client(cfg aws.Config, endpoint *string, byPath bool) *s3.Client {
 	return s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.HTTPClient = ownConnections(cfg)
+		o.BaseEndpoint = endpoint
 		o.UsePathStyle = byPath
+		if cache, ok := cfg.Credentials.(*aws.CredentialsCache); ok {
+			o.Credentials = fetchedCredentials{cache}
+		}
 		o.Retryer = aws.NopRetryer{}        // Client retries, and must see every attempt
 		o.ContinueHeaderThresholdBytes = -1 // it would cost a round trip
 		// The SDK would compute one for each attempt. Readers verify the checksums inside objects.
@@ -90,14 +108,27 @@ func newS3Client(cfg aws.Config, byPath bool) *s3.Client {
 	})
 }
 
+// fetchedCredentials keeps only the text of its source's errors, or a refusal by the token service would be taken for the store's answer.
+type fetchedCredentials struct{ source aws.CredentialsProvider }
+
+func (f fetchedCredentials) Retrieve(ctx context.Context) (aws.Credentials, error) {
+	credentials, err := f.source.Retrieve(ctx)
+	if err != nil {
+		err = cmp.Or(ctx.Err(), fmt.Errorf("%w: %v", errNoCredentials, err))
+	}
+	return credentials, err
+}
+
 // unsignedPayload spares a request the SHA-256 of its body.
 var unsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 
 func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error) {
+	renewer := awshttp.NewBuildableClient().WithTimeout(renewalTimeout)
 	options := []func(*config.LoadOptions) error{
 		config.WithRegion(region),
 		config.WithDefaultRegion(defaultRegion),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithTransportOptions(tuneTransport)),
+		config.WithHTTPClient(renewer),
+		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = renewer }),
 	}
 	elsewhere := false // than AWS
 	if endpoint != "" {
@@ -105,7 +136,6 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 		if err != nil {
 			return aws.Config{}, err
 		}
-		options = append(options, config.WithBaseEndpoint(endpoint))
 		elsewhere = !strings.HasSuffix(u.Hostname(), ".amazonaws.com")
 		if elsewhere {
 			// Off EC2, asking for instance metadata takes seconds to fail.
@@ -118,11 +148,17 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, credentialsTimeout)
 	defer cancel()
-	if _, err := cfg.Credentials.Retrieve(ctx); err != nil {
-		if !elsewhere {
-			return aws.Config{}, fmt.Errorf("find AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give this machine a role): %w", err)
-		}
+	_, err = cfg.Credentials.Retrieve(ctx)
+	// The machine's role is what the SDK falls back on when nothing names a source.
+	named := !aws.IsCredentialsProvider(cfg.Credentials, (*ec2rolecreds.Provider)(nil))
+	_, isDown := errors.AsType[*retry.MaxAttemptsError](err)
+	switch {
+	case err == nil:
+	case named && (isDown || errors.Is(err, context.DeadlineExceeded)): // each request asks it again
+	case !named && elsewhere:
 		cfg.Credentials = aws.AnonymousCredentials{}
+	default:
+		return aws.Config{}, fmt.Errorf("find AWS credentials (set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give this machine a role): %w", err)
 	}
 	return cfg, nil
 }

@@ -1,0 +1,84 @@
+package bucket_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/bucket"
+)
+
+// withRole names a source of credentials that expire at once. Its nth request fails with the status that failure returns, or hangs at -1.
+func withRole(t *testing.T, container bool, failure func(n int64) int) {
+	var asked atomic.Int64
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		const expiry = "2000-01-01T00:00:00Z"
+		switch status := failure(asked.Add(1)); {
+		case status < 0:
+			<-t.Context().Done()
+		case status > 0:
+			w.WriteHeader(status)
+		case container:
+			_, _ = fmt.Fprintf(w, `{"AccessKeyId": "role", "SecretAccessKey": "s", "Expiration": %q}`, expiry)
+		default:
+			_, _ = fmt.Fprintf(w, `<AssumeRoleWithWebIdentityResponse><AssumeRoleWithWebIdentityResult><Credentials><AccessKeyId>role</AccessKeyId>
+				<SecretAccessKey>s</SecretAccessKey><SessionToken>t</SessionToken><Expiration>%s</Expiration>
+				</Credentials></AssumeRoleWithWebIdentityResult></AssumeRoleWithWebIdentityResponse>`, expiry)
+		}
+	}))
+	t.Cleanup(source.Close)
+	token := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(token, []byte("identity-token"), 0o600))
+	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	t.Setenv("AWS_CONFIG_FILE", token+"-none")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", token+"-none")
+	if container {
+		t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", source.URL)
+		return
+	}
+	t.Setenv("AWS_ROLE_ARN", "arn:aws:iam::123456789012:role/pail")
+	t.Setenv("AWS_WEB_IDENTITY_TOKEN_FILE", token)
+	t.Setenv("AWS_ENDPOINT_URL_STS", source.URL)
+}
+
+func TestRequestsAreSignedByTheRoleWhateverItsSourceDidBefore(t *testing.T) {
+	for name, c := range map[string]struct {
+		container bool
+		from, to  int64
+		status    int
+	}{
+		"it is well":                    {},
+		"a renewal hangs":               {false, 2, 2, -1},
+		"a container's renewal hangs":   {true, 2, 2, -1},
+		"it refuses one renewal":        {false, 2, 2, http.StatusBadRequest},
+		"it is down as the node starts": {false, 1, 3, http.StatusServiceUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRole(t, c.container, func(n int64) int {
+				if n < c.from || n > c.to {
+					return 0
+				}
+				return c.status
+			})
+			client := newClient(t, served(t, func(_ http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				assert.NotContains(t, string(body), "identity-token")
+				assert.Contains(t, r.Header.Get("Authorization"), "Credential=role/")
+			}), bucket.ClientOptions{})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := client.Put(ctx, "key", nil, always)
+			assert.NoError(t, err)
+		})
+	}
+}
