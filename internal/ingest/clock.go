@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +17,9 @@ const (
 	DefaultSmallInterval = 650 * time.Millisecond
 	// worthAFlush is the size from which a segment is not small.
 	worthAFlush = 128 << 10
+	// filledBatch is the lines or spans from which a write is not small, whatever its size. An SDK sends so many only because
+	// its batch of 512 is filling. It sends no more until it is answered, and drops what it cannot queue meanwhile.
+	filledBatch = 256
 	// smallBurst is how many small flushes a quiet ingester saves up, which then wait for nothing but the interval.
 	smallBurst = 30
 	// soonerPerByte, of a segment that is not small, brings a lone flusher to the rate of a crew of two as its bytes near those of one.
@@ -53,7 +57,9 @@ func (w *Writer) due() time.Time {
 		wall := w.wallClock(since)
 		return later(soonest, since.Add(crew.nextFlush(rank, w.FlushInterval, wall).Sub(wall)))
 	}
-	soonest = later(soonest, w.affordable(w.boarded.size+w.unsent.size))
+	if !slices.ContainsFunc(w.boarded.writes, func(wr *write) bool { return wr.filled }) {
+		soonest = later(soonest, w.affordable(w.boarded.size+w.unsent.size))
+	}
 	sooner := w.uploadTime(w.boarded.size) + time.Duration(max(w.boarded.size-2*worthAFlush, 0))*soonerPerByte
 	return later(soonest, w.clock.last.Add(w.interval()-sooner))
 }
@@ -71,12 +77,21 @@ func (w *Writer) affordable(bytes int64) time.Time {
 	return w.clock.repaid.Add(w.price(bytes) - smallBurst*w.SmallInterval)
 }
 
+// isFilled reports whether a write of few bytes has a filledBatch of rows.
+func (w *Writer) isFilled(wr *write) bool {
+	return wr.size < worthAFlush && w.Events != nil && w.Events(wr.rows) >= filledBatch
+}
+
 // noteFlush is called as a flush begins. w.mu must be held.
-func (w *Writer) noteFlush(bytes int64) {
+func (w *Writer) noteFlush(small, large batch) {
 	c, now := &w.clock, time.Now()
+	bytes := small.size + large.size
 	c.gap.Store(int64(w.affordable(bytes).Sub(c.last)))
 	c.last = now
 	c.repaid = now.Add(min(max(c.repaid.Sub(now), 0)+w.price(bytes), smallBurst*w.SmallInterval))
+	if !small.empty() && now.Sub(small.writes[len(small.writes)-1].queuedAt) > w.SmallInterval/2 {
+		c.repaid = now // the wait brought nothing more, so the senders may all be waiting for their replies
+	}
 	if w.hurried() {
 		c.hurries.Allow()
 	}

@@ -44,6 +44,7 @@ type flusher struct {
 func (w *Writer) Take(ctx context.Context, rows segment.Slice, receiptAfter time.Duration, received Receipt) (Outcome, error) {
 	wr := newWrite(rows)
 	wr.handed = true
+	wr.filled = w.isFilled(wr)
 	w.lanes.want()
 	w.mu.Lock()
 	outcome := w.judge()
@@ -202,7 +203,7 @@ func (w *Writer) flush(queues []*queue) {
 		small.fill(q, 2*w.fullBatch(), func(wr *write) bool { return !wr.large })
 		large.fill(q, 0, func(wr *write) bool { return wr.large && !w.largeUpload }) // two on one link would both be late
 	}
-	w.noteFlush(small.size + large.size)
+	w.noteFlush(small, large)
 	w.fly(small)
 	w.fly(large)
 }

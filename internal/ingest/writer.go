@@ -64,6 +64,8 @@ type Config struct {
 	FlushInterval time.Duration
 	// SmallInterval, unless it is zero, is that time for a zone that keeps writing only a few bytes.
 	SmallInterval time.Duration
+	// Events, unless it is nil, counts the lines and spans among some rows.
+	Events func(segment.Slice) int
 	// BufferBytes bounds the memory of the writes that are not yet committed.
 	BufferBytes int64
 	// Pack, unless it is nil, is signal.Pack for the chunks of one segment and signal.
@@ -125,6 +127,8 @@ type write struct {
 	handed bool
 	// large means that it would hold up whatever went with it or after it. See Writer.isLarge.
 	large bool
+	// filled means that it must not wait for more to come. See filledBatch.
+	filled bool
 	// acknowledged means that it is buffered, and its client has been answered.
 	acknowledged bool
 
@@ -179,6 +183,7 @@ func (w *Writer) Run(ctx context.Context) {
 func (w *Writer) Write(ctx context.Context, rows segment.Slice, buffered bool) (commit.ID, error) {
 	wr := newWrite(rows)
 	wr.tenant = tenantOf(rows)
+	wr.filled = w.isFilled(wr)
 	if err := w.admit(wr, buffered); err != nil || wr.acknowledged {
 		return commit.ID{}, err
 	}

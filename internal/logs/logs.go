@@ -24,6 +24,17 @@ func (logs) NewTail(r keys.Range, _ []signal.Block) signal.Tail {
 	return &tail{keys: r}
 }
 
+// Lines counts those of some chunks, as far as they can be read. It decompresses nothing.
+func Lines(chunks []signal.Chunk) (lines int) {
+	for _, c := range chunks {
+		_ = group.Each(c.Data, func(_ group.Stream, g group.Group) error {
+			lines += g.Rows
+			return nil
+		})
+	}
+	return lines
+}
+
 func (logs) Count(c signal.Chunk) (rows int, err error) {
 	var d group.Decoder
 	err = group.Each(c.Data, func(_ group.Stream, g group.Group) error {

@@ -51,6 +51,22 @@ func Key(hasher *keys.Hasher, tenant string, id ID) uint64 { return id.key(hashe
 
 func (id *ID) key(seed uint64) uint64 { return xxh3.HashSeed(id[:], seed) }
 
+// Spans counts those of some chunks, as far as they can be read. It decompresses nothing.
+func Spans(chunks []signal.Chunk) (spans int) {
+	var head chunk
+	for _, c := range chunks {
+		if head.readHead(c.Data) != nil {
+			continue
+		}
+		for i := range head.runs {
+			for stubs := head.runs[i].readStubs(); stubs.next(); {
+				spans++
+			}
+		}
+	}
+	return spans
+}
+
 // Count implements signal.Signal.
 func (traces) Count(c signal.Chunk) (n int, err error) {
 	err = new(chunk).eachSpan(c.Data, func(*Span) { n++ })
