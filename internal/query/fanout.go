@@ -2,19 +2,24 @@ package query
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/refusal"
 	"pail/internal/sched"
+	"pail/internal/signal"
 )
 
 const (
 	// scanBytes is about what a scan holds on the node that has sent it, in goroutines and a stream.
 	scanBytes = 48 << 10
-	// One payer's scans may hold one part in scansPart of a task's memory, and always be leastScans.
+	// smallRequest is the size of a request whose copies scanBytes covers.
+	smallRequest = 2 << 10
+	// One payer's scans may hold one part in scansPart of a task's memory, and always be leastScans. As much again is spare.
 	scansPart  = 4
 	leastScans = 512
 	// leastReads of one payer fit, however many shards they ask.
@@ -28,33 +33,62 @@ var errManyScans = refusal.Busy.Errorf("the tenant's other reads are waiting for
 // fanOut bounds the scans that each payer has under way from this node. Reads that wait for a shard to catch up
 // need no core, so the door lets in any number. But their scans can take the memory that the shard needs to catch up.
 //
-// A read takes room for all its scans at once, since compaction would overtake one that sent them a few at a time.
+// A read takes room for a scan of each of its shards at once, since compaction would overtake one that sent them a few at a time.
+// It has more scans if it has several selectors or tenants. Those take what room is spare, and otherwise wait for the read's own.
 type fanOut struct {
 	mu     sync.Mutex
 	payers map[string]*payerScans
 }
 
 type payerScans struct {
-	room  *semaphore.Weighted
-	reads int // that have room, or wait for it
+	room, spare *semaphore.Weighted
+	reads       int // that have room, or wait for it
 }
 
-// enter waits for room for a read of so many shards, which lasts until leave is called.
-func (f *fanOut) enter(ctx context.Context, s *sched.Scheduler, payer string, shards int) (leave func(), waited bool, err error) {
-	if shards <= 1 { // its scan costs no more than its connection
-		return func() {}, false, nil
+// readScans is the round.Turns of one read's scans.
+type readScans struct {
+	free     *semaphore.Weighted
+	spare    *semaphore.Weighted // its payer's
+	borrowed atomic.Int64        // from that, until the read ends
+}
+
+func newReadScans(own int64, spare *semaphore.Weighted) *readScans {
+	free := semaphore.NewWeighted(math.MaxInt32)
+	free.TryAcquire(math.MaxInt32 - own)
+	return &readScans{free: free, spare: spare}
+}
+
+func (r *readScans) Acquire(ctx context.Context, n int64) error {
+	switch {
+	case r.free.TryAcquire(n):
+	case r.spare.TryAcquire(n):
+		r.borrowed.Add(n)
+	default:
+		return r.free.Acquire(ctx, n)
 	}
+	return nil
+}
+
+func (r *readScans) Release(n int64) { r.free.Release(n) }
+
+// enter waits for room for a read of so many shards, which lasts until leave is called.
+func (f *fanOut) enter(ctx context.Context, s *sched.Scheduler, payer string, q signal.Query, shards int) (scans *readScans, leave func(), waited bool, err error) {
 	most := max(s.TaskBytes()/scansPart/scanBytes, leastScans)
-	scans := min(int64(shards), most/leastReads)
+	taken := min(int64(shards*len(q.Tenants())), most/leastReads)
+	if taken == 1 || q.RulesOf != "" { // one scan costs no more than its connection, and rules take turns and are never refused
+		taken = 0
+	}
 	p := f.join(payer, most)
-	if waited = !p.room.TryAcquire(scans); waited {
-		if err := p.await(ctx, s, scans); err != nil {
+	if waited = taken > 0 && !p.room.TryAcquire(taken); waited {
+		if err := p.await(ctx, s, taken); err != nil {
 			f.forget(payer, p)
-			return nil, true, err
+			return nil, nil, true, err
 		}
 	}
-	return func() {
-		p.room.Release(scans)
+	scans = newReadScans(max(taken, int64(shards), 1), p.spare)
+	return scans, func() {
+		p.room.Release(taken)
+		p.spare.Release(scans.borrowed.Load())
 		f.forget(payer, p)
 	}, waited, nil
 }
@@ -83,7 +117,7 @@ func (f *fanOut) join(payer string, most int64) *payerScans {
 		f.payers = map[string]*payerScans{}
 	}
 	if f.payers[payer] == nil {
-		f.payers[payer] = &payerScans{room: semaphore.NewWeighted(most)}
+		f.payers[payer] = &payerScans{room: semaphore.NewWeighted(most), spare: semaphore.NewWeighted(most)}
 	}
 	f.payers[payer].reads++
 	return f.payers[payer]

@@ -3,6 +3,8 @@ package query
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -90,5 +93,43 @@ func TestAReadThatFindsNoRoomForItsScansIsRefusedAndLeavesNothingBehind(t *testi
 		close(shards.caughtUp)
 		reads.Wait()
 		require.Empty(t, r.fanOut.payers)
+	})
+}
+
+// scanAcross has each of some selectors ask a hundred tenants about one shard.
+func scanAcross(ctx context.Context, r *Reader, selectors int, request []byte) error {
+	span := keys.Range{Hi: 1}
+	q := signal.Query{Tenant: "a", Keys: span, Across: slices.Repeat([]signal.Scope{{Tenant: "a", Keys: span}}, 100)}
+	_, err := r.Read(ctx, q, func(ctx context.Context, s signal.Scanner) error {
+		_, err := round.Map(ctx, make([]int, selectors), func(ctx context.Context, _ int) ([][]byte, error) { return s.Scan(ctx, span, request) })
+		return err
+	})
+	return err
+}
+
+func TestTheScansOfManySelectorsAndTenantsAreBoundedAndAllMade(t *testing.T) {
+	const readers, selectors = 4, 100
+	synctest.Test(t, func(t *testing.T) {
+		r, shards := newLaggingReader(t)
+		before := runtime.NumGoroutine()
+		var reads sync.WaitGroup
+		for range readers {
+			reads.Go(func() { assert.NoError(t, scanAcross(t.Context(), r, selectors, nil)) })
+		}
+		synctest.Wait()
+		assert.Less(t, shards.waiting.Load()*scanBytes, r.Sched.TaskBytes())
+		assert.Less(t, runtime.NumGoroutine()-before, 3000)
+		close(shards.caughtUp)
+		reads.Wait()
+		require.EqualValues(t, readers*selectors*100, shards.waiting.Load())
+		require.Empty(t, r.fanOut.payers)
+	})
+}
+
+func TestTheCopiesOfALargeRequestArePaidFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, shards := newLaggingReader(t)
+		time.AfterFunc(time.Millisecond, func() { close(shards.caughtUp) })
+		require.ErrorContains(t, scanAcross(t.Context(), r, 1, make([]byte, 4<<20)), "memory limit")
 	})
 }

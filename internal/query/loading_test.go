@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/keys"
 	"pail/internal/shard"
@@ -39,7 +40,7 @@ func TestNoShardIsScannedInVainWhileAnotherIsLoading(t *testing.T) {
 	roster.Shards[signal.Metrics][1].Serving = []commit.NodeID{1}
 	var err error
 	shards := new(halfLoaded)
-	s := newSession(shards, cp, roster, shard.Request{Kind: signal.Metrics, Keys: keys.All}, nil)
+	s := newSession(shards, cp, roster, shard.Request{Kind: signal.Metrics, Keys: keys.All}, nil, semaphore.NewWeighted(leastScans))
 
 	for range 100 {
 		_, err = s.Scan(t.Context(), keys.All, []byte("x"))

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/sync/semaphore"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
@@ -47,13 +48,18 @@ type Federation []Member
 type Member struct {
 	Scope
 	Scanner
+	turns *semaphore.Weighted // of its whole Federation
 }
+
+// membersAtOnce bounds the members that one query asks at once, however many selectors each is asked about.
+const membersAtOnce = 256
 
 // Federate returns the Federation of some scopes.
 func Federate(scopes []Scope, scannerOf func(tenant string) Scanner) Federation {
 	f := make(Federation, len(scopes))
+	turns := semaphore.NewWeighted(membersAtOnce)
 	for i, s := range scopes {
-		f[i] = Member{s, scannerOf(s.Tenant)}
+		f[i] = Member{s, scannerOf(s.Tenant), turns}
 	}
 	return f
 }
@@ -74,9 +80,12 @@ func (f Federation) Scan(ctx context.Context, r keys.Range, request []byte) ([][
 	})
 }
 
-// Gather asks all members at once, and joins their answers in order.
+// Gather asks all members, and joins their answers in order.
 func Gather[T any](ctx context.Context, f Federation, ask func(context.Context, Member) ([]T, error)) ([]T, error) {
-	answers, err := round.Map(ctx, f, ask)
+	if len(f) == 0 {
+		return nil, nil
+	}
+	answers, err := round.MapInTurns(ctx, f, f[0].turns, ask)
 	if err != nil {
 		return nil, err
 	}
