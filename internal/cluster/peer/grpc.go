@@ -71,8 +71,8 @@ func (t *TCP) Join(life context.Context, self commit.NodeID, secret []byte, h Ha
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 10 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
-	desc := stream
-	desc.Handler = func(_ any, s grpc.ServerStream) error { return serve(s, self, h, sched.From(life)) }
+	desc, in := stream, newInbox(sched.From(life))
+	desc.Handler = func(_ any, s grpc.ServerStream) error { return serve(s, self, h, in, sched.From(life)) }
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: service, Streams: []grpc.StreamDesc{desc}}, nil)
 	c := newCaller(config)
 	c.traffic = &t.traffic

@@ -34,8 +34,7 @@ func newLine(to commit.NodeID) *line {
 }
 
 // send opens a new stream if the old one has ended meanwhile, in which case that has sent nothing.
-func (l *line) send(conn *grpc.ClientConn, request []byte) (err error) {
-	m := outgoing{body: mem.SliceBuffer(request)}
+func (l *line) send(conn *grpc.ClientConn, m outgoing) (err error) {
 	if l.stream != nil && l.stream.SendMsg(m) == nil {
 		return nil
 	}
@@ -48,6 +47,15 @@ func (l *line) send(conn *grpc.ClientConn, request []byte) (err error) {
 
 // call also reports whether it has read the handler's last word.
 func (l *line) call(conn *conn, request []byte, each func([]byte) error) (ended bool, err error) {
+	if len(request) >= largeRequest {
+		if ended, err := l.exchange(conn, sizeOf(request), each); err != nil {
+			return ended, err
+		}
+	}
+	return l.exchange(conn, outgoing{body: mem.SliceBuffer(request)}, each)
+}
+
+func (l *line) exchange(conn *conn, request outgoing, each func([]byte) error) (ended bool, err error) {
 	if err := l.send(conn.ClientConn, request); err != nil {
 		return false, unreachable(conn.addr, err)
 	}
@@ -76,12 +84,12 @@ func unreachable(addr string, err error) error {
 }
 
 // serve answers the calls of one line.
-func serve(s grpc.ServerStream, self commit.NodeID, h Handler, memory *sched.Scheduler) error {
+func serve(s grpc.ServerStream, self commit.NodeID, h Handler, in *inbox, memory *sched.Scheduler) error {
 	if to := metadata.ValueFromIncomingContext(s.Context(), nodeHeader); len(to) != 1 || to[0] != self.String() {
 		return status.Error(codes.NotFound, "another process has the address now")
 	}
 	for {
-		if err := serveCall(s, h, memory); err != nil {
+		if err := serveCall(s, h, in, memory); err != nil {
 			return err
 		}
 	}
@@ -89,14 +97,14 @@ func serve(s grpc.ServerStream, self commit.NodeID, h Handler, memory *sched.Sch
 
 var errCallEnded = errors.New("the call has ended")
 
-func serveCall(s grpc.ServerStream, h Handler, memory *sched.Scheduler) error {
-	var request incoming
-	if err := s.RecvMsg(&request); err != nil {
+func serveCall(s grpc.ServerStream, h Handler, in *inbox, memory *sched.Scheduler) error {
+	request, err := in.receive(s)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(s.Context())
 	var sending sync.Mutex
-	err := h(ctx, request.body, func(reply []byte) error {
+	err = h(ctx, request, func(reply []byte) error {
 		sending.Lock()
 		defer sending.Unlock()
 		if ctx.Err() != nil { // the line's next call would take the reply for its own
@@ -120,6 +128,8 @@ const (
 	_         kind = iota // a request or a reply
 	succeeded             // the handler has returned
 	failed                // plus the refusal.Class of the error, whose text follows
+
+	asksRoom kind = 255 // for a large request, whose size follows
 )
 
 type outgoing struct {
