@@ -17,6 +17,9 @@ const (
 // window bounds the bytes of the gaps that are being fetched. Loading asks for all of a tail at once, over
 // the links that new commits need too. So the window grows only while fetches are about as quick as the
 // quickest, and shrinks when they queue somewhere. Each fetch is taken to be as large as recent ones were.
+//
+// The quickest may have come from a peer's memory, or have had no rows. So a fetch that is slow though the
+// window was nearly shut shows what the links take when idle, and from then on that counts as the quickest.
 type window struct {
 	most int64
 
@@ -25,6 +28,8 @@ type window struct {
 	used     int64
 	recent   int64
 	quickest time.Duration
+	idle     time.Duration // the least that quickest may be
+	open     time.Time     // when the window last was more than nearly shut
 	waiting  []chan int64
 	urgent   int // how many of those, at the front
 }
@@ -72,11 +77,18 @@ func (w *window) arrived(bytes int64, took time.Duration) {
 	defer w.mu.Unlock()
 	w.recent = max(bytes, w.recent/8*7)
 	if w.quickest == 0 || took < w.quickest {
-		w.quickest = took
+		w.quickest = max(took, w.idle)
 	}
 	step := max(w.recent, w.size/fetchesAtOnce)
-	if took > 2*w.quickest+queueDelay {
+	if w.size > 2*max(leastWindow, step) {
+		w.open = time.Now()
+	}
+	if late := 2*w.quickest + queueDelay; took > late {
 		step = -step
+		if time.Since(w.open) > took {
+			w.idle = late // and no more, since it may have stalled
+			w.quickest = late
+		}
 	}
 	w.size = min(max(w.size+step, leastWindow), w.most)
 }
@@ -89,5 +101,6 @@ func (w *window) leave(bytes int64) {
 	if w.used == 0 { // the links may be quite different by the next time
 		w.size = leastWindow
 		w.quickest = 0
+		w.idle = 0
 	}
 }

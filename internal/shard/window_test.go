@@ -2,6 +2,7 @@ package shard
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -100,4 +101,33 @@ func TestGapsThatReadsWaitForGoInOrder(t *testing.T) {
 		synctest.Wait()
 		assert.Equal(t, []int{1, 3, 5, 0, 2, 4}, order)
 	})
+}
+
+func TestFetchesThatNeedNoBucketDoNotKeepTheWindowShut(t *testing.T) {
+	const commits, get = 1500, 130 * time.Millisecond
+	for _, quickEvery := range []int64{2, 3, 25, commits} {
+		for _, bytes := range []int64{100 << 10, 2 << 20} {
+			synctest.Test(t, func(t *testing.T) {
+				var w window
+				w.init(128 << 20)
+				began := time.Now()
+				var admitted atomic.Int64
+				var fetches sync.WaitGroup
+				for range commits {
+					fetches.Go(func() {
+						held, _ := w.enter(t.Context(), false)
+						defer w.leave(held)
+						size, took := bytes, get
+						if admitted.Add(1)%quickEvery == 1 {
+							size, took = 0, time.Millisecond
+						}
+						time.Sleep(took)
+						w.arrived(size, took)
+					})
+				}
+				fetches.Wait()
+				assert.Less(t, time.Since(began), 10*time.Second, "%d bytes, and one in %d quick", bytes, quickEvery)
+			})
+		}
+	}
 }
