@@ -23,9 +23,9 @@ func newKinds(d *health.Detector) kinds {
 	}
 }
 
-// peers returns the members, in order, that pass a test and are in no worse a state than worst.
+// peers returns the nodes, in order, that pass a test and are in no worse a state than worst.
 func (c *Cluster) peers(worst health.State, test func(catalog.Member) bool) (found []commit.Writer) {
-	for _, m := range c.Catalog.Roster().With(c.Self) {
+	for _, m := range c.bothSides(c.Catalog.Roster()) {
 		if test(m) && c.Health.State(m.Node) <= worst {
 			found = append(found, m.Writer)
 		}

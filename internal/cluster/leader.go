@@ -87,7 +87,10 @@ func (c *Cluster) arrange(ctx context.Context) {
 		judged := c.Health.Changed()
 		changed := c.Catalog.Changed()
 		roster := c.Catalog.Roster()
-		c.Health.Retain(func(id commit.NodeID) bool { return concerns(roster, id) || concerns(c.crewRoster(), id) })
+		apart := c.apart(roster)
+		c.Health.Retain(func(id commit.NodeID) bool {
+			return concerns(roster, id) || concerns(c.crewRoster(), id) || apart && roster.IsAbsent(id)
+		})
 		ahead, standby := c.standbysAhead(roster)
 		gap := health.SuspectAfter / 3
 		switch {

@@ -19,7 +19,7 @@ import (
 // serve it. So does one whose place is being kept for it, so that it loses nothing by a pause or a partition.
 func (c *Cluster) Owns(kind signal.Kind, s catalog.Shard) bool {
 	roster := c.Catalog.Roster()
-	replicas := roster.Replicas(kind, s.Keys)
+	replicas := c.holders(kind, s)
 	return replicas.Rank(c.Self.Node) >= 0 || roster.IsAbsent(c.Self.Node) && slices.Contains(replicas.Owners, c.Self.Node)
 }
 
@@ -31,18 +31,18 @@ func (c *Cluster) Keeps(kind signal.Kind, s catalog.Shard) bool {
 
 // Rank returns this node's place among those that hold a shard, or -1. The first flushes it.
 func (c *Cluster) Rank(kind signal.Kind, s catalog.Shard) int {
-	return c.Catalog.Roster().Replicas(kind, s.Keys).Rank(c.Self.Node)
+	return c.holders(kind, s).Rank(c.Self.Node)
 }
 
 // Tidies reports whether this node should merge a shard's blocks. That can wait until it has loaded the shard, and would slow that.
 func (c *Cluster) Tidies(kind signal.Kind, s catalog.Shard) bool {
-	replicas := c.Catalog.Roster().Replicas(kind, s.Keys)
+	replicas := c.holders(kind, s)
 	return len(replicas.Serving) > 0 && replicas.Serving[0] == c.Self.Node
 }
 
 // TidiesNext reports whether this node should merge a shard's blocks if the one that Tidies does not.
 func (c *Cluster) TidiesNext(kind signal.Kind, s catalog.Shard) bool {
-	return slices.Index(c.Catalog.Roster().Replicas(kind, s.Keys).Serving, c.Self.Node) > 0
+	return slices.Index(c.holders(kind, s).Serving, c.Self.Node) > 0
 }
 
 // lastResort returns whom to ask for some keys when none of their replicas can be reached. The leader is
@@ -79,19 +79,6 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 		affinity := catalog.ByAffinity(replicas.Keys)
 		return []commit.Writer{slices.MinFunc(others, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })}
 	}
-}
-
-// side returns the nodes that this one can probably reach, itself among them. If the
-// leader has dropped it and cannot be reached, those are the others that were dropped.
-func (c *Cluster) side(roster *catalog.Roster) []catalog.Member {
-	if !roster.IsAbsent(c.Self.Node) || !c.leaderIsDead(roster) {
-		return roster.With(c.Self)
-	}
-	var dropped []catalog.Member
-	for _, a := range roster.Absent {
-		dropped = append(dropped, a.Member)
-	}
-	return dropped
 }
 
 // stranded remembers when a roster first left a scan without a replica, so that only the first scans wait for the next.
