@@ -86,7 +86,7 @@ func (c *Client) PreviewDeletion(ctx context.Context, d Deletion) (Preview, erro
 	return callDeletions[Preview](ctx, c, http.MethodPost, "/preview", d.params())
 }
 
-// Delete returns once the rows are hidden. That cannot be undone. Like the other calls about deletions, it needs an admin's credential.
+// Delete returns once the rows are hidden. That cannot be undone. Like the other calls about deletions, it needs the right manage.
 func (c *Client) Delete(ctx context.Context, d Deletion) (Deletion, error) {
 	return callDeletions[Deletion](ctx, c, http.MethodPost, "", d.params())
 }

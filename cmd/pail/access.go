@@ -46,7 +46,7 @@ type accessAddCommand struct {
 	inspectFlags
 	Name   string        `arg:"" help:"The credential's name, which is also its user name in basic authentication."`
 	Tenant []string      `default:"default" help:"The tenant that it acts as, or several with commas between (${default})."`
-	Rights access.Rights `required:"" help:"read, write, read,write, rules or admin."`
+	Rights access.Rights `required:"" help:"read, write, rules, manage, monitor or admin. Join several with commas."`
 	// Stdin lets a secret that was made elsewhere be used. It is off because a secret is hashed only once, which is safe for
 	// Pail's 130 random bits and not for a password. Turn it on if your own tool makes random secrets. The gain was not measured.
 	// See journal/access.md.

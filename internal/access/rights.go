@@ -14,20 +14,24 @@ import (
 // Rights is a set of things that a credential may do, or that a route needs.
 type Rights uint8
 
-// The rights. Rules includes the first two, since a rule reads and writes its tenant's rows. Admin includes all.
+// The rights. Rules includes the first two, since a rule reads and writes its tenant's rows.
+// Manage is all that concerns one tenant, and shows no other. Monitor shows every tenant's load, and changes nothing. Admin includes all.
 const (
 	Read Rights = 1 << iota
 	Write
 	changeRules
-	operate
-	Rules = Read | Write | changeRules
-	Admin = Rules | operate
+	oversee
+	Monitor
+	profile
+	Rules  = Read | Write | changeRules
+	Manage = Rules | oversee
+	Admin  = Manage | Monitor | profile
 )
 
 // Allow reports whether r includes all of need.
 func (r Rights) Allow(need Rights) bool { return r&need == need }
 
-// Names lists each of read, write, rules and admin that r allows.
+// Names lists each right that r allows.
 func (r Rights) Names() []string {
 	names := []string{}
 	for i, right := range rights {
@@ -39,8 +43,8 @@ func (r Rights) Names() []string {
 }
 
 var (
-	rights     = []Rights{Read, Write, Rules, Admin}
-	rightNames = []string{"read", "write", "rules", "admin"}
+	rights     = []Rights{Read, Write, Rules, Manage, Monitor, Admin}
+	rightNames = []string{"read", "write", "rules", "manage", "monitor", "admin"}
 )
 
 func (r Rights) String() string {
@@ -59,7 +63,7 @@ func (r *Rights) UnmarshalText(text []byte) error {
 	for name := range strings.SplitSeq(string(text), ",") {
 		i := slices.Index(rightNames, name)
 		if i < 0 {
-			return fmt.Errorf("%q is not a right: use read, write, rules or admin", name)
+			return fmt.Errorf("%q is not a right: use read, write, rules, manage, monitor or admin", name)
 		}
 		*r |= rights[i]
 	}

@@ -16,11 +16,13 @@ type Need = access.Rights
 
 // The needs. A Public route is served to anyone, and then has no tenant.
 const (
-	Public Need = 0
-	Read        = access.Read
-	Write       = access.Write
-	Rules       = access.Rules
-	Admin       = access.Admin
+	Public  Need = 0
+	Read         = access.Read
+	Write        = access.Write
+	Rules        = access.Rules
+	Manage       = access.Manage
+	Monitor      = access.Monitor
+	Admin        = access.Admin
 )
 
 // Route is one registered pattern.

@@ -17,10 +17,10 @@ func (n *Node) wrote(tenant string, w signal.Write, err error) {
 	}
 }
 
-// handleActivity adds the routes that tell an admin what the request's tenants are doing, on all nodes.
+// handleActivity adds the routes that tell what the request's tenants are doing, on all nodes.
 func (n *Node) handleActivity(s *api.Server) {
 	handle := func(pattern string, serve func(*http.Request, activity.Inspector) (any, error)) {
-		s.Handle(pattern, api.Admin, func(w http.ResponseWriter, r *http.Request) {
+		s.Handle(pattern, api.Manage, func(w http.ResponseWriter, r *http.Request) {
 			var reply any
 			tenants, err := s.Tenants(r.Header)
 			if err == nil {

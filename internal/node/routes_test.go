@@ -26,7 +26,7 @@ import (
 
 func secretFor(r access.Rights) string { return "the-secret-of-the-credential-for-" + r.String() }
 
-var everyRight = []access.Rights{access.Read, access.Write, access.Read | access.Write, access.Admin}
+var everyRight = []access.Rights{access.Read, access.Write, access.Read | access.Write, access.Rules, access.Manage, access.Monitor, access.Admin}
 
 // alone is a network without peers.
 type alone struct{}
@@ -89,12 +89,15 @@ func TestEveryRouteChecksWhatItNeeds(t *testing.T) {
 	s := guardedRoutes(t)
 	// A route that is open to all, or lets a reader do more than read, must be named here.
 	public := regexp.MustCompile(`^GET (/ready|/api/v1/whoami|/\{\$\}|/assets/\{name\})$`)
-	needs := map[string]api.Need{"/metrics$|/debug/|/cluster$|/usage$|/queries$": api.Admin, "/Export$|^POST /v1/|/otlp/|/write$|/push$": api.Write}
+	needs := map[string]api.Need{
+		"/debug/": api.Admin, "^GET .*(/metrics|/cluster)$": api.Monitor, "/usage$|/queries|/delet|/admin/": api.Manage,
+		"/Export$|^POST /v1/|/otlp/|/write$|/push$": api.Write,
+	}
 	require.Greater(t, len(s.Routes()), 60)
 	for _, route := range s.Routes() {
 		assert.Equal(t, public.MatchString(route.Pattern), route.Need == api.Public, route.Pattern)
 		for paths, need := range needs {
-			if regexp.MustCompile(paths).MatchString(route.Pattern) && (need != api.Admin || strings.HasPrefix(route.Pattern, "GET")) {
+			if regexp.MustCompile(paths).MatchString(route.Pattern) {
 				assert.Equal(t, need, route.Need, route.Pattern)
 			}
 		}
@@ -108,6 +111,16 @@ func TestEveryRouteChecksWhatItNeeds(t *testing.T) {
 			assert.NotEqual(t, http.StatusUnauthorized, w.Code, route.Pattern)
 			assert.Equal(t, !rights.Allow(route.Need), w.Code == http.StatusForbidden, "%s answers %d to %s", route.Pattern, w.Code, rights)
 		}
+	}
+}
+
+func TestATenantsManagerSeesNoOtherTenantAndAScraperChangesNothing(t *testing.T) {
+	s := guardedRoutes(t)
+	for _, route := range s.Routes() {
+		describesAll := route.Pattern == "GET /metrics" || route.Pattern == "GET /api/v1/cluster"
+		refused := func(r access.Rights) bool { return ask(s, route.Pattern, secretFor(r)).Code == http.StatusForbidden }
+		assert.Equal(t, describesAll || strings.Contains(route.Pattern, "/debug/"), refused(access.Manage), route.Pattern)
+		assert.Equal(t, !describesAll && route.Need != api.Public, refused(access.Monitor), route.Pattern)
 	}
 }
 

@@ -153,8 +153,8 @@ func (n *Node) API() *api.Server {
 func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *api.Server {
 	s := n.API()
 	registry.MustRegister(s.Collector(), inspect.Gauges{Checkpoint: n.catalog.Current, Roster: n.catalog.Roster})
-	s.Handle("GET /metrics", api.Admin, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)
-	s.Handle("GET /api/v1/cluster", api.Admin, n.overview())
+	s.Handle("GET /metrics", api.Monitor, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP)
+	s.Handle("GET /api/v1/cluster", api.Monitor, n.overview())
 	n.handleActivity(s)
 	web.Register(s)
 	s.Handle("GET /debug/pprof/", api.Admin, pprof.Index)

@@ -1,5 +1,5 @@
 // Package admin serves the routes that delete rows: Pail's own, and those that Prometheus and Loki document.
-// All need an admin's credential, and act for its tenant alone.
+// All need the right manage, and act for the credential's tenant alone.
 package admin
 
 import (
@@ -21,7 +21,7 @@ import (
 // Register adds the routes to s.
 func Register(s *api.Server, deleter *deletion.Deleter) {
 	handle := func(pattern string, refuse func(http.ResponseWriter, error), serve func(*call) (any, error)) {
-		s.HandleWith(pattern, api.Admin, refuse, func(w http.ResponseWriter, r *http.Request) {
+		s.HandleWith(pattern, api.Manage, refuse, func(w http.ResponseWriter, r *http.Request) {
 			var reply any
 			q, err := s.Query(r, signal.Metrics)
 			if err == nil {
