@@ -59,8 +59,8 @@ type Guard struct {
 	nudge   chan struct{}
 	// confirmed is when the last successful read of the policy began.
 	confirmed atomic.Pointer[time.Time]
-	// failing is set from when a read fails or passes readTime, until one succeeds.
-	failing atomic.Bool
+	// failed is when a read last failed or passed readTime, or nil if one has succeeded since.
+	failed atomic.Pointer[time.Time]
 	rumour  atomic.Pointer[rumour]
 }
 
@@ -100,21 +100,29 @@ func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Lo
 func (g *Guard) Refresh(ctx context.Context) error {
 	began := time.Now()
 	// A read that this node sleeps through says nothing of the bucket. The timer, too, is then long overdue.
-	blame := func() {
-		if time.Since(began) < readTime+readTime/4 {
-			g.failing.Store(true)
+	blame := func(due time.Duration) {
+		if time.Since(began) < due+readTime/4 {
+			g.noteFailure()
 		}
 	}
-	late := time.AfterFunc(readTime, blame)
+	late := time.AfterFunc(readTime, func() { blame(readTime) })
 	err := g.read(ctx)
 	late.Stop()
 	if err != nil {
-		blame()
+		blame(PollInterval)
 		return err
 	}
 	g.confirmed.Store(&began)
-	g.failing.Store(false)
+	g.failed.Store(nil)
 	return nil
+}
+
+func (g *Guard) noteFailure() { g.failed.Store(new(time.Now())) }
+
+// failing reports whether a read has failed within less than a Lease, and so since any change that should hold by now.
+func (g *Guard) failing() bool {
+	failed := g.failed.Load()
+	return failed != nil && time.Since(*failed) < PollInterval
 }
 
 func (g *Guard) read(ctx context.Context) error {
@@ -131,7 +139,7 @@ func (g *Guard) read(ctx context.Context) error {
 		return errors.Join(err, g.shutIfOutdated(ctx, old.Policy))
 	case err != nil:
 		return err
-	case etag == "" && old.Authentication: // a restore may have taken the mark too, without which no other would know
+	case old.Authentication && !p.Authentication && p.Version <= old.Version: // a restore may have taken the mark too, without which no other would know
 		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Version))
 	case etag == "" || etag != old.etag || old.refusal == errStale:
 		g.adopt(p, etag)
@@ -176,11 +184,11 @@ func (g *Guard) adopt(p Policy, etag string) {
 
 // Run keeps the copy fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
-	defer g.failing.Store(true)
+	defer g.noteFailure()
 	for {
-		rest := PollInterval
-		if !g.failing.Load() {
-			rest -= g.age()
+		rest := PollInterval - g.age()
+		if g.failing() {
+			rest = PollInterval - readTime - minPoll // so that the next failure is known before this one is forgotten
 		}
 		due := time.Now().Add(rest)
 		if !round.Sleep(ctx, min(rest, minPoll)) || !round.Wait(ctx, g.nudge, time.Until(due)) {
@@ -207,7 +215,7 @@ func (g *Guard) age() time.Duration { return time.Since(*g.confirmed.Load()) }
 func (g *Guard) leased() bool {
 	const step = 10 * time.Millisecond
 	for waited := time.Duration(0); g.age() > Lease; waited += step {
-		if waited >= readTime || g.failing.Load() {
+		if waited >= readTime || g.failing() {
 			return false
 		}
 		time.Sleep(step)

@@ -92,3 +92,22 @@ func TestANodeWithoutTheBucketKeepsNoRequestWaitingAndRefusesWhatItCannotKnow(t 
 		assert.Equal(t, errBehind, err, "the secret may have been revoked")
 	})
 }
+
+func TestAFailureFromBeforeAPauseDoesNotExcuseARevokedSecret(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, way, operator := severableGuard(t, addAgent)
+		way.cut.Store(true)
+		attempt, cancel := context.WithTimeout(t.Context(), PollInterval)
+		defer cancel()
+		require.Error(t, g.Refresh(attempt))
+		way.cut.Store(false)
+		change(t, operator, func(p *Policy) error {
+			p.Remove("agent")
+			return nil
+		})
+		time.Sleep(Lease)
+		go g.Run(t.Context())
+		_, err := g.Identify("Bearer " + secret)
+		assert.Equal(t, errUnknown, err)
+	})
+}
