@@ -61,7 +61,7 @@ type Guard struct {
 	confirmed atomic.Pointer[time.Time]
 	// failed is when a read last failed or passed readTime, or nil if one has succeeded since.
 	failed atomic.Pointer[time.Time]
-	rumour  atomic.Pointer[rumour]
+	rumour atomic.Pointer[rumour]
 }
 
 // rumour is a peer's word that a version of the policy asks for credentials.

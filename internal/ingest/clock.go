@@ -22,6 +22,8 @@ const (
 	filledBatch = 256
 	// smallBurst is how many small flushes a quiet ingester saves up, which then wait for nothing but the interval.
 	smallBurst = 30
+	// After mostVainWaits in a row it saves them up at once, since its senders are probably all waiting for their replies.
+	mostVainWaits = 3
 	// soonerPerByte, of a segment that is not small, brings a lone flusher to the rate of a crew of two as its bytes near those of one.
 	soonerPerByte = 12 * time.Nanosecond
 )
@@ -31,6 +33,8 @@ type clock struct {
 	last time.Time
 	// repaid is when the small flushes so far would have been made, one in each SmallInterval.
 	repaid time.Time
+	// vainWaits counts the long waits in a row whose second half brought no write.
+	vainWaits int
 	// gap is the time from the last flush but one until the bytes of the last were worth it.
 	gap atomic.Int64
 	// hurries is the budget of hurried flushes.
@@ -89,8 +93,14 @@ func (w *Writer) noteFlush(small, large batch) {
 	c.gap.Store(int64(w.affordable(bytes).Sub(c.last)))
 	c.last = now
 	c.repaid = now.Add(min(max(c.repaid.Sub(now), 0)+w.price(bytes), smallBurst*w.SmallInterval))
-	if !small.empty() && now.Sub(small.writes[len(small.writes)-1].queuedAt) > w.SmallInterval/2 {
-		c.repaid = now // the wait brought nothing more, so the senders may all be waiting for their replies
+	switch waited := func(wr *write) bool { return now.Sub(wr.queuedAt) > w.SmallInterval/2 }; {
+	case small.empty():
+	case waited(small.writes[len(small.writes)-1]):
+		if c.vainWaits++; c.vainWaits >= mostVainWaits {
+			c.repaid = now
+		}
+	case waited(small.writes[0]):
+		c.vainWaits = 0
 	}
 	if w.hurried() {
 		c.hurries.Allow()
