@@ -21,3 +21,4 @@ A sender of small writes that awaits each reply, beside a steady trickle of othe
 
 **Cost.** With the Python SDK at its defaults, on the `s3` profile, all 80,000 spans arrive where 59,871 did. That load's requests cost $168 a month in place of $128.
 A zone with ten such batches a second pays as one with `--flush-interval 100ms` does, which is about $480.
+Five or twenty small writes a second, at random times, cost $79 and $82, where they cost $79 and $81.
