@@ -236,3 +236,12 @@ func TestARuleReadsWhatItsGroupRecordsOfAPairOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestOfTwoRulesValuesForOneSeriesAReaderSeesTheGreater(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("record: a, expr: vector(2)", "record: a, expr: vector(1)", "alert: Two, expr: a == 2")
+		r.start()
+		until(t0, 1)
+		assert.Equal(r.t, []string{"Two true"}, r.story())
+	})
+}

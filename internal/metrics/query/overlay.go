@@ -130,10 +130,19 @@ func (o overlaid) selectSeries(ctx context.Context, s series.Selector) ([]*selec
 		}
 	}
 	found, err := o.selectWith(ctx, apart, added)
-	if err != nil || apart.Shown == s.Shown {
-		return found, err
+	if err != nil {
+		return nil, err
 	}
-	return Piece{Stored: scanOf(found).InOneBatch, Whole: func(string) bool { return true }, Charge: o.charge}.selectSeries(ctx, s)
+	var changed []*selected // are read again, which also settles two values for one time
+	found = slices.DeleteFunc(found, func(one *selected) bool {
+		if apart.Shown == s.Shown && o.over.metrics[one.labels.Get(model.MetricNameLabel)] == nil {
+			return false
+		}
+		changed = append(changed, one)
+		return true
+	})
+	changed, err = Piece{Stored: scanOf(changed).InOneBatch, Whole: func(string) bool { return true }, Charge: o.charge}.selectSeries(ctx, s)
+	return append(found, changed...), err
 }
 
 // scanOf returns a scan of series that have been selected, as if they were stored with all their labels.
