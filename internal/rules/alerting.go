@@ -22,6 +22,12 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if err != nil {
 		return err
 	}
+	found = p.withoutGaps(r, result, found, at)
+	if p.isUnsure(at) {
+		if found, err = p.despiteOutage(r, result.Alerts, found); err != nil {
+			return err
+		}
+	}
 	active, resolved := p.advance(r, result, found, at)
 	size, before := alertBytes(active), alertBytes(result.Alerts)
 	if size > before && p.state.alertBytes()+size-before > maxAlertBytes {

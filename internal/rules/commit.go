@@ -96,8 +96,10 @@ func (r *runner) publish(ctx context.Context, g *Group, c *record) error {
 	r.noteStall(began, err)
 	if err != nil { // a deleted group cannot end until the store works
 		r.grace.renewals = 0
+		return err
 	}
-	return err
+	r.outage.notePublished()
+	return nil
 }
 
 // refresh catches up. If the next evaluation is later than is tolerated, it also takes in what other nodes have done.
@@ -225,7 +227,11 @@ func (r *runner) adopt(g *Group, found record) {
 		r.refusedSince = time.Time{}
 	}
 	byRival := r.state != nil && (s.By != r.Node || s.Stamp != r.tried)
+	isFirst := r.state == nil
 	r.record = found
 	r.fenced = false
+	if isFirst {
+		r.noteRestored(g)
+	}
 	r.expectNext(g, r.latestNow(), byRival)
 }

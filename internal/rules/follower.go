@@ -53,6 +53,8 @@ type cursors struct {
 	At     [len(followers)]int64 `json:"at"`
 	// Held says until when each waits, because evaluations were made late and their age counts from then.
 	Held [len(followers)]int64 `json:"held,omitzero"`
+	// Rewound is the edit of the last ancestor that At was taken back for. Only those are followed before Floor.
+	Rewound int64 `json:"rewound,omitempty"`
 }
 
 // evaluated notes an evaluation that was made when those up to some time were due.
@@ -132,19 +134,24 @@ func (r *runner) followLate(g *Group, due int64) {
 	for _, result := range r.state.Rules {
 		took += time.Duration(result.Micros) * time.Microsecond
 	}
+	unsure := r.unsureAfter() != 0
 	rules := slices.DeleteFunc(slices.Clone(g.Rules), func(rule *Rule) bool {
+		if unsure && rule.Alerting && !g.isProvedByRows(rule) { // only some senders may have retried
+			return true
+		}
 		result := r.state.Rules[rule.key]
 		return !rule.Alerting || result.Followers.Floor == 0 || result.Owed != 0 || took >= g.Interval/2 && len(r.state.awaitingLook(rule)) == 0
 	})
-	if len(rules) == 0 || r.following.busy || g.next(r.state.At) <= due || r.edition(g).differs(r.state.Edition) {
+	if len(rules) == 0 || r.following.busy || g.next(r.state.At) <= due || r.hasLostRows(g, r.state) {
 		return
 	}
 	r.following.busy = true
 	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
+	f.records, f.others = r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
 		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}}
 		r.lookAtAll(ctx, f, rules, t)
-		if r.edition(g).Deleted > f.state.Edition.Deleted { // they may have taken deleted rows for absent
+		if r.hasLostRows(g, f.state) { // they may have taken deleted rows for absent
 			t = new(report)
 		}
 		r.following.done.Store(t)
@@ -237,6 +244,7 @@ func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w windo
 
 // takeReport moves the followers' cursors, and admits their findings. It also notes which rules have no followers. The report may be nil.
 func (p *pass) takeReport(t *report) {
+	atRest := t != nil // or the followers may yet report the cursors that they began with
 	t = cmp.Or(t, &report{})
 	p.unreplayed += t.missed
 	p.eachAlertingRule(func(r *Rule, result *Result) {
@@ -245,6 +253,9 @@ func (p *pass) takeReport(t *report) {
 			result.Followers.join(t.cursors[r.key])
 		} else {
 			p.crowded = true
+		}
+		if atRest {
+			p.rewind(r, result)
 		}
 	})
 	p.state.release(t.looked)

@@ -88,5 +88,6 @@ func (r *runner) use(deleted bool, took time.Duration) {
 func (r *Ruler) noteStall(began time.Time, err error) {
 	if err != nil || time.Since(began) > stallAfter {
 		r.stalls.Add(1)
+		r.noteTrouble(began, err != nil)
 	}
 }

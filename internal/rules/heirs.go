@@ -46,6 +46,7 @@ func linkMoves(groups []*Group) (bridges []*Group) {
 		notePrecedent(pair[0], pair[1])
 	}
 	linkNamesakes(groups, pairs)
+	linkRenamed(groups)
 	return bridges
 }
 

@@ -120,6 +120,9 @@ type finding struct {
 	// inAlerts says that it is older than the ledger, and that ALERTS has it. firedSince says that
 	// ALERTS has a later episode, which is how a state of the first version showed a late one.
 	inAlerts, firedSince bool
+	// inherited says that it is of an ancestor, and seen is what the ledgers that the follower read had of it.
+	inherited bool
+	seen      span
 	// longestHold is how long an alert must fire for every route to have looked at it.
 	longestHold time.Duration
 }
@@ -165,7 +168,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 	room := maxEndBytes - alertBytes(p.state.Resolved)
 	complete = true
 	for _, f := range slices.SortedFunc(slices.Values(findings), func(a, b finding) int { return cmp.Compare(b.length(), a.length()) }) {
-		if f.to <= result.Followers.Floor {
+		if f.to <= result.Followers.Floor && (!f.inherited || f.to <= p.state.RepairedAt) {
 			continue
 		}
 		hash := labels.StableHash(f.alert.Labels)
@@ -207,6 +210,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 
 // among returns the most that was shown and told of it, by the spans that touch it.
 func (f finding) among(spans []span) (known span) {
+	known = f.seen
 	for _, s := range spans {
 		if f.from <= s.to && s.from <= f.to {
 			known.shown = max(known.shown, s.shown)

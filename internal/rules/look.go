@@ -13,13 +13,13 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
 )
 
 const (
-	// A look evaluates at most maxTracks rules. The first follower leaves out those that need over lightTracks, or over lightLead of their sources.
-	maxTracks   = 340
-	lightTracks = 16
-	lightLead   = 20 * time.Minute
+	// A look evaluates at most maxTracks rules. The first follower makes at most lightLead of their series anew.
+	maxTracks = 340
+	lightLead = 20 * time.Minute
 	// maxMargin bounds how far a look goes beyond its window, to see how long an episode is.
 	maxMargin = time.Hour
 	// maxReach keeps a sum of reaches from overflowing.
@@ -40,6 +40,9 @@ type plan struct {
 	visits      int
 	// obstacle says why the same rows may not give the same alerts again.
 	obstacle string
+	// gaps are the times for which earlier texts had one, and remembers is the alerting rule's.
+	gaps      []gap
+	remembers time.Duration
 }
 
 type trackID struct {
@@ -65,7 +68,7 @@ type track struct {
 
 // planFor returns the plan for a rule's evaluations from some row time on.
 func (g *Group) planFor(r *Rule, since int64) *plan {
-	p := &plan{tracks: map[trackID]*track{}}
+	p := &plan{tracks: map[trackID]*track{}, remembers: r.remembers() + g.Interval}
 	p.visit(g, r.key, since, 0)
 	return p
 }
@@ -88,7 +91,7 @@ func (p *plan) visit(g *Group, key string, since int64, lead time.Duration) *tra
 		if r := text.rule(key); r != nil {
 			t.texts = append(t.texts, r)
 			t.isRead = t.isRead || r.readsItself()
-			p.visitSources(t, r, since)
+			p.visitSources(t, text, r, since)
 		}
 	}
 	t.isOpen = false
@@ -98,7 +101,7 @@ func (p *plan) visit(g *Group, key string, since int64, lead time.Duration) *tra
 	return t
 }
 
-func (p *plan) visitSources(t *track, r *Rule, since int64) {
+func (p *plan) visitSources(t *track, text *Group, r *Rule, since int64) {
 	p.reads = max(p.reads, t.lead+min(r.reach, maxReach)+lookback)
 	if !r.repeatable && r.broken == nil {
 		p.obstacle = "it depends on a negative offset, or on @ with a fixed time"
@@ -114,11 +117,31 @@ func (p *plan) visitSources(t *track, r *Rule, since int64) {
 		if s.until != 0 && s.until < since-(lead+lookback).Milliseconds() {
 			continue
 		}
-		if s.group.QueryOffset > t.group.QueryOffset {
-			p.obstacle = "it depends on a group with a longer query_offset"
-		}
+		p.compareOffsets(t, text, s)
 		p.visit(s.group, s.rule.key, since, lead).isRead = true
 	}
+}
+
+// compareOffsets notes when a source had a longer offset than a text that reads it, which then saw less of it than is stored now.
+func (p *plan) compareOffsets(t *track, text *Group, s source) {
+	for _, theirs := range s.group.textsSince(0) {
+		began, until := max(text.began(), theirs.began()), earlier(text.until, theirs.until)
+		switch {
+		case theirs.QueryOffset <= text.QueryOffset || text.skipped || theirs.rule(s.rule.key) == nil:
+		case until == 0:
+			p.obstacle = "it depends on a group with a longer query_offset"
+		case began < until:
+			p.gaps = append(p.gaps, gap{From: began - text.offset(), To: until - text.offset() + (followWithin + t.lead + p.remembers).Milliseconds()})
+		}
+	}
+}
+
+// rules returns all texts of all its tracks.
+func (p *plan) rules() (all []*Rule) {
+	for _, t := range p.order {
+		all = append(all, t.texts...)
+	}
+	return all
 }
 
 // settles returns for how long a source must have been evaluated, in any of its texts, for its results to be right from some row time on.
@@ -165,47 +188,67 @@ type follower struct {
 	retention     time.Duration
 	alertmanagers []*Alertmanager // are only asked how long their routes wait
 	memory        *passMemory
+	records       records
+	others        map[*Group]contents // the records that it has read
+}
+
+// stint is the row times for which a rule was evaluated in one group, after floor and up to last, and what is known of them.
+type stint struct {
+	placement
+	floor, last int64
+	ledger      ledger
+	active      []Alert
+	gaps        []gap
+	upgradedAt  int64
 }
 
 // look returns the episodes in a window that the ledger lacks, and counts the evaluations that failed.
-//
-// Nearly every look finds nothing. So it first goes over the window alone, and takes an alert that is pending at its
-// beginning to fire. Only if that gives something does it go back for the rule's timers, and further both ways for the length.
 func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (found []finding, failed int64, err error) {
 	g, result := f.group, f.state.Rules[r.key]
 	horizon, obstacle := g.horizon(r, f.retention)
-	floor := max(result.Followers.Floor, f.due-horizon.Milliseconds())
-	w.from = max(w.from, floor)
-	if obstacle != "" || g.next(w.from) > w.to {
+	if obstacle != "" {
+		return nil, 0, nil
+	}
+	floor := f.due - horizon.Milliseconds()
+	own := stint{
+		placement: placement{group: g, text: g, rule: r}, floor: max(floor, result.Followers.Floor), last: result.Last,
+		ledger: f.ledger, active: result.Alerts, gaps: f.state.Gaps[r.key], upgradedAt: f.state.UpgradedAt,
+	}
+	if found, failed, err = f.lookAt(ctx, own, w, recent); err != nil {
+		return nil, failed, err
+	}
+	earlier, missed, err := f.lookAtAncestors(ctx, r, w, floor, recent)
+	return append(found, earlier...), failed + missed, err
+}
+
+// lookAt is look for one stint.
+//
+// Nearly every look finds nothing. So it first goes over the window alone, and takes an alert that is pending at its
+// beginning to fire. Only if that gives something does it go back for the rule's timers, and further both ways for the length.
+func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (found []finding, failed int64, err error) {
+	g, r := s.group, s.rule
+	w.from, w.to = max(w.from, s.floor), min(w.to, s.last)
+	if g.nextOf(r.key, w.from) > w.to {
 		return nil, 0, nil
 	}
 	early := w
 	if r.KeepFiringFor > 0 { // it may keep an alert whose cause is all before the window
-		early.from = max(w.from-min(r.remembers(), lightLead).Milliseconds(), floor)
+		early.from = max(w.from-min(r.remembers(), lightLead).Milliseconds(), s.floor)
 	}
-	rough := g.planFor(r, early.from)
-	if recent && (rough.lead > lightLead || len(rough.order) > lightTracks) {
-		return nil, 0, nil
-	}
-	if len(rough.order) > 1 { // for what the last pass has published, such as the end of a series that moved
-		if err := f.catchUp(ctx); err != nil {
-			return nil, 0, err
-		}
-	}
-	for _, t := range rough.order { // for the texts that they were evaluated with
-		if t.group != g && len(t.group.past) > 0 && t.group.local.progress.Load().text != t.group.began() {
-			if err := f.readProgress(ctx, t.group); err != nil {
-				return nil, 0, err
-			}
-		}
+	rough := s.planFrom(early.from, recent)
+	if err := f.prepare(ctx, rough); err != nil {
+		return nil, 0, err
 	}
 	run, err := f.run(ctx, rough, early, true)
 	if err != nil || len(run.episodes) == 0 {
 		return nil, run.failed, err
 	}
-	index := f.ledger.byLabels(result.Alerts)
+	index := s.ledger.byLabels(s.active)
 	isOld := func(e finding) bool {
-		return e.to <= w.from || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], g.Interval.Milliseconds())
+		if s.text != g { // it has left, and the next time of its group is none of its own
+			e.to = min(e.to, s.last+1)
+		}
+		return e.to <= max(w.from, e.from) || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], s.text.Interval.Milliseconds())
 	}
 	if len(slices.DeleteFunc(run.episodes, isOld)) == 0 {
 		return nil, run.failed, nil
@@ -215,41 +258,119 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 		hold = max(hold, m.longestHold(ctx, g.Tenant))
 	}
 	margin := min(hold, maxMargin)
-	wide := window{from: max(w.from-(margin+r.remembers()).Milliseconds(), floor), to: min(w.to+margin.Milliseconds(), result.Last)}
-	whole, err := f.run(ctx, g.planFor(r, wide.from), wide, false)
+	wide := window{from: max(w.from-(margin+r.remembers()).Milliseconds(), s.floor), to: min(w.to+margin.Milliseconds(), s.last)}
+	whole, err := f.run(ctx, s.planFrom(wide.from, recent), wide, false)
 	if found = slices.DeleteFunc(whole.episodes, isOld); err != nil || len(found) == 0 {
 		return nil, run.failed, err
 	}
-	unmade, err := whole.unmade(ctx)
-	if err != nil {
-		return nil, 0, err
-	}
 	all := len(found)
-	found = slices.DeleteFunc(found, func(e finding) bool { return slices.ContainsFunc(unmade, e.mayBeAbout) })
-	run.failed += int64(all - len(found))
-	for i := range found {
-		found[i].ongoing, found[i].recent, found[i].longestHold = found[i].to > result.Last, recent, hold
-	}
-	if err := f.findInAlerts(ctx, r, found, wide.from); err != nil {
+	if found, err = f.dueToLateRows(ctx, s, whole, found); err != nil {
 		return nil, 0, err
 	}
-	return found, run.failed, nil
+	found = slices.DeleteFunc(found, isOld)
+	for i, e := range found {
+		found[i].ongoing, found[i].recent, found[i].longestHold = e.to > s.last, recent, hold
+		if s.text != g {
+			found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
+		}
+	}
+	return found, run.failed + int64(max(all-len(found), 0)), nil
 }
 
+// planFrom returns the plan for a stint from some row time on. For the first follower, sources keep what they stored over lightLead before that.
+func (s stint) planFrom(since int64, recent bool) *plan {
+	p := s.group.planFor(s.rule, since)
+	for _, t := range p.order {
+		if recent {
+			t.lead = min(t.lead, lightLead)
+		}
+	}
+	return p
+}
+
+// prepare reads what a plan needs to know of other groups.
+func (f follower) prepare(ctx context.Context, p *plan) error {
+	if len(p.order) > 1 || p.order[0].group != f.group { // for what the last pass has published, such as the end of a series that moved
+		if err := f.catchUp(ctx); err != nil {
+			return err
+		}
+	}
+	for _, t := range p.order { // for the texts that they were evaluated with
+		if t.group != f.group && len(t.group.past) > 0 && t.group.local.progress.Load().text != t.group.began() {
+			if err := f.readProgress(ctx, t.group); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// dueToLateRows returns, from their true beginnings, those parts of a run's findings that nothing else may have caused.
+func (f follower) dueToLateRows(ctx context.Context, s stint, run *rerun, found []finding) ([]finding, error) {
+	unmade, err := run.unmade(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found = slices.DeleteFunc(found, func(e finding) bool { return slices.ContainsFunc(unmade, e.mayBeAbout) })
+	since, err := f.followBack(ctx, s, found, run.from)
+	if err != nil {
+		return nil, err
+	}
+	plan := s.planFrom(since, false)
+	upgrade, err := f.gapOfUpgrade(ctx, s, plan, since)
+	if err != nil {
+		return nil, err
+	}
+	found = outside(found, slices.Concat(s.gaps, plan.gaps, upgrade))
+	if err := f.findInAlerts(ctx, s, found, since); err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+// followBack moves back the beginnings of the findings that may be older than a run from some row time, and returns how far it has looked.
+// Otherwise a later follower would find their earlier parts, and take those for other episodes.
+func (f follower) followBack(ctx context.Context, s stint, found []finding, since int64) (int64, error) {
+	overlap := (s.rule.remembers() + 2*s.text.Interval).Milliseconds()
+	isCut := func(e finding) bool { return e.from <= since+overlap }
+	for oldest := max(s.floor, f.due-(MaxLateness+maxMargin).Milliseconds()); since > oldest && slices.ContainsFunc(found, isCut); {
+		w := window{from: max(since-max(maxStretch.Milliseconds(), overlap), oldest), to: min(since+overlap, s.last)}
+		run, err := f.run(ctx, s.planFrom(w.from, false), w, false)
+		if mayPass(err) {
+			return 0, err
+		} else if err != nil {
+			break
+		}
+		for i, e := range found {
+			if k, there := run.open[e.alert.Labels.Hash()]; there && run.episodes[k].from < e.from && run.episodes[k].to > e.from {
+				found[i].from, found[i].alert = run.episodes[k].from, run.episodes[k].alert
+			}
+		}
+		since = w.from
+	}
+	return since, nil
+}
+
+// replicaLabels tell the servers of a pair apart. An answer has them only if its query names them, as eachReplica does.
+var (
+	replicaLabels = []string{series.HiddenLabels[series.Replica], series.HiddenLabels[series.OperatorReplica]}
+	eachReplica   = fmt.Sprintf(`%s=~".*", %s=~".*"`, replicaLabels[0], replicaLabels[1])
+)
+
 // findInAlerts looks up the findings from before the ledger in ALERTS.
-func (f follower) findInAlerts(ctx context.Context, r *Rule, found []finding, since int64) error {
-	if since >= f.ledger.since {
+func (f follower) findInAlerts(ctx context.Context, s stint, found []finding, since int64) error {
+	if since >= s.ledger.since {
 		return nil
 	}
-	text := fmt.Sprintf(`%s{%s=%q, %s="firing"}[%dms]`, alertsMetric, model.AlertNameLabel, r.Name, stateLabel, f.ledger.since-since)
-	result, err := f.readMetrics(ctx, f.group.Tenant, query.Instant(text, time.UnixMilli(f.ledger.since)))
+	text := fmt.Sprintf(`%s{%s=%q, %s="firing", %s}[%dms]`, alertsMetric, model.AlertNameLabel, s.rule.Name, stateLabel, eachReplica, s.ledger.since-since)
+	result, err := f.readMetrics(ctx, f.group.Tenant, query.Instant(text, time.UnixMilli(s.ledger.since)))
 	stored, _ := result.Value.(promql.Matrix)
 	fired := map[uint64][]promql.FPoint{}
 	for _, series := range stored {
 		hash := alertOf(series.Metric).Hash()
 		fired[hash] = append(fired[hash], series.Floats...)
 	}
-	interval := f.group.Interval.Milliseconds()
+	interval := s.text.Interval.Milliseconds()
 	for i, e := range found {
 		for _, point := range fired[alertOf(e.alert.Labels).Hash()] {
 			found[i].inAlerts = found[i].inAlerts || e.from-interval <= point.T && point.T <= e.to

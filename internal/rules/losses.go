@@ -23,17 +23,16 @@ type edition struct {
 	Keep int64 `json:"keep,omitempty"`
 	// Deleted is the id of the tenant's last deletion of samples or lines.
 	Deleted uint64 `json:"deleted,omitempty"`
+	// Unseen is the id that the store's next deletion will have at least. A state of an earlier build has only Deleted.
+	Unseen uint64 `json:"unseen,omitempty"`
 }
 
 // noteEdition keeps followers from the rows that are gone, though they have not expired by the present retention.
 func (p *pass) noteEdition(now edition) {
 	old := p.state.Edition
-	if now.Version < old.Version {
-		return
-	}
 	now.Deleted = max(now.Deleted, old.Deleted) // it may have been lifted
 	p.state.Edition = now
-	if !now.differs(old) || p.state.At == 0 {
+	if now.Version == old.Version || p.state.At == 0 {
 		return
 	}
 	if now.lostSince(old) {
@@ -50,16 +49,23 @@ func (p *pass) noteEdition(now edition) {
 	})
 }
 
-func (e edition) differs(old edition) bool {
-	return e.Version != old.Version || e.Deleted > old.Deleted
+// hasLostRows reports whether a group may have lost rows that its state does not tell of.
+func (r *Ruler) hasLostRows(g *Group, s *state) bool {
+	now := r.edition(g)
+	return now.Version != s.Edition.Version || len(r.deletions.between(g.Tenant, s.Edition, now)) > 0
 }
 
 // lostSince reports whether more has happened than one change of the retention. A repair raises only the version.
 func (e edition) lostSince(old edition) bool {
-	return e.Version > old.Version+1 || e.Version > old.Version && e.Changed == old.Changed || e.Deleted > old.Deleted
+	return e.Version > old.Version+1 || e.Version > old.Version && e.Changed == old.Changed
 }
 
-// firesOnlyForRows reports whether a rule is known to give no more alerts for having fewer rows.
+// growsWithRows reports whether a rule is known to give no more alerts for having fewer rows.
+func (g *Group) growsWithRows(r *Rule) bool {
+	return (r.logs != nil || len(g.sources[r]) > 0) && g.firesOnlyForRows(r)
+}
+
+// firesOnlyForRows reports whether each alert of a rule is known to have stored rows for its cause.
 func (g *Group) firesOnlyForRows(r *Rule) bool {
 	if !r.hasFixedLabels() {
 		return false
@@ -104,9 +110,9 @@ func growsWithLines(expr syntax.Expr) bool {
 }
 
 func (r *Ruler) edition(g *Group) edition {
-	cp := r.Members.Current()
+	cp := r.deletions.follow(r.Members)
 	deleted := max(cp.Deletions.Newest(g.Tenant, signal.Metrics), cp.Deletions.Newest(g.Tenant, signal.Logs))
-	return edition{Version: cp.Retention.Version, Changed: cp.Retention.Changed, Keep: int64(retentionOf(cp, g) / time.Second), Deleted: deleted}
+	return edition{Version: cp.Retention.Version, Changed: cp.Retention.Changed, Keep: int64(retentionOf(cp, g) / time.Second), Deleted: deleted, Unseen: cp.Deletions.Version + 1}
 }
 
 // retentionOf returns how long all rows are kept that a group's rules can read.

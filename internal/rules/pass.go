@@ -61,6 +61,8 @@ type pass struct {
 	paces     map[string]*pace // the runner's, by rule
 	// until is the time up to which evaluations are due, by the clock's time dueBy. now is the clock's when the pass began.
 	until, dueBy, now int64
+	// unsureAfter, unless it is 0, is the row time after which an outage may be holding rows up.
+	unsureAfter int64
 	// ahead has, by rule, the answers read for some of those evaluations.
 	ahead map[string]*stretch
 	reach map[string]int64 // the runner's
@@ -241,6 +243,8 @@ func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int
 		return r.broken
 	case r.Alerting:
 		return p.alert(ctx, r, result, at)
+	case p.isUnsure(at) && (r.logs != nil || len(r.reads) > 0):
+		return errOutage
 	}
 	if p.throttle != nil {
 		if err := p.throttle.RoomToRecord(p.group.Tenant); err != nil {

@@ -61,7 +61,7 @@ func (p *pass) seriesAt(ctx context.Context, r *Rule, at time.Time) (found []lab
 		_ = r.relabel(samples) // twins are marked stale once
 		return seriesOf(samples), err
 	}
-	result, err := p.readMetrics(ctx, p.group.Tenant, query.Instant(fmt.Sprintf("{%s=%q}[1ms]", model.MetricNameLabel, r.Name), at))
+	result, err := p.readMetrics(ctx, p.group.Tenant, query.Instant(fmt.Sprintf("{%s=%q, %s}[1ms]", model.MetricNameLabel, r.Name, eachReplica), at))
 	stored, _ := result.Value.(promql.Matrix)
 	for _, s := range stored {
 		if r.mayWrite(s.Metric) {

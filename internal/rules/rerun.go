@@ -123,7 +123,7 @@ func (t *track) resume(ctx context.Context, r *Rule, at int64) error {
 }
 
 func (t *track) readAlerts(ctx context.Context, r *Rule, before int64) error {
-	text := fmt.Sprintf(`{%s=~"%s|%s", %s=%q, %s=""}`, model.MetricNameLabel, alertsMetric, forStateMetric, model.AlertNameLabel, r.Name, lateLabel)
+	text := fmt.Sprintf(`{%s=~"%s|%s", %s=%q, %s="", %s}`, model.MetricNameLabel, alertsMetric, forStateMetric, model.AlertNameLabel, r.Name, lateLabel, eachReplica)
 	shown, err := t.pass.promQL(ctx, t.group.Tenant, text, time.UnixMilli(before-1), nil)
 	firing := map[uint64]bool{}
 	for _, s := range shown {
@@ -315,8 +315,25 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 	if err == nil {
 		active, _ = p.advance(r, result, found, at)
 		result.Offset = p.group.offset()
+		err = p.annotateNew(ctx, r, active, at)
 	}
 	return errors.Join(err, t.show(active, at))
+}
+
+// annotateNew gives the alerts that have just fired the value and the annotations of their own time, in place of those that were kept.
+func (p *pass) annotateNew(ctx context.Context, r *Rule, active []Alert, at int64) error {
+	fired := labelsOf(slices.DeleteFunc(slices.Clone(active), func(a Alert) bool { return a.Row != at }))
+	if len(fired) == 0 || p.expanded == nil {
+		return nil
+	}
+	maps.DeleteFunc(p.expanded, func(_ uint64, a Alert) bool { return fired[a.Labels.Hash()] })
+	found, err := p.findAlerts(ctx, r, at)
+	for _, a := range found {
+		if i, there := slices.BinarySearchFunc(active, a, byLabels); there {
+			active[i].Value, active[i].Annotations = a.Value, a.Annotations
+		}
+	}
+	return err
 }
 
 func (t *track) show(active []Alert, at int64) error {

@@ -47,6 +47,7 @@ type Config struct {
 	Throttle      Throttle // may be nil
 	Alertmanagers []*Alertmanager
 	External      External
+	RetryWait     time.Duration  // the longest that rules wait for senders after an outage
 	Memory        int64          // for the results of rules
 	Account       *sched.Account // is told what they take
 	Log           *slog.Logger
@@ -61,6 +62,9 @@ type Ruler struct {
 	shown       shownStates
 	bucketClock bucketClock
 	stalls      atomic.Int64 // of the store, that any group has met
+	outage      outage
+	deletions   deletionLog
+	started     time.Time
 	// Alerts have a budget of their own, so that no recording rule can keep one from firing.
 	series, alerts, ends *budget
 	runners              *budget
@@ -132,7 +136,7 @@ func NewRuler(cfg Config) *Ruler {
 	cfg.Library.within(max(cfg.Memory, minMemory), cfg.Account)
 	// A result is held beside the one before it, and an alert also in the encoded state and on its way out.
 	r := &Ruler{
-		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer),
+		Config: cfg, store: store{cfg.Backend}, meters: newMeters(cfg.Registerer), started: time.Now(),
 		series:  newBudget("recorded series", cfg.Memory/2, cfg.Account),
 		alerts:  newBudget("alerts", max(cfg.Memory/8, 4*maxAlertBytes), cfg.Account).withFloor(),
 		runners: newBudget("groups", roomForRunners(cfg.Memory), cfg.Account).withFloor(),
@@ -155,7 +159,11 @@ func (r *Ruler) Run(ctx context.Context) {
 				r.meters.unreadable.Inc()
 				r.Log.Error("cannot read the rules, so changes to them are not followed", "err", err)
 			}
+			due := time.Now().Add(pollEvery)
 			round.Wait(ctx, outdated, pollEvery)
+			if time.Since(due) > stallAfter { // the node was paused
+				r.noteTrouble(due, false)
+			}
 		}
 	})
 	running.Go(func() { r.standBy(ctx) })
@@ -172,6 +180,7 @@ func (r *Ruler) Run(ctx context.Context) {
 	runners := map[groupKey]*runner{}
 	for ctx.Err() == nil {
 		changed, polled := r.Members.Changed(), r.polled.Next()
+		r.deletions.follow(r.Members)
 		for _, n := range r.assign(runners) {
 			running.Go(func() {
 				defer r.runners.force(n.group.Load().Tenant, -r.runnerBytes())
@@ -197,6 +206,9 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 	defer cancel()
 	began := time.Now()
 	in, err := r.Library.refresh.Join(ctx)
+	if refused(err) || time.Since(began) > minOutage || !r.hasIngester(0) {
+		r.noteTrouble(began, false)
+	}
 	if err != nil {
 		for _, loaded := range r.shelves {
 			loaded.notePoll(began, err)

@@ -114,6 +114,7 @@ type Group struct {
 	movedOut   map[*Rule]bool
 	movedIn    map[string][]placement
 	heirs      []placement            // of those in movedOut
+	renamed    map[string][]placement // by key, the ancestors that it has not moved from
 	divisions  map[string][]*division // by key
 	precedents map[string][]precedent // by key
 	// successors are the rules that began anew in other groups, after its own like them had ended. predecessors are the reverse.

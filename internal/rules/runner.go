@@ -371,7 +371,12 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 	}
 	p.state.Generation = g.local.shelf.generation.Load()
 	p.noteOverruns()
-	p.noteEdition(r.edition(g))
+	edition := r.edition(g)
+	if edition.Version >= p.state.Edition.Version {
+		p.noteDeletions(r.deletions.between(g.Tenant, p.state.Edition, edition))
+		p.noteEdition(edition)
+	}
+	p.unsureAfter = r.unsureAfter()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil

@@ -35,6 +35,9 @@ type state struct {
 	// Edition is the latest that the group has been evaluated in, and RepairedAt the row time at which it last found rows given up.
 	Edition    edition `json:"edition,omitzero"`
 	RepairedAt int64   `json:"repaired_at,omitempty"`
+	// Gaps are by rule, and outlast it. UpgradedAt is the row time up to which a build that counted both servers of a pair evaluated the group.
+	Gaps       map[string][]gap `json:"gaps,omitempty"`
+	UpgradedAt int64            `json:"upgraded_at,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.
 	LostAt int64 `json:"lost_at,omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
 )
 
 const (
@@ -92,7 +93,7 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	s := &stretch{from: from, to: from + more*step, step: step}
 	matrix, err := p.readRange(ctx, r, s)
 	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
-	if err != nil || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
+	if err != nil || slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {
@@ -105,6 +106,11 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 		}
 	}
 	return s
+}
+
+// isOfOneSender reports whether a series has a label that tells OTLP senders apart. A range query gives that to every step, if they meet at any.
+func isOfOneSender(s promql.Series) bool {
+	return s.Metric.Has(series.HiddenLabels[series.Sender]) || s.Metric.Has(series.HiddenLabels[series.Scope])
 }
 
 func matrixBytes(matrix promql.Matrix) (size int) {

@@ -2,8 +2,16 @@ package rules
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"pail/internal/metrics/query"
 )
 
 // firstState is what a state of the first version has and the present one has not. Its times are those of evaluations.
@@ -28,6 +36,7 @@ func (s *state) upgrade(g *Group, text []byte) error {
 	s.Version = stateVersion
 	s.Evaluated = s.At - first.Extra
 	s.At = g.rowOf(s.Evaluated)
+	s.UpgradedAt = s.At
 	for key, result := range s.Rules {
 		result.Offset = s.Evaluated - s.At
 		if result.Owed == 0 {
@@ -81,4 +90,25 @@ func (s *state) adopt(o *state) {
 	}
 	s.Resolved = append(s.Resolved, o.Resolved...)
 	s.dropSuperseded()
+}
+
+// gapOfUpgrade returns one for the time before an upgrade, if a plan reads the series of a pair between some row time and then.
+func (f follower) gapOfUpgrade(ctx context.Context, s stint, p *plan, since int64) ([]gap, error) {
+	since -= p.reads.Milliseconds()
+	for _, r := range p.rules() {
+		if r.logs != nil || r.broken != nil || since >= s.upgradedAt {
+			continue
+		}
+		expr, _ := query.Parser.ParseExpr(r.Expr) // it is not broken
+		for _, matchers := range parser.ExtractSelectors(expr) {
+			for _, label := range replicaLabels {
+				ofPair := &parser.VectorSelector{LabelMatchers: append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, label, ""))}
+				text := fmt.Sprintf("absent_over_time(%s[%dms])", ofPair, s.upgradedAt-since)
+				if none, err := f.promQL(ctx, f.group.Tenant, text, time.UnixMilli(s.upgradedAt), nil); len(none) == 0 {
+					return []gap{{To: s.upgradedAt + (p.lead + s.rule.remembers() + s.text.Interval).Milliseconds()}}, err
+				}
+			}
+		}
+	}
+	return nil, nil
 }

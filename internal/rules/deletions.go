@@ -1,0 +1,214 @@
+package rules
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
+	"pail/internal/metrics/query"
+	"pail/internal/sched/regex"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+)
+
+const (
+	// A node remembers maxLifted deletions after they were lifted, for the groups that had no pass while they stood.
+	maxLifted = 256
+	// A deletion whose selectors take over selectorBytes to compile is taken to choose all rows of its signal.
+	selectorBytes = 1 << 20
+)
+
+// deletionLog has the deletions that a node has seen.
+type deletionLog struct {
+	mu     sync.Mutex
+	last   catalog.Deletions // each with its Since
+	lifted []catalog.Deletion
+	// unknown is, for each signal, the last version that may be that of a deletion which the node has missed or forgotten.
+	unknown [signal.Kinds]uint64
+}
+
+// follow takes in the present checkpoint, and returns it.
+func (l *deletionLog) follow(members Members) *catalog.Checkpoint {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	cp := members.Current()
+	now := cp.Deletions
+	if now.Version == l.last.Version {
+		return cp
+	}
+	now.Standing = cp.DatedDeletions()
+	lifted := slices.DeleteFunc(slices.Clone(l.last.Standing), func(d catalog.Deletion) bool { return now.Find(d.ID) != nil })
+	added := len(now.Standing) - (len(l.last.Standing) - len(lifted))
+	for kind, version := range now.Lifted {
+		if version > l.last.Version && now.Version != l.last.Version+uint64(added+len(lifted)) {
+			l.unknown[kind] = version - 1
+		}
+	}
+	for l.lifted = append(l.lifted, lifted...); len(l.lifted) > maxLifted; l.lifted = l.lifted[1:] {
+		for kind := range l.unknown {
+			l.unknown[kind] = max(l.unknown[kind], l.lifted[0].ID)
+		}
+	}
+	l.last = now
+	return cp
+}
+
+// between returns the deletions that may have taken a tenant's samples or lines between two editions.
+func (l *deletionLog) between(tenant string, old, now edition) (found []catalog.Deletion) {
+	seen := old.Deleted
+	if old.Unseen != 0 {
+		seen = old.Unseen - 1
+	}
+	if now.Unseen <= seen+1 {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	found = slices.Concat(l.lifted, l.last.Standing)
+	for kind := range signal.Kinds {
+		if old.Unseen != 0 {
+			all := signal.Deletion{Tenant: tenant, Kind: kind, Start: math.MinInt64, End: math.MaxInt64}
+			found = append(found, catalog.Deletion{Deletion: all, ID: l.unknown[kind]})
+		}
+	}
+	return slices.DeleteFunc(found, func(d catalog.Deletion) bool {
+		return d.Tenant != tenant || d.Kind == signal.Traces || d.ID <= seen || d.ID >= now.Unseen
+	})
+}
+
+// noteDeletions gives a gap to each alerting rule that could fire for want of some deleted rows, and drops the gaps that no follower can reach.
+func (p *pass) noteDeletions(deletions []catalog.Deletion) {
+	oldest := p.until - (ledgerSpan + maxFollowerLag).Milliseconds()
+	gaps := map[string][]gap{}
+	for key, all := range p.state.Gaps {
+		if kept := slices.DeleteFunc(slices.Clone(all), func(g gap) bool { return g.To < oldest }); len(kept) > 0 {
+			gaps[key] = kept
+		}
+	}
+	for _, d := range deletions {
+		if d.Since != 0 && time.Unix(d.Since, 0).Add(maxBehind).UnixMilli() < oldest {
+			continue
+		}
+		chosen, seen := chosenBy(d.Deletion), map[string]bool{}
+		for _, r := range slices.Backward(p.latest.rulesSince(p.state.lastOfAll())) {
+			for i := 0; i < len(chosen) && r.Alerting && !seen[r.key] && !p.latest.growsWithRows(r); i++ {
+				if g := p.gapOf(r, d, chosen[i], oldest); g.From <= g.To {
+					gaps[r.key] = with(gaps[r.key], g)
+				}
+			}
+			seen[r.key] = true
+		}
+	}
+	p.state.Gaps = gaps
+}
+
+// gapOf returns the gap that one selector of a deletion leaves a rule after some row time. It ends before it begins if there is none.
+func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []*regex.Matcher, oldest int64) gap {
+	plan := p.latest.planFor(r, oldest)
+	remakes := len(plan.order) > 1 || r.readsItself()
+	for _, a := range p.latest.ancestors(r.key) {
+		plan.visit(a.group, a.rule.key, oldest, 0)
+	}
+	start, end := d.Millis()
+	g := gap{From: max(start, oldest), Cause: time.Unix(d.Since+1, 0).UnixMilli(), Only: map[string]uint64{}}
+	for _, m := range chosen {
+		if m.Type == labels.MatchEqual && m.Name != model.MetricNameLabel && m.Name != model.AlertNameLabel {
+			g.Only[m.Name] = xxh3.HashString(m.Value)
+		}
+	}
+	reads := plan.visits > maxTracks
+	for _, text := range plan.rules() {
+		reads = reads || text.mayReadChosen(d.Kind, chosen)
+		maps.DeleteFunc(g.Only, func(name string, _ uint64) bool { return !text.passesOn(name) })
+	}
+	if !reads {
+		return g
+	}
+	// What is evaluated from now on lacks the rows too, but for those that are in stored results.
+	last := max(p.state.Rules[r.key].Last, g.Cause)
+	g.To = min(end, last) + plan.reads.Milliseconds()
+	if !remakes {
+		g.To = min(g.To, last)
+	}
+	g.To += (r.remembers() + p.latest.Interval).Milliseconds()
+	return g
+}
+
+// chosenBy returns the matchers of each of a deletion's selectors. With none, one chooses all.
+func chosenBy(d signal.Deletion) [][]*regex.Matcher {
+	chosen := make([][]*regex.Matcher, max(len(d.Selectors), 1))
+	grown := growth{room: selectorBytes / keptPart}
+	for i, text := range d.Selectors {
+		if d.Kind == signal.Logs {
+			if expr, err := logql.ParseWithin(text, grown.regexps()); err == nil {
+				chosen[i] = slices.Concat(streamsOf(expr)...)
+			}
+		} else if query.CheckText(grown.regexps(), text) == nil {
+			matchers, _ := query.Parser.ParseMetricSelector(text) // it was parsed when it was made
+			for _, given := range matchers {
+				if m, err := regex.From(given); err == nil {
+					chosen[i] = append(chosen[i], m)
+				}
+			}
+		}
+	}
+	return chosen
+}
+
+// streamsOf returns the matchers of each selector in LogQL.
+func streamsOf(expr syntax.Expr) [][]*regex.Matcher {
+	switch e := expr.(type) {
+	case *syntax.LogQuery:
+		return [][]*regex.Matcher{e.Matchers}
+	case *syntax.RangeAggregation:
+		return streamsOf(e.Query)
+	case *syntax.VectorAggregation:
+		return streamsOf(e.Arg)
+	case *syntax.LabelReplace:
+		return streamsOf(e.Arg)
+	case *syntax.Binary:
+		return append(streamsOf(e.Left), streamsOf(e.Right)...)
+	}
+	return nil
+}
+
+// mayReadChosen reports whether the rule's expression or labels may read the rows of a signal that pass some matchers.
+func (r *Rule) mayReadChosen(kind signal.Kind, chosen []*regex.Matcher) bool {
+	var selectors [][]*regex.Matcher
+	if kind != signal.Metrics {
+		selectors = streamsOf(r.logs)
+	}
+	if kind != signal.Logs {
+		for _, s := range r.reads {
+			selectors = append(selectors, slices.Concat(s.names, s.others))
+		}
+		if mayQuery(r.Labels) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(selectors, func(own []*regex.Matcher) bool { return !rulesOut(own, chosen) && !rulesOut(chosen, own) })
+}
+
+// rulesOut reports whether some matchers demand a value that others refuse.
+func rulesOut(matchers, others []*regex.Matcher) bool {
+	return slices.ContainsFunc(matchers, func(m *regex.Matcher) bool {
+		return m.Type == labels.MatchEqual && slices.ContainsFunc(others, func(o *regex.Matcher) bool { return o.Name == m.Name && !o.MayMatch(m.Value) })
+	})
+}
+
+// acrossSeries are the words with which a series can bear on results that have other values for its labels.
+var acrossSeries = []string{"on", "ignoring", "label_replace", "label_join", "count_values", "scalar", "info", "topk", "bottomk", "limitk"}
+
+// passesOn reports whether those of the rule's results that have a label come only from series with the same value for it.
+func (r *Rule) passesOn(label string) bool {
+	_, sets := r.Labels[label]
+	return r.logs == nil && !sets && !mayQuery(r.Labels) && !calls(r.Expr, acrossSeries)
+}

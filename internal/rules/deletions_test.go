@@ -1,0 +1,96 @@
+package rules
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+)
+
+// startDeleting starts a node, and returns a function that changes the deletions in its checkpoint.
+func (r *rig) startDeleting() func(change func(*catalog.Deletions)) {
+	node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
+	checkpoint.Store(new(catalog.Checkpoint))
+	node.Members = repaired{node.Members, checkpoint}
+	r.run(node)
+	return func(change func(*catalog.Deletions)) {
+		next := &catalog.Checkpoint{Deletions: checkpoint.Load().Deletions, Stored: time.Now()}
+		change(&next.Deletions)
+		checkpoint.Store(next)
+	}
+}
+
+func deletionOf(kind signal.Kind, selector string, start, end int64) signal.Deletion {
+	return signal.Deletion{Tenant: tenant, Kind: kind, Selectors: []string{selector}, Start: start, End: end, Keys: keys.All}
+}
+
+func TestALateRowOutlastsADeletionOfOtherRows(t *testing.T) {
+	for name, d := range map[string]signal.Deletion{
+		"lines":          deletionOf(signal.Logs, `{service_name="mail"}`, math.MinInt64, math.MaxInt64),
+		"other metrics":  deletionOf(signal.Metrics, `{__name__=~"cold.*"}`, math.MinInt64, math.MaxInt64),
+		"another series": deletionOf(signal.Metrics, `heat{oven="2"}`, math.MinInt64, math.MaxInt64),
+		"another time":   deletionOf(signal.Metrics, "heat", math.MinInt64, 1),
+	} {
+		for _, lifted := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, lifted), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := r.load("alert: Hot, for: 1m, expr: heat > 5")
+					change := r.startDeleting()
+					until(t0, 301)
+					change(func(ds *catalog.Deletions) { ds.Add(d) })
+					if until(t0, 308); lifted {
+						change(func(ds *catalog.Deletions) { ds.Lift(1) })
+					}
+					until(t0, 400)
+					r.giveCause(plus(t0, 51))
+					until(t0, 1500)
+					assert.Equal(r.t, []string{""}, doubtsOf(r.take()))
+				})
+			})
+		}
+	}
+}
+
+// The target is up but for a moment at 101 s, which no evaluation sees. Its next 100 s are deleted.
+func TestADeletionFiresNoAlertForATimeThatHasPassed(t *testing.T) {
+	const chain = "{record: seen, expr: 'sum(count_over_time(up[15s])) or vector(0)'}, {alert: A, expr: 'min_over_time(seen[10m]) == 0'}"
+	for name, group := range map[string]string{
+		"comparison":  groupWith("g", 10, 0, "{alert: A, expr: up == 0}"),
+		"offset":      groupWith("g", 10, 200, "{alert: A, expr: 'absent_over_time(up[15s])'}"),
+		"recorded":    groupWith("g", 10, 0, chain),
+		"soon lifted": groupWith("g", 10, 0, "{alert: A, expr: 'absent_over_time(up[15s])'}"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, ruleFile(group))
+				scrape := func(from, to int) {
+					for s := from; s < to; s += 5 {
+						r.write(plus(t0, s), 1, "up")
+					}
+					r.write(plus(t0, 101), 0, "up")
+				}
+				scrape(-300, 1500)
+				change := r.startDeleting()
+				until(t0, 211)
+				change(func(ds *catalog.Deletions) {
+					ds.Add(deletionOf(signal.Metrics, "up", plus(t0, 102).UnixNano(), plus(t0, 202).UnixNano()))
+					if name == "soon lifted" {
+						ds.Lift(1)
+					}
+				})
+				r.forget(signal.Metrics)
+				scrape(-300, 101)
+				scrape(205, 1500)
+				until(t0, 1490)
+				assert.Empty(r.t, r.story())
+			})
+		})
+	}
+}

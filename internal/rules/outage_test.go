@@ -1,0 +1,77 @@
+package rules
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"pail/internal/store/catalog"
+)
+
+// ingesting is the view of a node that is the only one to take writes.
+type ingesting struct{ Members }
+
+func (m ingesting) Roster() *catalog.Roster {
+	roster := m.Members.Roster()
+	roster.Members[0].Ingest = true
+	return roster
+}
+
+func (r *rig) startWaitingForSenders(b faulty) (kill func()) {
+	node := r.newRuler()
+	b.Backend = r
+	node.Members, node.RetryWait, node.store = ingesting{node.Members}, SendersRetry, store{b}
+	return r.run(node)
+}
+
+// The store takes no writes from 101 s to 191 s, and the sender retries at 221 s. Nothing but the outage is wrong with the shop.
+func TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert(t *testing.T) {
+	for _, fault := range []string{"stopped", "no commits", "no reads"} {
+		t.Run(fault, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := r.load("alert: Gone, for: 30s, expr: 'absent_over_time(orders[20s])'", "alert: Busy, expr: 'rate(orders[20s]) > 0'",
+					"record: seen, expr: 'count_over_time(orders[20s])'", "alert: Panic, expr: '"+oopses+" > 0'")
+				send := func(from, to int) {
+					for s := from; s < to; s += 2 {
+						r.write(plus(t0, s), float64(s), "orders")
+					}
+				}
+				send(-30, 101)
+				kill := r.startWaitingForSenders(faulty{})
+				until(t0, 101)
+				r.log(plus(t0, 101), "oops")
+				r.noCommits.Store(fault == "no commits")
+				r.noReads.Store(fault == "no reads")
+				if fault == "stopped" {
+					kill()
+					until(t0, 191)
+					r.startWaitingForSenders(faulty{})
+				}
+				until(t0, 191)
+				r.noCommits.Store(false)
+				r.noReads.Store(false)
+				until(t0, 197)
+				story := r.story()
+				assert.Contains(r.t, story, "Panic true", "it rests on a line that was stored")
+				until(t0, 221)
+				send(102, 500)
+				until(t0, 400)
+				story = slices.DeleteFunc(append(story, r.story()...), func(s string) bool { return s[0] == 'P' })
+				assert.Equal(r.t, []string{"Busy true"}, slices.Compact(story))
+				assert.Equal(r.t, []float64{40}, r.values("count_over_time(seen[1h])"), "up to 390 s")
+			})
+		})
+	}
+}
+
+func TestAStoreThatStaysSlowHoldsNoAlertUpForGood(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Gone, expr: absent(orders)")
+		r.write(t0, 1, "orders")
+		r.startWaitingForSenders(faulty{commitTakes: 8 * time.Second})
+		until(t0, 400)
+		assert.Contains(r.t, r.story(), "Gone true")
+	})
+}
