@@ -71,6 +71,8 @@ var (
 type canonicalizer struct {
 	malformed bool   // the request is not protobuf
 	flaw      string // why the current span cannot be valid
+	// sortsPairs puts attributes in the order of their keys too.
+	sortsPairs bool
 }
 
 func (c *canonicalizer) finish(f *pack.Fields) { c.malformed = c.malformed || f.Err() != nil }
@@ -87,6 +89,9 @@ func (c *canonicalizer) appendFields(b, src []byte, fields []field) []byte {
 				b = b[:start]
 			}
 			b = c.appendField(b, &f, &fields[i])
+		}
+		if c.sortsPairs && fields[i].kind == pairs {
+			sortByKey(b[start:])
 		}
 		c.finish(&f)
 	}
@@ -246,6 +251,7 @@ func (c *canonicalizer) appendList(b []byte, num protowire.Number, src []byte, d
 		return b
 	}
 	return appendMessage(b, num, func(b []byte) []byte {
+		start := len(b)
 		f := pack.Message(src)
 		for f.Next() {
 			if f.Num == listValues && num == valueArray {
@@ -253,6 +259,9 @@ func (c *canonicalizer) appendList(b []byte, num protowire.Number, src []byte, d
 			} else if f.Num == listValues {
 				b = c.appendPair(b, listValues, f.Bytes(), depth)
 			}
+		}
+		if c.sortsPairs && num == valueMap {
+			sortByKey(b[start:])
 		}
 		c.finish(&f)
 		return b

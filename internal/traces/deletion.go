@@ -3,9 +3,7 @@ package traces
 import (
 	"context"
 	"encoding/hex"
-	"maps"
 	"math"
-	"slices"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -94,25 +92,24 @@ func (t *tail) Cover(ctx context.Context, v signal.View, d signal.Deletion, foun
 	if err != nil {
 		return err
 	}
-	note := func(name string, start uint64) error {
-		millis := int64(start / nanosPerMilli)
-		return found(signal.Covered{Name: name, Rows: 1, MinTime: millis, MaxTime: millis})
-	}
 	if d.Kind == signal.WholeTenant {
-		visit := func(start uint64, _ []traceql.Value) error { return note("all traces", start) }
+		visit := func(start uint64, _ []traceql.Value) error {
+			millis := int64(start / nanosPerMilli)
+			return found(signal.Covered{Name: "all traces", Rows: 1, MinTime: millis, MaxTime: millis})
+		}
 		return s.eachSpan(ctx, everySpan, AllTime, func(*traceql.Evaluator) resultVisitor { return visit })
 	}
 	ids := idSet{}
 	if err := ids.add(d.Selectors); err != nil || len(ids) == 0 {
 		return err
 	}
-	return s.eachTrace(ctx, everySpan, AllTime, slices.Collect(maps.Keys(ids)), nil, func(id ID, _ *traceql.Evaluator, r traceql.Result) error {
-		name := id.String()
-		for span := range r.Spans() {
-			if err := note(name, span.Start); err != nil {
-				return err
-			}
-		}
-		return nil
+	q := surveying{scan: s, window: AllTime} // which holds little of a trace, however long that is
+	for id := range ids {
+		q.hits = append(q.hits, hit{id: id})
+	}
+	return q.eachSection(ctx, func(spans []surveyed) error {
+		first, last := spans[0], spans[len(spans)-1]
+		minTime, maxTime := Window{first.start, last.start}.millis()
+		return found(signal.Covered{Name: q.hits[first.trace].id.String(), Rows: int64(len(spans)), MinTime: minTime, MaxTime: maxTime})
 	})
 }

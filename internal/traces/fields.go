@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"iter"
 	"slices"
+	"sort"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -192,14 +193,27 @@ func (r *fieldReader) keys(s *Span, scope traceql.Scope) traceql.Value {
 	return keys
 }
 
+// byName sorts items that are by turns a name and its value.
+type byName []traceql.Value
+
+func (p byName) Len() int           { return len(p) / 2 }
+func (p byName) Less(i, j int) bool { return p[2*i].Text < p[2*j].Text }
+
+func (p byName) Swap(i, j int) {
+	p[2*i], p[2*j] = p[2*j], p[2*i]
+	p[2*i+1], p[2*j+1] = p[2*j+1], p[2*i+1]
+}
+
 func (r *fieldReader) pairs(s *Span) traceql.Value {
 	pairs := traceql.Value{Type: traceql.List}
 	add := func(prefix string, tags iter.Seq[Tag]) {
+		first := len(pairs.Items)
 		for t := range tags {
 			if v := r.scalar(t.value); v.Type != traceql.Nil {
 				pairs.Items = r.add(r.add(pairs.Items, traceql.StringOf(prefix+string(t.Key))), v)
 			}
 		}
+		sort.Stable(byName(pairs.Items[first:])) // so that a retry in another order has the same look
 	}
 	add("span.", func(yield func(Tag) bool) { s.yieldAttributes(yield) })
 	add("resource.", s.ResourceTags())

@@ -84,7 +84,7 @@ func (s *scan) find(ctx context.Context, hits []hit, w Window, hashes ...uint64)
 		if err := sched.Yield(ctx); err != nil {
 			return nil, err
 		}
-		for _, span := range distinct(spans) {
+		for _, span := range g.outliner.distinct(s.seed, spans) {
 			e.add(span, g.numberOf(&span.Origin))
 		}
 		if len(spans) > 0 {
@@ -149,7 +149,7 @@ func (g *seeking) offer(s *Span) error {
 // keep takes a copy of s, if it is wanted.
 func (g *gathering) keep(place int, s *Span) error {
 	if len(g.only) > 0 {
-		if _, wanted := slices.BinarySearch(g.only, g.outliner.outline(g.seed, s).hash); !wanted {
+		if _, wanted := slices.BinarySearch(g.only, g.outliner.hash(g.seed, s)); !wanted {
 			return nil
 		}
 	}

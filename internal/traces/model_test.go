@@ -334,30 +334,27 @@ func (m *model) checkNames(t *rapid.T, tenant string) {
 	m.checkNamesInAWindow(t, tenant)
 }
 
-// A list has every name of its window, and none that is over a minute outside.
+// A list has every name of its window, and no other.
 func (m *model) checkNamesInAWindow(t *rapid.T, tenant string) {
-	const minute = millisPerMinute * nanosPerMilli
 	w := drawWindow(t)
 	services, err := Services(m.ctx, m.store.Scanner(tenant), w)
 	require.NoError(t, err)
 	operations, err := Operations(m.ctx, m.store.Scanner(tenant), "cart", w)
 	require.NoError(t, err)
-	var nearServices []string
-	var nearOperations []Operation
+	var wantServices []string
+	var wantOperations []Operation
 	for _, s := range m.visible(tenant) {
 		start := uint64(s.span().StartTimestamp())
 		op := Operation{s.span().Name(), map[ptrace.SpanKind]string{2: "server"}[s.span().Kind()]}
 		if w.has(start) {
 			require.Contains(t, services, s.service())
 			require.True(t, s.service() != "cart" || slices.Contains(operations, op), op)
-		}
-		if w.has(start) || w.Start-start <= minute+nanosPerMilli || start-w.End <= minute+nanosPerMilli {
-			nearServices = append(nearServices, s.service())
-			nearOperations = append(nearOperations, op)
+			wantServices = append(wantServices, s.service())
+			wantOperations = append(wantOperations, op)
 		}
 	}
-	require.Subset(t, nearServices, services)
-	require.Subset(t, nearOperations, operations)
+	require.Subset(t, wantServices, services)
+	require.Subset(t, wantOperations, operations)
 }
 
 func TestAgainstModel(t *testing.T) {

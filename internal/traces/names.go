@@ -94,18 +94,33 @@ func (l *listing) fromTail(ctx context.Context, w Window) (err error) {
 	if l.verb == servicesVerb {
 		service = ""
 	}
-	addOperation := func(s *Span) { l.add(s.Name, kindName(s.Kind)) }
-	ofService := func(n *run) bool { return string(n.service) == l.service && w.meets(n.newest) && l.inView(&n.trace) }
-	for _, from := range l.candidates(w, pickService(service)) {
+	add := func(s *Span) {
+		switch {
+		case !w.has(s.Start):
+		case l.verb == servicesVerb:
+			l.add(s.Service, nil)
+		default:
+			l.add(s.Name, kindName(s.Kind))
+		}
+	}
+	mayAdd := func(n *run) bool {
+		if !w.meets(n.newest) || !l.inView(&n.trace) {
+			return false
+		}
 		if l.verb == servicesVerb {
-			err = c.readHead(from.data)
-			for i := range c.runs {
-				if w.meets(c.runs[i].newest) && l.inView(&c.runs[i].trace) {
-					l.add(c.runs[i].service, nil)
-				}
+			return l.names.Find(l.encode(n.service, nil)) < 0
+		}
+		return string(n.service) == l.service
+	}
+	for _, from := range l.candidates(w, pickService(service)) {
+		err = c.readHead(from.data)
+		for i := 0; i < len(c.runs) && l.verb == servicesVerb; i++ {
+			if n := &c.runs[i]; w.encloses(n.newest, n.newest) && l.inView(&n.trace) {
+				l.add(n.service, nil)
 			}
-		} else {
-			err = c.eachSpanOf(from.data, ofService, addOperation)
+		}
+		if err == nil && slices.ContainsFunc(c.runs, func(n run) bool { return mayAdd(&n) }) {
+			err = c.eachSpanOf(from.data, mayAdd, add)
 		}
 		if err := cmp.Or(err, l.err, sched.Yield(ctx)); err != nil {
 			return err
@@ -114,14 +129,13 @@ func (l *listing) fromTail(ctx context.Context, w Window) (err error) {
 	return nil
 }
 
-// isInside reports whether all of a block is in the window, or within a minute of it, and none of it is deleted.
+// isInside reports whether all of a block is in the window, and none of it is deleted.
 func (l *listing) isInside(b signal.Block) bool {
-	first, last := l.window.millis()
 	c := b.Contents()
 	if slices.ContainsFunc(l.view.Deleted, func(d signal.Hidden) bool { return d.InBlocks && d.Keys.Overlaps(c.Keys) }) {
 		return false
 	}
-	return first-millisPerMinute <= c.MinTime && c.MaxTime <= last+millisPerMinute
+	return l.window.encloses(c.MinTime, c.MaxTime)
 }
 
 func (l *listing) fromBlock(ctx context.Context, from signal.Block) error {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
@@ -30,7 +28,7 @@ type Outline struct {
 // OutlinedSpan is a span without its content.
 type OutlinedSpan struct {
 	start, id uint64
-	hash      uint64 // of all of it
+	hash      uint64 // see identifier
 	// Bytes is about how much memory it takes, its resource and scope aside.
 	Bytes int
 }
@@ -48,11 +46,11 @@ func readOutlinedSpan(r *wire.Reader) OutlinedSpan {
 }
 
 // outliner outlines spans, in memory that it reuses.
-type outliner struct{ otlp []byte }
+type outliner struct{ identifier }
 
 func (o *outliner) outline(seed uint64, s *Span) OutlinedSpan {
+	hash := o.hash(seed, s)
 	o.otlp = s.appendOTLP(o.otlp[:0])
-	hash := xxh3.HashSeed(o.otlp, xxh3.HashSeed(s.scope, xxh3.HashSeed(s.resource, seed)))
 	return OutlinedSpan{start: s.Start, id: s.ID, hash: hash, Bytes: len(o.otlp) + spanOverhead}
 }
 

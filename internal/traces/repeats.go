@@ -22,7 +22,7 @@ const (
 // A span's look is a hash of all that a query sees of it.
 type looker struct {
 	seed uint64
-	// inTraces says whether the query is given traces, whose spans have their parents and statuses.
+	// inTraces says whether the query is given traces, whose spans have their parents, kinds and statuses.
 	inTraces bool
 	seen     wire.Writer
 }
@@ -37,6 +37,7 @@ func (l *looker) of(s *Span, values []traceql.Value) uint64 {
 	w.Bytes(s.Name)
 	if l.inTraces {
 		w.Int(int64(s.Status))
+		w.Int(int64(s.Kind))
 		w.Fixed(s.Parent)
 	}
 	for _, v := range values {
@@ -112,7 +113,7 @@ func (r *repeats) eachLookalike(ctx context.Context, w Window, fields *fieldRead
 		values []traceql.Value
 	}
 	var found []lookalike
-	var outliner outliner
+	var identifier identifier
 	contents := map[uint64]bool{}
 	err := r.seek(ctx, hits, w, func(_ int, s *Span) error {
 		values, err := fields.read(s)
@@ -121,14 +122,14 @@ func (r *repeats) eachLookalike(ctx context.Context, w Window, fields *fieldRead
 		if err != nil || !suspect {
 			return err
 		}
-		content := outliner.outline(r.seed, s).hash
+		content := identifier.hash(r.seed, s)
 		isFurther := met && !contents[content]
 		r.suspects[look], contents[content] = true, true
 		if !isFurther {
 			return nil
 		}
 		kept := Span{
-			Trace: s.Trace, ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Status: s.Status,
+			Trace: s.Trace, ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Status: s.Status, Kind: s.Kind,
 			Name: bytes.Clone(s.Name), Origin: Origin{Service: bytes.Clone(s.Service)},
 		}
 		found = append(found, lookalike{kept, slices.Clone(values)})

@@ -195,18 +195,14 @@ type surveying struct {
 
 // survey is find for surveys, whose sketches may take so many bytes.
 func (s *scan) survey(ctx context.Context, hits []hit, w Window, bytes int) (surveys []found, err error) {
-	const room = sectionSpans * (sectionsAtOnce + 1)
 	bytes = min(bytes, surveyBytes)
-	memory := int64(room*surveyedBytes + 2*bytes)
-	if err := s.view.Borrow(memory); err != nil {
+	q := surveying{scan: s, hits: hits, window: w, sections: make([][]Section, len(hits)), width: maxSketchWidth, bytes: bytes}
+	err = q.eachSection(ctx, func(spans []surveyed) error {
+		q.addSection(spans)
+		return nil
+	})
+	if err != nil {
 		return nil, err
-	}
-	defer func() { _ = s.view.Borrow(-memory) }() // giving back cannot fail
-	q := surveying{scan: s, hits: hits, window: w, batch: make([]surveyed, 0, room), sections: make([][]Section, len(hits)), width: maxSketchWidth, bytes: bytes}
-	for more := true; more; more = q.limit != nil {
-		if err := q.pass(ctx); err != nil {
-			return nil, err
-		}
 	}
 	for i, sections := range q.sections {
 		if len(sections) > 0 {
@@ -218,7 +214,24 @@ func (s *scan) survey(ctx context.Context, hits []hit, w Window, bytes int) (sur
 	return surveys, nil
 }
 
-func (q *surveying) pass(ctx context.Context) error {
+// eachSection lends use the distinct spans of one section after another.
+func (q *surveying) eachSection(ctx context.Context, use func([]surveyed) error) error {
+	const room = sectionSpans * (sectionsAtOnce + 1)
+	memory := int64(room*surveyedBytes + 2*q.bytes)
+	if err := q.view.Borrow(memory); err != nil {
+		return err
+	}
+	defer func() { _ = q.view.Borrow(-memory) }() // giving back cannot fail
+	q.batch = make([]surveyed, 0, room)
+	for more := true; more; more = q.limit != nil {
+		if err := q.pass(ctx, use); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (q *surveying) pass(ctx context.Context, use func([]surveyed) error) error {
 	q.done = q.limit
 	q.limit = nil
 	q.batch = q.batch[:0]
@@ -243,7 +256,9 @@ func (q *surveying) pass(ctx context.Context) error {
 		for n < min(len(rest), sectionSpans) && rest[n].trace == rest[0].trace {
 			n++
 		}
-		q.addSection(rest[:n])
+		if err := use(rest[:n]); err != nil {
+			return err
+		}
 		rest = rest[n:]
 	}
 	return nil

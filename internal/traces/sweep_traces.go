@@ -142,7 +142,7 @@ func (t *traceSweep) load(ctx context.Context, hits []hit, memory *loan) ([][]tr
 		spans := &traces[places[s.Trace]]
 		*spans = append(*spans, traceql.Span{
 			ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Name: string(s.Name), Service: string(s.Service),
-			Failed: s.Status == statusError, Values: slices.Clone(values),
+			Failed: s.Status == statusError, Kind: s.Kind, Values: slices.Clone(values),
 		})
 		return memory.Add(sizeSeen(s, values))
 	}
@@ -150,7 +150,7 @@ func (t *traceSweep) load(ctx context.Context, hits []hit, memory *loan) ([][]tr
 	defer repeats.release()
 	fields := newFieldReader(t.query.Fields, t.query.Fields, memory.Add)
 	looks := looker{seed: t.seed, inTraces: true}
-	err := t.seekParts(ctx, hits, AllTime, projectionOf(t.query.Fields, parentColumn, statusColumn), func(_ int, s *Span) error {
+	err := t.seekParts(ctx, hits, AllTime, projectionOf(t.query.Fields, parentColumn, kindColumn, statusColumn), func(_ int, s *Span) error {
 		values, err := fields.read(s)
 		if err != nil {
 			return err

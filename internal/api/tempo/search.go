@@ -43,9 +43,8 @@ func (c *call) search() error {
 
 var (
 	logfmtPair = regexp.MustCompile(`^([^\s="]+)=("(?:[^"\\]|\\.)*"|[^\s"]*)(?:\s+|$)`)
-	// A tag's value that looks like this may stand for a number or a bool, or name a status or a kind.
+	// A tag's value that looks like this may stand for a number or a bool.
 	plainLiteral = regexp.MustCompile(`^(-?\d{1,20}(\.\d+)?|true|false)$`)
-	plainWord    = regexp.MustCompile(`^[a-z]+$`)
 )
 
 // searchByTags returns as TraceQL what tags, minDuration and maxDuration ask of a trace, if anything.
@@ -81,20 +80,25 @@ var intrinsicOfTag = map[string]string{
 	"name": "name", "root.name": "rootName", "root.service.name": "rootServiceName", "status": "status", "status.code": "status", "kind": "kind",
 }
 
-// conditionOf matches a string by any part of it, in either case.
+// conditionOf matches a string by any part of it, in either case. A key that names an intrinsic stands for the attribute too.
 func conditionOf(key, value string) string {
-	field := cmp.Or(intrinsicOfTag[key], "."+strconv.Quote(key))
-	if (field == "status" || field == "kind") && plainWord.MatchString(value) {
-		return field + " = " + value
+	attribute := "." + strconv.Quote(key)
+	has := " =~ " + strconv.Quote("(?i).*"+regexp.QuoteMeta(value)+".*")
+	either := []string{attribute + has}
+	if plainLiteral.MatchString(value) {
+		either = append(either, attribute+" = "+value)
 	}
-	condition := field + " =~ " + strconv.Quote("(?i).*"+regexp.QuoteMeta(value)+".*")
-	if intrinsicOfTag[key] == "" && plainLiteral.MatchString(value) {
-		condition += " || " + field + " = " + value
+	switch intrinsic, word := intrinsicOfTag[key], strings.ToLower(value); {
+	case intrinsic == "status" || intrinsic == "kind":
+		if traceql.TypeOfWord(word).String() == intrinsic {
+			either = append(either, intrinsic+" = "+word)
+		}
+	case intrinsic != "":
+		either = append(either, intrinsic+has)
+	case key == "error" && value == "true":
+		either = append(either, "status = error")
 	}
-	if key == "error" && value == "true" {
-		condition += " || status = error"
-	}
-	return condition
+	return strings.Join(either, " || ")
 }
 
 func writeMatch(w *api.JSONWriter, m traces.Match) {

@@ -102,20 +102,29 @@ func (c *call) tagsV2() error {
 }
 
 // valuesOfTag takes the tag from the rest of the path, since clients do not escape the slashes in it.
-func (c *call) valuesOfTag() ([]traceql.Value, error) {
+func (c *call) valuesOfTag(fieldsNamed func(tag string) []traceql.Field) ([]traceql.Value, error) {
 	tag, ok := strings.CutSuffix(c.r.PathValue("tagAndValues"), "/values")
 	if !ok {
 		return nil, c.unsupported()
 	}
-	field := traceql.FieldNamed(tag)
-	if all := strings.Trim(c.get("q"), "{ }") == ""; all && field == traceql.Service {
+	fields := fieldsNamed(tag)
+	if all := strings.Trim(c.get("q"), "{ }") == ""; all && fields[0] == traceql.Service {
 		return c.services()
 	}
-	lists, err := c.valuesOf(field)
+	lists, err := c.valuesOf(fields...)
 	if err != nil {
 		return nil, err
 	}
-	return lists[0], nil
+	return slices.Concat(lists...), nil
+}
+
+// fieldsOfTag is for the older API, whose tags have no scopes. So one may name both an attribute and an intrinsic.
+func fieldsOfTag(tag string) []traceql.Field {
+	field := traceql.FieldNamed(cmp.Or(intrinsicOfTag[tag], tag))
+	if field.Intrinsic == traceql.Attribute {
+		return []traceql.Field{field}
+	}
+	return []traceql.Field{field, {Key: tag}}
 }
 
 // services reads directories and not spans, so it can serve any length of time.
@@ -134,7 +143,7 @@ func (c *call) services() (values []traceql.Value, err error) {
 
 func (c *call) tagValues() error {
 	limit := c.limit()
-	values, err := c.valuesOfTag()
+	values, err := c.valuesOfTag(fieldsOfTag)
 	if err != nil {
 		return err
 	}
@@ -143,7 +152,7 @@ func (c *call) tagValues() error {
 
 func (c *call) tagValuesV2() error {
 	limit := c.limit()
-	values, err := c.valuesOfTag()
+	values, err := c.valuesOfTag(func(tag string) []traceql.Field { return []traceql.Field{traceql.FieldNamed(tag)} })
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,8 @@ type Span struct {
 	// Values are by the query's Fields. The caller sets those that are stored.
 	Values        []Value
 	Name, Service string
-	Failed        bool // its status is error
+	Failed        bool  // its status is error
+	Kind          int32 // OTLP's number
 }
 
 // Trace is all the distinct spans of a trace, at least one.
@@ -75,7 +76,7 @@ func (t *Trace) deriver(in Intrinsic) func(*Span) Value {
 	case in == childCount:
 		return func(s *Span) Value { return IntOf(int64(len(t.children(s.ID)))) }
 	case in == parentService:
-		return t.parentService
+		return t.parentServices()
 	case in == traceDuration:
 		same = DurationOf(t.duration())
 	case in == rootName && root != nil:
@@ -86,13 +87,22 @@ func (t *Trace) deriver(in Intrinsic) func(*Span) Value {
 	return func(*Span) Value { return same }
 }
 
-// parentService takes the last of the spans that have the parent's id. If a client and its server share one, that is the server.
-func (t *Trace) parentService(s *Span) Value {
-	parents := t.withID(s.Parent)
-	if len(parents) == 0 {
+// parentServices takes, of the spans that have the parent's id, a server or a consumer, since its client may share its id. Otherwise it takes the last.
+func (t *Trace) parentServices() func(*Span) Value {
+	const server, consumer = 2, 5
+	receives := func(s *Span) bool { return s != nil && (s.Kind == server || s.Kind == consumer) }
+	parents := map[uint64]*Span{}
+	for i := range t.Spans {
+		if s := &t.Spans[i]; receives(s) || !receives(parents[s.ID]) {
+			parents[s.ID] = s
+		}
+	}
+	return func(s *Span) Value {
+		if parent := parents[s.Parent]; parent != nil {
+			return StringOf(parent.Service)
+		}
 		return Value{}
 	}
-	return StringOf(t.Spans[parents[len(parents)-1]].Service)
 }
 
 func orderSpans(a, b Span) int {

@@ -34,6 +34,17 @@ var (
 	kindNames   = []string{"unspecified", "internal", "server", "client", "producer", "consumer"}
 )
 
+// TypeOfWord returns Status or Kind for a word that names one, and otherwise Nil.
+func TypeOfWord(word string) Type {
+	switch {
+	case slices.Contains(statusNames, word):
+		return Status
+	case slices.Contains(kindNames, word):
+		return Kind
+	}
+	return Nil
+}
+
 func (t Type) String() string { return typeNames[t] }
 
 func (t Type) isNumber() bool { return t == Int || t == Float || t == Duration }

@@ -1,0 +1,73 @@
+package traces
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
+)
+
+func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
+	s := newStore()
+	const lists = 6
+	for reversed := range lists + 1 {
+		two := func(list int, num protowire.Number) []byte {
+			pairs := [][]byte{textPair(num, "b", "1"), textPair(num, "a", "2")}
+			if list == reversed {
+				slices.Reverse(pairs)
+			}
+			return slices.Concat(pairs...)
+		}
+		aMap := nest(spanAttributes, nest(pairKey, []byte("map")), nest(pairValue, nest(valueMap, two(0, listValues))))
+		span := spanOf(1, 1, aMap, two(1, spanAttributes), nest(spanEvents, two(2, eventAttributes)), nest(spanLinks, two(3, linkAttributes)))
+		scope := nest(listField, nest(headField, two(4, scopeAttributes)), span)
+		w, err := DecodeOTLP(source, nest(dataResources, nest(headField, two(5, resourceAttributes)), scope))
+		require.NoError(t, err)
+		_, err = s.Commit(w)
+		require.NoError(t, err)
+	}
+	for range 2 {
+		require.Len(t, findSpans(t, s, 1), 1)
+		outlines, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+		require.NoError(t, err)
+		require.Len(t, outlines[0].Spans, 1)
+		for _, query := range []string{"{} | count_over_time()", `{ traceDuration >= 0s && .map != "" } | count_over_time()`, "{} | compare({})"} {
+			series, err := Measure(t.Context(), s.Scanner("a"), parsed(t, query), AllTime, onePoint)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, series[0].Points[0].Value, query)
+		}
+		require.NoError(t, s.Flush(t.Context()))
+		s.Trim()
+	}
+}
+
+func TestADeletionFindsTheSpansOfALongTraceWithoutHoldingThem(t *testing.T) {
+	const spans = 200_000
+	s := newStore()
+	for range 2 {
+		commitSpans(t, s, repeated(1, spans+1, func(i int) []byte { return numbered(1, i) }))
+		require.NoError(t, s.Flush(t.Context()))
+	}
+	var held atomic.Int64
+	v := signal.View{Tenant: "a", Keys: keys.All, Blocks: func(_, _ int64) []signal.Block { return s.Blocks() }}
+	v.Borrow = func(int64) error { return nil }
+	v.Charge = func(bytes int64) error {
+		if held.Add(bytes) > 1<<20 && bytes > 0 {
+			return errAnswerTooLarge
+		}
+		return nil
+	}
+	var rows int64
+	deletion := signal.Deletion{Kind: signal.Traces, Selectors: []string{idOf(1).String()}}
+	require.NoError(t, New(signaltest.Hasher).NewTail(keys.All, nil).Cover(t.Context(), v, deletion, func(c signal.Covered) error {
+		rows += c.Rows
+		return nil
+	}))
+	require.EqualValues(t, spans, rows)
+}
