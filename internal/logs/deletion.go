@@ -233,7 +233,7 @@ func (m mask) Streams(ctx context.Context, sel *logql.Selection, found func(labe
 func (m mask) streamsWithRows(ctx context.Context, sel *logql.Selection, found func(labels.Labels) error) error {
 	var mu sync.Mutex
 	note := func(_ context.Context, b *logql.Batch) error {
-		if !slices.ContainsFunc(b.Times, func(t int64) bool { return sel.Window.Overlaps(t, t) }) {
+		if !sel.Window.HasAny(b.Times) {
 			return nil
 		}
 		mu.Lock()

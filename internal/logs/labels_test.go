@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
 	"pail/internal/sched/regex"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
@@ -233,4 +234,20 @@ func TestPodsShareRowGroupsAndAreStillStreams(t *testing.T) {
 	assert.Len(t, list(between(epoch, epoch+50e9)), 40)
 	assert.Equal(t, []string{"last"}, list(ofPod("last")))
 	assert.Zero(t, block.BytesRead.Load(), "listings come from the index")
+}
+
+func TestAListingLeavesOutAStreamWithLinesOnlyAroundItsRange(t *testing.T) {
+	for _, name := range []string{"zone", "k8s_pod_name"} {
+		s := newQueried(t)
+		of := func(value string, second int64) line {
+			return line{map[string]string{"service_name": "s", name: value}, nil, epoch + second*1e9, "x"}
+		}
+		s.push("", of("around", 0), of("around", 30), of("inside", 0), of("inside", 15), of("inside", 30))
+		for range 2 {
+			values, err := s.reader().Values(t.Context(), name, []*syntax.LogQuery{s.parse(ofS).(*syntax.LogQuery)}, epoch+10e9, epoch+20e9)
+			require.NoError(t, err)
+			require.Equal(t, []string{"inside"}, values)
+			s.flush()
+		}
+	}
 }

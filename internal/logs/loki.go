@@ -1,7 +1,6 @@
 package logs
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -34,7 +33,7 @@ func (d *pushDecoder) addLabel(name, value []byte) {
 	if d.name = group.AppendName(d.name[:0], name); len(name) == 0 {
 		d.refused = "a stream has a label without a name"
 	}
-	d.gather(value, asSent)
+	d.gather(value, spellingOf(asSent, name, d.name))
 }
 
 func (d *pushDecoder) addMetadata(name, value []byte) {
@@ -55,26 +54,30 @@ func (d *pushDecoder) dropPairs() {
 	d.tooLong = false
 }
 
-// takePairs returns the gathered pairs in order of name, and whether a name
-// came twice.
-func (d *pushDecoder) takePairs() (pairs []byte, repeated bool) {
+// takePairs returns the gathered pairs in order of name.
+func (d *pushDecoder) takePairs() []byte {
 	d.list, d.sorted = group.ReadPairs(d.list[:0], d.pairs), d.sorted[:0]
 	slices.SortStableFunc(d.list, byName)
-	for i, p := range d.list {
-		repeated = repeated || i > 0 && bytes.Equal(p.Name, d.list[i-1].Name)
+	for _, p := range d.list {
 		d.sorted = group.AppendPair(d.sorted, p.Name, p.Value)
 	}
 	d.dropPairs()
-	return d.sorted, repeated
+	return d.sorted
 }
 
 // beginStream makes the gathered pairs the labels of the rows that follow.
 func (d *pushDecoder) beginStream() error {
+	repeated, clashes := d.speller.repeats()
+	if clashes && !repeated {
+		if err := d.keepApart(); err != nil {
+			return err
+		}
+	}
 	if d.tooLong {
 		d.refused = group.ErrLongRow.Error()
 		d.dropPairs()
 	}
-	stream, repeated := d.takePairs()
+	stream := d.takePairs()
 	switch {
 	case d.refused != "":
 	case repeated:
@@ -82,20 +85,27 @@ func (d *pushDecoder) beginStream() error {
 	case len(stream) == 0:
 		d.refused = "a stream has no labels"
 	default:
+		d.builder.Annex(clashes)
 		return d.labeller.begin(stream, nil)
 	}
 	return nil
 }
 
-// addRow adds a line with the gathered pairs as its metadata.
-func (d *pushDecoder) addRow(time int64, line []byte) error {
-	var err error
+// keepApart renames the gathered pairs whose names clash.
+func (d *pushDecoder) keepApart() (err error) {
 	if !d.tooLong {
 		d.pairs, err = d.speller.keepApart(d.pairs, d.builder)
 	}
 	if errors.Is(err, group.ErrLongRow) {
 		d.tooLong = true
-	} else if err != nil {
+		return nil
+	}
+	return err
+}
+
+// addRow adds a line with the gathered pairs as its metadata.
+func (d *pushDecoder) addRow(time int64, line []byte) error {
+	if err := d.keepApart(); err != nil {
 		return err
 	}
 	if d.refused != "" || d.tooLong {
@@ -103,7 +113,7 @@ func (d *pushDecoder) addRow(time int64, line []byte) error {
 		d.dropPairs()
 		return nil
 	}
-	pairs, _ := d.takePairs()
+	pairs := d.takePairs()
 	// A slice grows by being copied.
 	if err := d.builder.Hold(2 * cap(d.list) * group.PairBytes); err != nil {
 		return err

@@ -180,6 +180,10 @@ func (m *model) check(t *rapid.T) {
 	for _, l := range want {
 		require.Contains(t, streams, labels.FromMap(l.stream).String())
 	}
+	for _, l := range wanted(lines, between(sel.Window.Bounds())) {
+		delete(streams, labels.FromMap(l.stream).String())
+	}
+	require.Empty(t, streams, "these have no line in the window")
 }
 
 func (m *model) verify(t *rapid.T) (rows int64) {

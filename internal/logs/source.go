@@ -57,8 +57,16 @@ func (s *source) Streams(ctx context.Context, sel *logql.Selection, found func(l
 		// A stream may be listed again, so only so many are remembered.
 		const remembered = 1 << 14
 		listed := map[*stream]bool{}
+		var times []int64
 		for _, g := range groups {
 			if listed[g.stream] {
+				continue
+			}
+			var err error
+			if times, err = g.AppendTimes(times[:0]); err != nil {
+				return err
+			}
+			if !sel.Window.HasAny(times) {
 				continue
 			}
 			if len(listed) < remembered {
@@ -74,12 +82,34 @@ func (s *source) Streams(ctx context.Context, sel *logql.Selection, found func(l
 		return err
 	}
 	var mu sync.Mutex
-	return runTasks(ctx, sel, s.blockTasks(s.blocksOf(sel), &block.Query{Selection: sel}, func(ctx context.Context, index block.Index, q *block.Query) ([]task, error) {
-		return nil, index.Streams(ctx, q, func(stream labels.Labels) error {
-			mu.Lock()
-			defer mu.Unlock()
-			return found(stream)
-		})
+	return s.streamsInBlocks(ctx, sel, func(stream labels.Labels) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return found(stream)
+	})
+}
+
+// streamsInBlocks reads rows only where an index cannot tell.
+func (s *source) streamsInBlocks(ctx context.Context, sel *logql.Selection, found func(labels.Labels) error) error {
+	times := &logql.Selection{Matchers: sel.Matchers}
+	times.Window.Set(sel.Window.Bounds())
+	fromRows := s.planBlock(func(ctx context.Context, f block.Fetched) error {
+		if err := f.Read(ctx); err != nil {
+			return err
+		}
+		note := func(_ *group.Header, b *logql.Batch) error {
+			if !sel.Window.HasAny(b.Times) {
+				return nil
+			}
+			return found(b.Stream)
+		}
+		return s.borrowing(f.DecodedBytes, func() error { return f.Scan(ctx, block.Receiver{Unchecked: note}) })
+	})
+	return runTasks(ctx, sel, s.blockTasks(s.blocksOf(sel), &block.Query{Selection: times}, func(ctx context.Context, index block.Index, q *block.Query) ([]task, error) {
+		if mayHaveMore, err := index.Streams(ctx, q, found); !mayHaveMore {
+			return nil, err
+		}
+		return fromRows(ctx, index, q)
 	}))
 }
 

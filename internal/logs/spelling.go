@@ -104,6 +104,27 @@ func (s *speller) isHiddenBy(hash uint64, sent spelling) bool {
 	return ok && p.spelling != sent
 }
 
+// repeats reports whether two of the gathered pairs were sent with one name, and whether two have one only now that they are cleaned.
+func (s *speller) repeats() (sentTwice, onceCleaned bool) {
+	if !s.mayClash() {
+		return false, false
+	}
+	order := make([]int32, len(s.hashes))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int {
+		return cmp.Or(cmp.Compare(s.hashes[a], s.hashes[b]), cmp.Compare(s.spellings[a], s.spellings[b]))
+	})
+	for i := 1; i < len(order); i++ {
+		if a, b := order[i-1], order[i]; s.hashes[a] == s.hashes[b] {
+			sentTwice = sentTwice || s.spellings[a] == s.spellings[b]
+			onceCleaned = onceCleaned || s.spellings[a] != s.spellings[b]
+		}
+	}
+	return sentTwice, onceCleaned
+}
+
 // mayClash is a quick test that nearly all rows fail.
 func (s *speller) mayClash() bool {
 	if len(s.hashes) > fewNames {

@@ -163,3 +163,20 @@ func TestLinesKeepTheirOrderUnderSeveralScopes(t *testing.T) {
 		require.Equal(t, sent, s.search(ofS), at)
 	}
 }
+
+// An earlier release rejected the clashing stream, and stored the push as if it had only the others.
+func TestLabelsThatClashOnceCleanedAreKeptAndChangeNoOtherID(t *testing.T) {
+	before, after := line{service("s"), nil, epoch, "before"}, line{service("s"), nil, epoch + 40e9, "after"}
+	clashing := func(text string) line {
+		return line{map[string]string{"service_name": "s", "app.name": "x", "app_name": "y"}, nil, epoch + 1e6, text}
+	}
+	s := newQueried(t)
+	s.push("", before, after)
+	for range 2 {
+		s.push("", clashing("one"), before, after)
+		s.push("", before, clashing("two"), after)
+		require.ElementsMatch(t, []string{"before", "one", "two", "after"}, s.search(ofS))
+		require.Equal(t, 2, s.count(`{app_name="y", app_name_2="x"}`))
+		s.flush()
+	}
+}

@@ -17,7 +17,7 @@ func detectedLabels(c *call) (any, error) {
 		Label       string `json:"label"`
 		Cardinality int    `json:"cardinality"`
 	}
-	streams, err := c.streams(c.logQuery(c.get("query")).Selector())
+	streams, err := c.streams(time.Hour, c.logQuery(c.get("query")).Selector())
 	seen, cardinality := map[labels.Label]bool{}, map[string]int{}
 	for _, stream := range streams {
 		stream.Range(func(l labels.Label) {

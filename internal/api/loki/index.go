@@ -41,7 +41,7 @@ func labelValues(c *call) (any, error) {
 }
 
 func series(c *call) (any, error) {
-	found, err := c.streams(c.selectors()...)
+	found, err := c.streams(labelsSince, c.selectors()...)
 	return c.success(func(w *api.JSONWriter) {
 		api.WriteList(w, slices.Values(found), func(set labels.Labels) { writeLabels(w, set) })
 	}), err
@@ -72,8 +72,8 @@ func only(selectors []*syntax.LogQuery) syntax.Expr {
 	return nil
 }
 
-func (c *call) streams(selectors ...*syntax.LogQuery) ([]labels.Labels, error) {
-	start, end := c.span(time.Hour)
+func (c *call) streams(since time.Duration, selectors ...*syntax.LogQuery) ([]labels.Labels, error) {
+	start, end := c.span(since)
 	return read(c, only(selectors), func(ctx context.Context, r logql.Reader) ([]labels.Labels, error) {
 		return r.Streams(ctx, selectors, start, end)
 	})

@@ -53,3 +53,10 @@ func TestVolumeOfAServiceWithMorePodsThanAQueryMayHaveSeries(t *testing.T) {
 	_, body := f.ask(http.MethodGet, "index/volume", `query={service_name=~".+"}`, "start=1700000000", "end=1700000004")
 	assert.JSONEq(t, result("vector", fmt.Sprintf(`[{"metric": {"service_name": "job"}, "value": [1700000004, "%d"]}]`, pods)), body)
 }
+
+func TestSeriesLooksBackAsFarAsLabelsDo(t *testing.T) {
+	f := newReadFixture()
+	f.load(t, `{"streams": [{"stream": {"service_name": "nightly"}, "values": [["1700000000000000000", "x"]]}]}`)
+	_, body := f.ask(http.MethodGet, "series", "end=1700020000")
+	assert.JSONEq(t, data(`[{"service_name": "nightly"}]`), body)
+}

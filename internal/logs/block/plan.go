@@ -116,31 +116,37 @@ func (x Index) runs(ctx context.Context, q *Query) (found []selected, err error)
 	return found, nil
 }
 
-// Streams calls found with the selected streams that have rows in the query's window, or
-// on both sides of it. It clips them by the high half of their keys alone.
-func (x Index) Streams(ctx context.Context, q *Query, found func(labels.Labels) error) error {
+// Streams calls found with the selected streams that the index shows to have rows in the query's window. It clips them by the high half
+// of their keys alone. It reports whether there are others with rows on both sides of the window, which may have some inside too.
+func (x Index) Streams(ctx context.Context, q *Query, found func(labels.Labels) error) (mayHaveMore bool, err error) {
 	runs, err := x.runs(ctx, q)
 	if err != nil {
-		return err
+		return false, err
+	}
+	endsInside := func(minTime, maxTime int64) bool {
+		return q.Window.Overlaps(minTime, minTime) || q.Window.Overlaps(maxTime, maxTime)
 	}
 	var builder labels.ScratchBuilder
 	for _, r := range slices.CompactFunc(runs, func(a, b selected) bool { return a.stream == b.stream }) {
-		if len(r.stream.instanceNames) == 0 {
-			if err := found(r.stream.labels); err != nil {
-				return err
-			}
-		}
-		err := r.stream.eachChosen(ctx, r.matchers, func(in instance, pairs []logql.Pair) error {
-			if !q.Window.Overlaps(in.minTime, in.maxTime) {
+		switch {
+		case len(r.stream.instanceNames) > 0:
+			err = r.stream.eachChosen(ctx, r.matchers, func(in instance, pairs []logql.Pair) error {
+				if endsInside(in.minTime, in.maxTime) {
+					return found(r.stream.labelsWith(&builder, pairs))
+				}
+				mayHaveMore = mayHaveMore || q.Window.Overlaps(in.minTime, in.maxTime)
 				return nil
-			}
-			return found(r.stream.labelsWith(&builder, pairs))
-		})
+			})
+		case slices.ContainsFunc(r.stream.runs, func(r run) bool { return endsInside(r.minTime, r.maxTime) }):
+			err = found(r.stream.labels)
+		default:
+			mayHaveMore = true
+		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return mayHaveMore, nil
 }
 
 // Stretch is some row groups of a block that are fetched together.

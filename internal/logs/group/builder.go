@@ -57,7 +57,8 @@ type origin struct {
 	stream, shared span
 	keys           keys.Range
 	// first is the first origin that has the same stream.
-	first uint32
+	first   uint32
+	inAnnex bool
 }
 
 type row struct {
@@ -90,6 +91,8 @@ type Builder struct {
 	// Whether any row has no time, and whether any has one.
 	timeless, timed bool
 	shipped         bool // see Ship
+	annexes         bool // see Annex
+	annex           []span
 
 	encoder encoder
 	stream  Stream
@@ -108,6 +111,8 @@ func Build(src signal.Source, fill func(*Builder) error) (signal.Write, error) {
 	b.refused = nil
 	b.timed = false
 	b.shipped = false
+	b.annexes = false
+	b.annex = nil
 	b.content.Byte(byte(signal.Logs))
 	b.content.Text(src.Tenant)
 	b.content.Text(src.IdempotencyKey)
@@ -176,8 +181,9 @@ func (b *Builder) Begin(stream, shared []byte) error {
 	if err := b.Spend(len(stream) + len(shared)); err != nil {
 		return err
 	}
+	start := len(b.content.B)
 	b.content.Byte('s')
-	o := origin{stream: b.keep(stream), shared: b.keep(shared)}
+	o := origin{stream: b.keep(stream), shared: b.keep(shared), inAnnex: b.annexes}
 	text := b.content.B[o.stream.start:]
 	number, known := b.byText[string(text)]
 	if !known {
@@ -191,6 +197,7 @@ func (b *Builder) Begin(stream, shared []byte) error {
 		b.origins, b.byText[key] = append(b.origins, o), number
 	}
 	b.current = number
+	b.noteAnnex(start)
 	return nil
 }
 
@@ -223,12 +230,14 @@ func (b *Builder) Add(r Row) error {
 	case size > MaxRowBytes, size+len(r.Extra) > MaxRowBytes+maxBytes:
 		b.Reject(fmt.Sprintf("a line with its labels and metadata has %d bytes, and the limit is %d", size+len(r.Extra), MaxRowBytes))
 	default:
+		start := len(b.content.B)
 		b.content.Byte('r')
 		b.content.Fixed(r.Time)
 		b.content.Fixed(r.Observed)
 		extra := span{uint32(len(b.extras)), uint32(len(b.extras) + len(r.Extra))}
 		b.extras = append(b.extras, r.Extra...)
 		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, extra: extra, pairs: b.keep(r.Pairs), line: b.keep(line)})
+		b.noteAnnex(start)
 		b.timeless = b.timeless || r.Time == 0
 		b.timed = b.timed || r.Time != 0
 	}
@@ -262,15 +271,24 @@ func (b *Builder) knowsRetries() bool { return b.timed || b.src.IdempotencyKey !
 // needsStamp reports whether the write's copies have to agree on a time.
 func (b *Builder) needsStamp() bool { return b.timeless && b.knowsRetries() }
 
-func (b *Builder) finish() error {
-	b.held = 0 // from here on, the encoder's
-	arrival := time.Now().UnixNano()
-	sum := b.hash()
-	// This is the first group's, without the key's high half.
+// firstID returns that of the first group, without the key's high half.
+func (b *Builder) firstID(sum [16]byte, arrival int64) ID {
 	id := ID{Key: uint64(binary.BigEndian.Uint32(sum[:])), Serial: binary.BigEndian.Uint64(sum[4:])}
 	if b.needsStamp() {
 		id.Serial += scatter(arrival)
 	}
+	return id
+}
+
+func (b *Builder) finish() error {
+	b.held = 0 // from here on, the encoder's
+	arrival := time.Now().UnixNano()
+	sum := b.hash()
+	withoutAnnex, err := b.hashWithoutAnnex(sum)
+	if err != nil {
+		return err
+	}
+	next, nextInAnnex := b.firstID(withoutAnnex, arrival), b.firstID(sum, arrival)
 	b.sortRows()
 	b.chunks = slices.Grow(b.chunks[:0], len(b.src.Cuts)+1)[:len(b.src.Cuts)+1]
 	for i := range b.chunks {
@@ -278,7 +296,11 @@ func (b *Builder) finish() error {
 	}
 	var places []place
 	stamp := b.stamps(arrival)
-	for rest := b.rows; len(rest) > 0; id.Serial++ {
+	for rest := b.rows; len(rest) > 0; {
+		id := &next
+		if b.origins[rest[0].origin].inAnnex {
+			id = &nextInAnnex
+		}
 		rows := rest[:groupLength(rest)]
 		if n := fittingLength(rows); n < len(rows) {
 			// A release without extras divides the write otherwise from here on, so its groups must not pass for copies.
@@ -292,10 +314,11 @@ func (b *Builder) finish() error {
 				rows[i].time = stamp(rows[i])
 			}
 		}
-		at, err := b.encode(id, rows, untimed)
+		at, err := b.encode(*id, rows, untimed)
 		if err != nil {
 			return err
 		}
+		id.Serial++
 		if b.needsStamp() {
 			at.untimed = untimed
 			places = append(places, at)

@@ -32,7 +32,11 @@ func (l leaf) newGatherer(steps int, memory *signal.Tab) gatherer {
 	case l.above.Op == "count":
 		return make(seriesCounts, steps)
 	}
-	return &bestSeries{k: int(min(l.above.K, maxPoints)), least: l.above.Op == "bottomk", bySteps: make([]contest, steps), memory: memory}
+	return newBestSeries(l.above, steps, memory)
+}
+
+func newBestSeries(e *syntax.VectorAggregation, steps int, memory *signal.Tab) *bestSeries {
+	return &bestSeries{k: int(min(e.K, maxPoints)), least: e.Op == "bottomk", bySteps: make([]contest, steps), memory: memory}
 }
 
 type allSeries struct {

@@ -1,6 +1,7 @@
 package logql
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,11 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/sched"
 	"pail/internal/sched/regex"
+	"pail/internal/signal"
 )
 
 // engine applies the operators above the leaves, which LogQL shares with PromQL.
@@ -51,6 +55,9 @@ func (v evaluator) evaluate(ctx context.Context, e syntax.Expr) (promql.Matrix, 
 			continue
 		}
 		matrix, err := v.evaluate(ctx, arg)
+		if a, ok := e.(*syntax.VectorAggregation); ok && a.K > 0 && err == nil {
+			matrix, err = v.chooseBest(ctx, a, matrix)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -76,6 +83,45 @@ func (v evaluator) evaluate(ctx context.Context, e syntax.Expr) (promql.Matrix, 
 		return nil, err
 	}
 	return matrix, v.chargeForNewPoints(matrix, in)
+}
+
+// chooseBest leaves only the points that topk or bottomk is to choose, since the engine does not break ties by labels.
+func (v evaluator) chooseBest(ctx context.Context, e *syntax.VectorAggregation, matrix promql.Matrix) (chosen promql.Matrix, err error) {
+	groups := map[string]promql.Matrix{}
+	for _, s := range matrix {
+		key := s.Metric.MatchLabels(!e.Grouping.Without, e.Grouping.Names...).String()
+		groups[key] = append(groups[key], s)
+	}
+	for _, group := range groups {
+		if int64(len(group)) > int64(e.K) {
+			group, err = v.bestOfGroup(ctx, e, group)
+		}
+		if err != nil {
+			return nil, err
+		}
+		chosen = append(chosen, group...)
+	}
+	return chosen, nil
+}
+
+func (v evaluator) bestOfGroup(ctx context.Context, e *syntax.VectorAggregation, group promql.Matrix) (promql.Matrix, error) {
+	var paid int64
+	defer func() { _ = v.memory.charge(-paid) }() // what is left is less than the group
+	best := newBestSeries(e, v.steps, &signal.Tab{Charge: func(bytes int64) error {
+		paid += bytes
+		return v.memory.charge(bytes)
+	}})
+	for _, s := range group {
+		var key wire.Writer
+		s.Metric.Range(func(l labels.Label) {
+			key.Text(l.Name)
+			key.Text(l.Value)
+		})
+		if err := cmp.Or(sched.Yield(ctx), best.add(key.B, s.Floats)); err != nil {
+			return nil, err
+		}
+	}
+	return best.matrix()
 }
 
 // chargeForNewPoints pays for what an operator's result has beyond its operands, which it replaces.

@@ -30,8 +30,7 @@ type Source interface {
 	// error, which it returns, and returns only when all its goroutines have ended.
 	Scan(ctx context.Context, sel *Selection, newConsumer func() Consumer) error
 	// Streams calls found, from one goroutine at a time, at least once for each
-	// selected stream that has a row in sel.Window. It may add streams that only
-	// have rows before and after the window. It ignores the hints.
+	// selected stream that has a row in sel.Window, and for no other. It ignores the hints.
 	Streams(ctx context.Context, sel *Selection, found func(labels.Labels) error) error
 	// Charge is signal.View.Charge. It may be called concurrently.
 	Charge(bytes int64) error
@@ -135,6 +134,11 @@ func (w *Window) Bounds() (minTime, maxTime int64) { return w.minTime.Load(), w.
 // Overlaps reports whether any time from minTime to maxTime is still wanted.
 func (w *Window) Overlaps(minTime, maxTime int64) bool {
 	return minTime <= w.maxTime.Load() && w.minTime.Load() <= maxTime
+}
+
+// HasAny reports whether any of some times is still wanted.
+func (w *Window) HasAny(times []int64) bool {
+	return slices.ContainsFunc(times, func(t int64) bool { return w.Overlaps(t, t) })
 }
 
 // Narrow leaves only the times that are also between minTime and maxTime.
