@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,6 +31,17 @@ type block struct {
 func holds(dir, name string) bool {
 	_, err := os.Stat(filepath.Join(dir, name))
 	return err == nil || os.IsPermission(err)
+}
+
+// holdsBlocks reports whether a block is seen at any depth of a folder.
+func holdsBlocks(dir string) (found bool) {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, _ error) error { // what cannot be read shows none
+		if found = filepath.Base(name) == "meta.json"; found {
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
 }
 
 // Blocks returns the block that dir is, or those in it. It calls note for whatever it leaves out that may hold samples.
@@ -75,6 +87,9 @@ func blockFolders(dir string, note func(string)) (dirs []string, err error) {
 			dirs = append(dirs, inner)
 		case holds(inner, "chunks"):
 			note(inner + " is left out, since it has no meta.json")
+		case e.Name() == "snapshots", e.Name() == "thanos": // where Prometheus and its sidecar link the same blocks
+		case holdsBlocks(inner):
+			return nil, fmt.Errorf("%s holds blocks, which may be another server's or tenant's: import each folder of blocks by itself", inner)
 		}
 	}
 	if len(dirs) == 0 {

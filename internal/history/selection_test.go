@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -116,4 +117,15 @@ func TestAnImportWaitsOutARateLimit(t *testing.T) {
 		require.NoError(t, s.takeBlocks(t, block, Selection{To: math.MaxInt64}))
 		assert.Len(t, s.samples, 10)
 	})
+}
+
+func TestBlocksInASubfolderAreNotPassedOver(t *testing.T) {
+	dir := t.TempDir()
+	for _, inner := range []string{"", "snapshots/one"} {
+		writeBlock(t, filepath.Join(dir, inner), 0, 1, named("up"))
+	}
+	require.NoError(t, newSink().takeBlocks(t, dir, everything))
+	writeBlock(t, filepath.Join(dir, "west"), 0, 1, named("up"))
+	_, err := Blocks(dir, everything, nil)
+	assert.ErrorContains(t, err, "west holds blocks")
 }
