@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -201,4 +202,31 @@ func TestAnInstantQueryOfVeryManySeriesIsLeftToTheEngineIfThatNeedsLessMemory(t 
 		require.NoError(t, err, text)
 		require.EqualValues(t, 100_000, count)
 	}
+}
+
+// masked is a tail whose views have a deletion.
+type masked struct {
+	signal.Tail
+	deleted signal.Hidden
+}
+
+func (m masked) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
+	v.Deleted = []signal.Hidden{m.deleted}
+	v.Keys = hasher.Service(tenant, "api")
+	return m.Tail.Scan(ctx, v, request)
+}
+
+func TestAPieceDoesNotListWhatIsDeletedFromABlockThatItShares(t *testing.T) {
+	b := podsBench(t, nil, func(b *chunk.Builder) {
+		for _, r := range append(scrape(0, 0, 2000), row{labels: labels.FromStrings("__name__", "logins", "job", "accounts")}) {
+			b.Series(r.labels)
+			b.Float(epoch-200*minute, 1)
+		}
+	})
+	d := signal.Deletion{Tenant: tenant, Kind: signal.Metrics, Selectors: []string{`{job="accounts"}`}, Keys: hasher.Service(tenant, "accounts"), End: math.MaxInt64}
+	tail := masked{atEpoch().NewTail(keys.All, b.Blocks()), signal.Hidden{Deletion: d, InBlocks: true}}
+	c := query.Client{Scanner: onePiece{tail: tail, blocks: b.Blocks()}, Hasher: hasher, Tenant: tenant}
+	jobs, err := c.LabelValues(t.Context(), query.Match{MaxTime: epoch}, "job")
+	require.NoError(t, err)
+	require.Equal(t, []string{"api"}, jobs)
 }

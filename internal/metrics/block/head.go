@@ -82,9 +82,11 @@ func (f *file) section(ctx context.Context, at signal.Span, room columns.Room) (
 
 // fromHead lists what a block's head proves, and reports whether that is all that the block can add.
 // It takes no notice of the view's keys. A listing without a selector asks every piece, and joins what they say.
+// So the head may name what is deleted among another piece's keys, which no mask of this piece looks for.
 func (l *listing) fromHead(ctx context.Context, f *file) (settled bool, err error) {
 	sought := l.filter.Sought
-	if sought == nil || len(l.filter.Matchers) > 0 || l.filter.Stream != series.Samples {
+	deleted := slices.ContainsFunc(l.view.Deleted, func(d signal.Hidden) bool { return d.InBlocks })
+	if sought == nil || deleted || len(l.filter.Matchers) > 0 || l.filter.Stream != series.Samples {
 		return false, nil
 	}
 	heads, err := f.heads(ctx)
