@@ -244,7 +244,7 @@ func TestASeriesOfAPairIsStaleOnceNeitherServerHasIt(t *testing.T) {
 	b.everywhere(func() {
 		for at := int64(0); at < 12*interval; at += second {
 			require.Len(t, b.values("cut_off", epoch+at), 1, at)
-			require.Equal(t, at < 4*interval+7*second, b.values("gone", epoch+at) != nil, at)
+			require.Equal(t, at < 4*interval, b.values("gone", epoch+at) != nil, at)
 			require.Equal(t, at < 5*interval+7*second, b.values("gone_unseen", epoch+at) != nil, at)
 		}
 	})

@@ -214,14 +214,15 @@ func (l *load) visit(r *seriesReader, s *loadedSeries, parts []loadedRow, visit 
 		return err
 	}
 	out.Name, out.Job, out.Siblings = s.family.name, s.family.job, s.siblings
-	switch {
-	case s.recent != 0:
-		out.Pairs = l.recent.AppendPairs(out.Pairs[:0], int(s.recent), &r.needed, l.whole.NeedsOf(out))
-	case s.directory != nil:
-		out.Pairs = s.directory.appendNeeded(out.Pairs[:0], parts[len(parts)-1].row, &r.needed, l.whole.NeedsOf(out))
-	default:
-		out.Pairs = series.SplitSet(out.Pairs[:0], s.set)
-	}
+	l.whole.SetPairs(out, func(dst []series.Pair, needs func(series.Pair) bool) []series.Pair {
+		switch {
+		case s.recent != 0:
+			return l.recent.AppendPairs(dst, int(s.recent), &r.needed, needs)
+		case s.directory != nil:
+			return s.directory.appendNeeded(dst, parts[len(parts)-1].row, &r.needed, needs)
+		}
+		return series.SplitSet(dst, s.set)
+	})
 	return visit(out)
 }
 

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -28,7 +29,8 @@ type deltaSeries struct {
 
 	// The engine goes through all the windows of one series, and then those of the next.
 	current *selected
-	lengths series.Points
+	lengths series.Points // also of the deltas just before the selector's span
+	apart   []float64     // for each of those
 	codec   series.Codec
 	window  []delta
 	chains  []chain
@@ -41,7 +43,9 @@ type delta struct {
 	f          float64
 	h          *histogram.FloatHistogram
 	start, end float64
-	chain      int
+	// apart is how far its start is from the nearest end of an earlier one, in the window or before it.
+	apart float64
+	chain int
 }
 
 // chain is some deltas that follow each other, as one process sends them.
@@ -51,12 +55,11 @@ type chain struct {
 	broken bool
 }
 
-// runsThrough reports whether a chain had begun when a window began, and its next delta was not yet due when that ended.
-// A little lateness is excused in a sender that has been regular, since a point takes time to arrive.
+// runsThrough reports whether a chain had begun when a window began, went on without a gap, and had no delta due when that ended.
+// A little lateness is excused, since a point takes time to arrive.
 func (c *chain) runsThrough(width float64) bool {
 	overdue := width - c.last.end - c.last.length()
-	late := !c.broken && 0 < overdue && overdue < leeway*c.last.length()
-	return c.first.start <= leeway*c.first.length() && (overdue < 0 || late)
+	return !c.broken && c.first.start <= leeway*c.first.length() && overdue != 0 && overdue < leeway*c.last.length()
 }
 
 // countedBy tells the selectors below a term that a call takes them for counters, unless one further down does.
@@ -147,19 +150,17 @@ func (d *deltaSeries) read(s promql.Series, after int64) {
 		if err := d.codec.Read(of.lengths, &d.lengths); err != nil {
 			panic(storeError{malformed(err)})
 		}
+		d.measureGaps()
 	}
 	// The window and the lengths are both in order of time.
-	var lengths []series.Float
-	from := func(t int64) {
-		i, _ := slices.BinarySearchFunc(d.lengths.Floats, t, func(f series.Float, t int64) int { return cmp.Compare(f.T, t) })
-		lengths = d.lengths.Floats[i:]
-	}
+	lengths, at := d.lengths.Floats, 0
+	from := func(t int64) { at, _ = slices.BinarySearchFunc(lengths, t, byTime) }
 	add := func(t int64, f float64, h *histogram.FloatHistogram) {
-		for len(lengths) > 0 && lengths[0].T < t {
-			lengths = lengths[1:]
+		for at < len(lengths) && lengths[at].T < t {
+			at++
 		}
-		if end := float64(t - after); len(lengths) > 0 && lengths[0].T == t {
-			d.window = append(d.window, delta{t: t, f: f, h: h, start: end - lengths[0].F, end: end})
+		if end := float64(t - after); at < len(lengths) && lengths[at].T == t {
+			d.window = append(d.window, delta{t: t, f: f, h: h, start: end - lengths[at].F, end: end, apart: d.apart[at]})
 		}
 	}
 	from(after)
@@ -172,24 +173,40 @@ func (d *deltaSeries) read(s promql.Series, after int64) {
 	}
 }
 
+func byTime(f series.Float, t int64) int { return cmp.Compare(f.T, t) }
+
+func (d *deltaSeries) measureGaps() {
+	lengths := d.lengths.Floats
+	d.apart = d.apart[:0]
+	for i, one := range lengths {
+		apart := math.Inf(1)
+		at, _ := slices.BinarySearchFunc(lengths[:i], one.T-int64(one.F), byTime)
+		for _, earlier := range lengths[max(at-1, 0):min(at+1, i)] {
+			apart = min(apart, math.Abs(float64(one.T-earlier.T)-one.F))
+		}
+		d.apart = append(d.apart, apart)
+	}
+}
+
 // leeway is the part of an interval by which the next may be early or late, as in PromQL's rate.
 const leeway = 0.1
 
 func (d *delta) length() float64 { return d.end - d.start }
 
 // link puts each delta in the chain that ended nearest to its start, and not much after that.
+// One that begins just where another ended belongs to no other process.
 func (d *deltaSeries) link() {
 	const mostChains = 64 // with more, each is a small part of the sum
 	d.chains = d.chains[:0]
 	for i := range d.window {
 		next := &d.window[i]
 		next.chain = -1
-		nearest := 0.0
+		nearest, forced := 0.0, false
 		for j, c := range d.chains {
 			gap := next.start - c.last.end
-			fits := gap >= -leeway*next.length() || len(d.chains) == mostChains
-			if gap = max(gap, -gap); fits && (next.chain < 0 || gap < nearest) {
-				next.chain, nearest = j, gap
+			fits := gap >= -leeway*next.length() && (next.apart >= 1 || math.Abs(gap) < 1)
+			if gap = math.Abs(gap); (fits || len(d.chains) == mostChains) && (next.chain < 0 || gap < nearest) {
+				next.chain, nearest, forced = j, gap, !fits
 			}
 		}
 		if next.chain < 0 {
@@ -197,20 +214,26 @@ func (d *deltaSeries) link() {
 			d.chains = append(d.chains, chain{first: next})
 		}
 		c := &d.chains[next.chain]
-		c.last, c.broken = next, c.broken || nearest > leeway*next.length()
+		c.last, c.broken = next, c.broken || forced || nearest > leeway*next.length()
 	}
 }
 
-// weighAll counts each delta once. But a chain that runs through both edges of the window has
-// seldom covered just the window's time, so its deltas are scaled to that.
+// weighAll counts each delta once. But a chain that runs through both edges of the window has seldom covered just the window's time.
+// What it has covered too much is taken from its first delta, which began before the window. If it has covered
+// too little, it is scaled up, provided that its process had been reporting before.
 func (d *deltaSeries) weighAll(width float64) {
-	for _, one := range d.window {
-		c := d.chains[one.chain]
-		if covered := c.last.end - c.first.start; c.runsThrough(width) && covered != width {
-			d.weigh(one, width/covered)
-		} else {
-			d.weigh(one, 1)
+	for i := range d.window {
+		one := &d.window[i]
+		c := &d.chains[one.chain]
+		weight := 1.0
+		switch covered := c.last.end - c.first.start; {
+		case !c.runsThrough(width):
+		case covered > width && one == c.first:
+			weight = (one.length() - (covered - width)) / one.length()
+		case covered < width && c.first.apart <= leeway*c.first.length():
+			weight = width / covered
 		}
+		d.weigh(*one, weight)
 	}
 }
 

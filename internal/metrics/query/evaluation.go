@@ -16,7 +16,6 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
-	"pail/internal/metrics/direct"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
 	"pail/internal/sched/regex"
@@ -168,7 +167,10 @@ func (e *evaluation) Close() error { return nil }
 // Select returns at once. The engine calls it for every selector before it reads any.
 func (e *evaluation) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{ctx: ctx, of: e, matchers: matchers}
-	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: matchers, Shown: e.query.shown, Counter: direct.ReadsCounter(hints.Func)}
+	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: matchers, Shown: e.query.shown}
+	if len(matchers) > 0 && e.forecast.selectors[matchers[0]] != nil {
+		selector.Counter = e.forecast.selectors[matchers[0]].counterOf != nil
+	}
 	fetch := func(ctx context.Context) (f fetched) {
 		defer round.Catch(&f.err)
 		if len(matchers) == 1 && e.delegated[matchers[0]] != nil {

@@ -35,10 +35,13 @@ func (n *Needed) Append(dst []Pair, number int, p Pair, needs func(Pair) bool) [
 	return dst
 }
 
-// NeedsOf returns Needs, or nil if a series must have all its labels.
-func (s *Selector) NeedsOf(one *Series) func(Pair) bool {
-	if one.Siblings || len(one.Blobs) > 0 {
-		return nil
+// SetPairs gives a series the labels that are needed, or all if it must be told from others. To appendPairs, nil means all.
+func (s *Selector) SetPairs(one *Series, appendPairs func(dst []Pair, needs func(Pair) bool) []Pair) {
+	if s.Needs != nil && !one.Siblings && len(one.Blobs) == 0 {
+		one.Pairs = appendPairs(one.Pairs[:0], s.Needs)
+		if len(one.Pairs) == 0 || !one.Pairs[0].NamesReplica() {
+			return
+		}
 	}
-	return s.Needs
+	one.Pairs = appendPairs(one.Pairs[:0], nil)
 }

@@ -77,6 +77,13 @@ func (s Source) Pair() Pair {
 // IsSource reports whether p holds a Source, and is no label.
 func (p Pair) IsSource() bool { return len(p) > 1 && p[1] == '"' }
 
+// NamesReplica reports whether p holds a Source that has a replica label. A value's "=" is escaped.
+func (p Pair) NamesReplica() bool {
+	return p.IsSource() && (bytes.Contains(p, replicaFields[0]) || bytes.Contains(p, replicaFields[1]))
+}
+
+var replicaFields = [...][]byte{[]byte(HiddenLabels[Replica] + "="), []byte(HiddenLabels[OperatorReplica] + "=")}
+
 // Source returns what p holds. A damaged field stands for nothing.
 func (p Pair) Source() (s Source) {
 	_, text := p.Split()

@@ -2,70 +2,134 @@ package sources
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"pail/internal/metrics/series"
 )
 
-// A short span may hold just one point of each of two senders, and so not show whether they take turns.
-// Such a series is put off, and read again with the points before the span. That is rare, but for senders that do collide.
+// What becomes of a point may depend on its neighbours: whether another server scraped just before, whether its sender went on.
+// A query must decide that in the same way wherever its span ends. So a series of such points is put off, and read again
+// with a margin on both sides of the span.
 
-// contextSpan is PromQL's usual lookback, in milliseconds.
-const contextSpan = 5 * 60_000
+// Like all times in this package, these are in milliseconds.
+const (
+	lookback     = 5 * 60_000 // PromQL's usual one
+	narrowMargin = 4 * 60_000
+	wideMargin   = 6 * lookback
+)
 
-// putOff holds the jobs and sets of some series, by their names.
-type putOff map[string]map[[2]string]bool
-
-// lacksContext reports whether more of the past could change what tellApart has found for several senders.
-func (r *reading) lacksContext(strands []strand) bool {
-	short := r.MinTime > r.MaxTime-contextSpan*4/5 && r.MaxTime-contextSpan < r.MaxTime
-	return short && r.only == nil && slices.ContainsFunc(strands, func(s strand) bool {
-		return s.Labels[series.Sender] != "" && s.shown[series.Sender] == "" && s.shown[series.Scope] == ""
-	})
+// putOff is the series that the next scan reads again.
+type putOff struct {
+	margins map[xxh3.Uint128]int64 // by the hash of their labels
+	names   map[string]bool
+	widest  int64
 }
 
-func (r *reading) putOff(set string) {
-	if r.later == nil {
-		r.later = putOff{}
+const putOffBytes = 96 // for each series
+
+func (p *putOff) add(key xxh3.Uint128, margin int64) {
+	if p.margins == nil {
+		p.margins, p.names = map[xxh3.Uint128]int64{}, map[string]bool{}
 	}
-	if r.later[r.name] == nil {
-		r.later[r.name] = map[[2]string]bool{}
-	}
-	r.later[r.name][[2]string{r.job, set}] = true
+	p.margins[key] = margin
+	p.widest = max(p.widest, margin)
 }
 
 func (p *putOff) join(other putOff) {
-	for name, sets := range other {
-		if *p == nil {
-			*p = putOff{}
-		}
-		maps.Copy(sets, (*p)[name])
-		(*p)[name] = sets
+	for key, margin := range other.margins {
+		p.add(key, margin)
 	}
+	maps.Copy(p.names, other.names)
 }
 
-// withContext returns the selector that reads the series that were put off.
-func (r *reading) withContext() series.Selector {
-	wider := r.Selector
-	wider.Needs = nil // they are known by all their labels
-	wider.MinTime = r.MaxTime - contextSpan
-	if names := slices.Collect(maps.Keys(r.only)); len(names) == 1 {
-		wider.Matchers = withName(wider.Matchers, names[0])
+// selector returns the one that reads the series again.
+func (p *putOff) selector(s series.Selector) series.Selector {
+	s.Needs = nil // they are known by all their labels
+	s.MinTime, s.MaxTime = widened(s, p.widest)
+	if names := slices.Collect(maps.Keys(p.names)); len(names) == 1 {
+		s.Matchers = withName(s.Matchers, names[0])
 	}
-	return wider
+	return s
+}
+
+func widened(s series.Selector, margin int64) (minTime, maxTime int64) {
+	return max(s.MinTime, math.MinInt64+margin) - margin, min(s.MaxTime, math.MaxInt64-margin) + margin
 }
 
 func withName(matchers []*labels.Matcher, name string) []*labels.Matcher {
 	return append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name))
 }
 
-// withoutContext leaves out the points before the selector's span, and the strands that have no others.
-func (r *reading) withoutContext(strands []strand) []strand {
-	for i := range strands {
-		strands[i].Points = strands[i].Between(r.MinTime, r.MaxTime)
+// key returns the hash of the labels of the series whose set is r.set.
+func (r *reading) key() xxh3.Uint128 {
+	r.spelled = append(series.AppendFamily(r.spelled[:0], r.name, r.job), r.set...)
+	return xxh3.Hash128(r.spelled)
+}
+
+// putOff has the series whose set is r.set read again with at least some margin, or else the widest. It is read three times at most.
+func (r *reading) putOff(wanted int64) error {
+	if r.margin > 0 {
+		wanted = wideMargin
 	}
-	return slices.DeleteFunc(strands, func(s strand) bool { return s.Len() == 0 })
+	r.later.add(r.key(), min(max(wanted+wanted/3, narrowMargin), wideMargin))
+	r.later.names[r.name] = true
+	return r.hold(0)
+}
+
+// wantedMargin returns the margin that a series needs, to judge by what has been read of its strands. Some of those reach into the span.
+func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
+	if r.Stream != series.Samples {
+		return 0
+	}
+	if severalSenders(inSpan) {
+		return wideMargin
+	}
+	for i := range strands {
+		s := &strands[i]
+		if s.hidesReplica() {
+			wanted = max(wanted, r.marginOfReplica(s, strands))
+		}
+		if s.hasDeltas() {
+			wanted = max(wanted, r.marginOfDeltas(s))
+		}
+	}
+	return min(wanted, wideMargin)
+}
+
+func (r *reading) marginOfReplica(s *strand, all []strand) int64 {
+	const scrapes = 2*evenReach + 2
+	// Two servers' counters can be compared only where both have samples.
+	apart := slices.ContainsFunc(all, func(o strand) bool { return last(o.Points) < first(s.Points) })
+	if s.Len() < 2 || apart {
+		return r.margin + 1
+	}
+	return scrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()-1))
+}
+
+// marginOfDeltas reaches the deltas that those of the span follow.
+func (r *reading) marginOfDeltas(s *strand) int64 {
+	wanted := int64(1)
+	for _, b := range s.Between(r.MinTime, r.MaxTime).Blobs {
+		if start := b.T - lengthOf(b)*5/4; start < r.MinTime {
+			wanted = max(wanted, r.MinTime-start)
+		}
+	}
+	return wanted
+}
+
+func (r *reading) inSpan(t int64) bool { return r.MinTime <= t && t <= r.MaxTime }
+
+// withoutMargin appends the strands that have points in the selector's span, with just those.
+func (r *reading) withoutMargin(dst, strands []strand) []strand {
+	for _, s := range strands {
+		if s.Points = s.Between(r.MinTime, r.MaxTime); s.Len() > 0 {
+			dst = append(dst, s)
+		}
+	}
+	return dst
 }

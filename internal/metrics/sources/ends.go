@@ -2,101 +2,75 @@ package sources
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/value"
 
 	"pail/internal/metrics/series"
+	"pail/internal/sched"
 )
 
-// OTLP has no staleness markers. So the series of a sender that was told apart would outlive it
-// by PromQL's lookback, and be counted beside that of the process which took its place.
+// OTLP has no staleness markers. So a sender's last point would outlive it by PromQL's lookback, and be counted beside
+// that of the process which took its place. A stint ends at the same time whichever labels a query gives its sender.
 
-// hidden has a value, or none, for each of series.HiddenLabels.
-type hidden = [len(series.HiddenLabels)]string
-
-// life is all that one OTLP sender has sent of a series.
-type life struct {
-	labels      hidden
-	first, last int64
-	points      int64
-	pause       int64 // the longest between two of its points
-}
-
-// ends returns when each sender that has fallen silent ended, by its source's labels.
-func (r *reading) ends(strands []strand) map[hidden]int64 {
-	ends := map[hidden]int64{}
-	for _, peers := range r.livesOf(strands) {
-		slices.SortFunc(peers, func(a, b *life) int {
-			return cmp.Or(cmp.Compare(a.first, b.first), slices.Compare(a.labels[:], b.labels[:]))
-		})
-		byLast := slices.SortedStableFunc(slices.Values(peers), func(a, b *life) int { return cmp.Compare(a.last, b.last) })
-		latest := byLast[len(byLast)-1].last
-		usual := cmp.Or(slices.MaxFunc(peers, func(a, b *life) int { return cmp.Compare(a.points, b.points) }).pause, usualInterval)
-		newcomers := peers
-		for _, l := range byLast {
-			for len(newcomers) > 0 && newcomers[0].first <= l.last {
-				newcomers = newcomers[1:]
-			}
-			pause := cmp.Or(l.pause, usual)
-			switch missedTwo := l.last + 5*pause/2; {
-			case l.points == 1 && l.first-usual > r.seenFrom(): // it is new or slow, and its interval is unknown
-			case len(newcomers) > 0 && l.last+pause <= r.MaxTime:
-				ends[l.labels] = min(newcomers[0].first, missedTwo)
-				newcomers = newcomers[1:]
-			case missedTwo <= latest:
-				ends[l.labels] = missedTwo
-			}
+// findEnds sets the ends of some stints, which are in order.
+func (r *reading) findEnds(stints []*stint) error {
+	latest := make([]int64, len(stints)) // of the points of each stint and those before it
+	for i, s := range stints {
+		latest[i] = max(s.last, latest[max(i-1, 0)])
+	}
+	replaces := map[*stint]bool{}
+	// A newcomer replaces the one that has last missed its turn. If none has, it may be one more, or replace the one that is due first.
+	rank := func(s *stint) int64 {
+		if ago := latest[len(latest)-1] - s.last; ago >= s.pause {
+			return math.MinInt64 + ago
 		}
+		return s.due()
 	}
-	return ends
-}
-
-// seenFrom returns the start of the span that is being read.
-func (r *reading) seenFrom() int64 {
-	if r.only != nil {
-		return r.MaxTime - contextSpan
-	}
-	return r.MinTime
-}
-
-// livesOf returns the senders of each scope and replica.
-func (r *reading) livesOf(strands []strand) map[hidden][]*life {
-	peers := map[hidden][]*life{}
-	lives := map[hidden]*life{}
-	for _, s := range strands {
-		if s.Labels[series.Sender] == "" {
+	for _, s := range slices.SortedStableFunc(slices.Values(stints), func(a, b *stint) int { return cmp.Compare(rank(a), rank(b)) }) {
+		alone := s.company <= s.last
+		if !alone && s.resumes {
 			continue
 		}
-		times := r.timesOf(s.Points)
-		l := lives[s.Labels]
-		if l == nil {
-			l = &life{labels: s.Labels, first: times[0].T, last: times[0].T}
-			lives[s.Labels] = l
-			shared := s.Labels
-			shared[series.Sender] = ""
-			peers[shared] = append(peers[shared], l)
+		later := stints[sort.Search(len(stints), func(i int) bool { return stints[i].first > s.last }):]
+		successor := slices.IndexFunc(later, func(o *stint) bool {
+			return alone || o.first <= s.silent() && !replaces[o] && o.Labels[series.Scope] == s.Labels[series.Scope] && !o.meets(s)
+		})
+		// While all are silent, as when their collector is down, none has ended.
+		survivor, _ := slices.BinarySearch(latest, s.silent())
+		switch {
+		case successor >= 0:
+			replaces[later[successor]] = true
+			s.end = later[successor].first
+			if !alone && latest[len(latest)-1] < s.due() {
+				s.end = s.due() + s.pause/10
+			}
+		case survivor < len(stints):
+			s.end = max(s.due(), stints[survivor].first)
 		}
-		l.first = min(l.first, times[0].T)
-		l.last = max(l.last, times[len(times)-1].T)
-		l.points += int64(len(times))
-		for i := 1; i < len(times); i++ {
-			l.pause = max(l.pause, times[i].T-times[i-1].T)
+		if err := sched.Yield(r.ctx); err != nil {
+			return err
 		}
 	}
-	for _, l := range lives { // whose strands may have one point each
-		l.pause = max(l.pause, (l.last-l.first)/max(l.points-1, 1))
-	}
-	return peers
+	return nil
 }
 
-// endSender ends r.out, which has the strands of one sender, if that has ended at all its replicas.
-func (r *reading) endSender(strands []strand, ends map[hidden]int64) {
-	at := last(r.out.Points) + 1
-	for _, s := range strands {
-		end, ended := ends[s.Labels]
-		if !ended {
-			return
+// markEnds gives r.out, which has the points of some strands, a staleness marker where one's sender ended and no other had gone on.
+func (r *reading) markEnds(strands []strand, stints map[hidden][]*stint) {
+	points := r.out.Points
+	for _, one := range strands {
+		for _, s := range stints[one.Labels] {
+			if since := points.Between(s.last+1, max(s.end, s.last+1)); s.end != 0 && since.Len() == 0 {
+				r.out.Floats = append(r.out.Floats, marker(s.end))
+			}
 		}
-		at = max(at, end)
+		delete(stints, one.Labels)
 	}
-	r.out.Floats = append(r.out.Floats, marker(at))
+	if r.out.Len() > points.Len() {
+		r.out.Normalize()
+	}
 }
+
+func marker(t int64) series.Float { return series.Float{T: t, F: math.Float64frombits(value.StaleNaN)} }

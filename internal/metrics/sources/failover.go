@@ -2,99 +2,195 @@ package sources
 
 import (
 	"math"
+	"slices"
 	"strings"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"pail/internal/metrics/series"
+	"pail/internal/sched"
 )
 
 // steady keeps a counter from seeming to be reset, or to leap, where r.chosen goes from one replica to another.
 //
-// A replica whose clock is ahead, or whose scrape was quicker, shows a value that the other has passed. The higher
-// one is then held until it catches up. And replicas that scrape themselves have counters that are unrelated.
-// For a function that reads a counter, the new one is then shifted to go on from the old.
-func (r *reading) steady() {
+// Replicas that scrape themselves have counters that are unrelated. So for a function that reads a counter,
+// the step from one to the other counts only as far as a server has seen it, and the new one is shifted to go on from there.
+func (r *reading) steady() error {
 	counter := r.Counter || strings.HasSuffix(r.name, "_total") || strings.HasSuffix(r.name, "_bucket")
-	var shift float64
-	holding := false
-	for i := 1; i < len(r.chosen); i++ {
-		previous, s := r.chosen[i-1], &r.chosen[i]
-		if s.Histogram == nil && !counter {
-			continue
+	var previous, anchor sample // before any shift
+	var shifted series.Value    // what the anchor is shown as
+	shifts := false
+	for i := range r.chosen {
+		bridged := false
+		if i > 0 && r.chosen[i].replica != previous.replica && (counter || previous.Histogram != nil) {
+			f := r.failoverOf(previous, r.chosen[i])
+			if r.Counter && f.breaksPace() || !r.holdWhileLagging(previous, r.chosen[i:]) && r.Counter && !f.credible() {
+				anchor = r.chosen[i]
+				shifted, bridged = f.bridge(r.chosen[i-1].Value)
+			}
 		}
-		if s.replica != previous.replica {
-			holding, shift = r.failover(previous, *s)
-		} else if (holding || shift != 0) && level(*s) < level(r.replicas[s.replica].samples[s.index-1]) {
-			holding, shift = false, 0
+		s := r.chosen[i]
+		if shifts = bridged || shifts && !fell(previous, s); shifts {
+			r.chosen[i].Value, shifts = raised(shifted, anchor.Value, s.Value, 1)
+			if err := r.hold(len(r.chosen[i].Histogram)); err != nil {
+				return err
+			}
+			if err := sched.Yield(r.ctx); err != nil {
+				return err
+			}
 		}
-		if holding = holding && level(*s) < level(previous); holding {
-			s.Value = previous.Value
-		} else if shift != 0 && s.Histogram == nil {
-			s.F += shift
+		previous = s
+	}
+	return nil
+}
+
+// failover is the step from one replica's sample to another's.
+type failover struct {
+	from, to sample
+	// witness is the samples of the replica that has the closest ones on both sides of the step, if either has. Those are first and last.
+	witness     []sample
+	first, last int
+}
+
+func (c *chooser) failoverOf(from, to sample) failover {
+	old, next := c.replicas[from.replica].samples, c.replicas[to.replica].samples
+	before, beyond := after(next, from.t)-1, after(old, to.t-1)
+	switch ofNext, ofOld := next[before+1].t-neighbour(next, before).t, neighbour(old, beyond).t-old[beyond-1].t; {
+	case min(ofNext, ofOld) > wideMargin:
+		return failover{from: from, to: to}
+	case ofNext <= ofOld:
+		return failover{from, to, next, before, int(to.index)}
+	}
+	return failover{from, to, old, int(from.index), beyond}
+}
+
+// breaksPace reports whether the witness saw a counter rise evenly, and not through the other replica's value at its time.
+// There was then no burst that clocks which differ could make count twice.
+func (f *failover) breaksPace() bool {
+	var rates []float64
+	for i := max(f.first-2, 0); i <= min(f.last+1, len(f.witness)-2); i++ {
+		a, b := f.witness[i], f.witness[i+1]
+		rates = append(rates, (level(b)-level(a))/float64(b.t-a.t))
+	}
+	if len(rates) < 3 || !(4*slices.Max(rates) < 5*slices.Min(rates)) {
+		return false
+	}
+	other, at := f.to, f.last
+	if f.witness[0].replica == f.to.replica {
+		other, at = f.from, f.first+1
+	}
+	return fell(f.witness[at-1], other) || fell(other, f.witness[at])
+}
+
+// credible reports whether the witness passed through the other replica's value, or was reset as that was.
+// Their clocks may differ by a scrape. Without a witness, nothing speaks against the step.
+func (f *failover) credible() bool {
+	if f.witness == nil {
+		return true
+	}
+	first, last := f.witness[f.first], f.witness[f.last]
+	reset := fell(first, last)
+	if earlier := neighbour(f.witness, f.first-1); follows(*earlier, first) {
+		first = *earlier
+	}
+	if later := neighbour(f.witness, f.last+1); follows(last, *later) {
+		last = *later
+	}
+	if first.replica == f.to.replica {
+		return reset || !fell(first, f.from) && !fell(f.from, f.to)
+	}
+	return !fell(f.to, last) && (reset || !fell(f.from, f.to))
+}
+
+// bridge returns a value plus what the witness counted in the time of the step.
+func (f *failover) bridge(shown series.Value) (series.Value, bool) {
+	first, last := f.witness[f.first], f.witness[f.last]
+	if fell(first, last) {
+		return shown, true
+	}
+	return raised(shown, first.Value, last.Value, float64(f.to.t-f.from.t)/float64(last.t-first.t))
+}
+
+// level returns a float, or the count of a counter's histogram.
+func level(s sample) float64 {
+	if h := counterOf(s.Value); h != nil {
+		return h.Count
+	}
+	return s.F
+}
+
+// holdWhileLagging is for a replica whose clock is ahead, or whose scrape was quicker, so that its first samples have values that
+// the one before it had just passed. If it catches up within a few scrapes, those get the higher value, and it reports true.
+func (r *reading) holdWhileLagging(from sample, rest []sample) bool {
+	const most = 3 // scrapes
+	to := rest[0]
+	old, next := r.replicas[from.replica].samples, r.replicas[to.replica].samples
+	held := fell(from, old[from.index])
+	if held || !fell(from, to) || from.index >= most && fell(old[from.index-most], to) {
+		return false
+	}
+	for i := int(to.index); i < min(int(to.index)+most, len(next)) && next[i].t-from.t <= lookback; i++ {
+		if i > 0 && fell(next[i-1], next[i]) || i > int(to.index) && !follows(next[i-1], next[i]) {
+			break
 		}
-	}
-}
-
-// failover decides how a counter goes on from one replica's sample, as it is shown, to another's.
-func (r *reading) failover(from, to sample) (hold bool, shift float64) {
-	old, next := &r.replicas[from.replica], &r.replicas[to.replica]
-	// The new replica's recent samples, and the old one's from a little before to the next.
-	recent := next.samples[min(next.after(from.t-2*next.intervalAt(int(to.index))), int(to.index)) : to.index+1]
-	passed := old.samples[max(from.index-3, 0) : from.index+1]
-	following := old.samples[from.index:min(int(from.index)+2, old.after(to.t+2*old.intervalAt(int(from.index))))]
-	if falls(recent) || falls(following) || (from.Histogram == nil) != (to.Histogram == nil) {
-		return false, 0 // a true reset
-	}
-	watched := recent[0].t <= from.t
-	shown, now := level(from), level(to)
-	switch {
-	case now < shown && (now >= level(passed[0]) && shown == level(passed[len(passed)-1]) || watched && near(recent, shown)):
-		return true, 0
-	case now < shown && catchesUp(next.samples[to.index:], shown):
-		return true, 0
-	case !r.Counter || to.Histogram != nil:
-		return false, 0
-	case now < shown && len(following) > 1 && !watched:
-		return false, shown - now
-	case watched && (now < shown || len(recent) > 2 && level(recent[0]) > shown):
-		return false, shown - levelAt(recent, from.t)
-	}
-	return false, 0
-}
-
-// near reports whether a counter, rising as it has in some samples, gets to a level in as many again.
-func near(samples []sample, to float64) bool {
-	now := level(samples[len(samples)-1])
-	return to-now <= now-level(samples[0])
-}
-
-// catchesUp reports whether a counter is at a level by its second sample, and stood too high in its first to have just been reset.
-func catchesUp(samples []sample, to float64) bool {
-	return len(samples) > 1 && level(samples[1]) >= to && level(samples[0]) > 3*(level(samples[1])-level(samples[0]))
-}
-
-func falls(samples []sample) bool {
-	for i := 1; i < len(samples); i++ {
-		if level(samples[i]) < level(samples[i-1]) {
+		if !fell(from, next[i]) {
+			for j := range after(rest, next[i].t-1) {
+				rest[j].Value = from.Value
+			}
 			return true
 		}
 	}
 	return false
 }
 
-// levelAt interpolates between the samples around a time.
-func levelAt(samples []sample, t int64) float64 {
-	for len(samples) > 2 && samples[1].t <= t {
-		samples = samples[1:]
-	}
-	v, _ := interpolate(samples[0], samples[1], t)
-	return v.F
+// follows reports whether a counter goes from one sample to another without a gap or a reset.
+func follows(a, b sample) bool {
+	return 5*(b.t-a.t) <= 8*orUsual(min(a.interval, b.interval)) && !fell(a, b)
 }
 
-// level returns a float, or the count of a histogram. That is NaN, which neither rises nor falls, unless it is a counter's.
-func level(s sample) float64 {
-	if s.Histogram == nil {
-		return s.F
+// fell reports whether PromQL would see a reset between two samples.
+func fell(a, b sample) bool {
+	if a.Histogram == nil && b.Histogram == nil {
+		return b.F < a.F
 	}
-	if h := s.counter(); h != nil {
-		return h.Count
+	from, to := counterOf(a.Value), counterOf(b.Value)
+	return from != nil && to != nil && to.DetectReset(from)
+}
+
+// raised returns a value plus a part of a counter's rise between two others. If they do not go together, it returns the last, and false.
+func raised(base, from, to series.Value, part float64) (series.Value, bool) {
+	const widest = 24 << 10 // bytes of histograms, whose adding takes quadratic time at worst
+	size := len(base.Histogram) + len(from.Histogram) + len(to.Histogram)
+	if f := base.F + (to.F-from.F)*part; size == 0 && !math.IsNaN(f) && !math.IsInf(f, 0) {
+		return series.Value{F: f}, true
 	}
-	return math.NaN()
+	sum, less, rise := counterOf(base), counterOf(from), counterOf(to)
+	fits := func(h *histogram.FloatHistogram) bool {
+		return h != nil && h.ZeroThreshold == sum.ZeroThreshold && slices.Equal(h.CustomValues, sum.CustomValues)
+	}
+	if size > widest || sum == nil || !fits(less) || !fits(rise) {
+		return to, false
+	}
+	if _, _, _, err := rise.Sub(less); err != nil {
+		return to, false
+	}
+	if _, _, _, err := sum.Add(rise.Mul(part)); err != nil {
+		return to, false
+	}
+	sum.CounterResetHint = histogram.UnknownCounterReset
+	return series.Value{Histogram: series.AppendHistogram(nil, sum)}, true
+}
+
+// counterOf returns a value's histogram, or nil unless it is a counter's. Its reader reports what is damaged.
+func counterOf(v series.Value) *histogram.FloatHistogram {
+	if v.Histogram == nil {
+		return nil
+	}
+	h, err := series.Blob{Data: v.Histogram}.Histogram()
+	if err != nil || h.CounterResetHint == histogram.GaugeType {
+		return nil
+	}
+	series.MendHistogram(h)
+	h.CounterResetHint = histogram.UnknownCounterReset // it speaks of its own server's sample before
+	return h
 }

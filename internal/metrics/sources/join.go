@@ -1,6 +1,7 @@
 package sources
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +22,7 @@ type joiner struct {
 
 func damaged(err error) error { return refusal.Damaged.Errorf("the points of a metric: %w", err) }
 
-// join gives r.out the points of some strands, which are in the order of their first points, and adds to its doubts and lengths.
+// join gives r.out the points of some strands, and adds to its doubts and lengths.
 func (r *reading) join(strands []strand) error {
 	all := &r.joined
 	all.Reset()
@@ -30,17 +31,26 @@ func (r *reading) join(strands []strand) error {
 	}
 	if len(strands) > 1 {
 		all.Normalize()
-		if r.Stream == series.Samples && startsOverlap(strands) {
-			r.out.Doubt |= series.TwoSenders
-		}
 	}
 	if !slices.ContainsFunc(all.Blobs, series.Blob.Wraps) {
 		r.out.Points, r.joined = *all, r.out.Points
 	} else if err := r.unwrap(*all); err != nil {
 		return err
 	}
-	r.noteMixedLives(strands)
+	r.spanned = r.withoutMargin(r.spanned[:0], strands)
+	slices.SortStableFunc(r.spanned, func(a, b strand) int { return cmp.Compare(first(a.Points), first(b.Points)) })
+	if r.Stream == series.Samples && startsOverlap(r.spanned) {
+		r.out.Doubt |= series.TwoSenders
+	}
+	r.noteMixedLives(r.spanned)
 	return nil
+}
+
+// doubt notes what is amiss with the point of some time.
+func (r *reading) doubt(t int64, why series.Doubt) {
+	if r.inSpan(t) {
+		r.out.Doubt |= why
+	}
 }
 
 func (r *reading) unwrap(p series.Points) error {
@@ -62,7 +72,7 @@ func (r *reading) unwrap(p series.Points) error {
 			r.deltas = append(r.deltas, w)
 		}
 		if w := r.deltas[0]; !w.Delta {
-			out.Doubt |= series.TwoValues
+			r.doubt(t, series.TwoValues)
 			out.AddValue(t, w.Value)
 		} else if err := r.addDeltas(t); err != nil {
 			return err
@@ -70,7 +80,9 @@ func (r *reading) unwrap(p series.Points) error {
 	}
 	out.Normalize()
 	forgetFixedStarts(out.Lengths[lengths:])
-	if deltas := len(out.Lengths) - lengths; deltas > 0 && r.Counter && deltas < out.Len()-markers(p.Floats) {
+	all := out.Between(r.MinTime, r.MaxTime)
+	deltas := (&series.Points{Floats: out.Lengths[lengths:]}).Between(r.MinTime, r.MaxTime)
+	if r.Counter && 0 < deltas.Len() && deltas.Len() < all.Len()-markers(all.Floats) {
 		out.Doubt |= series.TwoKinds
 	}
 	return nil
@@ -78,17 +90,23 @@ func (r *reading) unwrap(p series.Points) error {
 
 // forgetFixedStarts takes the lengths from deltas that all claim to begin at one time, as if they were cumulative.
 func forgetFixedStarts(lengths []series.Float) {
-	start := func(i int) float64 { return float64(lengths[i].T) - lengths[i].F }
+	start := func(f series.Float) float64 { return float64(f.T) - f.F }
+	near := func(f series.Float, t float64) int { return int(math.Trunc(start(f) - t)) } // within a millisecond
+	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Compare(start(a), start(b)) })
 	for first, end := 0, 1; first < len(lengths); first, end = end, end+1 {
-		for end < len(lengths) && math.Abs(start(end)-start(first)) < 1 {
+		for end < len(lengths) && near(lengths[end], start(lengths[first])) == 0 {
 			end++
 		}
-		if end-first > 2 || end-first == 2 && len(lengths) == 2 { // two may be those of two processes
-			for i := first; i < end; i++ {
-				lengths[i].F = 0
-			}
+		fixed := end-first > 2
+		if end-first == 2 { // they are those of two processes, if another goes on from the shorter
+			_, followed := slices.BinarySearchFunc(lengths[end:], float64(min(lengths[first].T, lengths[first+1].T)), near)
+			fixed = !followed
+		}
+		for i := first; i < end && fixed; i++ {
+			lengths[i].F = 0
 		}
 	}
+	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Compare(a.T, b.T) })
 }
 
 func markers(floats []series.Float) (count int) {
@@ -112,7 +130,7 @@ func (r *reading) addDeltas(t int64) error {
 			histograms = append(histograms, d.Histogram)
 		}
 		if i > 0 && d.Interval == r.deltas[i-1].Interval { // a retry of either could not be told from a third sender's
-			r.out.Doubt |= series.TwoSenders
+			r.doubt(t, series.TwoSenders)
 		}
 	}
 	if len(histograms) > 0 {
@@ -121,7 +139,7 @@ func (r *reading) addDeltas(t int64) error {
 			return err
 		}
 		if len(histograms) < len(r.deltas) {
-			r.out.Doubt |= series.TwoValues
+			r.doubt(t, series.TwoValues)
 		}
 	}
 	r.out.AddValue(t, sum)

@@ -26,15 +26,16 @@ func (r *reading) noteMixed(s *series.Series) {
 // noteMixedLives is noteMixed for what some strands were joined to. If those are the lives
 // of a sender that restarts, the rhythm of that means nothing, so it looks at each alone.
 func (r *reading) noteMixedLives(strands []strand) {
-	lives := len(strands) > 1 && 3*len(strands) <= 2*r.out.Len() // and not a start that moves with each point
+	life := r.out
+	life.Points = r.out.Between(r.MinTime, r.MaxTime)
+	lives := len(strands) > 1 && 3*len(strands) <= 2*life.Len() // and not a start that moves with each point
 	for i := 1; i < len(strands) && lives; i++ {
 		lives = first(strands[i].Points) > last(strands[i-1].Points)
 	}
 	if !lives {
-		r.noteMixed(&r.out)
-		return
+		r.noteMixed(&life)
+		strands = nil
 	}
-	life := r.out
 	for _, s := range strands {
 		life.Points = r.out.Between(first(s.Points), last(s.Points))
 		r.noteMixed(&life)

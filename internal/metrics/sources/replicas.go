@@ -12,8 +12,11 @@ import (
 	"pail/internal/sched"
 )
 
-// usualInterval is Prometheus's default, in milliseconds. It stands in where too few samples show the real one.
-const usualInterval = 60_000
+const (
+	// usualInterval is Prometheus's default. It stands in where too few samples show the real one.
+	usualInterval   = 60_000
+	unknownInterval = math.MaxInt64
+)
 
 // chooser is the scratch memory of choose.
 type chooser struct {
@@ -30,47 +33,69 @@ type replica struct {
 type sample struct {
 	t int64
 	series.Value
+	interval       int64 // of its server's scrapes around it
 	replica, index int32 // where it is in chooser.replicas
 }
 
 func (c *chooser) addReplica(p series.Points) {
 	number := len(c.replicas)
 	c.replicas = slices.Grow(c.replicas, 1)[:number+1]
-	one := &c.replicas[number]
-	one.samples, one.markers = one.samples[:0], one.markers[:0]
+	scrapes := c.filled[:0]
 	for _, f := range p.Floats {
-		if value.IsStaleNaN(f.F) {
-			one.markers = append(one.markers, f.T)
-		} else {
-			one.samples = append(one.samples, sample{t: f.T, Value: series.Value{F: f.F}})
-		}
+		scrapes = append(scrapes, sample{t: f.T, Value: series.Value{F: f.F}})
 	}
 	for _, b := range p.Blobs {
-		one.samples = append(one.samples, sample{t: b.T, Value: series.Value{Histogram: b.Data}})
+		scrapes = append(scrapes, sample{t: b.T, Value: series.Value{Histogram: b.Data}})
 	}
 	if len(p.Blobs) > 0 {
-		slices.SortFunc(one.samples, func(a, b sample) int { return cmp.Compare(a.t, b.t) })
+		slices.SortFunc(scrapes, func(a, b sample) int { return cmp.Compare(a.t, b.t) })
 	}
-	for i := range one.samples {
-		one.samples[i].replica, one.samples[i].index = int32(number), int32(i)
+	c.filled = scrapes
+	one := &c.replicas[number]
+	one.samples, one.markers = one.samples[:0], one.markers[:0]
+	for i, s := range scrapes {
+		if value.IsStaleNaN(s.F) {
+			one.markers = append(one.markers, s.t)
+			continue
+		}
+		s.interval = intervalAt(scrapes, i)
+		s.replica, s.index = int32(number), int32(len(one.samples))
+		one.samples = append(one.samples, s)
 	}
 }
 
-// choose gives r.out all samples of the first replica, and those of each next one that fill a gap.
-func (r *reading) choose() error {
-	used := r.replicas
-	interval := int64(math.MaxInt32)
-	for _, one := range used {
-		if len(one.samples) > 1 {
-			interval = min(interval, one.intervalAt(len(one.samples)/2))
+// intervalAt returns one of the shortest spacings around a scrape, since any of the others may span an outage.
+func intervalAt(scrapes []sample, i int) int64 {
+	const around = 3
+	shortest, second, count := int64(unknownInterval), int64(unknownInterval), 0
+	for j := max(i-around, 0); j < min(i+around, len(scrapes)-1); j++ {
+		if scrapes[i].t-scrapes[j].t <= wideMargin && scrapes[j+1].t-scrapes[i].t <= wideMargin {
+			spacing := scrapes[j+1].t - scrapes[j].t
+			shortest, second = min(shortest, spacing), min(second, max(shortest, spacing))
+			count++
 		}
 	}
-	if i := slices.IndexFunc(used, func(one replica) bool { return r.missedNothing(one.samples, interval) }); i == 0 || i > 0 && r.Counter { // a rate is best taken from one
-		used = used[i : i+1]
+	if count > around {
+		return second
 	}
-	r.chosen = append(r.chosen[:0], used[0].samples...)
-	for _, next := range used[1:] {
-		r.filled = r.fill(r.filled[:0], r.chosen, next.samples)
+	return shortest
+}
+
+func orUsual(interval int64) int64 {
+	if interval == unknownInterval {
+		return usualInterval
+	}
+	return interval
+}
+
+// isGap counts one and a half intervals as a gap, whatever the jitter. See thin.
+func isGap(spacing, interval int64) bool { return 100*spacing > 149*orUsual(interval) }
+
+// choose gives r.out the samples of the first replica, and those of each next one that fill a gap.
+func (r *reading) choose() error {
+	r.chosen = append(r.chosen[:0], r.replicas[0].samples...)
+	for _, next := range r.replicas[1:] {
+		r.filled = r.fill(r.filled[:0], slices.DeleteFunc(r.chosen, next.outpaces), next.samples)
 		r.chosen, r.filled = r.filled, r.chosen
 		if err := sched.Yield(r.ctx); err != nil {
 			return err
@@ -78,18 +103,14 @@ func (r *reading) choose() error {
 	}
 	if len(r.out.Lengths) == 0 {
 		r.thin()
-		r.steady()
-	}
-	if len(r.out.Lengths) == 0 && r.Counter {
-		r.evenOut()
+		if err := r.steady(); err != nil {
+			return err
+		}
 	}
 	r.out.Reset()
-	for _, s := range r.chosen {
-		r.out.AddValue(s.t, s.Value)
-	}
 	for _, one := range r.replicas {
 		for _, t := range one.markers {
-			if t, ends := r.endOfAll(t); ends && t <= r.MaxTime {
+			if t, ends := r.endOfAll(t); ends {
 				r.out.Floats = append(r.out.Floats, marker(t))
 			}
 		}
@@ -97,122 +118,114 @@ func (r *reading) choose() error {
 			return err
 		}
 	}
+	if len(r.out.Lengths) == 0 && r.Counter {
+		r.evenOut()
+	}
+	for _, s := range r.chosen {
+		r.out.AddValue(s.t, s.Value)
+	}
 	r.out.Normalize()
 	return nil
 }
 
-// missedNothing reports whether a replica has scraped steadily throughout the selector's span.
-func (r *reading) missedNothing(all []sample, interval int64) bool {
-	if len(all) < 2 {
-		return false
-	}
-	longest := interval + interval/10
-	for i := 1; i < len(all); i++ {
-		if all[i].t-all[i-1].t > longest {
-			return false
-		}
-	}
-	return all[0].t-longest <= r.MinTime && r.MaxTime <= all[len(all)-1].t+longest
+// outpaces reports whether a replica scraped so much more often than a sample's own that it would fill in after each.
+func (one *replica) outpaces(s sample) bool {
+	next := after(one.samples, s.t)
+	return s.interval != unknownInterval && slices.ContainsFunc(one.samples[max(next-1, 0):min(next+1, len(one.samples))], func(o sample) bool {
+		return o.interval != unknownInterval && isGap(s.interval, o.interval) && distance(o.t, s.t) <= o.interval
+	})
 }
 
 // fill appends the chosen samples to dst, with those of another replica without which a scrape would be missing.
 func (r *reading) fill(dst, chosen, other []sample) []sample {
-	next := 0 // of chosen
 	for i, s := range other {
-		for ; next < len(chosen) && chosen[next].t <= s.t; next++ {
-			dst = append(dst, chosen[next])
+		for ; len(chosen) > 0 && chosen[0].t <= s.t; chosen = chosen[1:] {
+			dst = append(dst, chosen[0])
 		}
-		if r.needed(dst, chosen, next, other, i) {
+		if r.needed(dst, chosen, other, i) {
 			dst = append(dst, s)
 		}
 	}
-	return append(dst, chosen[next:]...)
+	return append(dst, chosen...)
 }
 
-// needed reports whether leaving out other[i] would leave a gap of over one and a half intervals.
-// It follows those that are taken, and is before chosen[next].
-func (r *reading) needed(taken, chosen []sample, next int, other []sample, i int) bool {
-	t := other[i].t
-	before, after := int64(math.MinInt64), int64(math.MaxInt64)
-	if len(taken) > 0 {
-		before = taken[len(taken)-1].t
+// neighbour returns a sample or, if there is none, one that is far off on that side.
+func neighbour(samples []sample, i int) *sample {
+	switch {
+	case i < 0:
+		return &longBefore
+	case i >= len(samples):
+		return &longAfter
 	}
-	if next < len(chosen) {
-		after = chosen[next].t
-	}
-	goesOn := i+1 < len(other) && other[i+1].t < after
-	if goesOn {
-		after = other[i+1].t
-	}
-	var room [6]int64
-	spacings := appendSpacings(room[:0], other, i-2, i+2)
-	spacings = appendSpacings(appendSpacings(spacings, chosen, next-2, next-1), chosen, next, next+1)
-	open := after == math.MaxInt64
-	if before == t || len(taken) > 0 && !open && len(spacings) > 0 && !isGap(after-before, slices.Min(spacings)) {
-		return false // as nearly always, and without sorting
-	}
-	// At either end of the span, what counts is whether the other replicas' sample is overdue there.
-	switch interval := intervalOf(spacings); {
-	case len(taken) == 0:
-		return open || goesOn || after-t > interval/10 && after-interval-interval/10 > r.MinTime
-	case open:
-		return taken[len(taken)-1].replica == other[i].replica || t-before > interval/10 && before+interval+interval/10 < r.MaxTime
-	default:
-		return isGap(after-before, interval)
-	}
+	return &samples[i]
 }
 
-// isGap counts one and a half intervals as a gap, whatever the jitter. See thin.
-func isGap(spacing, interval int64) bool { return 100*spacing > 149*interval }
+var (
+	longBefore = sample{t: -1 << 54, interval: unknownInterval}
+	longAfter  = sample{t: 1 << 54, interval: unknownInterval}
+)
 
-// appendSpacings appends the times between those samples from first to last that exist.
-func appendSpacings(dst []int64, samples []sample, first, last int) []int64 {
-	for i := max(first, 0); i < min(last, len(samples)-1); i++ {
-		dst = append(dst, samples[i+1].t-samples[i].t)
+// needed reports whether other[i] stands for a scrape that is missing between the samples that are taken and those that are to come.
+func (r *reading) needed(taken, coming, other []sample, i int) bool {
+	s, earlier, later := &other[i], neighbour(other, i-1), neighbour(other, i+1)
+	before, next := neighbour(taken, len(taken)-1), neighbour(coming, 0)
+	interval := s.interval
+	for _, o := range [...]*sample{before, next} {
+		if distance(o.t, s.t) <= min(s.interval, wideMargin) {
+			interval = min(interval, o.interval)
+		}
 	}
-	return dst
-}
-
-// intervalOf returns one of the shortest of some spacings, since any of the others may span an outage.
-func intervalOf(spacings []int64) int64 {
-	if len(spacings) == 0 {
-		return usualInterval
+	interval = orUsual(interval)
+	if before.t == s.t || !isGap(min(next.t, later.t)-before.t, interval) {
+		return false
 	}
-	slices.Sort(spacings)
-	return spacings[len(spacings)/5]
+	// Servers scrape at different moments. So where a series ends or begins, one of them has a sample beyond the other's, which missed nothing.
+	ends := later.t-s.t > 5*interval/2 || r.replicas[s.replica].markerAfter(s.t) < later.t
+	begins := s.t-earlier.t > 5*interval/2 || r.replicas[s.replica].markerAfter(earlier.t) < s.t
+	withinScrape := func(o, own *sample) bool {
+		if spacing := distance(own.t, s.t); !isGap(spacing, interval) {
+			return distance(o.t, s.t) < spacing
+		}
+		return distance(o.t, s.t) < interval
+	}
+	trails := ends && withinScrape(before, earlier)
+	leads := begins && withinScrape(next, later)
+	return !trails && !leads
 }
 
-// intervalAt returns how often a replica scraped around one of its samples.
-func (one *replica) intervalAt(i int) int64 {
-	var room [4]int64
-	return intervalOf(appendSpacings(room[:0], one.samples, i-2, i+2))
+// after returns the index of the first sample after some time.
+func after(samples []sample, t int64) int {
+	return sort.Search(len(samples), func(i int) bool { return samples[i].t > t })
 }
 
-// after returns the index of the replica's first sample after some time.
-func (one *replica) after(t int64) int {
-	return sort.Search(len(one.samples), func(i int) bool { return one.samples[i].t > t })
+// markerAfter returns the time of the replica's first staleness marker after one of its samples.
+func (one *replica) markerAfter(t int64) int64 {
+	if at, _ := slices.BinarySearch(one.markers, t); at < len(one.markers) {
+		return one.markers[at]
+	}
+	return math.MaxInt64
 }
 
-// endOfAll takes the time of one replica's staleness marker, which may only say that it could not reach the target. It returns
-// when every other has marked the series too, or has missed two scrapes, and reports whether none has had a sample by then.
+// endOfAll takes the time of one replica's staleness marker, which may only say that it could not reach the target. It returns when
+// the replica that is shown has marked the series, and any that never does has missed two scrapes. It reports whether none has had a sample by then.
 func (c *chooser) endOfAll(marked int64) (end int64, ends bool) {
+	shown := neighbour(c.chosen, after(c.chosen, marked)-1)
 	end = marked
 	resumes := int64(math.MaxInt64)
 	for i := range c.replicas {
 		one := &c.replicas[i]
-		next := one.after(marked)
-		if next < len(one.samples) {
-			resumes = min(resumes, one.samples[next].t)
-		}
+		next := after(one.samples, marked)
+		resumes = min(resumes, neighbour(one.samples, next).t)
 		if next == 0 {
 			continue
 		}
-		latest := one.samples[next-1].t
-		until := latest + 2*one.intervalAt(next-1)
-		if at, _ := slices.BinarySearch(one.markers, latest); at < len(one.markers) {
-			until = min(until, one.markers[at])
+		latest := one.samples[next-1]
+		switch own, overdue := one.markerAfter(latest.t), latest.t+2*orUsual(latest.interval); {
+		case own > min(overdue, neighbour(one.samples, next).t):
+			end = max(end, overdue)
+		case latest.replica == shown.replica:
+			end = max(end, own)
 		}
-		end = max(end, until)
 	}
 	return end, end < resumes
 }

@@ -3,11 +3,9 @@ package sources
 import (
 	"bytes"
 	"cmp"
-	"math"
+	"iter"
 	"slices"
 	"unsafe"
-
-	"github.com/prometheus/prometheus/model/value"
 
 	"pail/internal/metrics/series"
 )
@@ -19,44 +17,38 @@ func (r *reading) resolve(h *heldSeries) error {
 	}
 	r.set = append(r.set[:0], h.set...)
 	r.pairs = series.SplitSet(r.pairs[:0], r.set)
+	r.margin = h.margin
 	strands := h.strands
 	for i := range strands {
 		r.show(&strands[i], r.Shown)
 	}
-	var ends map[hidden]int64
-	if r.Stream == series.Samples && severalSenders(strands) {
-		if err := r.tellApart(strands); err != nil {
+	r.spanned = r.withoutMargin(r.spanned[:0], strands)
+	if wanted := r.wantedMargin(strands, r.spanned); wanted > r.margin {
+		return r.putOff(wanted)
+	}
+	var stints map[hidden][]*stint
+	if r.Stream == series.Samples && severalSenders(r.spanned) {
+		var err error
+		if stints, err = r.tellApart(strands); err != nil {
 			return err
 		}
-		if r.lacksContext(strands) {
-			r.putOff(h.set)
-			return nil
-		}
-		ends = r.ends(strands)
-	}
-	if r.only != nil {
-		strands = r.withoutContext(strands)
 	}
 	slices.SortFunc(strands, func(a, b strand) int {
-		return cmp.Or(slices.Compare(a.shown[:], b.shown[:]), compareReplicas(a, b), cmp.Compare(first(a.Points), first(b.Points)))
+		return cmp.Or(slices.Compare(a.shown[:], b.shown[:]), compareReplicas(a, b), cmp.Compare(a.Start, b.Start))
 	})
-	for rest := strands; len(rest) > 0; {
-		var alike []strand
-		alike, rest = cutWhile(rest, func(a, b strand) bool { return a.shown == b.shown })
+	for alike := range runsOf(strands, func(a, b strand) bool { return a.shown == b.shown }) {
 		if err := r.combine(alike); err != nil {
 			return err
 		}
-		if alike[0].shown == (strand{}).shown {
-			r.endBefore(rest)
-		}
-		if alike[0].shown[series.Sender] != "" {
-			r.endSender(alike, ends)
-		}
-		r.label(&alike[0])
-		if r.out.Len() == 0 {
+		if sent := r.out.Between(r.MinTime, r.MaxTime); sent.Len() == 0 {
 			continue
 		}
-		if err := r.emit(&r.out); err != nil {
+		r.markEnds(alike, stints)
+		r.label(&alike[0])
+		r.lone = r.out
+		r.lone.Points = r.out.Between(r.MinTime, r.MaxTime)
+		r.lone.AsStored = len(strands) == 1 && len(r.out.Lengths) == 0
+		if err := r.emit(&r.lone); err != nil {
 			return err
 		}
 	}
@@ -79,13 +71,25 @@ func (r *reading) unpack(strands []strand) error {
 	return nil
 }
 
-// cutWhile splits off the first strand and those after it that are like it.
-func cutWhile(strands []strand, like func(a, b strand) bool) (alike, rest []strand) {
-	n := 1
-	for n < len(strands) && like(strands[0], strands[n]) {
-		n++
+// runsOf yields each run of strands that are like its first.
+func runsOf(strands []strand, like func(a, b strand) bool) iter.Seq[[]strand] {
+	return func(yield func([]strand) bool) {
+		for len(strands) > 0 {
+			n := 1
+			for n < len(strands) && like(strands[0], strands[n]) {
+				n++
+			}
+			if !yield(strands[:n]) {
+				return
+			}
+			strands = strands[n:]
+		}
 	}
-	return strands[:n], strands[n:]
+}
+
+// hidesReplica reports whether another server may stand in for a strand's.
+func (s *strand) hidesReplica() bool {
+	return s.Labels[series.Replica] != s.shown[series.Replica] || s.Labels[series.OperatorReplica] != s.shown[series.OperatorReplica]
 }
 
 func compareReplicas(a, b strand) int {
@@ -143,9 +147,7 @@ func (r *reading) combine(strands []strand) error {
 		return r.join(strands)
 	}
 	r.replicas = r.replicas[:0]
-	for len(strands) > 0 {
-		var replica []strand
-		replica, strands = cutWhile(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 })
+	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 }) {
 		if err := r.join(replica); err != nil {
 			return err
 		}
@@ -158,23 +160,3 @@ func (r *reading) combine(strands []strand) error {
 	r.out.Lengths = slices.CompactFunc(r.out.Lengths, func(a, b series.Float) bool { return a.T == b.T })
 	return r.choose()
 }
-
-// endBefore ends r.out where other series, which have got labels to tell them apart, take over from it.
-// Otherwise it would be counted beside them for as long as a selector looks back.
-func (r *reading) endBefore(others []strand) {
-	if r.Stream != series.Samples {
-		return
-	}
-	end := last(r.out.Points)
-	next := int64(math.MaxInt64)
-	for _, s := range others {
-		if begins := first(s.Points); begins > end && s.Labels[series.Sender] != "" {
-			next = min(next, begins)
-		}
-	}
-	if next != math.MaxInt64 {
-		r.out.Floats = append(r.out.Floats, marker(next))
-	}
-}
-
-func marker(t int64) series.Float { return series.Float{T: t, F: math.Float64frombits(value.StaleNaN)} }

@@ -1,13 +1,5 @@
 package sources
 
-import (
-	"slices"
-
-	"github.com/prometheus/prometheus/model/histogram"
-
-	"pail/internal/metrics/series"
-)
-
 // thin drops a sample beside a failover, if that leaves no gap and there have been too many so far.
 // Servers that scrape half an interval apart would otherwise add half a sample at each failover, and again on the way back.
 func (r *reading) thin() {
@@ -15,21 +7,32 @@ func (r *reading) thin() {
 	all := r.chosen
 	kept := all[:min(1, len(all))]
 	var surplus int64 // by how much the spacings at failovers have been too short
+	latest := longBefore.t
 	for i := 1; i < len(all); i++ {
 		before, s, after := kept[len(kept)-1], all[i], all[min(i+1, len(all)-1)]
 		if before.replica == s.replica && s.replica == after.replica {
 			kept = append(kept, s)
 			continue
 		}
-		interval := min(r.intervalAround(before), r.intervalAround(s), r.intervalAround(after))
+		interval := orUsual(min(before.interval, s.interval, after.interval))
 		interval = (interval + unit/2) / unit * unit
+		if s.t-latest > 2*evenReach*interval { // another query may not see that far back
+			if surplus = 0; after.replica < before.replica {
+				surplus = interval / 2
+			}
+		}
+		latest = s.t
 		lack := func(a, b sample) int64 {
 			if a.replica == b.replica || b.t-a.t > 2*interval {
 				return 0
 			}
 			return interval - (b.t - a.t)
 		}
-		if i+1 < len(all) && 2*(after.t-before.t) <= 3*interval && 10*(surplus+lack(before, s)+lack(s, after)) > 7*interval {
+		excess, longest := surplus+lack(before, s)+lack(s, after), 3*interval/2
+		if 10*excess > 12*interval { // a gap that jitter has made too long does less harm than a second sample too many
+			longest += interval / 100
+		}
+		if i+1 < len(all) && after.t-before.t <= longest && 10*excess > 7*interval {
 			continue
 		}
 		surplus += lack(before, s)
@@ -38,103 +41,52 @@ func (r *reading) thin() {
 	r.chosen = kept
 }
 
-func (c *chooser) intervalAround(s sample) int64 {
-	return c.replicas[s.replica].intervalAt(int(s.index))
-}
+// evenReach is how many samples on each side of a failover share its odd spacing.
+const evenReach = 5
 
-// evenOut spaces a counter's samples evenly around each failover, and interpolates their values.
+// evenOut moves each of a counter's samples around a failover to the mean time of its neighbours, and interpolates its value.
 //
 // Two replicas scrape at different moments, so one spacing there is up to half an interval too long or short.
 // PromQL's rate takes a spacing that is a tenth too long for the end of the series, and would dip by as much as a sixth.
 func (r *reading) evenOut() {
-	const most = 32 // spacings that are changed for one failover
 	all := r.chosen
+	even := append(r.filled[:0], all...)
+	done := 0
 	for i := 1; i < len(all); i++ {
-		if all[i].replica == all[i-1].replica {
+		a, b := &all[i-1], &all[i]
+		if a.replica == b.replica || 20*distance(b.t-a.t, orUsual(b.interval)) <= orUsual(b.interval) || !follows(*a, *b) {
 			continue
 		}
-		interval := r.intervalAround(all[i])
-		smooth := func(i int) bool { return 5*(all[i].t-all[i-1].t) <= 8*interval && level(all[i]) >= level(all[i-1]) }
-		first, last := i-1, i
-		// The stretch grows until its mean spacing is within a twentieth of the interval.
-		uneven := func() bool {
-			regular := int64(last-first) * interval
-			return 20*distance(all[last].t-all[first].t, regular) > regular
+		for done = max(done, i-evenReach); done < min(i+evenReach, len(all)); done++ {
+			even[done] = evened(all, done)
 		}
-		if !uneven() || !smooth(i) {
-			continue
-		}
-		for grown := true; grown && uneven() && last-first < most; {
-			grown = false
-			if first > 0 && smooth(first) {
-				first, grown = first-1, true
-			}
-			if last+1 < len(all) && smooth(last+1) {
-				last, grown = last+1, true
-			}
-		}
-		if n := len(all); last-first == n-1 && n > 2 && uneven() && all[last].t-all[first].t < int64(n-1)*interval {
-			// There are no more samples to spread it over. Spacings that are all too long do no harm.
-			r.chosen = respace(all, int64(n-2))
-			return
-		}
-		respace(all[first:last+1], int64(last-first))
 	}
+	r.chosen, r.filled = even, all
 }
 
-// respace replaces some samples with ones that have so many even spacings between the same ends, and returns those.
-// It changes none if their histograms do not go together.
-func respace(samples []sample, spacings int64) []sample {
-	first, last := samples[0], samples[len(samples)-1]
-	even := slices.Clone(samples[:spacings])
-	next := 1
-	for i := int64(1); i < spacings; i++ {
-		t := first.t + (last.t-first.t)*i/spacings
-		for samples[next].t < t {
-			next++
-		}
-		value, ok := interpolate(samples[next-1], samples[next], t)
-		if !ok {
-			return samples
-		}
-		even[i].t, even[i].Value = t, value
+func evened(all []sample, i int) sample {
+	s := all[i]
+	first, last := i, i
+	for i-first < evenReach && follows(*neighbour(all, first-1), all[first]) {
+		first--
 	}
-	return append(append(samples[:0], even...), last)
-}
-
-// interpolate returns a counter's value at a time between two samples.
-func interpolate(a, b sample, t int64) (v series.Value, ok bool) {
-	part := float64(t-a.t) / float64(b.t-a.t)
-	if t == b.t {
-		return b.Value, true
+	for last-i < evenReach && follows(all[last], *neighbour(all, last+1)) {
+		last++
 	}
-	if a.Histogram == nil && b.Histogram == nil {
-		return series.Value{F: a.F + (b.F-a.F)*part}, true
+	var offsets int64
+	reach := min(evenReach, last-first)
+	for j := i - reach; j <= i+reach; j++ {
+		end := min(max(j, first), last) // beyond which the spacings are mirrored, so that it stays in its place
+		offsets += 2*all[end].t - all[2*end-j].t - s.t
 	}
-	from, to := a.counter(), b.counter()
-	if from == nil || to == nil || from.Schema != to.Schema || from.ZeroThreshold != to.ZeroThreshold ||
-		!slices.Equal(from.CustomValues, to.CustomValues) || len(a.Histogram)+len(b.Histogram) > widest || to.DetectReset(from) {
-		return v, false
+	t := s.t + offsets/int64(2*reach+1)
+	if t == s.t {
+		return s
 	}
-	if _, _, _, err := to.Sub(from); err != nil {
-		return v, false
+	next := after(all, t)
+	a, b := all[next-1], all[next]
+	if v, ok := raised(a.Value, a.Value, b.Value, float64(t-a.t)/float64(b.t-a.t)); ok {
+		s.t, s.Value = t, v
 	}
-	if _, _, _, err := from.Add(to.Mul(part)); err != nil {
-		return v, false
-	}
-	from.CounterResetHint = histogram.UnknownCounterReset
-	return series.Value{Histogram: series.AppendHistogram(nil, from)}, true
-}
-
-// widest is the most bytes of two histograms that are interpolated, which takes quadratic time at worst.
-const widest = 16 << 10
-
-// counter returns the sample's histogram, or nil unless it is a counter's. Its reader reports what is damaged.
-func (s sample) counter() *histogram.FloatHistogram {
-	h, err := series.Blob{Data: s.Histogram}.Histogram()
-	if err != nil || h.CounterResetHint == histogram.GaugeType {
-		return nil
-	}
-	series.MendHistogram(h)
-	return h
+	return s
 }

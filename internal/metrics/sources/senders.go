@@ -2,6 +2,7 @@ package sources
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -12,137 +13,205 @@ import (
 // OTLP senders whose resources or scopes differ, but in nothing that becomes a label, may be
 // one process after another, as at a restart. Those are one series. Or they ran at the same time.
 
-// stint is a stretch of a strand in which its sender did not fall silent.
+// hidden has a value, or none, for each of series.HiddenLabels.
+type hidden = [len(series.HiddenLabels)]string
+
+// stint is a stretch of time in which a sender did not fall silent. All that is not OTLP counts as one sender, which meets no other.
 type stint struct {
-	*strand
+	*strand     // that has its first point
 	first, last int64
 	start       int64 // when it began to count, or zero if it did not say
+	pause       int64 // between its last points
+	// single says that its sender has no other point nearby, and brief that others have lately had only one too.
+	single, brief bool
+	resumes       bool  // its sender is back within the lookback
+	company       int64 // until when it ran beside another
+	end           int64 // when its last point stops counting, or zero
 }
 
-// startLeeway is in milliseconds. A source has its start in whole seconds, and some senders work theirs out anew for each point.
+// due returns when a stint's next point was expected, and silent when it had missed two.
+func (s *stint) due() int64    { return s.last + s.pause }
+func (s *stint) silent() int64 { return s.last + 5*s.pause/2 }
+
+// startLeeway is there since a source has its start in whole seconds, and some senders work theirs out anew for each point.
 const startLeeway = 1000
 
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // meets reports whether the sender of s was running beside that of an earlier stint.
-// Brief says that processes of this series are known to end after one point.
-func (s stint) meets(earlier stint, brief bool) bool {
+func (s *stint) meets(earlier *stint) bool {
 	const soon = 30_000 // half of OTLP's usual interval
 	switch {
+	case s.Labels == earlier.Labels || s.Labels[series.Sender] == "" || earlier.Labels[series.Sender] == "":
+		return false
 	case s.first <= earlier.last:
 		return true
 	case s.start != 0 && distance(s.start, earlier.start) > startLeeway:
 		return s.start+startLeeway <= earlier.last
 	case s.Labels[series.Scope] != earlier.Labels[series.Scope]:
-		return true // a process has several scopes, and seldom renames one
+		// A process has several scopes. One was renamed only if it has missed its turn for good.
+		return s.start != 0 && !s.hasDeltas() || earlier.resumes || s.last < earlier.due()+earlier.pause/10
 	}
 	// A process has followed another, or its attributes have changed. But the first points of two cannot alternate yet.
-	return !brief && s.Len() == 1 && earlier.Len() == 1 && s.first-earlier.last <= soon && !s.hasDeltas()
+	return s.single && earlier.single && !s.brief && s.first-earlier.last <= soon && !s.hasDeltas()
 }
 
-func (s *strand) hasDeltas() bool { return len(s.Blobs) > 0 && series.SharesTime(s.Blobs[0].Data) }
+func (s *strand) hasDeltas() bool {
+	return slices.ContainsFunc(s.Blobs, func(b series.Blob) bool { return series.SharesTime(b.Data) })
+}
 
 func severalSenders(strands []strand) bool {
-	one := ""
-	for i := range strands {
-		switch sender := strands[i].Labels[series.Sender]; {
-		case one == "":
-			one = sender
-		case sender != "" && sender != one:
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(strands, func(s strand) bool { return s.Labels[series.Sender] != strands[0].Labels[series.Sender] })
 }
 
-// tellApart gives labels to the strands of senders that ran at the same time.
-func (r *reading) tellApart(strands []strand) error {
-	scopes, senders, err := r.collisions(r.stintsOf(strands))
+// tellApart gives labels to the strands of senders that ran at the same time, and returns the stints of each source.
+func (r *reading) tellApart(strands []strand) (map[hidden][]*stint, error) {
+	slices.SortFunc(strands, func(a, b strand) int {
+		return cmp.Or(compareReplicas(a, b), slices.Compare(a.Labels[:], b.Labels[:]), cmp.Compare(a.Start, b.Start))
+	})
+	bySource := map[hidden][]*stint{}
+	found := collisions{senders: map[string]bool{}, inSpan: map[string]bool{}}
+	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 }) {
+		var stints []*stint
+		for sender := range runsOf(replica, func(a, b strand) bool { return a.Labels == b.Labels }) {
+			bySource[sender[0].Labels] = r.stintsOf(sender)
+			stints = append(stints, bySource[sender[0].Labels]...)
+		}
+		slices.SortStableFunc(stints, func(a, b *stint) int {
+			return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.start, b.start))
+		})
+		for _, s := range stints {
+			if s.first <= r.MaxTime && r.MinTime <= s.due() {
+				found.inSpan[s.Labels[series.Sender]] = true
+			}
+		}
+		markBrief(stints)
+		if err := cmp.Or(found.add(r.ctx, stints), r.findEnds(stints)); err != nil {
+			return nil, err
+		}
+	}
 	for i := range strands {
 		s := &strands[i]
-		if scopes {
+		if found.scopes {
 			r.show(s, 1<<series.Scope)
 		}
-		if senders[s.Labels[series.Sender]] || scopes && r.hasLabel(series.Scope) {
+		if found.senders[s.Labels[series.Sender]] || found.scopes && r.hasLabel(series.Scope) {
 			r.show(s, 1<<series.Sender)
 		}
 	}
-	return err
+	return bySource, nil
 }
 
-// collisions reports whether two scopes ran at the same time, and which senders did so with another of their scope.
-func (r *reading) collisions(stints []stint) (scopes bool, senders map[string]bool, err error) {
-	senders = map[string]bool{}
-	brief := hasBriefSender(stints)
-	var latest []stint // of each sender so far
+// collisions says whether two scopes ran at the same time, and which senders did so with another of their scope.
+// Only those count that ran in the selector's span.
+type collisions struct {
+	scopes          bool
+	senders, inSpan map[string]bool
+}
+
+// add looks at some stints, which are in order, and sets their company.
+func (c *collisions) add(ctx context.Context, stints []*stint) error {
+	var latest []*stint // of each sender so far
 	for _, s := range stints {
-		own := -1
-		sender := s.Labels[series.Sender]
-		for i := range latest {
-			switch earlier := &latest[i]; {
-			case compareReplicas(*s.strand, *earlier.strand) != 0:
-			case earlier.Labels[series.Sender] == sender:
-				own = i
-			case !s.meets(*earlier, brief):
+		latest = slices.DeleteFunc(latest, func(o *stint) bool { return o.Labels == s.Labels })
+		for _, earlier := range latest {
+			if !s.meets(earlier) {
+				continue
+			}
+			s.company, earlier.company = max(s.company, earlier.due()), max(earlier.company, s.due())
+			switch one, other := s.Labels[series.Sender], earlier.Labels[series.Sender]; {
+			case !c.inSpan[one] || !c.inSpan[other]:
 			case earlier.Labels[series.Scope] != s.Labels[series.Scope]:
-				scopes = true
+				c.scopes = true
 			default:
-				senders[sender], senders[earlier.Labels[series.Sender]] = true, true
+				c.senders[one], c.senders[other] = true, true
 			}
 		}
-		if own < 0 {
-			latest = append(latest, s)
-		} else if s.last > latest[own].last {
-			latest[own] = s
-		}
-		if err := sched.Yield(r.ctx); err != nil {
-			return false, nil, err
+		latest = append(latest, s)
+		if err := sched.Yield(ctx); err != nil {
+			return err
 		}
 	}
-	return scopes, senders, nil
+	return nil
 }
 
-// hasBriefSender reports whether a sender of one point would by now have sent its second.
-func hasBriefSender(stints []stint) bool {
-	i := slices.IndexFunc(stints, func(s stint) bool { return s.Len() == 1 })
-	return i >= 0 && stints[len(stints)-1].first-stints[i].last > usualInterval
+// markBrief finds the single points that lie among others, whose senders would by then have sent a second.
+func markBrief(stints []*stint) {
+	var times []int64
+	for _, s := range stints {
+		if s.single {
+			times = append(times, s.first)
+		}
+	}
+	anyBetween := func(from, to int64) bool {
+		i, _ := slices.BinarySearch(times, from)
+		return i < len(times) && times[i] <= to
+	}
+	for _, s := range stints {
+		s.brief = anyBetween(s.first-lookback, s.first-usualInterval-1) || anyBetween(s.first+usualInterval+1, s.first+lookback)
+	}
 }
 
-// stintsOf returns the stints of OTLP's strands, in order. A silence is three times a strand's usual spacing.
-func (r *reading) stintsOf(strands []strand) (stints []stint) {
-	var spacings []int64
+// stintsOf returns those of one sender, which has a strand for each start time.
+func (r *reading) stintsOf(strands []strand) (stints []*stint) {
+	var sent []sending
 	for i := range strands {
-		s := &strands[i]
-		if s.Labels[series.Sender] == "" {
-			continue
-		}
-		times := r.timesOf(s.Points)
-		spacings = spacings[:0]
-		for i := 1; i < len(times); i++ {
-			spacings = append(spacings, times[i].T-times[i-1].T)
-		}
-		slices.Sort(spacings)
-		for i, at := range times {
-			if i == 0 || at.T-times[i-1].T > 3*spacings[(len(spacings)-1)/2] {
-				stints = append(stints, stint{strand: s, first: at.T, start: s.startAt(at.T)})
-			}
-			stints[len(stints)-1].last = at.T
+		for _, at := range r.timesOf(strands[i].Points) {
+			sent = append(sent, sending{at.T, &strands[i]})
 		}
 	}
-	slices.SortFunc(stints, func(a, b stint) int {
-		return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.start, b.start), slices.Compare(a.Labels[:], b.Labels[:]))
-	})
+	slices.SortStableFunc(sent, func(a, b sending) int { return cmp.Compare(a.t, b.t) })
+	sent = slices.CompactFunc(sent, func(a, b sending) bool { return a.t == b.t })
+	s := new(stint)
+	for i, at := range sent {
+		if i == 0 || at.t > s.silent() {
+			s.resumes = at.t-s.last <= lookback
+			s = &stint{strand: at.strand, first: at.t, start: at.startAt(at.t)}
+			stints = append(stints, s)
+		}
+		pause := pauseAt(sent, i)
+		s.last, s.pause, s.single = at.t, cmp.Or(pause, lookback), pause == 0
+	}
 	return stints
+}
+
+// sending is the time of a point.
+type sending struct {
+	t int64
+	*strand
+}
+
+// pauseAt returns one of the longer spacings around a point, but not that of a rare silence. It is zero if no other point is near.
+func pauseAt(sent []sending, i int) int64 {
+	const around, near = 4, wideMargin / 2
+	spacings := make([]int64, 0, 2*around)
+	for j := max(i-around, 0); j < min(i+around, len(sent)-1); j++ {
+		if sent[i].t-sent[j].t <= near && sent[j+1].t-sent[i].t <= near {
+			spacings = append(spacings, sent[j+1].t-sent[j].t)
+		}
+	}
+	if len(spacings) == 0 {
+		return 0
+	}
+	slices.Sort(spacings)
+	return spacings[len(spacings)*5/8]
 }
 
 // startAt returns when the sender began to count what it sent for some time, or zero.
 func (s *strand) startAt(t int64) int64 {
-	if at := s.Between(t, t).Blobs; len(at) > 0 && at[0].Wraps() {
-		if w, _ := at[0].Unwrap(); w.Length > 0 { // join reports what is damaged
-			return t - time.Duration(w.Length).Milliseconds()
-		}
+	if at := s.Between(t, t).Blobs; len(at) > 0 && lengthOf(at[0]) > 0 {
+		return t - lengthOf(at[0])
 	}
 	return s.Start * 1000
+}
+
+// lengthOf returns that of a delta's interval, or zero.
+func lengthOf(b series.Blob) int64 {
+	if !b.Wraps() {
+		return 0
+	}
+	w, _ := b.Unwrap() // join reports what is damaged
+	return time.Duration(w.Length).Milliseconds()
 }
 
 // timesOf returns a float for each time of some points, until the next call. Their values mean nothing.

@@ -8,7 +8,8 @@
 //  3. What still looks like the samples of two senders is marked, for a warning (mixed.go).
 //  4. Of the replicas of a Prometheus pair, the first counts, and the others fill its gaps (replicas.go).
 //
-// Each step depends only on the points in the selector's span, or just before it, and not on when they came or where they lie.
+// What becomes of a point depends only on the points near it in time (context.go), and not on the selector's
+// span, on when they came or on where they lie. Only the labels of step 1, and the warnings, go by the span.
 package sources
 
 import (
@@ -45,13 +46,22 @@ func (r Reader) Scan(ctx context.Context, s series.Selector, visit series.VisitO
 	if err != nil {
 		return err
 	}
-	later, err := first.read(first.Selector, visit)
-	if err != nil || later == nil {
-		return err
+	if s = first.Selector; s.Needs != nil {
+		s.Needs = func(p series.Pair) bool { return first.Needs(p) || p.IsSource() }
 	}
-	first.only = later
-	_, err = first.read(first.withContext(), visit)
-	return err
+	for {
+		later, err := first.read(s, visit)
+		if err != nil || later.margins == nil {
+			return err
+		}
+		bytes := int64(putOffBytes * len(later.margins))
+		if err := r.Charge(bytes); err != nil {
+			return err
+		}
+		defer func() { _ = r.Charge(-bytes) }() // giving back cannot fail
+		first.only = later
+		s = later.selector(first.Selector)
+	}
 }
 
 // read gives each worker a copy of r, and returns the series that they put off.
@@ -65,7 +75,7 @@ func (r *reading) read(s series.Selector, visit series.VisitOn) (later putOff, e
 			}
 		}
 	}()
-	return nil, r.Stored(r.ctx, s, func(ctx context.Context, worker int, batch series.Batch) error {
+	return putOff{}, r.Stored(r.ctx, s, func(ctx context.Context, worker int, batch series.Batch) error {
 		own := readings[worker]
 		if own == nil {
 			own = new(*r)
@@ -92,8 +102,9 @@ type reading struct {
 	visit           series.Visit
 	sources         map[string]*series.Source // by their pairs
 
-	// later is the series that the first scan puts off, and only is the same during the second.
+	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
+	margin      int64 // with which the current series has been read
 
 	name, job string
 	bySet     map[string]int
@@ -102,9 +113,10 @@ type reading struct {
 
 	bytes, charged int64
 	codec          series.Codec
-	set            []byte
+	set, spelled   []byte
+	spanned        []strand // without their margins
 	pairs          []series.Pair
-	lone, out      series.Series // that needs no work, and that has had it
+	lone, out      series.Series // that is visited, and that is being worked on
 	joiner
 	chooser
 	times, unpacked []series.Float
@@ -114,6 +126,7 @@ type reading struct {
 // heldSeries is the strands that have one set of labels.
 type heldSeries struct {
 	set     string
+	margin  int64
 	strands []strand
 }
 
@@ -144,13 +157,14 @@ func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit
 func (r *reading) hold(bytes int) error {
 	const chargeStep = 256 << 10
 	r.bytes += int64(bytes)
-	if r.bytes < r.charged+chargeStep {
+	held := r.bytes + int64(putOffBytes*len(r.later.margins))
+	if held < r.charged+chargeStep {
 		return nil
 	}
-	if err := r.Charge(r.bytes - r.charged); err != nil {
+	if err := r.Charge(held - r.charged); err != nil {
 		return err
 	}
-	r.charged = r.bytes
+	r.charged = held
 	return nil
 }
 
@@ -173,8 +187,8 @@ func (r *reading) take(s *series.Series) error {
 		}
 	}
 	sourced := series.HasSource(s.Pairs)
-	if r.only == nil && !s.Siblings && (!sourced || r.Shown == 0) && !slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
-		r.lone = series.Series{Name: s.Name, Job: s.Job, Pairs: s.Pairs, Points: s.Points, Columns: s.Columns, AsStored: !sourced}
+	if r.only.margins == nil && !s.Siblings && (!sourced || r.Shown == 0 && !s.Pairs[0].NamesReplica()) && !slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
+		r.lone = series.Series{Name: s.Name, Job: s.Job, Pairs: s.Pairs, Points: s.Points, Columns: s.Columns, AsStored: true}
 		if sourced {
 			r.lone.Pairs = s.Pairs[1:]
 		}
@@ -235,8 +249,12 @@ func (r *reading) keep(source *series.Source, points series.Points) error {
 	const seriesBytes, strandBytes, mostPlain = 96, 288, 256 << 10
 	size := strandBytes
 	r.set = series.AppendSet(r.set[:0], r.pairs)
-	if r.only != nil && !r.only[r.name][[2]string{r.job, string(r.set)}] {
-		return nil
+	var margin int64
+	if r.only.margins != nil {
+		margin = r.only.margins[r.key()]
+		if points = points.Between(widened(r.Selector, margin)); margin == 0 || points.Len() == 0 {
+			return nil
+		}
 	}
 	at, known := r.bySet[string(r.set)]
 	if !known {
@@ -244,7 +262,7 @@ func (r *reading) keep(source *series.Source, points series.Points) error {
 			r.bySet = map[string]int{}
 		}
 		at = len(r.held)
-		r.held = append(r.held, heldSeries{set: string(r.set)})
+		r.held = append(r.held, heldSeries{set: string(r.set), margin: margin})
 		r.bySet[r.held[at].set] = at
 		size += seriesBytes + len(r.set)
 	}

@@ -105,7 +105,9 @@ func (sc *scanner) visit(p *Pinned, g *pinnedGroup, slot int, numbers []byte, vi
 	sc.lacking.stale = true
 	s.Name, s.Job = g.family.name, g.service.job
 	s.Siblings = g.strands == series.Scattered || g.strands == series.Keyed && (f.Sought != nil || sc.siblings.mayHave(g.ids[slot]))
-	s.Pairs = g.appendPairs(s.Pairs[:0], numbers, &sc.needed, f.NeedsOf(s))
+	f.SetPairs(s, func(dst []series.Pair, needs func(series.Pair) bool) []series.Pair {
+		return g.appendPairs(dst, numbers, &sc.needed, needs)
+	})
 	return visit(s)
 }
 
