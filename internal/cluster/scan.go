@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,9 @@ func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []
 	}
 	useless := func(w commit.Writer) bool { return tried(w.Node) || c.Health.State(w.Node) == health.Dead }
 	nodes := slices.DeleteFunc(c.balancer.order(shardID{req.Kind, s.Keys.Lo}, serving, req.Keys, near), useless)
+	if req.Hold > 0 { // so that every round goes to the replica that holds its snapshot
+		slices.SortFunc(nodes, func(a, b commit.Writer) int { return cmp.Compare(a.Node, b.Node) })
+	}
 	if len(nodes) > 0 {
 		return nodes
 	}
@@ -176,6 +180,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		MaxBytes:           req.Sched.MaxBytes,
 		OnTrial:            req.Sched.OnTrial,
 		Uncached:           req.Uncached,
+		HoldNanoseconds:    int64(req.Hold),
 	}
 }
 
@@ -192,6 +197,7 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Timeout:  time.Duration(in.TimeoutNanoseconds),
 		Body:     in.Body,
 		Uncached: in.Uncached,
+		Hold:     time.Duration(in.HoldNanoseconds),
 		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, OnTrial: in.OnTrial, MaxBytes: in.MaxBytes},
 	}
 	if len(snapshot.B) > 0 {

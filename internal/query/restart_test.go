@@ -111,3 +111,32 @@ func TestAQueryThatIsCrowdedOutAtEveryStartIsToldOfMemory(t *testing.T) {
 	}
 	require.Equal(t, shard.ErrOvertaken, readAny(t, oneCommit, func(bool, time.Duration) error { return shard.ErrOvertaken }))
 }
+
+// flushing is shards whose scans take so long that a flush follows each.
+type flushing struct {
+	scans     int
+	heldUntil time.Time
+}
+
+func (f *flushing) Scan(_ context.Context, req shard.Request) ([]byte, error) {
+	if f.scans++; f.scans%2 == 1 {
+		f.heldUntil = time.Now().Add(req.Hold)
+	} else if time.Now().After(f.heldUntil) {
+		return nil, shard.ErrOvertaken
+	}
+	time.Sleep(10 * time.Second)
+	return nil, nil
+}
+
+func TestAQueryOfTwoSlowRoundsHasItsSnapshotHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := newReader(t, oneCommit, new(flushing)).Read(t.Context(), signal.Query{Keys: keys.All}, func(ctx context.Context, s signal.Scanner) error {
+			_, err := s.Scan(ctx, keys.All, nil)
+			if err == nil {
+				_, err = s.Scan(ctx, keys.All, nil)
+			}
+			return err
+		})
+		require.NoError(t, err)
+	})
+}

@@ -255,7 +255,8 @@ type Inherited interface {
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.
 //
 // A scan pins what it needs as soon as it arrives. A query that needs several
-// scans starts them together, so that compaction cannot overtake it.
+// scans starts them together, so that compaction cannot overtake it. If one scan must
+// follow another and is overtaken, the query starts again, and the shards then hold its snapshot.
 type Scanner interface {
 	// Pieces returns the ranges, in order, into which Scan divides r.
 	// The division does not change during a query.

@@ -2138,9 +2138,11 @@ type Scan struct {
 	MaxBytes int64  `protobuf:"varint,8,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	OnTrial  bool   `protobuf:"varint,9,opt,name=on_trial,json=onTrial,proto3" json:"on_trial,omitempty"`
 	// This is signal.View's.
-	Uncached      bool `protobuf:"varint,15,opt,name=uncached,proto3" json:"uncached,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Uncached bool `protobuf:"varint,15,opt,name=uncached,proto3" json:"uncached,omitempty"`
+	// This is shard.Request's Hold.
+	HoldNanoseconds int64 `protobuf:"varint,20,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Scan) Reset() {
@@ -2241,6 +2243,13 @@ func (x *Scan) GetUncached() bool {
 		return x.Uncached
 	}
 	return false
+}
+
+func (x *Scan) GetHoldNanoseconds() int64 {
+	if x != nil {
+		return x.HoldNanoseconds
+	}
+	return 0
 }
 
 // Scanned is followed by the signal's own reply, if the outcome is ANSWERED.
@@ -2509,7 +2518,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12&\n" +
 	"\x0frows_per_second\x18\x03 \x01(\x01R\rrowsPerSecond\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xa4\x02\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xcf\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2520,7 +2529,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x04long\x18\a \x01(\bR\x04long\x12\x1b\n" +
 	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x19\n" +
 	"\bon_trial\x18\t \x01(\bR\aonTrial\x12\x1a\n" +
-	"\buncached\x18\x0f \x01(\bR\buncached\"\xc8\x02\n" +
+	"\buncached\x18\x0f \x01(\bR\buncached\x12)\n" +
+	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\"\xc8\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
