@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/lab/fleet"
+	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
@@ -55,6 +57,57 @@ func TestDuckDBCountsTheSameRows(t *testing.T) {
 	more := pailCounts(newReader(t, cluster.URLs(launch.Query)[0], "default"))
 	t.Logf("and then %+v", more)
 	awaitCounts(t, cluster, more)
+}
+
+// countInSQL sends each of some requests, and a sample, and returns what the documented views count once the blocks have so many lines and spans.
+func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []string) (got counts) {
+	cluster := launchtest.Start(t, launch.Config{Ingesters: 1, Queriers: 1, NodeArgs: []string{"--compact-interval", "1s", "--flush-interval", "10ms"}})
+	second := strconv.FormatInt(time.Now().Unix(), 10)
+	send := func(path, form string, parts ...string) {
+		for _, part := range parts {
+			body := strings.ReplaceAll(fmt.Sprintf(form, part), "NOW", second)
+			response, err := http.Post(cluster.URLs(launch.Ingest)[0]+path, "application/json", strings.NewReader(body))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Less(t, response.StatusCode, 300)
+		}
+	}
+	send("/v1/metrics", `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[%s]}]}]}`, `{"name":"m","gauge":{"dataPoints":[{"timeUnixNano":"NOW000000000","asInt":1}]}}`)
+	send("/loki/api/v1/push", `{"streams":[{"stream":{"app":"a"},"values":[%s]}]}`, pushes...)
+	send("/v1/traces", `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"`+strings.Repeat("1", 32)+`","spanId":"1111111111111111","startTimeUnixNano":"NOW000000000"%s}]}]}]}`, spans...)
+	await(t, "the blocks held every row", func() bool {
+		dir, ok := copyLiveBlocks(t, cluster)
+		list, err := os.ReadFile(filepath.Join(dir, "files.json"))
+		require.NoError(t, err)
+		var files []struct {
+			Signal string
+			Rows   int
+		}
+		require.NoError(t, json.Unmarshal(list, &files))
+		rows := map[string]int{}
+		for _, f := range files {
+			rows[f.Signal] += f.Rows
+		}
+		if ok = ok && rows["logs"] == storedLines && rows["traces"] == storedSpans; ok {
+			require.NoError(t, json.Unmarshal([]byte(run(t, nil, python(t), "testdata/count.py", dir)), &got))
+		}
+		return ok
+	})
+	return got
+}
+
+func TestDuckDBCountsLinesThatAShipperSendsAgainOnce(t *testing.T) {
+	const fine, coarse = `["NOW000000001","x"]`, `["NOW000000000","x"]`
+	pushes := []string{fine + "," + fine + "," + coarse, fine + "," + coarse + `,["NOW000000001","x",{"user":"u"}],["NOW000000002","x"]`}
+	require.Equal(t, 6, countInSQL(t, 7, 1, pushes, []string{""}).Logs)
+}
+
+func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
+	if known.Bug(t, "K19") {
+		return
+	}
+	spans := []string{"", `,"attributes":[{"key":"try","value":{"intValue":2}}]`}
+	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, spans).Spans)
 }
 
 func post(t *testing.T, node string, workload *fleet.Fleet, w fleet.Write) (rows int) {

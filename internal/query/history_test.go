@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
+	"pail/lab/known"
 )
 
 func TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone(t *testing.T) {
@@ -43,19 +44,35 @@ func TestACursorOfAnEarlierVersionIsAGap(t *testing.T) {
 	}
 }
 
-func TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound(t *testing.T) {
+// rebuild returns what a repair makes of one block of each of some writers, all with the same lines.
+func rebuild(now int64, writers ...uint64) *catalog.Checkpoint {
 	note := signal.Arrivals{Epochs: signal.Epochs{First: 1, Last: 5}}.Note()
-	rebuild := func(now int64, writers ...uint64) *catalog.Checkpoint {
-		found := catalog.Inventory{Now: time.Unix(now, 0)}
-		for _, lane := range writers {
-			b := catalog.Block{}
-			b.ID.Lane = lane
-			b.Kind = signal.Logs
-			b.Note = note
-			found.Blocks = append(found.Blocks, b)
-		}
-		return new(catalog.Remains).Rebuild(found, rand.Uint64)
+	found := catalog.Inventory{Now: time.Unix(now, 0)}
+	for _, lane := range writers {
+		b := catalog.Block{}
+		b.ID.Lane = lane
+		b.Kind = signal.Logs
+		b.Note = note
+		found.Blocks = append(found.Blocks, b)
 	}
+	return new(catalog.Remains).Rebuild(found, rand.Uint64)
+}
+
+func TestBugAnAnchorDoesNotRestOnALoneBlockThatWasNeverRecorded(t *testing.T) {
+	if known.Bug(t, "TAI-9") {
+		return
+	}
+	require.False(t, anchorOf(rebuild(1e9, 1)).holdsIn(rebuild(2e9)), "a store without the block may have numbered its epochs again")
+}
+
+func TestBugAnAnchorHoldsAfterARepairThatLostNoLine(t *testing.T) {
+	if known.Bug(t, "TAI-9") {
+		return
+	}
+	require.True(t, anchorOf(rebuild(1e9, 1, 2)).holdsIn(rebuild(2e9, 2)), "the other writer's block has every line")
+}
+
+func TestAnAnchorDoesNotRestOnOneOfTwoWritersOfWhatARepairFound(t *testing.T) {
 	a := anchorOf(rebuild(1e9, 1, 2))
 	require.False(t, a.holdsIn(rebuild(2e9)), "the first writer may have recorded nothing")
 	require.True(t, a.holdsIn(rebuild(2e9, 1)), "the block is there")

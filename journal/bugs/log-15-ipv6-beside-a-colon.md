@@ -1,6 +1,6 @@
 # LOG-15: `|= ip(...)` missed an IPv6 address beside a colon
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -18,3 +18,5 @@ A run that is itself an address, such as `add:2001:db8::1` or `2001:db8::1:80`, 
 **Tried against the fix.** It still missed an address beside a word of hex letters (`added:2001:db8::1`, `2001:db8::1:added`), or beside dots (`source.2001:db8::1`, `2001:db8::1...done`). Now a dot belongs to a run only between digits, and what is too long for a group is a word. `TestAnIPv6AddressIsFoundAmongPunctuation` has these cases, and was seen to fail on them.
 
 That in turn missed an address beside a dotted name whose nearest part is hex (`host.db:2001:db8::1`, `2001:db8::1:db.host`). A word may now go on across one dot. The same test has these cases, and failed on them.
+
+**What is left.** `ip("2001:db8::1")` misses `2001:db8::1:80` and `add:2001:db8::1`. One program writes those for that address with a port or after a word, and another for two other valid addresses, so no filter is right for both. `TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt` in internal/logs shows it.

@@ -1,6 +1,6 @@
 # LOG-17: SQL could not find metadata whose names differed only in case
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -16,3 +16,5 @@ Status: fixed
 Two blocks may choose different spellings, and an engine that joins blocks by name then shows both in one column.
 
 **Tried against the fix.** 150 random histories of log flushes and merges, with four spellings of one name and two of another. No block had columns that differed only in case, and every line kept its metadata. Spans and DuckDB were not tried again.
+
+**What is left.** Two blocks may give a column to different spellings of a name, which DuckDB then shows as one column. Only a change to the documented names of columns would mend it, and only for new blocks. `TestBugSQLCanTellTheColumnsOfTwoBlocksApart` in internal/logs shows it.

@@ -1,6 +1,6 @@
 # LOG-7: a large trace was acknowledged, could not be read, and failed the searches near it
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -39,3 +39,5 @@ A client of HTTP/1.0, as some proxies are, took a cut protobuf reply for a whole
 Such a reply now ends with a byte that makes it malformed. `TestACutReplyIsMalformedForAClientOfHTTP10` was seen to fail without that.
 
 For 50 s, two clients read about 100,000 spans of three traces in sections, by search and by ids, while writes, retries, flushes and merges went on. In all 47 answers each write was whole or absent, and none that had been acknowledged before was absent.
+
+**What is left.** A trace that is read in sections is cut off if more spans arrive in one section than its sketch can tell, and one with over a million spans of one start may pass the two minutes of a query. `TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive` in internal/traces shows the first.

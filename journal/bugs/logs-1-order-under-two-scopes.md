@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Each scope is a group of its own, and entries were ordered by group before their place in the write. Lines without a time were stamped group by group.
 
 **Fix.** Entries are ordered by write and then by place, which mends what is stored too. A write with neither times nor a key is stamped in the order sent.
-One that may be a retry is still stamped group by group, which K21 keeps: its lines must get the times that an earlier release gave them, or they count twice.
+One that may be a retry is still stamped group by group, which [K21](k21-lines-of-one-time-change-their-order.md) keeps: its lines must get the times that an earlier release gave them, or they count twice.
 
 **Test.** `TestLinesKeepTheirOrderUnderSeveralScopes` in internal/logs.
 

@@ -1,6 +1,6 @@
 # TAI-6: each live tail came to hold megabytes that were in no account
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -15,3 +15,5 @@ Status: fixed
 **Cost.** If a line is lost from the store and then written again, a tail may send it again, unless it is among those last groups. `Follow` still remembers as many as before, in the client.
 
 **Tried against the fix.** Tails that remember no group at all went through kills, pauses, retries and merges with three new seeds, and sent each line once.
+
+**What is left.** A line that has expired or been lost, and is then written again, is sent again. Nothing in the store remembers it, so the tail would have to remember every line for ever. `TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired` in internal/logs shows it.

@@ -1,6 +1,6 @@
 # TAI-9: long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a run of the simulator.
 
@@ -36,3 +36,5 @@ Tails went on, with each line once, after merges and a repair: without the check
 To keep every term would not outlast a repair that finds no checkpoint, and to refuse all older cursors would bring back [TAI-2](tai-2-a-tail-that-is-away-closes.md) for every repair.
 
 **Tried against the first fix.** In the simulator, a tail resumed after 34 restarts of all nodes, and after repairs that lost nothing: without the checkpoint or the whole catalog, with its lanes retired 15 minutes before, and at a node that had been paused or could not read the checkpoint. It was never closed, and sent each line once.
+
+**What is left.** A catalog does not say which of the blocks that a repair found were recorded. So an anchor can rest on a lone one that was not, and a tail could then skip lines after a restore. And a tail can close after a repair that lost none of its lines. To doubt more blocks trades the first for the second. `TestBugAnAnchorDoesNotRestOnALoneBlockThatWasNeverRecorded` and `TestBugAnAnchorHoldsAfterARepairThatLostNoLine` in internal/query show both on the anchor.

@@ -1,0 +1,126 @@
+package logs
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pcommon"
+	"go.opentelemetry.io/collector/pdata/plog"
+
+	"pail/internal/columns"
+	"pail/internal/logs/group"
+	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/syntax"
+	"pail/lab/known"
+)
+
+func TestBugARetryWithNeitherTimesNorAKeyCountsOnce(t *testing.T) {
+	if known.Bug(t, "K10") {
+		return
+	}
+	s := newQueried(t)
+	for range 2 {
+		s.push("", line{service("s"), nil, 0, "paid"})
+	}
+	require.Equal(t, []string{"paid"}, s.search(ofS))
+}
+
+func TestBugLinesOfWholeMillisecondsThatAreSentAgainCountOnce(t *testing.T) {
+	if known.Bug(t, "K11") {
+		return
+	}
+	s, file := newQueried(t), []line{{service("s"), nil, epoch, "one"}, {service("s"), nil, epoch + 1e6, "two"}}
+	s.push("", file[:1]...)
+	s.push("", file...)
+	require.Equal(t, []string{"one", "two"}, s.search(ofS))
+}
+
+func TestBugARealRepeatInAnotherPushIsKept(t *testing.T) {
+	if known.Bug(t, "W1") {
+		return
+	}
+	s, paid := newQueried(t), line{service("s"), nil, epoch + 1, "paid"}
+	s.push("", paid, line{service("s"), nil, epoch + 5, "first"})
+	s.push("", paid, line{service("s"), nil, epoch + 6, "second"})
+	require.Equal(t, 2, s.count(ofS+` |= "paid"`))
+}
+
+func TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce(t *testing.T) {
+	if known.Bug(t, "K17") {
+		return
+	}
+	export := plog.NewLogs()
+	resource := export.ResourceLogs().AppendEmpty()
+	require.NoError(t, resource.Resource().Attributes().FromRaw(map[string]any{"service.name": "s", "pail.labels": "zone", "zone": "a"}))
+	resource.ScopeLogs().AppendEmpty().LogRecords().AppendEmpty().SetTimestamp(pcommon.Timestamp(epoch))
+	pair := func(pairs []byte, name, value string) []byte {
+		return group.AppendPair(pairs, []byte(name), []byte(value))
+	}
+
+	s := newStore(t, nil)
+	s.commit(group.Build(sourceOf("t", "", nil), func(b *group.Builder) error { // as b2bf69e did, which knew no pail.labels
+		require.NoError(t, b.Begin(pair(nil, "service_name", "s"), pair(pair(nil, "pail_labels", "zone"), "zone", "a")))
+		return b.Add(group.Row{Time: uint64(epoch), Pairs: pair(nil, "detected_level", "unknown")})
+	}))
+	s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+	require.Len(t, s.read("t", always()), 1)
+}
+
+func TestBugLinesOfOneTimeKeepTheirOrderThoughIngestersClocksDiffer(t *testing.T) {
+	if known.Bug(t, "K21") {
+		return
+	}
+	s := newQueried(t)
+	s.push("", line{service("s"), nil, epoch, "first"})
+	s.arrival = s.arrival.Add(-time.Second)
+	s.push("", line{service("s"), nil, epoch, "second"})
+	require.Equal(t, []string{"first", "second"}, s.search(ofS))
+}
+
+func TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired(t *testing.T) {
+	if known.Bug(t, "TAI-6") {
+		return
+	}
+	s, sent := newQueried(t), line{service("s"), nil, epoch, "paid"}
+	query := s.parse(ofS).(*syntax.LogQuery)
+	s.push("", sent)
+	follower := logql.Follow(query, 0, 100)
+	require.Len(t, s.poll(follower), 1)
+	s.flush()
+	require.NoError(t, s.Merge(t.Context(), func(string) int64 { return math.MaxInt64 }))
+	s.push("", sent)
+	require.Empty(t, s.poll(logql.Resume(query, follower.Cursor())))
+}
+
+func TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt(t *testing.T) {
+	if known.Bug(t, "LOG-15") {
+		return
+	}
+	s := newQueried(t)
+	s.push("", line{service("s"), nil, epoch, "to 2001:db8::1:80"}, line{service("s"), nil, epoch, "add:2001:db8::1"})
+	require.Len(t, s.search(ofS+` |= ip("2001:db8::1")`), 2)
+}
+
+func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
+	if known.Bug(t, "LOG-17") {
+		return
+	}
+	s := newStore(t, nil)
+	for _, name := range []string{"userId", "userID"} {
+		s.push("", line{service("cart"), map[string]string{name: "1"}, epoch, "x"})
+		s.flush()
+	}
+	names := map[string]string{}
+	for _, b := range s.Blocks() {
+		f, err := columns.Open(t.Context(), b, nil)
+		require.NoError(t, err)
+		for _, c := range f.Columns {
+			assert.Contains(t, []string{"", c.Name}, names[strings.ToLower(c.Name)], "these are one column to DuckDB")
+			names[strings.ToLower(c.Name)] = c.Name
+		}
+	}
+}

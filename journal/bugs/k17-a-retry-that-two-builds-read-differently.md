@@ -1,0 +1,17 @@
+# K17: a log write that an older build read differently counts twice if it is retried across the upgrade
+
+Status: open
+
+**Found by** reading the manual, which admitted it.
+
+**How it shows.** b2bf69e stores a request that has `pail.labels`, a trace id in base64 or numbers for strings, and the request is sent again after the upgrade. Its lines count twice.
+From 6aee70d, so do those of [LOG-9](log-9-names-cleaned-alike.md), [LOG-10](log-10-retries-that-counted-twice.md) and [WRI-10](wri-10-keyed-retry-after-an-hour.md).
+
+**Cause.** A write's id is a hash of its decoded rows, and the builds decode these requests to different rows.
+
+**Fix.** It is too late for one. 872a33df has stored such requests under the new id, and a write has one id, so to match b2bf69e again would make retries from 872a33df count twice. The old copies also have other labels or times, so no scan would compare them.
+Let senders empty their queues before an upgrade from those builds.
+
+From 872a33df on, what a decoder adds is kept out of the id, and `TestARequestThatAnOlderBuildStoredCountsOnceWhenItIsSentAgain` in cmd/pail guards that.
+
+**Test.** `TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce` in internal/logs.
