@@ -1,6 +1,8 @@
 package block
 
 import (
+	"context"
+
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
@@ -16,6 +18,26 @@ const (
 	maxRawBytes = 4 << 20
 )
 
+// Sizes is the rows at which a row group ends, and the memory at which a section does.
+type Sizes struct {
+	Rows         int
+	SectionBytes int64
+}
+
+type sizesKey struct{}
+
+// WithSizes returns a context in which blocks are written in smaller parts than usual, so that a test with few rows can cross their ends.
+func WithSizes(ctx context.Context, s Sizes) context.Context {
+	return context.WithValue(ctx, sizesKey{}, s)
+}
+
+func sizesIn(ctx context.Context) Sizes {
+	if s, ok := ctx.Value(sizesKey{}).(Sizes); ok {
+		return s
+	}
+	return Sizes{maxRows, sectionBytes}
+}
+
 // sectionIsFull reports whether a group must begin a new section.
 func (w *writer) sectionIsFull(stream *Stream, rows *logql.Batch) bool {
 	if len(w.section.streams) == 0 {
@@ -24,7 +46,7 @@ func (w *writer) sectionIsFull(stream *Stream, rows *logql.Batch) bool {
 	if w.section.streams[0].Tenant != stream.Tenant {
 		return w.section.memory+streamMemory(stream)+bytesOfPairs(rows.Shared) > signal.MaxSharedBytes
 	}
-	return w.section.memory >= sectionBytes
+	return w.section.memory >= w.sizes.SectionBytes
 }
 
 // rowGroupIsFull reports whether a group must begin a new row group.
@@ -33,7 +55,7 @@ func (w *writer) rowGroupIsFull(stream *Stream, isNew bool, rows *logql.Batch) b
 		return false
 	}
 	mixesStreams := isNew || w.vectors[streamColumn].Strings.Len() > 1
-	if w.rows >= maxRows || w.origins.open.origins >= fullOrigins || mixesStreams && w.rows >= sharedRows {
+	if w.rows >= w.sizes.Rows || w.origins.open.origins >= fullOrigins || mixesStreams && w.rows >= sharedRows {
 		return true
 	}
 	if string(w.vectors[tenantColumn].Strings.At(0)) != stream.Tenant {

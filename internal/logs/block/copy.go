@@ -26,6 +26,7 @@ const (
 
 // divideRowGroups returns those that a merge takes whole, and the rest.
 func (f *File) divideRowGroups(ctx context.Context) (whole, rest []int, err error) {
+	rows := sizesIn(ctx).Rows
 	runs := f.walkRuns()
 	for err = runs.step(ctx); err == nil && !runs.done(); err = runs.step(ctx) {
 		r := runs.run()
@@ -34,8 +35,8 @@ func (f *File) divideRowGroups(ctx context.Context) (whole, rest []int, err erro
 		}
 		g := &f.file.Groups[r.rowGroup]
 		alone := r.end == g.Rows
-		full := g.Rows >= maxRows/2 || g.Size >= maxRawBytes/2
-		fewIDs := g.Span(groupColumn, groupColumn+1).Length <= maxIDBytesPerRow*int64(g.Rows)
+		full := g.Rows >= rows/2 || g.Size >= maxRawBytes/2
+		fewIDs := g.Span(groupColumn, groupColumn+1).Length <= maxIDBytesPerRow*int64(g.Rows*maxRows/rows)
 		switch unsorted := f.isUnsorted(r.rowGroup); {
 		case unsorted && !alone:
 			return nil, nil, refusal.Damaged.Errorf("row group %d of a log block is out of order, and has several streams", r.rowGroup)

@@ -51,6 +51,7 @@ func (o *Output) open(ctx context.Context) (*writer, error) {
 		o.current.unknown = o.unknown
 		o.current.level = o.level
 		o.current.filterBytes = filterBytes(ctx)
+		o.current.sizes = sizesIn(ctx)
 	}
 	o.current.unsorted = o.unsorted
 	return o.current, nil

@@ -43,6 +43,7 @@ type writer struct {
 		count int
 	}
 	filterBytes int
+	sizes       Sizes
 	level       pack.Level
 	unsorted    bool // is said of the open row group
 	rowGroups   int  // that have ended, though some may be in the pipeline
