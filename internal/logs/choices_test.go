@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -234,4 +235,18 @@ func TestALiveTailPassesLateLinesAndBurstsInLittleMemory(t *testing.T) {
 		push(1, 1, "served")
 		require.Empty(t, s.poll(follower), "these lines were sent again")
 	}
+}
+
+func TestALiveTailPassesAStepWithMoreGroupsThanAScanCanHold(t *testing.T) {
+	s := &queried{Store: signaltest.New(frugal{}, nil), t: t}
+	follower := logql.Follow(s.parse(ofS+` |= "000"`).(*syntax.LogQuery), 0, 100)
+	require.Empty(t, s.poll(follower))
+	var lines []line
+	for pod := range 30_000 {
+		lines = append(lines, line{map[string]string{"service_name": "s", "k8s_pod_name": fmt.Sprint(pod)}, nil, epoch + 1, fmt.Sprint(pod)})
+	}
+	s.push("", lines...)
+	s.flush()
+	want := slices.DeleteFunc(lines, func(l line) bool { return !strings.Contains(l.text, "000") })
+	require.Len(t, s.poll(follower), len(want))
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/recent"
 	"pail/internal/base/refusal"
 	"pail/internal/logs/logql/syntax"
@@ -36,7 +37,8 @@ var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the 
 //
 // Its cursor says which commits it has read. A poll takes a step: it reads the rows of some
 // further commits, or epochs if it is far behind. If those are too many for one query, the next polls take
-// smaller steps, and read a single commit or epoch in pages by time. Too many lines of one time are divided by their groups.
+// smaller steps, and read a single commit or epoch in pages by time. Too many lines of one time are divided by their groups,
+// and too many groups by their keys.
 //
 // The shards leave out the retries of rows from before the step. The Follower also remembers
 // the last groups that it has returned, for the retries of rows that have expired or been lost.
@@ -55,10 +57,11 @@ type Follower struct {
 	pending  []uint64   // and the last of the present one
 }
 
-// page is the first entries of a step from some time on, of some groups or all.
+// page is the first entries of a step from some time on, of some keys and groups or all.
 type page struct {
 	step   signal.Step
 	start  int64
+	keys   keys.Range
 	groups *groupRange
 	limit  int
 }
@@ -188,11 +191,12 @@ func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []E
 		if len(f.paging) > 0 {
 			err = history.Repeat(p.step)
 		} else {
+			p.keys = selectorKeys(r.Hasher, r.Tenant, f.query)
 			p.step, err = history.Advance(f.cursor, f.size)
 		}
 		entries = nil
 		if err == nil && p.step.Size > 0 {
-			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit, groups: p.groups})
+			entries, err = r.entries(ctx, askFollowed, f.query, Search{Start: p.start, End: math.MaxInt64, Limit: p.limit, groups: p.groups, keys: &p.keys})
 		}
 		return err
 	})
@@ -233,6 +237,20 @@ func (p page) divide(group uint64) (parts []page) {
 	return parts
 }
 
+// divideKeys returns pages for up to sixteen parts of p's keys.
+func (p page) divideKeys() (parts []page) {
+	all := p.keys
+	width := (all.Hi - all.Lo) / 16
+	p.limit = MaxEntries
+	for lo := all.Lo; ; lo = p.keys.Hi + 1 {
+		p.keys = keys.Range{Lo: lo, Hi: lo + min(width, all.Hi-lo)}
+		parts = append(parts, p)
+		if p.keys.Hi == all.Hi {
+			return parts
+		}
+	}
+}
+
 // replacePage puts some pages, or none, in place of the one that was just read.
 func (f *Follower) replacePage(with ...page) {
 	f.paging = slices.Replace(f.paging, 0, min(len(f.paging), 1), with...)
@@ -245,9 +263,13 @@ func (f *Follower) askForLess(p page, failure error) error {
 	switch {
 	case p.step.Size > 1:
 		f.size = p.step.Size / 2
-	case overLimit && p.step.Size == 1 && p.limit > 1 && !errors.Is(failure, errOneTime):
+	case !overLimit || p.step.Size == 0 || errors.Is(failure, errOneTime):
+		return failure
+	case p.limit > 1:
 		p.limit /= 2
 		f.replacePage(p)
+	case p.keys.Lo < p.keys.Hi:
+		f.replacePage(p.divideKeys()...)
 	default:
 		return failure
 	}

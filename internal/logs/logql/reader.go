@@ -76,6 +76,9 @@ func (r Reader) ask(ctx context.Context, query *syntax.LogQuery, q request) ([][
 		return nil, errTimeRange
 	}
 	q.query = query.Text
+	if q.keys != nil {
+		return r.Scanner.Scan(ctx, *q.keys, q.encode())
+	}
 	if f, ok := r.Scanner.(signal.Federation); ok {
 		return r.askEach(ctx, f, query, q)
 	}
@@ -95,6 +98,7 @@ type Search struct {
 	Backward   bool
 
 	groups *groupRange
+	keys   *keys.Range
 }
 
 // Entries answers a log query, in the order of the search.
@@ -109,7 +113,7 @@ func (r Reader) entries(ctx context.Context, asked question, query *syntax.LogQu
 	if s.Limit > MaxEntries {
 		return nil, refusal.OverLimit.Errorf("limit passes the limit of %d entries a query", MaxEntries)
 	}
-	q := request{question: asked, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward, groups: s.groups}
+	q := request{question: asked, windows: between(s.Start, s.End), limit: s.Limit, backward: s.Backward, groups: s.groups, keys: s.keys}
 	replies, err := r.ask(ctx, query, q)
 	if err != nil {
 		return nil, err

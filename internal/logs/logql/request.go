@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/logs/logql/syntax"
@@ -54,6 +55,7 @@ type request struct {
 	limit    int // of entries
 	backward bool
 	groups   *groupRange // unless it is nil, only their entries are wanted
+	keys     *keys.Range // unless it is nil, only these of the selector's are asked; it is not sent
 
 	fold     fold            // of a table
 	grouping syntax.Grouping // of a table
