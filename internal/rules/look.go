@@ -107,6 +107,9 @@ func (p *plan) visitSources(t *track, text *Group, r *Rule, since int64) {
 		p.obstacle = "it depends on a negative offset, or on @ with a fixed time"
 	}
 	for _, s := range t.group.sources[r] {
+		if !slices.ContainsFunc(r.reads, func(read selector) bool { return read.mayRead(s.rule) }) {
+			continue // only its labels query that
+		}
 		var reach time.Duration
 		for _, read := range r.reads {
 			if read.mayRead(s.rule) {

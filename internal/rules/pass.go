@@ -227,6 +227,7 @@ var errSameLabels = refusal.Invalid.Errorf("two of its series have the same labe
 func (p *pass) evaluateRule(ctx context.Context, r *Rule, result *Result, at int64) (err error) {
 	// A rule that ended its node would move on and end every other.
 	defer round.Catch(&err)
+	p.endAbsent(r.key, result, at, func() { p.end(&Rule{key: r.key, removed: true}, result, at) })
 	if err := p.settleIn(ctx, r, result, at); err != nil {
 		return err
 	}

@@ -307,7 +307,7 @@ func (p *pass) end(r *Rule, result *Result, at int64) {
 	if result.Owed != 0 && !p.latest.hasRuleSince(r.key, 0) { // its text is not kept
 		p.missed += 1 + max(p.state.At-at, 0)/p.group.Interval.Milliseconds()
 	}
-	_, removed := p.latest.pausedEnd(r.key, at)
+	_, removed := p.pausedEnd(r.key, at)
 	removed = cmp.Or(removed, at+p.group.offset())
 	at = p.endRow(r.key, result, at)
 	_, resolved := p.advance(r, result, nil, at)
@@ -326,7 +326,7 @@ func (p *pass) end(r *Rule, result *Result, at int64) {
 // A node that had not heard of the removal ends the rule late. The markers then come just before the next row that a successor may write.
 func (p *pass) endRow(key string, result *Result, at int64) int64 {
 	g := p.latest
-	if reached, _ := g.pausedEnd(key, at); reached != 0 {
+	if reached, _ := p.pausedEnd(key, at); reached != 0 {
 		at = reached + 1
 	} else if result.Last > g.keptAfter() && g.textAt(result.Last).rule(key) == nil {
 		at--
@@ -356,18 +356,53 @@ func (p *pass) takenUntil(key string) (row int64) {
 
 // pausedEnd returns, of a rule that is gone by some time, the row time that its group had reached and when it was removed. Both are 0 unless the group was paused then.
 func (g *Group) pausedEnd(key string, at int64) (reached, removed int64) {
+	return g.pausedEndBy(key, g.placeOf(at))
+}
+
+// pausedEndBy is pausedEnd for the text in some place.
+func (g *Group) pausedEndBy(key string, place int) (reached, removed int64) {
 	var furthest, offset int64 // the longest since it was removed
-	for _, text := range g.past[:g.placeOf(at)] {
+	for _, text := range g.past[:place] {
 		furthest = max(furthest, text.lastRow())
 		offset = max(offset, text.offset())
 		if text.rule(key) != nil {
 			reached, removed, offset = furthest, text.until, 0
 		}
 	}
-	if reached <= removed-max(offset, g.textAt(at).offset()) {
+	if reached <= removed-max(offset, g.textsSince(0)[place].offset()) {
 		return 0, 0
 	}
 	return reached, removed
+}
+
+func (p *pass) pausedEnd(key string, at int64) (reached, removed int64) {
+	return p.latest.pausedEndBy(key, min(p.place(), p.latest.placeOf(at)))
+}
+
+// absence finds a rule that was removed from a paused group after some time, and was back by some row time. It has ended
+// in between, whether a node saw that or not. absence returns the place of the last text that lacked it, or -1.
+func (g *Group) absence(key string, since, at int64) int {
+	texts := g.textsSince(0)
+	var last *Rule
+	for i, text := range texts[:g.placeOf(at)] {
+		last = cmp.Or(text.rule(key), last)
+		if text.rule(key) != nil || texts[i+1].rule(key) == nil || g.movedOut[last] || since == 0 {
+			continue
+		}
+		if _, removed := g.pausedEndBy(key, i); removed > since {
+			return i
+		}
+	}
+	return -1
+}
+
+// endAbsent calls end, with the text of a rule's absence, if it has had one since it gave a result.
+func (p *pass) endAbsent(key string, result *Result, at int64, end func()) {
+	if i := p.latest.absence(key, result.Text, at); i >= 0 {
+		defer p.useText(p.group)
+		p.useText(p.latest.past[i])
+		end()
+	}
 }
 
 // endWhilePaused ends the rules that were removed from a paused group, since their series would stay in sight until it went on.
@@ -386,10 +421,11 @@ func (p *pass) endWhilePaused(ctx context.Context) error {
 func (g *Group) endedInPause(s *state, due int64) (keys []string) {
 	next := g.next(s.At)
 	for key, result := range s.Rules {
-		if next <= due || result.Owed != 0 || g.textAt(next).rule(key) != nil {
+		if next <= due || result.Owed != 0 {
 			continue
 		}
-		if reached, _ := g.pausedEnd(key, next); reached != 0 {
+		reached, _ := g.pausedEnd(key, next)
+		if reached != 0 && g.textAt(next).rule(key) == nil || g.absence(key, result.Text, next) >= 0 {
 			keys = append(keys, key)
 		}
 	}

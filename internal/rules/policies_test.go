@@ -64,22 +64,24 @@ func TestAnAlertThatFiredForAMinuteDoesNotHideALongLateOne(t *testing.T) {
 
 // No evaluation saw the heat, since the next sample came a second later. The repair gives that one up.
 func TestASampleWhoseSuccessorARepairGaveUpPagesMarked(t *testing.T) {
-	withRig(t, func(r *rig) {
-		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: heat > 5}]}]")
-		r.write(plus(t0, 101), 9, "heat")
-		r.write(plus(t0, 102), 0, "heat")
-		node := r.newRuler()
-		checkpoint := new(atomic.Pointer[catalog.Checkpoint])
-		checkpoint.Store(new(catalog.Checkpoint))
-		node.Members = repaired{node.Members, checkpoint}
-		r.run(node)
-		until(t0, 890)
-		r.forget(signal.Metrics)
-		r.write(plus(t0, 101), 9, "heat")
-		checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
-		until(t0, 2400)
-		assert.Equal(r.t, []string{doubtRepaired}, doubtsOf(r.take()))
-	})
+	withRig(t, func(r *rig) { assert.Equal(r.t, []string{doubtRepaired}, doubtsOf(playLostSuccessor(r))) })
+}
+
+func playLostSuccessor(r *rig) []sent {
+	t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: heat > 5}]}]")
+	r.write(plus(t0, 101), 9, "heat")
+	r.write(plus(t0, 102), 0, "heat")
+	node := r.newRuler()
+	checkpoint := new(atomic.Pointer[catalog.Checkpoint])
+	checkpoint.Store(new(catalog.Checkpoint))
+	node.Members = repaired{node.Members, checkpoint}
+	r.run(node)
+	until(t0, 890)
+	r.forget(signal.Metrics)
+	r.write(plus(t0, 101), 9, "heat")
+	checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
+	until(t0, 2400)
+	return r.take()
 }
 
 // The repair gives up the ALERTS and the states, and the line that was the alert's cause is still there.
@@ -191,23 +193,25 @@ func doubtsOf(all []sent) (doubts []string) {
 }
 
 func TestAnAlertWhoseRecordAndStatesAreLostPagesAgainMarked(t *testing.T) {
-	withRig(t, func(r *rig) {
-		t0 := r.load(hot)
-		r.heat("1", plus(t0, 10), plus(t0, 60))
-		r.heat("2", plus(t0, 710), plus(t0, 760))
-		kill := r.start()
-		until(t0, 600)
-		kill()
-		require.Equal(r.t, []string{""}, doubtsOf(r.take()))
-		r.forget(signal.Logs)
-		require.NoError(r.t, r.client.Delete(r.t.Context(), r.recordKeys()))
-		node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
-		checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
-		node.Members = repaired{node.Members, checkpoint}
-		r.run(node)
-		until(t0, 1200)
-		assert.Equal(r.t, []string{doubtLost, ""}, doubtsOf(r.take()))
-	})
+	withRig(t, func(r *rig) { assert.Equal(r.t, []string{doubtLost, ""}, doubtsOf(playLostRecord(r))) })
+}
+
+func playLostRecord(r *rig) []sent {
+	t0 := r.load(hot)
+	r.heat("1", plus(t0, 10), plus(t0, 60))
+	r.heat("2", plus(t0, 710), plus(t0, 760))
+	kill := r.start()
+	until(t0, 600)
+	kill()
+	require.Equal(r.t, []string{""}, doubtsOf(r.take()))
+	r.forget(signal.Logs)
+	require.NoError(r.t, r.client.Delete(r.t.Context(), r.recordKeys()))
+	node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
+	checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
+	node.Members = repaired{node.Members, checkpoint}
+	r.run(node)
+	until(t0, 1200)
+	return r.take()
 }
 
 func TestARuleThatHasNoFollowersSaysWhy(t *testing.T) {

@@ -89,11 +89,13 @@ func (s source) clearUntil(next int64, text *Group) int64 {
 // from a paused group has yet to end its series. That end is due at the edit, and has the row time that the group had reached.
 func (s source) clearOfEnd(offset int64) int64 {
 	known := s.group.local.progress.Load()
-	if s.until == 0 || !slices.Contains(known.rules, s.rule.key) {
-		return math.MaxInt64
+	var reached, removed int64
+	if i := s.group.absence(s.rule.key, known.text, s.group.next(known.at)); i >= 0 {
+		reached, removed = s.group.pausedEndBy(s.rule.key, i)
+	} else if s.until != 0 {
+		reached, removed = s.group.pausedEnd(s.rule.key, s.group.next(s.until))
 	}
-	reached, removed := s.group.pausedEnd(s.rule.key, s.group.next(s.until))
-	if reached == 0 {
+	if reached == 0 || !slices.Contains(known.rules, s.rule.key) {
 		return math.MaxInt64
 	}
 	return max(reached, removed-offset)

@@ -1,9 +1,11 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"pail/internal/metrics/query"
@@ -15,10 +17,11 @@ import (
 
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
 
-// record evaluates a recording rule, if the node has room for its result. It changes nothing if it fails.
+// record evaluates a recording rule, if the node has room for its result. It changes nothing if it fails, unless that is only for some samples.
 func (p *pass) record(ctx context.Context, r *Rule, result *Result, at int64) error {
 	held := loan{from: p.memory}
 	defer held.giveBack()
@@ -26,7 +29,23 @@ func (p *pass) record(ctx context.Context, r *Rule, result *Result, at int64) er
 	if err != nil {
 		return err
 	}
-	return p.seriesRoom.hold(r.key, r.recordedBytes(found), func() error { return p.keepSamples(r, result, found, at) })
+	found, invalid := validSamples(found)
+	return cmp.Or(p.seriesRoom.hold(r.key, r.recordedBytes(found), func() error { return p.keepSamples(r, result, found, at) }), invalid)
+}
+
+// validSamples returns those that can be stored, and an error if that is not all. A difference of histograms can be negative.
+func validSamples(found promql.Vector) (valid promql.Vector, invalid error) {
+	valid = slices.DeleteFunc(found, func(s promql.Sample) bool {
+		if s.H == nil {
+			return false
+		}
+		err := cmp.Or(s.H.Validate(), series.CheckHistogram(s.H))
+		if err != nil {
+			invalid = refusal.Invalid.Errorf("its result for %.200s cannot be stored, so only the others are: %w", s.Metric, err)
+		}
+		return err != nil
+	})
+	return valid, invalid
 }
 
 func (p *pass) keepSamples(r *Rule, result *Result, found promql.Vector, at int64) error {

@@ -8,10 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
 )
@@ -243,5 +246,22 @@ func TestOfTwoRulesValuesForOneSeriesAReaderSeesTheGreater(t *testing.T) {
 		r.start()
 		until(t0, 1)
 		assert.Equal(r.t, []string{"Two true"}, r.story())
+	})
+}
+
+func TestANegativeHistogramKeepsNoOtherSeriesFromBeingRecorded(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("record: a, expr: '-latency or heat'")
+		b := chunk.NewBuilder(store{r}.source(tenant, signal.Metrics))
+		b.Series(labels.FromStrings("__name__", "latency"))
+		b.Histogram(t0.UnixMilli(), &histogram.FloatHistogram{Count: 1, ZeroCount: 1})
+		w, err := b.Finish()
+		require.NoError(r.t, err)
+		r.accept(w)
+		r.write(t0, 9, "heat", "oven", "1")
+		r.start()
+		until(t0, 1)
+		assert.Equal(r.t, []float64{9}, r.values("a"))
+		assert.Contains(r.t, r.results()[0].Error, "cannot be stored")
 	})
 }

@@ -267,6 +267,7 @@ func (run *rerun) step(ctx context.Context, t *track, limit int64) error {
 
 // settleIn gives a track what its rule, which may be nil, has brought from other groups, or else what is stored of it.
 func (t *track) settleIn(ctx context.Context, r *Rule, at int64) error {
+	t.pass.endAbsent(t.key, &t.result, at, func() { _ = t.evaluate(ctx, nil, at) }) // it stores nothing, so it cannot fail
 	known := len(t.pass.estates)
 	err := t.pass.settleIn(ctx, cmp.Or(r, &Rule{key: t.key, removed: true}), &t.result, at)
 	for _, e := range t.pass.estates[known:] {
@@ -304,6 +305,7 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 		if err != nil {
 			return err
 		}
+		found, _ = validSamples(found)
 		return p.keepSamples(r, result, found, at)
 	}
 	p.templates = p.newExpander()

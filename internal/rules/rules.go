@@ -15,11 +15,15 @@
 // A tenant's files are one shelf, which also keeps its groups' earlier texts for a day (library.go, past.go). Each row time has
 // one text, so an evaluation that is made late gives what it would have given on time. The texts alone say which rules read each
 // other (sources.go), and which has moved to another group (heirs.go). An heir takes its series and alerts from the old record (moves.go).
+// Rules with one name and labels divide those by what each gives (namesakes.go). An edit adds row times where it would leave a hole (seams.go),
+// and a rule that comes into a paused group owes the rows that this has passed (newcomers.go).
 //
 // A rule whose evaluation fails through no fault of its own owes it, and the rest of its group goes on (owed.go).
+// So does one that waits for the rows which an outage has held up (outage.go).
 //
 // Followers make an alerting rule's evaluations again, minutes and hours later, for rows that came late (follower.go, look.go, rerun.go).
 // An episode that they find and the ledger lacks becomes owed (ledger.go). A young alert's end waits for one such look (ends.go).
+// They also go over a rule's earlier groups and names (ancestors.go), but leave out the times that read otherwise for another cause (gaps.go, deletions.go).
 //
 // Alertmanager believes the last request, forgets all when it restarts, and says nothing of an alert that it had only briefly. So a
 // node reads the record before it sends (confirm.go), ends again what it may have revived (retract.go), announces again what may

@@ -1,11 +1,14 @@
 package rules
 
 import (
+	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/sched/regex"
 )
@@ -147,7 +150,7 @@ func (l *linker) exhausted() bool { return l.work > maxSourceWork || l.found > m
 
 func (l *linker) sourcesOf(reader *Rule) (found []source) {
 	seen := map[*Rule]bool{reader: true}
-	for _, s := range reader.reads {
+	for _, s := range slices.Concat(reader.reads, reader.queriedByLabels()) {
 		for _, name := range l.metricsOf(s) {
 			for _, w := range l.writers[name] {
 				l.work += 1 + len(s.others)
@@ -163,6 +166,21 @@ func (l *linker) sourcesOf(reader *Rule) (found []source) {
 		}
 	}
 	return found
+}
+
+var metricName = regexp.MustCompile(`[a-zA-Z_:][\w:]*`)
+
+// queriedByLabels returns a selector for each word that may name a metric in a query of the rule's labels. No page waits for the sources of an annotation.
+func (r *Rule) queriedByLabels() (reads []selector) {
+	if !r.queries || !mayQuery(r.Labels) {
+		return nil
+	}
+	for _, text := range slices.Sorted(maps.Values(r.Labels)) {
+		for _, word := range metricName.FindAllString(text, maxTriedNames) {
+			reads = append(reads, selector{names: []*regex.Matcher{{Type: labels.MatchEqual, Name: model.MetricNameLabel, Value: word}}})
+		}
+	}
+	return reads
 }
 
 // metricsOf returns the metrics that rules write and a selector may read.
@@ -202,7 +220,7 @@ func order(groups []*Group) {
 	}
 }
 
-// rankGroups puts each group after those that its texts since some time read, as far as cycles allow.
+// rankGroups puts each group after those whose rules it has read since some time, as far as cycles allow.
 func rankGroups(groups []*Group, since int64) map[*Group]int {
 	begun := map[*Group]bool{}
 	ranks := map[*Group]int{}
@@ -214,7 +232,9 @@ func rankGroups(groups []*Group, since int64) map[*Group]int {
 		begun[g] = true
 		for _, r := range g.rulesSince(since) {
 			for _, s := range g.sources[r] {
-				visit(s.group)
+				if s.until == 0 || s.until > since {
+					visit(s.group)
+				}
 			}
 		}
 		ranks[g] = len(ranks)
@@ -230,7 +250,7 @@ func agree(groups []*Group, ranks, others map[*Group]int) bool {
 	for _, g := range groups {
 		for _, r := range g.Rules {
 			for _, s := range g.sources[r] {
-				if ranks[s.group] < ranks[g] && others[s.group] > others[g] {
+				if s.until == 0 && ranks[s.group] < ranks[g] && others[s.group] > others[g] {
 					return false
 				}
 			}

@@ -138,3 +138,22 @@ func TestARuleThatWaitsForAnotherGroupHoldsUpNoOther(t *testing.T) {
 		assert.Equal(r.t, []string{"Oops true", "Oops false"}, r.story())
 	})
 }
+
+func TestALabelWaitsForTheGroupThatItQueries(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Equal(r.t, "1", playQueryIn(r, "labels").Labels.Get("oopses")) })
+}
+
+// playQueryIn returns an alert whose template reads another group's series. That one's query fails while both catch up.
+func playQueryIn(r *rig, field string) sent {
+	reader := "{alert: Hot, expr: heat > 5, " + field + `: {oopses: '{{ range query "a" }}{{ .Value }}{{ end }}'}}`
+	t0 := loadFile(r, ruleFile(groupWith("g", 10, 0, "{record: a, expr: '"+oopses+"'}"), groupWith("h", 10, 0, reader)))
+	r.log(plus(t0, 5), "oops")
+	r.heat("1", plus(t0, 35), plus(t0, 45))
+	until(t0, 100)
+	r.noLogs.Store(true)
+	r.start()
+	until(t0, 110)
+	r.noLogs.Store(false)
+	until(t0, 200)
+	return r.take()[0]
+}

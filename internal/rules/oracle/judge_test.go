@@ -245,7 +245,7 @@ func longestPage(a *alert, after, end time.Duration) (longest time.Duration) {
 }
 
 // isShown reports whether Alertmanager has had an alert for long enough.
-// A restart that nobody can see may swallow it. An earlier episode's end that a paused node was sending may take a minute out of it.
+// A restart that nobody can see may swallow a page that it falls in. An earlier episode's end that a paused node was sending may take a minute out of it.
 func (r *run) isShown(a *alert, after, need time.Duration) bool {
 	var mended alert
 	for _, p := range a.pages {
@@ -258,7 +258,8 @@ func (r *run) isShown(a *alert, after, need time.Duration) bool {
 			mended.pages = append(mended.pages, p)
 		}
 	}
-	return longestPage(&mended, after, r.world.lasts) >= need || r.world.hidden && r.world.had(span{after, forever}, restarting)
+	isSwallowed := func(p page) bool { return p.until > after && r.world.had(span{p.from, p.until + 1}, restarting) }
+	return longestPage(&mended, after, r.world.lasts) >= need || r.world.hidden && slices.ContainsFunc(a.pages, isSwallowed)
 }
 
 // mayPageAgain gives the cases in which delivery is only at least once. Alertmanager may have forgotten the alert, which its next

@@ -4,6 +4,9 @@ package oracle
 
 import (
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"pail/lab/known"
 )
@@ -12,21 +15,19 @@ func TestBugNoNotificationsCrossAfterPutsHaveFailed(t *testing.T) {
 	if known.Bug(t, "ALE-58") {
 		return
 	}
-	for _, seed := range []uint64{207, 361, 691} {
+	for _, seed := range []uint64{386, 877, 1056, 1125, 1350} {
 		demand(t, drawCrossing(seed))
 	}
 }
 
-func TestBugAShortRemovalEndsASeriesThoughNoNodeSawIt(t *testing.T) {
-	if known.Bug(t, "ALE-60") {
+// A pause holds up the first notification until the alert has ended.
+func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
+	if known.Bug(t, "K27") {
 		return
 	}
-	demand(t, drawSiege(10000586))
-}
-
-func TestBugALaterEditLeavesEarlierRowsInTheirOrder(t *testing.T) {
-	if known.Bug(t, "ALE-61") {
-		return
-	}
-	demand(t, drawSiege(10000727))
+	w := edited(cause("1", 63, 125), file{groupOf("a", 10, 0, isHot)})
+	w.nodes = 3
+	sent := play(t, w).pagesOf(hotOven)[0]
+	w.faults = []fault{{kind: paused, from: sent.from - time.Millisecond/2, until: 600 * second, node: sent.begunBy.slot}}
+	assert.Len(t, play(t, w).pagesOf(hotOven), 1)
 }

@@ -183,3 +183,15 @@ func TestTheRowsThatALowerOffsetWouldSkipWaitForTheirSources(t *testing.T) {
 	t.Parallel()
 	demand(t, drawSiege(1000304))
 }
+
+// A rule is removed as its group's offset is raised, and both are undone, while no node runs.
+func TestAShortRemovalEndsASeriesThoughNoNodeSawIt(t *testing.T) {
+	t.Parallel()
+	demand(t, drawSiege(10000586))
+}
+
+// A rule moves to its reader's group and back. Its own group then gains a reader, while both are behind.
+func TestALaterEditLeavesEarlierRowsInTheirOrder(t *testing.T) {
+	t.Parallel()
+	demand(t, drawSiege(10000727))
+}
