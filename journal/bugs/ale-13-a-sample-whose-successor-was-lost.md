@@ -1,8 +1,10 @@
 # ALE-13: after a repair, a replay can fire for a sample that no evaluation saw
 
-Status: fixed
+Status: open
 
-**How it was closed.** It is a stated policy: such an alert pages, with the annotation `pail_doubt`. Test: `TestASampleWhoseSuccessorARepairGaveUpPagesMarked`. The rest of this page is about the engine of b2bf69e.
+**What is left.** The false page is only marked. `TestBugAReplayDoesNotFireForASampleWhoseSuccessorARepairGaveUp` shows it. No fix is possible while blocks do not say when a row came, as the two histories below show.
+
+**What was done.** It is a stated policy: such an alert pages, with the annotation `pail_doubt`. Test: `TestASampleWhoseSuccessorARepairGaveUpPagesMarked`. The rest of this page is about the engine of b2bf69e.
 
 **Found by** whom was not recorded.
 

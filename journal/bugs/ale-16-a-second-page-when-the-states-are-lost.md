@@ -1,8 +1,10 @@
 # ALE-16: an alert pages twice if nothing shows that it has paged
 
-Status: fixed
+Status: partly fixed
 
-**How it was closed.** The ledger in [the record](../rule-records.md) outlasts `ALERTS` and the state lines (`TestAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain`). If it is lost too, the stated policy is to page with the annotation `pail_doubt` (`TestAnAlertWhoseRecordAndStatesAreLostPagesAgainMarked`). The rest of this page is about the engine of b2bf69e.
+**What is left.** If the record and the states are both lost, an alert pages again (`TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain`). Nothing then says whether it was ever sent.
+
+**What was done.** The ledger in [the record](../rule-records.md) outlasts `ALERTS` and the state lines (`TestAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain`). If it is lost too, the stated policy is to page with the annotation `pail_doubt` (`TestAnAlertWhoseRecordAndStatesAreLostPagesAgainMarked`). The rest of this page is about the engine of b2bf69e.
 
 **Found by** whom was not recorded.
 

@@ -1,8 +1,10 @@
 # ALE-20: an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 
-Status: fixed
+Status: partly fixed
 
-**How it was closed.** A receipt now goes into [the record](../rule-records.md) at once. If Alertmanager hides its status, a successor announces again, with `pail_doubt`, each end that lacks one (`TestASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen`). A restart that nobody can see is a stated limit. The rest of this page is about the engine of b2bf69e.
+**What is left.** If Alertmanager restarts between two requests, and its status is hidden or does not show that, a short alert pages nobody (`TestBugAnUnseenRestartSwallowsNoAlert`). To hold every end twice was rejected, and to read its list of alerts was not tried.
+
+**What was done.** A receipt now goes into [the record](../rule-records.md) at once. If Alertmanager hides its status, a successor announces again, with `pail_doubt`, each end that lacks one (`TestASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen`). The rest of this page is about the engine of b2bf69e.
 
 **Found by** whom was not recorded.
 

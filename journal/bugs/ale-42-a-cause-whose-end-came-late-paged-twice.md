@@ -1,8 +1,10 @@
 # ALE-42: one unbroken cause was sent as two alerts if its last lines came late
 
-Status: fixed
+Status: partly fixed
 
-**How it was closed.** It is a stated policy: the second page has the annotation `pail_doubt`. Test: `TestAShortAlertWhoseEndCameLatePagesAgainMarked`. The rest of this page is about the engine of b2bf69e.
+**What is left.** A short alert whose last rows come late still pages twice (`TestBugAShortAlertWhoseEndCameLatePagesOnce`). Alertmanager does not say whether it has paged, so to drop the second page would bring back the lost one of ALE-26.
+
+**What was done.** It is a stated policy: the second page has the annotation `pail_doubt`. Test: `TestAShortAlertWhoseEndCameLatePagesAgainMarked`. The rest of this page is about the engine of b2bf69e.
 
 **Found by** a tester of the fixes, on real processes.
 

@@ -19,11 +19,11 @@ Status: partly fixed
 The end of such an alert at first waited for the rival, too. `TestANodeThatWasCutOffDoesNotLeaveAnAlertFiring` then failed 41 of 200 runs, and now none of 500.
 In seed 10000038 a node went on holding an alert whose end its rival had sent. It no longer does.
 
-**What is left.** The waits are bounded, or a node that cannot put would send nothing. Both worlds that fail had puts failing just before. Alertmanager fences no sender, so no wait closes this altogether.
+**What is left.** The waits are bounded, or a node that cannot put would send nothing. A later sweep of seeds 0 to 1,499 had 16 failures, and most had no failing put. At 872a33df, 13 of those fail in each of 20 runs, and the marked test plays five of them. Alertmanager fences no sender, so no wait closes this altogether.
 
 **Three sieges** announced an alert again minutes after Alertmanager had restarted.
 
 - In 7000037 new nodes could make no strong read for 200 s, and sent only alerts that still fired. They now also send the ends that the record owes.
 - In 6000133 and 9000404 every node was dead, paused or without the bucket for about 150 s, and the judge allowed only 120 s. It now also allows a page whose predecessor the restart cut, if nodes have had at most a minute to send since.
 
-**Test.** `TestNoOldEndCutsTheNextEpisode`, and `TestBugNoNotificationsCrossAfterPutsHaveFailed` for the rest.
+**Test.** `TestNoOldEndCutsTheNextEpisode`, and `TestBugNoNotificationsOfRivalsCross` for the rest.

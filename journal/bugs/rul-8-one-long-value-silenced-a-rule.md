@@ -1,6 +1,8 @@
 # RUL-8: one long value in a log line kept a rule from firing for anybody
 
-Status: fixed
+Status: partly fixed
+
+**What is left.** About 10,000 distinct values still fail the rule, and so silence its other alerts (`TestBugManyValuesSilenceNoOtherAlert`). A group's alerts must be bounded, and nothing tells which of them matter.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

@@ -1,8 +1,12 @@
 # RUL-9: a line that was acknowledged a few seconds late never tripped its alert
 
-Status: fixed
+Status: partly fixed
 
-**How it was closed.** [Followers](../rule-records.md) have replaced the rechecks, replays and audits, and also serve rules that read their own results (`TestALateSampleTripsAnAlertThatReadsItself`). What is left are stated limits, which docs/rules.md lists. The rest of this page is about the engine of b2bf69e.
+**What is left.** A late row fires nothing in [the cases that the manual lists](../../docs/rules.md#late-rows), nor for most rules after a repair. `TestBugALateRowFiresARuleWhoseSourceHasALongerOffset` shows one.
+The silent case is narrowed: followers now go over what a rule was in its earlier groups, or under earlier labels or names, against the ledgers of all those groups (`ancestors.go`, `TestALateRowFiresTheAlertThatItsRuleWasThen`). That costs a read of those records for each such look.
+Each of those stints starts its timers anew, so a cause whose `for` needs both sides of the edit is still lost in silence (`TestBugALateCauseThatSpansAMoveFires`). So is a late row of a rule that was deleted.
+
+**What was done.** [Followers](../rule-records.md) have replaced the rechecks, replays and audits, and also serve rules that read their own results (`TestALateSampleTripsAnAlertThatReadsItself`). The rest of this page is about the engine of b2bf69e.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

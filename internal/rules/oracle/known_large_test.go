@@ -11,7 +11,7 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugNoNotificationsCrossAfterPutsHaveFailed(t *testing.T) {
+func TestBugNoNotificationsOfRivalsCross(t *testing.T) {
 	if known.Bug(t, "ALE-58") {
 		return
 	}

@@ -1,0 +1,17 @@
+# K26: a template's query does not wait for the group that it reads
+
+Status: partly fixed
+
+**Found by** a review of what the manual and the journal admit.
+
+**How it showed.** While two groups caught up, a label that queried the other's series was empty.
+
+**Cause.** Only expressions were searched for sources.
+
+**Fix.** The words of labels that make a query now count too.
+
+**What is left.** An annotation can still read a gap, since no page should wait for its text. A tenant with over 200,000 pairs of reader and source has the rest unlinked.
+
+**Test.** `TestALabelWaitsForTheGroupThatItQueries`, and `TestBugAnAnnotationWaitsForTheGroupThatItQueries` for the rest.
+
+**Cost.** Such a rule waits when its source does.

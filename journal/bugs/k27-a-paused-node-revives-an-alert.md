@@ -1,0 +1,15 @@
+# K27: a paused node can revive an alert that has ended
+
+Status: open
+
+**Found by** a review of what the manual and the journal admit.
+
+**How it showed.** A node was paused as it sent an alert. When it woke, the alert paged again until the node had retracted it.
+
+**Cause.** Alertmanager believes the last request, and fences no sender.
+
+**Fix.** None is possible in Pail alone: whatever a node checks last, it can be paused between that and its request. [Sending alerts](../sending-alerts.md) has what narrows it.
+
+**Test.** `TestBugAPausedNodeRevivesNoAlert`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# K31: a rule about a service's metrics can run as LogQL
+
+Status: open
+
+**Found by** a review of what the manual and the journal admit.
+
+**How it showed.** `absent_over_time({service_name="shop"}[5m])` paged though the service had samples.
+
+**Cause.** It is valid in both languages, and `service_name` chooses LogQL.
+
+**Fix.** None was tried. To refuse it would refuse the usual alert on a silent service's logs. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
+
+**Test.** `TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL`.
+
+**Cost.** None.
