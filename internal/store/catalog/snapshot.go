@@ -44,7 +44,8 @@ func (c *Checkpoint) Tidy(s Snapshot) Snapshot {
 
 // Inside reports whether all commits up to the end of an epoch are in s.
 func (c *Checkpoint) Inside(epoch uint64, s Snapshot) bool {
-	return epoch <= s.Epoch || c.Floor <= s.Epoch && s.Frontier.Covers(c.Frontier(epoch))
+	lacks := func(p commit.Position) bool { return s.Frontier.At(p.Lane).Next < p.Next && !c.Retired(p.Lane) }
+	return epoch <= s.Epoch || c.Floor <= s.Epoch && !slices.ContainsFunc(c.Frontier(epoch), lacks)
 }
 
 // CheckEnds fails if f, whose commits really happened, goes past the end of a retired lane.

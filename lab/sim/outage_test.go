@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnAnyReadIsAnsweredInAnOutageAfterALaneHasRetired(t *testing.T) {
+	onStage(t, func(s *stage) {
+		writer, reader := s.start(ingester), s.start(querier)
+		token := readPush(s, writer, "shop")
+		writer.Drain()
+		writer = s.start(ingester)
+		readPush(s, writer, "shop")
+		time.Sleep(time.Minute)
+		require.Positive(s.t, s.checkpoint().Floor)
+		readsBoth := func(headers ...string) {
+			reply, _ := readAsk(s, reader, "GET", readLogsOf("shop"), "", append(headers, "X-Read-Consistency", "any")...)
+			require.Equal(s.t, 2, strings.Count(reply.Body.String(), "hello"), reply.Body)
+		}
+		readsBoth()
+
+		s.Obstruct(Lose, requests(reader, "", ""))
+		readPush(s, writer, "shop")
+		s.Obstruct(Lose, func(hop Hop) bool { return requests(nil, "", "")(hop) || hop.Op == "call" && hop.Caller == reader.Name })
+		time.Sleep(5 * time.Second)
+		readsBoth()
+		readsBoth("X-Commit-Token", token)
+	})
+}
+
+func TestANodeThatCannotKnowOfALiftDoesNotRefuseTheTenantForGood(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h, cut := s.start(both), s.start(ingester)
+		push := func() int {
+			status, _ := askHost(s, cut, "POST", "/loki/api/v1/push", fmt.Sprintf(`{"streams":[{"stream":{"a":"b"},"values":[["%d","hello"]]}]}`, time.Now().UnixNano()))
+			return status
+		}
+		id := s.newNaiveStore(1).delete(h, "default", plainDeletion{[]string{"signal=whole-tenant"}, func(plainRow) bool { return true }})
+		time.Sleep(15 * time.Second)
+		require.Equal(s.t, http.StatusBadRequest, push())
+		s.Obstruct(Refuse, requests(cut, "", ""))
+		s.until("the deletion is lifted", func() bool {
+			return strings.Contains(string(s.must(h, "default", http.MethodDelete, fmt.Sprint("/api/v1/deletions/", id))), "true")
+		})
+		require.Equal(s.t, http.StatusServiceUnavailable, push())
+	})
+}
