@@ -11,6 +11,8 @@ const (
 	epochCommits = 32
 	// maxNewEpochs bounds the epochs of one checkpoint, however late it is.
 	maxNewEpochs = maxBacklog / 2
+	// Past a longBacklog, an epoch holds what the quickest lane commits between two checkpoints. So maxBacklog is about an hour at any pace.
+	longBacklog, longEpochCommits = 150, 2048
 )
 
 // endEpochs makes epochs of the ingest lanes' new commits, if there are any. A flush
@@ -25,7 +27,11 @@ func (c *Checkpoint) endEpochs() {
 			most = max(most, lane.Next-last.At(lane.Lane).Next)
 		}
 	}
-	steps := min((most+epochCommits-1)/epochCommits, maxNewEpochs)
+	size := uint64(epochCommits)
+	if c.Epoch-c.LowWatermark() > longBacklog {
+		size = longEpochCommits
+	}
+	steps := min((most+size-1)/size, maxNewEpochs)
 	for step := uint64(1); step <= steps; step++ {
 		c.Epoch++
 		c.epochs.add(epoch{c.Epoch, partWay(last, end, step, steps)})

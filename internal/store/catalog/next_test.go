@@ -231,3 +231,15 @@ func TestOnlyWritesToAShardThatIsFarBehindAreRefused(t *testing.T) {
 		assert.Equal(t, refusal.Busy, refusal.Of(err))
 	})
 }
+
+func TestABacklogOfQuickCommitsGrowsByAboutOneEpochForEachCheckpoint(t *testing.T) {
+	const checkpoints = 100
+	withRig(t, func(t *testing.T, r *rig) {
+		lane := r.lane(commit.Ingest)
+		for range checkpoints {
+			r.write(lane, 200)
+			r.checkpoint()
+		}
+		assert.Less(t, r.current().Epoch, uint64(150+checkpoints))
+	})
+}
