@@ -37,9 +37,20 @@ func (c *Cluster) Served(kind signal.Kind, span keys.Range) bool {
 // AskToFlush implements shard.Others.
 func (c *Cluster) AskToFlush(ctx context.Context, kind signal.Kind, span keys.Range, watermark uint64) bool {
 	server, found := c.server(kind, span)
-	if !found {
-		return false
+	return found && c.askToFlush(ctx, server, kind, span, watermark)
+}
+
+// HurryFirst asks the node that flushes some keys to do so soon.
+func (c *Cluster) HurryFirst(ctx context.Context, kind signal.Kind, span keys.Range, watermark uint64) {
+	roster := c.Catalog.Roster()
+	if serving := roster.Replicas(kind, span).Serving; len(serving) > 0 {
+		if first, member := roster.Member(serving[0]); member {
+			c.askToFlush(ctx, first.Writer, kind, span, watermark)
+		}
 	}
+}
+
+func (c *Cluster) askToFlush(ctx context.Context, server commit.Writer, kind signal.Kind, span keys.Range, watermark uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, maxLag)
 	defer cancel()
 	var shard segment.Ranges

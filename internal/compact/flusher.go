@@ -36,8 +36,10 @@ type Flusher struct {
 	Tails    Tails
 	// Rank is 0 for the shards that this node should flush, more for those that
 	// it should flush if others don't, and negative for the rest.
-	Rank     func(signal.Kind, catalog.Shard) int
-	Interval time.Duration
+	Rank func(signal.Kind, catalog.Shard) int
+	// HurryFirst, which may be nil, calls Hurry on the node of rank 0.
+	HurryFirst func(ctx context.Context, kind signal.Kind, r keys.Range, watermark uint64)
+	Interval   time.Duration
 	// MaxBytes bounds the chunks that are made into blocks at once.
 	MaxBytes int64
 	Log      *slog.Logger
@@ -112,6 +114,9 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 		wait := time.Until(due)
 		if f.Tails.Short(id.kind) {
 			wait = time.Until(seen)
+			if rank > 0 && !due.IsZero() && f.HurryFirst != nil { // that one may have more memory, or fewer shards
+				f.HurryFirst(ctx, id.kind, id.keys, from)
+			}
 		}
 		wait += time.Duration(rank) * (f.Interval/2 + verdictWait)
 		switch {
