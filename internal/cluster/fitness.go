@@ -12,6 +12,11 @@ const shedAt = 20 * time.Millisecond
 
 var errStarved = refusal.Unavailable.Errorf("this node is short of CPU, and others of its zone are not: try another")
 
+// lateness is what the leader compares nodes by. Half a second more for each request to the bucket slows a duty about as much as timers that are 5 ms late.
+func (c *Cluster) lateness() time.Duration {
+	return max(sched.From(c.life).Lateness(), c.Client.Distance()/100)
+}
+
 // Starved returns an error for a client's write that would be better off with another ingester: this one is starved,
 // and at least half of its zone are fit. It still takes one write at a time, for a client that knows no other.
 func (c *Cluster) Starved() error {

@@ -11,7 +11,6 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
-	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -196,7 +195,7 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 		Lanes:           c.positions(),
 		ScanNanoseconds: int64(c.oldestScan.age()),
 		Authenticated:   c.Guard.Authenticated(),
-		LateNanoseconds: int64(sched.From(c.life).Lateness()),
+		LateNanoseconds: int64(c.lateness()),
 	}
 	if c.Shards != nil {
 		for _, r := range c.Shards.Reports() {

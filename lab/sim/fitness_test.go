@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
@@ -163,6 +164,35 @@ func TestTheLanesOfTheDeadAreFencedThoughLeadingMakesEachNodeSlow(t *testing.T) 
 		for _, was := range dead {
 			lane, _ := cp.Lane(was.Lane)
 			require.True(s.t, lane.Closed)
+		}
+	})
+}
+
+func TestAFlusherWithASlowWayToTheBucketIsRelievedAndASlowBucketRelievesNobody(t *testing.T) {
+	onStage(t, func(s *stage) {
+		z := s.zonesAt(100*time.Millisecond, 1, 3, 1)[0]
+		flusher, sender := z.ingesters[0], z.ingesters[1]
+		slowness := s.Obstruct(Crawl, requests(flusher, "", ""))
+		var late atomic.Int64
+		var writes sync.WaitGroup
+		for i := range 900 {
+			writes.Go(func() {
+				if timed(func() { pushShopLine(s, sender, "hello") }) > time.Second && i >= 700 {
+					late.Add(1)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		writes.Wait()
+		assert.Zero(s.t, late.Load())
+
+		slowness.Lift()
+		noneIsSlow := func() bool { return !slices.ContainsFunc(s.roster().Members, catalog.Member.Slow) }
+		s.until("none is slow", noneIsSlow)
+		s.Obstruct(Crawl, requests(nil, "", ""))
+		for range 60 {
+			pushShopLine(s, sender, "hello")
+			require.True(s.t, noneIsSlow())
 		}
 	})
 }

@@ -55,6 +55,9 @@ type pace struct {
 	// took is the times of the last two answers, and answered when the last came.
 	took     [2]time.Duration
 	answered time.Time
+	// distance is Client.Distance, as of the last get.
+	distance time.Duration
+	lastGet  time.Time
 }
 
 func newPace(seed uint64) *pace {
@@ -65,6 +68,17 @@ func newPace(seed uint64) *pace {
 	return p
 }
 
+// distanceGrowth is how many times longer than the distance itself it takes to grow.
+const distanceGrowth = 40
+
+// Distance returns how long the quickest gets take. It falls at once and grows slowly, so
+// stalls do not count, and nodes that ask often or seldom agree on a store that slows down.
+func (c *Client) Distance() time.Duration {
+	c.pace.mu.Lock()
+	defer c.pace.mu.Unlock()
+	return c.pace.distance
+}
+
 // observe learns from a request that was answered.
 func (p *pace) observe(op operation, took time.Duration, size int64) {
 	if op == opPut && size >= largePut {
@@ -72,6 +86,10 @@ func (p *pace) observe(op operation, took time.Duration, size int64) {
 	}
 	p.mu.Lock()
 	p.took, p.answered = [2]time.Duration{p.took[1], took - transferTime(size, hangingSpeed)}, time.Now()
+	if op == opGet {
+		p.distance = min(took, p.distance+min(time.Since(p.lastGet), 10*time.Second)/distanceGrowth)
+		p.lastGet = time.Now()
+	}
 	p.mu.Unlock()
 	p.latencies[op].Observe(took - transferTime(size, usualSpeed))
 }
