@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"pail/internal/base/round"
 )
@@ -75,13 +76,19 @@ func (c *Client) deleteBatch(ctx context.Context, batch []string) error {
 // deletesAtOnce is for a store that is asked key by key. A page of keys then takes about a second.
 const deletesAtOnce = 32
 
+// keyBackoff doubles between the attempts for one key. Together they outlast the second in which Google lets an object change only once.
+const keyBackoff = 200 * time.Millisecond
+
 // deleteEach is a Bucket's Delete, by one request for each key. It goes on past those that a policy, a lock or a lease keeps.
 func deleteEach(ctx context.Context, keys []string, remove func(ctx context.Context, key string) error) error {
 	var mu sync.Mutex
 	var kept *Undeleted
 	err := round.Each(ctx, keys, deletesAtOnce, func(ctx context.Context, key string) error {
 		err := remove(ctx, key)
-		if status, _ := refusalOf(err); status == http.StatusForbidden || status == http.StatusConflict || status == http.StatusPreconditionFailed {
+		for retries := 0; !definite(err) && !isKept(err) && retries < deleteAttempts-1 && round.Sleep(ctx, keyBackoff<<retries); retries++ {
+			err = remove(ctx, key)
+		}
+		if isKept(err) {
 			mu.Lock()
 			defer mu.Unlock()
 			kept = kept.add(err, key)
@@ -94,4 +101,9 @@ func deleteEach(ctx context.Context, keys []string, remove func(ctx context.Cont
 		return err
 	}
 	return kept.orNil()
+}
+
+func isKept(err error) bool {
+	status, _ := refusalOf(err)
+	return status == http.StatusForbidden || status == http.StatusConflict || status == http.StatusPreconditionFailed
 }
