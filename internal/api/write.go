@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strings"
@@ -15,6 +16,9 @@ import (
 // storeTimeout bounds all of a decoded write's waits for the bucket together. It is a little over
 // the wait for a commit alone, whose refusal says more, and well within the 20 s that clients allow.
 const storeTimeout = 15400 * time.Millisecond
+
+// ReplyTimeout is how long a client has to read its reply: a minute more than the longest query.
+const ReplyTimeout = 3 * time.Minute
 
 // roomTimeout is how long a write waits for room.
 const roomTimeout = time.Second
@@ -46,6 +50,9 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 		route.Decode = s.WrapDecoder(route.Decode)
 	}
 	s.register(Route{pattern, Write}, func(w *recorder, r *http.Request, err error) {
+		// A stream that passes its write deadline is reset, which gRPC's senders take for final. A pause of the node must not cause that.
+		control := http.NewResponseController(w)
+		_ = control.SetWriteDeadline(time.Time{}) // not every transport has deadlines
 		var write signal.Write
 		var tenant, token string
 		if err == nil {
@@ -68,6 +75,7 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 		if err != nil {
 			w.status = Status(w, err) // for the meter, since gRPC says 200 whatever happens
 		}
+		_ = control.SetWriteDeadline(time.Now().Add(ReplyTimeout))
 		bug := round.Try(func() error {
 			route.Reply(w, r, write, err)
 			return nil
@@ -81,12 +89,14 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 // write admits, decodes and stores one write as its headers ask.
 func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute, tenant string) (write signal.Write, token string, err error) {
 	defer round.Catch(&err)
+	ahead := s.readAhead(w, r, tenant)
+	defer ahead.release()
 	ctx, task, err := s.admitWrite(r.Context(), tenant)
-	if err != nil {
+	defer task.End()
+	if err = cmp.Or(err, ahead.end()); err != nil {
 		discard(w, r)
 		return write, "", err
 	}
-	defer task.End()
 
 	mode := strings.ToLower(r.Header.Get(HeaderWriteMode))
 	if mode != "" && mode != "strict" && mode != "buffered" {
@@ -100,6 +110,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute
 		Hasher: s.Backend.Hasher(), Memory: memory.yielding(ctx),
 	}
 	write, err = s.decode(ctx, w, r, route, src, memory)
+	ahead.release()
 	if err != nil {
 		return write, "", err
 	}

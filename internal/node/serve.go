@@ -41,10 +41,8 @@ const (
 	drainTimeout = 24500 * time.Millisecond
 	// lastReplies is how long before that the requests that are left are refused.
 	lastReplies = time.Second
-	// A client has requestTimeout to send its request, and until replyTimeout to
-	// have read the reply: a minute more than the longest query.
+	// requestTimeout is how long a client has to send its request.
 	requestTimeout = 30 * time.Second
-	replyTimeout   = 3 * time.Minute
 )
 
 var errShuttingDown = refusal.Unavailable.Errorf("this node is shutting down: try another")
@@ -78,7 +76,7 @@ func Serve(ctx context.Context, cfg Config, listener net.Listener) error {
 		TLSConfig:         cfg.TLS,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       requestTimeout,
-		WriteTimeout:      replyTimeout,
+		WriteTimeout:      api.ReplyTimeout,
 		IdleTimeout:       5 * time.Minute,
 		Protocols:         new(http.Protocols),
 		ErrorLog:          slog.NewLogLogger(cfg.Log.Handler(), slog.LevelWarn),

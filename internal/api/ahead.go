@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"time"
+
+	"pail/internal/base/round"
+)
+
+// readAheadAfter is how long a write may wait to be admitted before its body is read meanwhile.
+const readAheadAfter = 5 * time.Millisecond
+
+// aheadReader takes in the body of a write that waits. Over HTTP/2 a body that is not read fills the window of its
+// connection, and so holds up the other tenants' writes on it. If its tenant has no memory for it, the write is refused.
+type aheadReader struct {
+	request *http.Request
+	timer   *time.Timer // nil unless it may be reading
+	done    chan error
+	body    *buffer // or nil
+}
+
+func (s *Server) readAhead(w http.ResponseWriter, r *http.Request, tenant string) *aheadReader {
+	a := &aheadReader{request: r}
+	if r.ProtoMajor < 2 {
+		return a
+	}
+	a.done = make(chan error, 1)
+	a.timer = time.AfterFunc(readAheadAfter, func() {
+		a.done <- round.Try(func() error {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+			a.body = newBuffer(&account{sched: s.sched, task: s.sched.Parameters(r.Context(), tenant), limit: 2 * MaxBodyBytes})
+			// What is left of the largest body is a few bytes of its framing.
+			err := a.body.readFrom(io.LimitReader(r.Body, MaxBodyBytes), r.ContentLength)
+			if err != nil {
+				a.free()
+				discard(w, r)
+			}
+			return err
+		})
+	})
+	return a
+}
+
+// end returns once the request's Body may be read from its start, or with why it cannot.
+func (a *aheadReader) end() (err error) {
+	if a.timer != nil && !a.timer.Stop() {
+		if err = <-a.done; err == nil {
+			a.request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(*a.body.data), a.request.Body))
+		}
+	}
+	a.timer = nil
+	return err
+}
+
+// release gives back the memory, once the request's Body is of no more use.
+func (a *aheadReader) release() {
+	if a.end() == nil && a.body != nil {
+		a.request.Body = http.NoBody
+		a.free()
+	}
+}
+
+func (a *aheadReader) free() {
+	a.body.release()
+	a.body.account.task.End()
+	a.body = nil
+}
