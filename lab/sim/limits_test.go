@@ -144,3 +144,35 @@ func TestAWriteThatWaitsForItsSeriesLimitIsRefusedInTime(t *testing.T) {
 		})
 	}
 }
+
+func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.T) {
+	established := func() string {
+		return strings.Replace(gauges(1002, 1001), `{"scopeMetrics"`, `{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"shop"}}]},"scopeMetrics"`, 1)
+	}
+	for name, forget := range map[string]func(*stage, *Host) *Host{
+		"the limit is new": func(s *stage, h *Host) *Host {
+			s.export(h, established(), 0)
+			s.limitSeries(100)
+			return h
+		},
+		"the last keeper has crashed": func(s *stage, h *Host) *Host {
+			s.limitSeries(100)
+			s.export(h, gauges(98, 1), 0)
+			time.Sleep(time.Second)
+			s.export(h, established(), 0)
+			h.Kill()
+			return s.start(both)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onStage(t, func(s *stage) {
+				h := forget(s, s.start(both))
+				s.export(h, gauges(300, 1), 200)
+				s.export(h, established(), 0)
+				time.Sleep(15 * time.Minute)
+				s.export(h, gauges(300, 1), 200)
+				s.export(h, established(), 0)
+			})
+		})
+	}
+}

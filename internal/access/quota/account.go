@@ -39,6 +39,8 @@ type account struct {
 	syncing chan struct{} // a lock that is held for a whole sync, and guards etag
 	etag    string
 
+	stored storedSeries
+
 	mu     sync.Mutex
 	active activeSeries
 	// changes counts the series that were added or renewed here, and saved how many of those the bucket has.

@@ -1,0 +1,72 @@
+package quota
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+)
+
+const (
+	// A write waits askWait for the stored series, which is less than another node waits for this one. The asking goes on for askTimeout.
+	askWait    = 2 * time.Second
+	askTimeout = 20 * time.Second
+)
+
+// storedSeries is those that had samples lately, as of an account's first refusal. The account does not know them all
+// if the limit is new, if the last keeper crashed before it had saved them, or if its object was lost.
+type storedSeries struct {
+	ask   sync.Once
+	known chan struct{} // closed once the rest is set
+	ids   []uint64      // in order
+	until time.Time
+}
+
+// spare gives places, whatever the limit, to those of some refused series that are not new. It returns the others.
+func (l *Ledger) spare(ctx context.Context, a *account, refused []uint64) ([]uint64, error) {
+	if len(refused) == 0 || l.Stored == nil {
+		return refused, nil
+	}
+	s := &a.stored
+	s.ask.Do(func() { l.askForStored(a.tenant, s) })
+	round.Wait(ctx, s.known, askWait)
+	select {
+	case <-s.known:
+	default:
+		return nil, refusal.Busy.Errorf("tenant %s is at its series limit, and its established series are still being listed: try again", a.tenant)
+	}
+	if time.Now().After(s.until) {
+		return refused, nil
+	}
+	var spared []uint64
+	refused = slices.DeleteFunc(refused, func(id uint64) bool {
+		_, stored := slices.BinarySearch(s.ids, id)
+		if stored {
+			spared = append(spared, id)
+		}
+		return stored
+	})
+	a.admit(Request{Series: spared, MaxSeries: math.MaxInt64})
+	return refused, nil
+}
+
+func (l *Ledger) askForStored(tenant string, s *storedSeries) {
+	s.known = make(chan struct{})
+	s.until = time.Now().Add(period)
+	round.Go(func() (err error) {
+		ctx, cancel := context.WithTimeout(l.life, askTimeout)
+		defer cancel()
+		s.ids, err = l.Stored(ctx, tenant, time.Now().Add(-period))
+		slices.Sort(s.ids)
+		return err
+	}, func(err error) {
+		if err != nil && l.life.Err() == nil {
+			l.log.Warn("cannot list all of a tenant's series, so established ones may be refused as new", "tenant", tenant, "err", err)
+		}
+		close(s.known)
+	})
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
+	"pail/internal/metrics/chunk"
+	"pail/internal/metrics/query"
+	"pail/internal/signal"
+)
+
+// storedSeries is quota.Ledger.Stored. If one listing cannot hold them all, it lists each metric alone, so that a flood hides no other.
+func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) (ids []uint64, err error) {
+	if strings.HasSuffix(tenant, replicasSuffix) {
+		return nil, nil
+	}
+	q := signal.Query{Tenant: tenant, Payer: tenant + "/limits", Kind: signal.Metrics, Keys: keys.All, Consistency: signal.Strong}
+	read := func(run func(context.Context, query.Client) error) error {
+		_, err := n.read(ctx, q, func(ctx context.Context, s signal.Scanner) error {
+			return run(ctx, query.Client{Scanner: s, Hasher: n.hasher, Tenant: tenant})
+		})
+		return err
+	}
+	m := query.Match{MinTime: since.UnixMilli(), MaxTime: time.Now().Add(time.Minute).UnixMilli()}
+	list := func(ctx context.Context, c query.Client) error {
+		sets, err := c.Series(ctx, m)
+		if err == nil {
+			ids, err = n.appendIdentities(ids, tenant, sets)
+		}
+		return err
+	}
+	if err := read(list); refusal.Of(err) != refusal.OverLimit {
+		return ids, err
+	}
+	q.Consistency = signal.Latest
+	var names []string
+	err = read(func(ctx context.Context, c query.Client) (err error) {
+		names, err = c.LabelValues(ctx, m, model.MetricNameLabel)
+		return err
+	})
+	for _, name := range names {
+		m.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}}
+		err = cmp.Or(err, read(list))
+	}
+	return ids, err
+}
+
+// appendIdentities appends the chunk.Identities of a write of some series.
+func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Labels) ([]uint64, error) {
+	for some := range slices.Chunk(sets, 1000) {
+		b := chunk.NewBuilder(signal.Source{Tenant: tenant, Hasher: n.hasher})
+		for _, set := range some {
+			b.Series(set)
+			b.Float(time.Now().UnixMilli(), 0)
+		}
+		w, err := b.Finish()
+		if err != nil {
+			return ids, err
+		}
+		more, err := chunk.Identities(w.Chunks)
+		if err != nil {
+			return ids, err
+		}
+		ids = append(ids, more...)
+	}
+	return ids, nil
+}
