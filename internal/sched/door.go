@@ -40,7 +40,7 @@ var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes
 // and each other raises it. Many doors can together let in too much at a limit of one, so there a door rests between requests.
 //
 // The caller that has lately had fewest places goes first. Its requests go in order, so that a burst is only delayed. Once some
-// are refused or given up, the newest goes first, so that those which are answered are quick.
+// are refused or given up, one of the four newest goes first, so that those which are answered are quick.
 type door struct {
 	callers  map[string]*caller // by tenant
 	queued   []*caller          // that have requests waiting
@@ -304,7 +304,9 @@ func (s *Scheduler) letIn(d *door) {
 		}
 		next := c.waiting[0]
 		if now < d.refuses && !next.accepted {
-			next = c.waiting[len(c.waiting)-1]
+			// The very newest is of whatever kind comes just as a place is freed, if kinds come by turns.
+			scrambled := int(uint32(c.entries) * 2654435761 >> 30)
+			next = c.waiting[len(c.waiting)-1-scrambled%len(c.waiting)]
 		}
 		c.unqueue(next)
 		c.enter(now)

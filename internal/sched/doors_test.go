@@ -371,3 +371,17 @@ func TestQuickReadsDoNotLetAFloodOfLongOnesThroughTheirDoor(t *testing.T) {
 		assert.Zero(t, late.Load())
 	})
 }
+
+func TestLongAndShortReadsThatComeByTurnsAreBothAnswered(t *testing.T) {
+	withPools(t, 2, func(t *testing.T, b *pool) {
+		var answered [2]atomic.Int64
+		b.scans(6000, 5*time.Millisecond, func(i uint64) error {
+			cpu := [2]time.Duration{5 * quantum, 3 * longAfter}[i%2]
+			if b.scan("a", cpu, 0) == nil && i > 2000 {
+				answered[i%2].Add(1)
+			}
+			return nil
+		})
+		assert.Greater(t, answered[1].Load(), answered[0].Load()/2, "as many of each were sent")
+	})
+}
