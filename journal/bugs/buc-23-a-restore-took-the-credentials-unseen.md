@@ -1,6 +1,6 @@
 # BUC-23: after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a tester of the operator's tools, who read the code, and a second who showed it on real processes.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** access `TestARunningNodeKeepsAStoreShutThatWasPutBackToBeforeItsFirstCredential`, seen to fail without the fix.
 
 **Cost.** A bucket that is emptied under such a node stays shut too. Stop the nodes first.
+
+**What is left.** If no node runs meanwhile, nothing remembers, and the store is open on loopback or with `--insecure`. After a whole restore the bucket is exactly that of a store which never had a credential. `TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut` shows it.

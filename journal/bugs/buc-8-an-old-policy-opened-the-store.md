@@ -1,6 +1,6 @@
 # BUC-8: a policy from before authentication opened the store when it was put back
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -17,4 +17,4 @@ Real commands and nodes also turned authentication off and on, and recovered fro
 
 **Cost.** `guarded` has a new format, which earlier builds do not look into. A node reads it every 10 s while authentication is off.
 
-**Limit.** An old copy that has authentication on is taken as it is, since that is how a lost policy is restored. It brings back credentials that were revoked since.
+**What is left.** An old copy that has authentication on is taken as it is, since that is how a lost policy is restored. It brings back credentials that were revoked since. `TestBugAnOldCopyOfThePolicyBringsBackNoRevokedSecret` shows it.

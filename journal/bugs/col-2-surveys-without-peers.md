@@ -1,6 +1,6 @@
 # COL-2: nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -18,4 +18,4 @@ The simulation serves again 20 to 30 s after the links are mended. [OVE-1](ove-1
 
 **Tries that failed.** Spacing alone brought the simulation back after 40 s, since the standbys all surveyed beside the leader. Forty real nodes on three cores were then not back after a minute.
 
-**Left as it is.** During a cut of every link, forty nodes answer hardly any read. Lanes that their writers have ended still pile up until the leader fences them.
+**What is left.** During a cut of every link, forty nodes answer hardly any read. Lanes that their writers have ended still pile up until the leader fences them. `TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut` shows it.

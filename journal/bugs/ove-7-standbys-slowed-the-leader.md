@@ -1,6 +1,6 @@
 # OVE-7: after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the forty-node check.
 
@@ -22,3 +22,5 @@ Without the fix, none of 60 strong reads was answered from 45 to 60 s later, in 
 If the first standby has lost the bucket too, that takes 30 s instead of 10. No format or protocol changed.
 Each further standby that has lost it adds 30 s. In lab/sim, with 10 ingesters dead and the leader cut off from the bucket, another node led after 8 s, after 34 s with one standby cut off too, and after 92 to 94 s with three.
 Strong reads got 503 until then.
+
+**What is left.** With three such standbys, that wait passes a minute. `TestBugANodeLeadsWithinAMinuteThoughThreeStandbysHaveLostTheBucketToo` shows it.

@@ -1,6 +1,6 @@
 # OVE-8: a tenant's quick reads are refused beside its flood of slow ones of the same kind
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of the tests that came with [the door](../the-door.md). It is a regression from b2bf69e.
 
@@ -23,4 +23,4 @@ A trial that fails wastes 20 ms of CPU, so trials are earned by reads that were 
 | A short read that is strained stops all trials | At one door, 37 of 500 quick reads were refused after a flood, since a backlog's trials strain each other | Only one that had a place does |
 | A tenant with an empty queue is no longer held | Trials empty the queue, and 112 of 3,000 reads took over 15 s | A failed trial counts as waiting |
 
-**What is left.** A read is refused if its tenant has no trials left, which takes more than eight long reads for each quick one, or while the tenant's short reads are an overload themselves.
+**What is left.** A read is refused if its tenant has no trials left, which takes more than eight long reads for each quick one, or while the tenant's short reads are an overload themselves. `TestBugAFewQuickReadsGoOnBesideTheirTenantsFloodOfLongOnes` shows it.

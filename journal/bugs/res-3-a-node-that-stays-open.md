@@ -1,6 +1,6 @@
 # RES-3: a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -17,3 +17,5 @@ A node that can read the bucket goes by that alone, so a leader with an old copy
 **Cost.** A new field in the reply to a heartbeat. A node of a store that never had a policy makes three requests every 10 s instead of one.
 
 **Limit.** A node that reaches neither the bucket nor a leader that has heard of the policy stays open. BUC-9 closed two more cases.
+
+**What is left.** An open node that reaches neither the bucket nor a leader goes on serving strangers after a credential is added. It cannot tell that from an outage in which nothing has changed, and there it must answer `any` reads (P39). `TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded` shows it.

@@ -1,6 +1,6 @@
 # WRI-3: one large write on a slow link was never committed, and shut every tenant out
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -21,3 +21,5 @@ is alive and cannot reach the store goes to another only after a second for each
 Eight writes of 2.5 MB a second between small ones, on links of 500 MB/s, then got 69 of 240 of each kind refused, where none had been before. Now a cue takes the small writes and, beside them,
 as many large ones as it asks bytes for, and one at least. A turn likewise starts a segment of small writes and a large write together.
 `TestASenderPassesOnWritesOfSomeMegabytesAsFastAsTheyCome` fails without that.
+
+**What is left.** A write that its link cannot carry in 15 s gets 503 at every try. The upload would have to outlive its request, and a retry at the same node would have to find it. That was not tried. `TestBugAWriteThatItsLinkCarriesInTwentySecondsIsStoredAtSomeTry` shows it.

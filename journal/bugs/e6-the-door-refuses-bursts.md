@@ -1,0 +1,18 @@
+# E6: the door refuses half of a burst, and lets a new one in after a lull
+
+Status: partly fixed
+
+**Found by** a model that ran the earlier forms of changed tests.
+
+**How it showed.** Of 2,000 short reads over 2 s, about 1,000 were refused. With long and short reads by turns, one door answered 600 long ones beside 1,830 short ones. Right after an overload had run dry, a new one of 2.5 s was let in whole.
+
+**Cause.** In an overload the newest request went first, and that was of the kind that comes just as a place is freed.
+
+**Fix.** One of the four newest goes first.
+
+**What is left.** The burst is 10 s of work for the node. While it arrives it cannot be told from a lasting overload, which must be refused within 3 s.
+The second overload is 5 s of work, so no read of it waits for 3 s. Keeping the limit for a second after a lull mended that at thirty doors but not at one, and was undone.
+
+**Test.** internal/sched: `TestLongAndShortReadsThatComeByTurnsAreBothAnswered`. For the rest, `TestBugABurstOfShortReadsThatLastsTwoSecondsIsLetInWhole` and `TestBugALullInAnOverloadOfLongReadsStartsNoBurst`.
+
+**Cost.** The requests that are answered in an overload have waited a little longer.

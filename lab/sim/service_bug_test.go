@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+	"pail/lab/check"
+	"pail/lab/known"
+)
+
+func (s *stage) startForty() {
+	s.books = s.newBooks()
+	for range 40 {
+		s.Start(seldomFlushing(both, "a"))
+	}
+	s.until("all are ready", func() bool { return !slices.ContainsFunc(s.Hosts(), func(h *Host) bool { return !h.Ready() }) })
+}
+
+func TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut(t *testing.T) {
+	if known.Bug(t, "COL-2") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		s.startForty()
+		tokens := s.write(s.Hosts()[0], 0)
+		s.Obstruct(Refuse, calls(nil))
+		for _, h := range s.Hosts() {
+			time.Sleep(time.Second)
+			s.sees(h, 1, check.Default, tokens...)
+		}
+	})
+}
+
+func TestBugANodeLeadsWithinAMinuteThoughThreeStandbysHaveLostTheBucketToo(t *testing.T) {
+	if known.Bug(t, "OVE-7") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		for range 20 {
+			readPush(s, s.start(ingester), "shop")
+		}
+		time.Sleep(10 * time.Second)
+		before := s.roster()
+		for _, h := range s.Hosts() {
+			switch place := slices.IndexFunc(before.Standbys, func(w commit.Writer) bool { return w.Node == h.ID() }); {
+			case h.ID() == before.Leader:
+				defer time.AfterFunc(4*time.Second, func() { s.Obstruct(Refuse, requests(h, "", "")) }).Stop()
+			case place < 0:
+				h.Kill()
+			case place < 3:
+				s.Obstruct(Refuse, requests(h, "", ""))
+			}
+		}
+		time.Sleep(4*time.Second + time.Minute)
+		require.NotEqual(s.t, before.Leader, s.checkpoint().Leader)
+	})
+}
+
+func TestBugWhatRulesRecordCountsAgainstTheSeriesLimit(t *testing.T) {
+	if known.Bug(t, "K38") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		s.limitSeries(10)
+		token := s.export(h, gauges(10, 1), 0)
+		s.callAsFew(h, http.MethodPut, "/api/v1/rules/files/f", `groups: [{name: g, interval: 10s, rules: [{record: twice, expr: depth * 2}]}]`)
+		time.Sleep(time.Minute)
+		s.evaluates(h, token, `count({n!=""})`, 10)
+	})
+}
+
+func TestBugAHoleFailsNoQueryOfAnotherTime(t *testing.T) {
+	if known.Bug(t, "K47") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		readPush(s, s.start(ingester), "shop")
+		s.spoil(s.Keys(segment.Folder), nil)
+		yesterday := time.Now().Add(-24 * time.Hour)
+		_, reply := writeLines(s, s.start(querier), "shop", yesterday.Add(-time.Hour), yesterday)
+		require.Equal(s.t, http.StatusOK, reply.Status, reply.Text)
+	})
+}
+
+func TestBugEveryNodeOfALargeSideOfAPartitionAnswers(t *testing.T) {
+	if known.Bug(t, "K53") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		s.startForty()
+		time.Sleep(10 * time.Second)
+		hosts := s.Hosts()
+		slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(a.ID(), b.ID()) })
+		tokens := s.write(hosts[0], 0)
+		side := slices.DeleteFunc(hosts[:12], func(h *Host) bool { return h.ID() == s.roster().Leader })
+		s.Obstruct(Lose, apart(side...))
+		time.Sleep(5 * time.Second)
+		for range 10 {
+			s.sees(side[len(side)-1], 1, check.Default, tokens...) // the nodes that follow it are all on the other side
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
+
+func TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered(t *testing.T) {
+	if known.Bug(t, "K55") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		spec := both
+		spec.Memory = 256 << 20
+		h := s.start(spec)
+		token := s.export(h, gauges(2000, 1), 0)
+		end := time.Now().Unix() + 1
+		s.callAsFew(h, http.MethodGet, fmt.Sprintf("/api/v1/query_range?query=count_values('v',depth)&step=60&start=%d&end=%d&commit_token=%s", end-600_000, end, token), "")
+	})
+}
