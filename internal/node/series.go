@@ -22,6 +22,10 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	if strings.HasSuffix(tenant, replicasSuffix) {
 		return nil, nil
 	}
+	recorded, err := n.recordedNames(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
 	q := signal.Query{Tenant: tenant, Payer: tenant + "/limits", Kind: signal.Metrics, Keys: keys.All, Consistency: signal.Strong}
 	read := func(run func(context.Context, query.Client) error) error {
 		_, err := n.read(ctx, q, func(ctx context.Context, s signal.Scanner) error {
@@ -33,6 +37,7 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	list := func(ctx context.Context, c query.Client) error {
 		sets, err := c.Series(ctx, m)
 		if err == nil {
+			sets = slices.DeleteFunc(sets, func(set labels.Labels) bool { return recorded[set.Get(model.MetricNameLabel)] })
 			ids, err = n.appendIdentities(ids, tenant, sets)
 		}
 		return err
@@ -51,6 +56,21 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 		err = cmp.Or(err, read(list))
 	}
 	return ids, err
+}
+
+// recordedNames returns the metrics that a tenant's rules write, which take no places.
+func (n *Node) recordedNames(ctx context.Context, tenant string) (map[string]bool, error) {
+	shelf, err := n.ruler.Library.Shelf(ctx, tenant)
+	if err != nil {
+		return nil, err
+	}
+	names := map[string]bool{"ALERTS": true, "ALERTS_FOR_STATE": true}
+	for _, g := range shelf.Groups() {
+		for _, rule := range g.Rules {
+			names[rule.Name] = names[rule.Name] || !rule.Alerting
+		}
+	}
+	return names, nil
 }
 
 // appendIdentities appends the chunk.Identities of a write of some series.

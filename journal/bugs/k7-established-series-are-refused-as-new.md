@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** The next keeper knew only what the last had saved.
 
-**Fix.** It asks the shards before it refuses any, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md).
+**Fix.** It asks the shards before it gives away the last places, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md).
 Saving within a second of each new series was tried first. That only narrowed the gap, and would cost a put a second for a tenant whose series change, so it was undone.
 
 **What is left.** If no query node answers at that moment, or one metric's series pass a query's memory, the keeper goes by what was saved.

@@ -167,10 +167,10 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 		t.Run(name, func(t *testing.T) {
 			onStage(t, func(s *stage) {
 				h := forget(s, s.start(both))
-				s.export(h, gauges(300, 1), 200)
+				s.export(h, gauges(300, 1), 202)
 				s.export(h, established(), 0)
 				time.Sleep(15 * time.Minute)
-				s.export(h, gauges(300, 1), 200)
+				s.export(h, gauges(300, 1), 202)
 				s.export(h, established(), 0)
 			})
 		})

@@ -39,7 +39,8 @@ type account struct {
 	syncing chan struct{} // a lock that is held for a whole sync, and guards etag
 	etag    string
 
-	stored storedSeries
+	complete  sync.Once
+	completed chan struct{} // closed once the shards have been asked for the series that it lacks
 
 	mu     sync.Mutex
 	active activeSeries
@@ -77,7 +78,7 @@ func (l *Ledger) use(tenant string) *account {
 	}
 	a := l.accounts[tenant]
 	if a == nil {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
+		a = &account{tenant: tenant, loaded: make(chan struct{}), completed: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)

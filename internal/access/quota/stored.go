@@ -3,8 +3,6 @@ package quota
 import (
 	"context"
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -17,56 +15,50 @@ const (
 	askTimeout = 20 * time.Second
 )
 
-// storedSeries is those that had samples lately, as of an account's first refusal. The account does not know them all
+// completeIfNearlyFull has an account learn of all established series before it gives away its last places. It lacks some
 // if the limit is new, if the last keeper crashed before it had saved them, or if its object was lost.
-type storedSeries struct {
-	ask   sync.Once
-	known chan struct{} // closed once the rest is set
-	ids   []uint64      // in order
-	until time.Time
+func (l *Ledger) completeIfNearlyFull(ctx context.Context, a *account, req Request) error {
+	if l.Stored == nil || a.isComplete() || !a.wouldBeNearlyFull(req) {
+		return nil
+	}
+	a.complete.Do(func() { l.askForStored(a) })
+	if round.Wait(ctx, a.completed, askWait); !a.isComplete() {
+		return refusal.Busy.Errorf("tenant %s is near its series limit, and its established series are still being listed: try again", a.tenant)
+	}
+	return nil
 }
 
-// spare gives places, whatever the limit, to those of some refused series that are not new. It returns the others.
-func (l *Ledger) spare(ctx context.Context, a *account, refused []uint64) ([]uint64, error) {
-	if len(refused) == 0 || l.Stored == nil {
-		return refused, nil
-	}
-	s := &a.stored
-	s.ask.Do(func() { l.askForStored(a.tenant, s) })
-	round.Wait(ctx, s.known, askWait)
+func (a *account) isComplete() bool {
 	select {
-	case <-s.known:
+	case <-a.completed:
+		return true
 	default:
-		return nil, refusal.Busy.Errorf("tenant %s is at its series limit, and its established series are still being listed: try again", a.tenant)
+		return false
 	}
-	if time.Now().After(s.until) {
-		return refused, nil
-	}
-	var spared []uint64
-	refused = slices.DeleteFunc(refused, func(id uint64) bool {
-		_, stored := slices.BinarySearch(s.ids, id)
-		if stored {
-			spared = append(spared, id)
-		}
-		return stored
-	})
-	a.admit(Request{Series: spared, MaxSeries: math.MaxInt64})
-	return refused, nil
 }
 
-func (l *Ledger) askForStored(tenant string, s *storedSeries) {
-	s.known = make(chan struct{})
-	s.until = time.Now().Add(period)
-	round.Go(func() (err error) {
+// wouldBeNearlyFull reports whether a request has new series, and would leave fewer places than may have gone unsaved.
+func (a *account) wouldBeNearlyFull(req Request) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	added := len(a.active.unknown(req.Series))
+	return added > 0 && int64(a.active.len()+added) > req.MaxSeries-req.MaxSeries/(unsavedShare/2)
+}
+
+func (l *Ledger) askForStored(a *account) {
+	round.Go(func() error {
 		ctx, cancel := context.WithTimeout(l.life, askTimeout)
 		defer cancel()
-		s.ids, err = l.Stored(ctx, tenant, time.Now().Add(-period))
-		slices.Sort(s.ids)
+		ids, err := l.Stored(ctx, a.tenant, time.Now().Add(-period))
+		a.mu.Lock()
+		ids = a.active.unknown(ids) // the others keep their age
+		a.mu.Unlock()
+		a.admit(Request{Series: ids, MaxSeries: math.MaxInt64})
 		return err
 	}, func(err error) {
 		if err != nil && l.life.Err() == nil {
-			l.log.Warn("cannot list all of a tenant's series, so established ones may be refused as new", "tenant", tenant, "err", err)
+			l.log.Warn("cannot list all of a tenant's series, so established ones may be refused as new", "tenant", a.tenant, "err", err)
 		}
-		close(s.known)
+		close(a.completed)
 	})
 }
