@@ -15,10 +15,10 @@ const readAheadAfter = 5 * time.Millisecond
 // aheadReader takes in the body of a write that waits. Over HTTP/2 a body that is not read fills the window of its
 // connection, and so holds up the other tenants' writes on it. If its tenant has no memory for it, the write is refused.
 type aheadReader struct {
-	request *http.Request
-	timer   *time.Timer // nil unless it may be reading
-	done    chan error
-	body    *buffer // or nil
+	request  *http.Request
+	admitted chan struct{} // nil once it cannot be reading
+	done     chan error
+	body     *buffer // or nil
 }
 
 func (s *Server) readAhead(w http.ResponseWriter, r *http.Request, tenant string) *aheadReader {
@@ -26,31 +26,35 @@ func (s *Server) readAhead(w http.ResponseWriter, r *http.Request, tenant string
 	if r.ProtoMajor < 2 {
 		return a
 	}
-	a.done = make(chan error, 1)
-	a.timer = time.AfterFunc(readAheadAfter, func() {
-		a.done <- round.Try(func() error {
-			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-			a.body = newBuffer(&account{sched: s.sched, task: s.sched.Parameters(r.Context(), tenant), limit: 2 * MaxBodyBytes})
-			// What is left of the largest body is a few bytes of its framing.
-			err := a.body.readFrom(io.LimitReader(r.Body, MaxBodyBytes), r.ContentLength)
-			if err != nil {
-				a.free()
-				discard(w, r)
-			}
-			return err
-		})
-	})
+	a.admitted, a.done = make(chan struct{}), make(chan error, 1)
+	round.Go(func() error {
+		select {
+		case <-a.admitted:
+			return nil
+		case <-time.After(readAheadAfter):
+		}
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
+		a.body = newBuffer(&account{sched: s.sched, task: s.sched.Parameters(r.Context(), tenant), limit: 2 * MaxBodyBytes})
+		// What is left of the largest body is a few bytes of its framing.
+		err := a.body.readFrom(io.LimitReader(r.Body, MaxBodyBytes), r.ContentLength)
+		if err != nil {
+			a.free()
+			discard(w, r)
+		}
+		return err
+	}, func(err error) { a.done <- err })
 	return a
 }
 
 // end returns once the request's Body may be read from its start, or with why it cannot.
 func (a *aheadReader) end() (err error) {
-	if a.timer != nil && !a.timer.Stop() {
-		if err = <-a.done; err == nil {
+	if a.admitted != nil {
+		close(a.admitted)
+		if err = <-a.done; err == nil && a.body != nil {
 			a.request.Body = io.NopCloser(io.MultiReader(bytes.NewReader(*a.body.data), a.request.Body))
 		}
 	}
-	a.timer = nil
+	a.admitted = nil
 	return err
 }
 
