@@ -15,4 +15,4 @@ Preferring the write with the most lines of a time fails on paper: with pushes o
 
 **Test.** `TestStackTracesKeepTheirOrderHoweverTheyAreSentAgain` and `TestAStackTraceKeepsItsOrderAmongTheLinesOfOtherThreads` in internal/logs.
 
-**Cost.** One more number is stored for every line whose time is a whole millisecond, and for two lines of each stream in other writes. Its size was not measured.
+**Cost.** One more number is stored for every line whose time is a whole millisecond, and for two lines of each stream in other writes. In one flush, a line of the benchmark's fleet grew from 44.0 to 44.3 bytes, and a short line with a time in milliseconds from 15.0 to 17.5.
