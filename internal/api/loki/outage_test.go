@@ -24,6 +24,7 @@ type cutOff struct {
 	api.Backend
 	takes time.Duration
 	lost  atomic.Bool
+	class refusal.Class
 }
 
 func (b *cutOff) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
@@ -32,7 +33,7 @@ func (b *cutOff) Read(ctx context.Context, q signal.Query, run func(context.Cont
 	}
 	select {
 	case <-time.After(b.takes):
-		return nil, refusal.Unavailable.Errorf("cannot prove that this node has seen the latest writes")
+		return nil, b.class.Errorf("cannot prove that this node has seen the latest writes")
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -104,6 +105,20 @@ func TestFollowWaitsWhileNoNodeCanRead(t *testing.T) {
 			first.lost.Store(true)
 			second.lost.Store(true)
 			time.AfterFunc(20*time.Minute, func() { first.lost.Store(false) })
+		})
+	})
+}
+
+func TestFollowWaitsForADamagedStoreToBeRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &liveTail{readFixture: newReadFixture(), t: t}
+		first, second, c := l.twoNodes(0)
+		first.class = refusal.Damaged
+		second.class = refusal.Damaged
+		l.followThrough(c, 7*time.Minute, func() {
+			first.lost.Store(true)
+			second.lost.Store(true)
+			time.AfterFunc(5*time.Minute, func() { first.lost.Store(false) })
 		})
 	})
 }

@@ -170,6 +170,9 @@ func (t *tailer) poll(ctx context.Context) (err error) {
 		})
 		return err
 	}, p.at.UnixNano())
+	if t.follower.HasBegun() && refusal.Of(err) == refusal.Damaged { // it keeps its place, and learns after the repair if there is a gap
+		err = refusal.Unavailable.Errorf("%w", err)
+	}
 	t.tooLong = 0
 	if err != nil && refusal.Of(err).Retryable() && errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		t.tooLong = t.follower.FailedStep()

@@ -97,6 +97,9 @@ func (f *Follower) Cursor() signal.Cursor {
 	return f.cursor
 }
 
+// HasBegun reports whether it has a place to go on from.
+func (f *Follower) HasBegun() bool { return f.cursor != "" }
+
 // Behind reports whether the last poll has left something for the next.
 func (f *Follower) Behind() bool { return f.behind }
 
