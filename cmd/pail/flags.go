@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/alecthomas/kong"
@@ -17,6 +18,9 @@ func (*commands) BeforeApply(parsed *kong.Context) error {
 		if f := step.Flag; f != nil && !f.IsCumulative() && !f.IsBool() {
 			if seen[f] {
 				return fmt.Errorf("--%s is given twice, but takes one value", f.Name)
+			}
+			if f.Name == "tenant" && parsed.FlagValue(f) == "" { // as from a variable that is not set
+				return errors.New("--tenant is empty: name one, or leave the flag out")
 			}
 			seen[f] = true
 		}

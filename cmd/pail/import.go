@@ -71,6 +71,10 @@ func (c *importCommand) Run(ctx context.Context) error {
 	bar := newProgressBar()
 	err = history.Import(ctx, pieces, s, pail.WriteRemote, read, bar.update)
 	bar.draw("\n")
+	if bar.Shadowed > 0 {
+		fmt.Fprintf(os.Stderr, "pail: warning: %s samples are left out, since an OTLP sender without a service.instance.id "+
+			"wrote their series to Pail in the 5 minutes before, and sums would count both.\n", humanize.Comma(bar.Shadowed))
+	}
 	if err == nil {
 		_, err = fmt.Printf("Imported %s samples.\n", humanize.Comma(bar.Samples))
 	}

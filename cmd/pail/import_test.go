@@ -96,10 +96,13 @@ func TestAnImportCountsOnceWhatASenderWithoutAnInstanceIDHasWritten(t *testing.T
 	for _, p := range samples {
 		want = append(want, fmt.Sprintf(`[%d,"3"]`, p.T()/1000))
 	}
-	for range 2 {
-		s.pail("import", dir, "--secret", secret, "--url", node)
+	// The first run ends before Pail's samples begin.
+	for _, last := range []time.Duration{first - 1, minutes, minutes} {
+		s.pail("import", dir, "--secret", secret, "--url", node, "--to", start.Add(last*time.Minute).Format(time.RFC3339))
+		own := url.Values{"query": {`count_over_time(depth{otel_resource_id!=""}[2h])`}}
+		assert.Contains(t, s.send(node+"/api/v1/query?"+own.Encode(), "", bearer(secret)...).body, `"9"]`, "a sender's own series stays as it is")
 		graph := fmt.Sprintf("%s/api/v1/query_range?query=count(depth)&step=60&start=%d&end=%d", node, start.Unix(), start.Unix()+60*(minutes-1))
-		assert.Contains(t, s.send(graph, "", bearer(secret)...).body, strings.Join(want, ","))
+		assert.Contains(t, s.send(graph, "", bearer(secret)...).body, strings.Join(want[:min(last+5, minutes)], ","))
 	}
 
 	plain := t.TempDir()
@@ -114,5 +117,6 @@ func TestAFlagWithOneValueIsRefusedTwice(t *testing.T) {
 	assert.Contains(t, s.refused("import", ".", "--match", "a", "--match", "b"), "--match is given twice")
 	assert.Contains(t, s.refused("import", ".", "--replica-label=a", "--replica-label=b"), "--replica-label is given twice")
 	assert.Contains(t, s.refused("query", "up", "--tenant", "a", "--tenant", "b"), "--tenant is given twice")
+	assert.Contains(t, s.refused("delete", "--metrics", "up", "--tenant", ""), "--tenant is empty")
 	assert.Contains(t, s.refused("import", t.TempDir(), "--label", "a=1", "--label", "b=2"), "is no block")
 }

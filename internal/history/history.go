@@ -33,6 +33,8 @@ type Progress struct {
 	Samples int64
 	// Reached is the time before which everything has been stored.
 	Reached time.Time
+	// Shadowed counts the samples that Pail lacks, and that were left out because it shows another of their sender's at that time.
+	Shadowed int64
 }
 
 // Write stores one remote write request of version 1.0, and retries by itself.
@@ -51,7 +53,9 @@ func Import(ctx context.Context, pieces []Piece, s Selection, write Write, read 
 		if out.err() == nil {
 			reached = timestamp.Time(max(p.from, s.From))
 		}
-		tell := func(part float64) { report(Progress{(done + part*p.weight) / total, out.stored.Load(), reached}) }
+		tell := func(part float64) {
+			report(Progress{(done + part*p.weight) / total, out.stored.Load(), reached, out.shadowed.Load()})
+		}
 		tell(0)
 		twins, err := p.twins(ctx, s, read)
 		if err == nil {

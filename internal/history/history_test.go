@@ -136,7 +136,7 @@ func TestBlocksKeepHistogramsAndStalenessButNotWhatWasDeleted(t *testing.T) {
 	s := newSink()
 	require.NoError(t, s.takeBlocks(t, dir, everything))
 	assert.Equal(t, want, s.samples)
-	assert.Equal(t, Progress{1, 8, time.UnixMilli(0).UTC()}, s.last)
+	assert.Equal(t, Progress{1, 8, time.UnixMilli(0).UTC(), 0}, s.last)
 }
 
 func TestThanossBlocksGetTheirLabels(t *testing.T) {

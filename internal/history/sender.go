@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +32,8 @@ const (
 
 // outcome is what has become of an import's writes.
 type outcome struct {
-	stored, refused atomic.Int64
-	firstRefusal    atomic.Pointer[client.Error]
+	stored, shadowed, refused atomic.Int64
+	firstRefusal              atomic.Pointer[client.Error]
 }
 
 func (o *outcome) err() error {
@@ -51,9 +52,8 @@ type sender struct {
 	outcome *outcome
 	finder  *twinFinder
 
-	labels labels.Labels // of the series that is being read
-	twins  []twin
-	twin   *twin // the one that is being written to, if any
+	twinTimes []int64 // of the series that is being read
+	ended     int64   // the time of the last staleness marker that it got for a twin
 
 	batch  prompb.WriteRequest
 	series prompb.TimeSeries // which is not yet in the batch
@@ -68,35 +68,32 @@ func newSender(ctx context.Context, s Selection, write Write, finder *twinFinder
 
 // begin names the series of the samples that follow, and reports whether they are wanted.
 func (s *sender) begin(own labels.Labels, external map[string]string) (selected bool, err error) {
-	if s.labels, selected = s.name(own, external); !selected {
+	series, selected := s.name(own, external)
+	if !selected {
 		return false, nil
 	}
-	s.writeTo(s.labels)
-	s.twin = nil
-	s.twins, err = s.finder.of(s.ctx, s.labels)
+	s.endSeries()
+	s.series.Labels = prompb.FromLabels(series, nil)
+	s.ended = math.MinInt64
+	s.twinTimes, err = s.finder.of(s.ctx, series)
 	return true, err
 }
 
-func (s *sender) writeTo(series labels.Labels) {
-	s.endSeries()
-	s.series.Labels = prompb.FromLabels(series, nil)
-}
-
-// place chooses the series for a sample, and reports whether Pail lacks it.
-// The source's series ends where its first twin begins, and from then on only fills the twins' gaps.
-func (s *sender) place(at int64) (lacking bool) {
-	t, latest := twinAt(s.twins, at)
-	if t == nil {
+// yieldsToTwin reports whether a twin is in the answers at a time. If one is about to be, it ends the series there.
+// That depends on no other sample of the source, so every import of a time does the same.
+func (s *sender) yieldsToTwin(at int64) bool {
+	next, same := slices.BinarySearch(s.twinTimes, at)
+	switch {
+	case same:
 		return true
+	case next > 0 && at-s.twinTimes[next-1] < lookback:
+		s.outcome.shadowed.Add(1)
+		return true
+	case next < len(s.twinTimes) && s.twinTimes[next]-at < lookback && s.twinTimes[next] != s.ended:
+		s.ended = s.twinTimes[next]
+		s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: s.ended, Value: math.Float64frombits(value.StaleNaN)})
 	}
-	if s.twin == nil {
-		s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: at, Value: math.Float64frombits(value.StaleNaN)})
-	}
-	if t != s.twin {
-		s.twin = t
-		s.writeTo(t.labels)
-	}
-	return latest != at
+	return false
 }
 
 func (s *sender) endSeries() {
@@ -124,8 +121,8 @@ func (s *sender) addChunk(chunk chunkenc.Chunk, wanted func(int64) bool) (err er
 }
 
 func (s *sender) addFloat(at int64, v float64) error {
-	if !s.place(at) {
-		return s.grow(0)
+	if s.yieldsToTwin(at) {
+		return nil
 	}
 	s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: at, Value: v})
 	return s.grow(sampleBytes)
@@ -133,8 +130,8 @@ func (s *sender) addFloat(at int64, v float64) error {
 
 // addHistogram takes out what depends on the sample's chunk, so that it is the same from every source.
 func (s *sender) addHistogram(at int64, h *histogram.FloatHistogram) error {
-	if !s.place(at) {
-		return s.grow(0)
+	if s.yieldsToTwin(at) {
+		return nil
 	}
 	h = h.Copy().Compact(0)
 	if h.CounterResetHint != histogram.GaugeType {

@@ -16,7 +16,7 @@ import (
 
 // Pail gives the series of an OTLP sender without a service.instance.id a hash of its resource: as the instance
 // or, if they have one of their own, as otel_resource_id. Other systems store the same samples without it.
-// Pail's series is then the twin of the source's, and the two must not both have samples for one time.
+// Pail's series is then the twin of the source's, and the two must not both be in an answer.
 
 const (
 	resourceLabel = "otel_resource_id"
@@ -30,22 +30,6 @@ var hashed = [...]*labels.Matcher{matching(model.InstanceLabel, "[0-9a-f]{16}"),
 // It sees the import's own writes, and all that was acknowledged before the import began.
 type Read func(ctx context.Context, path string, params url.Values) ([]byte, error)
 
-// twin is a series in Pail, with the times of its samples.
-type twin struct {
-	labels labels.Labels
-	times  []int64
-}
-
-// twinAt returns the twin with the latest sample at or before a time, if there is one, and that sample's time.
-func twinAt(twins []twin, at int64) (found *twin, latest int64) {
-	for i, t := range twins {
-		if n, _ := slices.BinarySearch(t.times, at+1); n > 0 && (found == nil || t.times[n-1] > latest) {
-			found, latest = &twins[i], t.times[n-1]
-		}
-	}
-	return found, latest
-}
-
 // twinFinder looks for twins in a span of time. It asks least if it gets the series of a name together.
 type twinFinder struct {
 	read     Read
@@ -57,14 +41,14 @@ type twinFinder struct {
 }
 
 func findTwins(ctx context.Context, read Read, from, to int64) (*twinFinder, error) {
-	f := &twinFinder{read: read, from: from - lookback, to: to}
+	f := &twinFinder{read: read, from: from - lookback, to: to + lookback}
 	err := f.list(ctx, "label/__name__/values", anyName, &f.names)
 	slices.Sort(f.names)
 	return f, err
 }
 
-// of returns the twins of a series of the source.
-func (f *twinFinder) of(ctx context.Context, series labels.Labels) (twins []twin, err error) {
+// of returns, in order, the times at which the twins of a series of the source have samples.
+func (f *twinFinder) of(ctx context.Context, series labels.Labels) (all []int64, err error) {
 	name := series.Get(model.MetricNameLabel)
 	if _, found := slices.BinarySearch(f.names, name); !found {
 		return nil, nil
@@ -77,9 +61,10 @@ func (f *twinFinder) of(ctx context.Context, series labels.Labels) (twins []twin
 		if err != nil {
 			return nil, err
 		}
-		twins = append(twins, twin{t, times})
+		all = append(all, times...)
 	}
-	return twins, nil
+	slices.Sort(all)
+	return all, nil
 }
 
 func (f *twinFinder) turnTo(ctx context.Context, name string) error {
@@ -131,7 +116,6 @@ func (f *twinFinder) times(ctx context.Context, series labels.Labels) (times []i
 			times = append(times, int64(p.Timestamp))
 		}
 	}
-	slices.Sort(times)
 	return times, err
 }
 

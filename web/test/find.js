@@ -96,6 +96,10 @@ pageTest("the box finds a trace's lines however the id is written or pasted", as
     Array.from({ length: 200 }, () => ({ line: 'noise' })),
     headers,
   );
+  const request = `req_${'9f'.repeat(16)}`;
+  await writeLogs('quiet', [{ line: 'asked', fields: { request_id: request } }], headers);
+  await open('find', { find: request, tenant: 'spellings', consistency: 'strong' });
+  await texts(page.locator('.entry .text'), ['asked']);
   const order = '7234567890123456789';
   const at = `${Date.now() - 5000}000000`;
   const attributes = [{ key: 'request.id', value: { intValue: order } }];

@@ -193,8 +193,14 @@ pageTest("a line's context is around that line, whatever the query makes of it",
   const frames = Array.from({ length: 40 }, (_, i) => `frame ${i}.`);
   const token = await push(
     { stream: { app: 'stack', pod: 'a' }, values: frames.map((line) => [at, line]) },
+    { stream: { app: 'stack', pod: 'a', file: 'b' }, values: [[at, 'of another file']] },
     { stream: { app: 'stack', pod: 'b' }, values: [[at, 'of another pod']] },
   );
+  await open('logs', { token, q: '{app="stack"} |= "frame 20."' });
+  await lines(page).click();
+  await page.getByRole('button', { name: 'Lines around this' }).click();
+  await page.getByRole('button', { name: 'Show more' }).click();
+  await texts(page.locator('.context span'), frames);
   for (const stage of ['', '| line_format "changed"', '| keep app', '| drop pod', '| label_format pod="b"']) {
     await page.goto('about:blank');
     await open('logs', { token, q: `{app="stack"} |= "frame 20." ${stage}` });

@@ -157,12 +157,7 @@ const inSpans: Search = async (text, signal) => {
   return { where, card: false };
 };
 
-const inLines: Search = async (text, signal) => {
-  // A pasted stack trace is usually stored as many lines.
-  const line = [...text.split('\n')[0].trim()].slice(0, maxSought).join('');
-  // A header, a pair or an address stands for the trace's id in it.
-  const [id] = line.split(/\s+/).length <= 2 ? traceIDsIn(line) : [];
-  const find = (id && new RegExp(id, 'i').exec(line)?.[0]) || line;
+const linesWith: Search = async (find, signal) => {
   const { entries, fields } = await findLines('{}', find, currentRange(), maxLines, signal);
   const title = (entries.length < maxLines ? '' : 'The newest ') + count(entries.length, 'line');
   return {
@@ -173,6 +168,18 @@ const inLines: Search = async (text, signal) => {
       </Card>
     ),
   };
+};
+
+const inLines: Search = async (text, signal) => {
+  // A pasted stack trace is usually stored as many lines.
+  const line = [...text.split('\n')[0].trim()].slice(0, maxSought).join('');
+  // A header, a pair or an address also stands for the trace's id in it.
+  const [id = line.toLowerCase()] = line.split(/\s+/).length <= 2 ? traceIDsIn(line) : [];
+  const found = await Promise.all(
+    (id === line.toLowerCase() ? [line] : [line, id]).map((find) => linesWith(find, signal)),
+  );
+  const cards = found.map(({ card }) => card).filter(Boolean);
+  return { where: found[0].where, card: cards.length > 0 && cards };
 };
 
 export const searches = [byTraceID, asQuery, asTime, inServices, inMetrics, inTargets, inRules, inSpans, inLines];

@@ -62,6 +62,22 @@ const mostOfOneTime = 5000;
 const linesAt = (query: string, at: bigint, signal: AbortSignal) =>
   askLines({ query, limit: mostOfOneTime, start: `${at}`, end: `${at + 1n}`, direction: 'forward' }, signal);
 
+/** A stream's lines of a time, and some on each side, oldest first. */
+async function linesAround(stream: Labels, at: bigint, each: number, signal: AbortSignal): Promise<Entry[]> {
+  const query = seriesName(stream);
+  const [before, same, after] = await Promise.all([
+    askLines({ query, limit: each, start: `${at > hour ? at - hour : 0}`, end: `${at}` }, signal),
+    linesAt(query, at, signal),
+    askLines({ query, limit: each, start: `${at + 1n}`, end: `${at + hour}`, direction: 'forward' }, signal),
+  ]);
+  const all = [...before.reverse(), ...same, ...after];
+  // A selector also matches the streams that have more labels.
+  const more = all.flatMap((entry) => Object.keys(entry.stream)).filter((name) => !Object.hasOwn(stream, name));
+  return more.length
+    ? linesAround({ ...stream, ...Object.fromEntries(more.map((name) => [name, ''])) }, at, each, signal)
+    : all;
+}
+
 /** The stored lines from which a query may have made an entry. */
 async function originsOf(query: string, entry: Entry, signal: AbortSignal): Promise<Entry[]> {
   if (beforeRewriting(query) === query) return [entry];
@@ -76,14 +92,10 @@ async function originsOf(query: string, entry: Entry, signal: AbortSignal): Prom
 /** The stored lines around one of a query's, oldest first, and the ids of those that it may be. */
 export async function queryNeighbours(asked: string, entry: Entry, each: number, signal: AbortSignal) {
   const [origins, at] = [await originsOf(asked, entry, signal), entry.nanoseconds];
-  const [query, ...others] = new Set(origins.map((origin) => seriesName(origin.stream)));
-  if (!query || others.length) throw new Error('The query rewrites this line so that its stream cannot be told.');
-  const [before, same, after] = await Promise.all([
-    askLines({ query, limit: each, start: `${at > hour ? at - hour : 0}`, end: `${at}` }, signal),
-    linesAt(query, at, signal),
-    askLines({ query, limit: each, start: `${at + 1n}`, end: `${at + hour}`, direction: 'forward' }, signal),
-  ]);
-  const [all, marked] = [[...before.reverse(), ...same, ...after], new Set(origins.map((origin) => origin.id))];
+  if (new Set(origins.map((origin) => seriesName(origin.stream))).size !== 1) {
+    throw new Error('The query rewrites this line so that its stream cannot be told.');
+  }
+  const [all, marked] = [await linesAround(origins[0].stream, at, each, signal), new Set(origins.map(({ id }) => id))];
   const [first, last] = [all.findIndex(({ id }) => marked.has(id)), all.findLastIndex(({ id }) => marked.has(id))];
   if (first < 0) throw new Error(`The line is not among the first ${mostOfOneTime} of its time.`);
   return { entries: all.slice(Math.max(first - each, 0), last + each + 1), marked };
