@@ -3,15 +3,21 @@ package compact
 import (
 	"context"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
+	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
+
+// holesAtOnce hides the bucket's delays. A restore can leave a hole for each of thousands of commits.
+const holesAtOnce = 64
 
 // Mender fills the checkpoint's holes. It reads their commits again and again, and writes
 // the rows as blocks once that works: when the segment is restored, or pail repair has given it up.
@@ -32,19 +38,37 @@ func (m *Mender) Run(ctx context.Context) {
 }
 
 // Pass tries each hole once, and returns how many it has proposed to mend.
-func (m *Mender) Pass(ctx context.Context) (proposed int) {
-	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
+func (m *Mender) Pass(ctx context.Context) int {
+	ctx = sched.Unhurried(bucket.WithLimit(ctx, bucket.JobLimit))
 	cp := m.Proposer.catalog.Current()
-	for _, h := range cp.Holes {
-		if !m.Mine(h.Kind, cp.ShardsIn(h.Kind, h.Keys)[0]) || !cp.Mendable(h) {
-			continue
-		}
-		if m.mend(ctx, h, cp.Origin(h.Commit)) == nil { // or else it is still a hole, which the queries and the gauge report
+	holes := slices.DeleteFunc(slices.Clone(cp.Holes), func(h segment.Hole) bool {
+		return !m.Mine(h.Kind, cp.ShardsIn(h.Kind, h.Keys)[0]) || !cp.Mendable(h)
+	})
+	var proposed atomic.Int64
+	// What fails is still a hole, which the queries and the gauge report.
+	_ = round.Each(ctx, holes, holesAtOnce, func(ctx context.Context, h segment.Hole) error {
+		if m.mend(ctx, h, cp.Origin(h.Commit)) == nil {
 			m.Log.Info("a damaged commit can be read again", "commit", h.Commit, "signal", h.Kind)
-			proposed++
+			proposed.Add(1)
+		}
+		return nil
+	})
+	return int(proposed.Load())
+}
+
+// memoryFor is about what it takes to make blocks of a record's rows of one signal.
+func memoryFor(rec commit.Record, kind signal.Kind) int64 {
+	const expansion = 8
+	var unpacked int64
+	for _, entry := range rec.Entries {
+		index, _ := segment.DecodeIndex(entry) // the read reports what is damaged
+		for _, s := range index.Sections {
+			if s.Kind == kind {
+				unpacked += expansion * s.Length
+			}
 		}
 	}
-	return proposed
+	return unpacked + encodingBytes(unpacked)
 }
 
 func (m *Mender) mend(ctx context.Context, h segment.Hole, origin *signal.Origin) error {
@@ -55,6 +79,11 @@ func (m *Mender) mend(ctx context.Context, h segment.Hole, origin *signal.Origin
 	}
 	if rec.Fence { // a late one, so the hole is mended and its record swept
 		return bucket.ErrNotFound
+	}
+	ctx, task := sched.Start(ctx, sched.KeepUp, "")
+	defer task.End()
+	if err := task.Reserve(ctx, memoryFor(rec, h.Kind)); err != nil {
+		return err
 	}
 	var want segment.Ranges
 	want[h.Kind] = []keys.Range{h.Keys}

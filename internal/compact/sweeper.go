@@ -266,6 +266,9 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		if err := s.catalog.RegisterStrays(ctx, page.Entries); err != nil {
 			return err
 		}
+		if err := s.catalog.RegisterOrphans(ctx, page.Entries, cp.Passed().Add(-landsWithin)); err != nil {
+			return err
+		}
 		var batch []string
 		for _, e := range page.Entries {
 			if Garbage(cp, e.Key) || aged(cp, e) {

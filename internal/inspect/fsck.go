@@ -28,6 +28,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/stamp"
 )
 
 const (
@@ -142,7 +143,7 @@ type checker struct {
 	enrolled map[commit.LaneID]commit.Kind // the roll, which has lanes of either kind once it has been made anew
 
 	// The rest is for a repair.
-	sound      map[string]bool            // blocks
+	sound      map[string]bool            // blocks and stamps
 	namedBy    map[string]commit.ID       // segments and proposed blocks
 	miscounted map[string]signal.Contents // blocks that hold something else than the catalog says
 	tenants    map[string]bool
@@ -183,6 +184,9 @@ func (c *checker) checkContents(ctx context.Context, cp *catalog.Checkpoint, ref
 		return err
 	}
 	c.report.Damaged = append(c.report.Damaged, flawsIn(err)...)
+	if err := c.checkSeals(ctx); err != nil {
+		return err
+	}
 	if err := c.checkLanes(ctx, cp); err != nil {
 		return err
 	}
@@ -197,6 +201,33 @@ func (c *checker) checkContents(ctx context.Context, cp *catalog.Checkpoint, ref
 			return nil
 		}
 	}
+}
+
+// checkSeals checks the small objects that nothing names, and that may be absent.
+func (c *checker) checkSeals(ctx context.Context) error {
+	stamps, err := c.client.ListAll(ctx, stamp.Folder, "")
+	if err != nil {
+		return fmt.Errorf("list %s: %w", stamp.Folder, err)
+	}
+	unchecked := slices.Clone(catalog.MarkKeys)
+	for _, e := range stamps {
+		if stamp.IsKey(e.Key) && !c.sound[e.Key] {
+			unchecked = append(unchecked, e.Key)
+		}
+	}
+	return round.Each(ctx, unchecked, smallAtOnce, func(ctx context.Context, key string) error {
+		object, err := c.client.GetSound(ctx, key, bucket.GetOptions{}, wire.Sealed)
+		switch {
+		case errors.Is(err, bucket.ErrNotFound):
+		case err != nil:
+			return fmt.Errorf("check %s: %w", key, err)
+		case wire.Sealed(object.Data):
+			c.locked(func() { c.sound[key] = true })
+		default:
+			c.locked(func() { c.suspects[key] = "wrong checksum" })
+		}
+		return nil
+	})
 }
 
 func readIdentity(ctx context.Context, client *bucket.Client) (catalog.Store, error) {

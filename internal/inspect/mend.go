@@ -16,6 +16,7 @@ import (
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
+	"pail/internal/store/stamp"
 )
 
 // mender mends the objects that a sound catalog names.
@@ -65,6 +66,13 @@ func (m *mender) mend(ctx context.Context, flaw commit.Flaw) error {
 	case flaw.Key == catalog.RollKey:
 		step.Action = "make it again from the slots"
 		return m.take(step, func() error { return m.catalog.MendRoll(ctx) })
+	case slices.Contains(catalog.MarkKeys, flaw.Key):
+		step.Action = "make it again from the checkpoint"
+		return m.take(step, func() error { return m.catalog.MendMark(ctx, flaw.Key) })
+	case stamp.IsKey(flaw.Key):
+		step.Action = "give it the time at which it was stored"
+		step.Advice = []string{"If its write is sent again, that write's lines count twice."}
+		return m.take(step, func() error { return stamp.Mend(ctx, m.client, flaw.Key) })
 	case flaw.Key == access.Key:
 		step.Action = "start a new policy, with authentication on and no credentials"
 		step.Losses = []Loss{{What: "all credentials and tenants' limits"}}

@@ -19,6 +19,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/stamp"
 )
 
 // snapshot is a copy of some objects.
@@ -240,6 +241,24 @@ func TestRepairLeavesNothingOutOnOneWrongListing(t *testing.T) {
 			erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
 			tryRepair(t, compacttest.Connect(t, &badLink{Bucket: n.Bucket, emptyList: wrong + 1}, 2))
 			assert.Len(t, n.Rows(), 1, "listing %d", wrong+1)
+		})
+	}
+}
+
+func TestRepairMendsTheSmallObjectsThatNothingNames(t *testing.T) {
+	for _, key := range append(slices.Clone(catalog.MarkKeys), stamp.Folder) {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			keepFor(t, n, day)
+			deleteTenant(t, n, "gone")
+			fix := func() error {
+				w := signal.Write{Chunks: []signal.Chunk{{}}, Stamp: &signal.Stamp{Move: func(int64) {}}}
+				return stamp.NewStamper(n.Client, 1).Fix(t.Context(), w)
+			}
+			require.NoError(t, fix())
+			flip(n, n.Keys(key)[0])
+			assert.Equal(t, n.Keys(key)[:1], damaged(t, n))
+			assert.Empty(t, repair(t, n).Losses())
+			assert.NoError(t, fix())
 		})
 	}
 }

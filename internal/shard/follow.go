@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"math"
@@ -11,6 +12,8 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
@@ -160,10 +163,16 @@ func (s *Server) warm(r *replica) {
 			return
 		}
 		s.Log.Warn("cannot load recent blocks", "signal", r.kind, "keys", r.keys, "err", err)
-		if !refusal.Of(err).Retryable() {
+		if !refusal.Of(err).Retryable() || errors.Is(err, bucket.ErrNotFound) && s.allAreLive(r.life, v.blocks) {
 			return // the scans that need the block will report it
 		}
 	}
+}
+
+// allAreLive reports whether the stored checkpoint still names some blocks. Then one that is missing was not swept.
+func (s *Server) allAreLive(ctx context.Context, blocks []*catalog.Block) bool {
+	cp, err := s.Catalog.Refresh(ctx)
+	return err == nil && !slices.ContainsFunc(blocks, func(b *catalog.Block) bool { return cp.Block(b.ID) == nil })
 }
 
 // tidy trims a replica's tail, and sheds its cache while memory is short, until it is dropped.

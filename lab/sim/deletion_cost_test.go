@@ -176,3 +176,40 @@ func TestAScanPaysForTheDeletionsThatItCompiles(t *testing.T) {
 		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "rude") })
 	})
 }
+
+func TestASegmentOfAnUnknownLaneHoldsUpNoDeletion(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.putBack(objects{segment.ID{Lane: 7}.Key(): []byte("copied after the registrations")})
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}
+
+func TestANodeThatMissedALiftDoesNotRefuseTheTenantForGood(t *testing.T) {
+	play(t, func(s *stage) {
+		h, cutOff := s.start(both), s.start(ingester)
+		s.must(cutOff, "default", http.MethodPost, deletionsPath, "signal=whole-tenant")
+		defer s.Obstruct(Refuse, requests(cutOff, "get", catalog.CheckpointKey)).Lift()
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+		sent, _, _ := s.Client.Do(s.life, cutOff.Door(), http.MethodPost, plainWrite(rowNow(signal.Metrics)))
+		require.Equal(t, http.StatusServiceUnavailable, sent.Status)
+	})
+}
+
+func TestADeletionTakesTheTimesThatPrometheusDoes(t *testing.T) {
+	play(t, func(s *stage) {
+		const path = "/api/v1/admin/tsdb/delete_series"
+		h := s.start(both)
+		for _, bound := range []string{"end=9999999999", "end=253402300799", "end=4e9", "end=1e400", "start=-62135596800", "start=1.5e8"} {
+			s.sendRows(h, "default", rowNow(signal.Metrics))
+			s.must(h, "default", http.MethodPost, path, "match[]=m0", bound)
+			require.False(t, s.showsSamples(h, time.Now()), bound)
+		}
+		for _, date := range []string{"end=202601021504", "end=20260102150405"} {
+			refused, _, _ := s.insist(h, "default", http.MethodPost, check.Request{Path: withParams(path, "match[]=m0", date)})
+			require.Equal(t, http.StatusBadRequest, refused.Status, date)
+		}
+	})
+}

@@ -299,3 +299,41 @@ func withLaterLabel(object []byte) []byte {
 	endian.LittleEndian.PutUint32(label[len(label)-4:], wire.Checksum(label[:len(label)-4]))
 	return object
 }
+
+func TestReadsRecoverWithinAMinuteOfARestoreOfManyCommits(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		writer := s.start(ingester)
+		push := func(commits int) {
+			for range commits {
+				require.True(t, bucketPush(s, writer, "line"))
+			}
+		}
+		push(500)
+		snapshot := s.backUp("")
+		h := s.start(querier)
+		push(600)
+		s.rest()
+		s.reset(snapshot)
+		time.Sleep(15 * time.Second)
+		s.repair()
+		time.Sleep(time.Minute)
+		lines, exchange := bucketLines(s, h)
+		require.Len(t, lines, 500, exchange.Text)
+	})
+}
+
+func TestAMissingBlockStopsNoMergeOfANodeThatStartsLater(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.sendRows(s.start(both), "unlucky", []plainRow{{at: time.Now().Add(-30 * time.Minute)}})
+		s.rest()
+		s.killAll()
+		s.erase(s.Keys(block.Folder)...)
+		h := s.start(both)
+		for range 20 {
+			s.sendRows(h, "default", []plainRow{{at: time.Now()}})
+			time.Sleep(10 * time.Second)
+		}
+		require.Less(t, len(slices.Collect(s.checkpoint().Blocks())), 12)
+	})
+}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"net/http"
@@ -55,7 +56,18 @@ func (c *call) deletion(kind signal.Kind, selectors []string) (signal.Deletion, 
 	return signal.Deletion{Tenant: c.tenant, Kind: kind, Selectors: selectors, Start: start, End: end}, cmp.Or(startErr, endErr)
 }
 
-var seconds = regexp.MustCompile(`^-?\d+(\.\d+)?$`)
+var seconds = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+
+// parseSeconds is exact unless the number has an exponent. It saturates.
+func parseSeconds(text string) time.Duration {
+	if exact, err := time.ParseDuration(text + "s"); err == nil {
+		return exact
+	}
+	const beyond = 1e12
+	n, _ := strconv.ParseFloat(text, 64) // which is infinite if it is out of range
+	whole, fraction := math.Modf(min(max(n, -beyond), beyond))
+	return time.Unix(int64(whole), 0).Add(time.Duration(fraction * float64(time.Second)).Round(time.Microsecond)).Sub(time.Unix(0, 0))
+}
 
 // time returns a parameter in Unix nanoseconds, without rounding.
 func (c *call) time(name string, otherwise int64) (int64, error) {
@@ -66,9 +78,10 @@ func (c *call) time(name string, otherwise int64) (int64, error) {
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil && unixtime.IsInAnotherUnit(n, time.Second) {
 		return unixtime.Convert(n, time.Nanosecond), nil
 	}
-	if since1970, err := time.ParseDuration(text + "s"); err == nil && seconds.MatchString(text) {
+	if seconds.MatchString(text) {
+		since1970 := parseSeconds(text)
 		if isDoubtful(text, since1970) {
-			return 0, refusal.Invalid.Errorf("the parameter %s is %.50s, which as Unix seconds is in %d: give a time such as 2026-01-02T15:04:05Z", name, text, time.Unix(0, int64(since1970)).UTC().Year())
+			return 0, refusal.Invalid.Errorf("the parameter %s is %.50s, which as Unix seconds is %s: give a time such as 2026-01-02T15:04:05Z", name, text, yearOf(since1970))
 		}
 		return int64(since1970), nil
 	}
@@ -79,11 +92,19 @@ func (c *call) time(name string, otherwise int64) (int64, error) {
 	return int64(t.Sub(time.Unix(0, 0))), nil // which saturates
 }
 
+func yearOf(since1970 time.Duration) string {
+	if since1970 == math.MaxInt64 {
+		return "centuries ahead"
+	}
+	return fmt.Sprint("in ", time.Unix(0, int64(since1970)).UTC().Year())
+}
+
 // isDoubtful reports whether some Unix seconds are more likely a date without dashes, or a time from now.
 func isDoubtful(text string, since1970 time.Duration) bool {
-	_, notADate := time.Parse("2006010215", text)
+	const layout = "20060102150405"
+	_, notADate := time.Parse(layout[:min(len(text), len(layout))], text)
 	farAhead := time.Unix(0, int64(since1970)).After(time.Now().AddDate(1, 0, 0))
-	return since1970 < 0 || since1970 >= 1e3*time.Second && since1970 < 1e8*time.Second || farAhead && notADate == nil && strings.HasPrefix(text, "20")
+	return since1970 < 0 && since1970 > math.MinInt64 || since1970 >= 1e3*time.Second && since1970 < 1e8*time.Second || farAhead && notADate == nil && strings.HasPrefix(text, "20")
 }
 
 // number returns a parameter, or 0.

@@ -19,7 +19,9 @@ import (
 const (
 	// incoming is the folder of the files that are not objects yet.
 	incoming = ".incoming"
-	// abandonedAfter is the age at which such a file is taken for a dead process's.
+	// lockedSuffix marks those that their writer keeps locked.
+	lockedSuffix = ".locked"
+	// abandonedAfter is the age at which any other is taken for a dead process's.
 	abandonedAfter = 6 * time.Hour
 )
 
@@ -39,17 +41,7 @@ type directory struct {
 
 func openDirectory(root string) (*directory, error) {
 	d := &directory{root: filepath.Clean(root), space: space}
-	drafts := filepath.Join(d.root, incoming)
-	leftovers, err := os.ReadDir(drafts)
-	if errors.Is(err, fs.ErrNotExist) {
-		return d, nil
-	}
-	for _, entry := range leftovers {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(drafts, entry.Name())) // another process may be at it too
-		}
-	}
-	return d, err
+	return d, d.removeAbandoned()
 }
 
 // makeRoot makes the directory if it is absent. Only a write may, so that reading a mistyped path leaves nothing behind.
@@ -164,6 +156,11 @@ func (d *directory) List(ctx context.Context, prefix, after string) (Page, error
 	folder := prefix[:strings.LastIndexByte(prefix, '/')+1]
 	if _, err := d.locate(ctx, folder+"key"); err != nil {
 		return Page{}, err
+	}
+	if prefix == PartsFolder { // whoever finds no unfinished upload there can count on there being none
+		if err := d.removeAbandoned(); err != nil {
+			return Page{}, denied(err)
+		}
 	}
 	var page Page
 	err := d.walk(folder, prefix, after, &page)

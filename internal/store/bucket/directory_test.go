@@ -39,6 +39,29 @@ func TestDirectoryIsSharedByProcesses(t *testing.T) {
 	assert.Equal(t, fmt.Sprint(processes*each), string(object.Data))
 }
 
+func TestListingThePartsOfADirectoryRemovesOnlyTheDraftsOfTheDead(t *testing.T) {
+	root := t.TempDir()
+	b := open(t, "file://"+root)
+	upload, err := b.StartUpload(t.Context(), "slow")
+	require.NoError(t, err)
+	require.NoError(t, upload.PutPart(t.Context(), 1, []byte("rows")))
+	drafts := func() []string {
+		names, err := filepath.Glob(filepath.Join(root, ".incoming", "*"))
+		require.NoError(t, err)
+		return names
+	}
+	live := drafts()
+	require.NoError(t, os.WriteFile(filepath.Join(root, ".incoming", "of a crash"+filepath.Ext(live[0])), []byte("half"), 0o666))
+	for _, name := range drafts() {
+		require.NoError(t, os.Chtimes(name, time.Time{}, time.Now().Add(-time.Minute)))
+	}
+
+	_, err = b.List(t.Context(), bucket.PartsFolder, "")
+	require.NoError(t, err)
+	assert.Equal(t, live, drafts())
+	assert.NoError(t, upload.Complete(t.Context()))
+}
+
 func TestDirectoryLeavesNothingBehind(t *testing.T) {
 	root := t.TempDir()
 	b := open(t, "file://"+root)

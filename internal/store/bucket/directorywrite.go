@@ -1,27 +1,30 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 )
 
-// draft creates a file in incoming, and returns its name.
-func (d *directory) draft(write func(*os.File) error) (string, error) {
+// draft creates a file in incoming. It is locked until it is closed, which shows that its writer lives.
+func (d *directory) draft(write func(*os.File) error) (*os.File, error) {
 	if err := d.makeRoot(); err != nil {
-		return "", err
+		return nil, err
 	}
-	name := filepath.Join(d.root, incoming, rand.Text())
-	create := func() (*os.File, error) { return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666) }
+	name := filepath.Join(d.root, incoming, rand.Text()+lockedSuffix)
+	create := func() (*os.File, error) { return os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o666) }
 	f, err := create()
 	if absent(err) {
 		// The root is not made again, since it may be a disk that is no longer mounted.
@@ -29,12 +32,49 @@ func (d *directory) draft(write func(*os.File) error) (string, error) {
 		f, err = create()
 	}
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	if err := errors.Join(write(f), f.Close()); err != nil {
-		return "", errors.Join(err, os.Remove(name))
+	_ = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) // without it the draft may be removed, and the put tried again
+	if err := write(f); err != nil {
+		return nil, errors.Join(err, discard(f))
 	}
-	return name, nil
+	return f, nil
+}
+
+func discard(draft *os.File) error {
+	err := os.Remove(draft.Name())
+	if absent(err) {
+		err = nil
+	}
+	return errors.Join(err, draft.Close())
+}
+
+// removeAbandoned removes the drafts of dead processes.
+func (d *directory) removeAbandoned() error {
+	drafts, err := os.ReadDir(filepath.Join(d.root, incoming))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range drafts {
+		name := filepath.Join(d.root, incoming, entry.Name())
+		if info, err := entry.Info(); err == nil && isAbandoned(name, info) {
+			_ = os.Remove(name) // another process may be at it too
+		}
+	}
+	return err
+}
+
+func isAbandoned(name string, info fs.FileInfo) bool {
+	age := time.Since(info.ModTime())
+	if !strings.HasSuffix(name, lockedSuffix) || age < time.Second || info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return age > abandonedAfter
+	}
+	f, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer func() { _ = f.Close() }()
+	return syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB) == nil
 }
 
 func writing(data []byte) func(*os.File) error {
@@ -60,11 +100,13 @@ func (d *directory) store(ctx context.Context, key string, cond Condition, write
 	if err != nil {
 		return err
 	}
-	draft, err := d.draft(func(f *os.File) error { return errors.Join(write(f), f.Sync()) })
+	f, err := d.draft(func(f *os.File) error { return errors.Join(write(f), f.Sync()) })
 	if err != nil {
 		return denied(err)
 	}
-	for err = errTryAgain; errors.Is(err, errTryAgain); {
+	draft := f.Name()
+	// The lock must not pass to the object, where it would hold up others.
+	for err = cmp.Or(f.Close(), errTryAgain); errors.Is(err, errTryAgain); {
 		err = place(ctx, draft, name, cond)
 	}
 	if err == nil {
@@ -72,7 +114,7 @@ func (d *directory) store(ctx context.Context, key string, cond Condition, write
 			return err // the draft stays, to tell readers that key is not durable
 		}
 	}
-	_ = os.Remove(draft) // at worst it is left to the next openDirectory
+	_ = os.Remove(draft) // at worst it is left to removeAbandoned
 	return denied(err)
 }
 
@@ -203,14 +245,14 @@ func (d *directory) StartUpload(ctx context.Context, key string) (Upload, error)
 	if _, err := d.locate(ctx, key); err != nil {
 		return nil, err
 	}
-	return &directoryUpload{bucket: d, key: key, parts: map[int]string{}}, nil
+	return &directoryUpload{bucket: d, key: key, parts: map[int]*os.File{}}, nil
 }
 
 type directoryUpload struct {
 	bucket *directory
 	key    string
 	mu     sync.Mutex
-	parts  map[int]string // drafts; nil once completed or aborted
+	parts  map[int]*os.File // drafts; nil once completed or aborted
 }
 
 func (u *directoryUpload) PutPart(_ context.Context, n int, data []byte) error {
@@ -225,9 +267,9 @@ func (u *directoryUpload) PutPart(_ context.Context, n int, data []byte) error {
 	defer u.mu.Unlock()
 	switch {
 	case u.parts == nil:
-		return errors.Join(ErrNotFound, os.Remove(draft))
-	case u.parts[n] != "":
-		return os.Remove(draft)
+		return errors.Join(ErrNotFound, discard(draft))
+	case u.parts[n] != nil:
+		return discard(draft)
 	}
 	u.parts[n] = draft
 	return nil
@@ -247,14 +289,10 @@ func (u *directoryUpload) Complete(ctx context.Context) error {
 
 func (u *directoryUpload) join(whole *os.File) error {
 	for n := 1; n <= len(u.parts); n++ {
-		part, err := os.Open(u.parts[n])
-		if absent(err) {
+		if u.parts[n] == nil {
 			return fmt.Errorf("part %d of %s: %w", n, u.key, ErrNotFound)
-		} else if err != nil {
-			return err
 		}
-		_, err = io.Copy(whole, part)
-		if err := errors.Join(err, part.Close()); err != nil {
+		if _, err := io.Copy(whole, io.NewSectionReader(u.parts[n], 0, math.MaxInt64)); err != nil {
 			return err
 		}
 	}
@@ -269,7 +307,7 @@ func (u *directoryUpload) Abort(context.Context) error {
 
 func (u *directoryUpload) end() (err error) {
 	for _, draft := range u.parts {
-		err = errors.Join(err, os.Remove(draft))
+		err = errors.Join(err, discard(draft))
 	}
 	u.parts = nil
 	return err

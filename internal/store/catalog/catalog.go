@@ -101,8 +101,8 @@ func (c *Catalog) load(ctx context.Context) (*Checkpoint, error) {
 	if err != nil {
 		return nil, c.noteTrouble(err)
 	}
-	c.watch.note(begun)
 	next = c.keepNewer(next)
+	c.watch.note(begun)
 	c.trouble.CompareAndSwap(trouble, nil)
 	return next, nil
 }

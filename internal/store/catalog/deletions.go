@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -80,7 +82,22 @@ func (ds *Deletions) Newest(tenant string, kind signal.Kind) uint64 {
 }
 
 // CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.
-func (ds *Deletions) CheckOpen(tenant string) error {
+// That refusal is final, so it needs a checkpoint that was read too lately for a lift to have returned since.
+func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
+	away := c.watch.away()
+	if err := c.Current().Deletions.checkOpen(tenant); err == nil || !away {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	cp, err := c.Refresh(ctx)
+	if err != nil {
+		return refusal.Unavailable.Errorf("the tenant %s was deleted, and this node cannot read whether it still is: try another", tenant)
+	}
+	return cp.Deletions.checkOpen(tenant)
+}
+
+func (ds *Deletions) checkOpen(tenant string) error {
 	for i := range ds.Standing {
 		if d := &ds.Standing[i]; d.Kind == signal.WholeTenant && d.Tenant == tenant {
 			return refusal.Invalid.Errorf("the tenant %s has been deleted, and takes no writes: to use its name again, run pail delete --lift %d", tenant, d.ID)

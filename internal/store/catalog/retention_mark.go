@@ -40,7 +40,7 @@ func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, 
 		if err != nil || marked >= version {
 			return err
 		}
-		mark := retentionFormat.Seal(func(w *wire.Writer) { w.Uint(version) })
+		mark := encodeRetentionMark(version)
 		if _, err = client.Put(ctx, key, mark, replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
@@ -92,4 +92,29 @@ func (c *Catalog) withRetention(search slotSearch) slotSearch {
 		}
 		return search(ctx, cp)
 	}
+}
+
+// MarkKeys are those of the objects that repeat a part of the checkpoint, so that an old one cannot be put back unseen. Any may be absent.
+var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey}
+
+// MendMark replaces one of them, if it is corrupt, by what the stored checkpoint says.
+func (c *Catalog) MendMark(ctx context.Context, key string) error {
+	object, err := c.client.Get(ctx, key, bucket.GetOptions{})
+	if err != nil || wire.Sealed(object.Data) {
+		return err
+	}
+	cp, err := c.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	mark := encodeRetentionMark(cp.Retention.Version)
+	if key == DeletionsKey {
+		mark = deletionsFormat.Seal(cp.Deletions.encode)
+	}
+	_, err = c.client.Put(ctx, key, mark, replacing(object.ETag))
+	return err
+}
+
+func encodeRetentionMark(version uint64) []byte {
+	return retentionFormat.Seal(func(w *wire.Writer) { w.Uint(version) })
 }

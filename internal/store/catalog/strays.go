@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // A stray is a lane with records that is in no checkpoint, and whose registrations have both vanished.
@@ -116,6 +118,27 @@ func (c *Catalog) inferRegistration(ctx context.Context, id commit.LaneID) (comm
 func (c *Catalog) RegisterStrays(ctx context.Context, slots []bucket.Entry) error {
 	for _, id := range c.Current().unknownLanes(slots) {
 		if err := c.RegisterStray(ctx, id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// RegisterOrphans registers the lanes of which nothing is known but some segments, as a copy of a live bucket may have them.
+// The leader then fences each, and its segments become garbage. It leaves alone those that were stored after a given time.
+func (c *Catalog) RegisterOrphans(ctx context.Context, segments []bucket.Entry, storedBy time.Time) error {
+	seen := map[commit.LaneID]bool{}
+	for _, e := range segments {
+		id, _, ok := commit.ParseKey(segment.Folder, e.Key)
+		if _, known := c.Current().Lane(id); !ok || known || seen[id] || e.Modified.After(storedBy) {
+			continue
+		}
+		seen[id] = true
+		_, err := commit.ReadEitherRegistration(ctx, c.client, id)
+		if errors.Is(err, bucket.ErrNotFound) {
+			err = commit.Register(ctx, c.client, commit.Registration{Lane: id, Kind: commit.Ingest})
+		}
+		if err != nil && !tellsNothing(err) {
 			return err
 		}
 	}

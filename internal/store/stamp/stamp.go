@@ -34,12 +34,28 @@ var (
 
 func keyOf(id [16]byte) string { return fmt.Sprintf(Folder+"%x", id) }
 
+// IsKey reports whether a key is that of a stamp.
+func IsKey(key string) bool {
+	id, err := hex.DecodeString(path.Base(key))
+	return strings.HasPrefix(key, Folder) && err == nil && len(id) == 16
+}
+
 // Expired reports whether an entry is a stamp whose rows have passed the
 // longest retention, given a time that the bucket's clock has reached.
 func Expired(e bucket.Entry, reached time.Time, retention time.Duration) bool {
-	id, err := hex.DecodeString(path.Base(e.Key))
-	isStamp := strings.HasPrefix(e.Key, Folder) && err == nil && len(id) == 16
-	return isStamp && reached.Sub(e.Modified.Add(grace)) > retention
+	return IsKey(e.Key) && reached.Sub(e.Modified.Add(grace)) > retention
+}
+
+func encode(nanos int64) []byte { return format.Seal(func(w *wire.Writer) { w.Int(nanos) }) }
+
+// Mend replaces a stamp that is corrupt by one of the time at which it was stored.
+func Mend(ctx context.Context, client *bucket.Client, key string) error {
+	object, err := client.Get(ctx, key, bucket.GetOptions{})
+	if err != nil || wire.Sealed(object.Data) {
+		return err
+	}
+	_, err = client.Put(ctx, key, encode(object.Modified.UnixNano()), bucket.Condition{IfMatch: object.ETag})
+	return err
 }
 
 // Stamper fixes the times of one node's writes.
@@ -105,7 +121,7 @@ func (s *Stamper) leave(tenant string, bytes int64) {
 // agree proposes a copy's time, and returns that of the first proposal to reach the bucket.
 func (s *Stamper) agree(ctx context.Context, stamp *signal.Stamp) (agreed int64, err error) {
 	key := keyOf(stamp.ID)
-	proposal := format.Seal(func(w *wire.Writer) { w.Int(stamp.Time) })
+	proposal := encode(stamp.Time)
 	for {
 		_, err := s.client.Put(ctx, key, proposal, bucket.Condition{IfAbsent: true})
 		if !errors.Is(err, bucket.ErrConflict) {
