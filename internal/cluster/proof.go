@@ -164,7 +164,11 @@ func (c *Cluster) borrowFrom(ctx context.Context, lender commit.Writer, which ca
 		return query.Proof{}, err
 	}
 	r := wire.NewReader(out.Snapshot)
-	return query.Proof{Snapshot: catalog.DecodeSnapshot(r), Begun: asked.Add(-time.Duration(out.NanosecondsOld))}, r.Done()
+	snapshot := catalog.DecodeSnapshot(r)
+	if snapshot.Epoch < c.Catalog.Current().Rebuilt { // the lender may remember commits that a restore has undone
+		return query.Proof{}, errNoLender
+	}
+	return query.Proof{Snapshot: snapshot, Begun: asked.Add(-time.Duration(out.NanosecondsOld))}, r.Done()
 }
 
 func (c *Cluster) serveProof(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {

@@ -75,11 +75,11 @@ func (v *inventory) take(ctx context.Context) error {
 		return err
 	}
 	v.takeMissingBlocks()
+	v.step.UnknownLosses = v.base == nil || v.remains.Undone()
 	source := "the bucket alone"
 	if v.base != nil {
 		source = fmt.Sprintf("checkpoint %d and all that was written since", v.base.Generation)
 	} else {
-		v.step.UnknownLosses = true
 		v.advise("No whole and recent checkpoint is left to say what the store should hold. So rows whose objects were deleted by anything but Pail cannot be listed here.")
 	}
 	v.step.Action = fmt.Sprintf("rebuild the catalog from %s, with %d blocks and %d lanes", source, len(v.found.Blocks), len(v.found.Lanes))
@@ -142,7 +142,7 @@ func (v *inventory) objectsOf(id commit.LaneID) *laneObjects {
 // It leaves out those that were replaced: a successor of that checkpoint shows it, or else a later block does.
 func (v *inventory) takeMissingBlocks() {
 	all := v.remains.All()
-	if len(all) == 2 && all[0].Whole && !v.remains.Forked() && all[1] != v.base {
+	if len(all) == 2 && all[0].Whole && !v.remains.Forked() && !v.remains.Undone() && all[1] != v.base {
 		all = all[:1]
 	}
 	stored := v.found.Blocks

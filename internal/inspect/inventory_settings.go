@@ -28,7 +28,11 @@ func (v *inventory) cameBack(key string) bool {
 func (v *inventory) chooseRetention(recent []*catalog.Remnant) {
 	all := v.remains.All()
 	marked := func(c *catalog.Remnant) bool { return c.Retention.Version >= v.remains.RetentionVersion }
-	if !slices.ContainsFunc(recent, marked) {
+	// A write after a restore makes a checkpoint seem outlived. But any later change would have left two marks.
+	vouchedFor := func(c *catalog.Remnant) bool {
+		return c.Format >= catalog.FormatFourth && marked(c) && c.Retention.Version >= v.remains.ReservedVersion
+	}
+	if !slices.ContainsFunc(recent, marked) && !slices.ContainsFunc(all, vouchedFor) {
 		v.found.Retention = catalog.Retention{Default: forEver}
 		v.advise("The retention may have been changed after the last checkpoint that can be read, so it becomes %s for all tenants. Set it again with pail retention.", model.Duration(forEver))
 		if len(all) > 0 {

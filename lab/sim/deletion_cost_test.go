@@ -213,3 +213,17 @@ func TestADeletionTakesTheTimesThatPrometheusDoes(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadWithATokenMissesNoWriteThatFollowsALift(t *testing.T) {
+	play(t, func(s *stage) {
+		writer, reader := s.start(ingester), s.start(querier)
+		s.must(reader, "default", http.MethodPost, deletionsPath, "signal=whole-tenant")
+		defer s.Obstruct(Hold, requests(reader, "get", catalog.CheckpointKey)).Lift()
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(writer, 1, &storedBy) })
+		header := http.Header{api.HeaderConsistency: {"any"}, api.HeaderToken: s.sendRows(writer, "default", rowNow(signal.Metrics))}
+		if e, _, body := s.Client.Do(s.life, reader.Door(), http.MethodGet, check.Request{Path: withParams("/api/v1/query", "query=m0[1h]"), Header: header}); !e.RetryAfter {
+			require.Contains(t, string(body), "values")
+		}
+	})
+}

@@ -30,10 +30,15 @@ func reserve(key string, total int64) int64 {
 }
 
 // checkRoom fails as a full disk does if so many more bytes for key would use up its reserve.
+// A block is denied, since a job that waited for room would keep its drafts, and hold up the expiry that frees some.
 func (d *directory) checkRoom(key string, bytes int64) error {
 	free, total, unknown := d.space(d.root)
 	if kept := reserve(key, total); unknown == nil && kept > 0 && free-bytes < kept {
-		return fmt.Errorf("%w, but for %d bytes that are kept so that rows can expire", syscall.ENOSPC, kept)
+		err := fmt.Errorf("%w, but for %d bytes that are kept so that rows can expire", syscall.ENOSPC, kept)
+		if strings.HasPrefix(key, "blocks/") {
+			return fmt.Errorf("%w: %w", ErrDenied, err)
+		}
+		return err
 	}
 	return nil
 }

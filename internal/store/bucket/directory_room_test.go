@@ -24,3 +24,19 @@ func TestADiskThatFillsUpRefusesRowsFirstAndTheCatalogLast(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatCouldNotBeJoinedIsDeniedAtOnce(t *testing.T) {
+	d, err := openDirectory(t.TempDir())
+	require.NoError(t, err)
+	part := make([]byte, 1<<20)
+	free := int64(4 << 20)
+	d.space = func(string) (int64, int64, error) { return free, 16 << 20, nil }
+	upload, err := d.StartUpload(t.Context(), "blocks/a")
+	require.NoError(t, err)
+	require.NoError(t, upload.PutPart(t.Context(), 1, part))
+	free -= 1 << 20
+	assert.ErrorIs(t, upload.PutPart(t.Context(), 2, part), ErrDenied)
+	free = 1 << 20
+	assert.ErrorIs(t, upload.Complete(t.Context()), ErrDenied)
+	assert.NoError(t, upload.Abort(t.Context()))
+}

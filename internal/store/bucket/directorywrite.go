@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -251,12 +252,13 @@ func (d *directory) StartUpload(ctx context.Context, key string) (Upload, error)
 type directoryUpload struct {
 	bucket *directory
 	key    string
+	size   atomic.Int64 // of the parts, which take as much again while they are joined
 	mu     sync.Mutex
 	parts  map[int]*os.File // drafts; nil once completed or aborted
 }
 
 func (u *directoryUpload) PutPart(_ context.Context, n int, data []byte) error {
-	if err := u.bucket.checkRoom(u.key, int64(len(data))); err != nil {
+	if err := u.bucket.checkRoom(u.key, u.size.Load()+2*int64(len(data))); err != nil {
 		return err
 	}
 	draft, err := u.bucket.draft(writing(data))
@@ -272,6 +274,7 @@ func (u *directoryUpload) PutPart(_ context.Context, n int, data []byte) error {
 		return discard(draft)
 	}
 	u.parts[n] = draft
+	u.size.Add(int64(len(data)))
 	return nil
 }
 
@@ -280,6 +283,9 @@ func (u *directoryUpload) Complete(ctx context.Context) error {
 	defer u.mu.Unlock()
 	if u.parts == nil {
 		return ErrNotFound
+	}
+	if err := u.bucket.checkRoom(u.key, u.size.Load()); err != nil {
+		return err
 	}
 	if err := u.bucket.store(ctx, u.key, Condition{}, u.join); err != nil {
 		return err

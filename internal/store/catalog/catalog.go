@@ -41,6 +41,8 @@ type Catalog struct {
 	oust   context.CancelCauseFunc
 
 	remembered atomic.Pointer[func() commit.Frontier]
+	tended     atomic.Pointer[commit.Lanes]
+	testified  atomic.Value  // the Version of the last witness that has been through withUndone
 	heeded     atomic.Uint64 // see HeedRebuild
 
 	roll          atomic.Pointer[roll]
@@ -133,6 +135,10 @@ func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, er
 			why := stale(CheckpointKey, "it is an old one: generation %d does not follow from %d, which this node has seen", next.Generation, known.Generation)
 			return nil, usurped{why, next}
 		}
+		if next.Rebuilt != known.Rebuilt && next.Deletions.Version < known.Deletions.Version {
+			c.oust(ErrUndone) // its snapshots would wait for ever for the version that it remembers
+			return nil, ErrUndone
+		}
 		next.etag = object.ETag
 		next.setTime(object.Modified, known, thisMoment())
 		err = loadPages(ctx, c.client, next, known)
@@ -181,6 +187,9 @@ func (c *Catalog) keepNewer(next *Checkpoint) *Checkpoint {
 	c.adopt.Lock()
 	defer c.adopt.Unlock()
 	if next.Generation > c.Current().Generation {
+		if next.Rebuilt != c.Current().Rebuilt {
+			c.forgetLanes(next)
+		}
 		c.current.Store(next)
 		c.changed.Notify()
 	}

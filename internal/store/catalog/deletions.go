@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,19 +83,24 @@ func (ds *Deletions) Newest(tenant string, kind signal.Kind) uint64 {
 }
 
 // CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.
-// That refusal is final, so it needs a checkpoint that was read too lately for a lift to have returned since.
 func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
-	away := c.watch.away()
-	if err := c.Current().Deletions.checkOpen(tenant); err == nil || !away {
-		return err
+	if c.Current().Deletions.checkOpen(tenant) == nil {
+		return nil
+	}
+	return cmp.Or(c.HeedLifts(ctx), c.Current().Deletions.checkOpen(tenant))
+}
+
+// HeedLifts returns nil once Current has every lift that had returned before the call. A lift waits for watchGap, so as a rule it costs nothing.
+func (c *Catalog) HeedLifts(ctx context.Context) error {
+	if !c.watch.away() {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	cp, err := c.Refresh(ctx)
-	if err != nil {
-		return refusal.Unavailable.Errorf("the tenant %s was deleted, and this node cannot read whether it still is: try another", tenant)
+	if _, err := c.Refresh(ctx); err != nil {
+		return refusal.Unavailable.Errorf("this node cannot read whether the tenant's deletions still stand: try again")
 	}
-	return cp.Deletions.checkOpen(tenant)
+	return nil
 }
 
 func (ds *Deletions) checkOpen(tenant string) error {

@@ -49,8 +49,10 @@ type Remains struct {
 	Stored, Witness *Remnant
 	// RetentionVersion is one that the store is known to have had, or 0.
 	RetentionVersion uint64
-	copiedDeletions  Deletions
-	etag             string
+	// ReservedVersion is the highest that any command has meant to store.
+	ReservedVersion uint64
+	copiedDeletions Deletions
+	etag            string
 }
 
 // Remnant is a checkpoint that may be an old one, and may lack pages.
@@ -72,6 +74,9 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 	}
 	r := &Remains{etag: object.ETag}
 	if r.RetentionVersion, _, err = readRetentionMark(ctx, client, RetentionKey); err != nil {
+		return nil, err
+	}
+	if r.ReservedVersion, err = ReservedRetention(ctx, client); err != nil {
 		return nil, err
 	}
 	if r.copiedDeletions, _, err = readDeletionsCopy(ctx, client); err != nil {
@@ -114,6 +119,13 @@ func (r *Remains) All() []*Remnant {
 // PutBack reports whether the stored checkpoint does not follow from the witness.
 func (r *Remains) PutBack() bool {
 	return r.Stored != nil && r.Witness != nil && !r.Stored.Descends(r.Witness.Version())
+}
+
+// Undone reports whether the witness has had a deletion or a retention of which the rest of the bucket knows nothing.
+// Then it may have dropped rows that the store should have again.
+func (r *Remains) Undone() bool {
+	return r.PutBack() && (r.Witness.Deletions.Version > max(r.Stored.Deletions.Version, r.copiedDeletions.Version) ||
+		r.Witness.Retention.Version > max(r.Stored.Retention.Version, r.RetentionVersion))
 }
 
 // Forked reports whether neither remnant follows from the other.

@@ -14,6 +14,7 @@ const listedWithin = 6 * time.Second
 // Tend looks after this node's lanes until ctx ends. It ends each as soon as a checkpoint shows it closed, so that no
 // write has to find the fence. One that no checkpoint lists it registers again, since no survey finds a lane whose registration has vanished.
 func (c *Catalog) Tend(ctx context.Context, lanes *commit.Lanes) {
+	c.tended.Store(lanes)
 	var unlisted map[commit.LaneID]time.Time
 	for round.Wait(ctx, c.Changed(), time.Minute) {
 		since := unlisted

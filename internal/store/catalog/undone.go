@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/store/bucket"
@@ -12,10 +13,51 @@ import (
 
 // ErrUndone means that this node remembers commits which a restore has taken from the bucket, and of which the repair after it
 // knew nothing. Its lanes would go on behind a gap, and it would tell the other nodes of rows that they cannot find.
-var ErrUndone = errors.New("the bucket was restored and repaired while this node was away, and lacks commits that it remembers: start the node again")
+var ErrUndone = errors.New("the bucket was restored and repaired while this node was away, and lacks commits or deletions that it remembers: start the node again")
 
 // Remember tells the Catalog how to find the commits that this node knows of beyond its checkpoint.
 func (c *Catalog) Remember(commits func() commit.Frontier) { c.remembered.Store(&commits) }
+
+func (c *Catalog) recall() commit.Frontier {
+	if commits := c.remembered.Load(); commits != nil {
+		return (*commits)()
+	}
+	return nil
+}
+
+// withUndone returns a checkpoint for the witness, with the writes that only this node's memory still shows.
+// A repair then names them, and fills their slots, which other nodes would look for in vain.
+func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, error) {
+	var proposing commit.Frontier
+	if lanes := c.tended.Load(); lanes != nil {
+		proposing = lanes.Positions(commit.Compaction)
+	}
+	for _, p := range c.Current().Snapshot().Frontier.Join(c.recall()) {
+		i, listed := cp.laneIndex(p.Lane)
+		if p.Next == 0 || proposing.Lists(p.Lane) || listed && (cp.Lanes[i].Closed || cp.Lanes[i].Next >= p.Next) {
+			continue
+		}
+		last := commit.ID{Lane: p.Lane, Seq: p.Next - 1}
+		_, err := c.client.Get(ctx, last.Key(), bucket.GetOptions{Length: 1})
+		if err == nil {
+			continue
+		} else if !errors.Is(err, bucket.ErrNotFound) {
+			return nil, fmt.Errorf("read slot %s: %w", last, err)
+		}
+		if later, err := c.slotsAfter(ctx, last); err != nil {
+			return nil, err
+		} else if len(later) > 0 {
+			continue
+		}
+		cp = new(*cp)
+		cp.Lanes = slices.Clone(cp.Lanes)
+		if !listed {
+			cp.Lanes = slices.Insert(cp.Lanes, i, Lane{Kind: commit.Ingest})
+		}
+		cp.Lanes[i].Position = p
+	}
+	return cp, nil
+}
 
 // checkRebuilt ousts a node that saw no trouble before a rebuilt catalog, if the store has lost commits that it remembers.
 // One that did see it has stored its checkpoint as the witness, by which the repair went.
@@ -23,11 +65,7 @@ func (c *Catalog) checkRebuilt(ctx context.Context, known, next *Checkpoint) err
 	if known.Generation == 0 || next.Rebuilt == known.Rebuilt {
 		return nil
 	}
-	var remembered commit.Frontier
-	if commits := c.remembered.Load(); commits != nil {
-		remembered = (*commits)()
-	}
-	for _, p := range known.Snapshot().Frontier.Join(remembered) {
+	for _, p := range known.Snapshot().Frontier.Join(c.recall()) {
 		if lane, _ := next.Lane(p.Lane); p.Next <= lane.Next {
 			continue
 		}
@@ -47,6 +85,19 @@ func (c *Catalog) checkRebuilt(ctx context.Context, known, next *Checkpoint) err
 		}
 	}
 	return nil
+}
+
+// forgetLanes comes before a node takes a rebuilt checkpoint. A restore may have taken away any registration, and the slots
+// that the checkpoint has not counted, so that a lane which has such slots would go on behind a gap.
+func (c *Catalog) forgetLanes(rebuilt *Checkpoint) {
+	c.registrations.Clear()
+	if lanes := c.tended.Load(); lanes != nil {
+		for _, lane := range lanes.Live() {
+			if counted, _ := rebuilt.Lane(lane.Lane); counted.Next < lane.Position().Next {
+				lane.End("the catalog was rebuilt")
+			}
+		}
+	}
 }
 
 // HeedRebuild returns once this node has read the catalog that was rebuilt in a given generation, or found it damaged.
