@@ -67,7 +67,7 @@ func (m metered) Fetch(ctx context.Context, want segment.Ranges) (segment.Slice,
 }
 
 func (d deliveries) Settle(ctx context.Context, to commit.Writer, id commit.ID) {
-	_, _ = d.invoke(ctx, to, methodSettle, &calls.Settle{Commit: commitMessage(id)}, nil, new(calls.Empty)) // the next one, or a proof, says as much
+	_, _ = d.invoke(ctx, to, methodSettle, &calls.Settle{Commit: commitMessage(id), Generation: d.Catalog.Current().Generation}, nil, new(calls.Empty)) // the next one, or a proof, says as much
 }
 
 func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]byte) error) error {
@@ -77,6 +77,9 @@ func (c *Cluster) serveSettle(_ context.Context, r *wire.Reader, reply func([]by
 	}
 	if c.Shards == nil {
 		return errNoShards
+	}
+	if in.Generation != 0 && in.Generation < c.Catalog.Current().Rebuilt {
+		return errors.New("the catalog has been rebuilt since, so a restore may have undone that commit")
 	}
 	id := commitOf(in.Commit)
 	c.Shards.Learn(catalog.Snapshot{Frontier: commit.Frontier{{Lane: id.Lane, Next: id.Seq + 1}}})

@@ -1002,8 +1002,10 @@ func (x *Announced) GetOutrunning() []string {
 
 // Settle says that a lane's commits up to this one have happened, and that their owners have them.
 type Settle struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commit        *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Commit *Commit                `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
+	// The generation of the caller's checkpoint, or 0 if it does not say.
+	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1045,13 @@ func (x *Settle) GetCommit() *Commit {
 		return x.Commit
 	}
 	return nil
+}
+
+func (x *Settle) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // Fetch asks for a commit's rows of some keys. They come with a Fetched.
@@ -2408,9 +2417,12 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\alagging\x18\x01 \x03(\tR\alagging\x12\x1e\n" +
 	"\n" +
 	"outrunning\x18\x02 \x03(\tR\n" +
-	"outrunning\"4\n" +
+	"outrunning\"T\n" +
 	"\x06Settle\x12*\n" +
-	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\"\x91\x01\n" +
+	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\"\x91\x01\n" +
 	"\x05Fetch\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12%\n" +
