@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -132,17 +133,18 @@ func (c *checker) laneEnds(ctx context.Context, cp *catalog.Checkpoint) (map[com
 			return nil, fmt.Errorf("read the first slot of lane %s: %w", id, err)
 		}
 	}
-	for _, folder := range []string{commit.LanesFolder, commit.SecondLanesFolder, commit.CommitsFolder} {
+	for _, folder := range []string{commit.LanesFolder, commit.SecondLanesFolder, commit.CommitsFolder, block.Folder} {
 		entries, err := c.client.ListAll(ctx, folder, "")
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %w", folder, err)
 		}
 		for _, e := range entries {
-			if id, seq, ok := commit.ParseKey(folder, e.Key); ok {
+			if id, seq, ok := commit.ParseKey(folder, e.Key); ok && e.Key != block.Stop.Key() {
+				var end uint64
 				if folder == commit.CommitsFolder {
-					seq++
+					end = seq + 1
 				}
-				ends[id] = max(ends[id], seq)
+				ends[id] = max(ends[id], end)
 			}
 		}
 	}

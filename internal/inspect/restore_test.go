@@ -19,6 +19,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 	"pail/internal/store/stamp"
 )
 
@@ -261,4 +262,52 @@ func TestRepairMendsTheSmallObjectsThatNothingNames(t *testing.T) {
 			assert.NoError(t, fix())
 		})
 	}
+}
+
+func TestAWriteAfterARestoreDoesNotCostTheRetention(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Checkpoint()
+		keepFor(t, n, 7*day)
+		before := snapshot{}.take(n, "")
+		n.Write(row(2))
+		before.putBack(t, n)
+		n.Write(row(3))
+		repair(t, n)
+		assert.Equal(t, 7*day, n.Refresh().Retention.Of("default", compacttest.Kind))
+	})
+}
+
+func TestRepairRegistersALaneOfWhichACopyHasOnlyBlocks(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		copied := snapshot{}.take(n, "")
+		n.Compact()
+		copied.take(n, block.Folder).putBack(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), "register the lane again")
+	})
+}
+
+func TestRepairNamesTheWritesThatOnlyANodeRemembers(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		before := snapshot{}.take(n, "")
+		n.Checkpoint()
+		undone := n.Write(row(1))
+		n.Catalog.Remember(func() commit.Frontier { return n.Lanes.Positions(commit.Ingest) })
+		before.putBack(t, n)
+		testify(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), undone.Key())
+	})
+}
+
+func TestANodeThatRemembersDeletionsWhichARebuildLacksStops(t *testing.T) {
+	withNode(t, func(t *testing.T, sleeper *compacttest.Node) {
+		before := snapshot{}.take(sleeper, "")
+		deleteTenant(t, sleeper, "undone")
+		delete(before, catalog.CheckpointKey)
+		before.putBack(t, sleeper)
+		repair(t, sleeper)
+		_, err := sleeper.Catalog.Refresh(t.Context())
+		assert.ErrorIs(t, err, catalog.ErrUndone)
+	})
 }

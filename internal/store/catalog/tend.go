@@ -16,6 +16,7 @@ const listedWithin = 6 * time.Second
 func (c *Catalog) Tend(ctx context.Context, lanes *commit.Lanes) {
 	c.tended.Store(lanes)
 	var unlisted map[commit.LaneID]time.Time
+	rebuilt := c.Current().Rebuilt
 	for round.Wait(ctx, c.Changed(), time.Minute) {
 		since := unlisted
 		unlisted = map[commit.LaneID]time.Time{}
@@ -26,6 +27,8 @@ func (c *Catalog) Tend(ctx context.Context, lanes *commit.Lanes) {
 				lane.End("the checkpoint closed it")
 			case !listed:
 				unlisted[lane.Lane] = registerIfLate(ctx, lane, since[lane.Lane])
+			case c.Current().Rebuilt != rebuilt && !since[lane.Lane].IsZero(): // a restore may have fallen between its two registrations
+				register(ctx, lane)
 			}
 		}
 	}
@@ -38,9 +41,13 @@ func registerIfLate(ctx context.Context, lane *commit.Lane, since time.Time) tim
 	case time.Since(since) < listedWithin:
 		return since
 	default:
-		ctx, cancel := context.WithTimeout(ctx, listedWithin)
-		defer cancel()
-		_ = lane.Register(ctx) // or else next time
+		register(ctx, lane)
 	}
 	return time.Now()
+}
+
+func register(ctx context.Context, lane *commit.Lane) {
+	ctx, cancel := context.WithTimeout(ctx, listedWithin)
+	defer cancel()
+	_ = lane.Register(ctx) // or else next time, or a repair does
 }

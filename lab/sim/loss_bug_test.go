@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/block"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/lab/known"
+)
+
+func (s *stage) hasLines(want ...string) {
+	s.killAll()
+	lines, exchange := bucketLines(s, s.start(querier))
+	require.Subset(s.t, lines, want, exchange.Text)
+}
+
+func TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted(t *testing.T) {
+	if known.Bug(t, "BUC-13") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		_, commits := writeUncounted(s, "first", "last")
+		s.erase(commits[1].Key())
+		if lines, exchange := bucketLines(s, s.start(querier)); exchange.OK() {
+			require.Equal(t, []string{"first", "last"}, lines)
+		}
+	})
+}
+
+func TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged(t *testing.T) {
+	if known.Bug(t, "BUC-1") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		h := s.start(ingester)
+		held := s.Obstruct(Hold, requests(h, "put", commit.CommitsFolder))
+		acknowledged := meanwhile(func() bool { return bucketPush(s, h, "under way") })
+		s.until("the record is on its way", func() bool { return held.Met() > 0 })
+		s.erase(s.Keys("")...)
+		held.Lift()
+		require.False(t, acknowledged())
+	})
+}
+
+func TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast(t *testing.T) {
+	if known.Bug(t, "BUC-4") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		require.True(t, bucketPush(s, h, "kept"))
+		s.rest()
+		snapshot, blocks := s.backUp(""), s.backUp(block.Folder)
+		require.True(t, bucketPush(s, h, "later"))
+		time.Sleep(10 * time.Minute)
+
+		s.putBack(blocks)
+		time.Sleep(15 * time.Minute)
+		for key := range blocks {
+			if len(s.Keys(key)) == 0 {
+				delete(snapshot, key)
+			}
+		}
+		s.reset(snapshot)
+		time.Sleep(time.Minute)
+		s.repair()
+		s.hasLines("kept")
+	})
+}
+
+func TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite(t *testing.T) {
+	if known.Bug(t, "BUC-21") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(both), "restored"))
+		s.killAll()
+		snapshot := s.backUp("")
+		s.reset(nil)
+		require.True(t, bucketPush(s, s.start(both), "meanwhile"))
+		s.killAll()
+		s.reset(snapshot)
+		s.repair()
+		s.hasLines("restored", "meanwhile")
+	})
+}
+
+func TestBugRepairNamesABlockThatWasLostWithTheCatalogAndTheWitness(t *testing.T) {
+	if known.Bug(t, "K1") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(both), "lost"))
+		s.rest()
+		s.killAll()
+		s.erase(append(s.Keys(block.Folder), catalog.CheckpointKey, catalog.WitnessKey)...)
+		require.NotEmpty(t, s.repair().Losses())
+	})
+}
+
+func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testing.T) {
+	if known.Bug(t, "BUC-18") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		sleeper := s.start(both)
+		snapshot := s.backUp("")
+		time.Sleep(time.Minute)
+		paused := sleeper.Pause()
+		time.Sleep(time.Second)
+		s.reset(snapshot)
+		s.repair()
+		s.start(both)
+		paused.Lift()
+		time.Sleep(time.Minute)
+		require.NoError(t, s.Fsck())
+	})
+}
+
+func TestBugALiftShowsNoBufferedWriteThatALongStallHeldUp(t *testing.T) {
+	if known.Bug(t, "operator-7") {
+		return
+	}
+	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second) })
+}
