@@ -288,7 +288,7 @@ func TestRepairRegistersALaneOfWhichACopyHasOnlyBlocks(t *testing.T) {
 	})
 }
 
-func TestRepairNamesTheWritesThatOnlyANodeRemembers(t *testing.T) {
+func TestARebuildCountsTheCommitsThatOnlyANodeRemembers(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		before := snapshot{}.take(n, "")
 		n.Checkpoint()
@@ -296,7 +296,8 @@ func TestRepairNamesTheWritesThatOnlyANodeRemembers(t *testing.T) {
 		n.Catalog.Remember(func() commit.Frontier { return n.Lanes.Positions(commit.Ingest) })
 		before.putBack(t, n)
 		testify(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), undone.Key())
+		repair(t, n)
+		assert.True(t, n.Refresh().Snapshot().Frontier.Holds(undone))
 	})
 }
 

@@ -26,7 +26,7 @@ func (c *Catalog) recall() commit.Frontier {
 }
 
 // withUndone returns a checkpoint for the witness, with the writes that only this node's memory still shows.
-// A repair then names them, and fills their slots, which other nodes would look for in vain.
+// A rebuilt catalog then accounts for them, or else other nodes would look for them in vain.
 func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, error) {
 	var proposing commit.Frontier
 	if lanes := c.tended.Load(); lanes != nil {
