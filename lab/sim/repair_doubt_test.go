@@ -337,3 +337,29 @@ func TestAMissingBlockStopsNoMergeOfANodeThatStartsLater(t *testing.T) {
 		require.Less(t, len(slices.Collect(s.checkpoint().Blocks())), 12)
 	})
 }
+
+func TestAWriterThatSleptThroughARestoreCommitsNothingBehindItsFence(t *testing.T) {
+	for undone := 1; undone <= 3; undone++ {
+		t.Run(fmt.Sprint(undone), func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				sleeper := s.start(ingester)
+				require.True(t, bucketPush(s, sleeper, "kept"))
+				snapshot := s.backUp("")
+				for range undone {
+					require.True(t, bucketPush(s, sleeper, "undone"))
+				}
+				time.Sleep(15 * time.Second)
+				paused := sleeper.Pause()
+				s.Obstruct(Hold, requests(sleeper, "get", catalog.CheckpointKey))
+				s.reset(snapshot)
+				reader := s.start(querier)
+				time.Sleep(time.Minute)
+				paused.Lift()
+
+				require.True(t, bucketPush(s, sleeper, "later"))
+				lines, exchange := bucketLines(s, reader)
+				require.Equal(t, []string{"kept", "later"}, lines, exchange.Text)
+			})
+		})
+	}
+}

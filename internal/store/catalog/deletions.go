@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,14 +81,6 @@ func (ds *Deletions) Newest(tenant string, kind signal.Kind) uint64 {
 	return 0
 }
 
-// CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.
-func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
-	if c.Current().Deletions.checkOpen(tenant) == nil {
-		return nil
-	}
-	return cmp.Or(c.HeedLifts(ctx), c.Current().Deletions.checkOpen(tenant))
-}
-
 // HeedLifts returns nil once Current has every lift that had returned before the call. A lift waits for watchGap, so as a rule it costs nothing.
 func (c *Catalog) HeedLifts(ctx context.Context) error {
 	if !c.watch.away() {
@@ -103,7 +94,8 @@ func (c *Catalog) HeedLifts(ctx context.Context) error {
 	return nil
 }
 
-func (ds *Deletions) checkOpen(tenant string) error {
+// CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.
+func (ds *Deletions) CheckOpen(tenant string) error {
 	for i := range ds.Standing {
 		if d := &ds.Standing[i]; d.Kind == signal.WholeTenant && d.Tenant == tenant {
 			return refusal.Invalid.Errorf("the tenant %s has been deleted, and takes no writes: to use its name again, run pail delete --lift %d", tenant, d.ID)

@@ -40,6 +40,7 @@ type Lane struct {
 	claims   []*Claim // open, oldest first
 	queue    []*Claim
 	since    time.Time // when the put in flight began; zero if there is none
+	won      time.Time // when the put of the last record began
 	err      error
 
 	forecasts forecasts
@@ -230,6 +231,7 @@ func (l *Lane) put(rec Record, claims []*Claim) error {
 	}
 	l.mu.Lock()
 	l.position = rec.After()
+	l.won = l.since
 	l.mu.Unlock()
 	if l.observer != nil {
 		l.observer.Committed(rec.After())
