@@ -188,6 +188,8 @@ With delayed removal, the annotations of `histogram_quantile`, `histogram_quanti
 
 ### Pairs, deltas and senders that collide
 
+These are the rules of 872a33df. [Five rules for several senders](sender-rules.md) says what has changed since.
+
 - The server whose name sorts first counts. The next one's samples fill every gap of over one and a half scrapes, at once and for each series, so `count_over_time` can be off by one, and seldom by more.
   If the first sends its samples late, they take the others' place.
 - A series is stale once every server has marked it so, or has missed two scrapes.

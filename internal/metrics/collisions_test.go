@@ -293,3 +293,104 @@ func TestASeriesThatIsReadAgainIsNotMistakenForOneWithMoreLabels(t *testing.T) {
 		require.Equal(t, []float64{7}, b.values("sum by (instance) (count_over_time(heat[1m]))", epoch))
 	})
 }
+
+// sourceless returns what a build before format 3 stored of process.counting.
+func sourceless(start, first, last int64, more ...string) (rows []row) {
+	for at := first; at <= last; at += 10 * second {
+		set := labels.FromStrings(append([]string{"__name__", "jobs_total", "job", "api", "instance", "0"}, more...)...)
+		rows = append(rows, row{labels: set, t: at, f: float64((at - start) / second)})
+	}
+	return rows
+}
+
+func TestCollidingSendersThatRetryAcrossTheUpgradeCountOnce(t *testing.T) {
+	for _, offset := range []int64{0, 3 * second} {
+		old := writeOf(t, tenant, nil, append(sourceless(long, begin, epoch), sourceless(begin-minute, begin-offset, epoch)...)...)
+		b := benchOf(t, []signal.Write{old}, process{"a", "app"}.counting(t, long, begin, epoch), process{"b", "app"}.counting(t, begin-minute, begin-offset, epoch))
+		b.everywhere(func() {
+			b.requireSteady("sum(rate(jobs_total[2m]))", 2, 1e-9, begin+3*minute, epoch, 7*second)
+			require.Equal(t, []float64{122}, b.values("sum(count_over_time(jobs_total[1h]))", epoch))
+		})
+	}
+}
+
+func TestASeriesGoesOnWhenItsScopeMovesFromALabelToOTLP(t *testing.T) {
+	const middle = epoch - 2*minute
+	old := writeOf(t, tenant, nil, sourceless(long, begin, middle, "otel_scope_name", "http")...)
+	b := benchOf(t, []signal.Write{old}, process{"a", "http"}.counting(t, long, middle+10*second, epoch), process{"a", "grpc"}.counting(t, long, middle, epoch))
+	b.everywhere(func() {
+		b.requireSteady(`count(jobs_total{otel_scope_name="http"})`, 1, 0, begin, epoch, 7*second)
+		require.Equal(t, []float64{61}, b.values(`count_over_time(jobs_total{otel_scope_name="http"}[1h])`, epoch))
+		require.Equal(t, []float64{13, 61}, b.values(`count_over_time(jobs_total[1h])`, epoch))
+	})
+}
+
+func TestASenderHasTheSameLabelsOnBothSidesOfAnOperator(t *testing.T) {
+	for _, other := range []process{{"b", "http"}, {"a", "grpc"}} {
+		b := benchOf(t, process{"a", "http"}.counting(t, long, begin, epoch), other.counting(t, long, begin-second, epoch), other.gauging(t, begin-second, epoch))
+		b.everywhere(func() {
+			for _, text := range []string{"heat / rate(jobs_total[2m])", "sum without (instance) (heat) / sum without (instance) (rate(jobs_total[2m]))", "count(jobs_total unless heat)"} {
+				values := b.graph("sum("+text+")", epoch-minute, epoch, minute)
+				require.InDeltaMapValues(t, map[int64]float64{epoch - minute: 1, epoch: 1}, values, 1e-9, text)
+			}
+		})
+	}
+}
+
+func TestTheBucketsOfAScopeStayTogether(t *testing.T) {
+	var writes []signal.Write
+	for scope, bound := range map[string]float64{"grpc": 5, "http": 9} {
+		writes = append(writes, process{"a", scope}.write(t, func(metrics pmetric.MetricSlice) {
+			addClassic(metrics, pmetric.AggregationTemporalityCumulative, []float64{1, bound}, 0, 10, 0)
+		}))
+	}
+	require.Equal(t, []float64{3, 5}, benchOf(t, writes).values("histogram_quantile(0.5, wait_bucket)", epoch))
+}
+
+func addClassic(metrics pmetric.MetricSlice, temporality pmetric.AggregationTemporality, bounds []float64, counts ...uint64) {
+	m := metrics.AppendEmpty()
+	m.SetName("wait")
+	m.SetEmptyHistogram().SetAggregationTemporality(temporality)
+	point := spanning(m.Histogram().DataPoints().AppendEmpty(), epoch-minute, epoch)
+	point.ExplicitBounds().FromRaw(bounds)
+	point.BucketCounts().FromRaw(counts)
+}
+
+// relayed returns the exports of one process, each with the attributes that a collector gave it.
+func relayed(t *testing.T, podOf func(export int64) string) (writes []signal.Write) {
+	for k := range int64(61) {
+		p, at := process{podOf(k), "app"}, begin+k*10*second
+		writes = slices.Concat(writes, p.gauging(t, at, at), p.counting(t, long, at, at))
+	}
+	return writes
+}
+
+func TestAProcessCountsOnceThoughSomeOfItsExportsLackAnAttribute(t *testing.T) {
+	for _, lacking := range [][]int64{{40}, {20, 45}, {30, 31, 50}} {
+		b := benchOf(t, relayed(t, func(export int64) string { return fmt.Sprint(slices.Contains(lacking, export)) }))
+		for _, text := range []string{"sum(heat)", `sum(heat{otel_sender_id!=""})`, "sum(rate(jobs_total[2m]))"} {
+			b.requireSteady(text, 1, 1e-9, begin+2*minute, epoch, 7*second)
+			b.graph(text, begin+2*minute, epoch, 7*second)
+		}
+	}
+}
+
+func TestCountersWithEqualResourcesAreToldApartByTheirStarts(t *testing.T) {
+	one := process{"a", "http"}
+	for _, offset := range []int64{0, 3 * second} {
+		b := benchOf(t, one.counting(t, long, begin-offset, epoch), one.counting(t, begin-minute, begin, epoch))
+		b.everywhere(func() {
+			values := b.graph("sum(rate(jobs_total[2m]))", epoch-minute, epoch, minute)
+			require.InDeltaMapValues(t, map[int64]float64{epoch - minute: 2, epoch: 2}, values, 1e-9)
+		})
+	}
+}
+
+func TestOneCounterWithTwoStartsCountsOnce(t *testing.T) {
+	b := benchOf(t, []signal.Write{process{}.write(t, func(metrics pmetric.MetricSlice) {
+		for k := range int64(61) {
+			addSum(metrics, pmetric.AggregationTemporalityCumulative, long+k%2*minute, begin+k*10*second, 1000+10*k)
+		}
+	})})
+	require.InDelta(t, 1, b.graph("sum(rate(jobs_total[2m]))", epoch, epoch, minute)[epoch], 1e-9)
+}

@@ -32,7 +32,10 @@ func (*metrics) Reach(_ context.Context, h *keys.Hasher, d signal.Deletion) (rea
 			return reach, refusal.Invalid.Errorf("the selector %s requires no label, and so could delete any series: add a matcher that an empty value does not pass", text)
 		}
 		for _, m := range matchers {
-			if m.Name == "" || series.ShownBy(m.Name) != 0 {
+			if isOfScope(m) && m.Matches("") {
+				return reach, refusal.Invalid.Errorf("the matcher %s would also take every series that has no scope: name the scopes to delete", m)
+			}
+			if m.Name == "" || series.ShownBy(m.Name) != 0 && !isOfScope(m) {
 				return reach, refusal.Invalid.Errorf("a deletion cannot choose by the label %q, since it takes a series from all its senders", m.Name)
 			}
 		}
@@ -44,6 +47,8 @@ func (*metrics) Reach(_ context.Context, h *keys.Hasher, d signal.Deletion) (rea
 	}
 	return reach, nil
 }
+
+func isOfScope(m *labels.Matcher) bool { return m.Name == series.HiddenLabels[series.Scope] }
 
 // Price implements signal.Pricer.
 func (*metrics) Price(d signal.Deletion, pay func(bytes int64) error) error {
@@ -60,9 +65,12 @@ func compile(ctx context.Context, deletions ...signal.Deletion) (deleted series.
 			selectors = append(selectors, nil)
 		}
 		for _, matchers := range selectors {
-			s := series.Selector{Matchers: matchers}
+			s := series.Selector{Matchers: slices.DeleteFunc(slices.Clone(matchers), isOfScope)}
 			s.MinTime, s.MaxTime = d.Millis()
 			f, err := s.Filter(ctx)
+			if err == nil && len(s.Matchers) < len(matchers) {
+				f.WithScope, err = series.Selector{Matchers: matchers}.Filter(ctx)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -94,8 +102,13 @@ func (s *shard) Cover(ctx context.Context, v signal.View, d signal.Deletion, fou
 			selector.Stream = stream
 			selector.Workers = 1
 			uncounted := mask{s.stored(v), deleted[:i]}
-			err = uncounted.spread(ctx, selector, func(_ context.Context, _ int, batch series.Batch) error {
-				return batch(func(one *series.Series) error { return found(covered(stream, *one)) })
+			err = uncounted.spread(ctx, selector, func(ctx context.Context, _ int, batch series.Batch) error {
+				return batch(func(one *series.Series) error {
+					if passes, err := f.PassesScope(ctx, one); !passes {
+						return err
+					}
+					return found(covered(stream, *one))
+				})
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"pail/internal/metrics/query"
 	"pail/internal/signal"
 )
 
@@ -172,5 +174,50 @@ func TestDeltasWithoutATrueStartHaveTheirRate(t *testing.T) {
 			b.requireSteady("rate(jobs_total[1m])", 10, 1e-9, begin+minute, epoch, 7*second)
 			b.requireSteady("irate(jobs_total[1m])", 10, 1e-9, begin+minute, epoch, 7*second)
 		})
+	}
+}
+
+func TestAHistogramThatIsRetriedWithAnotherNaNCountsOnce(t *testing.T) {
+	for _, temporality := range []pmetric.AggregationTemporality{pmetric.AggregationTemporalityDelta, pmetric.AggregationTemporalityCumulative} {
+		var writes []signal.Write
+		for _, sum := range []float64{math.NaN(), math.Float64frombits(0x7ff8 << 48)} {
+			writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+				m := metrics.AppendEmpty()
+				m.SetName("native")
+				m.SetEmptyExponentialHistogram().SetAggregationTemporality(temporality)
+				point := spanning(m.ExponentialHistogram().DataPoints().AppendEmpty(), epoch-minute, epoch)
+				point.SetCount(5)
+				point.SetSum(sum)
+				point.Positive().BucketCounts().Append(5)
+			}))
+		}
+		b := benchOf(t, writes)
+		b.everywhere(func() { require.Equal(t, []float64{5}, b.values("histogram_count(native)", epoch)) })
+	}
+}
+
+func TestSamplesForAnotherProgramsRateAreThoseOfOneCounter(t *testing.T) {
+	b := newBench(t, nil)
+	for at := int64(begin); at <= epoch; at += 10 * second {
+		_, err := b.Commit(process{}.deltas(t, at-10*second, at, 100))
+		require.NoError(t, err)
+		b.write([]row{replicaRow("own_total", "b", at-second, float64(at-second-begin)/100+1e3)})
+		if at < epoch-2*minute {
+			b.write([]row{replicaRow("own_total", "a", at, float64(at-begin)/100+1e6)})
+		}
+	}
+	matrix, err := clientOf(b.Store, tenant).Samples(t.Context(), query.Match{MinTime: epoch - 5*minute, MaxTime: epoch, Function: "rate"})
+	require.NoError(t, err)
+	reader := newBench(t, nil)
+	for _, s := range matrix {
+		for _, p := range s.Floats {
+			reader.write([]row{{labels: s.Metric, t: p.T, f: p.F}})
+		}
+		for _, p := range s.Histograms {
+			reader.write([]row{{labels: s.Metric, t: p.T, histogram: 1, whole: p.H}})
+		}
+	}
+	for _, text := range []string{"rate(own_total[5m])", "rate(jobs_total[5m])", "histogram_count(rate(native[5m]))"} {
+		require.InDeltaSlice(t, []float64{10}, reader.values(text, epoch), 1e-6, text)
 	}
 }

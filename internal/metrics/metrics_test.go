@@ -433,3 +433,11 @@ func (s recording) Scan(ctx context.Context, r keys.Range, request []byte) ([][]
 	s.record(request)
 	return s.onePiece.Scan(ctx, r, request)
 }
+
+func TestAFunctionThatRefusesItsParameterSaysWhy(t *testing.T) {
+	b := newBench(t, nil)
+	b.write(append(scrape(epoch-second, 0, 1), scrape(epoch, 0, 1)...))
+	_, err := evaluate(t.Context(), b.Scanner(tenant), "double_exponential_smoothing(m[5m], 1, 0.5)", epoch)
+	require.ErrorContains(t, err, "invalid smoothing factor")
+	require.Equal(t, refusal.Invalid, refusal.Of(err))
+}

@@ -289,6 +289,9 @@ func TestAPairThatWasStoredInFormat2CountsOnce(t *testing.T) {
 		b.requireSteady("sum(rate(jobs_total[1m]))", 120, 1e-9, epoch-minute, epoch+minute, 5*second)
 		require.Equal(t, []float64{12, 12}, b.values("count by (prometheus_replica) (jobs_total)", epoch+minute))
 		require.Equal(t, `[{__name__="jobs_total", i="0", job="api"}]`, b.listed(`{i="0"}`))
+		counts, err := clientOf(b.Store, tenant).Count(t.Context(), query.Match{MaxTime: 2 * epoch})
+		require.NoError(t, err)
+		require.EqualValues(t, 12, *counts[labels.Label{}])
 	})
 }
 
@@ -306,4 +309,66 @@ func TestAPairIsOneSeriesForTheLimit(t *testing.T) {
 	_, err = b.Commit(kept)
 	require.NoError(t, err)
 	require.Equal(t, []float64{targets - 1}, b.values(`count(up{__replica__="b"})`, epoch+second))
+}
+
+func TestAHealthyPairNeverShowsASeriesBesideItsSuccessor(t *testing.T) {
+	b := newBench(t, nil)
+	for replica, phase := range map[string]int64{"a": second, "b": 9 * second} {
+		for k := range int64(20) {
+			at := begin + k*interval + phase
+			b.write([]row{replicaRow(fmt.Sprint("version", k/10), replica, at, 1)})
+			if k == 10 {
+				b.write([]row{replicaRow("version0", replica, at, stale)})
+			}
+		}
+	}
+	b.requireSteady(`count({job="api"})`, 1, 0, begin+second, begin+20*interval, second)
+}
+
+func TestAPairCountsATargetThatSetsItsOwnTimestampsOnce(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		readings := []int64{epoch - 61*minute}
+		for last := readings[0]; last < epoch; readings = append(readings, last) {
+			last += 10*second + random.Int64N(10*second)
+		}
+		var rows []row
+		for _, replica := range []string{"a", "b"} {
+			for at := epoch - 60*minute + random.Int64N(30*second); at < epoch; at += 30 * second {
+				next, _ := slices.BinarySearch(readings, at)
+				rows = append(rows, replicaRow("memory", replica, readings[next-1], 1))
+			}
+		}
+		b.write(rows)
+		require.InDelta(b, 120, b.values("count_over_time(memory[2h])", epoch)[0], 3)
+	})
+}
+
+func TestAPairsCounterDoesNotGoBackWhenALateSampleArrives(t *testing.T) {
+	b := newBench(t, nil)
+	var shown []float64
+	for k := range int64(10) {
+		for _, at := range []int64{k*interval + 4*second, k * interval} {
+			b.write([]row{replicaRow("jobs_total", string(rune('a'+min(at%interval, 1))), begin+at, float64(at))})
+			if k > 1 {
+				shown = append(shown, b.values("jobs_total", begin+k*interval+10*second)...)
+			}
+		}
+	}
+	require.IsNonDecreasing(t, shown)
+}
+
+// scrapes returns a server's samples of a counter that rises by 10 a second.
+func scrapes(replica string, first, last, every int64, total float64) (rows []row) {
+	for at := first; at <= last; at += every {
+		rows = append(rows, replicaRow("jobs_total", replica, at, total+float64(at-long)/100))
+	}
+	return rows
+}
+
+func TestUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T) {
+	for _, total := range []float64{0, 2e6} {
+		b := newBench(t, nil)
+		b.write(append(scrapes("a", begin, begin+5*minute, interval, 1e6), scrapes("b", begin+5*minute+interval, epoch, interval, total)...))
+		b.requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
+	}
 }

@@ -191,3 +191,23 @@ func TestAGraphIsNotComputedAgainUntilASampleOfItsOwnArrives(t *testing.T) {
 		require.Equal(t, []bool{true, false}, []bool{scans(), scans()})
 	}
 }
+
+func TestGraphsThatArePrintedAlikeAreKeptApart(t *testing.T) {
+	b := newBench(t, nil)
+	b.write(scrape(epoch-20*minute, 1, 3))
+	for _, factor := range []string{"1001ms", "1001ms", "1s", "1s3ms", "1s3ms", "1s2ms"} {
+		requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), query.Query{Text: "sum(m * " + factor + ")", Start: epoch - 30*minute, End: epoch, Step: minute})
+	}
+}
+
+func TestAGraphOfOneServerIsComputedAgainWhenTheOtherComesBackJustAfterIt(t *testing.T) {
+	b := newBench(t, nil)
+	for at := int64(epoch - 30*minute - second); at < epoch+minute; at += interval {
+		b.write([]row{replicaRow("m", "b", at, float64(at%997))})
+	}
+	for range 3 {
+		b.values("sum(m)", epoch-30*minute, epoch, minute)
+	}
+	b.write([]row{replicaRow("m", "a", epoch+second, 0), replicaRow("m", "a", epoch+second+interval, 0)})
+	b.graph("sum(m)", epoch-30*minute, epoch, minute)
+}

@@ -230,3 +230,30 @@ func TestAPieceDoesNotListWhatIsDeletedFromABlockThatItShares(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{"api"}, jobs)
 }
+
+func TestADeletionChoosesAScopeAsAQueryDoes(t *testing.T) {
+	written := writeOf(t, tenant, nil, append(sourceless(long, epoch, epoch, "otel_scope_name", "http", "by", "scrape"), sourceless(long, epoch, epoch, "otel_scope_name", "sql")...)...)
+	b := benchOf(t, []signal.Write{written}, process{"a", "http"}.counting(t, long, epoch, epoch), process{"a", "grpc"}.counting(t, long, epoch, epoch))
+	b.compact()
+	sig := atEpoch()
+	d := signal.Deletion{Tenant: tenant, Kind: signal.Metrics, Selectors: []string{`jobs_total{otel_scope_name!="http"}`}, End: math.MaxInt64}
+	_, err := sig.Reach(t.Context(), hasher, d)
+	require.ErrorContains(t, err, "no scope")
+	d.Selectors = []string{`jobs_total{otel_scope_name="http"}`}
+	d.Keys, err = sig.Reach(t.Context(), hasher, d)
+	require.NoError(t, err)
+	var purged signaltest.Sink
+	for _, block := range b.Blocks() {
+		require.NoError(t, sig.Purge(t.Context(), block, []signal.Deletion{d}, &purged))
+	}
+	for _, piece := range []onePiece{
+		{tail: masked{sig.NewTail(keys.All, b.Blocks()), signal.Hidden{Deletion: d, InBlocks: true}}, blocks: b.Blocks()},
+		{tail: sig.NewTail(keys.All, purged.Blocks), blocks: purged.Blocks},
+	} {
+		for scopes, want := range map[string]float64{"http": 0, "grpc|sql": 2} {
+			got, err := evaluate(t.Context(), piece, fmt.Sprintf("count(jobs_total{otel_scope_name=~%q})", scopes), epoch)
+			require.NoError(t, err)
+			require.Equal(t, want, got, scopes)
+		}
+	}
+}

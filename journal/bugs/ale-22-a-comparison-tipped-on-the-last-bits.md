@@ -1,6 +1,6 @@
 # ALE-22: a replay pages when a comparison tips on the last bits of a sum
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -29,4 +29,5 @@ Tests: `TestAggregatesHaveTheSameBitsInAnyOrderAndAnyShards` and `TestTheLastBit
 Sorting the input and replaying with a query for each evaluation was tried first. It was undone, since an alert on hours of such a recorded series then takes hundreds of queries for each replay.
 Dealing the sorted values out to the series does not work either, because the engine puts the series in the order of a map once more.
 
-**What order still decides.** A sum whose terms cancel to 30 digits, and the sign of a `min`, `max` or `quantile` that is zero.
+**What is left.** The order of the shards still decides a sum whose terms cancel to 30 digits, and the sign of a `min`, `max` or `quantile` that is zero.
+No fix was built. An exact sum needs a number of any length in each cell of an aggregation. Test: `TestBugASumThatCancelsIsTheSameInAnyShards`.

@@ -1,6 +1,6 @@
 # MET-4: OTLP points of two pods became one sample, and the reply said that all was stored
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -26,3 +26,9 @@ with the same metric. Only labels that Prometheus does not give could tell those
 
 **Tried against the fix.** 30,000 random requests of senders with an id gave the same samples, exemplars and metadata as Prometheus's translation of the whole request.
 The one exception was a sender's own metric named `target_info` that clashed with its resource's, which the reply reports.
+
+**Equal resources.** Two counters with equal resources now get a series each, if they began over a second apart and their values cannot be one counter's. The start alone would count twice
+a target to which two collectors give different starts. Tests: `TestCountersWithEqualResourcesAreToldApartByTheirStarts` and `TestOneCounterWithTwoStartsCountsOnce`.
+
+**What is left.** Their gauges, and the counters of processes that began in one second, are still one series, and answers warn where they notice. Two such gauges send the same points as one that is exported unevenly.
+Test: `TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount`.

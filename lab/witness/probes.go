@@ -18,7 +18,7 @@ const probeTenant = "probe"
 
 var (
 	probes = []func(context.Context, dice){probeLateLines, probeTwoPods, probeRegexps, probeFollow, newer(probeRevocation), probeRate, probeSeriesLimit,
-		probePair, newer(probeDeltas), newer(probeColliding), probeLabels, probeTags, newer(probeTies), newer(probeResent), newer(probeCutTrace), probeFamily, probeNeighbours}
+		probePair, newer(probeDeltas), probeColliding, probeLabels, probeTags, newer(probeTies), newer(probeResent), newer(probeCutTrace), probeFamily, probeNeighbours}
 	// early is set while nodes of a build without format versions, such as b2bf69e, may run. It made no promise after P114.
 	early atomic.Bool
 	// atAudit are the checks that new nodes must pass again.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // A bound says that a query gives one series, with a value from low to high at each step.
@@ -125,6 +126,12 @@ func probeColliding(ctx context.Context, d dice) {
 				points = append(points, m{"startTimeUnixNano": nano(base), "timeUnixNano": nano(base + i*interval + int64(sender)*offset), "asInt": fmt.Sprint(i * perSecond * interval / 1000)})
 			}
 			parcels = append(parcels, otlpSum(attributes("service.name", job, "service.instance.id", "same", "k8s.pod.name", pod), scope, "calls_total", 2, points))
+		}
+	}
+	// An early build stores the two as one series. Once all has been sent again after the upgrade, each point must count once, with its sender.
+	if early.Load() {
+		scatter(ctx, d, parcels)
+		for early.Load() && sleep(ctx, 100*time.Millisecond) {
 		}
 	}
 	tokens := scatter(ctx, d, parcels)

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/api"
 	"pail/internal/base/refusal"
@@ -51,7 +55,7 @@ func (c *call) samples() ([]byte, error) {
 			return nil, err
 		}
 		all.Selectors = append(all.Selectors, matchers)
-		matches = append(matches, query.Match{Selectors: [][]*labels.Matcher{matchers}, MinTime: q.StartTimestampMs, MaxTime: q.EndTimestampMs})
+		matches = append(matches, query.Match{Selectors: [][]*labels.Matcher{matchers}, MinTime: q.StartTimestampMs, MaxTime: q.EndTimestampMs, Function: q.Hints.GetFunc()})
 	}
 	c.invalid = all.Check()
 	results, err := read(c, all, func(client query.Client, ctx context.Context) ([]*prompb.QueryResult, error) {
@@ -122,15 +126,32 @@ func resultOf(ctx context.Context, client query.Client, m query.Match) (*prompb.
 	memory := signal.Tab{Charge: client.Scanner.Charge}
 	var result prompb.QueryResult
 	for i := 0; i < len(matrix) && err == nil; i++ {
-		s := &prompb.TimeSeries{Labels: prompb.FromLabels(matrix[i].Metric, nil), Samples: make([]prompb.Sample, len(matrix[i].Floats))}
-		for j, p := range matrix[i].Floats {
-			s.Samples[j] = prompb.Sample{Timestamp: p.T, Value: p.F}
-		}
-		for _, p := range matrix[i].Histograms {
-			s.Histograms = append(s.Histograms, prompb.FromFloatHistogram(p.T, p.H))
-		}
+		s := timeSeriesOf(matrix[i])
 		result.Timeseries = append(result.Timeseries, s)
 		err = cmp.Or(memory.Add(copies*s.Size()), sched.Yield(ctx))
 	}
 	return &result, err
+}
+
+// timeSeriesOf gives a staleness marker the kind of the sample before it, or else of the first. Prometheus skips a sample where the kind changes.
+func timeSeriesOf(s promql.Series) *prompb.TimeSeries {
+	out := &prompb.TimeSeries{Labels: prompb.FromLabels(s.Metric, nil), Samples: make([]prompb.Sample, 0, len(s.Floats))}
+	first := slices.IndexFunc(s.Floats, func(p promql.FPoint) bool { return !value.IsStaleNaN(p.F) })
+	amongHistograms := len(s.Histograms) > 0 && (first < 0 || s.Histograms[0].T < s.Floats[first].T)
+	histogramsUntil := func(t int64) {
+		for ; len(s.Histograms) > 0 && s.Histograms[0].T <= t; s.Histograms = s.Histograms[1:] {
+			out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(s.Histograms[0].T, s.Histograms[0].H))
+			amongHistograms = true
+		}
+	}
+	for _, p := range s.Floats {
+		histogramsUntil(p.T)
+		if amongHistograms = amongHistograms && value.IsStaleNaN(p.F); amongHistograms {
+			out.Histograms = append(out.Histograms, prompb.FromFloatHistogram(p.T, &histogram.FloatHistogram{Sum: p.F}))
+		} else {
+			out.Samples = append(out.Samples, prompb.Sample{Timestamp: p.T, Value: p.F})
+		}
+	}
+	histogramsUntil(math.MaxInt64)
+	return out
 }

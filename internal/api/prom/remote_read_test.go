@@ -3,6 +3,7 @@ package prom
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
@@ -89,4 +92,39 @@ func TestTheStatusCountsSeriesByNameAndLabel(t *testing.T) {
 		"memoryInBytesByLabelName": [{"name": "__name__", "value": 32}, {"name": "job", "value": 12}],
 		"seriesCountByLabelValuePair": [{"name": "__name__=up", "value": 2}, {"name": "job=a", "value": 2}]
 	}`, "status/tsdb", "end", "100", "limit", "2")
+}
+
+func (s server) readSeries(name, function string) *prompb.TimeSeries {
+	w := s.remoteRead(&prompb.Query{EndTimestampMs: 1e6, Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: name}}, Hints: &prompb.ReadHints{Func: function}})
+	body, err := s2.Decode(nil, w.Body.Bytes())
+	require.NoError(s, err, w.Body.String())
+	var reply prompb.ReadResponse
+	require.NoError(s, reply.Unmarshal(body))
+	return reply.Results[0].Timeseries[0]
+}
+
+func TestRemoteReadEndsAHistogramWithAHistogram(t *testing.T) {
+	s := newServer(t)
+	sent := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "wait"}}}
+	for i, sum := range []float64{1, math.Float64frombits(value.StaleNaN), 2} {
+		sent.Histograms = append(sent.Histograms, prompb.FromFloatHistogram(int64(1+i)*15_000, &histogram.FloatHistogram{Sum: sum}))
+	}
+	s.write("", &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sent}})
+	got := s.readSeries("wait", "")
+	require.Empty(t, got.Samples)
+	require.Len(t, got.Histograms, 3)
+	require.True(t, value.IsStaleNaN(got.Histograms[1].Sum))
+}
+
+func TestRemoteReadBridgesAPairsCountersForARate(t *testing.T) {
+	s := newServer(t)
+	for replica, scrapes := range map[string]int64{"a": 10, "b": 20} {
+		sent := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "own_total"}, {Name: "__replica__", Value: replica}}}
+		for k := range scrapes {
+			sent.Samples = append(sent.Samples, prompb.Sample{Timestamp: (1 + k) * 15_000, Value: float64(1000 / scrapes)})
+		}
+		s.write("", &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sent}})
+	}
+	require.EqualValues(t, 50, s.readSeries("own_total", "").Samples[19].Value)
+	require.EqualValues(t, 100, s.readSeries("own_total", "rate").Samples[19].Value)
 }

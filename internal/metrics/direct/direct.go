@@ -112,11 +112,16 @@ func (p *Plan) Matrix(ctx context.Context) (promql.Matrix, error) {
 		err = cmp.Or(memory.add(series.FloatBytes*count-valueBytes*len(lines[i].values)), p.worker(ctx, 0).did(count))
 		lines[i] = line{}
 	}
+	slices.SortFunc(matrix, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
+	for i := 1; i < len(matrix) && err == nil; i++ {
+		if labels.Equal(matrix[i-1].Metric, matrix[i].Metric) { // a sender was given a label that another series was written with
+			err = ErrIrregular
+		}
+	}
 	if err != nil {
 		memory.release()
 		return nil, err
 	}
-	slices.SortFunc(matrix, func(a, b promql.Series) int { return labels.Compare(a.Metric, b.Metric) })
 	return matrix, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
@@ -47,7 +48,34 @@ func (p *Plan) sides(n *parser.BinaryExpr, g Grid) (left, right term, ok bool) {
 		return term{}, term{}, false
 	}
 	left, right = p.whole(p.compile(n.LHS, g)), p.whole(p.compile(n.RHS, g))
-	return left, right, left.run != nil && right.run != nil
+	if ok = left.run != nil && right.run != nil; ok && !m.On {
+		shapes := new(atomic.Uint32)
+		left, right = left.labelledAlike(shapes), right.labelledAlike(shapes)
+	}
+	return left, right, ok
+}
+
+// labelledAlike gives up unless all lines have the same of the labels that tell OTLP's senders apart. One sender's might not match.
+func (t term) labelledAlike(shapes *atomic.Uint32) term {
+	input := t.run
+	t.run = func(ctx context.Context, out sink) error {
+		return input(ctx, func(w *worker, l *line) error {
+			shape := uint32(1)
+			for i, label := range senderLabels {
+				if slices.ContainsFunc(l.pairs, label.names) {
+					shape |= 2 << i
+				}
+			}
+			if shapes.Load() == 0 {
+				shapes.CompareAndSwap(0, shape)
+			}
+			if shapes.Load() != shape {
+				return ErrIrregular
+			}
+			return out(w, l)
+		})
+	}
+	return t
 }
 
 // setOperation marks where one side has samples, and then filters the other.

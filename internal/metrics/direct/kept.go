@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -86,17 +87,21 @@ func (a *aggregation) fromKept(ctx context.Context, memory *account) (groups tab
 func (a *aggregation) key() (key string, ahead int64) {
 	text := fmt.Appendln(nil, a.expr, a.steps.Step, a.steps.Start%a.steps.Step, a.lookback, a.inCounter)
 	parser.Inspect(a.expr, func(node parser.Node, _ []parser.Node) error {
-		var spans [3]time.Duration // a text may give them by the query's own range
+		if node == nil {
+			return nil
+		}
+		// The printed expression rounds some numbers, and may give others by the query's own range. So every number of a node is added.
+		for _, field := range reflect.Indirect(reflect.ValueOf(node)).Fields() {
+			if field.CanFloat() || field.Type() == reflect.TypeFor[time.Duration]() {
+				text = fmt.Appendln(text, field)
+			}
+		}
 		switch n := node.(type) {
 		case *parser.VectorSelector:
-			spans[0] = n.OriginalOffset
-		case *parser.MatrixSelector:
-			spans[1] = n.Range
+			ahead += max(-n.OriginalOffset.Milliseconds(), 0)
 		case *parser.SubqueryExpr:
-			spans = [...]time.Duration{n.OriginalOffset, n.Range, n.Step}
+			ahead += max(-n.OriginalOffset.Milliseconds(), 0)
 		}
-		ahead += max(-spans[0].Milliseconds(), 0)
-		text = fmt.Appendf(text, "%d", spans)
 		return nil
 	})
 	return string(text), ahead

@@ -93,6 +93,8 @@ var (
 	jobLabel  = labelOf(model.JobLabel)
 	typeLabel = labelOf(model.MetricTypeLabel)
 	unitLabel = labelOf(model.MetricUnitLabel)
+
+	senderLabels = [...]label{labelOf(series.HiddenLabels[series.Scope]), labelOf(series.HiddenLabels[series.Sender])}
 )
 
 func (l *line) named() bool { return len(l.pairs) > 0 && nameLabel.names(l.pairs[0]) }

@@ -176,7 +176,7 @@ func (s *sweep) compute(w *worker, pairs []series.Pair, c *series.Columns) error
 }
 
 // computeSome asks the engine about the windows that the formula declines.
-func (s *sweep) computeSome(c *series.Columns, from int, results []float64) error {
+func (s *sweep) computeSome(c *series.Columns, from int, results []float64) (err error) {
 	if s.formula != nil {
 		s.formula(c, s.windows, from, results)
 	} else {
@@ -191,7 +191,10 @@ func (s *sweep) computeSome(c *series.Columns, from int, results []float64) erro
 				return err
 			}
 		}
-		results[i] = s.callEngine(s.floats[s.windows.firsts[from+i]:s.windows.lasts[from+i]+1], s.windows.stop(from+i)+s.offset)
+		results[i], err = s.callEngine(s.floats[s.windows.firsts[from+i]:s.windows.lasts[from+i]+1], s.windows.stop(from+i)+s.offset)
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -202,11 +205,16 @@ func (s *sweep) unpack(c *series.Columns) error {
 	return err
 }
 
-func (s *sweep) callEngine(floats []series.Float, t int64) float64 {
+func (s *sweep) callEngine(floats []series.Float, t int64) (_ float64, err error) {
+	defer func() {
+		if recover() != nil { // which is how the engine's functions report errors
+			err = ErrIrregular
+		}
+	}()
 	s.input[0].Floats, s.helper.Ts = floats, t
 	out, notes := s.function(s.constants, s.input, s.args, &s.helper)
 	s.note(notes)
-	return onlyValue(out, &s.helper)
+	return onlyValue(out, &s.helper), nil
 }
 
 // withoutMarkers may leave one at the end.

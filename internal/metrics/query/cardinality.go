@@ -51,25 +51,37 @@ func (c Client) Count(ctx context.Context, m Match) (Cardinality, error) {
 		return f.count(ctx, m)
 	}
 	w := wire.Writer{B: []byte{countRequest}}
-	writeSelector(m.selectors(series.Samples, 0)[0], &w)
+	s := m.selectors(series.Samples, 0)[0]
+	writeSelector(s, &w)
 	replies, err := c.Scanner.Scan(ctx, m.Keys(c.Hasher, c.Tenant), w.B)
 	counts := Cardinality{}
 	memory := signal.Tab{Charge: c.charge}
 	for i := 0; i < len(replies) && err == nil; i++ {
 		r := wire.NewReader(replies[i])
 		for len(r.B) > 0 && err == nil {
-			counts.add(labels.Label{Name: r.Text(), Value: r.Text()}, r.Uint(), &memory)
+			label, count := labels.Label{Name: r.Text(), Value: r.Text()}, r.Uint()
+			if count == 0 && r.Err() == nil {
+				return c.asOnePiece().count(ctx, s)
+			}
+			counts.add(label, count, &memory)
 			err = cmp.Or(malformed(r.Err()), memory.Add(0), sched.Yield(ctx))
 		}
 	}
 	return counts, err
 }
 
-// replyCounts counts a pair that format 2 stored in several pieces once in each.
+// replyCounts ends with a count of zero if other pieces may have counted some of the same series.
 func (p Piece) replyCounts(ctx context.Context, s series.Selector) ([]byte, error) {
-	p.Whole = func(string) bool { return true }
+	whole, scattered := p.Whole, false
+	p.Whole = func(job string) bool {
+		scattered = scattered || !whole(job)
+		return true
+	}
 	counts, err := p.count(ctx, s)
 	var w wire.Writer
 	counts.write(&w)
+	if scattered {
+		Cardinality{{}: new(uint64)}.write(&w)
+	}
 	return w.B, err
 }

@@ -13,6 +13,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
+	"pail/internal/metrics/direct"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -65,7 +66,7 @@ func (c Client) selectSeries(ctx context.Context, s series.Selector) (found []*s
 		}
 	}
 	if errors.Is(err, errIrregular) {
-		return c.selectScattered(ctx, s)
+		return c.asOnePiece().selectSeries(ctx, s)
 	}
 	return found, err
 }
@@ -104,12 +105,20 @@ func (c Client) selectAny(ctx context.Context, m Match, stream series.Stream) ([
 }
 
 // Samples returns the samples and staleness markers of the series that any selector of m chooses.
+// For a function that reads counters, deltas are added up to totals.
 func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
 	all, err := c.selectAny(ctx, m, series.Samples)
 	if err != nil {
 		return nil, err
 	}
-	return matrixOf(all, signal.Tab{Charge: c.charge})
+	matrix, err := matrixOf(all, signal.Tab{Charge: c.charge})
+	memory := signal.Tab{Charge: c.charge}
+	for i := 0; i < len(matrix) && err == nil && direct.ReadsCounter(m.Function); i++ {
+		if len(all[i].lengths) > 0 {
+			matrix[i], err = asTotals(ctx, matrix[i], all[i].lengths, m.MinTime, &memory)
+		}
+	}
+	return matrix, err
 }
 
 // Exemplars returns the exemplars of the series that any selector of m chooses.

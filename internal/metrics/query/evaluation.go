@@ -52,6 +52,9 @@ type evaluation struct {
 	paid float64
 	// kinds, unless it is nil, gathers those of the selected series.
 	kinds map[kind]bool
+	// apart is added to each selector's matchers.
+	apart   []*labels.Matcher
+	senders toldApart
 
 	forecast *forecast
 	fetches  round.Group
@@ -167,7 +170,7 @@ func (e *evaluation) Close() error { return nil }
 // Select returns at once. The engine calls it for every selector before it reads any.
 func (e *evaluation) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := &seriesSet{ctx: ctx, of: e, matchers: matchers}
-	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: matchers, Shown: e.query.shown}
+	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: append(slices.Clip(matchers), e.apart...), Shown: e.query.shown}
 	if len(matchers) > 0 && e.forecast.selectors[matchers[0]] != nil {
 		selector.Counter = e.forecast.selectors[matchers[0]].counterOf != nil
 	}
@@ -243,6 +246,7 @@ func (s *seriesSet) Next() bool {
 		s.fetched = s.fetch()
 		s.of.notes.add(s.notes)
 		s.of.noteKinds(s.series)
+		s.of.senders.note(s.series, s.of.query.shown)
 		if s.err == nil {
 			s.err = s.of.forecast.selected(s.matchers, s.series)
 		}

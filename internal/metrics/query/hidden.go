@@ -2,13 +2,16 @@ package query
 
 import (
 	"fmt"
+	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/sources"
 )
 
 // shownBy returns the hidden labels that an expression asks about. To drop or ignore one is not to ask.
@@ -66,7 +69,7 @@ func shownByMatchers(matchers []*labels.Matcher) (shown series.Shown) {
 // doubtTexts has the warning of each series.Doubt. None names a series, so that an answer has the same from any pieces.
 var doubtTexts = [...]string{
 	"two different values were sent for one series and time, and only one of them counts: give each sender labels of its own",
-	"two senders seem to write to one series, so their samples are mixed: give each a service.instance.id, a replica label or another label of its own",
+	"two senders seem to write to one series, so their samples may be mixed: give each a service.instance.id, a replica label or another label of its own",
 	"a series has both delta points and others, and a rate over both counts only the deltas",
 }
 
@@ -88,4 +91,54 @@ func (d doubts) notes() (n Notes) {
 		}
 	}
 	return n
+}
+
+// toldApart gathers the labels that tell OTLP's senders apart among the series of an evaluation.
+type toldApart struct {
+	matchers map[string]*labels.Matcher // by their values
+	shapes   uint16                     // a bit for each series.Shown that a series had
+	twins    bool                       // two series of a selector had equal labels
+}
+
+// note takes a selector's series, in order.
+func (t *toldApart) note(found []*selected, shown series.Shown) {
+	for i, s := range found {
+		var shape series.Shown
+		for _, place := range series.OTLPPlaces {
+			value := s.labels.Get(series.HiddenLabels[place])
+			if value == "" || shown&(1<<place) != 0 {
+				continue
+			}
+			if t.matchers == nil {
+				t.matchers = map[string]*labels.Matcher{}
+			}
+			m := sources.Apart(s.labels.Get(model.JobLabel), place, value)
+			t.matchers[m.Value] = m
+			t.twins = t.twins || i > 0 && !s.computed && labels.Equal(s.labels, found[i-1].labels)
+			shape |= 1 << place
+		}
+		t.shapes |= 1 << shape
+	}
+}
+
+// again returns the matchers with which an expression must select again, or nil. See sources.Apart.
+func (t *toldApart) again(matchesAll bool) []*labels.Matcher {
+	if t.twins || matchesAll && bits.OnesCount16(t.shapes) > 1 {
+		return slices.Collect(maps.Values(t.matchers))
+	}
+	return nil
+}
+
+// matchesAllLabels reports whether an expression matches series by labels that it does not name.
+func matchesAllLabels(expr parser.Expr) (found bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.BinaryExpr:
+			found = found || n.VectorMatching != nil && !n.VectorMatching.On
+		case *parser.Call:
+			found = found || slices.Contains([]string{"histogram_quantile", "histogram_quantiles", "histogram_fraction"}, n.Func.Name)
+		}
+		return nil
+	})
+	return found
 }

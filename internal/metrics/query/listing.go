@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
+	"pail/internal/metrics/direct"
 	"pail/internal/metrics/series"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -29,6 +30,8 @@ type Match struct {
 	MinTime, MaxTime int64
 	// Limit, unless zero, is how many of the first items of a listing are wanted.
 	Limit int
+	// Function, which may be empty, is the one of PromQL that the samples are read for.
+	Function string
 }
 
 // Check refuses a match that passes a limit.
@@ -50,7 +53,7 @@ func (m Match) selectors(stream series.Stream, shown series.Shown) []series.Sele
 		}
 	}
 	for i := range all {
-		all[i].Shown = shown
+		all[i].Shown, all[i].Counter = shown, direct.ReadsCounter(m.Function)
 	}
 	return all
 }

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/strutil"
@@ -301,7 +302,8 @@ func evaluate(ctx context.Context, q Query, from store, failed *failures) (Resul
 type manner struct {
 	shortcuts, aligns bool
 	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
-	paid float64
+	paid  float64
+	apart []*labels.Matcher // see toldApart
 }
 
 func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, error) {
@@ -309,7 +311,8 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	ordered := setsOrder(e.statement.Expr)
+	ordered, matchesAll := setsOrder(e.statement.Expr), matchesAllLabels(e.statement.Expr)
+	e.apart = m.apart
 	e.aligns = m.aligns
 	e.paid = m.paid
 	if m.shortcuts {
@@ -317,6 +320,10 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	}
 	result, err := e.run(ctx)
 	m.paid = e.paid
+	if apart := e.senders.again(matchesAll); apart != nil && m.apart == nil && !errors.Is(err, errIrregular) {
+		m.apart, m.shortcuts = apart, false
+		return evaluateAs(ctx, q, from, m)
+	}
 	if vector, ok := result.Value.(promql.Vector); ok && !ordered {
 		sortVector(vector)
 	}

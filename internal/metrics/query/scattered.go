@@ -12,11 +12,11 @@ import (
 	"pail/internal/signal"
 )
 
-// The replicas of a series that was stored before format 3 may be in several pieces. The query's
-// own node then fetches the series as they are stored, and reads them as one piece would.
+// The replicas of a series that was stored before format 3 may be in several pieces, and so may a series that is stored
+// with a hidden label as an ordinary one. The query's own node then fetches the series as they are stored, and reads them as one piece would.
 
-func (c Client) selectScattered(ctx context.Context, s series.Selector) ([]*selected, error) {
-	return Piece{Stored: series.Scan(c.scanStored).InOneBatch, Whole: func(string) bool { return true }, Charge: c.charge}.selectSeries(ctx, s)
+func (c Client) asOnePiece() Piece {
+	return Piece{Stored: series.Scan(c.scanStored).InOneBatch, Whole: func(string) bool { return true }, Charge: c.charge}
 }
 
 func (p Piece) encodeStored(ctx context.Context, s series.Selector) ([]byte, error) {

@@ -21,7 +21,23 @@ func (f *Filter) Deletes(ctx context.Context, stream Stream, s *Series) (bool, e
 	if ok, err := f.Job.Matches(ctx, s.Job); !ok {
 		return false, err
 	}
+	if f.WithScope != nil {
+		return f.PassesScope(ctx, s)
+	}
 	return f.MatchesPairs(ctx, s.Pairs)
+}
+
+// PassesScope reports whether a series passes WithScope. As in a query, its scope is an ordinary label, or else that of its source.
+func (f *Filter) PassesScope(ctx context.Context, s *Series) (bool, error) {
+	if f.WithScope == nil {
+		return true, nil
+	}
+	pairs := s.Pairs
+	written := slices.ContainsFunc(pairs, func(p Pair) bool { name, _ := p.Split(); return string(name) == HiddenLabels[Scope] })
+	if !written && HasSource(pairs) {
+		pairs = append(slices.Clip(pairs), AppendPair(nil, []byte(HiddenLabels[Scope]), []byte(pairs[0].Source().Labels[Scope])))
+	}
+	return f.WithScope.MatchesPairs(ctx, pairs)
 }
 
 // Of returns the part of d that takes points of a series.

@@ -156,7 +156,7 @@ func (p *Points) normalizeBlobs() {
 		case SharesTime(b.Data):
 			kept = append(kept, b)
 		case !SharesTime(last.Data) && !sameHistogram(last.Data, b.Data):
-			last.Data = dispute(valueOf(*last), valueOf(b))
+			last.Data = dispute(last.Value(), b.Value())
 		}
 	}
 	clear(p.Blobs[len(kept):])
@@ -164,7 +164,7 @@ func (p *Points) normalizeBlobs() {
 	p.Floats = slices.DeleteFunc(p.Floats, func(f Float) bool {
 		i, taken := slices.BinarySearchFunc(kept, f.T, func(b Blob, t int64) int { return cmp.Compare(b.T, t) })
 		if taken && !isMarker(f.F) && !SharesTime(kept[i].Data) {
-			kept[i].Data = dispute(valueOf(kept[i]), Value{F: f.F})
+			kept[i].Data = dispute(kept[i].Value(), Value{F: f.F})
 		}
 		return taken
 	})

@@ -42,6 +42,8 @@ type Selector struct {
 type Filter struct {
 	Selector
 	Name, Job Condition
+	// WithScope, in a deletion that chooses by the scope, is the filter that has those matchers too. A scan cannot judge them.
+	WithScope *Filter
 	others    []Condition
 	required  int // how many of others refuse a series that lacks their label
 }

@@ -98,7 +98,7 @@ type Series struct {
 	// has a point for each delta, whose value is the milliseconds of its interval, or zero.
 	Doubt   Doubt
 	Lengths []Float
-	// AsStored says that it has one strand, and that nothing was made of its points.
+	// AsStored says that it has no source, and that nothing was made of its points.
 	AsStored bool
 }
 

@@ -29,6 +29,9 @@ const (
 	OperatorReplica
 )
 
+// OTLPPlaces are those of the labels that tell OTLP's senders apart.
+var OTLPPlaces = [...]int{Scope, Sender}
+
 // Shown is a set of HiddenLabels, with a bit for each place.
 type Shown uint8
 

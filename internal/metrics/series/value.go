@@ -170,7 +170,7 @@ func (p *Points) Check(stream Stream) (err error) {
 	for _, b := range p.Blobs {
 		if stream == Exemplars {
 			_, err = b.Exemplar()
-		} else if b.Data = valueOf(b).Histogram; b.Data != nil {
+		} else if b.Data = b.Value().Histogram; b.Data != nil {
 			_, err = b.Histogram()
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"pail/internal/base/wire"
 )
@@ -82,11 +83,44 @@ func differ(a, b float64) bool {
 // sameHistogram ignores the hint about a reset, which depends on what the sender had sent before.
 func sameHistogram(a, b []byte) bool {
 	const kindAndHint = 2
-	return a[0] == histogramBlob && b[0] == histogramBlob && bytes.Equal(a[min(kindAndHint, len(a)):], b[min(kindAndHint, len(b)):])
+	if a[0] != histogramBlob || b[0] != histogramBlob {
+		return false
+	}
+	a, b = withOneNaN(a), withOneNaN(b)
+	return bytes.Equal(a[min(kindAndHint, len(a)):], b[min(kindAndHint, len(b)):])
 }
 
-// valueOf returns the value that counts of a sample's blob. A damaged one is taken for a histogram, which its reader refuses.
-func valueOf(b Blob) Value {
+// withOneNaN gives a histogram's sum, if that is NaN, the same bits as all others. JSON does not carry them, so a retry may have other ones.
+func withOneNaN(histogram []byte) []byte {
+	r := wire.Reader{B: histogram}
+	_, _, _, _ = r.Byte(), r.Byte(), r.Int(), ReadFloat(&r) // its kind, hint, schema and count
+	before := histogram[:len(histogram)-len(r.B)]
+	if !math.IsNaN(ReadFloat(&r)) {
+		return histogram
+	}
+	return append(AppendFloat(slices.Clone(before), math.NaN()), r.B...)
+}
+
+// Distinct leaves out those deltas of one millisecond that differ from another only in the bits of a NaN.
+func Distinct(deltas []Wrapped) []Wrapped {
+	type content struct {
+		Interval
+		histogram string
+	}
+	seen := map[content]bool{}
+	return slices.DeleteFunc(deltas, func(d Wrapped) bool {
+		if d.Histogram == nil && !math.IsNaN(d.F) {
+			return false
+		}
+		c := content{d.Interval, string(withOneNaN(d.Histogram))}
+		repeats := seen[c]
+		seen[c] = true
+		return repeats
+	})
+}
+
+// Value returns the value that counts of a sample's blob. A damaged one is taken for a histogram, which its reader refuses.
+func (b Blob) Value() Value {
 	if b.Wraps() {
 		if w, err := b.Unwrap(); err == nil {
 			return w.Value

@@ -86,13 +86,17 @@ func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
 	if r.Stream != series.Samples {
 		return 0
 	}
-	if severalSenders(inSpan) {
+	if severalSenders(inSpan) || startsOverlap(inSpan) {
 		return wideMargin
+	}
+	firstEnd := int64(math.MaxInt64)
+	for i := range strands {
+		firstEnd = min(firstEnd, last(strands[i].Points))
 	}
 	for i := range strands {
 		s := &strands[i]
 		if s.hidesReplica() {
-			wanted = max(wanted, r.marginOfReplica(s, strands))
+			wanted = max(wanted, r.marginOfReplica(s, firstEnd))
 		}
 		if s.hasDeltas() {
 			wanted = max(wanted, r.marginOfDeltas(s))
@@ -101,11 +105,10 @@ func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
 	return min(wanted, wideMargin)
 }
 
-func (r *reading) marginOfReplica(s *strand, all []strand) int64 {
+func (r *reading) marginOfReplica(s *strand, firstEnd int64) int64 {
 	const scrapes = 2*evenReach + 2
 	// Two servers' counters can be compared only where both have samples.
-	apart := slices.ContainsFunc(all, func(o strand) bool { return last(o.Points) < first(s.Points) })
-	if s.Len() < 2 || apart {
+	if s.Len() < 2 || firstEnd < first(s.Points) {
 		return r.margin + 1
 	}
 	return scrapes * ((last(s.Points) - first(s.Points)) / int64(s.Len()-1))

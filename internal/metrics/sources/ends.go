@@ -58,15 +58,14 @@ func (r *reading) findEnds(stints []*stint) error {
 }
 
 // markEnds gives r.out, which has the points of some strands, a staleness marker where one's sender ended and no other had gone on.
-func (r *reading) markEnds(strands []strand, stints map[hidden][]*stint) {
+func (r *reading) markEnds(strands []strand, stints map[*source][]*stint) {
 	points := r.out.Points
 	for _, one := range strands {
-		for _, s := range stints[one.Labels] {
+		for _, s := range stints[one.source] {
 			if since := points.Between(s.last+1, max(s.end, s.last+1)); s.end != 0 && since.Len() == 0 {
 				r.out.Floats = append(r.out.Floats, marker(s.end))
 			}
 		}
-		delete(stints, one.Labels)
 	}
 	if r.out.Len() > points.Len() {
 		r.out.Normalize()

@@ -16,13 +16,12 @@ import (
 // Replicas that scrape themselves have counters that are unrelated. So for a function that reads a counter,
 // the step from one to the other counts only as far as a server has seen it, and the new one is shifted to go on from there.
 func (r *reading) steady() error {
-	counter := r.Counter || strings.HasSuffix(r.name, "_total") || strings.HasSuffix(r.name, "_bucket")
 	var previous, anchor sample // before any shift
 	var shifted series.Value    // what the anchor is shown as
 	shifts := false
 	for i := range r.chosen {
 		bridged := false
-		if i > 0 && r.chosen[i].replica != previous.replica && (counter || previous.Histogram != nil) {
+		if i > 0 && r.chosen[i].replica != previous.replica && (r.Counter || r.mayBeCounter(previous)) {
 			f := r.failoverOf(previous, r.chosen[i])
 			if r.Counter && f.breaksPace() || !r.holdWhileLagging(previous, r.chosen[i:]) && r.Counter && !f.credible() {
 				anchor = r.chosen[i]
@@ -44,12 +43,18 @@ func (r *reading) steady() error {
 	return nil
 }
 
+func (r *reading) mayBeCounter(s sample) bool {
+	return s.Histogram != nil || slices.Contains([]string{"total", "bucket", "count", "sum"}, r.name[strings.LastIndexByte(r.name, '_')+1:])
+}
+
 // failover is the step from one replica's sample to another's.
 type failover struct {
 	from, to sample
 	// witness is the samples of the replica that has the closest ones on both sides of the step, if either has. Those are first and last.
 	witness     []sample
 	first, last int
+	// leaps says that neither has, and that the step is ten times what both count in such a time. The old one's last samples then stand in.
+	leaps bool
 }
 
 func (c *chooser) failoverOf(from, to sample) failover {
@@ -57,11 +62,18 @@ func (c *chooser) failoverOf(from, to sample) failover {
 	before, beyond := after(next, from.t)-1, after(old, to.t-1)
 	switch ofNext, ofOld := next[before+1].t-neighbour(next, before).t, neighbour(old, beyond).t-old[beyond-1].t; {
 	case min(ofNext, ofOld) > wideMargin:
+		if from.index == 0 || int(to.index) == len(next)-1 {
+			return failover{from: from, to: to}
+		}
+		one, other := rate(old[from.index-1], old[from.index]), rate(to, next[to.index+1])
+		if min(one, other) > 0 && rate(from, to) > 10*max(one, other) {
+			return failover{from, to, old, int(from.index) - 1, int(from.index), true}
+		}
 		return failover{from: from, to: to}
 	case ofNext <= ofOld:
-		return failover{from, to, next, before, int(to.index)}
+		return failover{from, to, next, before, int(to.index), false}
 	}
-	return failover{from, to, old, int(from.index), beyond}
+	return failover{from, to, old, int(from.index), beyond, false}
 }
 
 // breaksPace reports whether the witness saw a counter rise evenly, and not through the other replica's value at its time.
@@ -69,8 +81,10 @@ func (c *chooser) failoverOf(from, to sample) failover {
 func (f *failover) breaksPace() bool {
 	var rates []float64
 	for i := max(f.first-2, 0); i <= min(f.last+1, len(f.witness)-2); i++ {
-		a, b := f.witness[i], f.witness[i+1]
-		rates = append(rates, (level(b)-level(a))/float64(b.t-a.t))
+		rates = append(rates, rate(f.witness[i], f.witness[i+1]))
+		if fell(f.witness[i], f.witness[i+1]) {
+			return false
+		}
 	}
 	if len(rates) < 3 || !(4*slices.Max(rates) < 5*slices.Min(rates)) {
 		return false
@@ -83,10 +97,10 @@ func (f *failover) breaksPace() bool {
 }
 
 // credible reports whether the witness passed through the other replica's value, or was reset as that was.
-// Their clocks may differ by a scrape. Without a witness, nothing speaks against the step.
+// Their clocks may differ by a scrape.
 func (f *failover) credible() bool {
-	if f.witness == nil {
-		return true
+	if f.witness == nil || f.leaps {
+		return !f.leaps
 	}
 	first, last := f.witness[f.first], f.witness[f.last]
 	reset := fell(first, last)
@@ -111,12 +125,21 @@ func (f *failover) bridge(shown series.Value) (series.Value, bool) {
 	return raised(shown, first.Value, last.Value, float64(f.to.t-f.from.t)/float64(last.t-first.t))
 }
 
-// level returns a float, or the count of a counter's histogram.
-func level(s sample) float64 {
-	if h := counterOf(s.Value); h != nil {
-		return h.Count
+// rate returns what PromQL counts between two samples, for each millisecond.
+func rate(a, b sample) float64 {
+	if fell(a, b) {
+		return level(b.Value) / float64(b.t-a.t)
 	}
-	return s.F
+	return (level(b.Value) - level(a.Value)) / float64(b.t-a.t)
+}
+
+// level returns a float, or the count of a histogram.
+func level(v series.Value) float64 {
+	if v.Histogram == nil {
+		return v.F
+	}
+	h, _ := series.Blob{Data: v.Histogram}.Histogram() // its reader reports what is damaged
+	return h.Count
 }
 
 // holdWhileLagging is for a replica whose clock is ahead, or whose scrape was quicker, so that its first samples have values that

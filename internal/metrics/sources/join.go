@@ -2,6 +2,7 @@ package sources
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -38,12 +39,51 @@ func (r *reading) join(strands []strand) error {
 		return err
 	}
 	r.spanned = r.withoutMargin(r.spanned[:0], strands)
-	slices.SortStableFunc(r.spanned, func(a, b strand) int { return cmp.Compare(first(a.Points), first(b.Points)) })
 	if r.Stream == series.Samples && startsOverlap(r.spanned) {
 		r.out.Doubt |= series.TwoSenders
 	}
 	r.noteMixedLives(r.spanned)
 	return nil
+}
+
+// withoutRetried leaves out each point without a source that an OTLP sender has sent too. Builds before format 3
+// stored no source, so it is the first try of a write that was sent again after an upgrade.
+func withoutRetried(strands []strand) []strand {
+	at := slices.IndexFunc(strands, func(s strand) bool { return s.source == noSource })
+	if at < 0 {
+		return strands
+	}
+	old := &strands[at]
+	retried := map[int64]bool{}
+	for _, s := range strands {
+		if s.Labels[series.Sender] == "" {
+			continue
+		}
+		for t, v := range valuesOf(s.Between(old.Span())) {
+			for _, first := range valuesOf(old.Between(t, t)) {
+				retried[t] = retried[t] || cmp.Compare(level(first), level(v)) == 0
+			}
+		}
+	}
+	old.Floats = slices.DeleteFunc(old.Floats, func(f series.Float) bool { return retried[f.T] })
+	old.Blobs = slices.DeleteFunc(old.Blobs, func(b series.Blob) bool { return retried[b.T] })
+	return slices.DeleteFunc(strands, func(s strand) bool { return s.Len() == 0 })
+}
+
+// valuesOf yields the times and values of some samples.
+func valuesOf(p series.Points) iter.Seq2[int64, series.Value] {
+	return func(yield func(int64, series.Value) bool) {
+		for _, f := range p.Floats {
+			if !yield(f.T, series.Value{F: f.F}) {
+				return
+			}
+		}
+		for _, b := range p.Blobs {
+			if !yield(b.T, b.Value()) {
+				return
+			}
+		}
+	}
 }
 
 // doubt notes what is amiss with the point of some time.
@@ -120,6 +160,9 @@ func markers(floats []series.Float) (count int) {
 
 // addDeltas adds up r.deltas, which end in one millisecond. Their order depends only on what they hold.
 func (r *reading) addDeltas(t int64) error {
+	if len(r.deltas) > 1 {
+		r.deltas = series.Distinct(r.deltas)
+	}
 	var sum series.Value
 	shortest := r.deltas[0].Length
 	var histograms [][]byte

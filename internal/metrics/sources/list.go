@@ -21,8 +21,8 @@ func (r *reading) takeLabels(s *series.Series) error {
 }
 
 // emitLabels visits the series of a strand whose labels are r.pairs.
-func (r *reading) emitLabels(name, job string, source *series.Source) error {
-	one := strand{Source: source}
+func (r *reading) emitLabels(name, job string, from *source) error {
+	one := strand{source: from, shown: from.written}
 	r.name, r.job = name, job
 	r.show(&one, r.Shown)
 	r.label(&one)
@@ -51,7 +51,7 @@ func (r Reader) List(ctx context.Context, s series.Selector, visit series.Visit)
 func (r *reading) listUnshared() (shared []string, err error) {
 	const listedBytes = 160
 	type key struct{ name, job, set string }
-	sources := map[key]*series.Source{}
+	sources := map[key]*source{}
 	names := map[string]bool{}
 	err = r.Stored.Scan(r.ctx, r.Selector, func(s *series.Series) error {
 		source, _, err := r.split(s.Pairs)
@@ -66,7 +66,7 @@ func (r *reading) listUnshared() (shared []string, err error) {
 		if other := sources[k]; other == nil {
 			sources[k] = source
 			return r.hold(listedBytes + len(k.set))
-		} else if other.Labels != source.Labels {
+		} else if other.Labels != source.Labels || other.written != source.written {
 			names[s.Name] = true
 		}
 		return nil

@@ -64,21 +64,27 @@ func (c *chooser) addReplica(p series.Points) {
 	}
 }
 
-// intervalAt returns one of the shortest spacings around a scrape, since any of the others may span an outage.
+// intervalAt returns the longest spacing around a scrape that is too short to span a missed one.
+// They are uneven if the target sets its own timestamps, and it then allows for longer ones.
 func intervalAt(scrapes []sample, i int) int64 {
-	const around = 3
-	shortest, second, count := int64(unknownInterval), int64(unknownInterval), 0
+	const around = 4
+	spacings := make([]int64, 0, 2*around)
 	for j := max(i-around, 0); j < min(i+around, len(scrapes)-1); j++ {
 		if scrapes[i].t-scrapes[j].t <= wideMargin && scrapes[j+1].t-scrapes[i].t <= wideMargin {
-			spacing := scrapes[j+1].t - scrapes[j].t
-			shortest, second = min(shortest, spacing), min(second, max(shortest, spacing))
-			count++
+			spacings = append(spacings, scrapes[j+1].t-scrapes[j].t)
 		}
 	}
-	if count > around {
-		return second
+	if len(spacings) == 0 {
+		return unknownInterval
 	}
-	return shortest
+	slices.Sort(spacings)
+	// The very shortest may be odd. The median spans a missed scrape if it is a multiple of that, or far longer.
+	short, usual := spacings[len(spacings)/5], spacings[(len(spacings)-1)/2]
+	if jitter := short / 100; usual >= 3*short-jitter || distance(usual, 2*short) <= jitter {
+		usual = short
+	}
+	at, _ := slices.BinarySearch(spacings, usual*7/4+1)
+	return spacings[at-1] + (usual-short)/2
 }
 
 func orUsual(interval int64) int64 {
@@ -188,7 +194,10 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 		}
 		return distance(o.t, s.t) < interval
 	}
-	trails := ends && withinScrape(before, earlier)
+	// The newest sample would be taken back if the other's is only a little late, and a rule would record a counter that falls.
+	newest := min(next.t, later.t, r.replicas[s.replica].markerAfter(s.t))-s.t > 5*interval/2
+	early := newest && !r.Counter && r.mayBeCounter(*s) && before.t != earlier.t && !isGap(s.t-before.t, interval)
+	trails := early || ends && withinScrape(before, earlier)
 	leads := begins && withinScrape(next, later)
 	return !trails && !leads
 }

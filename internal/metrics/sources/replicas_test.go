@@ -2,9 +2,12 @@ package sources
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/metrics/series"
@@ -79,5 +82,56 @@ func TestAServerThatMissesEveryOtherScrapeIsFilledIn(t *testing.T) {
 			replicas[1] = append(replicas[1], k*scrapeInterval+offset)
 		}
 		require.InDelta(t, 30, len(joined(t, replicas, 5*scrapeInterval, 35*scrapeInterval)), 1, offset)
+	}
+}
+
+func TestAnyStrandsComeToSeriesWhosePointsAreInOrderAndInTheSpan(t *testing.T) {
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(38, seed))
+		pick := func(all ...string) string { return all[random.IntN(len(all))] }
+		strands := map[series.Source]*series.Series{}
+		for range 1 + random.IntN(5) {
+			source := series.Source{Labels: hidden{pick("", "a", "b", "c"), pick("x", "y"), pick("", "1", "2")}, Start: random.Int64N(3) * 5}
+			one := &series.Series{Name: "jobs_total", Pairs: []series.Pair{source.Pair()}, Siblings: true}
+			for range 1 + random.IntN(20) {
+				at := random.Int64N(40)*scrapeInterval/2 + random.Int64N(2)
+				if random.IntN(200) == 0 {
+					at = []int64{math.MinInt64, -1 << 53, 1 << 53, math.MaxInt64}[random.IntN(4)]
+				}
+				v := series.Value{F: []float64{float64(at), float64(at), 3, math.NaN(), math.Inf(1), marker(0).F}[random.IntN(6)]}
+				switch random.IntN(3 + int(seed%30)) {
+				case 0:
+					v.Histogram = series.AppendHistogram(nil, &histogram.FloatHistogram{Count: float64(at), Schema: random.Int32N(2)})
+				case 1:
+					v.Histogram = series.AppendDelta(nil, series.Interval{Length: random.Uint64() >> random.IntN(64)}, series.AppendFloat(nil, 1))
+				}
+				one.AddValue(at, v)
+			}
+			one.Normalize()
+			strands[source] = one
+		}
+		stored := func(_ context.Context, s series.Selector, visit series.Visit) (err error) {
+			for _, whole := range strands {
+				one := *whole
+				if one.Points = one.Between(s.MinTime, s.MaxTime); one.Len() > 0 && err == nil {
+					err = visit(&one)
+				}
+			}
+			return err
+		}
+		s := series.Selector{MinTime: math.MinInt64, MaxTime: math.MaxInt64, Counter: seed%3 > 0}
+		if seed%2 == 0 {
+			s.MinTime, s.MaxTime = 5*scrapeInterval, 15*scrapeInterval
+		}
+		reader := Reader{Stored: series.Scan(stored).InOneBatch, Charge: func(int64) error { return nil }}
+		require.NoError(t, reader.Scan(t.Context(), s, func(_ context.Context, _ int, one *series.Series) error {
+			inSpan := one.Between(s.MinTime, s.MaxTime)
+			require.Equal(t, one.Len(), inSpan.Len(), "seed %d", seed)
+			require.False(t, slices.ContainsFunc(one.Blobs, series.Blob.Wraps), "seed %d", seed)
+			for i := 1; i < len(one.Floats); i++ {
+				require.Less(t, one.Floats[i-1].T, one.Floats[i].T, "seed %d", seed)
+			}
+			return nil
+		}))
 	}
 }

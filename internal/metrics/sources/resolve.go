@@ -11,7 +11,7 @@ import (
 )
 
 // resolve visits what the strands of one set of labels come to.
-func (r *reading) resolve(h *heldSeries) error {
+func (r *reading) resolve(h *heldSeries) (err error) {
 	if err := r.unpack(h.strands); err != nil {
 		return err
 	}
@@ -19,6 +19,13 @@ func (r *reading) resolve(h *heldSeries) error {
 	r.pairs = series.SplitSet(r.pairs[:0], r.set)
 	r.margin = h.margin
 	strands := h.strands
+	split := false
+	if r.Stream == series.Samples && (len(strands) > 1 || r.apart != nil) {
+		strands = withoutRetried(strands)
+		if split, err = r.splitByStart(strands); err != nil {
+			return err
+		}
+	}
 	for i := range strands {
 		r.show(&strands[i], r.Shown)
 	}
@@ -26,9 +33,8 @@ func (r *reading) resolve(h *heldSeries) error {
 	if wanted := r.wantedMargin(strands, r.spanned); wanted > r.margin {
 		return r.putOff(wanted)
 	}
-	var stints map[hidden][]*stint
+	var stints map[*source][]*stint
 	if r.Stream == series.Samples && severalSenders(r.spanned) {
-		var err error
 		if stints, err = r.tellApart(strands); err != nil {
 			return err
 		}
@@ -43,11 +49,13 @@ func (r *reading) resolve(h *heldSeries) error {
 		if sent := r.out.Between(r.MinTime, r.MaxTime); sent.Len() == 0 {
 			continue
 		}
+		if split && stints != nil { // those that began in one second are still mixed
+			r.out.Doubt |= series.TwoSenders
+		}
 		r.markEnds(alike, stints)
 		r.label(&alike[0])
 		r.lone = r.out
 		r.lone.Points = r.out.Between(r.MinTime, r.MaxTime)
-		r.lone.AsStored = len(strands) == 1 && len(r.out.Lengths) == 0
 		if err := r.emit(&r.lone); err != nil {
 			return err
 		}
@@ -107,18 +115,19 @@ func last(p series.Points) int64 {
 	return t
 }
 
-// show gives a strand's series some hidden labels, but for any that r.pairs has as an ordinary one.
+// show gives a strand's series some hidden labels, but for any that it has as an ordinary one.
 func (r *reading) show(s *strand, labels series.Shown) {
 	for place := range series.HiddenLabels {
-		if labels&(1<<place) != 0 && !r.hasLabel(place) {
+		wanted := labels&(1<<place) != 0 || r.apart != nil && r.apart[apartKey(r.job, place, s.Labels[place])]
+		if wanted && !r.hasLabel(s, place) {
 			s.shown[place] = s.Labels[place]
 		}
 	}
 }
 
-func (r *reading) hasLabel(place int) bool {
+func (r *reading) hasLabel(s *strand, place int) bool {
 	_, found := findPair(r.pairs, series.HiddenLabels[place])
-	return found
+	return found || s.written[place] != ""
 }
 
 func findPair(pairs []series.Pair, name string) (int, bool) {
@@ -143,7 +152,8 @@ func (r *reading) label(s *strand) {
 // combine gives r.out the points of some strands that are one series.
 func (r *reading) combine(strands []strand) error {
 	r.out.Name, r.out.Doubt, r.out.Lengths = r.name, 0, r.out.Lengths[:0]
-	if r.Stream != series.Samples || compareReplicas(strands[0], strands[len(strands)-1]) == 0 {
+	unscraped := func(s strand) bool { return first(s.Points) < longBefore.t/2 || last(s.Points) > longAfter.t/2 } // at times that PromQL cannot reach
+	if r.Stream != series.Samples || slices.ContainsFunc(strands, unscraped) || compareReplicas(strands[0], strands[len(strands)-1]) == 0 {
 		return r.join(strands)
 	}
 	r.replicas = r.replicas[:0]

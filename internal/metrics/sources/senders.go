@@ -3,6 +3,7 @@ package sources
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -65,17 +66,16 @@ func severalSenders(strands []strand) bool {
 }
 
 // tellApart gives labels to the strands of senders that ran at the same time, and returns the stints of each source.
-func (r *reading) tellApart(strands []strand) (map[hidden][]*stint, error) {
+func (r *reading) tellApart(strands []strand) (map[*source][]*stint, error) {
 	slices.SortFunc(strands, func(a, b strand) int {
-		return cmp.Or(compareReplicas(a, b), slices.Compare(a.Labels[:], b.Labels[:]), cmp.Compare(a.Start, b.Start))
+		return cmp.Or(compareReplicas(a, b), slices.Compare(a.written[:], b.written[:]), slices.Compare(a.Labels[:], b.Labels[:]), cmp.Compare(a.Start, b.Start))
 	})
-	bySource := map[hidden][]*stint{}
+	bySource := map[*source][]*stint{}
 	found := collisions{senders: map[string]bool{}, inSpan: map[string]bool{}}
-	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 }) {
-		var stints []*stint
-		for sender := range runsOf(replica, func(a, b strand) bool { return a.Labels == b.Labels }) {
-			bySource[sender[0].Labels] = r.stintsOf(sender)
-			stints = append(stints, bySource[sender[0].Labels]...)
+	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 && a.written == b.written }) {
+		stints := r.stintsOf(replica)
+		for _, s := range stints {
+			bySource[s.source] = append(bySource[s.source], s)
 		}
 		slices.SortStableFunc(stints, func(a, b *stint) int {
 			return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.start, b.start))
@@ -95,7 +95,7 @@ func (r *reading) tellApart(strands []strand) (map[hidden][]*stint, error) {
 		if found.scopes {
 			r.show(s, 1<<series.Scope)
 		}
-		if found.senders[s.Labels[series.Sender]] || found.scopes && r.hasLabel(series.Scope) {
+		if found.senders[s.Labels[series.Sender]] || found.scopes && r.hasLabel(s, series.Scope) {
 			r.show(s, 1<<series.Sender)
 		}
 	}
@@ -152,33 +152,53 @@ func markBrief(stints []*stint) {
 	}
 }
 
-// stintsOf returns those of one sender, which has a strand for each start time.
+// stintsOf returns the stints of some senders. Each has a strand for each start time, and those are next to each other.
 func (r *reading) stintsOf(strands []strand) (stints []*stint) {
-	var sent []sending
-	for i := range strands {
-		for _, at := range r.timesOf(strands[i].Points) {
-			sent = append(sent, sending{at.T, &strands[i]})
-		}
+	var all []sending
+	for sender := range runsOf(strands, func(a, b strand) bool { return a.Labels == b.Labels }) {
+		all = append(all, r.sendingsOf(sender)...)
 	}
-	slices.SortStableFunc(sent, func(a, b sending) int { return cmp.Compare(a.t, b.t) })
-	sent = slices.CompactFunc(sent, func(a, b sending) bool { return a.t == b.t })
-	s := new(stint)
-	for i, at := range sent {
-		if i == 0 || at.t > s.silent() {
-			s.resumes = at.t-s.last <= lookback
+	slices.SortStableFunc(all, func(a, b sending) int { return cmp.Compare(a.t, b.t) })
+	current := map[hidden]*stint{}
+	crowded := int64(math.MinInt64) // when two points last came sooner after each other than either's sender sends
+	for i, at := range all {
+		previous := all[max(i-1, 0)]
+		if i > 0 && 4*(at.t-previous.t) < 3*min(cmp.Or(at.pause, lookback), cmp.Or(previous.pause, lookback)) {
+			crowded = at.t
+		}
+		s := current[at.Labels]
+		// If others have sent just in its turns, as when a collector left out an attribute, a sender was not running beside them.
+		if s == nil || at.t > s.silent() || previous.t > s.last && crowded <= s.last {
+			if s != nil {
+				s.resumes = at.t-s.last <= lookback
+			}
 			s = &stint{strand: at.strand, first: at.t, start: at.startAt(at.t)}
+			current[at.Labels] = s
 			stints = append(stints, s)
 		}
-		pause := pauseAt(sent, i)
-		s.last, s.pause, s.single = at.t, cmp.Or(pause, lookback), pause == 0
+		s.last, s.pause, s.single = at.t, cmp.Or(at.pause, lookback), at.pause == 0
 	}
 	return stints
 }
 
 // sending is the time of a point.
 type sending struct {
-	t int64
 	*strand
+	t, pause int64
+}
+
+func (r *reading) sendingsOf(sender []strand) (sent []sending) {
+	for i := range sender {
+		for _, at := range r.timesOf(sender[i].Points) {
+			sent = append(sent, sending{strand: &sender[i], t: at.T})
+		}
+	}
+	slices.SortStableFunc(sent, func(a, b sending) int { return cmp.Compare(a.t, b.t) })
+	sent = slices.CompactFunc(sent, func(a, b sending) bool { return a.t == b.t })
+	for i := range sent {
+		sent[i].pause = pauseAt(sent, i)
+	}
+	return sent
 }
 
 // pauseAt returns one of the longer spacings around a point, but not that of a rare silence. It is zero if no other point is near.
@@ -225,32 +245,4 @@ func (r *reading) timesOf(p series.Points) []series.Float {
 	}
 	slices.SortFunc(r.times, func(a, b series.Float) int { return cmp.Compare(a.T, b.T) })
 	return slices.CompactFunc(r.times, func(a, b series.Float) bool { return a.T == b.T })
-}
-
-// startsOverlap reports whether, of some strands in order, two that began to count at different times were sent side by side.
-// They are not told apart, since a sender that misreports its start would then be counted several times.
-func startsOverlap(strands []strand) bool {
-	var latest *strand // that ends last
-	for i := range strands {
-		s := &strands[i]
-		if s.Start == 0 {
-			continue
-		}
-		if latest != nil && distance(s.Start, latest.Start)*1000 > startLeeway && sideBySide(latest, s) {
-			return true
-		}
-		if latest == nil || last(s.Points) > last(latest.Points) {
-			latest = s
-		}
-	}
-	return false
-}
-
-func sideBySide(earlier, s *strand) bool {
-	ends, begins := last(earlier.Points), first(s.Points)
-	if begins <= ends || earlier.Len()+s.Len() > 2 {
-		return begins <= ends
-	}
-	// One point of each cannot alternate. Equal ages are those of a start that moves along with the time.
-	return s.Start*1000+startLeeway <= ends && distance(ends-earlier.Start*1000, begins-s.Start*1000) > 2*startLeeway
 }

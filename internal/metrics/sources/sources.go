@@ -26,7 +26,7 @@ import (
 	"pail/internal/sched"
 )
 
-// ErrScattered means that another piece may have strands of a series, which was stored before format 3.
+// ErrScattered means that another piece may have strands of a series, because a hidden label was stored as an ordinary one.
 var ErrScattered = errors.New("the replicas of a series may be in several pieces")
 
 // Reader reads the series of one piece.
@@ -100,7 +100,8 @@ type reading struct {
 	ctx             context.Context
 	hidden          *series.Filter // of those, or nil
 	visit           series.Visit
-	sources         map[string]*series.Source // by their pairs
+	sources         map[string]*source // by their pairs
+	apart           map[string]bool    // see Apart
 
 	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
@@ -130,8 +131,14 @@ type heldSeries struct {
 	strands []strand
 }
 
+// source is a series.Source, with those hidden labels that its series was written with as ordinary ones.
+type source struct {
+	series.Source
+	written hidden
+}
+
 type strand struct {
-	*series.Source
+	*source
 	series.Points
 	packed []byte // its points, until they are needed, in a large family
 	// shown has the values of the hidden labels that its series gets.
@@ -140,10 +147,12 @@ type strand struct {
 
 var plainPoints = sync.Pool{New: func() any { return new(series.Points) }}
 
-var noSource = new(series.Source)
+var noSource = new(source)
 
 func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit) (_ *reading, err error) {
-	read := &reading{Reader: r, Selector: s, ctx: ctx, visit: visit}
+	read := &reading{Reader: r, ctx: ctx, visit: visit}
+	s.Matchers, read.apart = withoutApart(s.Matchers)
+	read.Selector = s
 	onHidden := func(m *labels.Matcher) bool { return series.ShownBy(m.Name) != 0 }
 	if slices.ContainsFunc(s.Matchers, onHidden) {
 		read.Matchers = slices.DeleteFunc(slices.Clone(s.Matchers), onHidden)
@@ -187,8 +196,8 @@ func (r *reading) take(s *series.Series) error {
 		}
 	}
 	sourced := series.HasSource(s.Pairs)
-	if r.only.margins == nil && !s.Siblings && (!sourced || r.Shown == 0 && !s.Pairs[0].NamesReplica()) && !slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
-		r.lone = series.Series{Name: s.Name, Job: s.Job, Pairs: s.Pairs, Points: s.Points, Columns: s.Columns, AsStored: true}
+	if r.needsNoWork(s) {
+		r.lone = series.Series{Name: s.Name, Job: s.Job, Pairs: s.Pairs, Points: s.Points, Columns: s.Columns, AsStored: !sourced}
 		if sourced {
 			r.lone.Pairs = s.Pairs[1:]
 		}
@@ -215,37 +224,65 @@ func (r *reading) pointsOf(s *series.Series) series.Points {
 	return series.Points{Floats: r.unpacked}
 }
 
-// split returns a stored series' source, and leaves its labels in r.pairs. It reports whether the key depends on the source.
-func (r *reading) split(pairs []series.Pair) (source *series.Source, scattered bool, err error) {
-	const sourceBytes = 160
-	source = noSource
+// needsNoWork reports whether queries see a series as it is stored, but for its source.
+func (r *reading) needsNoWork(s *series.Series) bool {
+	if r.only.margins != nil || r.apart != nil || s.Siblings || slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
+		return false
+	}
+	if series.HasSource(s.Pairs) {
+		return r.Shown == 0 && !s.Pairs[0].NamesReplica()
+	}
+	return r.Shown == 0 || !slices.ContainsFunc(s.Pairs, func(p series.Pair) bool { return r.shownPlace(p) >= 0 })
+}
+
+// shownPlace returns the place of a pair's label, if OTLP's senders may be given that one too, and otherwise -1.
+func (r *reading) shownPlace(p series.Pair) int {
+	if r.Shown == 0 && r.apart == nil {
+		return -1
+	}
+	name, _ := p.Split()
+	for _, place := range series.OTLPPlaces {
+		if string(name) == series.HiddenLabels[place] && (r.Shown&(1<<place) != 0 || r.apart != nil) {
+			return place
+		}
+	}
+	return -1
+}
+
+// split returns a stored series' source, and leaves its other labels in r.pairs. It reports whether the key depends on the source.
+func (r *reading) split(pairs []series.Pair) (from *source, scattered bool, err error) {
+	const sourceBytes = 224
+	from = noSource
 	if series.HasSource(pairs) {
-		if source = r.sources[string(pairs[0])]; source == nil {
+		if from = r.sources[string(pairs[0])]; from == nil {
 			if r.sources == nil {
-				r.sources = map[string]*series.Source{}
+				r.sources = map[string]*source{}
 			}
-			source = new(pairs[0].Source())
-			r.sources[string(pairs[0])] = source
+			from = &source{Source: pairs[0].Source()}
+			r.sources[string(pairs[0])] = from
 			err = r.hold(sourceBytes + 2*len(pairs[0]))
 		}
-		r.pairs = append(r.pairs[:0], pairs[1:]...)
-		return source, false, err
+		pairs = pairs[1:]
 	}
 	r.pairs = r.pairs[:0]
 	for _, p := range pairs {
-		if !p.IsReplica() {
+		place := r.shownPlace(p)
+		if place < 0 && !p.IsReplica() {
 			r.pairs = append(r.pairs, p)
 			continue
 		}
 		name, value := p.Split()
-		source, scattered = new(*source), true
-		source.Labels[series.ReplicaPlace(name)] = string(value)
+		if from, scattered = new(*from), true; place >= 0 {
+			from.written[place] = string(value)
+		} else {
+			from.Labels[series.ReplicaPlace(name)] = string(value)
+		}
 	}
-	return source, scattered, nil
+	return from, scattered, err
 }
 
 // keep holds a strand of the series whose labels are r.pairs.
-func (r *reading) keep(source *series.Source, points series.Points) error {
+func (r *reading) keep(from *source, points series.Points) error {
 	const seriesBytes, strandBytes, mostPlain = 96, 288, 256 << 10
 	size := strandBytes
 	r.set = series.AppendSet(r.set[:0], r.pairs)
@@ -266,7 +303,7 @@ func (r *reading) keep(source *series.Source, points series.Points) error {
 		r.bySet[r.held[at].set] = at
 		size += seriesBytes + len(r.set)
 	}
-	one := strand{Source: source}
+	one := strand{source: from, shown: from.written}
 	if r.plain == nil {
 		r.plain = plainPoints.Get().(*series.Points)
 	}

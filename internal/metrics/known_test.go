@@ -1,0 +1,165 @@
+package metrics
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"pail/internal/metrics/series"
+	"pail/internal/signal"
+	"pail/lab/known"
+)
+
+// value returns the only value of an answer at the epoch, which may have warnings.
+func (b *bench) value(text string) float64 {
+	f, err := evaluate(b.Context(), b.Scanner(tenant), text, epoch)
+	require.NoError(b, err)
+	return f
+}
+
+func TestBugSeriesWithEqualIDsStayApart(t *testing.T) {
+	if known.Bug(t, "K9") {
+		return
+	}
+	seen := map[uint64]string{}
+	for i := 0; ; i++ {
+		var source series.Source
+		name := fmt.Sprint(i)
+		source.Labels[series.OperatorReplica] = name
+		id := series.ID(series.AppendSet(nil, []series.Pair{source.Pair()}), hasher.Seed(tenant))
+		if other, collides := seen[id]; collides {
+			b := newBench(t, nil)
+			b.write([]row{replicaRow("up", other, epoch-second, 1)})
+			b.write([]row{replicaRow("up", name, epoch, 1)})
+			require.EqualValues(t, 2, b.value(`count(up{prometheus_replica!=""})`))
+			return
+		}
+		seen[id] = name
+	}
+}
+
+func TestBugEqualDeltasOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
+	if known.Bug(t, "K12") {
+		return
+	}
+	b := newBench(t, nil)
+	_, err := b.Commit(process{}.deltas(t, epoch-minute, epoch, 2), process{}.deltas(t, epoch-minute, epoch, 2))
+	require.NoError(t, err)
+	require.EqualValues(t, 4, b.value("increase(jobs_total[5m])"))
+}
+
+func TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
+	if known.Bug(t, "MET-4") {
+		return
+	}
+	b := benchOf(t, process{}.gauging(t, begin, epoch), process{}.gauging(t, begin-3*second, epoch))
+	require.EqualValues(t, 2, b.value("sum(heat)"))
+}
+
+func TestBugTwoRemoteWritersThatAreEvenlySpacedAreNoticed(t *testing.T) {
+	if known.Bug(t, "K13") {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(scrapes("", begin, epoch, interval, 0))
+	b.write(scrapes("", begin+interval/2, epoch, interval, 0))
+	require.NotEmpty(t, b.ask("count_over_time(jobs_total[5m])", epoch).Warnings)
+}
+
+func TestBugARateHoldsAtAFailoverToASlowerServer(t *testing.T) {
+	if known.Bug(t, "K14") {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(append(scrapes("a", begin-10*minute, begin, interval, 0), scrapes("b", begin-10*minute+7*second, epoch, minute, 0)...))
+	b.requireSteady("rate(jobs_total[5m])", 10, 0.1, begin, epoch-minute, 7*second)
+}
+
+func TestBugSamplesAtRandomTimesGetNoWarning(t *testing.T) {
+	if known.Bug(t, "K15") {
+		return
+	}
+	random := rand.New(rand.NewPCG(1, 5))
+	var rows []row
+	for i := range 60_000 {
+		rows = append(rows, scrape(epoch-random.Int64N(minute), i/4, i/4+1)...)
+	}
+	b := newBench(t, nil)
+	b.write(rows)
+	require.Empty(t, b.ask("sum(m)", epoch).Warnings)
+}
+
+func TestBugDeltasThatWereStoredAsPlainSamplesHaveTheirRate(t *testing.T) {
+	if known.Bug(t, "K18") {
+		return
+	}
+	b := newBench(t, nil)
+	for at := int64(begin); at <= epoch; at += 10 * second {
+		b.write([]row{{labels: labels.FromStrings("__name__", "jobs_total"), t: at, f: 100}})
+	}
+	require.InDelta(t, 10, b.value("rate(jobs_total[5m])"), 0.1)
+}
+
+func TestBugASumThatCancelsIsTheSameInAnyShards(t *testing.T) {
+	if known.Bug(t, "ALE-22") {
+		return
+	}
+	rows := scrape(epoch, 0, 50)
+	for i := range rows {
+		rows[i].f = []float64{math.Ldexp(1, 200), math.Ldexp(1, 100), 1, -math.Ldexp(1, 200), -math.Ldexp(1, 100)}[i%5]
+	}
+	sums := map[float64]bool{}
+	for shards := range uint64(8) {
+		b := newBench(t, cutsWithin(shards+1, "api"))
+		b.write(rows)
+		sums[b.value("sum(m)")] = true
+	}
+	require.Len(t, sums, 1)
+}
+
+func TestBugASeriesOfAHealthyPairEndsBeforeTheSecondServerHasScraped(t *testing.T) {
+	if known.Bug(t, "senders-1") {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(append(scrapes("a", begin, epoch-interval, interval, 0), scrapes("b", begin+7*second, epoch, interval, 0)...))
+	b.write([]row{replicaRow("jobs_total", "a", epoch, stale), replicaRow("successor_total", "a", epoch, 1)})
+	require.EqualValues(t, 1, b.value(`count({job="api"})`))
+}
+
+func TestBugEqualPartsOfDifferentDeltaHistogramsBothCount(t *testing.T) {
+	if known.Bug(t, "senders-3") {
+		return
+	}
+	var writes []signal.Write
+	for _, counts := range [][]uint64{{3, 0}, {0, 3}} {
+		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+			addClassic(metrics, pmetric.AggregationTemporalityDelta, []float64{1}, counts...)
+		}))
+	}
+	require.EqualValues(t, 6, benchOf(t, writes).value("increase(wait_count[5m])"))
+}
+
+func TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce(t *testing.T) {
+	if known.Bug(t, "senders-5") {
+		return
+	}
+	b := benchOf(t, relayed(t, func(export int64) string { return fmt.Sprint(export % 2) }))
+	require.EqualValues(t, 1, b.value("sum(heat)"))
+}
+
+func TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives(t *testing.T) {
+	if known.Bug(t, "senders-8") {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(append(scrapes("a", begin-10*second, epoch-interval, interval, 0), scrapes("b", begin, epoch, interval, 0)...))
+	before := b.value("jobs_total")
+	b.write(scrapes("a", epoch-10*second, epoch, interval, 0))
+	require.GreaterOrEqual(t, b.value("jobs_total"), before)
+}

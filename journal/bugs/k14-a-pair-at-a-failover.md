@@ -1,0 +1,23 @@
+# K14: a pair's answers are inexact at a failover
+
+Status: partly fixed
+
+**Found by** a reading of the journal and the manual.
+
+**How it showed.** A sample depended on the query's range, `count_over_time` was off by one or more, and with unequal intervals `rate` was a tenth too low.
+
+**Cause.** The choice between the servers saw only the range.
+
+**Fix.** It sees [the points on both sides](../sender-rules.md). A server that scrapes much more often is used alone.
+
+**What is left.** These cases remain.
+
+- At a failover to a slower server, PromQL extrapolates too little: 9.55 for 10. One Prometheus does the same when its interval is changed. Making up samples would mend it, but only for windows of a known width.
+- Two servers scrape at different moments, so a window with a failover can have one sample more or less.
+- Unrelated counters that are less than a scrape or two apart look like one counter that two clocks read. The step between them counts.
+- If neither server has samples on both sides of a failover, and the counters stand still, a step from 2 to 9,000 looks like a burst while both were down. It counts.
+- A shifted counter is not near zero, where PromQL stops extrapolating. So there a graph can differ a little from an instant query.
+
+**Test.** `TestBugARateHoldsAtAFailoverToASlowerServer`.
+
+**Cost.** Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.

@@ -1,0 +1,43 @@
+# Five rules for several senders
+
+## The problem
+
+Ordinary series agreed with Prometheus in 99,456 random queries. Nearly every wrong number was in [pairs, deltas and colliding senders](metric-senders.md), whose code had been tuned to examples.
+Most had one root: a decision used only the points in the query's range. At the range's edge it lacked evidence and guessed, so a graph and an instant query differed.
+
+## What was chosen
+
+[The manual](../docs/metric-senders.md) states five rules, and `internal/metrics/invariants_test.go` holds random histories to them. `-history.seeds` runs more of those.
+
+Each decision now depends only on the points near it in time. A series that needs one is read again with a margin on both sides of the range: 16 scrapes for a pair, the deltas before the range, and 30 minutes for several OTLP senders.
+That replaced the rules that looked at the range's ends, the search for a server that missed nothing, and the five cases of a failover.
+
+## What lost
+
+- **Deciding by the past alone** would make an answer final once it is given. But it can know that a server missed a scrape only afterwards, which leaves gaps of two intervals. This was reasoned, and not built.
+- **A margin for every query** costs ordinary series, and was not built either.
+- **No margin for a series with only one server in the range** would keep single servers as quick as they were. But storage knows of a second server only in the blocks that it opens, so the answer would depend on where the data lies.
+- **Giving each new OTLP process the oldest dead one** failed 8 of 600 histories. One spare dead process shifted every later match, beyond any margin. A newcomer now takes the latest.
+- **Always counting what one server saw across a failover** is exact for unrelated counters. For a shared counter it miscounted bursts in 4 of 400 histories. The step is now taken as it is whenever it is credible.
+
+## What the rules do not cover
+
+- The newest samples are judged before the other server's have come: [senders-1](bugs/senders-1-a-series-beside-its-successor.md), [senders-8](bugs/senders-8-a-recorded-counter-goes-back.md).
+- [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
+- Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently.
+- With 260 seeds in place of its 24, the test of hazard 37 failed for four. In three, clocks differ by over 13 s of a scrape of 15, and `rate[1m]` is up to 48% off where 38 to 43 are allowed.
+  In the fourth, a gap is 2 ms over one and a half scrapes. That is chosen: the alternative is two samples too many in a window, which the range's edge used to prevent.
+
+## Costs
+
+`BenchmarkStrands`, in CPU ns for a series, from one run of each build on a busy machine. Runs vary by about a fifth.
+
+| Sender | Rule, before | after | Panel, before | after |
+|---|---|---|---|---|
+| remote write | 1,100 | 1,400 | cached | cached |
+| one server with a replica label | 1,400 | 6,200 | 2,800 | 7,600 |
+| a pair | 6,100 | 18,000 | 26,000 | 92,000 |
+| OTLP, with a new start time in every point | 38,000 | 45,000 | 212,000 | 336,000 |
+| OTLP deltas | 24,000 | 71,000 | 399,000 | 694,000 |
+
+A margin can also reach past the cache, so that a graph of the last hour reads blocks.
