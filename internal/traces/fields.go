@@ -244,7 +244,7 @@ func (r *fieldReader) scalar(v value) traceql.Value {
 	case valueInt:
 		return traceql.IntOf(int64(v.number))
 	case valueDouble:
-		return traceql.Value{Type: traceql.Float, Number: int64(v.number)}
+		return traceql.Value{Type: traceql.Float, Number: int64(oneNaN(v.number))}
 	case valueBytes:
 		return traceql.StringOf(base64.StdEncoding.EncodeToString(v.bytes))
 	case valueArray, valueMap:

@@ -1,6 +1,8 @@
 package traces
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -45,6 +47,25 @@ func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
 		require.NoError(t, s.Flush(t.Context()))
 		s.Trim()
 	}
+}
+
+func TestASpanWhoseNaNAnEarlierReleaseStoredWithOtherBitsCountsOnce(t *testing.T) {
+	s := newStore()
+	value := appendNumber(nil, valueDouble, protowire.Fixed64Type, 0x7FF8<<48)
+	span := spanOf(1, 1, nest(spanAttributes, nest(pairKey, []byte("ratio")), nest(pairValue, value)))
+	old, err := DecodeOTLP(source, requestOf(span))
+	require.NoError(t, err)
+	at := bytes.Index(old.Chunks[0].Data, value[1:])
+	require.Positive(t, at)
+	binary.LittleEndian.PutUint64(old.Chunks[0].Data[at:], 0xFFF8<<48)
+	_, err = s.Commit(old)
+	require.NoError(t, err)
+	commitSpans(t, s, span)
+
+	require.Len(t, findSpans(t, s, 1), 1)
+	series, err := Measure(t.Context(), s.Scanner("a"), parsed(t, "{ .ratio != 1 } | count_over_time()"), AllTime, onePoint)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, series[0].Points[0].Value)
 }
 
 func TestADeletionFindsTheSpansOfALongTraceWithoutHoldingThem(t *testing.T) {
