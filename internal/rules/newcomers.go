@@ -93,3 +93,8 @@ func (p *pass) admitNewcomers() {
 		}
 	}
 }
+
+// isAhead reports whether a newcomer has begun, though its group has yet to evaluate a row time from before it came, as a seam may be.
+func (p *pass) isAhead(key string, row int64) bool {
+	return p.latest.hadPassed(key, row) && p.latest.newcomers[key].loaded <= p.state.Admitted
+}

@@ -128,7 +128,9 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 // evaluate takes the group to its next time. A rule that owes earlier evaluations owes this one too.
 func (p *pass) evaluate(ctx context.Context, at int64) error {
 	p.admitNewcomers()
-	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool { return p.latest.sitsOut(r.key, at) })
+	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool {
+		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at)
+	})
 	mustWait := func(r *Rule) bool { return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0 }
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, mustWait) {
 		return errWaiting

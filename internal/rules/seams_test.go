@@ -122,3 +122,18 @@ func TestARuleThatIsRemovedFromASlowGroupEndsAtOnce(t *testing.T) {
 		assert.Empty(r.t, r.values("ALERTS"))
 	})
 }
+
+// The second edit adds a row time at the first, which the new rule has gone past.
+func TestAnotherOffsetInThePauseDoesNotEndANewRule(t *testing.T) {
+	const rules = bystander + ", {alert: A, expr: vector(1)}"
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(0, bystander))
+		r.start()
+		until(t0, 34)
+		r.edit(withOffset(60, rules))
+		until(t0, 54)
+		r.edit(withOffset(7, rules))
+		until(t0, 150)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}

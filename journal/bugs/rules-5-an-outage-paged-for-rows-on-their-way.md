@@ -14,4 +14,4 @@ Lateness alone was rejected as the sign, since a slow group is always late. A se
 
 **Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
 
-**Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off.
+**Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off. An alert that ends just as stored rows start another of its rule lasts one evaluation longer.
