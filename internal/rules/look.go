@@ -52,9 +52,10 @@ type trackID struct {
 
 // track is one rule of a plan, in all its texts.
 type track struct {
-	group *Group
-	key   string
-	texts []*Rule
+	group   *Group
+	key     string
+	texts   []*Rule
+	sources []*track
 	// lead is how much earlier than the alerting rule it must begin, and isRead says that some rule reads its series.
 	lead           time.Duration
 	isRead, isOpen bool
@@ -70,7 +71,20 @@ type track struct {
 func (g *Group) planFor(r *Rule, since int64) *plan {
 	p := &plan{tracks: map[trackID]*track{}, remembers: r.remembers() + g.Interval}
 	p.visit(g, r.key, since, 0)
+	for _, t := range p.order {
+		t.shareLead()
+	}
 	return p
+}
+
+// shareLead has a track's sources begin no later than it does, as in a cycle they would. It would read what they stored after its own turn.
+func (t *track) shareLead() {
+	for _, s := range t.sources {
+		if s.lead < t.lead {
+			s.lead = t.lead
+			s.shareLead()
+		}
+	}
 }
 
 func (p *plan) visit(g *Group, key string, since int64, lead time.Duration) *track {
@@ -121,7 +135,11 @@ func (p *plan) visitSources(t *track, text *Group, r *Rule, since int64) {
 			continue
 		}
 		p.compareOffsets(t, text, s)
-		p.visit(s.group, s.rule.key, since, lead).isRead = true
+		theirs := p.visit(s.group, s.rule.key, since, lead)
+		theirs.isRead = true
+		if theirs.lead > 0 { // the alerting rule begins with its window
+			t.sources = append(t.sources, theirs)
+		}
 	}
 }
 

@@ -73,6 +73,15 @@ func TestAFollowerRepeatsWhatWasEvaluatedAroundAnEdit(t *testing.T) {
 		first := groupOf("g3_1", 10, 27, flaps, reads)
 		demand(t, edited(cause("1", 99, 138), file{first}, editAt(144, groupOf("g3_1x", 10, 27, flaps, reads)), editAt(151, first)))
 	})
+	t.Run("rules that read each other begin together", func(t *testing.T) {
+		flaps := kept
+		flaps.form, flaps.y = unless, input{latest, "fired"}
+		fired, slower := rule{name: "fired", form: above, x: input{firing, "Kept"}}, flaps
+		slower.wait = 10 * second
+		reads := groupOf("g98_1", 10, 60, reader(input{latest, "fired"}, 0))
+		demand(t, edited(cause("1", 15, 298), file{groupOf("g16_0", 5, 0, flaps, fired)},
+			editAt(109, groupOf("g16_0", 5, 60, flaps, fired), reads), editAt(119, groupOf("g16_0", 5, 60, slower, fired), reads)))
+	})
 	t.Run("a time keeps the text of a node that had not heard of the edit", func(t *testing.T) {
 		never := groupOf("g95_2", 10, 7, reader(input{latest, "nothing"}, 0))
 		w := edited(cause("1", 146, 301), file{never}, editAt(196, groupOf("g95_2", 10, 60, reader(input{reading: heat}, 0))), editAt(206, never))
