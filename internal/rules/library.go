@@ -298,6 +298,7 @@ func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) (
 		if files, err = edit(old); err != nil {
 			return err
 		}
+		old = l.withParsed(tenant, old, files)
 		next, changed := old.with(files, time.Now())
 		if !changed {
 			return nil
@@ -312,6 +313,22 @@ func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) (
 			return nil
 		}
 	}
+}
+
+// withParsed returns a shelf in which the files that others replace are parsed, even if the node has no room to keep them.
+// Their groups would otherwise begin anew, or be gone without an end.
+func (l *Library) withParsed(tenant string, s *Shelf, files []File) *Shelf {
+	c := *s
+	c.Files = slices.Clone(s.Files)
+	for i, old := range c.Files {
+		if old.unread == nil || !slices.ContainsFunc(files, func(f File) bool { return f.Name == old.Name }) || ParseBytes(old.Text) > l.parseRoom {
+			continue
+		}
+		if parsed, err := old.parse(tenant, l.parseRoom); err == nil {
+			c.Files[i] = parsed
+		}
+	}
+	return &c
 }
 
 // with returns s with some files stored or deleted. A group that was there before keeps its age.

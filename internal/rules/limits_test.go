@@ -235,3 +235,22 @@ func TestManyLongValuesSilenceNoOtherAlert(t *testing.T) {
 		assert.True(r.t, slices.ContainsFunc(got, func(s sent) bool { return s.Labels.Get("user") == "root" }))
 	})
 }
+
+func TestAnEditThroughANodeWithoutRoomForTheFileKeepsItsAlerts(t *testing.T) {
+	file := func(threshold int) []byte {
+		alerts := groupWith("g", 10, 0, fmt.Sprintf("{alert: A, for: 1m, expr: vector(9) > %d}", threshold))
+		return []byte(ruleFile(alerts, groupWith("h", 86400, 0, numbered(200, "{record: r#, expr: up},"))))
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, string(file(5)))
+		kill := r.start()
+		until(t0, 101)
+		kill()
+		small := r.newLibrary()
+		small.memory = newBudget("rule files", 100<<10, nil)
+		require.NoError(r.t, small.Change(r.t.Context(), tenant, map[string][]byte{"f": file(6)}))
+		r.start()
+		until(t0, 300)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
