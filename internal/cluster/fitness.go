@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"pail/internal/base/refusal"
+	"pail/internal/cluster/placement"
+	"pail/internal/compact"
 	"pail/internal/sched"
 )
 
@@ -14,7 +16,17 @@ var errStarved = refusal.Unavailable.Errorf("this node is short of CPU, and othe
 
 // lateness is what the leader compares nodes by. Half a second more for each request to the bucket slows a duty about as much as timers that are 5 ms late.
 func (c *Cluster) lateness() time.Duration {
+	if c.aloneLacksBucket() {
+		return placement.Stalled
+	}
 	return max(sched.From(c.life).Lateness(), c.Client.Distance()/100)
+}
+
+// aloneLacksBucket reports whether this node has long been unable to read the checkpoints that another goes on writing.
+func (c *Cluster) aloneLacksBucket() bool {
+	const missed = 5
+	overdue := c.Catalog.Unread() > c.checkpointGap(c.Catalog.Roster())+missed*compact.CheckpointInterval
+	return overdue && c.standing.newest() >= c.Catalog.Current().Generation+missed
 }
 
 // Starved returns an error for a client's write that would be better off with another ingester: this one is starved,

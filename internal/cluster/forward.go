@@ -55,13 +55,14 @@ func (c *Cluster) Write(ctx context.Context, rows segment.Slice, buffered bool) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, ingest.Timeout+ingest.ReceiptAfter) // so that the ingester's answer comes first
 	defer cancel()
-	near := c.some(forwardsPerZone, c.neighbour)
-	far := c.some(forwardsPerZone, func(m catalog.Member) bool { return m.Ingest && !c.neighbour(m) })
+	near := c.some(forwardsPerZone, func(m catalog.Member) bool { return c.neighbour(m) && !m.Slow() })
+	far := c.some(forwardsPerZone, func(m catalog.Member) bool { return m.Ingest && !c.neighbour(m) && !m.Slow() })
+	slow := c.some(forwardsPerZone, func(m catalog.Member) bool { return m.Ingest && m.Slow() })
 	type outcome struct {
 		id  commit.ID
 		err error
 	}
-	o, err := health.Ask(ctx, c.kinds.forward, slices.Concat(near, far), func(ctx context.Context, to commit.Writer) (outcome, error) {
+	o, err := health.Ask(ctx, c.kinds.forward, slices.Concat(near, far, slow), func(ctx context.Context, to commit.Writer) (outcome, error) {
 		// An ingester that has the rows sends them again by itself if need be.
 		id, err := c.writeAt(ctx, to, &calls.Write{Buffered: buffered}, rows, func() { health.Working(ctx) })
 		if errors.Is(err, health.ErrUnreachable) {

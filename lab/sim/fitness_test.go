@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
+	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -194,5 +196,42 @@ func TestAFlusherWithASlowWayToTheBucketIsRelievedAndASlowBucketRelievesNobody(t
 			pushShopLine(s, sender, "hello")
 			require.True(s.t, noneIsSlow())
 		}
+	})
+}
+
+func TestAShardWhoseOwnersLackTheBucketIsLoadedByAnotherNode(t *testing.T) {
+	for name, secondDies := range map[string]bool{"both lack it": false, "the second is dead": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				z := s.zones(1, 1, 4)[0]
+				s.write(z.ingesters[0], 0)
+				s.calm()
+				owners := s.roster().Replicas(signal.Logs, keys.All).Owners
+				var reader *Host
+				for _, h := range z.queriers {
+					switch rank := slices.Index(owners, h.ID()); {
+					case rank < 0:
+						reader = h
+					case rank == 1 && secondDies:
+						h.Kill()
+					default:
+						defer s.Obstruct(Refuse, requests(h, "", "")).Lift()
+					}
+				}
+				tokens := s.write(z.ingesters[0], 1)
+				time.Sleep(time.Minute)
+				require.Equal(s.t, s.checkpoint().Epoch, s.checkpoint().LowWatermark())
+				s.sees(reader, 2, check.Default, tokens...)
+			})
+		})
+	}
+}
+
+func TestAQueryNodePassesNoWriteToAnIngesterThatHasLostTheBucket(t *testing.T) {
+	onStage(t, func(s *stage) {
+		_, near, door := s.startIn("b", ingester), s.startIn("a", ingester), s.startIn("a", querier)
+		s.Obstruct(Refuse, requests(near, "", ""))
+		time.Sleep(30 * time.Second)
+		pushShopLine(s, door, "hello")
 	})
 }

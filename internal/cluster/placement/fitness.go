@@ -12,7 +12,11 @@ const (
 	slowerBy  = 3
 	// slowFor is the least time for which it stays so. It may seem fit only because it has been relieved.
 	slowFor = 30 * time.Second
+	// Stalled is the lateness of a node that cannot be relied on to load, flush or scan a shard, such as one that has lost the bucket.
+	Stalled = time.Minute
 )
+
+func (n *node) stalled() bool { return n.Lateness >= Stalled }
 
 // judgeFitness says which nodes are slow. One that was must come down to half of the bar.
 //
@@ -45,7 +49,7 @@ func (p *decision) judgeFitness() {
 		if p.hasDuty(n) && len(busy) > 1 {
 			usual = max(usual, lowerMedian(busy))
 		}
-		bar := max(tolerable, slowerBy*usual)
+		bar := min(max(tolerable, slowerBy*usual), Stalled/2)
 		switch {
 		case !was.Slow() && n.Lateness > bar:
 			n.SlowSince = p.Now.Unix()

@@ -29,6 +29,26 @@ func (p *decision) nameHolders() {
 		})
 		s.Serving = serving
 	}
+	for _, s := range p.shards {
+		p.nameStandIn(s)
+	}
+}
+
+// nameStandIn has one more node load a shard whose holders have all stalled. It stays until the owners are all well.
+func (p *decision) nameStandIn(s *placed) {
+	holders := slices.Concat(s.Serving, s.Loading)
+	if len(holders) == 0 || slices.ContainsFunc(holders, func(id commit.NodeID) bool { return !p.byID[id].stalled() }) {
+		return
+	}
+	well := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return !n.available() || n.stalled() })
+	before := p.Roster.Replicas(s.kind, s.Keys)
+	if i := slices.IndexFunc(well, func(n *node) bool { return before.Rank(n.id()) >= 0 }); i >= 0 {
+		well = well[i : i+1]
+	}
+	if standIn := idlest(well, s.kind); standIn != nil {
+		standIn.addCold(s, 1)
+		s.Loading = slices.Insert(s.Loading, 0, standIn.id())
+	}
 }
 
 // nameLoaders gives each shard that nobody serves one node to load it, and returns those that are busy with that.
@@ -63,14 +83,15 @@ func (p *decision) stays(id commit.NodeID) bool {
 	return n != nil && n.State != Leaving
 }
 
-// servers returns the owners that can answer for a shard and, to make up their number, the others that were told to hold it.
+// servers returns the owners that can answer for a shard and, to make up their number, the others that were told to hold it. Those that have stalled come last.
 func (p *decision) servers(s *placed) (serving []commit.NodeID) {
 	for _, id := range slices.Concat(s.Owners, s.Serving, s.Loading) {
-		if len(serving) < replicas && p.stays(id) && p.serves(id, s) && !slices.Contains(serving, id) {
+		if p.stays(id) && p.serves(id, s) && !slices.Contains(serving, id) {
 			serving = append(serving, id)
 		}
 	}
-	return serving
+	slices.SortStableFunc(serving, func(a, b commit.NodeID) int { return falseFirst(p.byID[a].stalled(), p.byID[b].stalled()) })
+	return serving[:min(len(serving), replicas)]
 }
 
 // lastLoader returns the node that has begun to load a shard, on the leader's word or for a scan, or nil.

@@ -23,3 +23,10 @@ func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
 	}
 	return cp.Deletions.CheckOpen(tenant)
 }
+
+// Unread returns how long ago the last read of the checkpoint that succeeded began.
+func (c *Catalog) Unread() time.Duration {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	return time.Since(c.watch.seen)
+}
