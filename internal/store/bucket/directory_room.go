@@ -13,7 +13,17 @@ const mostReserved = 64 << 20
 func space(folder string) (free, total int64, err error) {
 	var disk syscall.Statfs_t
 	err = syscall.Statfs(folder, &disk)
-	return int64(disk.Bavail) * int64(disk.Bsize), int64(disk.Blocks) * int64(disk.Bsize), err
+	free, total = spaceOf(disk)
+	return free, total, err
+}
+
+// spaceOf counts no larger a part of a disk's bytes as free than of its inodes, since each object takes one.
+func spaceOf(disk syscall.Statfs_t) (free, total int64) {
+	free, total = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
+	if disk.Files > 0 {
+		free = min(free, int64(float64(total)*float64(disk.Ffree)/float64(disk.Files)))
+	}
+	return free, total
 }
 
 // reserve returns how many bytes the object at key must leave free. Every way to free space begins with a put:

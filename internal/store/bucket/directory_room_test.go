@@ -40,3 +40,13 @@ func TestABlockThatCouldNotBeJoinedIsDeniedAtOnce(t *testing.T) {
 	assert.ErrorIs(t, upload.Complete(t.Context()), ErrDenied)
 	assert.NoError(t, upload.Abort(t.Context()))
 }
+
+func TestADiskThatRunsOutOfInodesIsAsFullAsOneWithoutBytes(t *testing.T) {
+	disk := syscall.Statfs_t{Bsize: 4096, Blocks: 2048, Bavail: 2000}
+	free, total := spaceOf(disk)
+	assert.Greater(t, free, reserve("stamps/a", total), "where inodes have no limit")
+	disk.Files, disk.Ffree = 512, 100
+	free, total = spaceOf(disk)
+	assert.Less(t, free, reserve("stamps/a", total))
+	assert.Greater(t, free, reserve("blocks/a", total))
+}
