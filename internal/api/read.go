@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
@@ -70,9 +72,9 @@ func askedIn(r *http.Request) *signal.Asked {
 	}
 }
 
-// BodyError classifies a failure to read the body of a request that is not a write.
+// BodyError classifies a failure to read the body of a request that is not a write. A timeout may be the fault of a node that was paused.
 func BodyError(err error) error {
-	if refusal.Of(err) == refusal.Unavailable {
+	if refusal.Of(err) == refusal.Unavailable && !errors.Is(err, os.ErrDeadlineExceeded) {
 		return refusal.Invalid.Errorf("%w", err)
 	}
 	return err

@@ -2,8 +2,11 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http/httptest"
+	"os"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,4 +30,12 @@ func TestAReplyHasOnlyTheWarningOfTheReadThatAnsweredIt(t *testing.T) {
 	_, err = s.Read(t.Context(), w, signal.Query{Tenant: "5s"}, func(context.Context, signal.Scanner) error { return nil })
 	require.NoError(t, err)
 	require.Equal(t, []string{`110 pail "5s"`}, w.Header().Values("Warning"))
+}
+
+func TestAQueryWhoseBodyTimesOutMayBeSentAgain(t *testing.T) {
+	for failure, class := range map[error]refusal.Class{os.ErrDeadlineExceeded: refusal.Unavailable, io.ErrUnexpectedEOF: refusal.Invalid} {
+		r := httptest.NewRequest("POST", "/", iotest.ErrReader(failure))
+		r.Header.Set("Content-Type", urlEncoded)
+		require.Equal(t, class, refusal.Of(BodyError(parseForm(r))))
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
@@ -223,6 +224,10 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 	}
 	c.balancer.served.Add(1)
 	defer c.balancer.served.Add(-1)
+	if !c.left.Load() {
+		c.owedScans.Add(1)
+		defer c.owedScans.Add(-1)
+	}
 	sign := newSign(reply)
 	defer sign.cancel()
 	progress := &scanProgress{client: c.Client, oldest: &c.oldestScan, began: time.Now()}
@@ -268,6 +273,18 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		}
 	}
 	return reply(append(appendFrame(nil, out, nil), answer...))
+}
+
+// FinishScans returns once the scans that are under way have ended. More may come for ever if no other node can take them.
+func (c *Cluster) FinishScans(ctx context.Context) {
+	c.left.Store(true)
+	// The last rest lets a small reply leave this process.
+	for waiting := c.owedScans.Load() > 0; waiting; {
+		waiting = c.owedScans.Load() > 0
+		if !round.Sleep(ctx, health.SuspectAfter) {
+			return
+		}
+	}
 }
 
 // scanProgress makes the reports of a scan that lasts.

@@ -51,3 +51,18 @@ func TestANodeThatCannotKnowOfALiftDoesNotRefuseTheTenantForGood(t *testing.T) {
 		require.Equal(s.t, http.StatusServiceUnavailable, push())
 	})
 }
+
+func TestANodeThatIsStoppedFinishesTheScansOfItsPeers(t *testing.T) {
+	onStage(t, func(s *stage) {
+		door, first := s.start(ingester), s.start(querier)
+		readPush(s, door, "shop")
+		s.rest()
+		first.Kill()
+		reader := s.start(querier) // which has no block in its cache
+		time.Sleep(10 * time.Second)
+		s.Obstruct(Creep, requests(reader, "get", "blocks/"))
+		time.AfterFunc(time.Second, reader.Drain)
+		reply, _ := readAsk(s, door, "GET", readLogsOf("shop"), "")
+		require.Contains(s.t, reply.Body.String(), "hello")
+	})
+}
