@@ -26,7 +26,13 @@ func (c *Cluster) lateness() time.Duration {
 func (c *Cluster) aloneLacksBucket() bool {
 	const missed = 5
 	overdue := c.Catalog.Unread() > c.checkpointGap(c.Catalog.Roster())+missed*compact.CheckpointInterval
-	return overdue && c.standing.newest() >= c.Catalog.Current().Generation+missed
+	if !overdue || c.standing.newest() < c.Catalog.Current().Generation+missed {
+		c.knewBehind.Store(nil)
+		return false
+	}
+	c.knewBehind.CompareAndSwap(nil, new(time.Now()))
+	knew := c.knewBehind.Load()
+	return knew != nil && time.Since(*knew) > compact.CheckpointInterval // one that has just woken has yet to try
 }
 
 // Starved returns an error for a client's write that would be better off with another ingester: this one is starved,

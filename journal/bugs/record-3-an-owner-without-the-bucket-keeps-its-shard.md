@@ -14,4 +14,4 @@ If all of a shard's holders have stalled, one more node loads it. Having the nod
 
 **Test.** lab/sim: `TestAShardWhoseOwnersLackTheBucketIsLoadedByAnotherNode` and `TestAQueryNodePassesNoWriteToAnIngesterThatHasLostTheBucket`.
 
-**Cost.** It takes 13 to 17 s to notice, and longer for an ingester among hundreds.
+**Cost.** It takes 15 to 20 s to notice, and longer for an ingester among hundreds.
