@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -86,6 +87,7 @@ func withoutHTTP2(client http.Client) *http.Client {
 		transport := usual.Clone()
 		transport.Protocols = new(http.Protocols)
 		transport.Protocols.SetHTTP1(true)
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, math.MaxInt // as many as there were calls at once
 		if transport.TLSClientConfig != nil {
 			transport.TLSClientConfig.NextProtos = nil
 		}
@@ -129,12 +131,18 @@ func retryable(err error) (wait time.Duration, ok bool) {
 // retry calls try with one node after another. It pauses when a node asks it to, and when all have failed.
 func (c *Client) retry(ctx context.Context, try func(base string) error) error {
 	var giveUp time.Time
+	var refused error // the last refusal, which says more than a later failure to connect
 	for failures, backoff := 1, minBackoff; ; failures++ {
 		node := c.node.Load()
 		err := try(c.urls[node%uint64(len(c.urls))])
 		wait, again := retryable(err)
 		if err == nil || !again || ctx.Err() != nil {
 			return err
+		}
+		if _, ok := errors.AsType[*Error](err); ok {
+			refused = err
+		} else if refused != nil {
+			err = fmt.Errorf("%w, after: %w", err, refused)
 		}
 		if c.node.CompareAndSwap(node, node+1); failures == 1 {
 			giveUp = time.Now().Add(c.config.RetryFor)

@@ -2,9 +2,13 @@ package client
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -62,4 +66,43 @@ func TestAnAttemptThatIsGivenUpTakesItsConnectionAlong(t *testing.T) {
 	_, err = c.Get(t.Context(), Logs, "/", nil)
 	require.NoError(t, err)
 	assert.NotEqual(t, <-connections, <-connections)
+}
+
+func TestADeadNodeHidesNoOtherNodesRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		status := http.StatusTooManyRequests
+		err := clientOf(t, func(w *httptest.ResponseRecorder, _ *http.Request) { w.Code, status = status, 0 }).WriteRemote(t.Context(), nil)
+		assert.ErrorContains(t, err, "429")
+	})
+}
+
+func TestCallsAtOnceKeepTheirConnections(t *testing.T) {
+	const callers = 10
+	var together sync.WaitGroup
+	var connections atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		together.Done()
+		together.Wait()
+		_, _ = w.Write([]byte("ok"))
+	}))
+	server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		connections.Add(1)
+		return ctx
+	}
+	server.Start()
+	defer server.Close()
+	c, err := New(Config{URLs: []string{server.URL}})
+	require.NoError(t, err)
+	for range 2 {
+		var calls sync.WaitGroup
+		together.Add(callers)
+		for range callers {
+			calls.Go(func() {
+				_, err := c.Get(t.Context(), Logs, "/", nil)
+				assert.NoError(t, err)
+			})
+		}
+		calls.Wait()
+	}
+	assert.EqualValues(t, callers, connections.Load())
 }

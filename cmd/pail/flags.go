@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/alecthomas/kong"
 )
@@ -24,6 +25,27 @@ func (*commands) BeforeApply(parsed *kong.Context) error {
 			}
 			seen[f] = true
 		}
+	}
+	return nil
+}
+
+// pairs is a flag of NAME=VALUE, which may be repeated or joined by semicolons.
+type pairs map[string]string
+
+func (p *pairs) Decode(ctx *kong.DecodeContext) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("NAME=VALUE", &text); err != nil {
+		return err
+	}
+	if *p == nil {
+		*p = pairs{}
+	}
+	for _, pair := range kong.SplitEscaped(text, ';') {
+		name, value, found := strings.Cut(pair, "=")
+		if earlier, given := (*p)[name]; !found || given && earlier != value {
+			return errors.New("give NAME=VALUE, and each name once")
+		}
+		(*p)[name] = value
 	}
 	return nil
 }

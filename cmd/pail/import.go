@@ -23,14 +23,14 @@ import (
 
 type importCommand struct {
 	reachFlags
-	Source       string            `arg:"" help:"A block of Prometheus, Thanos or Mimir, a folder of them, or the URL of a remote read endpoint."`
-	From         dayOrTime         `placeholder:"TIME" help:"Leave out what is before this time, such as 2026-01-02 or 2026-01-02T15:04:05Z. Remote read needs it."`
-	To           dayOrTime         `placeholder:"TIME" help:"Leave out what is after this time."`
-	Match        string            `default:"{__name__=~'.+'}" placeholder:"SELECTOR" help:"Import only these series."`
-	Label        map[string]string `placeholder:"NAME=VALUE" help:"Give this label to each series that lacks it, as Prometheus does with its external labels. Repeatable."`
-	ReplicaLabel string            `placeholder:"NAME" help:"The label that tells the servers of a pair apart. It becomes __replica__, so that the pair counts once."`
-	SourceHeader map[string]string `placeholder:"NAME=VALUE" help:"A header for remote read, such as X-Scope-OrgID=acme. Repeatable."`
-	Window       model.Duration    `default:"1h" help:"How much time one remote read asks for (${default})."`
+	Source       string         `arg:"" help:"A block of Prometheus, Thanos or Mimir, a folder of them, or the URL of a remote read endpoint."`
+	From         dayOrTime      `placeholder:"TIME" help:"Leave out what is before this time, such as 2026-01-02 or 2026-01-02T15:04:05Z. Remote read needs it."`
+	To           dayOrTime      `placeholder:"TIME" help:"Leave out what is after this time."`
+	Match        string         `default:"{__name__=~'.+'}" placeholder:"SELECTOR" help:"Import only these series."`
+	Label        pairs          `placeholder:"NAME=VALUE" help:"Give this label to each series that lacks it, as Prometheus does with its external labels. Repeatable."`
+	ReplicaLabel string         `placeholder:"NAME" help:"The label that tells the servers of a pair apart. It becomes __replica__, so that the pair counts once."`
+	SourceHeader pairs          `placeholder:"NAME=VALUE" help:"A header for remote read, such as X-Scope-OrgID=acme. Repeatable."`
+	Window       model.Duration `default:"1h" help:"How much time one remote read asks for (${default})."`
 }
 
 // dayOrTime is an RFC 3339 time, or the start of a day in UTC.

@@ -117,6 +117,7 @@ func TestAFlagWithOneValueIsRefusedTwice(t *testing.T) {
 	assert.Contains(t, s.refused("import", ".", "--match", "a", "--match", "b"), "--match is given twice")
 	assert.Contains(t, s.refused("import", ".", "--replica-label=a", "--replica-label=b"), "--replica-label is given twice")
 	assert.Contains(t, s.refused("query", "up", "--tenant", "a", "--tenant", "b"), "--tenant is given twice")
+	assert.Contains(t, s.refused("import", ".", "--label", "a=1", "--label", "a=2"), "each name once")
 	assert.Contains(t, s.refused("delete", "--metrics", "up", "--tenant", ""), "--tenant is empty")
 	assert.Contains(t, s.refused("import", t.TempDir(), "--label", "a=1", "--label", "b=2"), "is no block")
 }

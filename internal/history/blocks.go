@@ -36,7 +36,7 @@ func holds(dir, name string) bool {
 // holdsBlocks reports whether a block is seen at any depth of a folder.
 func holdsBlocks(dir string) (found bool) {
 	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, _ error) error { // what cannot be read shows none
-		if found = filepath.Base(name) == "meta.json"; found {
+		if found = holds(filepath.Join(dir, name), "meta.json"); found {
 			return fs.SkipAll
 		}
 		return nil
@@ -87,7 +87,7 @@ func blockFolders(dir string, note func(string)) (dirs []string, err error) {
 			dirs = append(dirs, inner)
 		case holds(inner, "chunks"):
 			note(inner + " is left out, since it has no meta.json")
-		case e.Name() == "snapshots", e.Name() == "thanos": // where Prometheus and its sidecar link the same blocks
+		case holds(dir, "wal") && (e.Name() == "snapshots" || e.Name() == "thanos"): // where Prometheus and its sidecar link the same blocks
 		case holdsBlocks(inner):
 			return nil, fmt.Errorf("%s holds blocks, which may be another server's or tenant's: import each folder of blocks by itself", inner)
 		}

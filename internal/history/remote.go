@@ -40,10 +40,13 @@ type Remote struct {
 	Window time.Duration
 
 	transport http.RoundTripper // nil is the default
+	// added has the value of each label that is known to be external, and none for each that is known not to be.
+	added map[string]string
 }
 
 // Pieces divides the selected time into windows.
 func (r Remote) Pieces(s Selection) (pieces []Piece) {
+	r.added = map[string]string{}
 	for from := s.From; from <= s.To; from += r.Window.Milliseconds() {
 		w := window{r, from, min(from+r.Window.Milliseconds()-1, s.To)}
 		pieces = append(pieces, Piece{"by remote read", from, w.to, float64(w.to - from + 1), w.read})
@@ -84,15 +87,15 @@ func (w window) ask(ctx context.Context, matchers []*labels.Matcher) (*http.Resp
 type found func(series labels.Labels, add func(*sender) error) error
 
 // A reply does not say which of a series' labels are external. But Prometheus tries a regular expression before
-// it adds those, so read asks apart for the series with and without their own value of each one that the import changes.
+// it adds those, so read asks apart for the series with and without their own value of each one that the import names.
 func (w window) read(ctx context.Context, to *sender, done func(float64)) error {
-	external, err := w.external(ctx, append(slices.Collect(maps.Keys(to.Labels)), to.ReplicaLabel))
+	external, err := w.external(ctx, to.named())
 	if err != nil {
 		return err
 	}
 	names := slices.Sorted(maps.Keys(external))
 	for owned := range 1 << len(names) {
-		matchers := to.storedMatchers()
+		matchers := to.storedMatchers(external)
 		var added []string
 		for i, name := range names {
 			if owned>>i&1 == 1 {
@@ -117,25 +120,30 @@ func (w window) read(ctx context.Context, to *sender, done func(float64)) error 
 }
 
 // external returns those of some labels that the source adds to a series that lacks them.
+// A source that finds the question too large adds none, since it does not stream as Prometheus does.
 func (w window) external(ctx context.Context, names []string) (map[string]string, error) {
 	enough := errors.New("one series tells")
-	external := map[string]string{}
 	for _, name := range names {
-		if name == "" {
+		if _, known := w.added[name]; known {
 			continue
 		}
 		err := w.each(ctx, []*labels.Matcher{anyName, matching(name, "")}, func(series labels.Labels, _ func(*sender) error) error {
-			if series.Has(name) {
-				external[name] = series.Get(name)
-			}
+			w.added[name] = series.Get(name)
 			return enough
 		})
-		if err != nil && !errors.Is(err, enough) {
+		if _, ok := errors.AsType[pastLimit](err); ok {
+			w.added[name] = ""
+		} else if err != nil && !errors.Is(err, enough) {
 			return nil, err
 		}
 	}
+	external := maps.Clone(w.added)
+	maps.DeleteFunc(external, func(_, value string) bool { return value == "" })
 	return external, nil
 }
+
+// pastLimit is a refusal with a status that sources give at their limits.
+type pastLimit struct{ error }
 
 func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) error {
 	reply, err := w.ask(ctx, matchers)
@@ -150,7 +158,11 @@ func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) e
 		return w.readSamples(reply.Body, f)
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
-	return fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))
+	err = fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))
+	if slices.Contains([]int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, reply.StatusCode) {
+		return pastLimit{err}
+	}
+	return err
 }
 
 // readStream reads frames, each of which is a length, a CRC-32C and a message.
@@ -204,7 +216,7 @@ func (w window) readSamples(body io.Reader, f found) error {
 		return err
 	}
 	if size, _ := snappy.DecodedLen(compressed); size > maxMessage { // Decode reports the error
-		return errors.New("the reply has over 1 GiB: use a shorter --window")
+		return pastLimit{errors.New("the reply has over 1 GiB: use a shorter --window")}
 	}
 	plain, err := snappy.Decode(nil, compressed)
 	var message prompb.ReadResponse

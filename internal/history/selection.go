@@ -2,7 +2,6 @@ package history
 
 import (
 	"maps"
-	"regexp"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -49,18 +48,18 @@ func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels
 	return b.Labels(), true
 }
 
-// storedMatchers select all that Matchers do among series that lack their external labels, whichever those are.
-func (s Selection) storedMatchers() (matchers []*labels.Matcher) {
+// named returns the labels that it selects by or changes.
+func (s Selection) named() []string {
+	names := append(slices.Collect(maps.Keys(s.Labels)), s.ReplicaLabel)
 	for _, m := range s.Matchers {
-		switch {
-		case m.Name == model.MetricNameLabel || m.Matches(""):
-			matchers = append(matchers, m)
-		case m.Type == labels.MatchEqual:
-			matchers = append(matchers, matching(m.Name, "|"+regexp.QuoteMeta(m.Value)))
-		case m.Type == labels.MatchRegexp:
-			matchers = append(matchers, matching(m.Name, "|"+m.Value))
-		}
+		names = append(names, m.Name)
 	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || name == model.MetricNameLabel })
+}
+
+// storedMatchers select all that Matchers do among series that lack their external labels.
+func (s Selection) storedMatchers(ofSource map[string]string) []*labels.Matcher {
+	matchers := slices.DeleteFunc(slices.Clone(s.Matchers), func(m *labels.Matcher) bool { return ofSource[m.Name]+s.Labels[m.Name] != "" })
 	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 		matchers = append(matchers, anyName)
 	}

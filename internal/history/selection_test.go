@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -44,6 +45,10 @@ func serveAsPrometheus(t *testing.T, stored []labels.Labels, external map[string
 			all := maps.Clone(external)
 			maps.Copy(all, series.Map())
 			result.Timeseries = append(result.Timeseries, &prompb.TimeSeries{Labels: prompb.FromLabels(labels.FromMap(all), nil), Samples: []prompb.Sample{{}}})
+		}
+		if len(result.Timeseries) > 100 {
+			http.Error(w, "narrow it", http.StatusUnprocessableEntity)
+			return
 		}
 		reply, err := (&prompb.ReadResponse{Results: []*prompb.QueryResult{result}}).Marshal()
 		assert.NoError(t, err)
@@ -98,6 +103,14 @@ func TestRemoteReadAndBlocksImportTheSame(t *testing.T) {
 	}
 }
 
+func TestASmallPartOfALargeSourceIsImported(t *testing.T) {
+	stored := append(slices.Repeat([]labels.Labels{named("large")}, 200), named("small", "team", "a"))
+	s := newSink()
+	selected := Selection{Matchers: []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "team", "a")}, Labels: map[string]string{"cluster": "east"}}
+	require.NoError(t, s.take(t, serveAsPrometheus(t, stored, map[string]string{}).Pieces(selected), selected))
+	assert.Len(t, s.samples, 1)
+}
+
 func TestProgressStaysBeforeRowsThatWereRefused(t *testing.T) {
 	dir := t.TempDir()
 	for _, from := range []int{0, 1000, 2000} {
@@ -124,8 +137,10 @@ func TestBlocksInASubfolderAreNotPassedOver(t *testing.T) {
 	for _, inner := range []string{"", "snapshots/one"} {
 		writeBlock(t, filepath.Join(dir, inner), 0, 1, named("up"))
 	}
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "wal"), 0o700))
 	require.NoError(t, newSink().takeBlocks(t, dir, everything))
-	writeBlock(t, filepath.Join(dir, "west"), 0, 1, named("up"))
-	_, err := Blocks(dir, everything, nil)
+	require.NoError(t, os.Mkdir(filepath.Join(dir, "west"), 0o700))
+	require.NoError(t, os.Symlink(writeBlock(t, t.TempDir(), 0, 1, named("up")), filepath.Join(dir, "west", "linked")))
+	_, err := Blocks(dir, everything, func(string) {})
 	assert.ErrorContains(t, err, "west holds blocks")
 }

@@ -11,4 +11,4 @@ That also lets `--label NAME=` leave an external label out. A store that both se
 
 **Test.** `TestASeriesKeepsItsOwnLabelOfTheReplicaLabelsName` and `TestRemoteReadAndBlocksImportTheSame`.
 
-**Cost.** One more request in each window for each label that the flags name. Each of those that is external doubles a window's requests, but not its bytes.
+**Cost.** One more request for each label that the flags name. Each of those that is external doubles a window's requests, but not its bytes.

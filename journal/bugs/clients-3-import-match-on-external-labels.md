@@ -6,8 +6,8 @@ Status: fixed
 
 **Cause.** The matchers were left to the source, which tries only `=` on its external labels, and knows nothing of `--label`.
 
-**Fix.** `Selection.name` selects for both kinds of source. The source gets matchers that also pass a series without the label.
+**Fix.** `Selection.name` selects for both kinds of source. The source gets only the matchers on labels that it does not add.
 
 **Test.** `TestRemoteReadAndBlocksImportTheSame`, on 300 random selections.
 
-**Cost.** The source also sends the series that lack a selected label, and the import drops them.
+**Cost.** One more request for each label that `--match` names.

@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** Only a service's first request metric counted. The headline was the last step, whose rows were still on their way.
 
-**Fix.** One query adds up the instances and the protocols. At each time it takes an instance's first metric of a protocol, since a counter and a histogram count the same requests. `error.type` without a status is a failure. The headline of a range that ends now leaves out the last 15 s of spans and lines.
+**Fix.** One query adds up the instances and the protocols. At each time it takes an instance's busiest metric of a protocol, since a counter and a histogram count the same requests. `error.type` without a status is a failure. The headline of a range that ends now leaves out the last 15 s of spans and lines.
 
 **Test.** In web/test: "all of a service's request metrics count, and no request twice", and the one after it.
 

@@ -7,7 +7,7 @@ import { get, rejections, secret, staleness } from './lib/api';
 import { useKeys } from './lib/keys';
 import { useLoad } from './lib/load';
 import { endVisit, go, href, refresh, route, visit } from './lib/route';
-import { theme, useStore, zone } from './lib/store';
+import { kept, theme, useStore, zone } from './lib/store';
 import { Logs } from './logs/Logs';
 import { CallMap } from './map/CallMap';
 import { Metrics } from './metrics/Metrics';
@@ -52,9 +52,17 @@ function Content({ path }: { path: string }) {
 
 const locked = (me?: Identity) => me?.authentication && !me.rights?.length;
 
+/** Whether the tab's views are those of a user, whose secret may since have been revoked. */
+const signedIn = kept('sessionStorage', 'signedIn');
+
+function forget() {
+  signedIn.set('');
+  endVisit();
+}
+
 function signOut() {
   secret.set('');
-  endVisit();
+  forget();
 }
 
 export const App = () => <Visit key={useStore(visit)} />;
@@ -65,9 +73,11 @@ function Visit() {
   useStore(zone);
   const asked = useLoad((signal) => get<Identity>('api/v1/whoami', {}, signal), [credential, useStore(rejections)]);
   const identity = useRef<Identity | undefined>(undefined);
-  const revoked = !!identity.current?.name && locked(asked.data);
   const me = (identity.current = asked.data ?? identity.current);
-  useLayoutEffect(() => void (revoked && endVisit()));
+  useLayoutEffect(() => {
+    if (me?.name) signedIn.set('yes');
+    else if (locked(me) && signedIn.value) forget();
+  }, [me]);
 
   const here = views.find((v) => v.path === path.replace(/^trace\/.*/, 'traces').replace(/^service$/, 'services'));
   // Each tab leads back to what it last showed, at the present time range.

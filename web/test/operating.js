@@ -138,8 +138,8 @@ pageTest('with authentication on, the page asks for a credential and sends it wi
   await page.getByRole('button', { name: 'Sign in' }).waitFor();
 });
 
-for (const reachable of [true, false]) {
-  pageTest(`signing out leaves nothing of the tenant, ${reachable ? 'with' : 'without'} a node`, async (page, open) => {
+for (const how of ['with a node', 'without a node', 'by a reload that finds the secret revoked']) {
+  pageTest(`signing out leaves nothing of the tenant, ${how}`, async (page, open) => {
     const store = newStore();
     const [first, second] = ['a', 'b'].map(
       (name) =>
@@ -159,8 +159,10 @@ for (const reachable of [true, false]) {
     await open('service', { name: 'payroll' }, guarded);
     await texts(page.locator('h1'), ['payroll']);
 
+    const reachable = how !== 'without a node';
     if (!reachable) await page.route('**/api/**', (route) => route.abort());
-    await page.getByRole('button', { name: 'Sign out' }).click();
+    if (how.endsWith('revoked')) store.pail('access', 'remove', 'a');
+    await (how.endsWith('revoked') ? page.reload() : page.getByRole('button', { name: 'Sign out' }).click());
     await clean();
     if (reachable) await signIn(second);
     await clean();

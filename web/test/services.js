@@ -130,11 +130,15 @@ pageTest("all of a service's request metrics count, and no request twice", async
     counter('moved', 'http_requests_total', 6, { code: '200' }),
     counter('moved', 'http_requests_total', 4, { code: '500' }),
     counter('moved', 'http_request_duration_seconds_count', 10),
+    counter('moved', modern, 0.1, { http_response_status_code: '200', http_route: '/health' }),
+    counter('untold', 'grpc_server_handling_seconds_count', 98),
+    ...['200', '500'].map((code) => counter('untold', 'http_requests_total', 1, { code })),
     counter('cut', modern, 3, { http_response_status_code: '200' }),
     counter('cut', modern, 1, { error_type: 'timeout' }),
   ];
   await send('/v1/metrics', { resourceMetrics }, { headers });
   const want = [
+    ['untold', 100, 50],
     ['both', 50, 50],
     ['split', 20, 50],
     ['moved', 10, 40],

@@ -7,7 +7,7 @@ import { Card, Swatch } from '../parts/bits';
 import { Chart, type Line } from '../parts/Chart';
 import { Await } from '../parts/states';
 import type { Service } from './directory';
-import { jobsIn, type Source } from './sources';
+import { jobsIn, judged, type Source } from './sources';
 
 const points = 90;
 /** A counter's rate needs two samples, and OTLP's senders make one a minute. */
@@ -48,7 +48,7 @@ async function requestPanels(service: Service, source: Source, signal: AbortSign
     traffic.matrix,
     series.filter((s) => source.failed(s.labels)),
   );
-  const shares = rates.map((rate, i) => (rate ? failures[i] / rate : null));
+  const shares = total(traffic.matrix, judged(source, series)).map((rate, i) => (rate ? failures[i] / rate : null));
   const lines = source.unit === 'lines';
   const panels: Panel[] = [
     {

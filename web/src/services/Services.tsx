@@ -12,8 +12,7 @@ import { measure, type Figures } from './figures';
 const typingPause = 250;
 
 /** The share that failed. */
-const failing = (figures?: Figures) =>
-  figures?.errors === undefined || !figures.rate ? undefined : figures.errors / figures.rate;
+const failing = (figures?: Figures) => (figures?.judged ? figures.errors / figures.judged : undefined);
 
 const orders: Record<string, (figures?: Figures) => number | undefined> = {
   '': (figures) => figures?.rate,

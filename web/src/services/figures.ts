@@ -2,13 +2,14 @@ import { serviceOfJob } from '../lib/links';
 import { metricSteps, valuesAt } from '../lib/series';
 import type { Range } from '../lib/time';
 import { few, type Service } from './directory';
-import { jobsIn, sourcesOf, type Scope, type Source } from './sources';
+import { jobsIn, judged, sourcesOf, type Scope, type Source } from './sources';
 
 export interface Figures {
   source: Source;
   rate: number;
-  /** A second, like the rate. Undefined if the source does not tell failures apart. */
-  errors?: number;
+  /** The part of the rate whose outcome is known, and the part of that which has failed. */
+  judged: number;
+  errors: number;
   p99?: number;
 }
 
@@ -24,11 +25,15 @@ async function fromSource(source: Source, scope: Scope, range: Range, seconds: n
   const p99s = new Map(latency.map(({ labels, value }) => [source.serviceOf(labels), value]));
   const found = new Map<string, Figures>();
   for (const { labels, value } of traffic) {
-    const [name, failed] = [source.serviceOf(labels), source.failed(labels)];
-    const figures = found.get(name) ?? { source, rate: 0, p99: p99s.get(name) };
+    const name = source.serviceOf(labels);
+    const figures = found.get(name) ?? { source, rate: 0, judged: 0, errors: 0, p99: p99s.get(name) };
     figures.rate += value;
-    if (failed !== undefined) figures.errors = (figures.errors ?? 0) + (failed ? value : 0);
     found.set(name, figures);
+  }
+  for (const { labels, value } of judged(source, traffic)) {
+    const figures = found.get(source.serviceOf(labels))!;
+    figures.judged += value;
+    if (source.failed(labels)) figures.errors += value;
   }
   return found;
 }

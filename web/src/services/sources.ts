@@ -27,6 +27,13 @@ export interface Source {
   failed: (labels: Labels) => boolean | undefined;
 }
 
+/** Leaves out the traffic of metrics that do not tell failures apart. */
+export function judged<T extends { labels: Labels }>(source: Source, traffic: T[]): T[] {
+  const metricOf = ({ labels }: T) => `${labels.part} ${labels.job}`;
+  const telling = new Set(traffic.filter(({ labels }) => source.failed(labels) !== undefined).map(metricOf));
+  return traffic.filter((series) => telling.has(metricOf(series)));
+}
+
 const namesOf = (services: Service[]) => services.map((service) => service.name);
 
 export function jobsIn(scope: Scope): string {
@@ -59,13 +66,16 @@ const outcomes = [...httpStatuses, ...grpcStatuses, 'error_type'].join(', ');
 
 const rate = (metric: string, scope: Scope, seconds: number) => `rate(${metric}{${jobsIn(scope)}}[${seconds}s])`;
 
-/** Aggregates the series of several queries, even those that have the same labels. */
-const across = (aggregate: string, queries: string[]) =>
+/** The series of several queries, told apart by the label `part`. */
+const parts = (queries: string[]) =>
   queries.length === 1
     ? queries[0]
-    : `${aggregate} (${queries.map((query, i) => `label_replace(${query}, "part", "${i}", "", "")`).join(' or ')})`;
+    : queries.map((query, i) => `label_replace(${query}, "part", "${i}", "", "")`).join(' or ');
 
-/** An instance may count one protocol's requests in several metrics, so at each time only its first is taken. */
+/**
+ * An instance may count one protocol's requests in several metrics, so at each time only its busiest is taken. Of those
+ * that are about as busy, that is the first.
+ */
 function protocolTraffic(names: string[], scope: Scope, seconds: number): string {
   const rates = names.map((name) =>
     // A histogram's bare name is that of a native one.
@@ -73,7 +83,10 @@ function protocolTraffic(names: string[], scope: Scope, seconds: number): string
       ? `histogram_count(${rate(name, scope, seconds)})`
       : rate(name, scope, seconds),
   );
-  return `sum by (job, ${outcomes}) (${rates.join(' or on (job, instance) ')})`;
+  const weighed = parts(rates.map((one, i) => `${one} * ${100 - 2 * i}`));
+  const busiest = `topk by (job, instance) (1, sum by (job, instance, part) (${weighed}))`;
+  const taken = rates.length === 1 ? rates[0] : `(${parts(rates)}) and on (job, instance, part) ${busiest}`;
+  return `sum by (job, ${outcomes}) (${taken})`;
 }
 
 function quantileOf(buckets: string, scope: Scope, seconds: number, quantile: number): string {
@@ -94,10 +107,7 @@ function metricSource(stored: string[]): Source[] {
     .map((http) => counts.filter((name) => name.startsWith('http') === http))
     .filter((names) => names.length);
   const latency: Source['latency'] = (...args) =>
-    across(
-      'max by (job, service)',
-      buckets.map((name) => quantileOf(name, ...args)),
-    );
+    `max by (job, service) (${parts(buckets.map((name) => quantileOf(name, ...args)))})`;
   if (!counts.length) return [];
   return [
     {
@@ -106,11 +116,7 @@ function metricSource(stored: string[]): Source[] {
       unit: 'requests',
       ask: metricSteps,
       has: (service) => service.jobs.length > 0,
-      traffic: (...args) =>
-        across(
-          `sum by (job, ${outcomes})`,
-          protocols.map((names) => protocolTraffic(names, ...args)),
-        ),
+      traffic: (...args) => parts(protocols.map((names) => protocolTraffic(names, ...args))),
       latency: buckets.length ? latency : undefined,
       serviceOf: (labels) => labels.service ?? serviceOfJob(labels.job),
       failed: serverFailed,
