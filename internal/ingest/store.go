@@ -135,6 +135,9 @@ func (w *Writer) try(ctx context.Context, lane *commit.Lane, seg built, progress
 	index := segment.Index{Number: winner.Number, Sections: seg.sections}
 	seg.outline.Number = winner.Number
 	id, err := claim.Commit(ctx, index.Encode(), note{seg.outline, seg.rows})
+	if !claim.MayBeCommitted() { // on an idle lane, nothing else would ever show it to be garbage
+		w.losers.add([]segment.ID{winner})
+	}
 	report(attempt{lane: lane, id: id, err: err})
 }
 

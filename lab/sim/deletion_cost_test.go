@@ -227,3 +227,15 @@ func TestAReadWithATokenMissesNoWriteThatFollowsALift(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadThatASpareLaneNeverCommitsHoldsUpNoDeletion(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		unconfirmed := s.Obstruct(Hold, requests(h, "get", catalog.StoreKey))
+		require.False(t, bucketPush(s, h, "given up"))
+		time.Sleep(time.Minute)
+		unconfirmed.Lift()
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}

@@ -1,11 +1,14 @@
 package sim
 
 import (
+	"bytes"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/unixtime"
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -122,8 +125,54 @@ func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testi
 }
 
 func TestBugALiftShowsNoBufferedWriteThatALongStallHeldUp(t *testing.T) {
-	if known.Bug(t, "operator-7") {
+	if known.Bug(t, "operator-7", "tools-9") {
 		return
 	}
 	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second) })
+}
+
+func TestBugRepairLeavesASegmentOfAnotherVersionAlone(t *testing.T) {
+	if known.Bug(t, "WRI-5") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		r := newRuin(s)
+		r.flip(r.segmentOf(4), func(int) int { return 7 })
+		plan, _ := s.repairThrough(s.Store, false, 1)
+		require.Empty(t, plan.Steps)
+	})
+}
+
+func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
+	if known.Bug(t, "K32") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"} |= "hunter2"`)
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+		for key, object := range s.backUp("") {
+			require.False(t, bytes.Contains(object, []byte("hunter2")), key)
+		}
+	})
+}
+
+func TestBugRepairMendsAStoreThatHasLostBothCopiesOfItsIdentity(t *testing.T) {
+	if known.Bug(t, "K49") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(both), "kept"))
+		s.killAll()
+		s.erase(catalog.StoreKey, catalog.WitnessKey)
+		s.repair()
+		s.hasLines("kept")
+	})
+}
+
+func TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo(t *testing.T) {
+	if known.Bug(t, "K8") {
+		return
+	}
+	require.Error(t, unixtime.Check(time.Now().Truncate(10*time.Minute).UnixNano()/10, time.Nanosecond))
 }

@@ -66,6 +66,7 @@ type Claim struct {
 	first        uint64
 	forecast     *Forecast // nil if none was asked for
 	entry        []byte
+	recorded     bool
 	note         any
 	done         chan struct{}
 	id           ID
@@ -125,6 +126,13 @@ func (c *Claim) Abandon() {
 	same := func(o *Claim) bool { return o == c }
 	l.claims = slices.DeleteFunc(l.claims, same)
 	l.queue = slices.DeleteFunc(l.queue, same)
+}
+
+// MayBeCommitted reports, once Commit has returned, whether any record has taken the entry.
+func (c *Claim) MayBeCommitted() bool {
+	c.lane.mu.Lock()
+	defer c.lane.mu.Unlock()
+	return c.recorded
 }
 
 // Commit returns once a record that holds entry has won its slot. After an
@@ -188,6 +196,7 @@ func (l *Lane) nextRecord() (rec Record, claims []*Claim, err error) {
 	rec = Record{ID: ID{l.Lane, l.position.Next}}
 	for _, c := range claims {
 		rec.Entries = append(rec.Entries, c.entry)
+		c.recorded = true
 	}
 	if l.err == nil {
 		rec.Done = l.settle(rec.ID, claims)

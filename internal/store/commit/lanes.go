@@ -44,7 +44,7 @@ func (ls *Lanes) Open(ctx context.Context, kind Kind, observer Observer) (*Lane,
 }
 
 // OpenAtOnce returns a lane that is registered beside its first upload, which saves the time of one put. Its records
-// and its fence wait for that. It is only for a node that is out of time, since the uploads of a lane that is never registered are never swept.
+// and its fence wait for that. It is only for a node that is out of time, since the uploads of a lane that is never registered are swept only late.
 func (ls *Lanes) OpenAtOnce(kind Kind, observer Observer) *Lane {
 	lane := ls.newLane(kind, observer)
 	var registered atomic.Bool
