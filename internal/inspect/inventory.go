@@ -66,6 +66,11 @@ func (v *inventory) take(ctx context.Context) error {
 			v.complete = v.complete && v.has(b)
 		}
 	}
+	if newest, err := v.witnessIsNewest(ctx); err != nil {
+		return err
+	} else if newest {
+		recent = append(recent, v.remains.Witness)
+	}
 	v.chooseRetention(recent)
 	v.tellOfDeletions()
 	if err := v.takeLanes(ctx); err != nil {

@@ -2,7 +2,9 @@ package inspect
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 // forEver is the retention of a store whose own was lost.
@@ -23,16 +26,42 @@ func (v *inventory) cameBack(key string) bool {
 	return v.remains.PutBack() && stored.Whole && witness.Whole && compact.Garbage(witness.Checkpoint, key) && !compact.Garbage(stored.Checkpoint, key)
 }
 
+// witnessIsNewest reports whether the witness is ahead of a checkpoint that was put back, and no block was made by a later checkpoint.
+// Then it seems outlived only because the bucket has gone back.
+func (v *inventory) witnessIsNewest(ctx context.Context) (bool, error) {
+	witness := v.remains.Witness
+	if !v.remains.PutBack() || witness.Retention.Version < v.remains.ReservedVersion {
+		return false, nil
+	}
+	unjudged := map[commit.LaneID]bool{}
+	for id, e := range v.blocks {
+		if witness.Block(id) == nil && v.remains.Stored.Block(id) == nil && !compact.Garbage(witness.Checkpoint, e.Key) {
+			unjudged[commit.LaneID(id.Lane)] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(unjudged)) {
+		slots := v.lanes[id].slots
+		if len(slots) == 0 {
+			return false, nil
+		}
+		last, _, err := readSlot(ctx, v.client, commit.ID{Lane: id, Seq: slices.Max(slots)})
+		madeFromWitness := func(entry []byte) bool {
+			p, err := catalog.DecodeProposal(entry)
+			return err == nil && witness.Descends(p.Basis)
+		}
+		if !slices.ContainsFunc(last.Entries, madeFromWitness) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // chooseRetention keeps the rules only if no later ones can have been lost. Whoever changes them makes that checkpoint the witness.
 // A restore may be meant to undo a change, so then each row is kept for as long as either checkpoint would.
 func (v *inventory) chooseRetention(recent []*catalog.Remnant) {
 	all := v.remains.All()
 	marked := func(c *catalog.Remnant) bool { return c.Retention.Version >= v.remains.RetentionVersion }
-	// A write after a restore makes a checkpoint seem outlived. But any later change would have left two marks.
-	vouchedFor := func(c *catalog.Remnant) bool {
-		return c.Format >= catalog.FormatFourth && marked(c) && c.Retention.Version >= v.remains.ReservedVersion
-	}
-	if !slices.ContainsFunc(recent, marked) && !slices.ContainsFunc(all, vouchedFor) {
+	if !slices.ContainsFunc(recent, marked) {
 		v.found.Retention = catalog.Retention{Default: forEver}
 		v.advise("The retention may have been changed after the last checkpoint that can be read, so it becomes %s for all tenants. Set it again with pail retention.", model.Duration(forEver))
 		if len(all) > 0 {
@@ -79,10 +108,17 @@ func (v *inventory) tellOfDeletions() {
 		what := fmt.Sprintf("any restored rows of %s, which came after the stored checkpoint and still stands", describeDeletion(d))
 		v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
 	}
-	if v.remains.PutBack() {
-		for _, d := range v.remains.Witness.Deletions.Without(kept) {
-			v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
-		}
+	for _, d := range v.remains.Stored.Deletions.Without(kept) {
+		v.advise("The tenant %s has since lifted %s. If a restore has brought back its rows, run pail delete again.", d.Tenant, describeDeletion(d))
+	}
+	if !v.remains.PutBack() {
+		return
+	}
+	for _, d := range v.remains.Witness.Deletions.Without(kept) {
+		v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
+	}
+	for _, d := range kept.Without(v.remains.Witness.Deletions) {
+		v.advise("The witness lacks %s of the tenant %s, but it stands, and takes such rows as they come. If it was lifted, lift it again.", describeDeletion(d), d.Tenant)
 	}
 }
 

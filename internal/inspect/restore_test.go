@@ -271,7 +271,10 @@ func TestAWriteAfterARestoreDoesNotCostTheRetention(t *testing.T) {
 		keepFor(t, n, 7*day)
 		before := snapshot{}.take(n, "")
 		n.Write(row(2))
+		n.Checkpoint()
+		n.Write(row(4))
 		before.putBack(t, n)
+		testify(t, n)
 		n.Write(row(3))
 		repair(t, n)
 		assert.Equal(t, 7*day, n.Refresh().Retention.Of("default", compacttest.Kind))
@@ -310,5 +313,44 @@ func TestANodeThatRemembersDeletionsWhichARebuildLacksStops(t *testing.T) {
 		repair(t, sleeper)
 		_, err := sleeper.Catalog.Refresh(t.Context())
 		assert.ErrorIs(t, err, catalog.ErrUndone)
+	})
+}
+
+func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			keepFor(t, n, time.Hour)
+			n.Write(row(1))
+			n.Checkpoint()
+			backup := snapshot{}.take(n, "")
+			n.Compact()
+			n.Sweep()
+			if live {
+				backup.take(n, catalog.WitnessKey)
+			}
+			keepFor(t, n, 400*day)
+			for key := range uint64(3) {
+				n.Write(row(2 + key))
+				n.Compact()
+			}
+			n.Sweep()
+			for key, object := range backup {
+				n.Plant(key, object)
+			}
+			repair(t, n)
+			assert.GreaterOrEqual(t, n.Refresh().Retention.Of("default", compacttest.Kind), 400*day)
+		})
+	}
+}
+
+func TestALiftThatANodeRemembersOutlastsARestore(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		deleteTenant(t, n, "back")
+		before := snapshot{}.take(n, "")
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		before.putBack(t, n)
+		testify(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), "has since lifted deletion 1")
+		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }

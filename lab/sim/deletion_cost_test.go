@@ -202,12 +202,12 @@ func TestADeletionTakesTheTimesThatPrometheusDoes(t *testing.T) {
 	play(t, func(s *stage) {
 		const path = "/api/v1/admin/tsdb/delete_series"
 		h := s.start(both)
-		for _, bound := range []string{"end=9999999999", "end=253402300799", "end=4e9", "end=1e400", "start=-62135596800", "start=1.5e8"} {
+		for _, bound := range []string{"end=9999999999", "end=253402300799", "end=4e9", "start=-62135596800", "start=1.5e8"} {
 			s.sendRows(h, "default", rowNow(signal.Metrics))
 			s.must(h, "default", http.MethodPost, path, "match[]=m0", bound)
 			require.False(t, s.showsSamples(h, time.Now()), bound)
 		}
-		for _, date := range []string{"end=202601021504", "end=20260102150405"} {
+		for _, date := range []string{"end=202601021504", "end=20260102150405", "end=1799498652373.0", "end=1.8e18", "end=1e400", "start=-3600000000000"} {
 			refused, _, _ := s.insist(h, "default", http.MethodPost, check.Request{Path: withParams(path, "match[]=m0", date)})
 			require.Equal(t, http.StatusBadRequest, refused.Status, date)
 		}

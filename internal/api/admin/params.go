@@ -58,15 +58,23 @@ func (c *call) deletion(kind signal.Kind, selectors []string) (signal.Deletion, 
 
 var seconds = regexp.MustCompile(`^[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
 
-// parseSeconds is exact unless the number has an exponent. It saturates.
-func parseSeconds(text string) time.Duration {
-	if exact, err := time.ParseDuration(text + "s"); err == nil {
-		return exact
+// The first second of the year 1, and the last of the year 9999.
+const firstSecond, lastSecond = -62135596800, 253402300799
+
+// parseSeconds is exact unless the number has an exponent. Of the times that nanoseconds cannot hold, it takes
+// only those that plainly stand for no bound. Any other is more likely in another unit, or has a digit too many.
+func parseSeconds(text string) (since1970 time.Duration, ok bool) {
+	if !seconds.MatchString(text) {
+		return 0, false
 	}
-	const beyond = 1e12
-	n, _ := strconv.ParseFloat(text, 64) // which is infinite if it is out of range
-	whole, fraction := math.Modf(min(max(n, -beyond), beyond))
-	return time.Unix(int64(whole), 0).Add(time.Duration(fraction * float64(time.Second)).Round(time.Microsecond)).Sub(time.Unix(0, 0))
+	if exact, err := time.ParseDuration(text + "s"); err == nil {
+		return exact, true
+	}
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || n < 0 && n != firstSecond || n > lastSecond || unixtime.Check(int64(n), time.Second) != nil {
+		return 0, false
+	}
+	return time.UnixMicro(int64(math.Round(n * 1e6))).Sub(time.Unix(0, 0)), true // which saturates
 }
 
 // time returns a parameter in Unix nanoseconds, without rounding.
@@ -78,8 +86,7 @@ func (c *call) time(name string, otherwise int64) (int64, error) {
 	if n, err := strconv.ParseInt(text, 10, 64); err == nil && unixtime.IsInAnotherUnit(n, time.Second) {
 		return unixtime.Convert(n, time.Nanosecond), nil
 	}
-	if seconds.MatchString(text) {
-		since1970 := parseSeconds(text)
+	if since1970, ok := parseSeconds(text); ok {
 		if isDoubtful(text, since1970) {
 			return 0, refusal.Invalid.Errorf("the parameter %s is %.50s, which as Unix seconds is %s: give a time such as 2026-01-02T15:04:05Z", name, text, yearOf(since1970))
 		}
