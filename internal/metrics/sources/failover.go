@@ -76,7 +76,7 @@ func (c *chooser) failoverOf(from, to sample) failover {
 	return failover{from, to, old, int(from.index), beyond, false}
 }
 
-// breaksPace reports whether the witness saw a counter rise evenly, and not through the other replica's value at its time.
+// breaksPace reports whether the witness saw a counter rise evenly, and not through the other replica's value at about its time.
 // There was then no burst that clocks which differ could make count twice.
 func (f *failover) breaksPace() bool {
 	var rates []float64
@@ -93,7 +93,9 @@ func (f *failover) breaksPace() bool {
 	if f.witness[0].replica == f.to.replica {
 		other, at = f.from, f.first+1
 	}
-	return fell(f.witness[at-1], other) || fell(other, f.witness[at])
+	a, b := f.witness[at-1], f.witness[at]
+	reached := float64(a.t) + (level(other.Value)-level(a.Value))/rate(a, b)
+	return fell(a, other) || fell(other, b) || 2*math.Abs(reached-float64(other.t)) > float64(b.t-a.t)
 }
 
 // credible reports whether the witness passed through the other replica's value, or was reset as that was.
@@ -157,7 +159,7 @@ func (r *reading) holdWhileLagging(from sample, rest []sample) bool {
 			break
 		}
 		if !fell(from, next[i]) {
-			for j := range after(rest, next[i].t-1) {
+			for j := 0; j < after(rest, next[i].t-1) && rest[j].replica == to.replica; j++ {
 				rest[j].Value = from.Value
 			}
 			return true

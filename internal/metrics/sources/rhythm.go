@@ -29,7 +29,7 @@ func (r *reading) thin() {
 			return interval - (b.t - a.t)
 		}
 		excess, longest := surplus+lack(before, s)+lack(s, after), 3*interval/2
-		if 10*excess > 12*interval { // a gap that jitter has made too long does less harm than a second sample too many
+		if before.replica != s.replica && 10*excess > 12*interval { // a gap that jitter has made too long does less harm than a second sample too many
 			longest += interval / 100
 		}
 		if i+1 < len(all) && after.t-before.t <= longest && 10*excess > 7*interval {
