@@ -193,8 +193,9 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 		}
 		storedBy = max(now.Newest, s.Catalog.Current().Stored.Unix()) + int64(uploadTime/time.Second)
 	}
+	early := s.Catalog.Current().Stored.Unix() <= storedBy
 	gone, err := s.mayLift(ctx, tenant, id, storedBy)
-	if gone && s.Catalog.Current().Stored.Unix() <= storedBy {
+	if gone && early {
 		round.Sleep(ctx, uploadTime)
 		gone, err = s.mayLift(ctx, tenant, id, storedBy)
 	}

@@ -86,7 +86,7 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		case !passed:
 			report.Deletions[i].Blocks = len(found[i])
 		default:
-			report.Deletions[i].Blocks = s.countOld(cp, question{cp.Rebuilt, p.ID, storedBy}, found[i])
+			report.Deletions[i].Blocks = s.countOld(cp, question{cp.Rebuilt, p.ID, storedBy}, found[i], len(segments) == 0)
 		}
 	}
 	return report, err
@@ -105,11 +105,12 @@ type holders map[string]bool
 //
 // A sender that goes on has rows in some block at all times, and a block does not say when each came. But when the first search
 // is made, the old rows have left the segments, and no merge takes a block that has some. So they are in what that search finds.
-func (s *Deleter) countOld(cp *catalog.Checkpoint, q question, found holders) (count int) {
+// While the store is idle, every search counts as a first, since a new question then looks like an earlier one.
+func (s *Deleter) countOld(cp *catalog.Checkpoint, q question, found holders, idle bool) (count int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	first, asked := s.holders[q]
-	if !asked {
+	if !asked || idle {
 		if len(s.holders) > mostQuestions+2*len(cp.Deletions.Standing) {
 			clear(s.holders) // those who still ask wait a little longer
 		}

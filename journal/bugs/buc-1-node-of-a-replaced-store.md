@@ -1,6 +1,6 @@
 # BUC-1: a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -29,3 +29,5 @@ Putting the store's id into every record was not done: it would let readers refu
 
 **Tried against the fix.** One reply that held another store's identity ended a healthy node, with its buffered writes. Now a second read must agree: TestOneReplyWithAnotherIdentityStopsNoNode.
 Writes go on while either `store` or the witness is left, with or without the checkpoint: TestEitherCopyOfTheIdentityConfirmsTheStore.
+
+**Test of what is left.** `TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged` is marked. A look after the record would only move the moment, since the bucket may be emptied just after any look.

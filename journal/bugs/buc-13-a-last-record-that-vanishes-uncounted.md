@@ -1,6 +1,6 @@
 # BUC-13: a dead writer's last record that something deletes before it is counted is missed without a word
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -58,3 +58,7 @@ To count every marked slot as a record was not built: a restore in place marks t
 **What broke that fix.** A lane that no checkpoint listed lost its records and its registrations, as when a restore deletes the newer objects. Without the first registration, a repair failed each time.
 Without both, surveys still found the lane on the roll and met its delete marker, while fsck saw no lane and a repair had nothing to do. Both now go by the roll too.
 lab/sim: TestARepairEndsThoughADeletedLaneHasLostItsRegistrationsToo. It was found by running the tests of repairs on a bucket with versions.
+
+**What is left.** Without versions a strong read still lacks the write: `TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted` is marked.
+The second try was not finished, because its double count cannot be taken out. A copy without its record is what a deletion leaves, and also what a kill between the two puts leaves. To take it doubles a retried line without a timestamp after an ordinary kill, and to refuse it is this bug.
+Only a copy that is put after the record tells the two apart. That adds a third put in a row to every write, and still misses a deletion that takes both. It was not built.

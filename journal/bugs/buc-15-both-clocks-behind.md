@@ -1,6 +1,6 @@
 # BUC-15: rows older than the retention go early if both clocks were behind when they came
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -33,3 +33,5 @@ So it ages only while a leader runs. A node that believes the jump before the le
 **Cost.** Rows that came over a day late are kept for longer, by the time in which no node ran. TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp had them gone after a month without nodes, which looks just like this bug. It now has them go by the time that leaders have run.
 
 **Limit.** Rows whose timestamps agree with the wrong clocks, to within a day, look like any timely rows, and go by those timestamps. So do rows that are merged into a block with such a one as its newest.
+
+**What is left.** That limit is `TestBugABlockIsNotDatedEarlyThoughItsRowsAgreeWithClocksThatAreBehind`, which is marked.

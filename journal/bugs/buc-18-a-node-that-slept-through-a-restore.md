@@ -1,6 +1,6 @@
 # BUC-18: a node that slept through a restore and its repair makes a second repair necessary
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -22,3 +22,5 @@ It must find out before it acts. So the repair notes the rebuild in `store`, whi
 **Test.** lab/sim: TestOneRepairIsEnoughThoughANodeSleptThroughARestoreAndThatRepair, for a query node and for the writer. It was marked, and then wanted the sleeper itself to answer.
 
 **Cost.** One put for each rebuild, and no request otherwise.
+
+**What is left.** If the snapshot is sound and no node objects, the repair rebuilds nothing and leaves no trace. A node that wakes later then objects, and reads fail until a second repair. `TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond` is marked.

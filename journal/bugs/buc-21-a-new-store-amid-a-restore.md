@@ -1,6 +1,6 @@
 # BUC-21: a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a tester of the operator's tools, who read the code, and a second who showed it on real processes.
 
@@ -14,3 +14,5 @@ Status: fixed
 
 **Cost.** One more listing when a store is made, and in fsck and repair. A bucket that is emptied under a running node must be emptied again if that node has put a block meanwhile.
 A bucket that is still wholly empty cannot be told from a new one.
+
+**What is left.** A node that starts on the empty target makes a new store, as it must on any empty bucket. `TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite` is marked.

@@ -1,6 +1,6 @@
 # BUC-4: after a restore under running nodes, repair threw away commits that the snapshot held
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -16,3 +16,5 @@ With that alone the test still failed now and then: a sweep that had begun befor
 **Cost.** One conditional GET for each batch of deletions, and some rows that are flushed again.
 
 **What is left.** A restore that is not made in one moment must put `catalog/current` back first, or stop the nodes. Until then the sweeper rightly takes old objects for garbage.
+
+**Test of what is left.** `TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast` is marked. A restored object looks just like a late copy of its put, which must be swept. A deletion that is on its way during a restore also still lands, and is the likely cause of one lost line in some 1,000 random histories.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestAChangePaysForItsRegularExpressions`.
 
 **Cost.** Many such changes at once can get 503.
+
+**Deletions had the same fault.** 500 previews of 600 bytes took a node of 512 MiB to 872. A preview or a deletion now pays for its selectors before it compiles them: `TestAPreviewPaysForItsRegularExpressions`.

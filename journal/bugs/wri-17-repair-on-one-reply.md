@@ -13,4 +13,4 @@ Status: fixed
 **Tests.** lab/sim: TestARebuildKeepsABlockWhoseBytesWereDamagedOnTheirWay, and TestRepairGivesUpNothingOnOneWrongReply, which flips a bit in each reply in turn, or turns it into "not found", and requires the same plan.
 That test found a second case, in the weighing of a block.
 
-**Cost.** On a damaged store repair makes its small reads twice. Sound blocks are still read once. A listing that wrongly leaves a key out is not guarded against.
+**Cost.** On a damaged store repair makes its small reads twice. Sound blocks are still read once. A rebuild lists twice too: see [operator-11](operator-11-repair-blames-a-bad-link.md).

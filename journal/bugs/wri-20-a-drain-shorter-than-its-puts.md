@@ -1,6 +1,6 @@
 # WRI-20: SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -28,3 +28,5 @@ From 7.5 s a put, the store acknowledges no strict write either.
 But a record could land without its segment or its registration. Five of the ten drains of TestWhatANodeWithoutALaneDrainsIsFoundAndCountsOnce left a damaged store, and in some reads failed with 500. So it was undone.
 
 **What is left** is the window that buffered mode may lose, and [its own text](../../docs/tokens.md) says so.
+
+**Test of what is left.** `TestBugBufferedWritesAreDrainedThoughTwoPutsOutlastTheDrain` is marked, with puts of 13 s.

@@ -1,6 +1,6 @@
 # WRI-4, BUC-7: a wrong clock at the bucket deleted every row, or had a block rewritten without end
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -19,3 +19,5 @@ internal/store/catalog/clock_test.go sets the node's wall clock, the bucket's an
 writer's clock is over a minute ahead of the bucket's. Older builds cannot read those. All other checkpoints keep version 3.
 
 **What is left.** If all clocks are wrong together for over an hour of running, they are believed: nothing tells that from a store that was switched off for so long.
+
+**Test of what is left.** `TestBugClocksThatAreAllAheadForHoursExpireNothing` is marked.

@@ -62,12 +62,15 @@ func TestADeletionIsLiftedThoughItsRowsKeepComing(t *testing.T) {
 	})
 }
 
-func liftDuringStall(s *stage, stall time.Duration) {
-	h := s.start(both)
+func liftDuringStall(s *stage, stall, search time.Duration) {
+	slow := both
+	slow.CompactInterval = 30 * time.Second
+	h := s.start(slow)
 	write := plainWrite(rowNow(signal.Metrics))
 	write.Header.Set("X-Write-Mode", "buffered")
 	s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
 	time.AfterFunc(stall, s.Obstruct(Hold, requests(nil, "put", segment.Folder)).Lift)
+	time.AfterFunc(search, s.Obstruct(Hold, requests(nil, "list", bucket.PartsFolder)).Lift)
 	sent, _, _ := s.insist(h, "default", http.MethodPost, write)
 	require.True(s.t, sent.OK())
 	var storedBy int64
@@ -77,7 +80,9 @@ func liftDuringStall(s *stage, stall time.Duration) {
 }
 
 func TestALiftShowsNoBufferedWriteFromBeforeIt(t *testing.T) {
-	play(t, func(s *stage) { liftDuringStall(s, 3*time.Second) })
+	for _, search := range []time.Duration{0, 12 * time.Second} {
+		t.Run(search.String(), func(t *testing.T) { play(t, func(s *stage) { liftDuringStall(s, 3*time.Second, search) }) })
+	}
 }
 
 func TestOnACopyADeletionIsNotGoneWhileASegmentHasItsRows(t *testing.T) {
@@ -237,5 +242,19 @@ func TestAnUploadThatASpareLaneNeverCommitsHoldsUpNoDeletion(t *testing.T) {
 		unconfirmed.Lift()
 		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
 		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}
+
+func TestAnIdleStoreIsSearchedAnewForEachWait(t *testing.T) {
+	play(t, func(s *stage) {
+		lingering := both
+		lingering.Sweep.BlockGrace = 45 * time.Second
+		h := s.start(lingering)
+		late := rowNow(signal.Metrics)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		require.True(t, s.deletionsAreGone(h, "default"))
+		s.sendRows(h, "default", late)
+		s.until("the segment is swept", func() bool { return len(s.Keys(segment.Folder)) == 0 })
+		require.False(t, s.deletionsAreGone(h, "default"))
 	})
 }

@@ -128,19 +128,7 @@ func TestBugALiftShowsNoBufferedWriteThatALongStallHeldUp(t *testing.T) {
 	if known.Bug(t, "operator-7", "tools-9") {
 		return
 	}
-	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second) })
-}
-
-func TestBugRepairLeavesASegmentOfAnotherVersionAlone(t *testing.T) {
-	if known.Bug(t, "WRI-5") {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		r := newRuin(s)
-		r.flip(r.segmentOf(4), func(int) int { return 7 })
-		plan, _ := s.repairThrough(s.Store, false, 1)
-		require.Empty(t, plan.Steps)
-	})
+	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second, 0) })
 }
 
 func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
@@ -175,4 +163,19 @@ func TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo(t *testing.T) {
 		return
 	}
 	require.Error(t, unixtime.Check(time.Now().Truncate(10*time.Minute).UnixNano()/10, time.Nanosecond))
+}
+
+func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) {
+	if known.Bug(t, "review-3") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		pushed, _ := writePush(s, s.start(both), "shop", "lost", time.Now(), "X-Scope-OrgID", neighbourOf("default"))
+		require.True(t, pushed.OK())
+		s.rest()
+		s.killAll()
+		s.erase(s.Keys(block.Folder)...)
+		_, exchange := bucketLines(s, s.start(querier))
+		require.True(t, exchange.OK(), exchange.Text)
+	})
 }

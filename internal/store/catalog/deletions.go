@@ -1,10 +1,8 @@
 package catalog
 
 import (
-	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -79,19 +77,6 @@ func (ds *Deletions) Newest(tenant string, kind signal.Kind) uint64 {
 		}
 	}
 	return 0
-}
-
-// HeedLifts returns nil once Current has every lift that had returned before the call. A lift waits for watchGap, so as a rule it costs nothing.
-func (c *Catalog) HeedLifts(ctx context.Context) error {
-	if !c.watch.away() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	if _, err := c.Refresh(ctx); err != nil {
-		return refusal.Unavailable.Errorf("this node cannot read whether the tenant's deletions still stand: try again")
-	}
-	return nil
 }
 
 // CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -12,16 +13,23 @@ const confirmTimeout = 2 * time.Second
 
 // CheckOpen is Deletions.CheckOpen. Senders drop what that refuses, so it must be by a checkpoint that has just been read.
 func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
-	if err := c.Current().Deletions.CheckOpen(tenant); err == nil || !c.watch.away() {
-		return err
+	if c.Current().Deletions.CheckOpen(tenant) == nil {
+		return nil
+	}
+	return cmp.Or(c.HeedLifts(ctx), c.Current().Deletions.CheckOpen(tenant))
+}
+
+// HeedLifts returns nil once Current has every lift that had returned before the call. A lift waits for watchGap, so as a rule it costs nothing.
+func (c *Catalog) HeedLifts(ctx context.Context) error {
+	if !c.watch.away() {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	cp, err := c.Refresh(ctx)
-	if err != nil {
-		return refusal.Unavailable.Errorf("the tenant %s was deleted, and this node cannot read whether it still is: try another", tenant)
+	if _, err := c.Refresh(ctx); err != nil {
+		return refusal.Unavailable.Errorf("this node cannot read whether the tenant's deletions still stand: try another")
 	}
-	return cp.Deletions.CheckOpen(tenant)
+	return nil
 }
 
 // Unread returns how long ago the last read of the checkpoint that succeeded began.

@@ -1,0 +1,15 @@
+# K5: a store that ignores a condition only now and then passes the probe
+
+Status: open
+
+**Found by** a reading of the journal and the manual.
+
+**How it showed.** Such a store can let a fence replace an acknowledged record.
+
+**Cause.** The probe makes about ten puts.
+
+**Fix.** No probe can be complete: a store may keep every condition until the probe has ended.
+
+**Test.** `TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand` is marked.
+
+**Cost.** None.

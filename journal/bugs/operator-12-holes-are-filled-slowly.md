@@ -1,0 +1,15 @@
+# operator-12: after a restore and a repair, reads failed for two minutes
+
+Status: fixed
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A snapshot had 600 unswept commits, and reads got 500 for 119 s or more.
+
+**Cause.** Each commit became a hole, and holes were filled one at a time.
+
+**Fix.** Up to 64 are filled at once, each within memory that it has reserved.
+
+**Test.** `TestReadsRecoverWithinAMinuteOfARestoreOfManyCommits`.
+
+**Cost.** Each hole still makes a small block of its own.
