@@ -109,7 +109,7 @@ func byLabels(a, b Alert) int { return labels.Compare(a.Labels, b.Labels) }
 // advance returns what becomes of a rule's alerts when its expression gives found at a time. Both lists are in the order of their labels.
 func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Alert) {
 	for _, now := range found {
-		a := Alert{Labels: now.Labels, Rule: r.key, ActiveAt: at}
+		a := Alert{Labels: now.Labels, Rule: r.key, ActiveAt: at, Doubt: now.Doubt}
 		if i, known := slices.BinarySearchFunc(before, now, byLabels); known {
 			a = before[i]
 		}

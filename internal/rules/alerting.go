@@ -23,12 +23,12 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 		return err
 	}
 	found = p.withoutGaps(r, result, found, at)
-	if p.isUnsure(at) {
-		if found, err = p.despiteOutage(r, result.Alerts, found); err != nil {
-			return err
-		}
+	var active, resolved []Alert
+	if !p.isUnsure(at) {
+		active, resolved = p.advance(r, result, found, at)
+	} else if active, err = p.advanceUnsure(r, result, found, at); err != nil {
+		return err
 	}
-	active, resolved := p.advance(r, result, found, at)
 	size, before := alertBytes(active), alertBytes(result.Alerts)
 	if size > before && p.state.alertBytes()+size-before > maxAlertBytes {
 		return errAlertBytes

@@ -39,8 +39,11 @@ func newBridge(from, to placement) *Group {
 	if from.arrived != edit || resumes <= reached {
 		return nil
 	}
-	// No file has such a name.
-	start := namedGroup(from.group.Tenant, fmt.Sprintf("\x00%x %x %d %d", from.group.key, to.group.key, edit, loaded), from.group.Name)
+	file := fmt.Sprintf("\x00%x %x %d %d", from.group.key, to.group.key, edit, loaded)     // no file has such a name
+	if n := from.group.newcomers[from.rule.key]; n.loaded <= edit && reached < n.reached { // it is behind the other rules
+		file += fmt.Sprint(" ", reached)
+	}
+	start := namedGroup(from.group.Tenant, file, from.group.Name)
 	start.Interval, start.Limit, start.aligned, start.stretches = from.text.Interval, from.text.Limit, from.text.aligned, from.text.stretches
 	start.created, start.until = edit-1, edit-1
 	start.QueryOffset = time.Duration(start.until-reached) * time.Millisecond

@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -99,8 +97,8 @@ func (p *pass) noteDeletions(deletions []catalog.Deletion) {
 		}
 		chosen, seen := chosenBy(d.Deletion), map[string]bool{}
 		for _, r := range slices.Backward(p.latest.rulesSince(p.state.lastOfAll())) {
-			for i := 0; i < len(chosen) && r.Alerting && !seen[r.key] && !p.latest.growsWithRows(r); i++ {
-				if g := p.gapOf(r, d, chosen[i], oldest); g.From <= g.To {
+			if r.Alerting && !seen[r.key] && !p.latest.growsWithRows(r) {
+				if g := p.gapOf(r, d, chosen, oldest); g.From <= g.To {
 					gaps[r.key] = with(gaps[r.key], g)
 				}
 			}
@@ -110,26 +108,16 @@ func (p *pass) noteDeletions(deletions []catalog.Deletion) {
 	p.state.Gaps = gaps
 }
 
-// gapOf returns the gap that one selector of a deletion leaves a rule after some row time. It ends before it begins if there is none.
-func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []*regex.Matcher, oldest int64) gap {
+// gapOf returns the gap that a deletion leaves a rule after some row time. It ends before it begins if there is none.
+func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []choice, oldest int64) gap {
 	plan := p.latest.planFor(r, oldest)
 	remakes := len(plan.order) > 1 || r.readsItself()
 	for _, a := range p.latest.ancestors(r.key) {
 		plan.visit(a.group, a.rule.key, oldest, 0)
 	}
 	start, end := d.Millis()
-	g := gap{From: max(start, oldest), Cause: time.Unix(d.Since+1, 0).UnixMilli(), Only: map[string]uint64{}}
-	for _, m := range chosen {
-		if m.Type == labels.MatchEqual && m.Name != model.MetricNameLabel && m.Name != model.AlertNameLabel {
-			g.Only[m.Name] = xxh3.HashString(m.Value)
-		}
-	}
-	reads := plan.visits > maxTracks
-	for _, text := range plan.rules() {
-		reads = reads || text.mayReadChosen(d.Kind, chosen)
-		maps.DeleteFunc(g.Only, func(name string, _ uint64) bool { return !text.passesOn(name) })
-	}
-	if !reads {
+	g := gap{From: max(start, oldest), Cause: time.Unix(d.Since+1, 0).UnixMilli(), First: d.ID, Last: d.ID}
+	if !slices.ContainsFunc(chosen, plan.mayRead) {
 		return g
 	}
 	// What is evaluated from now on lacks the rows too, but for those that are in stored results.
@@ -142,25 +130,101 @@ func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []*regex.Matcher, oldes
 	return g
 }
 
-// chosenBy returns the matchers of each of a deletion's selectors. With none, one chooses all.
-func chosenBy(d signal.Deletion) [][]*regex.Matcher {
-	chosen := make([][]*regex.Matcher, max(len(d.Selectors), 1))
+// choice is one selector of a deletion. With no matchers it may choose any row of its signal.
+type choice struct {
+	kind     signal.Kind
+	from, to int64
+	matchers []*regex.Matcher
+	// whole says that it has all the rows of that time which pass them.
+	whole bool
+}
+
+func chosenBy(d signal.Deletion) []choice {
+	from, to := d.Millis()
+	chosen := slices.Repeat([]choice{{kind: d.Kind, from: from, to: to, whole: d.Kind == signal.WholeTenant}}, max(len(d.Selectors), 1))
 	grown := growth{room: selectorBytes / keptPart}
 	for i, text := range d.Selectors {
+		c := &chosen[i]
 		if d.Kind == signal.Logs {
-			if expr, err := logql.ParseWithin(text, grown.regexps()); err == nil {
-				chosen[i] = slices.Concat(streamsOf(expr)...)
+			expr, _ := logql.ParseWithin(text, grown.regexps()) // it may be too large
+			if q, ok := expr.(*syntax.LogQuery); ok {
+				c.matchers, c.whole = q.Matchers, len(q.Stages) == 0
 			}
 		} else if query.CheckText(grown.regexps(), text) == nil {
 			matchers, _ := query.Parser.ParseMetricSelector(text) // it was parsed when it was made
 			for _, given := range matchers {
 				if m, err := regex.From(given); err == nil {
-					chosen[i] = append(chosen[i], m)
+					c.matchers = append(c.matchers, m)
 				}
 			}
+			c.whole = len(c.matchers) == len(matchers)
 		}
 	}
 	return chosen
+}
+
+func (p *plan) mayRead(c choice) bool {
+	return p.visits > maxTracks || slices.ContainsFunc(p.rules(), func(r *Rule) bool { return r.mayReadChosen(c.kind, c.matchers) })
+}
+
+// bearingOf returns a function that says what a gap has to do with an alert of a plan's rule, at some row time.
+func (l *deletionLog) bearingOf(g gap, p *plan) func(labels.Labels, int64) bearing {
+	own := p.order[len(p.order)-1]
+	deletions := l.between(own.group.Tenant, edition{Unseen: g.First}, edition{Unseen: math.MaxUint64})
+	var chosen []choice
+	for _, d := range deletions {
+		if g.First != 0 && (d.ID <= g.Last || d.Since == 0) { // one that the node has missed may be any of them
+			chosen = append(chosen, slices.DeleteFunc(chosenBy(d.Deletion), func(c choice) bool { return !p.mayRead(c) })...)
+		}
+	}
+	rules := p.rules()
+	mayFall := len(p.order) > 1 || slices.ContainsFunc(rules, func(r *Rule) bool { return !r.risesWithSamples(false) })
+	return func(set labels.Labels, at int64) (most bearing) {
+		if g.First == 0 {
+			return isAboutIt
+		}
+		for _, c := range chosen {
+			if how := c.bearingOn(rules, set, at); how == isAboutIt || mayFall {
+				most = max(most, how)
+			}
+		}
+		return most
+	}
+}
+
+// bearingOn judges by an alert's labels, and by the selectors of the rules that it comes from.
+func (c choice) bearingOn(rules []*Rule, set labels.Labels, at int64) bearing {
+	how := mayBeDue
+	if c.whole && c.from <= at && at-defaultInterval.Milliseconds() <= c.to { // the next sample may take that long
+		how = isAboutIt
+	}
+	for _, m := range c.matchers {
+		value := set.Get(m.Name)
+		tells := !slices.ContainsFunc(rules, func(r *Rule) bool { return !r.passesOn(m.Name, value == "") })
+		if tells && !m.MayMatch(value) {
+			return unrelated
+		}
+		if !tells && !slices.ContainsFunc(rules, func(r *Rule) bool { return r.demands(m) }) {
+			how = mayBeDue
+		}
+	}
+	return how
+}
+
+// demands reports whether one of the rule's selectors chooses only what passes a matcher.
+func (r *Rule) demands(m *regex.Matcher) bool {
+	return slices.ContainsFunc(slices.Concat(r.matchers()...), func(own *regex.Matcher) bool {
+		return own.Name == m.Name && (own.Type == m.Type && own.Value == m.Value || own.Type == labels.MatchEqual && m.MayMatch(own.Value))
+	})
+}
+
+// matchers returns those that are kept of each of the rule's selectors.
+func (r *Rule) matchers() [][]*regex.Matcher {
+	all := streamsOf(r.logs)
+	for _, s := range r.reads {
+		all = append(all, slices.Concat(s.names, s.others))
+	}
+	return all
 }
 
 // streamsOf returns the matchers of each selector in LogQL.
@@ -182,19 +246,11 @@ func streamsOf(expr syntax.Expr) [][]*regex.Matcher {
 
 // mayReadChosen reports whether the rule's expression or labels may read the rows of a signal that pass some matchers.
 func (r *Rule) mayReadChosen(kind signal.Kind, chosen []*regex.Matcher) bool {
-	var selectors [][]*regex.Matcher
-	if kind != signal.Metrics {
-		selectors = streamsOf(r.logs)
+	if kind != signal.Logs && mayQuery(r.Labels) {
+		return true
 	}
-	if kind != signal.Logs {
-		for _, s := range r.reads {
-			selectors = append(selectors, slices.Concat(s.names, s.others))
-		}
-		if mayQuery(r.Labels) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(selectors, func(own []*regex.Matcher) bool { return !rulesOut(own, chosen) && !rulesOut(chosen, own) })
+	ofSignal := kind == signal.WholeTenant || (kind == signal.Logs) == (r.logs != nil)
+	return ofSignal && slices.ContainsFunc(r.matchers(), func(own []*regex.Matcher) bool { return !rulesOut(own, chosen) && !rulesOut(chosen, own) })
 }
 
 // rulesOut reports whether some matchers demand a value that others refuse.
@@ -207,8 +263,17 @@ func rulesOut(matchers, others []*regex.Matcher) bool {
 // acrossSeries are the words with which a series can bear on results that have other values for its labels.
 var acrossSeries = []string{"on", "ignoring", "label_replace", "label_join", "count_values", "scalar", "info", "topk", "bottomk", "limitk"}
 
-// passesOn reports whether those of the rule's results that have a label come only from series with the same value for it.
-func (r *Rule) passesOn(label string) bool {
+// dropsLabels are those with which a result can lack a label of the series that it comes from.
+var dropsLabels = []string{
+	"sum", "avg", "min", "max", "count", "group", "stddev", "stdvar", "quantile", "absent", "absent_over_time", "vector",
+	"histogram_quantile", "histogram_quantiles", "histogram_fraction",
+}
+
+// passesOn reports whether the rule's results that have a label, or else those that lack it, come only from series with the same value for it.
+func (r *Rule) passesOn(label string, lacking bool) bool {
 	_, sets := r.Labels[label]
-	return r.logs == nil && !sets && !mayQuery(r.Labels) && !calls(r.Expr, acrossSeries)
+	if sets || label == model.MetricNameLabel || label == model.AlertNameLabel || label == stateLabel {
+		return false
+	}
+	return r.logs == nil && !mayQuery(r.Labels) && !calls(r.Expr, acrossSeries) && (!lacking || !calls(r.Expr, dropsLabels))
 }

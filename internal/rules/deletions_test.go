@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
@@ -92,5 +93,27 @@ func TestADeletionFiresNoAlertForATimeThatHasPassed(t *testing.T) {
 				assert.Empty(r.t, r.story())
 			})
 		})
+	}
+}
+
+func TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind(t *testing.T) {
+	for _, selector := range []string{`{oven=~"test.*"}`, `heat{oven!="1"}`, `{user="nobody"}`} {
+		for expr, inDoubt := range map[string]bool{"heat > 5": false, "sum(max_over_time(heat[10s])) > 5": false, "avg(heat) > 5": true} {
+			t.Run(selector+expr, func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, withOffset(200, "{alert: Hot, expr: '"+expr+"'}"))
+					r.heat("1", plus(t0, 15), plus(t0, 35))
+					change := r.startDeleting()
+					until(t0, 101)
+					change(func(ds *catalog.Deletions) {
+						ds.Add(deletionOf(signal.Metrics, selector, math.MinInt64, math.MaxInt64))
+					})
+					until(t0, 400)
+					doubts := doubtsOf(r.take())
+					require.Len(r.t, doubts, 1)
+					assert.Equal(r.t, inDoubt, doubts[0] != "")
+				})
+			})
+		}
 	}
 }

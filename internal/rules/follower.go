@@ -134,7 +134,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	for _, result := range r.state.Rules {
 		took += time.Duration(result.Micros) * time.Microsecond
 	}
-	unsure := r.unsureAfter() != 0
+	unsure := r.respite().After != 0
 	rules := slices.DeleteFunc(slices.Clone(g.Rules), func(rule *Rule) bool {
 		if unsure && rule.Alerting && !g.isProvedByRows(rule) { // only some senders may have retried
 			return true
@@ -147,7 +147,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	}
 	r.following.busy = true
 	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
-	f.records, f.others = r.records(), map[*Group]contents{g: r.contents}
+	f.deletions, f.records, f.others = &r.deletions, r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
 		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}}
 		r.lookAtAll(ctx, f, rules, t)

@@ -1,11 +1,9 @@
 package rules
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/zeebo/xxh3"
 )
 
 // maxGaps bounds those of one rule in a state. More are taken together.
@@ -17,18 +15,19 @@ type gap struct {
 	To   int64 `json:"to"`
 	// Cause is when that came about. Later times are first evaluated as any others.
 	Cause int64 `json:"cause,omitempty"`
-	// Only has the hashes of some labels' values. An alert with another value for one of them is not concerned.
-	Only map[string]uint64 `json:"only,omitempty"`
+	// First and Last bound the ids of the deletions that have made it, if any have.
+	First uint64 `json:"first,omitempty"`
+	Last  uint64 `json:"last,omitempty"`
 }
 
-func (g gap) concerns(set labels.Labels) bool {
-	for name, hash := range g.Only {
-		if text := set.Get(name); text != "" && xxh3.HashString(text) != hash {
-			return false
-		}
-	}
-	return true
-}
+// bearing is what a gap has to do with an alert.
+type bearing int
+
+const (
+	unrelated bearing = iota
+	mayBeDue
+	isAboutIt
+)
 
 // with returns some gaps and one more.
 func with(gaps []gap, g gap) []gap {
@@ -36,39 +35,43 @@ func with(gaps []gap, g gap) []gap {
 		return append(slices.Clip(gaps), g)
 	}
 	last := gaps[len(gaps)-1]
-	both := gap{From: min(g.From, last.From), To: max(g.To, last.To), Cause: max(g.Cause, last.Cause), Only: maps.Clone(g.Only)}
-	maps.DeleteFunc(both.Only, func(name string, hash uint64) bool { return last.Only[name] != hash })
+	both := gap{From: min(g.From, last.From), To: max(g.To, last.To), Cause: max(g.Cause, last.Cause), First: min(g.First, last.First), Last: max(g.Last, last.Last)}
 	return append(slices.Clone(gaps[:len(gaps)-1]), both)
 }
 
-// outside returns the parts of some findings that are in none of some gaps.
-func outside(found []finding, gaps []gap) []finding {
-	for _, g := range gaps {
-		var parts []finding
-		for _, f := range found {
-			if f.to <= g.From || f.from > g.To || !g.concerns(f.alert.Labels) {
-				parts = append(parts, f)
-				continue
-			}
-			before, after := f, f
-			before.to, after.from = g.From, g.To+1
-			parts = append(parts, before, after)
+// outside returns the parts of some findings that the gap cannot have caused.
+func (g gap) outside(found []finding, bears func(labels.Labels, int64) bearing) (parts []finding) {
+	for _, f := range found {
+		if f.to <= g.From || f.from > g.To || bears(f.alert.Labels, max(f.from, g.From)) == unrelated {
+			parts = append(parts, f)
+			continue
 		}
-		found = slices.DeleteFunc(parts, func(f finding) bool { return f.length() <= 0 })
+		before, after := f, f
+		before.to, after.from = g.From, g.To+1
+		parts = append(parts, before, after)
 	}
-	return found
+	return slices.DeleteFunc(parts, func(f finding) bool { return f.length() <= 0 })
 }
 
-// withoutGaps takes from what an evaluation has found the alerts that would begin in a gap.
+// withoutGaps takes from what a first evaluation has found the new alerts that are about deleted rows. Those that only may be are marked, since nothing else would send them.
 func (p *pass) withoutGaps(r *Rule, result *Result, found []Alert, at int64) []Alert {
-	all := len(found)
 	for _, g := range p.state.Gaps[r.key] {
-		if g.From <= at && at <= min(g.To, g.Cause) {
-			found = slices.DeleteFunc(found, func(a Alert) bool { return g.concerns(a.Labels) && !hasAlert(result.Alerts, a) })
+		if at < g.From || at > min(g.To, g.Cause) || !slices.ContainsFunc(found, func(a Alert) bool { return !hasAlert(result.Alerts, a) }) {
+			continue
 		}
-	}
-	if len(found) < all {
-		p.missed++
+		bears, kept := p.deletions.bearingOf(g, p.latest.planFor(r, at)), found[:0]
+		for _, a := range found {
+			switch how := bears(a.Labels, at); {
+			case how == unrelated || hasAlert(result.Alerts, a):
+			case how == mayBeDue:
+				a.Doubt = doubtDeleted
+			default:
+				p.missed++
+				continue
+			}
+			kept = append(kept, a)
+		}
+		found = kept
 	}
 	return found
 }

@@ -33,7 +33,13 @@ type precedent struct{ arrived, row int64 }
 
 // linkMoves tells groups which of their rules have moved away, and which have come from where. It returns the bridges that they need.
 func linkMoves(groups []*Group) (bridges []*Group) {
-	pairs, bridges := bridged(findHeirs(groups))
+	pairs := findHeirs(groups)
+	for _, pair := range pairs {
+		if to := pair[1]; pair[0].arrived == to.group.newcomers[to.rule.key].loaded { // it goes on from where it was
+			delete(to.group.newcomers, to.rule.key)
+		}
+	}
+	pairs, bridges = bridged(pairs)
 	for _, pair := range pairs {
 		if pair[0].arrived <= pair[0].text.until {
 			pair[0].addSeamFor(pair[1])
@@ -180,9 +186,12 @@ func possibleHeirs(groups []*Group, gone []placement) map[likeness][]placement {
 	return heirs
 }
 
-// lastRow returns the row time that the group had reached when the rule left. If it was paused then, that is from an earlier text.
+// lastRow returns the row time that the rule had reached when it left. If the group was paused then, that may be from an earlier text.
 func (w placement) lastRow() (last int64) {
-	for _, text := range w.group.past {
+	for i, text := range w.group.past {
+		if n, isNew := w.group.newcomers[w.rule.key]; isNew && i == n.place {
+			last = n.from
+		}
 		last = max(last, text.lastRow())
 		if text == w.text {
 			break

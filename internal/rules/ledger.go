@@ -28,6 +28,7 @@ const (
 	doubtAnnotation = "pail_doubt"
 	doubtLonger     = "late rows have made this alert longer, and it may have paged already"
 	doubtRepaired   = "a repair has given up rows, and this alert may be due to that alone"
+	doubtDeleted    = "rows of that time have been deleted, and this alert may be due to that alone"
 	doubtLost       = "its group has no record of that time, and this alert may have paged already"
 	doubtCutOff     = "its node cannot read the bucket, and another may have resolved this alert"
 	doubtForgotten  = "Alertmanager does not say whether it has restarted, and this alert may have paged already"

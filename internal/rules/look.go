@@ -209,6 +209,7 @@ type follower struct {
 	retention     time.Duration
 	alertmanagers []*Alertmanager // are only asked how long their routes wait
 	memory        *passMemory
+	deletions     *deletionLog
 	records       records
 	others        map[*Group]contents // the records that it has read
 }
@@ -342,7 +343,9 @@ func (f follower) dueToLateRows(ctx context.Context, s stint, run *rerun, found 
 	if err != nil {
 		return nil, err
 	}
-	found = outside(found, slices.Concat(s.gaps, plan.gaps, upgrade))
+	for _, g := range slices.Concat(s.gaps, plan.gaps, upgrade) {
+		found = g.outside(found, f.deletions.bearingOf(g, plan))
+	}
 	if err := f.findInAlerts(ctx, s, found, since); err != nil {
 		return nil, err
 	}

@@ -133,19 +133,17 @@ type answerOf struct {
 	row  int64
 }
 
-func (s share) settle(ctx context.Context, at int64) (err error) {
-	i := slices.IndexFunc(s.present, func(w placement) bool { return w.id() == s.id })
+func (s share) settle(ctx context.Context, at int64) error {
+	self := s.find(s.id)
 	for _, c := range s.earlier {
-		var own map[uint64]bool
-		if i >= 0 {
-			if own, err = s.gives(ctx, s.present[i].rule, c.lastRow()); err != nil {
-				return err
-			}
+		own, err := s.gives(ctx, self.rule, c.lastRow())
+		if err != nil {
+			return err
 		}
 		if c.keeper.id() == s.id {
 			err = s.letGo(ctx, c, own, at)
 		} else {
-			err = s.take(ctx, c, own)
+			err = s.take(ctx, c, self, own)
 		}
 		if err != nil {
 			return err
@@ -154,10 +152,38 @@ func (s share) settle(ctx context.Context, at int64) (err error) {
 	return nil
 }
 
+// find returns one of the present namesakes, or a placement without a rule.
+func (d *division) find(id trackID) (w placement) {
+	if i := slices.IndexFunc(d.present, func(w placement) bool { return w.id() == id }); i >= 0 {
+		w = d.present[i]
+	}
+	return w
+}
+
+// dueTo returns what a namesake gets of an earlier rule's estate, given what it and the keeper give.
+// One whose expression the edit has left alone has timers of its own. It only keeps an alert firing that has served its for.
+func (d *division) dueTo(w placement, c cession, e estate, own, kept map[uint64]bool) estate {
+	e = e.only(func(set labels.Labels) bool { return own[set.Hash()] && !kept[set.Hash()] })
+	loaded, _ := w.beginning(d.edit)
+	isRewritten := loaded == d.edit
+	for _, c := range d.earlier {
+		if c.keeper.id() == w.id() {
+			if isRewritten = c.rule.Expr != w.rule.Expr; !isRewritten {
+				break
+			}
+		}
+	}
+	e.alerts = slices.DeleteFunc(e.alerts, func(a Alert) bool {
+		served := a.FiredAt != 0 && (w.rule.For <= c.rule.For || d.edit-a.ActiveAt >= w.rule.For.Milliseconds())
+		return !isRewritten && !served
+	})
+	return e
+}
+
 // gives returns the hashes of the labels of the alerts or series that a rule gives for a row time. One that fails for its rows gives none.
 func (s share) gives(ctx context.Context, r *Rule, row int64) (map[uint64]bool, error) {
 	hashes, known := s.answers[answerOf{r, row}]
-	if known || r.broken != nil {
+	if known || r == nil || r.broken != nil {
 		return hashes, nil
 	}
 	found, err := s.store.evaluate(ctx, s.group.Tenant, r, time.UnixMilli(row), s.results)
@@ -180,7 +206,7 @@ func (s share) gives(ctx context.Context, r *Rule, row int64) (map[uint64]bool, 
 }
 
 // take gives the rule what an earlier one had of its own.
-func (s share) take(ctx context.Context, c cession, own map[uint64]bool) error {
+func (s share) take(ctx context.Context, c cession, self placement, own map[uint64]bool) error {
 	has := s.result.estate(move{}).among(own)
 	if len(has.series)+len(has.alerts) == len(own) && !slices.ContainsFunc(has.alerts, func(a Alert) bool { return a.FiredAt == 0 }) {
 		return nil
@@ -189,9 +215,13 @@ func (s share) take(ctx context.Context, c cession, own map[uint64]bool) error {
 	if err != nil {
 		return err
 	}
+	kept, err := s.gives(ctx, s.find(c.keeper.id()).rule, c.lastRow())
+	if err != nil {
+		return err
+	}
 	for _, e := range append(slices.Clip(theirs.estates), theirs.state.Rules[c.rule.key].estate(c.move())) {
 		if e.move == c.move() && !e.taken {
-			s.takeEstate(s.id.rule, s.result, e.among(own))
+			s.takeEstate(s.id.rule, s.result, s.dueTo(self, c, e, own, kept))
 		}
 	}
 	return nil
@@ -209,7 +239,7 @@ func (s share) letGo(ctx context.Context, c cession, own map[uint64]bool, at int
 		if err != nil {
 			return err
 		}
-		s.cede(func(set labels.Labels) bool { return theirs[set.Hash()] && !own[set.Hash()] }, at)
+		s.cede(s.dueTo(w, c, result.estate(move{s.id.group, s.id.rule, s.edit}), theirs, own), at)
 	}
 	for i, a := range result.Alerts {
 		result.Alerts[i].Removed = !own[a.Labels.Hash()]
@@ -220,9 +250,7 @@ func (s share) letGo(ctx context.Context, c cession, own map[uint64]bool, at int
 	return nil
 }
 
-func (s share) cede(isTheirs func(labels.Labels) bool, at int64) {
-	result := s.result
-	left := result.estate(move{s.id.group, s.id.rule, s.edit}).only(isTheirs)
+func (s share) cede(left estate, at int64) {
 	if len(left.series)+len(left.alerts) == 0 {
 		return
 	}
@@ -236,8 +264,12 @@ func (s share) cede(isTheirs func(labels.Labels) bool, at int64) {
 			s.enter(span{labels: labels.StableHash(a.Labels), from: a.Row, to: at, told: at, shown: at - a.Row})
 		}
 	}
-	result.series = slices.DeleteFunc(slices.Clone(result.series), isTheirs)
-	result.Alerts = slices.DeleteFunc(slices.Clone(result.Alerts), func(a Alert) bool { return isTheirs(a.Labels) })
+	result, gone := s.result, labelsOf(left.alerts)
+	for _, set := range left.series {
+		gone[set.Hash()] = true
+	}
+	result.series = slices.DeleteFunc(slices.Clone(result.series), func(set labels.Labels) bool { return gone[set.Hash()] })
+	result.Alerts = slices.DeleteFunc(slices.Clone(result.Alerts), func(a Alert) bool { return gone[a.Labels.Hash()] })
 }
 
 // only returns an estate with those of its series and live alerts whose labels pass a test.

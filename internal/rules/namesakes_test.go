@@ -129,3 +129,31 @@ func TestARestartRevivesNoAlertThatHasLeftASlowGroup(t *testing.T) {
 		assert.Equal(r.t, []string{"A true", "A false"}, slices.Compact(r.story()))
 	})
 }
+
+// The oven is warm all along, and hot for too short a time.
+func TestANamesakeThatAnEditLeavesAloneKeepsItsOwnTimer(t *testing.T) {
+	const hotRules = "{alert: Early, for: 1m, expr: heat > 90}, {alert: Cut, for: 1h, expr: heat > 90}"
+	const warmRules = "{alert: Early, for: 1h, expr: heat > %[1]d}, {alert: Cut, expr: heat > %[1]d}, "
+	for name, c := range map[string]struct {
+		group string
+		want  []string
+	}{
+		"rewritten": {groupWith("g", 10, 0, fmt.Sprintf(warmRules, 55)+hotRules), []string{"Cut true"}},
+		"renamed":   {groupWith("h", 10, 0, fmt.Sprintf(warmRules, 50)+hotRules), []string{"Cut true"}},
+		"removed":   {groupWith("g", 10, 0, hotRules), []string{"Cut true", "Cut false"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, ruleFile(groupWith("g", 10, 0, fmt.Sprintf(warmRules, 50)+hotRules)))
+				for second, heat := range map[int]float64{0: 70, 105: 95, 145: 70} {
+					r.write(plus(t0, second), heat, "heat")
+				}
+				r.start()
+				until(t0, 115)
+				r.edit(ruleFile(c.group))
+				until(t0, 300)
+				assert.Equal(r.t, c.want, slices.Compact(r.story()))
+			})
+		})
+	}
+}

@@ -10,7 +10,7 @@ type newcomer struct {
 	loaded, from, reached int64
 }
 
-// findNewcomers must follow linkMoves, since a rule that has moved goes on from where it was.
+// findNewcomers also finds the rules that have moved in, which linkMoves takes out again.
 func (g *Group) findNewcomers() {
 	texts, reached := g.textsSince(0), int64(0)
 	for i, before := range g.past {
@@ -24,11 +24,11 @@ func (g *Group) findNewcomers() {
 		for _, earlier := range texts[g.placeOf(from+1) : i+1] {
 			for _, r := range earlier.Rules {
 				keys[r.key] = true
-				replaced[r.Name] = replaced[r.Name] || text.rule(r.key) == nil
+				replaced[r.Name] = replaced[r.Name] || text.rule(r.key) == nil || text.rule(r.key).Expr != r.Expr
 			}
 		}
 		for _, r := range text.Rules {
-			if keys[r.key] || replaced[r.Name] || g.writtenElsewhere(r.key, text) != 0 {
+			if keys[r.key] || replaced[r.Name] {
 				continue
 			}
 			if g.newcomers == nil {
@@ -90,6 +90,9 @@ func (p *pass) admitNewcomers() {
 			p.state.Rules[key] = Result{Owed: first}
 			p.state.Admitted = max(p.state.Admitted, n.loaded)
 			p.changed = true
+		} else if result := p.state.Rules[key]; result.Last != 0 && g.hadPassed(key, result.Owed) { // an edit may have added a row time
+			result.Owed = min(result.Owed, g.nextOf(key, result.Last))
+			p.state.Rules[key] = result
 		}
 	}
 }

@@ -74,6 +74,9 @@ func (r *runner) noteRestored(g *Group) {
 	due := time.Now().Add(r.untilDue(g))
 	wasOverdue := !g.deleted && r.started.Sub(due) >= minOutage
 	o, stamp := &r.outage, time.UnixMilli(r.state.Stamp)
+	if left := r.state.Respite.Until - r.state.Stamp; left > 0 { // senders may not have had that time
+		r.state.Respite.Until = time.Now().UnixMilli() + min(left, r.RetryWait.Milliseconds())
+	}
 	if wasOverdue || r.state.Stamp != 0 && stamp.Before(r.started) && !r.hasIngester(r.Node) {
 		r.noteTrouble(stamp, false)
 	}
@@ -92,41 +95,57 @@ func (r *Ruler) hasIngester(but commit.NodeID) bool {
 	return slices.ContainsFunc(r.Members.Roster().Members, func(m catalog.Member) bool { return m.Ingest && m.Node != but })
 }
 
-// unsureAfter returns the row time after which an outage may be holding rows up, or 0.
-func (r *Ruler) unsureAfter() int64 {
-	o := &r.outage
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if !time.Now().Before(o.deadline(r.RetryWait)) {
-		return 0
-	}
-	return max(o.from.UnixMilli(), 1)
+// respite says that the rows after some row time may be on their way until some time.
+type respite struct {
+	After int64 `json:"after"`
+	Until int64 `json:"until"`
 }
 
-func (p *pass) isUnsure(at int64) bool { return p.unsureAfter != 0 && at > p.unsureAfter }
+// respite returns what is left of the node's and of the group's own, which is zero if both are over.
+func (r *runner) respite() (left respite) {
+	o, now := &r.outage, time.Now()
+	if r.state.Respite.Until > now.UnixMilli() {
+		left = r.state.Respite
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if deadline := o.deadline(r.RetryWait); now.Before(deadline) {
+		left = respite{earlier(left.After, max(o.from.UnixMilli(), 1)), max(left.Until, deadline.UnixMilli())}
+	}
+	return left
+}
 
-// despiteOutage returns what an alerting rule may go on with while rows are held up, or errOutage if it must wait for them.
-// An alert that stored rows prove does not wait. Those that it no longer finds then fire until the next evaluation.
-func (p *pass) despiteOutage(r *Rule, before, found []Alert) ([]Alert, error) {
-	firing := slices.DeleteFunc(slices.Clone(before), func(a Alert) bool { return a.FiredAt == 0 })
-	isFound := func(a Alert) bool { return hasAlert(found, a) }
-	hasNews := slices.ContainsFunc(found, func(a Alert) bool { return !hasAlert(firing, a) })
-	switch {
-	case hasNews && p.latest.isProvedByRows(r):
-		return slices.SortedFunc(slices.Values(append(slices.DeleteFunc(firing, isFound), found...)), byLabels), nil
-	case hasNews || len(found) < len(before):
+func (p *pass) isUnsure(at int64) bool {
+	return p.state.Respite.After != 0 && at > p.state.Respite.After
+}
+
+// advanceUnsure is advance while an outage may be holding rows up. It returns errOutage if the rule must wait for them.
+// An alert that stored rows prove does not wait. Those that are no longer found then stay as they are until the next evaluation.
+func (p *pass) advanceUnsure(r *Rule, result *Result, found []Alert, at int64) ([]Alert, error) {
+	var missing []Alert
+	for _, a := range result.Alerts {
+		if !hasAlert(found, a) {
+			missing = append(missing, a.shifted(p.group.offset()-result.Offset))
+		}
+	}
+	active, _ := p.advance(r, result, found, at)
+	active = slices.DeleteFunc(active, func(a Alert) bool { return !hasAlert(found, a) })
+	fires := slices.ContainsFunc(active, func(a Alert) bool { return a.Row == at })
+	pends := slices.ContainsFunc(active, func(a Alert) bool { return a.FiredAt == 0 })
+	if len(missing) > 0 && !fires || (fires || pends) && !p.latest.isProvedByRows(r) {
 		return nil, errOutage
 	}
-	return found, nil
+	return slices.SortedFunc(slices.Values(append(active, missing...)), byLabels), nil
 }
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.
 func (g *Group) isProvedByRows(r *Rule) bool {
-	if g.firesOnlyForRows(r) {
-		return true
-	}
+	return g.firesOnlyForRows(r) || r.risesWithSamples(r.For == 0)
+}
+
+func (r *Rule) risesWithSamples(once bool) bool {
 	expr, err := query.Parser.ParseExpr(r.Expr)
-	return err == nil && r.logs == nil && r.hasFixedLabels() && risesWithSamples(expr, r.For == 0)
+	return err == nil && r.logs == nil && r.hasFixedLabels() && risesWithSamples(expr, once)
 }
 
 // risesWithSamples reports whether later samples do not lower an answer by much. A lone selector counts only if

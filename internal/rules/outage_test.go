@@ -75,3 +75,30 @@ func TestAStoreThatStaysSlowHoldsNoAlertUpForGood(t *testing.T) {
 		assert.Contains(r.t, r.story(), "Gone true")
 	})
 }
+
+// The store is down from 101 s to 191 s, and restarts again at 201 s. One sender has retried by then, and the other does at 221 s.
+func TestTheWaitForSendersOutlastsARestartAndKeepsTheirTimers(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Busy, for: 1h, expr: 'rate(orders[20s]) > 0'", `alert: Gone, expr: 'absent_over_time(orders{by="slow"}[20s])'`)
+		send := func(by string, from, to int) {
+			for s := from; s < to; s += 2 {
+				r.write(plus(t0, s), float64(s), "orders", "by", by)
+			}
+		}
+		send("quick", -30, 400)
+		send("slow", -30, 101)
+		kill := r.startWaitingForSenders(faulty{})
+		until(t0, 101)
+		kill()
+		until(t0, 191)
+		kill = r.startWaitingForSenders(faulty{})
+		until(t0, 201)
+		kill()
+		r.startWaitingForSenders(faulty{})
+		until(t0, 221)
+		send("slow", 102, 400)
+		until(t0, 300)
+		assert.Empty(r.t, r.story())
+		assert.Equal(r.t, []float64{float64(t0.Unix()), float64(t0.Unix())}, r.values("ALERTS_FOR_STATE"))
+	})
+}

@@ -61,8 +61,7 @@ type pass struct {
 	paces     map[string]*pace // the runner's, by rule
 	// until is the time up to which evaluations are due, by the clock's time dueBy. now is the clock's when the pass began.
 	until, dueBy, now int64
-	// unsureAfter, unless it is 0, is the row time after which an outage may be holding rows up.
-	unsureAfter int64
+	deletions         *deletionLog
 	// ahead has, by rule, the answers read for some of those evaluations.
 	ahead map[string]*stretch
 	reach map[string]int64 // the runner's

@@ -217,6 +217,7 @@ func (s *Shelf) givePast(groups []*Group) {
 		}
 		g.past = withSkipped(past[first:], g)
 		g.addOwnSeams()
+		g.findNewcomers()
 	}
 }
 

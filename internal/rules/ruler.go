@@ -243,7 +243,6 @@ func (r *Ruler) load(tenant string, shelf *Shelf, before *loadedShelf) *loadedSh
 	loaded := &loadedShelf{from: shelf, groups: shelf.ownGroups(), freshness: new(freshness)}
 	loaded.groups = append(loaded.groups, linkMoves(loaded.groups)...)
 	for _, g := range loaded.groups {
-		g.findNewcomers()
 		g.local = &local{shelf: loaded.freshness, external: &r.External}
 		g.local.progress.Store(new(progress))
 	}

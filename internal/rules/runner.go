@@ -358,7 +358,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 	r.keepPacesFor(g, rules)
 	p := &pass{
 		store: r.store, records: r.records(), throttle: r.Throttle, latest: g, group: g, rooms: r.rooms, memory: memory,
-		before: progressOf(r.state), until: until, dueBy: dueBy, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
+		deletions: &r.deletions, before: progressOf(r.state), until: until, dueBy: dueBy, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
 		ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers, paces: r.paces,
 		made: map[string]int{}, stuck: map[string]bool{}, ended: map[episode]bool{},
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
@@ -376,7 +376,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 		p.noteDeletions(r.deletions.between(g.Tenant, p.state.Edition, edition))
 		p.noteEdition(edition)
 	}
-	p.unsureAfter = r.unsureAfter()
+	p.state.Respite = r.respite()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil

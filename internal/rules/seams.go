@@ -10,7 +10,7 @@ import (
 const endWithin = followWithin + pollEvery
 
 // seam is a row time that an edit adds to a group's own. Removed rules end at it, as at any other.
-// Of the rest, only those are evaluated whose next evaluation would otherwise be over an interval after their last.
+// Of the rest, only those are evaluated that replace them, or whose next evaluation would otherwise be over an interval after their last.
 type seam struct {
 	row  int64
 	keys map[string]bool
@@ -54,11 +54,31 @@ func (g *Group) addOwnSeams() {
 		if last := g.textAt(reached); !last.deleted && !next.deleted && next.tickBy(reached) > last.tickBy(reached) {
 			g.addSeam(reached, last.Rules...)
 		}
-		isRemoved := func(r *Rule) bool { return next.rule(r.key) == nil }
-		if row := reached + endWithin.Milliseconds(); g.textAt(row).Interval > endWithin && slices.ContainsFunc(text.Rules, isRemoved) {
-			g.addSeam(row)
+		removed := slices.DeleteFunc(slices.Clone(text.Rules), func(r *Rule) bool { return next.rule(r.key) != nil })
+		if row := reached + endWithin.Milliseconds(); g.textAt(row).Interval > endWithin && len(removed) > 0 {
+			g.addSeam(row, g.textAt(row).replacing(removed, text)...)
 		}
 	}
+}
+
+// replacing returns the rules that have changed since an earlier text, and have the name or the expression of one that was removed from it.
+// They begin when that ends, and so need the rules before them that they read.
+func (g *Group) replacing(removed []*Rule, earlier *Group) (rules []*Rule) {
+	names, exprs, read := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	for _, r := range removed {
+		names[r.Name], exprs[r.Expr] = true, true
+	}
+	for _, r := range slices.Backward(g.Rules) {
+		old := earlier.rule(r.key)
+		if (old == nil || old.Expr != r.Expr) && (names[r.Name] || exprs[r.Expr]) || read[""] || slices.ContainsFunc(r.writes(), func(name string) bool { return read[name] }) {
+			rules = append(rules, r)
+			for _, s := range r.reads {
+				name, _ := s.spelledName() // with none, it may read any
+				read[name] = true
+			}
+		}
+	}
+	return rules
 }
 
 // addSeamFor has a rule evaluated once more where it was, if the one that goes on for it would leave some rows between them.
@@ -68,7 +88,7 @@ func (w placement) addSeamFor(to placement) {
 	if to.text.began() >= w.text.until {
 		resumes = max(resumes, reached)
 	}
-	if to.text.tickBy(resumes) > w.group.textAt(reached).tickBy(reached) {
+	if to.text.tickBy(resumes) > w.group.textFor(w.rule.key, reached).tickBy(reached) {
 		w.group.addSeam(reached, w.rule)
 	}
 }

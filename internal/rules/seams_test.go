@@ -137,3 +137,46 @@ func TestAnotherOffsetInThePauseDoesNotEndANewRule(t *testing.T) {
 		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }
+
+func TestARuleThatGetsALabelLeavesNoHoleInItsMetric(t *testing.T) {
+	file := func(labels string) string {
+		return ruleFile(groupWith("g", 60, 0, "{record: a, expr: vector(1), labels: {"+labels+"}}"), groupWith("h", 2, 0, "{alert: Gone, expr: absent(a) and on() armed}"))
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, file(""))
+		r.write(plus(t0, 1), 1, "armed")
+		r.start()
+		until(t0, 5)
+		r.edit(file("team: bakery"))
+		until(t0, 200)
+		assert.Empty(r.t, r.story())
+	})
+}
+
+func TestARuleThatIsSplitAsItsOffsetIsRaisedPagesNothingAgain(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heat("1", plus(t0, 15), plus(t0, 35))
+		r.start()
+		until(t0, 61)
+		r.edit(withOffset(100, `{alert: Hot, expr: 'heat{oven="2"} > 5'}, {alert: Hot, expr: 'heat{oven="1"} > 5'}`))
+		until(t0, 400)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+func TestANewRuleThatMovesDuringThePauseLosesNoRows(t *testing.T) {
+	for _, offset := range []int{0, 300} {
+		withRig(t, func(r *rig) {
+			t0 := loadFile(r, withOffset(0, bystander))
+			r.heat("1", plus(t0, -101), plus(t0, -81))
+			r.start()
+			until(t0, 31)
+			r.edit(withOffset(300, bystander+", {"+hot+"}"))
+			until(t0, 61)
+			r.edit(ruleFile(groupWith("h", 10, offset, bystander+", {"+hot+"}")))
+			until(t0, 1200)
+			assert.Equal(r.t, 1, episodesIn(r.take()))
+		})
+	}
+}

@@ -38,6 +38,8 @@ type state struct {
 	// Gaps are by rule, and outlast it. UpgradedAt is the row time up to which a build that counted both servers of a pair evaluated the group.
 	Gaps       map[string][]gap `json:"gaps,omitempty"`
 	UpgradedAt int64            `json:"upgraded_at,omitempty"`
+	// Respite is what senders still had after an outage.
+	Respite respite `json:"respite,omitzero"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.
 	LostAt int64 `json:"lost_at,omitempty"`
 }

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only some rules' replays were guarded, and only against deletions that stood at an evaluation.
 
-**Fix.** No alert begins in [a gap](rules-9-a-deletion-stopped-replays.md), whether a replay or a first evaluation finds it (`gaps.go`). A node remembers the deletions that it has seen lifted. If the versions show that it has missed one, it takes that to cover all rows of the signal.
+**Fix.** A replay begins no alert in [a gap](rules-9-a-deletion-stopped-replays.md), and a first evaluation none that is [about the deleted rows](alerts-1-a-deletion-lost-true-alerts.md) (`gaps.go`). A node remembers the deletions that it has seen lifted. If the versions show that it has missed one, it takes that to cover all rows of the signal.
 
 **Test.** `TestADeletionFiresNoAlertForATimeThatHasPassed`.
 

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestALateRowOutlastsADeletionOfOtherRows`.
 
-**Cost.** Up to eight gaps for each rule in the state, for 20 hours. They hold hashes, and none of a deletion's values.
+**Cost.** Up to eight gaps for each rule in the state, for 20 hours. They hold ids, and none of a deletion's values.

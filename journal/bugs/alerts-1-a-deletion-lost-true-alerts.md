@@ -1,0 +1,15 @@
+# alerts-1: deleting other series lost the true alerts of a group that was behind
+
+Status: fixed
+
+**Found by** a model that tested the fixes to rules.
+
+**How it showed.** After `{job=~"test.*"}` was deleted, a group with an offset sent nothing for the job `shop`. The first fix of [rules-10](rules-10-a-deletion-paged-for-the-past.md) caused it.
+
+**Cause.** A gap spared an alert only if an `=` matcher contradicted one of its labels.
+
+**Fix.** Every matcher is tried on the alert's labels, also on one that it lacks if the rule drops none. A count or a rate that has passed a threshold is spared too. A first evaluation drops only an alert that is surely about the deleted rows, and marks one that may be with `pail_doubt`.
+
+**Test.** `TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind`.
+
+**Cost.** A group that is behind can page, marked, for an aggregate that a deletion has changed.
