@@ -245,6 +245,21 @@ func TestRemoteReadTakesBothKindsOfReplyAndNoPartOfOne(t *testing.T) {
 	}
 }
 
+func TestRemoteReadImportsNoDeltasAsPlainSamples(t *testing.T) {
+	series := &prompb.TimeSeries{Labels: prompb.FromLabels(named("jobs_total"), nil), Samples: []prompb.Sample{{Timestamp: 1, Value: 1}}}
+	body, err := (&prompb.ReadResponse{Results: []*prompb.QueryResult{{Timeseries: []*prompb.TimeSeries{series}}}}).Marshal()
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/x-protobuf")
+		w.Header().Set("X-Delta-Metric", `"jobs_total"`)
+		_, _ = w.Write(snappy.Encode(nil, body))
+	}))
+	t.Cleanup(server.Close)
+	s, selected := newSink(), Selection{From: 1, To: 8}
+	require.ErrorContains(t, s.take(t, Remote{URL: server.URL, Window: time.Second}.Pieces(selected), selected), `"jobs_total" has OTLP deltas`)
+	require.Empty(t, s.samples)
+}
+
 func FuzzRemoteReadReplies(f *testing.F) {
 	f.Add(stream(f))
 	f.Fuzz(func(t *testing.T, reply []byte) {

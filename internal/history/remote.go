@@ -155,7 +155,7 @@ func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) e
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-streamed-protobuf"):
 		return w.readStream(bufio.NewReader(reply.Body), f)
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-protobuf"):
-		return w.readSamples(reply.Body, f)
+		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), f))
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
 	err = fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))
@@ -163,6 +163,18 @@ func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) e
 		return pastLimit{err}
 	}
 	return err
+}
+
+// refusingDeltas adds no samples if a source has named a metric of its reply that has deltas.
+func refusingDeltas(metric string, f found) found {
+	if metric == "" {
+		return f
+	}
+	return func(series labels.Labels, _ func(*sender) error) error {
+		return f(series, func(*sender) error {
+			return fmt.Errorf("the metric %.300s has OTLP deltas, which remote read cannot carry, so their rate would be lost: leave it out with --match, or copy the bucket", metric)
+		})
+	}
 }
 
 // readStream reads frames, each of which is a length, a CRC-32C and a message.

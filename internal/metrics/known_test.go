@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
 	"pail/internal/signal"
 	"pail/lab/known"
@@ -162,4 +163,24 @@ func TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives(t *testing.T) {
 	before := b.value("jobs_total")
 	b.write(scrapes("a", epoch-10*second, epoch, interval, 0))
 	require.GreaterOrEqual(t, b.value("jobs_total"), before)
+}
+
+func TestBugRemoteReadForARateGivesTheStoredSamples(t *testing.T) {
+	if known.Bug(t, "MET-14") {
+		return
+	}
+	b := benchOf(t, []signal.Write{process{}.deltas(t, epoch-2*minute, epoch-minute, 2), process{}.deltas(t, epoch-minute, epoch, 2)})
+	jobs := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "jobs_total")}}
+	matrix, err := clientOf(b.Store, tenant).Samples(t.Context(), query.Match{Selectors: jobs, MinTime: begin, MaxTime: epoch, Function: "rate"})
+	require.NoError(t, err)
+	require.Equal(t, []series.Float{{T: epoch - minute, F: 2}, {T: epoch, F: 2}}, matrix[0].Floats)
+}
+
+func TestBugRareFailoversKeepToTheBoundsOfHazard37(t *testing.T) {
+	if known.Bug(t, "MET-15") {
+		return
+	}
+	for _, seed := range []uint64{428, 463, 860} {
+		checkFailovers(t, seed, 1)
+	}
 }

@@ -129,9 +129,13 @@ var pairSeeds = flag.Uint64("pair.seeds", 24, "how many seeds the test of hazard
 
 func TestHazard37APairCountsOnceThroughFailoversAndBackfills(t *testing.T) {
 	t.Parallel()
+	checkFailovers(t, 0, *pairSeeds)
+}
+
+func checkFailovers(t *testing.T, firstSeed, seeds uint64) {
 	const scrapes = 80
 	const start, end = epoch - (scrapes-10)*interval, epoch - interval
-	for seed := range *pairSeeds {
+	for seed := firstSeed; seed < firstSeed+seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(37, seed))
 			label := []string{"__replica__", "prometheus_replica"}[seed%2]

@@ -3,6 +3,7 @@ package prom
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -55,7 +56,7 @@ func (c *call) samples() ([]byte, error) {
 			return nil, err
 		}
 		all.Selectors = append(all.Selectors, matchers)
-		matches = append(matches, query.Match{Selectors: [][]*labels.Matcher{matchers}, MinTime: q.StartTimestampMs, MaxTime: q.EndTimestampMs, Function: q.Hints.GetFunc()})
+		matches = append(matches, query.Match{Selectors: [][]*labels.Matcher{matchers}, MinTime: q.StartTimestampMs, MaxTime: q.EndTimestampMs, Function: q.Hints.GetFunc(), NoteDeltas: c.noteDeltas})
 	}
 	c.invalid = all.Check()
 	results, err := read(c, all, func(client query.Client, ctx context.Context) ([]*prompb.QueryResult, error) {
@@ -66,6 +67,11 @@ func (c *call) samples() ([]byte, error) {
 	}
 	body, err := (&prompb.ReadResponse{Results: results}).Marshal()
 	return s2.EncodeSnappy(nil, body), err
+}
+
+// noteDeltas names one such metric in a header, since the protocol cannot say that samples are deltas.
+func (c *call) noteDeltas(name string) {
+	c.w.Header().Set("X-Delta-Metric", fmt.Sprintf("%+.200q", name))
 }
 
 func (c *call) readRequest() (*prompb.ReadRequest, error) {

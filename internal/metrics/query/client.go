@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -113,9 +114,13 @@ func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
 	}
 	matrix, err := matrixOf(all, signal.Tab{Charge: c.charge})
 	memory := signal.Tab{Charge: c.charge}
-	for i := 0; i < len(matrix) && err == nil && direct.ReadsCounter(m.Function); i++ {
-		if len(all[i].lengths) > 0 {
+	for i := 0; i < len(matrix) && err == nil; i++ {
+		switch {
+		case len(all[i].lengths) == 0:
+		case direct.ReadsCounter(m.Function):
 			matrix[i], err = asTotals(ctx, matrix[i], all[i].lengths, m.MinTime, &memory)
+		case m.NoteDeltas != nil:
+			m.NoteDeltas(all[i].labels.Get(model.MetricNameLabel))
 		}
 	}
 	return matrix, err

@@ -32,6 +32,8 @@ type Match struct {
 	Limit int
 	// Function, which may be empty, is the one of PromQL that the samples are read for.
 	Function string
+	// NoteDeltas, unless it is nil, is given the name of each series whose samples are returned as deltas.
+	NoteDeltas func(name string)
 }
 
 // Check refuses a match that passes a limit.
