@@ -30,7 +30,7 @@ func (r *Report) advise() {
 	case r.Put.P50 < milliseconds(quick):
 		say("Puts are quick. If requests are not billed, use --flush-interval %s, so that writes wait less.", interval)
 	case interval <= 100*time.Millisecond:
-		say("Keep --flush-interval 100ms, which is the default.")
+		say("Leave --flush-interval unset. With --flush-interval 100ms, a small load is acknowledged sooner and costs more.")
 	default:
 		say("Puts are slow. Use --flush-interval %s, which saves requests and adds little to a write's time.", interval)
 	}

@@ -1,6 +1,6 @@
 # BUC-14: strong reads lack a new lane for a while if something deletes both its registrations
 
-Status: fixed
+Status: partly fixed
 
 **Found by** whom was not recorded.
 
@@ -41,3 +41,5 @@ With 40 real ingesters that started at once with `--flush-alone`, on the `s3` pr
 That was one run each, and the second writes took 1.3 and 0.4 s, so some of the gap is the machine's.
 
 **Limit.** Writes must go on whatever becomes of one object, so a writer gives the roll up after 2 s. The old gap is open only if no checkpoint lists the lane in that time either.
+
+**What is left.** In that gap a strong read still gets 200 without acknowledged writes. No further fix was tried. `TestBugAStrongReadSeesALaneThatReachedNeitherTheRollNorACheckpoint` in lab/sim shows it.

@@ -1,6 +1,6 @@
 # WRI-9: one damaged record stopped all reads and flushes of all tenants
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -45,3 +45,5 @@ Eight records of cmd/pail/testdata/old-store were each removed and corrupted. Re
 **Tries that failed.** The holes were first narrowed to the lane's segments that no other record names. That was undone, because any other unnamed segment passed for a lost one: that of a neighbouring lost record, or an abandoned upload
 (internal/store/segment/lost_test.go). A label alone has the same flaw, since an upload cannot know of a later one that will share its record. Hence the corrections.
 A copy of every record would have been simpler, and would have cost a fifth put for each flush.
+
+**What is left.** A write that lies in several sections, of which a repair gives up some, is half visible afterwards. A segment does not say which rows were one write, so to hide the rest would lose all its intact sections. `TestBugARepairLeavesAllOfAWriteOrNone` in internal/inspect shows it.
