@@ -77,12 +77,12 @@ func (p *pass) rewind(r *Rule, result *Result) {
 
 // lookAtAncestors is look for the rows of a window that they have evaluated, after some floor.
 func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor int64, recent bool) (found []finding, failed int64, err error) {
-	ancestors := f.group.ancestors(r.key)
+	ancestors, own := f.group.ancestors(r.key), f.state.Rules[r.key]
 	var stints []stint
 	for _, a := range ancestors {
 		_, began := a.beginning(a.text.until)
-		s := stint{placement: a, floor: max(floor, began, a.group.keptAfter(), f.state.RepairedAt), last: a.lastRow()}
-		if max(w.from, s.floor) < min(w.to, s.last) {
+		s := stint{placement: a, floor: max(floor, began, a.group.keptAfter(), f.state.RepairedAt), active: own.Alerts}
+		if max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
 			stints = append(stints, s)
 		}
 	}
@@ -100,7 +100,7 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 	}
 	for _, s := range stints {
 		theirs := f.others[s.group]
-		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(s.last, theirs.state.lastOfAll())
+		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
 		s.ledger, s.gaps, s.upgradedAt = ledger{theirs.ledger.since, spans}, gaps, theirs.state.UpgradedAt
 		more, missed, err := f.lookAt(ctx, s, w, recent)
 		if errors.Is(err, errUnsure) {
@@ -130,12 +130,23 @@ func (f follower) contentsOf(ctx context.Context, g *Group) (found contents, err
 
 // spansLeftBy returns those of the alerts that a rule was firing when it left the group.
 func (c contents) spansLeftBy(w placement) (spans []span) {
+	to := c.lastRowOf(w) + 1
 	left, _ := c.estateOf(w.move(), false)
 	for _, a := range slices.Concat(left.alerts, c.state.Rules[w.rule.key].Alerts) {
-		if a.FiredAt != 0 && a.ResolvedAt == 0 && a.Row <= w.lastRow() {
-			to := w.lastRow() + 1
+		if a.FiredAt != 0 && a.ResolvedAt == 0 && a.Row < to {
 			spans = append(spans, span{labels: labels.StableHash(a.Labels), from: a.Row, to: to, told: to, shown: to - a.Row})
 		}
 	}
 	return spans
+}
+
+// lastRowOf returns how far a rule that has left the group really came, since its node went on until it heard of the edit.
+func (c contents) lastRowOf(w placement) int64 {
+	last := w.lastRow()
+	for _, o := range c.state.Overruns {
+		if o.Text == w.text.began() && o.Owed[w.rule.key] == 0 {
+			last = max(last, o.At)
+		}
+	}
+	return last
 }

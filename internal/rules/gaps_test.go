@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -157,6 +158,20 @@ func TestASecondSenderPagesNoEndedAlertAgain(t *testing.T) {
 		}
 		r.start()
 		until(t0, 1200)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+func TestALateRowFiresForAnEvaluationThatOverranAnEdit(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		time.Sleep(time.Second / 2) // so that it polls at no evaluation's time
+		r.start()
+		time.Sleep(time.Until(plus(t0, 100).Add(-time.Millisecond)))
+		r.load(hot + ", labels: {a: b}")
+		until(t0, 150)
+		r.heat("1", plus(t0, 95), plus(t0, 105))
+		until(t0, 1500)
 		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }
