@@ -14,6 +14,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
 
@@ -21,10 +22,6 @@ import (
 func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) (ids []uint64, err error) {
 	if strings.HasSuffix(tenant, replicasSuffix) {
 		return nil, nil
-	}
-	recorded, err := n.recordedNames(ctx, tenant)
-	if err != nil {
-		return nil, err
 	}
 	q := signal.Query{Tenant: tenant, Payer: tenant + "/limits", Kind: signal.Metrics, Keys: keys.All, Consistency: signal.Strong}
 	read := func(run func(context.Context, query.Client) error) error {
@@ -37,7 +34,6 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	list := func(ctx context.Context, c query.Client) error {
 		sets, err := c.Series(ctx, m)
 		if err == nil {
-			sets = slices.DeleteFunc(sets, func(set labels.Labels) bool { return recorded[set.Get(model.MetricNameLabel)] })
 			ids, err = n.appendIdentities(ids, tenant, sets)
 		}
 		return err
@@ -58,21 +54,6 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	return ids, err
 }
 
-// recordedNames returns the metrics that a tenant's rules write, which take no places.
-func (n *Node) recordedNames(ctx context.Context, tenant string) (map[string]bool, error) {
-	shelf, err := n.ruler.Library.Shelf(ctx, tenant)
-	if err != nil {
-		return nil, err
-	}
-	names := map[string]bool{"ALERTS": true, "ALERTS_FOR_STATE": true}
-	for _, g := range shelf.Groups() {
-		for _, rule := range g.Rules {
-			names[rule.Name] = names[rule.Name] || !rule.Alerting
-		}
-	}
-	return names, nil
-}
-
 // appendIdentities appends the chunk.Identities of a write of some series.
 func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Labels) ([]uint64, error) {
 	for some := range slices.Chunk(sets, 1000) {
@@ -80,6 +61,13 @@ func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Label
 		for _, set := range some {
 			b.Series(set)
 			b.Float(time.Now().UnixMilli(), 0)
+			for _, place := range slices.Backward(series.OTLPPlaces[:]) { // a listing adds these where senders collide
+				if name := series.HiddenLabels[place]; set.Has(name) {
+					set = labels.NewBuilder(set).Del(name).Labels()
+					b.Series(set)
+					b.Float(time.Now().UnixMilli(), 0)
+				}
+			}
 		}
 		w, err := b.Finish()
 		if err != nil {

@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** The next keeper knew only what the last had saved.
 
-**Fix.** It asks the shards before it gives away the last places, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md).
-Saving within a second of each new series was tried first. That only narrowed the gap, and would cost a put a second for a tenant whose series change, so it was undone.
+**Fix.** It asks the shards before it refuses any, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md).
+New series are also saved within a few seconds, so that a crash seldom lets a tenant pass its limit.
 
 **What is left.** If no query node answers at that moment, or one metric's series pass a query's memory, the keeper goes by what was saved.
 After 10 to 20 minutes without a write, as in a long outage, all places are free as before.

@@ -8,11 +8,11 @@ Status: fixed
 
 **Cause.** The keeper knew only the series that it had judged, so under a new limit every series was new.
 
-**Fix.** Before a keeper gives away the last eighth of the places, it asks the shards which series have samples of the last 10 minutes. Those get places whatever the limit, unless rules record them.
-Taking everything for a while would have let the flood in for good. Asking only at the first refusal was tried: it lost no series, but let the flood have their places too.
+**Fix.** Before a keeper first refuses a series, it asks the shards which series have samples of the last 10 minutes. For the next 10 minutes those get places whatever the limit.
+Taking everything for a while would have let the flood in for good. Counting the listed series against the limit would have given places to what rules record.
 What remains when the shards cannot answer is [K7](k7-established-series-are-refused-as-new.md).
 
 **Test.** lab/sim: `TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew`.
 
-**Cost.** Each new keeper of a tenant that is near its limit lists its series once. Meanwhile a write with new series waits 2 s and then gets 503, for 20 s at most.
-Under a new limit the tenant can end up above it, by the established series whose places the flood took first.
+**Cost.** Each new keeper of a tenant that is at its limit lists its series once. Meanwhile a write that would lose series waits 2 s and then gets 503, for 20 s at most.
+The tenant can end up above its limit, by the established series whose places the flood took first.

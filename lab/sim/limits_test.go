@@ -155,6 +155,16 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 			s.limitSeries(100)
 			return h
 		},
+		"its senders collide": func(s *stage, h *Host) *Host {
+			for range 3 {
+				for _, scope := range []string{"a", "b"} {
+					s.export(h, strings.Replace(established(), `{"metrics"`, `{"scope":{"name":"`+scope+`"},"metrics"`, 1), 0)
+				}
+				time.Sleep(10 * time.Second)
+			}
+			s.limitSeries(100)
+			return h
+		},
 		"the last keeper has crashed": func(s *stage, h *Host) *Host {
 			s.limitSeries(100)
 			s.export(h, gauges(98, 1), 0)
@@ -167,12 +177,24 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 		t.Run(name, func(t *testing.T) {
 			onStage(t, func(s *stage) {
 				h := forget(s, s.start(both))
-				s.export(h, gauges(300, 1), 202)
+				s.export(h, gauges(300, 1), 200)
 				s.export(h, established(), 0)
 				time.Sleep(15 * time.Minute)
-				s.export(h, gauges(300, 1), 202)
+				s.export(h, gauges(300, 1), 200)
 				s.export(h, established(), 0)
 			})
 		})
 	}
+}
+
+func TestWhatARemovedRuleRecordedTakesNoPlaces(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		s.limitSeries(100)
+		s.export(h, gauges(50, 1), 0)
+		s.callAsFew(h, http.MethodPut, "/api/v1/rules/files/f", `groups: [{name: g, interval: 10s, rules: [{record: twice, expr: depth * 2}]}]`)
+		time.Sleep(time.Minute)
+		s.callAsFew(h, http.MethodDelete, "/api/v1/rules/files/f", "")
+		s.export(h, gauges(110, 1), 10)
+	})
 }

@@ -19,10 +19,12 @@ import (
 const folder = "quota/"
 
 const (
-	// An account is synced with the bucket every syncEvery, and as soon as more than one in
-	// unsavedShare of its series are new. It leaves memory if it was not used since the last time.
-	syncEvery    = 30 * time.Second
-	unsavedShare = 16
+	// An account is synced with the bucket every syncEvery. It leaves memory if it was not used since the last time.
+	syncEvery = 30 * time.Second
+	// It is also synced as soon as more than one in unsavedShare of its series are new, and after saveAfter and savePerSeries if any is.
+	unsavedShare  = 16
+	saveAfter     = time.Second
+	savePerSeries = 4 * time.Microsecond
 	// loadWait is how long a write waits for an account to be read. The reading goes on.
 	loadWait = 10 * time.Second
 )
@@ -39,11 +41,9 @@ type account struct {
 	syncing chan struct{} // a lock that is held for a whole sync, and guards etag
 	etag    string
 
-	complete  sync.Once
-	completed chan struct{} // closed once the shards have been asked for the series that it lacks
-
 	mu     sync.Mutex
 	active activeSeries
+	stored *storedSeries // or nil
 	// changes counts the series that were added or renewed here, and saved how many of those the bucket has.
 	changes, saved int
 	added          int // since the last save began
@@ -78,7 +78,7 @@ func (l *Ledger) use(tenant string) *account {
 	}
 	a := l.accounts[tenant]
 	if a == nil {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), completed: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
+		a = &account{tenant: tenant, loaded: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)
@@ -98,14 +98,21 @@ func (a *account) admit(req Request) (refused []uint64) {
 	recent := len(a.active.recent)
 	refused = a.active.admit(req.Series, req.MaxSeries)
 	a.changes += len(a.active.recent) - recent
+	wasSaved := a.added == 0
 	a.added += a.active.len() - all
 	if a.added*unsavedShare > a.active.len() {
-		select {
-		case a.grown <- struct{}{}:
-		default:
-		}
+		a.askToSave()
+	} else if wasSaved && a.added > 0 {
+		time.AfterFunc(saveAfter+time.Duration(all)*savePerSeries, a.askToSave)
 	}
 	return refused
+}
+
+func (a *account) askToSave() {
+	select {
+	case a.grown <- struct{}{}:
+	default:
+	}
 }
 
 func (a *account) unsaved() bool {

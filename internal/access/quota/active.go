@@ -50,17 +50,6 @@ func (s *activeSeries) admit(ids []uint64, limit int64) (refused []uint64) {
 	return refused
 }
 
-// unknown returns those of some series that have no place.
-func (s *activeSeries) unknown(ids []uint64) (found []uint64) {
-	for _, id := range ids {
-		_, recent := s.recent[id]
-		if _, older := s.older[id]; !recent && !older {
-			found = append(found, id)
-		}
-	}
-	return found
-}
-
 func (s *activeSeries) renew(id uint64) {
 	s.recent[id] = struct{}{}
 	delete(s.older, id)

@@ -35,7 +35,7 @@ type Request struct {
 
 // Ledger records what tenants have used.
 type Ledger struct {
-	// Stored, which may be nil, returns the series of which a tenant's clients have sent samples since some time. With an error it returns some of them.
+	// Stored, which may be nil, returns a tenant's series that have samples since some time. With an error it returns some of them.
 	Stored func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
 
 	life   context.Context
@@ -69,9 +69,6 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 	var a *account
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
 		a, err = l.account(ctx, req.Tenant)
-		if err == nil {
-			err = l.completeIfNearlyFull(ctx, a, req)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -81,7 +78,10 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		return nil, refusal.OverRate.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		refused = a.admit(req)
+		if refused, err = l.spare(ctx, a, req.MaxSeries, a.admit(req)); err != nil {
+			r.giveBack(req.Rows)
+			return nil, err
+		}
 		// A flood of refused series must not use up the rate of the others.
 		r.giveBack(int64(len(refused)))
 	}

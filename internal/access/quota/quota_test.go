@@ -235,3 +235,28 @@ func TestAChangeOfRateLeavesNoLongDebt(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewNewSeriesAreSavedWithinSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bucket.NewMemory()
+		first := newJudge(t, b)
+		require.Empty(t, first.refuses(1000, numbers(0, 990)...))
+		synctest.Wait()
+		require.Empty(t, first.refuses(1000, numbers(990, 10)...))
+		time.Sleep(2 * time.Second)
+		first.kill()
+		assert.Len(t, newJudge(t, b).refuses(1000, numbers(5000, 10)...), 10)
+	})
+}
+
+func TestTheShardsAreAskedAgainUnderAnotherLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		var stored []uint64
+		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) { return stored, nil }
+		require.Len(t, j.refuses(1, 1, 2), 1)
+		time.Sleep(20 * time.Second)
+		stored = []uint64{7}
+		assert.Equal(t, []uint64{3}, j.refuses(2, 2, 3, 7))
+	})
+}

@@ -3,6 +3,8 @@ package quota
 import (
 	"context"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -15,50 +17,68 @@ const (
 	askTimeout = 20 * time.Second
 )
 
-// completeIfNearlyFull has an account learn of all established series before it gives away its last places. It lacks some
+// storedSeries is those that had samples lately, as of an account's first refusal under some limit. The account does not know them all
 // if the limit is new, if the last keeper crashed before it had saved them, or if its object was lost.
-func (l *Ledger) completeIfNearlyFull(ctx context.Context, a *account, req Request) error {
-	if l.Stored == nil || a.isComplete() || !a.wouldBeNearlyFull(req) {
-		return nil
-	}
-	a.complete.Do(func() { l.askForStored(a) })
-	if round.Wait(ctx, a.completed, askWait); !a.isComplete() {
-		return refusal.Busy.Errorf("tenant %s is near its series limit, and its established series are still being listed: try again", a.tenant)
-	}
-	return nil
+// They take no places until they are written, since rules may have recorded them.
+type storedSeries struct {
+	limit  int64
+	asked  time.Time
+	known  chan struct{} // closed once the rest is set
+	ids    []uint64      // in order
+	failed atomic.Bool
 }
 
-func (a *account) isComplete() bool {
-	select {
-	case <-a.completed:
-		return true
-	default:
-		return false
-	}
+// isOutdated reports whether the shards should be asked again. For some seconds after a change, nodes bring two limits by turns.
+func (s *storedSeries) isOutdated(limit int64) bool {
+	return s == nil || limit != s.limit && time.Since(s.asked) > 2*askWait || s.failed.Load() && time.Since(s.asked) > period/2
 }
 
-// wouldBeNearlyFull reports whether a request has new series, and would leave fewer places than may have gone unsaved.
-func (a *account) wouldBeNearlyFull(req Request) bool {
+// spare gives places, whatever the limit, to those of some refused series that are not new. It returns the others.
+func (l *Ledger) spare(ctx context.Context, a *account, limit int64, refused []uint64) ([]uint64, error) {
+	if len(refused) == 0 || l.Stored == nil {
+		return refused, nil
+	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	added := len(a.active.unknown(req.Series))
-	return added > 0 && int64(a.active.len()+added) > req.MaxSeries-req.MaxSeries/(unsavedShare/2)
+	if a.stored.isOutdated(limit) {
+		a.stored = l.askForStored(a.tenant, limit)
+	}
+	s := a.stored
+	a.mu.Unlock()
+	round.Wait(ctx, s.known, askWait)
+	select {
+	case <-s.known:
+	default:
+		return nil, refusal.Busy.Errorf("tenant %s is at its series limit, and its established series are still being listed: try again", a.tenant)
+	}
+	if time.Since(s.asked) > period {
+		return refused, nil
+	}
+	var spared []uint64
+	refused = slices.DeleteFunc(refused, func(id uint64) bool {
+		_, stored := slices.BinarySearch(s.ids, id)
+		if stored {
+			spared = append(spared, id)
+		}
+		return stored
+	})
+	a.admit(Request{Series: spared, MaxSeries: math.MaxInt64})
+	return refused, nil
 }
 
-func (l *Ledger) askForStored(a *account) {
-	round.Go(func() error {
+func (l *Ledger) askForStored(tenant string, limit int64) *storedSeries {
+	s := &storedSeries{limit: limit, asked: time.Now(), known: make(chan struct{})}
+	round.Go(func() (err error) {
 		ctx, cancel := context.WithTimeout(l.life, askTimeout)
 		defer cancel()
-		ids, err := l.Stored(ctx, a.tenant, time.Now().Add(-period))
-		a.mu.Lock()
-		ids = a.active.unknown(ids) // the others keep their age
-		a.mu.Unlock()
-		a.admit(Request{Series: ids, MaxSeries: math.MaxInt64})
+		s.ids, err = l.Stored(ctx, tenant, time.Now().Add(-period))
+		slices.Sort(s.ids)
 		return err
 	}, func(err error) {
 		if err != nil && l.life.Err() == nil {
-			l.log.Warn("cannot list all of a tenant's series, so established ones may be refused as new", "tenant", a.tenant, "err", err)
+			l.log.Warn("cannot list all of a tenant's series, so established ones may be refused as new", "tenant", tenant, "err", err)
 		}
-		close(a.completed)
+		s.failed.Store(err != nil)
+		close(s.known)
 	})
+	return s
 }
