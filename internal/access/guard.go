@@ -99,22 +99,32 @@ func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Lo
 // Refresh reads the policy now.
 func (g *Guard) Refresh(ctx context.Context) error {
 	began := time.Now()
-	// A read that this node sleeps through says nothing of the bucket. The timer, too, is then long overdue.
-	blame := func(due time.Duration) {
-		if time.Since(began) < due+readTime/4 {
-			g.noteFailure()
-		}
-	}
-	late := time.AfterFunc(readTime, func() { blame(readTime) })
-	err := g.read(ctx)
-	late.Stop()
-	if err != nil {
-		blame(PollInterval)
+	ended := make(chan error, 1)
+	round.Go(func() error { return g.read(ctx) }, func(err error) { ended <- err })
+	if err := g.await(ended, time.After); err != nil {
 		return err
 	}
 	g.confirmed.Store(&began)
 	g.failed.Store(nil)
 	return nil
+}
+
+// await returns how a read ends, and notes a failure for each readTime that it takes. One that this node sleeps through says nothing of the bucket.
+func (g *Guard) await(ended <-chan error, after func(time.Duration) <-chan time.Time) (err error) {
+	for awake := true; err == nil; {
+		began := time.Now()
+		select {
+		case err = <-ended:
+			if err == nil {
+				return nil
+			}
+		case <-after(readTime):
+		}
+		if awake = awake && time.Since(began) < readTime+readTime/4; awake {
+			g.noteFailure()
+		}
+	}
+	return err
 }
 
 func (g *Guard) noteFailure() { g.failed.Store(new(time.Now())) }

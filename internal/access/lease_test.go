@@ -111,3 +111,13 @@ func TestAFailureFromBeforeAPauseDoesNotExcuseARevokedSecret(t *testing.T) {
 		assert.Equal(t, errUnknown, err)
 	})
 }
+
+func TestAReadThatTimesOutInAPauseIsNoFailureOfTheBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _, _ := severableGuard(t, addAgent)
+		ended := make(chan error, 1)
+		time.AfterFunc(PollInterval, func() { ended <- context.DeadlineExceeded })
+		require.Error(t, g.await(ended, func(time.Duration) <-chan time.Time { return time.After(PollInterval) }))
+		assert.False(t, g.failing())
+	})
+}

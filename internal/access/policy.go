@@ -156,15 +156,34 @@ func (p *Policy) check() (err error) {
 	return err
 }
 
+// storedPolicy lists apart the credentials whose rights format 4 has no name for. A build that
+// does not know such a name passes over that list, and would take it for damage in the other.
+type storedPolicy struct {
+	Policy
+	More []Credential `json:"more_credentials,omitempty"`
+}
+
 func (p *Policy) encode() []byte {
-	body, _ := json.Marshal(p) // strings and numbers always marshal
+	stored := storedPolicy{Policy: *p}
+	stored.Credentials = []Credential{}
+	for _, c := range p.Credentials {
+		if c.Rights == Admin || Rules.Allow(c.Rights) {
+			stored.Credentials = append(stored.Credentials, c)
+		} else {
+			stored.More = append(stored.More, c)
+		}
+	}
+	body, _ := json.Marshal(stored) // strings and numbers always marshal
 	return format.Seal(func(w *wire.Writer) { w.Bytes(body) })
 }
 
 func decode(object []byte) (p Policy, err error) {
 	var body []byte
 	if err = format.Open(object, func(r *wire.Reader) { body = r.Bytes() }); err == nil {
-		err = json.Unmarshal(body, &p)
+		var stored storedPolicy
+		err = json.Unmarshal(body, &stored)
+		p = stored.Policy
+		p.Credentials = append(p.Credentials, stored.More...)
 	}
 	if err == nil {
 		err = p.check()

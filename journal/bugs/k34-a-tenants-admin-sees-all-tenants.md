@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** internal/node: `TestATenantsManagerSeesNoOtherTenantAndAScraperChangesNothing`.
 
-**Cost.** Credentials with `admin` keep all their rights, so those of tenants and scrapers must be replaced. A node of 872a33df cannot read a policy that names a new right, so that comes after the upgrade.
+**Cost.** Credentials with `admin` keep all their rights, so those of tenants and scrapers must be replaced. A node of 872a33df does not know a credential with a new right, so that comes after the upgrade.
