@@ -17,8 +17,6 @@ import (
 const (
 	// scanBytes is about what a scan holds on the node that has sent it, in goroutines and a stream.
 	scanBytes = 48 << 10
-	// smallRequest is the size of a request whose copies scanBytes covers.
-	smallRequest = 2 << 10
 	// One payer's scans may hold one part in scansPart of a task's memory, and always be leastScans. As much again is spare.
 	scansPart  = 4
 	leastScans = 512

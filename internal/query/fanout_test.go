@@ -126,10 +126,15 @@ func TestTheScansOfManySelectorsAndTenantsAreBoundedAndAllMade(t *testing.T) {
 	})
 }
 
-func TestTheCopiesOfALargeRequestArePaidFor(t *testing.T) {
+func TestALargeRequestIsSentToAFewTenantsAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, shards := newLaggingReader(t)
-		time.AfterFunc(time.Millisecond, func() { close(shards.caughtUp) })
-		require.ErrorContains(t, scanAcross(t.Context(), r, 1, make([]byte, 4<<20)), "memory limit")
+		const size = 4 << 20
+		time.AfterFunc(time.Millisecond, func() {
+			assert.Less(t, shards.waiting.Load()*2*size, r.Sched.TaskBytes()/2)
+			close(shards.caughtUp)
+		})
+		require.NoError(t, scanAcross(t.Context(), r, 1, make([]byte, size)))
+		require.EqualValues(t, 100, shards.waiting.Load())
 	})
 }

@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** Every selector asked every tenant at once, and a read took room only for its shards. The copies of a large request were not charged.
 
 **Fix.** A scan needs a turn before it has a goroutine. A read has turns for its shards and tenants, borrows more while its tenant has some to spare, and otherwise waits for its own.
-So no read waits for another once it has begun, which is how an earlier count of scans deadlocked. A query asks 256 tenants and selectors at once at most, and pays for each copy of a request of over 2 KiB.
+So no read waits for another once it has begun, which is how an earlier count of scans deadlocked. A query asks 256 tenants and selectors at once at most, and sends a request of over 2 KiB only as it has room for the copies.
 The same query is now answered, and the node stays at 101 MiB.
 
-**Test.** internal/query: `TestTheScansOfManySelectorsAndTenantsAreBoundedAndAllMade` and `TestTheCopiesOfALargeRequestArePaidFor`.
+**Test.** internal/query: `TestTheScansOfManySelectorsAndTenantsAreBoundedAndAllMade` and `TestALargeRequestIsSentToAFewTenantsAtATime`.
 
-**Cost.** A query of thousands of scans takes several rounds, so compaction overtakes it more often. A selector of megabytes over many shards or tenants now passes the memory limit of a query.
+**Cost.** A query of thousands of scans takes several rounds, so compaction overtakes it more often. So does one with a very long selector.

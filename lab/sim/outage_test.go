@@ -66,3 +66,20 @@ func TestANodeThatIsStoppedFinishesTheScansOfItsPeers(t *testing.T) {
 		require.Contains(s.t, reply.Body.String(), "hello")
 	})
 }
+
+func TestAnAnyReadWithAnOldTokenIsAnsweredInAnOutageBesideADeletion(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h := s.start(seldomFlushing(both, ""))
+		s.must(h, "default", http.MethodPost, "/loki/api/v1/delete", `query={service_name="none"}`, "start=1")
+		token := readPush(s, h, "shop")
+		read := func() {
+			reply, _ := readAsk(s, h, "GET", readLogsOf("shop"), "", "X-Read-Consistency", "any", "X-Commit-Token", token)
+			require.Contains(s.t, reply.Body.String(), "hello")
+		}
+		time.Sleep(time.Minute)
+		read()
+		s.Obstruct(Refuse, requests(nil, "", ""))
+		time.Sleep(15 * time.Second)
+		read()
+	})
+}
