@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -36,7 +37,7 @@ type account struct {
 
 	loaded  chan struct{} // closed once loadErr is set
 	loadErr error
-	grown   chan struct{} // asks for an early sync
+	early   *time.Timer // for a sync that new series bring forward
 
 	syncing chan struct{} // a lock that is held for a whole sync, and guards etag
 	etag    string
@@ -78,7 +79,7 @@ func (l *Ledger) use(tenant string) *account {
 	}
 	a := l.accounts[tenant]
 	if a == nil {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), grown: make(chan struct{}, 1), syncing: make(chan struct{}, 1)}
+		a = &account{tenant: tenant, loaded: make(chan struct{}), early: time.NewTimer(math.MaxInt64), syncing: make(chan struct{}, 1)}
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)
@@ -101,18 +102,11 @@ func (a *account) admit(req Request) (refused []uint64) {
 	wasSaved := a.added == 0
 	a.added += a.active.len() - all
 	if a.added*unsavedShare > a.active.len() {
-		a.askToSave()
+		a.early.Reset(0)
 	} else if wasSaved && a.added > 0 {
-		time.AfterFunc(saveAfter+time.Duration(all)*savePerSeries, a.askToSave)
+		a.early.Reset(saveAfter + time.Duration(all)*savePerSeries)
 	}
 	return refused
-}
-
-func (a *account) askToSave() {
-	select {
-	case a.grown <- struct{}{}:
-	default:
-	}
 }
 
 func (a *account) unsaved() bool {
@@ -136,7 +130,7 @@ func (l *Ledger) keep(a *account) {
 		select {
 		case <-l.life.Done():
 			return
-		case <-a.grown:
+		case <-a.early.C:
 			l.save(l.life, a)
 		case <-ticker.C:
 			if l.retire(a) {
