@@ -21,7 +21,7 @@ func (*commands) BeforeApply(parsed *kong.Context) error {
 				return fmt.Errorf("--%s is given twice, but takes one value", f.Name)
 			}
 			if f.Name == "tenant" && parsed.FlagValue(f) == "" { // as from a variable that is not set
-				return errors.New("--tenant is empty: name one, or leave the flag out")
+				return errors.New("--tenant is empty: give --tenant a name")
 			}
 			seen[f] = true
 		}
