@@ -82,7 +82,9 @@ func (w placement) beginning(edit int64) (loaded, row int64) {
 		return 0, 0
 	}
 	loaded = texts[i].began()
-	row = loaded - texts[i].offset()
+	if !texts[i].skipped { // a bridge goes on from its start
+		row = loaded - texts[i].offset()
+	}
 	for _, text := range texts[:i] {
 		row = max(row, text.lastRow())
 	}

@@ -157,7 +157,7 @@ func (r *runner) yieldToSuccessors(ctx context.Context, p *parcel, g *Group) err
 		r.outbox.mu.Unlock()
 	}
 	for _, to := range g.successors {
-		if !slices.ContainsFunc(p.alerts, func(a Alert) bool { return a.EndInDoubt && to.rule.mayHaveFired(a) }) {
+		if !slices.ContainsFunc(p.alerts, func(a Alert) bool { return a.ResolvedAt != 0 && to.rule.mayHaveFired(a) }) {
 			continue
 		}
 		if err := r.readOnce(ctx, to.group, states); err != nil {

@@ -175,3 +175,16 @@ func TestALateRowFiresForAnEvaluationThatOverranAnEdit(t *testing.T) {
 		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }
+
+func TestALateRowFiresForTheTimeThatAMoveToAShorterOffsetSkipped(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(60, "{"+hot+"}"))
+		r.start()
+		until(t0, 101)
+		r.edit(ruleFile(groupWith("h", 10, 0, "{"+hot+"}")))
+		until(t0, 120)
+		r.heat("1", plus(t0, 55), plus(t0, 85))
+		until(t0, 180)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}

@@ -59,6 +59,12 @@ func TestNothingIsLeftBehindOnABridge(t *testing.T) {
 	}
 }
 
+// A group is deleted, its rule begins anew elsewhere, and the node restarts.
+func TestADeletedGroupsOldEndCutsNoPageOfItsSuccessor(t *testing.T) {
+	t.Parallel()
+	demand(t, drawLeaps(15000025))
+}
+
 // drawLeaps returns a world whose first edit moves a rule to a group with a shorter offset.
 func drawLeaps(seed uint64) world {
 	d := dice{rand.New(rand.NewPCG(seed, 5))}

@@ -8,6 +8,12 @@ import (
 
 func TestNoOldEndCutsTheNextEpisode(t *testing.T) { playSeeds(t, drawCrossing, *from, (*seeds+5)/6) }
 
+func TestNoNotificationsCrossAfterPutsHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{207, 361, 691} {
+		playSeeds(t, drawCrossing, seed, 1)
+	}
+}
+
 // drawCrossing returns a world in which rivals send alerts that keep ending and firing again, and one of them reads slowly.
 func drawCrossing(seed uint64) world {
 	d := dice{rand.New(rand.NewPCG(seed, 4))}
