@@ -80,7 +80,7 @@ func (w *window) arrived(bytes int64, took time.Duration) {
 		w.quickest = max(took, w.idle)
 	}
 	step := max(w.recent, w.size/fetchesAtOnce)
-	if w.size > 2*max(leastWindow, step) {
+	if w.size > min(2*max(leastWindow, step), fetchesAtOnce/4*step) { // many small fetches queue for a reader, however few their bytes
 		w.open = time.Now()
 	}
 	if late := 2*w.quickest + queueDelay; took > late {
