@@ -12,8 +12,9 @@ Status: partly fixed
 New series are also saved within a few seconds, so that a crash seldom lets a tenant pass its limit.
 
 **What is left.** If no query node answers at that moment, or one metric's series pass a query's memory, the keeper goes by what was saved.
+Series of the last second before a crash keep their places, but a flood can take as many again, so the tenant passes its limit by those.
 After 10 to 20 minutes without a write, as in a long outage, all places are free as before.
 
-**Test.** lab/sim: `TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew`. For the rest, internal/access/quota: `TestBugSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode`.
+**Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashSomeSecondsAfterItWasReached` and `TestSeriesThatBeganJustBeforeACrashAreNotRefused`. For the rest, `TestBugTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`, and internal/access/quota: `TestBugSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode`.
 
 **Cost.** As for record-1.

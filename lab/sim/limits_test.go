@@ -165,14 +165,6 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 			s.limitSeries(100)
 			return h
 		},
-		"the last keeper has crashed": func(s *stage, h *Host) *Host {
-			s.limitSeries(100)
-			s.export(h, gauges(98, 1), 0)
-			time.Sleep(time.Second)
-			s.export(h, established(), 0)
-			h.Kill()
-			return s.start(both)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, func(s *stage) {
@@ -197,4 +189,29 @@ func TestWhatARemovedRuleRecordedTakesNoPlaces(t *testing.T) {
 		s.callAsFew(h, http.MethodDelete, "/api/v1/rules/files/f", "")
 		s.export(h, gauges(110, 1), 10)
 	})
+}
+
+// crashAtTheLimit kills a keeper some time after it has given away the last two places. A flood then comes before those series do.
+func crashAtTheLimit(s *stage, after time.Duration, refused int) {
+	h := s.start(both)
+	s.limitSeries(100)
+	s.export(h, gauges(98, 1), 0)
+	time.Sleep(time.Second)
+	s.export(h, gauges(1002, 1001), 0)
+	time.Sleep(after)
+	h.Kill()
+	h = s.start(both)
+	s.export(h, gauges(300, 1), refused)
+	s.export(h, gauges(1002, 1001), 0)
+	time.Sleep(15 * time.Minute)
+	s.export(h, gauges(300, 1), refused)
+	s.export(h, gauges(1002, 1001), 0)
+}
+
+func TestTheSeriesLimitIsExactThroughACrashSomeSecondsAfterItWasReached(t *testing.T) {
+	onStage(t, func(s *stage) { crashAtTheLimit(s, 2*time.Second, 202) })
+}
+
+func TestSeriesThatBeganJustBeforeACrashAreNotRefused(t *testing.T) {
+	onStage(t, func(s *stage) { crashAtTheLimit(s, 0, 200) })
 }
