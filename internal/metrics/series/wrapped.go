@@ -80,14 +80,23 @@ func differ(a, b float64) bool {
 	return a != b && !isMarker(a) && !isMarker(b) && (!math.IsNaN(a) || !math.IsNaN(b))
 }
 
-// sameHistogram ignores the hint about a reset, which depends on what the sender had sent before.
+// sameHistogram ignores empty buckets and the hint about a reset, which depend on what the sender had sent before.
 func sameHistogram(a, b []byte) bool {
 	const kindAndHint = 2
 	if a[0] != histogramBlob || b[0] != histogramBlob {
 		return false
 	}
-	a, b = withOneNaN(a), withOneNaN(b)
+	a, b = withOneNaN(compacted(a)), withOneNaN(compacted(b))
 	return bytes.Equal(a[min(kindAndHint, len(a)):], b[min(kindAndHint, len(b)):])
+}
+
+// compacted returns a histogram without its empty buckets, or as it is if it is not valid.
+func compacted(histogram []byte) []byte {
+	h, err := Blob{Data: histogram}.Histogram()
+	if err != nil || h.Validate() != nil {
+		return histogram
+	}
+	return AppendHistogram(nil, h.Compact(0))
 }
 
 // withOneNaN gives a histogram's sum, if that is NaN, the same bits as all others. JSON does not carry them, so a retry may have other ones.
