@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [interop, seaweedfs, large, speed]
+  build-tags: [interop, seaweedfs, large, speed, bugs]
 linters:
   default: standard
   exclusions:

@@ -1,6 +1,6 @@
 export CGO_ENABLED = 0
 
-.PHONY: build page install release dev test test-large test-speed scenarios test-web spec interop interop-s3 lint fuzz generate packages chromium spin
+.PHONY: build page install release dev test test-large test-speed scenarios test-web test-bugs spec interop interop-s3 lint fuzz generate packages chromium spin
 
 PAGE := web/static/built/index.html
 PACKAGES := web/node_modules/.package-lock.json
@@ -45,7 +45,7 @@ dev: build
 SUITES ?= quick,web
 test:
 	test -z "$$(find . \( -name node_modules -o -name .tools \) -prune -o -name '*.go' -print | xargs gofmt -l)"
-	go vet -tags large,speed,long,interop ./...
+	go vet -tags large,speed,long,interop,bugs ./...
 	go run ./lab/gate -suites $(SUITES)
 
 # The tests on large data, which are in files named *large_test.go and carry the build tag "large".
@@ -81,6 +81,15 @@ spin:
 # Drives the page in Chromium, against a running node.
 test-web: $(PAGE) build chromium
 	cd web && npm run -s check && npm test
+
+# The scripts that show open bugs on real processes. The tag "bugs" is off because they need other programs, and take minutes.
+test-bugs: $(INTEROP_TOOLS) .tools/b2bf69e/pail
+	OLD_BIN="$(CURDIR)/.tools/b2bf69e" DUCKDB_PYTHON="$(CURDIR)/.tools/venv/bin/python" PAIL_SOURCE="$(CURDIR)" \
+		go test -count=1 -v -timeout 1h -parallel 12 -tags bugs ./lab/bugs
+
+# The build that wrote format 2, from this repository's history.
+.tools/b2bf69e/pail:
+	source=$$(mktemp -d) && git archive b2bf69e | tar -x -C $$source && go build -C $$source -o "$(CURDIR)/$(@D)/" ./cmd/... && rm -r $$source
 
 # Model-checks the commit protocol.
 spec: spin

@@ -5,24 +5,109 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
-- [ALE-60](ale-60-a-short-removal-that-no-node-saw.md): a short removal from a paused group leaves no staleness marker if no node saw it
-- [ALE-61](ale-61-a-past-writer-closes-a-cycle.md): a rule's past group can close a cycle, which reverses the order of two groups
+- [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
+- [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
+- [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
+- [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
+- [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
+- [K12](k12-equal-deltas-of-two-processes.md): equal deltas of two processes with equal resources count once
+- [K13](k13-two-remote-writers-go-unnoticed.md): two remote writers of one series go unnoticed
+- [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
+- [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
+- [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
+- [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
+- [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
+- [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
+- [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
+- [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
+- [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
+- [K30](k30-a-repair-brings-rule-files-back.md): a repair of the rules' index can bring deleted files back
+- [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
+- [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants can take a node past its memory
+- [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
+- [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
+- [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
+- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
+- [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
+- [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
+- [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
+- [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refuses though it need not
+- [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
+- [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
+- [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
+- [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
+- [MET-15](met-15-rare-failovers-pass-their-bounds.md): three failovers in a thousand histories pass the bounds of hazard 37
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
+- [page-11](page-11-graphs-that-mislead.md): some graphs mislead
+- [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
+- [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
+- [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
+- [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
+- [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
+- [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
+- [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
+- [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
 
+- [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
+- [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
+- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
+- [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
+- [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
+- [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
+- [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
+- [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
+- [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
 - [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
+- [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
+- [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
+- [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
+- [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
+- [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
+- [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
+- [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
+- [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
+- [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
+- [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
+- [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
+- [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
+- [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
+- [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
+- [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
+- [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
+- [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
+- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
+- [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
+- [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
+- [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
+- [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
+- [page-7](page-7-smaller-faults.md): a restart loses the reader's place, and smaller faults of the page
+- [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
+- [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
+- [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
+- [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
+- [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
+- [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
+- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
+- [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
+- [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
+- [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
+- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Unexplained
 
@@ -35,17 +120,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
 - [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit
 - [ALE-12](ale-12-deleting-from-a-full-shelf.md): a tenant at its limit could be refused the deletion of a file
-- [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [ALE-14](ale-14-a-successor-and-a-restarted-alertmanager.md): an alert paged nobody if Alertmanager restarted and the alert's node was replaced
 - [ALE-15](ale-15-a-recording-rule-that-reads-itself.md): an alert on a recording rule that reads itself paged falsely
-- [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-17](ale-17-a-deleted-group-and-a-stall-of-blocks.md): a deleted group lost its last alerts if its queries alone stalled
 - [ALE-18](ale-18-a-successor-and-an-alertmanager-that-came-late.md): an alert paged nobody if only a dead Alertmanager had had it for long, and its node was replaced
 - [ALE-19](ale-19-replays-gave-other-labels.md): a replay paged with no late row, since it gave an alert other labels
 - [ALE-2](ale-2-rivals-that-owe-evaluations.md): two nodes that owed evaluations of one group kept a series or an alert alive too long
-- [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-21](ale-21-an-ended-alert-that-rested-on-a-dead-alertmanager.md): an ended alert paged nobody if only a dead Alertmanager had had it for long, and its node was replaced
-- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-23](ale-23-a-lasting-late-cause-paged-again-and-again.md): a late cause that lasted paged again and again
 - [ALE-24](ale-24-info-on-a-recorded-series.md): a replay paged falsely for `info()` on a recorded `target_info`
 - [ALE-25](ale-25-a-restart-between-two-requests.md): a short alert paged nobody if Alertmanager restarted between two requests
@@ -65,7 +146,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-4](ale-4-long-group-interval.md): with a `group_interval` of over 6 minutes, an alert that fired and ended during an outage could page nobody
 - [ALE-40](ale-40-alerts-with-a-type-or-unit-paged-again.md): an alert with a `__type__` or `__unit__` label paged again in each round of replays
 - [ALE-41](ale-41-a-lower-offset-skipped-rows.md): lowering `query_offset` skipped that much time, and its alerts were lost
-- [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [ALE-43](ale-43-one-failing-evaluation-spoilt-a-replay.md): one evaluation that failed lost the late alerts of the minutes around it
 - [ALE-44](ale-44-a-lower-limit-failed-earlier-evaluations.md): a `limit` that was lowered after a storm made replays page for causes that never lasted their `for`
 - [ALE-45](ale-45-a-replay-went-back-before-its-rule.md): a `query_offset` that was raised and put back paged for the time before a rule was loaded
@@ -84,31 +164,33 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-57](ale-57-a-move-to-a-shorter-offset.md): a rule that moved to a group with a shorter offset skipped the rows between
 - [ALE-59](ale-59-a-waking-node-keeps-old-rules.md): a node that woke from a pause could catch up with its old rules
 - [ALE-6](ale-6-a-state-that-lost-a-line.md): a state that had lost one of its lines stopped its group for good
+- [ALE-60](ale-60-a-short-removal-that-no-node-saw.md): a short removal from a paused group leaves no staleness marker if no node saw it
+- [ALE-61](ale-61-a-past-writer-closes-a-cycle.md): a rule's past group can close a cycle, which reverses the order of two groups
+- [ALE-62](ale-62-a-replay-of-a-cycle.md): a replay paged with no late row, if its sources read each other
+- [ALE-63](ale-63-an-edit-through-a-small-node.md): an edit through a node without room for the file made its groups anew
+- [ALE-64](ale-64-a-repeated-end-cut-a-successor.md): a deleted group's old end cut its successor's page
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
 - [ALE-8](ale-8-a-deleted-group-and-a-stall.md): a deleted group lost its last alerts to a stall of the store
 - [ALE-9](ale-9-one-alertmanager-dead-and-one-back.md): an alert paged nobody if the only Alertmanager that had it died
-- [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
+- [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
+- [alerts-2](alerts-2-an-edit-fired-an-untouched-namesake.md): an edit to one rule fired a namesake whose `for` had not run out
+- [alerts-3](alerts-3-a-relabelled-rule-left-a-hole.md): adding a label to a recording rule left a hole in its metric
+- [alerts-4, alerts-5](alerts-4-a-newcomers-rows.md): a rule that came into a paused group had rows twice, or lost them
+- [alerts-6](alerts-6-an-outage-reset-a-timer.md): after an outage a pending alert lost its timer, and a second restart paged falsely
+- [alerts-7](alerts-7-a-late-row-just-after-an-edit.md): a late row fired nothing if its only evaluation came just after an edit
+- [alerts-8](alerts-8-a-late-row-on-a-bridge.md): a late row fired nothing in the time that a move to a shorter offset had skipped
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
-- [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
-- [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
-- [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
-- [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
-- [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [BUC-19](buc-19-a-node-on-a-copy-joined-the-original.md): a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-20](buc-20-a-repair-came-before-the-nodes-objected.md): a repair straight after a restore under running nodes found no damage, and the cluster stayed down
-- [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-22](buc-22-a-killed-repair-named-no-loss.md): a repair that was killed never said what it had given up
-- [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [BUC-25](buc-25-a-spoilt-reply-taken-for-damage.md): a reply that was damaged on its way was taken for a damaged object
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
-- [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
-- [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
@@ -116,20 +198,74 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-4](chk-4-series-limit-outlasts-the-client.md): a write of a tenant with a series limit was refused only after the client's 20 s
 - [CHK-6](chk-6-rate-with-a-slow-keeper.md): a tenant could pass its rate while the node that keeps its count was slow
 - [CHK-7](chk-7-an-upgrade-forgot-the-active-series.md): an upgrade forgot which series had a place
+- [clients-1](clients-1-a-field-hides-an-attribute.md): a log record's attribute is thrown away if a field has its name
+- [clients-10](clients-10-a-span-in-another-order.md): a span that is retried with its attributes in another order counts twice
+- [clients-11](clients-11-an-sdk-drops-spans-at-the-default-flush.md): at the default flush delay, an SDK drops a quarter of 2,000 spans a second
+- [clients-12](clients-12-import-resumes-past-refused-rows.md): a killed import resumes past refused rows
+- [clients-13](clients-13-labels-that-clash.md): Loki labels that clash once cleaned get their stream refused
+- [clients-14](clients-14-a-histogram-with-a-nan-counts-twice.md): a delta histogram with a NaN counts twice on a retry
+- [clients-15](clients-15-an-ended-histogram-lives-on.md): through remote read, a histogram that has ended lives on
+- [clients-16](clients-16-remote-read-of-counters.md): through remote read, a pair's counter seems to be reset, and deltas have no rate
+- [clients-17](clients-17-retries-on-a-dead-connection.md): behind a balancer, the Go client sends every retry to a frozen node
+- [clients-18](clients-18-write-logs-wraps-a-far-time.md): `WriteLogs` stores a time in the wrong unit in an arbitrary year
+- [clients-19](clients-19-grpc-ends-with-internal-after-a-pause.md): after a long pause, gRPC writes end with INTERNAL
+- [clients-2, reports-3](clients-2-import-merges-own-replica-labels.md): `--replica-label` merges series that have their own label of that name
+- [clients-3, reports-6](clients-3-import-match-on-external-labels.md): by remote read, `--match` imports the wrong part
+- [clients-4](clients-4-warnings-are-dropped.md): the commands and the Go client drop an answer's warnings
+- [clients-5](clients-5-a-span-loses-its-error-attribute.md): `pail trace --json` loses an attribute named `error`
+- [clients-6, reports-4](clients-6-import-doubles-otlp-series.md): an import doubles the series of an OTLP sender without an instance id
+- [clients-7, outside-8](clients-7-import-disputes-histograms.md): an import causes false warnings on native histograms
+- [clients-8](clients-8-import-under-a-rate-limit.md): under a rate limit, the import of a block never ends
+- [clients-9](clients-9-follow-returns-to-a-frozen-node.md): `Follow` goes back to a frozen node
+- [cluster-1](cluster-1-a-new-right-damages-the-policy-for-old-nodes.md): a credential with a new right makes nodes of 872a33df ignore revocations
+- [cluster-2, cluster-5, cluster-6](cluster-2-listed-series-take-places.md): listed series take places that no client uses
+- [cluster-3](cluster-3-a-long-variable-no-longer-fits.md): a variable of 5,000 values no longer fits over many tenants
+- [cluster-4](cluster-4-a-pause-excuses-a-revoked-secret.md): after a pause of just over 10 s, a revoked secret works for 7 s
+- [cluster-7](cluster-7-an-any-read-with-a-token-fails.md): in an outage, an `any` read with a token fails if its tenant has a deletion
 - [COL-1](col-1-retries-overload-a-slow-store.md): retries kept a slow store overloaded for good
-- [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [COL-3](col-3-leaders-stay-apart.md): after a partition, several leaders stayed apart while the store was busy, and kept it busy
 - [COL-4](col-4-proofs-after-an-outage.md): after an outage, a node that made its own proofs refused every read for as long as reads kept coming
 - [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try
+- [core-2, recovery-2](core-2-the-backlogs-hour-is-minutes.md): the backlog's hour can be five minutes
+- [core-3](core-3-any-reads-fail-after-a-lane-retired.md): in an outage, `any` reads fail if a lane has lately retired
+- [core-4](core-4-cut-links-stop-compaction.md): when the leader reaches no query node, nothing is compacted
+- [core-5](core-5-a-side-forgets-its-own-nodes.md): the smaller side of a partition loses sight of its own nodes
+- [core-6](core-6-a-missing-block-stops-merges.md): one missing block stopped its shard's merges after a restart
+- [core-7](core-7-hand-overs-pass-a-flushers-memory.md): hand-overs take a flusher to twice its memory
+- [core-8](core-8-a-slow-flusher-holds-up-its-zone.md): one flusher with a slow way to the bucket holds up its zone
+- [core-9](core-9-a-larger-query-node-gets-writes-refused.md): giving one query node more memory gets writes refused
 - [DOC-1](doc-1-client-cannot-be-fetched.md): `go get pail/client` fails
 - [DOC-2](doc-2-example-is-no-whole-program.md): the client's example was not a whole program
 - [DOC-3](doc-3-runbook-names-no-pod.md): the runbook named a pod that does not exist
 - [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
 - [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
+- [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
+- [guards-1](guards-1-lz4-overflows-the-stack.md): one lz4 write of 32 KB ends a node
+- [guards-2](guards-2-a-refused-answer-is-built.md): a TraceQL answer that was refused for its size is built anyway
+- [guards-3](guards-3-deletions-pass-every-nodes-memory.md): one tenant's deletions took every node past its memory
+- [guards-4](guards-4-one-purge-stops-all-merges.md): one long purge stopped all of a node's merges
+- [guards-5](guards-5-carriage-returns-in-a-rule-file.md): a rule file with carriage returns took a node far past its memory
+- [guards-6](guards-6-a-query-across-tenants-has-no-bound.md): one query across tenants has no bound on its scans
+- [guards-7](guards-7-deletions-stop-all-flushes.md): many deletions stopped every tenant's flushes
+- [guards-8](guards-8-rules-that-could-not-be-listed.md): rules that the ruler API had accepted could not be listed by it
+- [guards-9](guards-9-rule-files-compiled-unpaid.md): rule files compiled their regular expressions unpaid
+- [import-1](import-1-the-box-misses-an-id-with-a-hex-part.md): the box misses a request id that has a long hexadecimal part
+- [import-10](import-10-more-that-an-import-passes-over.md): an import passes over linked blocks, a folder named `thanos`, and a repeated label
+- [import-11](import-11-a-shared-client-keeps-reconnecting.md): a shared Go client opens a connection for most writes
+- [import-2](import-2-a-lines-context-is-out-of-order.md): a line's context is out of order beside a stream with one more label
+- [import-3, import-4, import-5](import-4-an-import-spoils-another-pods-series.md): the first fix of clients-6 wrote one pod's samples into another's series
+- [import-6](import-6-services-still-hides-errors.md): Services still shows about 0% errors for some failing services
+- [import-7](import-7-a-dead-node-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes is down
+- [import-8](import-8-a-small-import-asks-for-everything.md): an import of one series asks its source for all of them
+- [import-9](import-9-a-reload-keeps-a-revoked-tenants-views.md): if a reload finds a secret revoked, the next tenant gets its views
+- [K16, E2](k16-colliding-senders-retry-across-the-upgrade.md): colliding senders that retry across the upgrade count twice
+- [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
+- [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
@@ -139,16 +275,22 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-12](log-12-two-tags-of-one-key.md): a trace search with two tags of one key obeyed only the last
 - [LOG-13](log-13-nested-attribute-as-otlp.md): a deeply nested attribute made its trace 500 as OTLP JSON
 - [LOG-14](log-14-footers-unpaid.md): a trace query read 64 footers at once, and paid for none
-- [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-16](log-16-names-of-other-hours.md): a list of services for the last hour had those of five hours ago
-- [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-18](log-18-a-write-cut-short-was-called-invalid.md): a log write that a node stopped decoding as it shut down got 400
 - [LOG-19](log-19-a-push-retried-across-the-upgrade.md): a Loki push that is retried across the upgrade can count twice
 - [LOG-5, MET-10](log-5-regexps-missed-matches.md): regular expressions missed what they match, or matched too much
 - [LOG-6](log-6-json-index-took-another-value.md): `| json first="errors[0]"` returned another field's value
-- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [LOG-8](log-8-misspelt-push.md): a Loki push with misspelt keys got 204, and nothing was stored
 - [LOG-9](log-9-names-cleaned-alike.md): of two attributes whose names were cleaned alike, one was dropped
+- [logs-1](logs-1-order-under-two-scopes.md): one write's lines of one time lose their order under two scopes
+- [logs-10, logs-11](logs-10-copies-that-differ.md): an answer depends on which copy of a write a scan meets first
+- [logs-2, logs-3](logs-2-a-stack-trace-out-of-order.md): a stack trace that lies in several pushes comes back out of order
+- [logs-4](logs-4-series-looks-back-one-hour.md): series looks back one hour, not six
+- [logs-5](logs-5-ties-in-topk.md): ties in LogQL's topk go the wrong way
+- [logs-6, reports-7](logs-6-spans-with-several-events.md): TraceQL's aggregates leave out spans with several events
+- [logs-7](logs-7-late-lines-close-a-live-tail.md): a few late lines close a live tail, and its cursor never works again
+- [logs-8](logs-8-a-filter-counts-a-retry-twice.md): with a filter, a push that was retried across the upgrade counts twice
+- [logs-9](logs-9-a-call-that-never-was.md): the dependency graph shows a call that never was
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
 - [MEM-9](mem-9-a-stuck-shard-held-up-other-signals.md): on a tiny node, a shard of logs that could not flush got other signals' writes and reads refused
 - [MET-1](met-1-histogram-sums-in-wrong-buckets.md): a sum of native histograms moved counts into the wrong bucket, or got 500
@@ -156,18 +298,55 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-12](met-12-odd-inputs-panicked.md): two odd inputs made a query panic, and get 500
 - [MET-13](met-13-three-faults-of-the-api.md): three small faults of the Prometheus API
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
-- [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
 - [MET-9](met-9-gauge-exemplars-dropped.md): the exemplars of an OTLP gauge were acknowledged and dropped
+- [metrics-1, review-2](metrics-1-deleted-labels-are-listed.md): listings show deleted names and values after a shard has split
+- [metrics-10](metrics-10-the-cache-confuses-two-queries.md): the cache answers one query with another's result
+- [metrics-11](metrics-11-workers-deltas-are-weighed-wrongly.md): the increase of several workers' deltas is off by a third
+- [metrics-12](metrics-12-two-series-with-equal-labels.md): two series have equal labels, and remote read drops one
+- [metrics-13](metrics-13-a-bad-factor-panics.md): a bad parameter of a function gives a panic and 500
+- [metrics-14](metrics-14-cardinality-counts-old-pairs-twice.md): cardinality counts an old pair more than once
+- [metrics-2, reports-1](metrics-2-one-long-delta-shrinks-increase.md): one long delta shrinks the increase of all the others
+- [metrics-3](metrics-3-a-pair-counts-episodes-twice.md): a healthy pair counts one sample too many for each episode
+- [metrics-4](metrics-4-a-pair-holds-an-old-value.md): after a failover, a graph holds the dead server's last value
+- [metrics-5, rules-11, senders-4](metrics-5-a-pairs-own-counters-leap.md): the rate of a pair's own counters leaps
+- [metrics-6](metrics-6-the-evaluators-differ-on-a-pair.md): the two evaluators disagree about a pair
+- [metrics-7](metrics-7-slow-senders-become-one.md): an instant query shows one of two slow senders
+- [metrics-8](metrics-8-a-dead-sender-counts-in-a-graph.md): a graph counts a dead process beside its successor
+- [metrics-9](metrics-9-a-renamed-scope-counts-twice.md): a restart with a renamed scope counts twice
+- [operator-1, restore-4](operator-1-a-lift-never-ends.md): a deletion could not be lifted while its rows kept coming
+- [operator-11](operator-11-repair-blames-a-bad-link.md): repair gave up a sound block whose replies were damaged on their way
+- [operator-12](operator-12-holes-are-filled-slowly.md): after a restore and a repair, reads failed for two minutes
+- [operator-13](operator-13-repair-ends-too-soon.md): a repair straight after a restore ended before the nodes had objected
+- [operator-14](operator-14-a-copy-reports-bytes-as-gone.md): on a copy, a deletion was gone while a segment had its rows
+- [operator-15](operator-15-fsck-passes-a-damaged-stamp.md): fsck passed a damaged stamp
+- [operator-16, outside-4](operator-16-drafts-keep-deleted-rows.md): unfinished uploads kept deleted rows after a wait
+- [operator-17](operator-17-repair-throws-away-restored-blocks.md): repair threw away a restored snapshot's blocks
+- [operator-2, operator-10](operator-2-copies-that-lie-apart.md): a merge writes two copies of a group into one block
+- [operator-3](operator-3-a-live-copy-loses-rows-unnamed.md): the repair of a live copy named no loss, and rows were gone
+- [operator-4](operator-4-deleting-a-long-trace.md): deleting a long trace takes twice the node's memory
+- [operator-5, restore-2](operator-5-a-woken-node-brings-back-deletions.md): a node that slept through a restore brought back undone deletions
+- [operator-6](operator-6-an-orphan-holds-up-every-wait.md): one orphan segment held up every wait and lift
+- [outside-1](outside-1-a-lost-renewal-of-credentials.md): one unanswered renewal of credentials stops a node for good
+- [outside-2](outside-2-the-token-goes-to-the-bucket.md): with `?endpoint=`, a pod's identity token is posted to the bucket's server
+- [outside-5](outside-5-anonymous-for-good.md): a node that starts without its source of credentials stays anonymous
+- [outside-6, outside-3](outside-6-one-error-ends-a-page-of-deletions.md): on Google and Azure, one error ends a page of deletions
+- [outside-7](outside-7-a-waiting-write-holds-the-connection.md): a refused tenant's writes hold up another's on one HTTP/2 connection
 - [OVE-2](ove-2-one-signal-took-the-others-room.md): one commit could take a stuck signal into the room of the others, whose reads were then refused
 - [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a read was charged for the time that other processes had its core
 - [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
 - [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
 - [OVE-6](ove-6-long-reads-ended-too-late.md): in an overload through many nodes, the long reads that were let in all ended after their clients had left
-- [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
-- [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
+- [page-1](page-1-live-view-leaves-lines-out.md): the live view leaves lines out in silence
+- [page-2](page-2-wrong-context.md): "Lines around this" shows the wrong lines
+- [page-3](page-3-the-box-misses-ids.md): the box finds nothing where the API finds the id
+- [page-4](page-4-the-form-cannot-compare.md): the form of traces answers "No traces" to a comparison
+- [page-5](page-5-the-histogram-counts-outside.md): the histogram of logs counts lines outside the range
+- [page-6](page-6-a-click-misses-lines.md): clicking a value misses matching lines
+- [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
+- [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
@@ -192,16 +371,29 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [REA-6](rea-6-a-flood-filled-the-tail-for-all.md): one tenant's flood through an ingest-only node got other tenants' reads refused
 - [REA-7](rea-7-impatient-clients-were-an-overload.md): a slow bucket and clients that gave up got a tenant's other reads refused for want of CPU
 - [REA-9](rea-9-announced-commits-passed-the-limit.md): announced commits grew a tail past its limit
+- [record-1](record-1-a-new-series-limit-refuses-established-series.md): a series limit that is set during a flood refuses the established series
+- [record-2](record-2-a-woken-node-honours-a-revoked-secret.md): a node honours a revoked secret on waking from a pause
+- [record-3, record-4](record-3-an-owner-without-the-bucket-keeps-its-shard.md): a node that has lost the bucket keeps its shards, and is still sent writes
+- [record-5](record-5-a-paused-node-answers-400.md): after a pause, a node answers a valid query with 400
+- [record-6](record-6-sigterm-cuts-the-scans-of-peers.md): SIGTERM cuts the scans that a node runs for its peers
+- [recovery-1](recovery-1-the-window-stays-shut.md): after both owners are lost, an idle node loads a shard one commit at a time
+- [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
+- [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
+- [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape
+- [reports-2, senders-11](reports-2-misplaced-rules-vanished.md): a file with a misplaced key, or with nothing in it, took rules away in silence
+- [reports-5](reports-5-a-repeated-flag.md): only the last of a repeated flag counts
+- [reports-8, restore-1](reports-8-deletions-refuse-far-times.md): deletions refused times that Prometheus takes
+- [reports-9](reports-9-a-deletion-refuses-the-scope.md): a series cannot be deleted by its otel_scope_name
 - [RES-1](res-1-evaluations-lost-to-the-bucket.md): an alert was lost if its query waited 2 minutes for the bucket, or met a block that was later put back
 - [RES-10](res-10-no-room-for-one-alert.md): other tenants left no room for one alert, or held it up
 - [RES-11](res-11-terminal-escapes.md): a rule group's name steered the terminal of whoever ran `pail rules list`
 - [RES-2](res-2-rules-outran-compaction.md): one tenant's recording rules got the other tenants' reads refused
-- [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RES-4](res-4-a-large-batch-blocked-all.md): if a proxy refused a large batch of alerts, none was ever sent
 - [RES-6](res-6-a-lowered-rate-was-lifted.md): to lower a tenant's rate lifted it altogether for up to 10 s
 - [RES-7](res-7-more-alerts-than-the-limit.md): a group held more than its 4 MiB of alerts, and then an alert could not end
 - [RES-8](res-8-dropped-after-a-long-fault.md): after a long fault an alert was dropped, and nothing counted it
 - [RES-9](res-9-late-alert-missed-a-new-node.md): PailRulesLate did not fire when a new node left evaluations out
+- [review-1](review-1-a-count-of-one-pod.md): a count of one pod makes later counts count a retried write twice
 - [RUL-1, PRO-2](rul-1-alerts-on-another-groups-series.md): after an outage, an alert on a series that another group records was never raised
 - [RUL-10](rul-10-a-redirect-counted-as-delivery.md): a redirect in front of Alertmanager counted as delivery
 - [RUL-11](rul-11-a-lost-index.md): a missing `rules/index` was taken for a store without rules
@@ -224,8 +416,23 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RUL-5](rul-5-slow-rules-never-caught-up.md): a rule with a slow query never got back to the present
 - [RUL-6](rul-6-a-state-that-could-not-be-read.md): a group committed a state that no node could read back, and stopped for good
 - [RUL-7](rul-7-ended-alerts-and-memory.md): while Alertmanager was down, one tenant's ended alerts took a node past its memory
-- [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
-- [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [rules-1](rules-1-a-namesakes-move-stopped-repeats.md): after a rule moved, its namesake's alerts were no longer repeated
+- [rules-10, operator-8, operator-9](rules-10-a-deletion-paged-for-the-past.md): a deletion fired alerts for a time that had passed
+- [rules-12](rules-12-a-late-alerts-value.md): a late alert had the value of another time
+- [rules-14](rules-14-a-new-slow-group-stopped-readers.md): a new slow group stopped every rule that read its metric
+- [rules-15, rules-19, rules-20](rules-15-an-edit-waited-for-a-slow-group.md): an edit waited for a slow or paused group's next evaluation
+- [rules-16](rules-16-a-late-row-waited-for-the-second-replay.md): a row that was 30 s late paged after 16 minutes
+- [rules-17](rules-17-equal-offsets-paged-again.md): ended alerts paged again when a source's offset was taken away
+- [rules-18](rules-18-one-late-cause-paged-twice.md): one unbroken late cause paged twice
+- [rules-2](rules-2-a-move-in-two-steps-resolved-an-alert.md): moving a rule between files resolved its alert, and paged again
+- [rules-21](rules-21-a-small-ingester-hid-alerts.md): a small ingester listed no alerts while one fired
+- [rules-3](rules-3-a-recorded-pair-counted-thrice.md): a rule counted a recorded series with a replica label three times
+- [rules-4](rules-4-a-second-sender-paged-an-old-alert.md): an ended alert paged again when a second OTLP sender started
+- [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
+- [rules-6, rules-13](rules-6-an-upgrade-paged-for-a-pair.md): the upgrade from b2bf69e paged for a pair's past
+- [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
+- [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
+- [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
 - [SEC-1](sec-1-dotted-names-lifted-limits.md): a name with a dot turned off the limits of PromQL, and made a late rule record wrong values
 - [SEC-10, MET-3](sec-10-promql-made-more-than-its-forecast.md): PromQL made far more than its forecast
 - [SEC-11, SEC-14](sec-11-replies-built-whole.md): a reply was built whole in memory, and nobody paid for it
@@ -248,6 +455,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
+- [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
+- [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
+- [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty
+- [senders-6](senders-6-two-rules-of-one-series.md): two rules that recorded one series held up their group
+- [senders-7](senders-7-a-target-with-its-own-timestamps.md): a healthy pair counts a fifth too many samples of a target that sets its own timestamps
+- [senders-9](senders-9-an-import-from-pail-spoils-deltas.md): an import from another Pail stores deltas as plain samples
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end
@@ -259,22 +472,33 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-3](tai-3-a-tail-sends-an-old-retry-again.md): a live tail may send a line again when its write is retried much later
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return
 - [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md): after a rollback that nobody could notice, a live tail skipped lines in silence
-- [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
-- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time
 - [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request
 - [TES-13](tes-13-a-replica-moved-inside-a-count.md): a test of how often a segment is read failed when a replica moved
 - [TES-14](tes-14-a-test-took-a-flush-for-whole.md): a test of tails after a restore failed when a node flushed before it had loaded every line
 - [TES-16](tes-16-two-seeds-do-not-come-to-rest.md): two seeds of the simulation did not come to rest within two minutes of their last fault
+- [TES-17](tes-17-a-stray-block-keeps-its-neighbours-apart.md): a stray block of late rows keeps its large neighbours from merging
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
 - [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
+- [tools-1](tools-1-a-restore-opens-the-store-beside-running-nodes.md): a restore to before the first credential opens the store beside running nodes
+- [tools-10](tools-10-delete-takes-an-empty-or-repeated-flag.md): `pail delete` takes an empty `--tenant` or a repeated `--start`
+- [tools-12](tools-12-a-write-behind-a-fence.md): an ingester that slept through a restore acknowledged a write behind its fence
+- [tools-13](tools-13-damage-ends-a-live-tail.md): a lost checkpoint ends every live tail, though there is no gap
+- [tools-14](tools-14-a-disk-without-inodes.md): on `file://`, writes use up the last inode
+- [tools-2](tools-2-a-token-read-after-a-lift.md): after a lift, a read with a token missed its write
+- [tools-3](tools-3-a-lifted-tenant-gets-400.md): after a tenant's deletion is lifted, a node with an old checkpoint answers its writes with 400
+- [tools-4](tools-4-merges-hold-a-full-disk.md): a merge that did not fit held a directory's disk full
+- [tools-5](tools-5-nodes-remember-what-a-restore-undid.md): after a restore and a repair, what nodes remembered stopped all reads
+- [tools-6, restore-3](tools-6-a-restore-loses-the-retention.md): a restore under a node that took writes set every retention to 100 years
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
+- [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
+- [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows
@@ -286,12 +510,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-18](wri-18-drain-on-a-very-slow-store.md): SIGTERM lost buffered writes if the bucket answered, but very slowly
 - [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention went early if nodes started while the bucket's clock was behind
 - [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
-- [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-22](wri-22-part-of-an-unacknowledged-write.md): a repair could make part of an unacknowledged write visible
-- [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
-- [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 - [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote
 - [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later
 - [WRI-8](wri-8-vanished-record.md): after a record vanished, reads answered 200 without acknowledged writes
-- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants

@@ -50,6 +50,7 @@ var (
 	targets = map[string]job{
 		"web":     {command: []string{"make", "test-web"}, cores: 4, timed: true},
 		"interop": {command: []string{"make", "interop"}, cores: 4, timed: true},
+		"bugs":    {command: []string{"make", "test-bugs"}, cores: 8},
 		"lint":    {command: []string{"make", "lint"}, cores: 4},
 		"spec":    {command: []string{"make", "spec"}, cores: 1},
 	}
@@ -75,6 +76,7 @@ func prepare(ctx context.Context, built string, names, dirs []string) (jobs []jo
 	for _, name := range names {
 		if j, ok := targets[name]; ok {
 			j.name = name
+			j.env = []string{"TEST_BINARIES=" + built}
 			jobs = append(jobs, j)
 			continue
 		}

@@ -42,7 +42,7 @@ type bounds struct {
 
 var limits = bounds{time: 5 * time.Minute, bytes: 6 << 30}
 
-// Bug must be the first statement of a top-level test. It reports whether it has
+// Bug must be the first statement of a top-level test, but for t.Parallel. It reports whether it has
 // run the test, which must then return. The ids are those of journal/bugs.
 func Bug(t *testing.T, ids ...string) (ran bool) {
 	t.Helper()

@@ -21,14 +21,19 @@ import (
 var update = flag.Bool("update", false, "write the index of journal/bugs")
 
 const (
+	// id is like WRI-1, rules-1 or K1.
+	id        = `[A-Za-z]+-?\d+`
 	root      = "../.."
 	indexPath = "journal/bugs/README.md"
 )
 
 var (
-	idPattern    = regexp.MustCompile(`\b[A-Z]{3}-\d+\b`)
-	markPattern  = regexp.MustCompile(`known\.Bug\(t, .*\)`)
-	entryPattern = regexp.MustCompile(`^# ([A-Z0-9, -]+): (.*)\n\nStatus: (fixed|partly fixed|open|unexplained)\n`)
+	idPattern = regexp.MustCompile(id)
+	// listedPattern is an id as the text of a link.
+	listedPattern = regexp.MustCompile(`\[(` + id + `)\]`)
+	// markPattern is a mark in Go, or in the page's tests.
+	markPattern  = regexp.MustCompile(`known\.Bug\(t, .*\)|knownBug\('[^']*'`)
+	entryPattern = regexp.MustCompile(`^# ([A-Za-z0-9, -]+): (.*)\n\nStatus: (fixed|partly fixed|open|unexplained)\n`)
 )
 
 func read(t *testing.T, name string) string {
@@ -46,7 +51,7 @@ func marked(t *testing.T) map[string]bool {
 			return err
 		case d.IsDir() && slices.Contains([]string{"node_modules", ".git", ".tools", ".data"}, d.Name()):
 			return fs.SkipDir
-		case strings.HasSuffix(name, "_test.go"):
+		case strings.HasSuffix(name, "_test.go"), strings.HasPrefix(name, "web/test/"):
 			for _, mark := range markPattern.FindAllString(read(t, name), -1) {
 				for _, id := range idPattern.FindAllString(mark, -1) {
 					ids[id] = true
@@ -74,7 +79,10 @@ func entries(t *testing.T) (all []entry) {
 }
 
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
-	listed := idPattern.FindAllString(read(t, "docs/known-issues.md"), -1)
+	var listed []string
+	for _, link := range listedPattern.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
+		listed = append(listed, link[1])
+	}
 	slices.Sort(listed)
 	want := marked(t)
 	for _, e := range entries(t) {

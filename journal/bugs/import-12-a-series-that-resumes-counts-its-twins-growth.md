@@ -1,0 +1,14 @@
+# import-12: an imported series that resumes after its twin counts the twin's growth again
+
+Status: open
+
+**Found by** a model that tested the fixes of the import, the client and the page. **Weight** 2. **Breaks** P143.
+
+**How it showed.** A sender without an instance id writes 40 minutes to Prometheus. Pail has minutes 3 to 24, and 35 to 39. After the import, `sum(increase(orders_total[39m]))` is 4,543, not 2,340.
+It showed in 2 of 2 runs on a72051f5, and on 872a33df. The control, with an instance id, passes.
+
+**Cause.** `yieldsToTwin` in internal/history/sender.go lets the source's series go on after a gap of five minutes. Its counter then leaps by all that the twin has counted in between.
+
+**Fix.** None was tried.
+
+**Test.** `TestBugASeriesThatResumesCountsItsTwinsGrowth` in lab/bugs is marked.

@@ -1,0 +1,23 @@
+//go:build bugs
+
+package bugs
+
+import (
+	"testing"
+
+	"pail/lab/known"
+)
+
+func TestBugASeriesThatResumesCountsItsTwinsGrowth(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "import-12") {
+		script(t, "import-12-a-series-that-resumes-counts-its-twins-growth.py")
+	}
+}
+
+func TestBugABacklogAfterAnImportCountsTwice(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "import-13") {
+		script(t, "import-13-a-backlog-after-an-import-counts-twice.py")
+	}
+}
