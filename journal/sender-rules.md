@@ -25,7 +25,7 @@ That replaced the rules that looked at the range's ends, the search for a server
 - The newest samples are judged before the other server's have come: [senders-1](bugs/senders-1-a-series-beside-its-successor.md), [senders-8](bugs/senders-8-a-recorded-counter-goes-back.md).
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently.
-- With 1,000 seeds in place of its 24, the test of hazard 37 fails for three, and 872a33df for none. In one, `rate[1m]` is 8.6 for 10. In two, the check of gaps fails.
+- With 1,000 seeds in place of its 24, the test of hazard 37 fails its check of gaps for two, and 872a33df for none.
   A gap may now be a few milliseconds over one and a half scrapes, where the alternative is two samples too many in a window. The range's edge used to prevent that.
 - One of 1,000 histories of a shared counter's bursts is miscounted.
 

@@ -1,15 +1,18 @@
 package metrics
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"pail/internal/base/keys"
 	"pail/internal/signal"
 )
 
@@ -375,22 +378,55 @@ func TestAProcessCountsOnceThoughSomeOfItsExportsLackAnAttribute(t *testing.T) {
 	}
 }
 
-func TestCountersWithEqualResourcesAreToldApartByTheirStarts(t *testing.T) {
-	one := process{"a", "http"}
-	for _, offset := range []int64{0, 3 * second} {
-		b := benchOf(t, one.counting(t, long, begin-offset, epoch), one.counting(t, begin-minute, begin, epoch))
-		b.everywhere(func() {
-			values := b.graph("sum(rate(jobs_total[2m]))", epoch-minute, epoch, minute)
-			require.InDeltaMapValues(t, map[int64]float64{epoch - minute: 2, epoch: 2}, values, 1e-9)
-		})
-	}
+func TestARatioOutlastsAnOverlapOfProcessesWithEqualResources(t *testing.T) {
+	var one process
+	b := benchOf(t, one.counting(t, long, begin, begin+3*minute), one.counting(t, begin+minute, begin+2*minute-3*second, epoch), one.gauging(t, begin, epoch))
+	require.InDelta(t, 1, b.graph("sum(rate(jobs_total[1m]) / heat)", begin+minute, epoch, 9*minute)[epoch], 1e-9)
 }
 
 func TestOneCounterWithTwoStartsCountsOnce(t *testing.T) {
 	b := benchOf(t, []signal.Write{process{}.write(t, func(metrics pmetric.MetricSlice) {
 		for k := range int64(61) {
-			addSum(metrics, pmetric.AggregationTemporalityCumulative, long+k%2*minute, begin+k*10*second, 1000+10*k)
+			addSum(metrics, pmetric.AggregationTemporalityCumulative, long, begin+k*10*second-200, 1001+10*k)
+			addSum(metrics, pmetric.AggregationTemporalityCumulative, long+minute, begin+k*10*second, 1000+10*k)
 		}
 	})})
-	require.InDelta(t, 1, b.graph("sum(rate(jobs_total[2m]))", epoch, epoch, minute)[epoch], 1e-9)
+	require.EqualValues(t, 1600, b.value("sum(jobs_total)"))
+}
+
+func TestACollisionPartsNoSeriesFromItsPartnerOfAnotherScope(t *testing.T) {
+	gauge := func(scope, name, room string) signal.Write {
+		return process{"a", scope}.write(t, func(metrics pmetric.MetricSlice) {
+			m := metrics.AppendEmpty()
+			m.SetName(name)
+			point := spanning(m.SetEmptyGauge().DataPoints().AppendEmpty(), epoch, epoch)
+			point.SetIntValue(1)
+			point.Attributes().PutStr("room", room)
+		})
+	}
+	b := benchOf(t, []signal.Write{gauge("pool", "used", "1"), gauge("settings", "most", "1"), gauge("pool", "used", "2"), gauge("plugin", "used", "2")})
+	require.Equal(t, map[int64]float64{epoch: 1}, b.graph("used / most", epoch, epoch, minute))
+}
+
+// scanCounter counts a query's scans.
+type scanCounter struct {
+	signal.Scanner
+	scans atomic.Int64
+}
+
+func (c *scanCounter) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	c.scans.Add(1)
+	return c.Scanner.Scan(ctx, r, request)
+}
+
+func TestARatioIsEvaluatedOnceThoughASeriesWasWrittenWithAScope(t *testing.T) {
+	b := newBench(t, cutsWithin(3, "api"))
+	b.write(append(sourceless(long, epoch, epoch), sourceless(long, epoch, epoch, "otel_scope_name", "http")...))
+	for _, text := range []string{"sum(jobs_total / jobs_total)", "sum(jobs_total / jobs_total) * scalar(vector(1))"} {
+		counter := &scanCounter{Scanner: b.Scanner(tenant)}
+		got, err := evaluate(t.Context(), counter, text, epoch)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, got)
+		require.EqualValues(t, 2, counter.scans.Load(), text)
+	}
 }

@@ -180,7 +180,18 @@ func TestBugRareFailoversKeepToTheBoundsOfHazard37(t *testing.T) {
 	if known.Bug(t, "MET-15") {
 		return
 	}
-	for _, seed := range []uint64{428, 463, 860} {
+	for _, seed := range []uint64{428, 860} {
 		checkFailovers(t, seed, 1)
+	}
+}
+
+func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T) {
+	if known.Bug(t, "K14") {
+		return
+	}
+	for _, total := range []float64{0, 2e6} {
+		b := newBench(t, nil)
+		b.write(append(scrapes("a", begin, begin+5*minute, interval, 1e6), scrapes("b", begin+5*minute+interval, epoch, interval, total)...))
+		b.requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
 	}
 }

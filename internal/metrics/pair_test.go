@@ -369,10 +369,8 @@ func scrapes(replica string, first, last, every int64, total float64) (rows []ro
 	return rows
 }
 
-func TestUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T) {
-	for _, total := range []float64{0, 2e6} {
-		b := newBench(t, nil)
-		b.write(append(scrapes("a", begin, begin+5*minute, interval, 1e6), scrapes("b", begin+5*minute+interval, epoch, interval, total)...))
-		b.requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
-	}
+func TestABurstBetweenAServerAndItsSuccessorCounts(t *testing.T) {
+	b := newBench(t, nil)
+	b.write(append(scrapes("a", begin, epoch-3*minute, interval, 0), scrapes("b", epoch-2*minute, epoch, interval, 1e5)...))
+	require.Greater(t, b.values("increase(jobs_total[5m])", epoch)[0], 1e5)
 }

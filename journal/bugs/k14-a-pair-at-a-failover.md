@@ -15,9 +15,9 @@ Status: partly fixed
 - At a failover to a slower server, PromQL extrapolates too little: 9.55 for 10. One Prometheus does the same when its interval is changed. Making up samples would mend it, but only for windows of a known width.
 - Two servers scrape at different moments, so a window with a failover can have one sample more or less.
 - Unrelated counters that are less than a scrape or two apart look like one counter that two clocks read. The step between them counts. The other way round, a shared counter with equal bursts in a row can look like two, and gain or lose one of them.
-- If neither server has samples on both sides of a failover, and the counters stand still, a step from 2 to 9,000 looks like a burst while both were down. It counts.
+- If neither server has samples on both sides of a failover, the step between unrelated counters looks like a burst while both were down. It counts. Bridging it [erased real bursts](samples-2-a-burst-between-two-servers.md).
 - A shifted counter is not near zero, where PromQL stops extrapolating. So there a graph can differ a little from an instant query.
 
-**Test.** `TestBugARateHoldsAtAFailoverToASlowerServer`.
+**Test.** `TestBugARateHoldsAtAFailoverToASlowerServer` and `TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap`.
 
 **Cost.** Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.

@@ -27,8 +27,6 @@ with the same metric. Only labels that Prometheus does not give could tell those
 **Tried against the fix.** 30,000 random requests of senders with an id gave the same samples, exemplars and metadata as Prometheus's translation of the whole request.
 The one exception was a sender's own metric named `target_info` that clashed with its resource's, which the reply reports.
 
-**Equal resources.** Two counters with equal resources now get a series each, if they began over a second apart and their values cannot be one counter's. The start alone would count twice
-a target to which two collectors give different starts. Tests: `TestCountersWithEqualResourcesAreToldApartByTheirStarts` and `TestOneCounterWithTwoStartsCountsOnce`.
-
-**What is left.** Their gauges, and the counters of processes that began in one second, are still one series, and answers warn where they notice. Two such gauges send the same points as one that is exported unevenly.
+**What is left.** Processes with equal resources are still one series, and answers warn where they notice. Two such gauges send the same points as one that is exported unevenly.
+Telling their counters apart by their start times was built, and [undone](samples-3-telling-counters-apart-by-their-starts.md).
 Test: `TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount`.

@@ -9,8 +9,8 @@ Status: fixed
 **Cause.** A counter was shifted only if the new server had an earlier sample inside the range, and a histogram never was.
 
 **Fix.** Whichever server has samples on both sides of the failover is its witness, inside the range or not. Unless that passed through the other's value, the step counts what the witness counted. Floats and histograms share this code.
-Without a witness, a step of ten times what both servers count is bridged too. [K14](k14-a-pair-at-a-failover.md) has the cases that cannot be decided.
+[K14](k14-a-pair-at-a-failover.md) has the cases that cannot be decided.
 
-**Test.** `TestUnrelatedCountersOfAPairGainNothingAtAFailover`, `TestEachBurstOfACounterThatAPairSharesCountsOnce` and `TestUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap`.
+**Test.** `TestUnrelatedCountersOfAPairGainNothingAtAFailover` and `TestEachBurstOfACounterThatAPairSharesCountsOnce`.
 
 **Cost.** Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.

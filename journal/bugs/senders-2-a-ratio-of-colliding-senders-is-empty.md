@@ -13,4 +13,4 @@ Showing the label on all series from OTLP would have changed the labels of other
 
 **Test.** `TestASenderHasTheSameLabelsOnBothSidesOfAnOperator` and `TestTheBucketsOfAScopeStayTogether`.
 
-**Cost.** Such a query is evaluated up to three times, the last without aggregating at the shards.
+**Cost.** Such a query is evaluated three or four times, at last by the engine and without aggregating at the shards. So it meets the limit of memory much sooner. See also [samples-1](samples-1-a-collision-parts-other-partners.md).

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -55,6 +56,8 @@ type Plan struct {
 	Parts []*Part
 	// Annotations are those that the run has given.
 	Annotations annotations.Annotations
+	// ToldApart says that this holds for some series of the run, here or in a piece.
+	ToldApart atomic.Bool
 
 	store    Store
 	grid     Grid

@@ -85,7 +85,7 @@ func (p *Plan) quantile(n *parser.Call, g Grid) term {
 	if !constant || !(0 <= q && q <= 1) || input.run == nil || input.mixed {
 		return term{}
 	}
-	input = input.labelledAlike(new(atomic.Uint32))
+	input = p.labelledAlike(input, new(atomic.Uint32))
 	bounds := choiceOf(true, model.BucketLabel)
 	return term{run: func(ctx context.Context, out sink) error {
 		memory := p.account()

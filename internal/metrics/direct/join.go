@@ -3,6 +3,7 @@ package direct
 import (
 	"cmp"
 	"context"
+	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,30 +51,31 @@ func (p *Plan) sides(n *parser.BinaryExpr, g Grid) (left, right term, ok bool) {
 	left, right = p.whole(p.compile(n.LHS, g)), p.whole(p.compile(n.RHS, g))
 	if ok = left.run != nil && right.run != nil; ok && !m.On {
 		shapes := new(atomic.Uint32)
-		left, right = left.labelledAlike(shapes), right.labelledAlike(shapes)
+		left, right = p.labelledAlike(left, shapes), p.labelledAlike(right, shapes)
 	}
 	return left, right, ok
 }
 
-// labelledAlike gives up unless all lines have the same of the labels that tell OTLP's senders apart. One sender's might not match.
-func (t term) labelledAlike(shapes *atomic.Uint32) term {
+// labelledAlike gives up if OTLP's senders were told apart, and only some lines have such a label. One sender's might not match.
+func (p *Plan) labelledAlike(t term, shapes *atomic.Uint32) term {
 	input := t.run
 	t.run = func(ctx context.Context, out sink) error {
-		return input(ctx, func(w *worker, l *line) error {
-			shape := uint32(1)
+		err := input(ctx, func(w *worker, l *line) error {
+			shape := 0
 			for i, label := range senderLabels {
 				if slices.ContainsFunc(l.pairs, label.names) {
-					shape |= 2 << i
+					shape |= 1 << i
 				}
 			}
-			if shapes.Load() == 0 {
-				shapes.CompareAndSwap(0, shape)
-			}
-			if shapes.Load() != shape {
-				return ErrIrregular
+			if shapes.Load()&(1<<shape) == 0 {
+				shapes.Or(1 << shape)
 			}
 			return out(w, l)
 		})
+		if err == nil && p.ToldApart.Load() && bits.OnesCount32(shapes.Load()) > 1 {
+			return ErrIrregular
+		}
+		return err
 	}
 	return t
 }

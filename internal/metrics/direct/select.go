@@ -48,6 +48,9 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 				return ErrIrregular
 			}
 			t.sameness.series.Add(1)
+			if one.ToldApart {
+				p.ToldApart.Store(true)
+			}
 			if !one.AsStored || one.Doubt != 0 {
 				if err := t.sameness.breaks(); err != nil {
 					return err

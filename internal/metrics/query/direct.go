@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -144,7 +145,12 @@ func (c Client) askParts(ctx context.Context, d *directly) (notes Notes, err err
 			if err := readOutcome(r); err != nil {
 				return notes, err
 			}
-			notes.add(readNotes(r))
+			own := readNotes(r)
+			if at := slices.Index(own.Infos, toldApartNote); at >= 0 {
+				own.Infos = slices.Delete(own.Infos, at, at+1)
+				d.ToldApart.Store(true)
+			}
+			notes.add(own)
 			if r.Err() != nil {
 				return notes, malformed(r.Err())
 			}
@@ -153,6 +159,9 @@ func (c Client) askParts(ctx context.Context, d *directly) (notes Notes, err err
 	}
 	return notes, err
 }
+
+// toldApartNote carries direct.Plan's ToldApart from a piece. An older node shows it as any other note.
+const toldApartNote = "OTLP senders with the same labels were told apart"
 
 // answeredPart is a piece's reply for one part of a plan.
 type answeredPart struct {
@@ -181,7 +190,9 @@ func (p Piece) answerPart(ctx context.Context, q Query, number uint64) (*answere
 	if len(a.body.B) > maxSelectedBytes {
 		return nil, errIrregular // the samples may be smaller
 	}
-	a.Notes = d.notes()
+	if a.Notes = d.notes(); d.ToldApart.Load() {
+		a.Infos = append(a.Infos, toldApartNote)
+	}
 	return &a, (&signal.Tab{Charge: p.Charge}).Add(len(a.body.B))
 }
 

@@ -2,7 +2,6 @@ package query
 
 import (
 	"fmt"
-	"maps"
 	"math/bits"
 	"slices"
 
@@ -69,7 +68,7 @@ func shownByMatchers(matchers []*labels.Matcher) (shown series.Shown) {
 // doubtTexts has the warning of each series.Doubt. None names a series, so that an answer has the same from any pieces.
 var doubtTexts = [...]string{
 	"two different values were sent for one series and time, and only one of them counts: give each sender labels of its own",
-	"two senders seem to write to one series, so their samples may be mixed: give each a service.instance.id, a replica label or another label of its own",
+	"two senders seem to write to one series, so their samples are mixed: give each a service.instance.id, a replica label or another label of its own",
 	"a series has both delta points and others, and a rate over both counts only the deltas",
 }
 
@@ -95,38 +94,79 @@ func (d doubts) notes() (n Notes) {
 
 // toldApart gathers the labels that tell OTLP's senders apart among the series of an evaluation.
 type toldApart struct {
-	matchers map[string]*labels.Matcher // by their values
-	shapes   uint16                     // a bit for each series.Shown that a series had
-	twins    bool                       // two series of a selector had equal labels
+	selections [][]*selected
+	shapes     uint16 // a bit for each series.Shown that a series had
+	twins      bool   // two series of a selector had equal labels
+	labels     map[senderLabel]bool
 }
 
-// note takes a selector's series, in order.
+// senderLabel is a hidden label of some series of one instance.
+type senderLabel struct {
+	job, instance string
+	place         int
+	value         string
+}
+
+func senderLabelOf(s *selected, place int) senderLabel {
+	return senderLabel{s.labels.Get(model.JobLabel), s.labels.Get(model.InstanceLabel), place, s.labels.Get(series.HiddenLabels[place])}
+}
+
+// note takes a selector's series, in order. A scope's name is often an ordinary label, so it counts only if two series differ in nothing else.
 func (t *toldApart) note(found []*selected, shown series.Shown) {
+	if t.selections = append(t.selections, found); t.labels == nil {
+		t.labels = map[senderLabel]bool{}
+	}
+	scoped := map[uint64]*selected{}
 	for i, s := range found {
 		var shape series.Shown
 		for _, place := range series.OTLPPlaces {
-			value := s.labels.Get(series.HiddenLabels[place])
-			if value == "" || shown&(1<<place) != 0 {
-				continue
+			if shown&(1<<place) == 0 && s.labels.Has(series.HiddenLabels[place]) {
+				shape |= 1 << place
 			}
-			if t.matchers == nil {
-				t.matchers = map[string]*labels.Matcher{}
-			}
-			m := sources.Apart(s.labels.Get(model.JobLabel), place, value)
-			t.matchers[m.Value] = m
-			t.twins = t.twins || i > 0 && !s.computed && labels.Equal(s.labels, found[i-1].labels)
-			shape |= 1 << place
 		}
 		t.shapes |= 1 << shape
+		t.twins = t.twins || shape != 0 && i > 0 && !s.computed && labels.Equal(s.labels, found[i-1].labels)
+		if shape&(1<<series.Sender) != 0 {
+			t.labels[senderLabelOf(s, series.Sender)] = true
+		}
+		if shape&(1<<series.Scope) != 0 {
+			hash, _ := s.labels.HashWithoutLabels(nil, series.HiddenLabels[series.Scope], series.HiddenLabels[series.Sender])
+			if other := scoped[hash]; other != nil {
+				t.labels[senderLabelOf(s, series.Scope)], t.labels[senderLabelOf(other, series.Scope)] = true, true
+			}
+			scoped[hash] = s
+		}
 	}
 }
 
-// again returns the matchers with which an expression must select again, or nil. See sources.Apart.
-func (t *toldApart) again(matchesAll bool) []*labels.Matcher {
+// again returns the matchers with which an expression must select again. See sources.Apart.
+func (t *toldApart) again(matchesAll bool) (apart []*labels.Matcher) {
 	if t.twins || matchesAll && bits.OnesCount16(t.shapes) > 1 {
-		return slices.Collect(maps.Values(t.matchers))
+		for l := range t.labels {
+			apart = append(apart, sources.Apart(l.job, l.instance, l.place, l.value))
+		}
 	}
-	return nil
+	return apart
+}
+
+// helpful returns those of an evaluation's matchers whose label is in each selector that found its instance. Any other may only have parted partners.
+func (t *toldApart) helpful(apart []*labels.Matcher) []*labels.Matcher {
+	harmful := map[string]bool{}
+	for _, found := range t.selections {
+		has := map[senderLabel]bool{}
+		for _, s := range found {
+			for _, place := range series.OTLPPlaces {
+				l := senderLabelOf(s, place)
+				has[l], has[senderLabel{job: l.job, instance: l.instance}] = true, true
+			}
+		}
+		for l := range t.labels {
+			if !has[l] && has[senderLabel{job: l.job, instance: l.instance}] {
+				harmful[sources.Apart(l.job, l.instance, l.place, l.value).Value] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(apart), func(m *labels.Matcher) bool { return harmful[m.Value] })
 }
 
 // matchesAllLabels reports whether an expression matches series by labels that it does not name.

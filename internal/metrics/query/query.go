@@ -320,8 +320,16 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	}
 	result, err := e.run(ctx)
 	m.paid = e.paid
-	if apart := e.senders.again(matchesAll); apart != nil && m.apart == nil && !errors.Is(err, errIrregular) {
-		m.apart, m.shortcuts = apart, false
+	apart := m.apart
+	if apart == nil {
+		apart = e.senders.again(matchesAll)
+	} else if matchesAll {
+		apart = e.senders.helpful(apart)
+	}
+	if len(apart) != len(m.apart) && !errors.Is(err, errIrregular) {
+		if m.shortcuts = false; len(e.delegated) == 0 { // an aggregation's results may not say whose they are
+			m.apart = apart
+		}
 		return evaluateAs(ctx, q, from, m)
 	}
 	if vector, ok := result.Value.(promql.Vector); ok && !ordered {

@@ -100,6 +100,8 @@ type Series struct {
 	Lengths []Float
 	// AsStored says that it has no source, and that nothing was made of its points.
 	AsStored bool
+	// ToldApart says that it was given a label that the query does not name.
+	ToldApart bool
 }
 
 // Visit receives the series of a scan, each with at least one point.

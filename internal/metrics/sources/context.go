@@ -86,7 +86,7 @@ func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
 	if r.Stream != series.Samples {
 		return 0
 	}
-	if severalSenders(inSpan) || startsOverlap(inSpan) {
+	if severalSenders(inSpan) {
 		return wideMargin
 	}
 	firstEnd := int64(math.MaxInt64)

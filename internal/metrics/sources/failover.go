@@ -53,8 +53,6 @@ type failover struct {
 	// witness is the samples of the replica that has the closest ones on both sides of the step, if either has. Those are first and last.
 	witness     []sample
 	first, last int
-	// leaps says that neither has, and that the step is ten times what both count in such a time. The old one's last samples then stand in.
-	leaps bool
 }
 
 func (c *chooser) failoverOf(from, to sample) failover {
@@ -62,18 +60,11 @@ func (c *chooser) failoverOf(from, to sample) failover {
 	before, beyond := after(next, from.t)-1, after(old, to.t-1)
 	switch ofNext, ofOld := next[before+1].t-neighbour(next, before).t, neighbour(old, beyond).t-old[beyond-1].t; {
 	case min(ofNext, ofOld) > wideMargin:
-		if from.index == 0 || int(to.index) == len(next)-1 {
-			return failover{from: from, to: to}
-		}
-		one, other := rate(old[from.index-1], old[from.index]), rate(to, next[to.index+1])
-		if min(one, other) > 0 && rate(from, to) > 10*max(one, other) {
-			return failover{from, to, old, int(from.index) - 1, int(from.index), true}
-		}
 		return failover{from: from, to: to}
 	case ofNext <= ofOld:
-		return failover{from, to, next, before, int(to.index), false}
+		return failover{from, to, next, before, int(to.index)}
 	}
-	return failover{from, to, old, int(from.index), beyond, false}
+	return failover{from, to, old, int(from.index), beyond}
 }
 
 // breaksPace reports whether the witness saw a counter rise evenly, and not through the other replica's value at about its time.
@@ -95,14 +86,14 @@ func (f *failover) breaksPace() bool {
 	}
 	a, b := f.witness[at-1], f.witness[at]
 	reached := float64(a.t) + (level(other.Value)-level(a.Value))/rate(a, b)
-	return fell(a, other) || fell(other, b) || 2*math.Abs(reached-float64(other.t)) > float64(b.t-a.t)
+	return 2*math.Abs(reached-float64(other.t)) > float64(b.t-a.t)
 }
 
 // credible reports whether the witness passed through the other replica's value, or was reset as that was.
-// Their clocks may differ by a scrape.
+// Their clocks may differ by a scrape. Without a witness, nothing speaks against the step.
 func (f *failover) credible() bool {
-	if f.witness == nil || f.leaps {
-		return !f.leaps
+	if f.witness == nil {
+		return true
 	}
 	first, last := f.witness[f.first], f.witness[f.last]
 	reset := fell(first, last)

@@ -2,6 +2,7 @@ package sources
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -134,4 +135,31 @@ func TestAnyStrandsComeToSeriesWhosePointsAreInOrderAndInTheSpan(t *testing.T) {
 			return nil
 		}))
 	}
+}
+
+func TestTheSeriesOfALoneServerAreNotHeld(t *testing.T) {
+	const count = 10_000
+	stored := func(_ context.Context, _ series.Selector, visit series.Visit) (err error) {
+		one := series.Series{Name: "up", Pairs: []series.Pair{series.Source{Labels: hidden{"a"}}.Pair(), nil}}
+		for k := range int64(100) {
+			one.Floats = append(one.Floats, series.Float{T: k * scrapeInterval})
+		}
+		for i := 0; i < count && err == nil; i++ {
+			one.Pairs[1] = series.AppendPair(nil, []byte("i"), fmt.Append(nil, i))
+			err = visit(&one)
+		}
+		return err
+	}
+	var held, most, visited int64
+	reader := Reader{Stored: series.Scan(stored).InOneBatch, Charge: func(bytes int64) error {
+		held += bytes
+		most = max(most, held)
+		return nil
+	}}
+	require.NoError(t, reader.Scan(t.Context(), series.Selector{MaxTime: 100 * scrapeInterval}, func(context.Context, int, *series.Series) error {
+		visited++
+		return nil
+	}))
+	require.EqualValues(t, count, visited)
+	require.Less(t, most, int64(2*putOffBytes*count))
 }

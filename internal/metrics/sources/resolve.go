@@ -19,12 +19,8 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 	r.pairs = series.SplitSet(r.pairs[:0], r.set)
 	r.margin = h.margin
 	strands := h.strands
-	split := false
-	if r.Stream == series.Samples && (len(strands) > 1 || r.apart != nil) {
+	if r.Stream == series.Samples && len(strands) > 1 {
 		strands = withoutRetried(strands)
-		if split, err = r.splitByStart(strands); err != nil {
-			return err
-		}
 	}
 	for i := range strands {
 		r.show(&strands[i], r.Shown)
@@ -49,13 +45,13 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 		if sent := r.out.Between(r.MinTime, r.MaxTime); sent.Len() == 0 {
 			continue
 		}
-		if split && stints != nil { // those that began in one second are still mixed
-			r.out.Doubt |= series.TwoSenders
-		}
 		r.markEnds(alike, stints)
 		r.label(&alike[0])
 		r.lone = r.out
 		r.lone.Points = r.out.Between(r.MinTime, r.MaxTime)
+		r.lone.ToldApart = slices.ContainsFunc(series.OTLPPlaces[:], func(place int) bool {
+			return r.Shown&(1<<place) == 0 && alike[0].shown[place] != alike[0].written[place]
+		})
 		if err := r.emit(&r.lone); err != nil {
 			return err
 		}
@@ -118,7 +114,7 @@ func last(p series.Points) int64 {
 // show gives a strand's series some hidden labels, but for any that it has as an ordinary one.
 func (r *reading) show(s *strand, labels series.Shown) {
 	for place := range series.HiddenLabels {
-		wanted := labels&(1<<place) != 0 || r.apart != nil && r.apart[apartKey(r.job, place, s.Labels[place])]
+		wanted := labels&(1<<place) != 0 || r.isApart(s, place)
 		if wanted && !r.hasLabel(s, place) {
 			s.shown[place] = s.Labels[place]
 		}

@@ -246,3 +246,32 @@ func (r *reading) timesOf(p series.Points) []series.Float {
 	slices.SortFunc(r.times, func(a, b series.Float) int { return cmp.Compare(a.T, b.T) })
 	return slices.CompactFunc(r.times, func(a, b series.Float) bool { return a.T == b.T })
 }
+
+// startsOverlap reports whether, of some strands, two that began to count at different times were sent side by side. It sorts them by their first points.
+// They are not told apart, since a sender that misreports its start would then be counted several times.
+func startsOverlap(strands []strand) bool {
+	slices.SortStableFunc(strands, func(a, b strand) int { return cmp.Compare(first(a.Points), first(b.Points)) })
+	var latest *strand // that ends last
+	for i := range strands {
+		s := &strands[i]
+		if s.Start == 0 {
+			continue
+		}
+		if latest != nil && distance(s.Start, latest.Start)*1000 > startLeeway && sideBySide(latest, s) {
+			return true
+		}
+		if latest == nil || last(s.Points) > last(latest.Points) {
+			latest = s
+		}
+	}
+	return false
+}
+
+func sideBySide(earlier, s *strand) bool {
+	ends, begins := last(earlier.Points), first(s.Points)
+	if begins <= ends || earlier.Len()+s.Len() > 2 {
+		return begins <= ends
+	}
+	// One point of each cannot alternate. Equal ages are those of a start that moves along with the time.
+	return s.Start*1000+startLeeway <= ends && distance(ends-earlier.Start*1000, begins-s.Start*1000) > 2*startLeeway
+}

@@ -212,7 +212,9 @@ func (r *reading) take(s *series.Series) error {
 	if scattered && !r.Whole(s.Job) {
 		return ErrScattered
 	}
-	return r.keep(source, r.pointsOf(s))
+	// Storage does not know of siblings that have a hidden label as an ordinary one.
+	alone := !s.Siblings && r.apart == nil && r.Shown&(1<<series.Scope|1<<series.Sender) == 0
+	return r.keep(source, r.pointsOf(s), alone)
 }
 
 // pointsOf returns those of a series in either form, until the next call.
@@ -281,8 +283,8 @@ func (r *reading) split(pairs []series.Pair) (from *source, scattered bool, err 
 	return from, scattered, err
 }
 
-// keep holds a strand of the series whose labels are r.pairs.
-func (r *reading) keep(from *source, points series.Points) error {
+// keep holds a strand of the series whose labels are r.pairs. One that is alone is visited at once.
+func (r *reading) keep(from *source, points series.Points, alone bool) error {
 	const seriesBytes, strandBytes, mostPlain = 96, 288, 256 << 10
 	size := strandBytes
 	r.set = series.AppendSet(r.set[:0], r.pairs)
@@ -292,6 +294,10 @@ func (r *reading) keep(from *source, points series.Points) error {
 		if points = points.Between(widened(r.Selector, margin)); margin == 0 || points.Len() == 0 {
 			return nil
 		}
+	}
+	if alone {
+		defer func(before int64) { r.bytes = before }(r.bytes)
+		return r.resolve(&heldSeries{string(r.set), margin, []strand{{source: from, Points: points}}})
 	}
 	at, known := r.bySet[string(r.set)]
 	if !known {
