@@ -52,6 +52,11 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, left leftO
 		}
 	}
 	attributes := attributesOf(inputs)
+	if left.purged != nil {
+		if attributes, err = t.attributesLeft(ctx, inputs[0], left); err != nil {
+			return nil, nil, err
+		}
+	}
 	for _, in := range inputs {
 		if in.hasFullGroups() {
 			in.byGroup, err = in.filters(ctx, newInFlight(t.scanBytes()))
@@ -120,6 +125,20 @@ func attributesOf(inputs []*mergeInput) []attribute {
 		}
 	}
 	return all.commonest()
+}
+
+// attributesLeft goes by the spans that a purge keeps, since a column's name would otherwise outlive the deleted ones.
+func (t traces) attributesLeft(ctx context.Context, in *mergeInput, left leftOut) ([]attribute, error) {
+	var groups []int
+	for group := range in.Groups {
+		groups = append(groups, group)
+	}
+	var kept census
+	for c := t.newCursor(in.block, in.CursorOf(groups, readAhead), left); ; kept.addSpan(c.Span) {
+		if ok, err := c.advance(ctx); !ok || err != nil {
+			return kept.commonest(), err
+		}
+	}
 }
 
 // sampleOf reads a sample of a block's index of traces.

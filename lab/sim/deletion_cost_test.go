@@ -258,3 +258,18 @@ func TestAnIdleStoreIsSearchedAnewForEachWait(t *testing.T) {
 		require.False(t, s.deletionsAreGone(h, "default"))
 	})
 }
+
+func TestAPurgedBlockKeepsNoAttributesNameOfADeletedSpan(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		var spans []plainRow
+		for n := range 200 {
+			spans = append(spans, plainRow{kind: signal.Traces, pod: 7 * (n % 2), number: n + 1, at: time.Now()})
+		}
+		s.sendRows(h, "default", spans)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=traces", "match[]="+spans[1].traceID())
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+		stored := fmt.Sprintf("%s", s.backUp("blocks/"))
+		require.Equal(t, []bool{true, false}, []bool{strings.Contains(stored, "of0"), strings.Contains(stored, "of7")})
+	})
+}

@@ -12,6 +12,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/lab/check"
 	"pail/lab/known"
 )
 
@@ -175,7 +176,8 @@ func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) 
 		s.rest()
 		s.killAll()
 		s.erase(s.Keys(block.Folder)...)
-		_, exchange := bucketLines(s, s.start(querier))
+		search := check.Request{Path: withParams("/loki/api/v1/query_range", `query={service_name=~".+"}`)}
+		exchange, _, _ := s.insist(s.start(querier), "default", http.MethodGet, search)
 		require.True(t, exchange.OK(), exchange.Text)
 	})
 }
