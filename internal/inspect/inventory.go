@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -39,6 +40,8 @@ type inventory struct {
 	complete bool
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
+	// lastSwept is then when the newest segment or block was stored that the witness calls garbage.
+	lastSwept time.Time
 
 	mu         sync.Mutex
 	found      catalog.Inventory
@@ -72,7 +75,7 @@ func (v *inventory) take(ctx context.Context) error {
 		recent = append(recent, v.remains.Witness)
 	}
 	v.chooseRetention(recent)
-	v.tellOfDeletions()
+	v.chooseDeletions()
 	if err := v.takeLanes(ctx); err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func (v *inventory) list(ctx context.Context) error {
 				v.found.Now = e.Modified
 			}
 			v.note(folder, e)
-			v.restored = v.restored || v.cameBack(e.Key)
+			v.noteReturn(folder, e)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -13,17 +14,26 @@ import (
 
 	"pail/internal/compact"
 	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 // forEver is the retention of a store whose own was lost.
 const forEver = 100 * 365 * 24 * time.Hour
 
-// cameBack reports whether a checkpoint that was put back needs an object which the witness calls garbage.
-func (v *inventory) cameBack(key string) bool {
+// noteReturn notes an object that the witness calls garbage, once a checkpoint has been put back.
+func (v *inventory) noteReturn(folder string, e bucket.Entry) {
 	stored, witness := v.remains.Stored, v.remains.Witness
-	return v.remains.PutBack() && stored.Whole && witness.Whole && compact.Garbage(witness.Checkpoint, key) && !compact.Garbage(stored.Checkpoint, key)
+	if !v.remains.PutBack() || !witness.Whole || !compact.Garbage(witness.Checkpoint, e.Key) {
+		return
+	}
+	v.restored = v.restored || stored.Whole && !compact.Garbage(stored.Checkpoint, e.Key)
+	if hasRows := folder == segment.Folder || folder == block.Folder; hasRows && e.Modified.After(v.lastSwept) {
+		v.lastSwept = e.Modified
+	}
 }
 
 // witnessIsNewest reports whether the witness is ahead of a checkpoint that was put back, and no block was made by a later checkpoint.
@@ -98,18 +108,16 @@ func describeRetention(r catalog.Retention) string {
 	return strings.Join(parts, ", ")
 }
 
-// tellOfDeletions names each deletion on which the stored checkpoint or the witness differs from the new catalog.
-func (v *inventory) tellOfDeletions() {
+// chooseDeletions names each deletion on which the stored checkpoint or the witness differs from the new catalog.
+func (v *inventory) chooseDeletions() {
+	kept := v.remains.Deletions()
+	v.found.Deletions = kept
 	if v.remains.Stored == nil {
 		return
 	}
-	kept := v.remains.Deletions()
 	for _, d := range kept.Without(v.remains.Stored.Deletions) {
 		what := fmt.Sprintf("any restored rows of %s, which came after the stored checkpoint and still stands", describeDeletion(d))
 		v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
-	}
-	for _, d := range v.remains.Stored.Deletions.Without(kept) {
-		v.advise("The tenant %s has since lifted %s. If a restore has brought back its rows, run pail delete again.", d.Tenant, describeDeletion(d))
 	}
 	if !v.remains.PutBack() {
 		return
@@ -117,9 +125,32 @@ func (v *inventory) tellOfDeletions() {
 	for _, d := range v.remains.Witness.Deletions.Without(kept) {
 		v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
 	}
-	for _, d := range kept.Without(v.remains.Witness.Deletions) {
-		v.advise("The witness lacks %s of the tenant %s, but it stands, and takes such rows as they come. If it was lifted, lift it again.", describeDeletion(d), d.Tenant)
+	v.found.Deletions.Standing = nil
+	for _, d := range kept.Standing {
+		if v.remains.Witness.Deletions.FindEqual(d.Deletion) != nil || v.mustStandAgain(&d) {
+			v.found.Deletions.Standing = append(v.found.Deletions.Standing, d)
+		}
 	}
+}
+
+// mustStandAgain judges a deletion that the witness lacks. If it was lifted, its rows must stay hidden, and yet senders
+// count on new ones being kept. So it stands only if the restore may have brought some back, and then ends with those if it can.
+func (v *inventory) mustStandAgain(d *catalog.Deletion) bool {
+	if witness := v.remains.Witness; witness.Whole && witness.SurelyDescends(v.remains.Stored.Version()) {
+		if v.lastSwept.IsZero() {
+			return false
+		}
+		if d.Kind == signal.Metrics || d.Kind == signal.Logs {
+			d.End = min(d.End, v.lastSwept.Add(time.Second).UnixNano()) // a listing's times may be rounded down
+		}
+	}
+	what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(*d))
+	if d.End != math.MaxInt64 {
+		what += ", up to " + time.Unix(0, d.End).UTC().Format(time.RFC3339)
+	}
+	v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
+	v.advise("To end %s, run pail delete --tenant %s --lift %d.", describeDeletion(*d), d.Tenant, d.ID)
+	return true
 }
 
 func describeDeletion(d catalog.Deletion) string {

@@ -343,14 +343,31 @@ func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
 	}
 }
 
-func TestALiftThatANodeRemembersOutlastsARestore(t *testing.T) {
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		deleteTenant(t, n, "back")
-		before := snapshot{}.take(n, "")
-		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
-		before.putBack(t, n)
-		testify(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), "has since lifted deletion 1")
-		assert.Empty(t, n.Refresh().Deletions.Standing)
-	})
+func TestALiftOutlastsARestoreAsFarAsNoRowComesBack(t *testing.T) {
+	for _, rowsComeBack := range []bool{false, true} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			if rowsComeBack {
+				n.Write(row(1))
+			}
+			deleteTenant(t, n, "default")
+			n.Checkpoint(func(c *catalog.Checkpoint) {
+				c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: signal.Metrics, Selectors: []string{"m"}, End: math.MaxInt64, Keys: keys.All})
+			})
+			before := snapshot{}.take(n, "")
+			n.Compact()
+			n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) }, func(c *catalog.Checkpoint) { c.Deletions.Lift(2) })
+			before.putBack(t, n)
+			restored := time.Now()
+			testify(t, n)
+
+			plan, standing := textOf(t, repair(t, n)), n.Refresh().Deletions.Standing
+			assert.Equal(t, len(standing), strings.Count(plan, "LOSES: the rows that deletion"))
+			if !rowsComeBack {
+				assert.Empty(t, standing)
+				return
+			}
+			require.Len(t, standing, 2)
+			assert.WithinRange(t, time.Unix(0, standing[1].End), restored, restored.Add(time.Second))
+		})
+	}
 }

@@ -66,6 +66,9 @@ func probeOrder(ctx context.Context, c *Client, folder string) error {
 			return err
 		}
 	}
+	if _, err := c.List(ctx, keys[2], ""); err != nil { // which refuses the keys that lack that prefix
+		return err
+	}
 	starts := map[string][]string{"": keys, folder + "2": keys[4:]} // a lane is listed from a slot that is empty
 	return round.Each(ctx, []string{"", folder + "2"}, len(starts), func(ctx context.Context, after string) error {
 		entries, err := c.ListAll(ctx, strings.TrimSuffix(folder, "/"), after)

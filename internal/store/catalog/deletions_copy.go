@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
@@ -60,7 +59,7 @@ func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
 // Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer.
 //
 // A deletion is copied before it is acknowledged. So one that the witness alone has is of a history that a restore has undone,
-// and a node that remembered it has put it there. A lift that the witness shows is kept, since senders count on it.
+// and a node that remembered it has put it there.
 func (r *Remains) Deletions() Deletions {
 	kept := r.copiedDeletions
 	if own := cmp.Or(r.Stored, r.Witness); own != nil && own.Deletions.Version > kept.Version {
@@ -70,9 +69,6 @@ func (r *Remains) Deletions() Deletions {
 		return kept
 	}
 	other := r.Witness.Deletions
-	if other.Version > kept.Version && r.Witness.SurelyDescends(r.Stored.Version()) { // then it lacks only those that were lifted
-		kept.Standing = slices.DeleteFunc(slices.Clone(kept.Standing), func(d Deletion) bool { return other.Find(d.ID) == nil })
-	}
 	// To the nodes that know the other history, the change must look like a lift.
 	if other.Version > kept.Version || len(other.Without(kept)) > 0 {
 		kept.Version = max(kept.Version, other.Version) + 1

@@ -24,6 +24,7 @@ type Inventory struct {
 	Blocks    []Block
 	Holes     segment.Holes
 	Retention Retention
+	Deletions Deletions
 	// Now is the latest time that the bucket's clock has shown.
 	Now time.Time
 }
@@ -69,7 +70,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.terms = []term{{start, c.nonce}}
 	c.setLanes(slices.SortedFunc(slices.Values(found.Lanes), func(a, b FoundLane) int { return cmp.Compare(a.Lane.Lane, b.Lane.Lane) }))
 	c.blocks.inline = slices.SortedFunc(slices.Values(found.Blocks), func(a, b Block) int { return a.sortKey().compare(b.sortKey()) })
-	c.Deletions = r.Deletions()
+	c.Deletions = found.Deletions
 	if c.Deletions.Version > 0 {
 		c.Format = max(c.Format, FormatFourth)
 	}
