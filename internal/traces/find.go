@@ -84,7 +84,10 @@ func (s *scan) find(ctx context.Context, hits []hit, w Window, hashes ...uint64)
 		if err := sched.Yield(ctx); err != nil {
 			return nil, err
 		}
-		for _, span := range g.outliner.distinct(s.seed, spans) {
+		if spans = distinct(spans); len(hashes) == 0 { // else an outline has chosen
+			spans = g.outliner.withoutCopies(s.seed, spans)
+		}
+		for _, span := range spans {
 			e.add(span, g.numberOf(&span.Origin))
 		}
 		if len(spans) > 0 {
@@ -149,7 +152,7 @@ func (g *seeking) offer(s *Span) error {
 // keep takes a copy of s, if it is wanted.
 func (g *gathering) keep(place int, s *Span) error {
 	if len(g.only) > 0 {
-		if _, wanted := slices.BinarySearch(g.only, g.outliner.hash(g.seed, s)); !wanted {
+		if _, wanted := slices.BinarySearch(g.only, g.outliner.outline(g.seed, s).hash); !wanted {
 			return nil
 		}
 	}

@@ -44,9 +44,8 @@ func (i *identifier) add(sum uint64, message []byte, fields []field) uint64 {
 	return xxh3.HashSeed(i.sorted, sum)
 }
 
-// distinct is the function of that name, and also drops the spans that differ from one before them only in order.
-func (i *identifier) distinct(seed uint64, spans []*Span) []*Span {
-	spans = distinct(spans)
+// withoutCopies drops those of some sorted spans that differ from one before them only in order.
+func (i *identifier) withoutCopies(seed uint64, spans []*Span) []*Span {
 	kept := spans[:0]
 	for rest := spans; len(rest) > 0; {
 		n := 1

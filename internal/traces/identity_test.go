@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/keys"
@@ -91,4 +92,24 @@ func TestADeletionFindsTheSpansOfALongTraceWithoutHoldingThem(t *testing.T) {
 		return nil
 	}))
 	require.EqualValues(t, spans, rows)
+}
+
+// Nodes of two releases outline a trace and fetch its pages for each other.
+func TestAnOutlineHasTheHashesThatFormat4sFirstReleaseGave(t *testing.T) {
+	s := newStore()
+	a, b := textPair(spanAttributes, "a", "1"), textPair(spanAttributes, "b", "2")
+	var theirs []OutlinedSpan
+	for _, span := range [][]byte{spanOf(1, 1, a, b), spanOf(1, 1, b, a)} {
+		alone := newStore()
+		commitSpans(t, alone, span)
+		commitSpans(t, s, span)
+		sent := findSpans(t, alone, 1)[0]
+		hash := xxh3.HashSeed(sent.appendOTLP(nil), xxh3.HashSeed(sent.scope, xxh3.HashSeed(sent.resource, signaltest.Hasher.Seed("a"))))
+		theirs = append(theirs, OutlinedSpan{start: sent.Start, hash: hash})
+	}
+	_, err := Fetch(t.Context(), s.Scanner("a"), keys.All, []Outline{{idOf(1), theirs}})
+	require.NoError(t, err)
+	own, err := FindOutlines(t.Context(), s.Scanner("a"), keys.All, []ID{idOf(1)}, AllTime)
+	require.NoError(t, err)
+	require.Equal(t, min(theirs[0].hash, theirs[1].hash), own[0].Spans[0].hash)
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
@@ -28,7 +30,8 @@ type Outline struct {
 // OutlinedSpan is a span without its content.
 type OutlinedSpan struct {
 	start, id uint64
-	hash      uint64 // see identifier
+	hash      uint64 // of all of it, as it came
+	identity  uint64 // see identifier; it is not sent to other nodes
 	// Bytes is about how much memory it takes, its resource and scope aside.
 	Bytes int
 }
@@ -49,9 +52,32 @@ func readOutlinedSpan(r *wire.Reader) OutlinedSpan {
 type outliner struct{ identifier }
 
 func (o *outliner) outline(seed uint64, s *Span) OutlinedSpan {
-	hash := o.hash(seed, s)
+	identity := o.hash(seed, s)
 	o.otlp = s.appendOTLP(o.otlp[:0])
-	return OutlinedSpan{start: s.Start, id: s.ID, hash: hash, Bytes: len(o.otlp) + spanOverhead}
+	hash := xxh3.HashSeed(o.otlp, xxh3.HashSeed(s.scope, xxh3.HashSeed(s.resource, seed)))
+	return OutlinedSpan{start: s.Start, id: s.ID, hash: hash, identity: identity, Bytes: len(o.otlp) + spanOverhead}
+}
+
+// copyFinder is shown spans in order of position.
+type copyFinder struct {
+	first OutlinedSpan // of those with the last start and id
+	// others has the identities of the rest of them.
+	others map[uint64]bool
+}
+
+// isCopy reports whether it has been shown the span before, in any order of its attributes.
+func (f *copyFinder) isCopy(s OutlinedSpan) bool {
+	switch {
+	case s.start != f.first.start || s.id != f.first.id:
+		*f = copyFinder{first: s}
+		return false
+	case s.identity == f.first.identity || f.others[s.identity]:
+		return true
+	case f.others == nil:
+		f.others = map[uint64]bool{}
+	}
+	f.others[s.identity] = true
+	return false
 }
 
 // outline is find for outlines.
@@ -79,7 +105,7 @@ func (s *scan) outline(ctx context.Context, hits []hit, w Window, within *bounds
 		}
 		slices.SortFunc(list, func(a, b OutlinedSpan) int { return a.position().compare(b.position()) })
 		var encoded wire.Writer
-		wire.WriteList(&encoded, slices.Compact(list), OutlinedSpan.write)
+		wire.WriteList(&encoded, slices.DeleteFunc(list, new(copyFinder).isCopy), OutlinedSpan.write)
 		outlines = append(outlines, found{hits[i], encoded.B})
 	}
 	return outlines, nil

@@ -21,7 +21,7 @@ const (
 	// surveyBytes is what the sketches of all of a query's sections take together.
 	surveyBytes = 1 << 20
 	// surveyedBytes is the size of a surveyed.
-	surveyedBytes = 40
+	surveyedBytes = 48
 )
 
 var errTraceChanged = refusal.Unavailable.Errorf("too many spans of a trace arrived or expired while it was being read: try again")
@@ -279,7 +279,8 @@ func (q *surveying) take(trace int, s *Span) {
 func (q *surveying) trim() {
 	const most = sectionSpans * sectionsAtOnce
 	slices.SortFunc(q.batch, compareSurveyed)
-	q.batch = slices.Compact(q.batch)
+	var copies copyFinder
+	q.batch = slices.DeleteFunc(q.batch, func(s surveyed) bool { return copies.isCopy(s.OutlinedSpan) })
 	if len(q.batch) > most {
 		q.batch = q.batch[:most]
 		q.limit = new(q.batch[most-1])

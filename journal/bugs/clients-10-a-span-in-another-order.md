@@ -13,4 +13,4 @@ Spans are still stored and returned as they came. Sorting them in the decoder wo
 
 **Test.** `TestASpanCountsOnceWhateverTheOrderOfItsAttributes` in internal/traces.
 
-**Cost.** Blocks keep one copy for each order. Outlining a large trace takes more CPU. A trace that is read in pages while its shard moves between this release and the last gets an error, and must be asked for again.
+**Cost.** Blocks keep one copy for each order. Outlining a large trace takes more CPU.
