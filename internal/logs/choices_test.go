@@ -250,3 +250,19 @@ func TestALiveTailPassesAStepWithMoreGroupsThanAScanCanHold(t *testing.T) {
 	want := slices.DeleteFunc(lines, func(l line) bool { return !strings.Contains(l.text, "000") })
 	require.Len(t, s.poll(follower), len(want))
 }
+
+func TestAPushThatHasAStackTraceWholeOrdersItThoughItsEndCameFirst(t *testing.T) {
+	s := newQueried(t)
+	var file []line
+	texts := []string{"before", "at d", "at c", "at b", "at a", "after"}
+	for i, offset := range []int64{1, 2, 2, 2, 2, 3} {
+		file = append(file, line{service("s"), nil, epoch + offset, texts[i]})
+	}
+	s.push("", file[3:]...)
+	s.push("", file...)
+	for range 2 {
+		require.Equal(t, texts, s.search(ofS))
+		require.Equal(t, texts[1:5], s.search(ofS+` |= "at "`))
+		s.flush()
+	}
+}

@@ -40,3 +40,52 @@ func TestAPlainOTLPWriteKeepsTheIdentityThatItHadInFormat2(t *testing.T) {
 	_, g := group.At(w.Chunks[0].Data, 1)
 	require.Equal(t, uint64(0x5ca80ae96ffde6cf), g.Serial)
 }
+
+func TestAnAnnexChangesNeitherTheStampNorTheSerialsOfTheOtherLines(t *testing.T) {
+	clashing := line{map[string]string{"service_name": "job", "a.b": "1", "a_b": "2"}, nil, 0, "x"}
+	identity := func(lines ...line) (stamp [16]byte, serial uint64) {
+		w, err := DecodeLokiJSON(sourceOf("t", "a key", nil), pushJSON(t, lines...))
+		require.NoError(t, err)
+		if w.Stamp != nil {
+			w.Stamp.Move(epoch)
+			stamp = w.Stamp.ID
+		}
+		_, g := group.At(w.Chunks[0].Data, 1)
+		return stamp, g.Serial
+	}
+	for _, at := range []int64{0, epoch} {
+		plain := line{service("s"), nil, at, "paid"}
+		wantStamp, wantSerial := identity(plain)
+		stamp, serial := identity(plain, clashing)
+		require.Equal(t, wantSerial, serial)
+		require.True(t, at != 0 || stamp == wantStamp)
+	}
+}
+
+// serialsWithExtras returns those of a write of two full groups, whose first has an extra of some bytes in each row.
+func serialsWithExtras(t *testing.T, bytes int) (serials []uint64) {
+	w, err := group.Build(sourceOf("t", "", nil), func(b *group.Builder) error {
+		require.NoError(t, b.Begin(group.AppendPair(nil, []byte("a"), []byte("b")), nil))
+		for _, size := range []int{bytes, 0} {
+			for range group.MaxRows {
+				require.NoError(t, b.Add(group.Row{Time: uint64(epoch), Extra: group.AppendPair(nil, []byte("flags_2"), make([]byte, size))}))
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	rows, err := New().Count(w.Chunks[0])
+	require.NoError(t, err)
+	require.Equal(t, 2*group.MaxRows, rows)
+	require.NoError(t, group.Each(w.Chunks[0].Data, func(_ group.Stream, g group.Group) error {
+		serials = append(serials, g.Serial)
+		return nil
+	}))
+	return serials
+}
+
+func TestExtrasChangeOnlyTheSerialOfAGroupThatCannotHoldThem(t *testing.T) {
+	want := serialsWithExtras(t, 0)
+	require.Equal(t, want, serialsWithExtras(t, 1200))
+	require.Contains(t, serialsWithExtras(t, 4000), want[1])
+}

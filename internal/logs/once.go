@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"slices"
@@ -105,17 +106,20 @@ func (o *once) only(b *logql.Batch, wanted func(row int) bool) (*logql.Batch, er
 	return b, o.memory.Add(copyBytes * (len(o.inWrite) + len(o.passed) + len(o.known)/2 - before))
 }
 
-// rankOfLine is least for the copy that gives a line its place among those of its time. A shipper goes on through its file, so the
-// order in which lines first arrive is theirs. A line that has no arrival was stored by an earlier release. If that has a place, its write has all
-// the lines of its time, and otherwise nothing is known.
+// rankOfLine is least for the copy that gives a line its place among those of its time. The best is in a write that encloses that time, and so has
+// all its lines. An earlier release gave those a place and no arrival. Otherwise the first to arrive counts, since a shipper goes on through its file.
 func rankOfLine(sel *logql.Selection, h *group.Header, b *logql.Batch, row int) int64 {
 	if !sel.Ordered {
 		return math.MinInt64
 	}
-	if arrival := pipeline.Arrival(b.Times[row], b.Metadata(row)); arrival != 0 {
+	pairs := b.Metadata(row)
+	place := slices.IndexFunc(pairs, func(p logql.Pair) bool { return string(p.Name) == pipeline.PlaceName })
+	switch arrival := pipeline.Arrival(b.Times[row], pairs); {
+	case place >= 0 && bytes.HasPrefix(pairs[place].Value, []byte(pipeline.EnclosedMark)):
+		return math.MinInt64/2 + arrival
+	case arrival != 0:
 		return arrival
-	}
-	if slices.ContainsFunc(b.Metadata(row), func(p logql.Pair) bool { return string(p.Name) == pipeline.PlaceName }) {
+	case place >= 0:
 		return -int64(h.Write())
 	}
 	return math.MaxInt64 - int64(h.Write())

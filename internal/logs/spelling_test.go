@@ -180,3 +180,15 @@ func TestLabelsThatClashOnceCleanedAreKeptAndChangeNoOtherID(t *testing.T) {
 		s.flush()
 	}
 }
+
+func TestAnAttributeThatAFieldHidesCountsOnceTowardsTheLimitOfARow(t *testing.T) {
+	export := plog.NewLogs()
+	record := export.ResourceLogs().AppendEmpty().ScopeLogs().AppendEmpty().LogRecords().AppendEmpty()
+	record.SetTimestamp(pcommon.Timestamp(epoch))
+	record.SetFlags(1)
+	record.Attributes().PutStr("flags", strings.Repeat("f", 1_048_000))
+	s := newStore(t, nil)
+	s.commit(DecodeOTLP(sourceOf("t", "", nil), marshal(t, export)))
+	s.flush()
+	require.Equal(t, 1, len(s.read("t", always())))
+}

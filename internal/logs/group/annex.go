@@ -13,6 +13,38 @@ func (b *Builder) noteAnnex(start int) {
 	}
 }
 
+// numbering gives ids to the groups of the annex, or to the others.
+type numbering struct {
+	next      ID
+	isStamped bool
+}
+
+func (n *numbering) take(arrival int64) ID {
+	id := n.next
+	n.next.Serial++
+	if n.isStamped {
+		id.Serial += scatter(arrival)
+	}
+	return id
+}
+
+// numberings is given the id of the whole write. The rows outside the annex are stamped as they would be without it.
+func (b *Builder) numberings(whole [16]byte) (rest, annex numbering, stampID [16]byte, err error) {
+	ofRest, err := b.hashWithoutAnnex(whole)
+	var timeless, timed bool
+	for _, r := range b.rows {
+		if !b.origins[r.origin].inAnnex {
+			timeless = timeless || r.time == 0
+			timed = timed || r.time != 0
+		}
+	}
+	stampID = whole
+	if timeless && (timed || b.src.IdempotencyKey != "") {
+		stampID = ofRest
+	}
+	return numbering{firstID(ofRest), timeless && b.needsStamp()}, numbering{firstID(whole), b.needsStamp()}, stampID, err
+}
+
 // hashWithoutAnnex returns the id of the other rows, given that of the whole write.
 func (b *Builder) hashWithoutAnnex(whole [16]byte) ([16]byte, error) {
 	if len(b.annex) == 0 {

@@ -26,6 +26,8 @@ const (
 	overhead   = 64
 	maxPooled  = 2 << 20
 	chargeStep = 256 << 10
+	// hiddenBytes is the most that the pairs of a row's place and arrival take.
+	hiddenBytes = 56
 )
 
 var errTooLarge = refusal.TooLarge.Errorf("the logs pass the limit of %d MiB once decoded: send smaller batches", maxWriteBytes>>20)
@@ -70,6 +72,8 @@ type row struct {
 	extra span // in Builder.extras
 	// mayShareTime says that the write before or after may have lines of the same stream and time.
 	mayShareTime bool
+	// isEnclosed says that the write has earlier and later lines of the stream.
+	isEnclosed bool
 }
 
 // Builder turns the rows of one request into a write.
@@ -227,7 +231,7 @@ func (b *Builder) Add(r Row) error {
 		b.Reject(wrongUnit.Error())
 	case r.Time > math.MaxInt64:
 		b.Reject("a line's time is before 1970 or after 2262")
-	case size > MaxRowBytes, size+len(r.Extra) > MaxRowBytes+maxBytes:
+	case size > MaxRowBytes, size+len(r.Extra) > maxColumnBytes-hiddenBytes:
 		b.Reject(fmt.Sprintf("a line with its labels and metadata has %d bytes, and the limit is %d", size+len(r.Extra), MaxRowBytes))
 	default:
 		start := len(b.content.B)
@@ -272,23 +276,17 @@ func (b *Builder) knowsRetries() bool { return b.timed || b.src.IdempotencyKey !
 func (b *Builder) needsStamp() bool { return b.timeless && b.knowsRetries() }
 
 // firstID returns that of the first group, without the key's high half.
-func (b *Builder) firstID(sum [16]byte, arrival int64) ID {
-	id := ID{Key: uint64(binary.BigEndian.Uint32(sum[:])), Serial: binary.BigEndian.Uint64(sum[4:])}
-	if b.needsStamp() {
-		id.Serial += scatter(arrival)
-	}
-	return id
+func firstID(sum [16]byte) ID {
+	return ID{Key: uint64(binary.BigEndian.Uint32(sum[:])), Serial: binary.BigEndian.Uint64(sum[4:])}
 }
 
 func (b *Builder) finish() error {
 	b.held = 0 // from here on, the encoder's
 	arrival := time.Now().UnixNano()
-	sum := b.hash()
-	withoutAnnex, err := b.hashWithoutAnnex(sum)
+	rest, annex, stampID, err := b.numberings(b.hash())
 	if err != nil {
 		return err
 	}
-	next, nextInAnnex := b.firstID(withoutAnnex, arrival), b.firstID(sum, arrival)
 	b.sortRows()
 	b.chunks = slices.Grow(b.chunks[:0], len(b.src.Cuts)+1)[:len(b.src.Cuts)+1]
 	for i := range b.chunks {
@@ -296,37 +294,39 @@ func (b *Builder) finish() error {
 	}
 	var places []place
 	stamp := b.stamps(arrival)
-	for rest := b.rows; len(rest) > 0; {
-		id := &next
-		if b.origins[rest[0].origin].inAnnex {
-			id = &nextInAnnex
+	for left := b.rows; len(left) > 0; {
+		rows := left[:groupLength(left)]
+		left = left[len(rows):]
+		of := &rest
+		if b.origins[rows[0].origin].inAnnex {
+			of = &annex
 		}
-		rows := rest[:groupLength(rest)]
-		if n := fittingLength(rows); n < len(rows) {
-			// A release without extras divides the write otherwise from here on, so its groups must not pass for copies.
-			rows = rows[:n]
-			id.Serial += 1 << 24
-		}
-		rest = rest[len(rows):]
+		id := of.take(arrival)
 		untimed := rows[0].time == 0
 		if untimed {
 			for i := range rows {
 				rows[i].time = stamp(rows[i])
 			}
 		}
-		at, err := b.encode(*id, rows, untimed)
-		if err != nil {
-			return err
-		}
-		id.Serial++
-		if b.needsStamp() {
-			at.untimed = untimed
-			places = append(places, at)
+		for whole := len(rows); len(rows) > 0; {
+			n := b.fittingLength(rows)
+			if n < whole { // a part must not pass for a copy of the group that a release without extras has stored
+				id.Serial += 1 << 24
+			}
+			at, err := b.encode(id, rows[:n], untimed)
+			if err != nil {
+				return err
+			}
+			rows = rows[n:]
+			if of.isStamped {
+				at.untimed = untimed
+				places = append(places, at)
+			}
 		}
 	}
 	byPiece := b.takeChunks()
 	if b.needsStamp() {
-		b.write.Stamp = newStamp(sum, arrival, byPiece, places)
+		b.write.Stamp = newStamp(stampID, arrival, byPiece, places)
 	}
 	b.write.Rows = len(b.rows)
 	return nil
@@ -361,13 +361,14 @@ func groupLength(rows []row) int {
 }
 
 // fittingLength returns how many rows of a group its columns can hold with their extras.
-func fittingLength(rows []row) int {
-	size := 0
+func (b *Builder) fittingLength(rows []row) int {
+	shared := b.origins[rows[0].origin].shared
+	size := int(shared.end - shared.start)
 	for i, r := range rows {
-		if size >= MaxRowBytes {
+		size += int(r.pairs.end-r.pairs.start) + int(r.extra.end-r.extra.start) + hiddenBytes
+		if i > 0 && size > maxColumnBytes {
 			return i
 		}
-		size += int(r.line.end-r.pairs.start) + int(r.extra.end-r.extra.start)
 	}
 	return len(rows)
 }

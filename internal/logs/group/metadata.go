@@ -50,19 +50,21 @@ func (e *metadataEncoder) addList(pairs, extra []byte, r row, arrival time.Time)
 	for len(extra) > 0 {
 		extra = e.addPair(extra)
 	}
-	if r.place != 0 {
-		e.addNumber(pipeline.PlaceName, int64(r.place))
+	if r.place != 0 && r.isEnclosed && !IsCoarse(r.time) {
+		e.addNumber(pipeline.PlaceName, pipeline.EnclosedMark, int64(r.place))
+	} else if r.place != 0 {
+		e.addNumber(pipeline.PlaceName, "", int64(r.place))
 	}
 	if r.mayShareTime {
-		e.addNumber(pipeline.DelayName, arrival.UnixMicro()-r.time/int64(time.Microsecond))
+		e.addNumber(pipeline.DelayName, "", arrival.UnixMicro()-r.time/int64(time.Microsecond))
 	}
 	e.codes.Count(endOfList)
 }
 
-func (e *metadataEncoder) addNumber(name string, n int64) {
+func (e *metadataEncoder) addNumber(name, prefix string, n int64) {
 	var digits [20]byte
 	start := len(e.added)
-	e.added = AppendPair(e.added, []byte(name), strconv.AppendInt(digits[:0], n, 10))
+	e.added = AppendPair(e.added, []byte(name), strconv.AppendInt(append(digits[:0], prefix...), n, 10))
 	e.addPair(e.added[start:])
 }
 

@@ -41,11 +41,17 @@ func (b *Builder) numberTies() {
 // markShared finds, among rows that are sorted by stream, those that need the write's arrival to be ordered by: all whose time another
 // write may well have. That is a coarse time, one that several lines have, and a stream's first and last, since a sender cuts its batches anywhere.
 func (b *Builder) markShared() {
-	for i := range b.rows {
-		r := &b.rows[i]
-		isFirst := i == 0 || b.streamOf(b.rows[i-1]) != b.streamOf(*r) || b.rows[i-1].time == 0
-		isLast := i+1 == len(b.rows) || b.streamOf(b.rows[i+1]) != b.streamOf(*r)
-		r.mayShareTime = r.time != 0 && (isFirst || isLast || r.place != 0 || IsCoarse(r.time))
+	for rest := b.rows; len(rest) > 0; {
+		n := 1
+		for n < len(rest) && b.streamOf(rest[n]) == b.streamOf(rest[0]) && (rest[n].time == 0) == (rest[0].time == 0) {
+			n++
+		}
+		for i := range rest[:n] {
+			r := &rest[i]
+			r.isEnclosed = r.time != rest[0].time && r.time != rest[n-1].time
+			r.mayShareTime = r.time != 0 && (!r.isEnclosed || r.place != 0 || IsCoarse(r.time))
+		}
+		rest = rest[n:]
 	}
 }
 
@@ -53,9 +59,14 @@ func (b *Builder) markShared() {
 // in which the rows came. But if the write may be a retry they follow its groups, as they must to agree with the copy of an earlier release.
 func (b *Builder) stamps(now int64) func(row) int64 {
 	if b.needsStamp() {
-		return func(row) int64 {
-			now++
-			return now - 1
+		inAnnex := now + int64(len(b.rows))
+		return func(r row) int64 {
+			next := &now
+			if b.origins[r.origin].inAnnex {
+				next = &inAnnex
+			}
+			*next++
+			return *next - 1
 		}
 	}
 	var starts []uint32

@@ -28,6 +28,9 @@ const (
 	DelayName = "sent-after"
 )
 
+// EnclosedMark begins the place of a line with a fine time, if its write has earlier and later lines of its stream. It does not change the number.
+const EnclosedMark = "0"
+
 // IsHidden reports whether a name is one of those.
 func IsHidden(name string) bool { return name == PlaceName || name == DelayName }
 
