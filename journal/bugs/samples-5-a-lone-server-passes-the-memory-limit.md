@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestTheSeriesOfALoneServerAreNotHeld`.
 
 **Cost.** Each such series still takes 96 bytes between the two scans.
+
+On a busy machine, the same graph straight after the writes still got 422 in 7 of 16 runs. So it did in 5 of 16 without the label, and in 3 of 16 at 872a33df. In the one run that was traced, the scheduler had found no room on the node.
