@@ -20,7 +20,7 @@ import (
 const installBothWays = `
 mkdir "$TO/origin" "$TO/unpacked"
 tar -C .. -c --exclude node_modules --exclude built --exclude testdata \
-	.gitignore Makefile LICENSE README.md CHANGELOG.md go.mod go.sum client cmd deploy docs internal web | tar -x -C "$TO/origin"
+	.gitignore Makefile LICENSE README.md CHANGELOG.md go.mod go.sum client cmd deploy docs internal journal lab spec web | tar -x -C "$TO/origin"
 cd "$TO/origin"
 git init -q
 git add .
