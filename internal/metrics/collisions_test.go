@@ -430,3 +430,16 @@ func TestARatioIsEvaluatedOnceThoughASeriesWasWrittenWithAScope(t *testing.T) {
 		require.EqualValues(t, 2, counter.scans.Load(), text)
 	}
 }
+
+func TestTheFirstPointOfARestartedWorkerHidesNoOther(t *testing.T) {
+	for _, away := range []int64{15 * second, 3 * minute} {
+		b := benchOf(t, process{"a", "app"}.gauging(t, begin-2*second, epoch), process{"b", "app"}.gauging(t, begin-5*second, epoch-away), process{"c", "app"}.gauging(t, epoch, epoch))
+		require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second), away)
+	}
+}
+
+func TestEachScopeHasATurnAfterAnOutage(t *testing.T) {
+	one := process{"a", "http"}
+	b := benchOf(t, one.gauging(t, begin, epoch-minute), one.gauging(t, epoch, epoch), process{"a", "grpc"}.gauging(t, begin+4*second, epoch-minute))
+	require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second))
+}

@@ -225,7 +225,7 @@ func TestAQueryThatNamesTheReplicaLabelSeesEachServer(t *testing.T) {
 	})
 }
 
-func TestASeriesOfAPairIsStaleOnceNeitherServerHasIt(t *testing.T) {
+func TestASeriesOfAPairIsStaleUnlessTheOtherServerGoesOnWithIt(t *testing.T) {
 	b := newBench(t, nil)
 	for k := range int64(12) {
 		at := epoch + k*interval
@@ -373,4 +373,16 @@ func TestABurstBetweenAServerAndItsSuccessorCounts(t *testing.T) {
 	b := newBench(t, nil)
 	b.write(append(scrapes("a", begin, epoch-3*minute, interval, 0), scrapes("b", epoch-2*minute, epoch, interval, 1e5)...))
 	require.Greater(t, b.values("increase(jobs_total[5m])", epoch)[0], 1e5)
+}
+
+func TestARiseJustBeforeAFailbackAndAResetCounts(t *testing.T) {
+	rows := append(scrapes("a", begin+424*second, epoch, minute, 0), scrapes("b", begin+38*second, epoch, minute, 0)...)
+	for i, r := range rows {
+		if rows[i].f = 0; begin+360*second < r.t && r.t < begin+440*second {
+			rows[i].f = 500
+		}
+	}
+	b := newBench(t, nil)
+	b.write(rows)
+	require.InDelta(t, 530, b.values("increase(jobs_total[10m])", epoch)[0], 30)
 }

@@ -30,13 +30,16 @@ func (r *reading) findEnds(stints []*stint) error {
 		return s.due()
 	}
 	for _, s := range slices.SortedStableFunc(slices.Values(stints), func(a, b *stint) int { return cmp.Compare(rank(a), rank(b)) }) {
-		alone := s.company <= s.last
+		alone := s.company+lookback <= s.last
 		if !alone && s.resumes {
 			continue
 		}
 		later := stints[sort.Search(len(stints), func(i int) bool { return stints[i].first > s.last }):]
+		if !alone {
+			later = later[:sort.Search(len(later), func(i int) bool { return later[i].first > s.silent() })]
+		}
 		successor := slices.IndexFunc(later, func(o *stint) bool {
-			return alone || o.first <= s.silent() && !replaces[o] && o.Labels[series.Scope] == s.Labels[series.Scope] && !o.meets(s)
+			return alone || !replaces[o] && o.Labels[series.Scope] == s.Labels[series.Scope] && !o.meets(s)
 		})
 		// While all are silent, as when their collector is down, none has ended.
 		survivor, _ := slices.BinarySearch(latest, s.silent())
@@ -47,6 +50,8 @@ func (r *reading) findEnds(stints []*stint) error {
 			if !alone && latest[len(latest)-1] < s.due() {
 				s.end = s.due() + s.pause/10
 			}
+		case survivor < len(stints) && stints[survivor].resumed: // so each has a turn after an outage
+			s.end = max(s.due(), stints[survivor].first+s.pause+s.pause/10)
 		case survivor < len(stints):
 			s.end = max(s.due(), stints[survivor].first)
 		}

@@ -112,8 +112,10 @@ func (f *failover) credible() bool {
 // bridge returns a value plus what the witness counted in the time of the step.
 func (f *failover) bridge(shown series.Value) (series.Value, bool) {
 	first, last := f.witness[f.first], f.witness[f.last]
-	if fell(first, last) {
-		return shown, true
+	for i := f.first; i < f.last; i++ {
+		if fell(f.witness[i], f.witness[i+1]) { // then what it counted before the reset
+			return raised(shown, first.Value, f.witness[i].Value, 1)
+		}
 	}
 	return raised(shown, first.Value, last.Value, float64(f.to.t-f.from.t)/float64(last.t-first.t))
 }

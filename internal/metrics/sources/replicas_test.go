@@ -163,3 +163,15 @@ func TestTheSeriesOfALoneServerAreNotHeld(t *testing.T) {
 	require.EqualValues(t, count, visited)
 	require.Less(t, most, int64(2*putOffBytes*count))
 }
+
+// Comparing each with all before it would take billions of steps, and so outlast the package's tests.
+func TestManyShortLivedSendersAreComparedOnlyWithTheirNeighbours(t *testing.T) {
+	stints := make([]*stint, 500_000)
+	for i := range stints {
+		from := new(source)
+		from.Labels[series.Sender] = fmt.Sprint(i)
+		stints[i] = &stint{strand: &strand{source: from}, first: int64(i) * usualInterval, last: int64(i) * usualInterval}
+	}
+	require.NoError(t, new(collisions).add(t.Context(), stints))
+	require.False(t, slices.ContainsFunc(stints, func(s *stint) bool { return s.company != 0 }))
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"pail/internal/metrics/series"
@@ -26,6 +27,8 @@ type stint struct {
 	// single says that its sender has no other point nearby, and brief that others have lately had only one too.
 	single, brief bool
 	resumes       bool  // its sender is back within the lookback
+	resumed       bool  // the one before it resumes
+	followed      bool  // by another of its sender
 	company       int64 // until when it ran beside another
 	end           int64 // when its last point stops counting, or zero
 }
@@ -37,11 +40,12 @@ func (s *stint) silent() int64 { return s.last + 5*s.pause/2 }
 // startLeeway is there since a source has its start in whole seconds, and some senders work theirs out anew for each point.
 const startLeeway = 1000
 
+const soon = 30_000 // half of OTLP's usual interval
+
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
 // meets reports whether the sender of s was running beside that of an earlier stint.
 func (s *stint) meets(earlier *stint) bool {
-	const soon = 30_000 // half of OTLP's usual interval
 	switch {
 	case s.Labels == earlier.Labels || s.Labels[series.Sender] == "" || earlier.Labels[series.Sender] == "":
 		return false
@@ -81,7 +85,7 @@ func (r *reading) tellApart(strands []strand) (map[*source][]*stint, error) {
 			return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last), cmp.Compare(a.start, b.start))
 		})
 		for _, s := range stints {
-			if s.first <= r.MaxTime && r.MinTime <= s.due() {
+			if s.first <= r.MaxTime && r.MinTime <= s.due()+lookback {
 				found.inSpan[s.Labels[series.Sender]] = true
 			}
 		}
@@ -103,7 +107,7 @@ func (r *reading) tellApart(strands []strand) (map[*source][]*stint, error) {
 }
 
 // collisions says whether two scopes ran at the same time, and which senders did so with another of their scope.
-// Only those count that ran in the selector's span.
+// Only those count that ran in the selector's span, or within the lookback before it.
 type collisions struct {
 	scopes          bool
 	senders, inSpan map[string]bool
@@ -111,11 +115,19 @@ type collisions struct {
 
 // add looks at some stints, which are in order, and sets their company.
 func (c *collisions) add(ctx context.Context, stints []*stint) error {
-	var latest []*stint // of each sender so far
+	var byLast []*stint
+	latest := map[hidden]*stint{} // of each sender so far
+	scopes := slices.ContainsFunc(stints, func(s *stint) bool { return s.Labels[series.Scope] != stints[0].Labels[series.Scope] })
 	for _, s := range stints {
-		latest = slices.DeleteFunc(latest, func(o *stint) bool { return o.Labels == s.Labels })
-		for _, earlier := range latest {
-			if !s.meets(earlier) {
+		if own := latest[s.Labels]; own != nil {
+			own.followed = true
+		}
+		latest[s.Labels] = s
+		for _, earlier := range slices.Backward(byLast) {
+			if !scopes && earlier.last < min(s.first-soon, cmp.Or(s.start, s.first)) {
+				break
+			}
+			if earlier.followed || !s.meets(earlier) {
 				continue
 			}
 			s.company, earlier.company = max(s.company, earlier.due()), max(earlier.company, s.due())
@@ -127,7 +139,7 @@ func (c *collisions) add(ctx context.Context, stints []*stint) error {
 				c.senders[one], c.senders[other] = true, true
 			}
 		}
-		latest = append(latest, s)
+		byLast = slices.Insert(byLast, sort.Search(len(byLast), func(i int) bool { return byLast[i].last > s.last }), s)
 		if err := sched.Yield(ctx); err != nil {
 			return err
 		}
@@ -172,7 +184,7 @@ func (r *reading) stintsOf(strands []strand) (stints []*stint) {
 			if s != nil {
 				s.resumes = at.t-s.last <= lookback
 			}
-			s = &stint{strand: at.strand, first: at.t, start: at.startAt(at.t)}
+			s = &stint{strand: at.strand, first: at.t, start: at.startAt(at.t), resumed: s != nil && s.resumes}
 			current[at.Labels] = s
 			stints = append(stints, s)
 		}
