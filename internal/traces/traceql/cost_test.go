@@ -39,3 +39,33 @@ func TestASpanWithLargeValuesCountsAsMuchWork(t *testing.T) {
 		assert.ErrorIs(t, err, context.Canceled)
 	}
 }
+
+func TestEveryListThatAQueryMakesAndHoldsIsCharged(t *testing.T) {
+	const items, lists = 1000, 20
+	list := Value{Type: List}
+	for i := range int64(items) {
+		list.Items = append(list.Items, IntOf(i))
+	}
+	for _, text := range []string{
+		"{} | rate() by (.a * 2" + strings.Repeat(", .a * 2", lists) + ")",
+		"{} | rate() by (event.a" + strings.Repeat(", event.a", lists) + ")",
+		"{}" + strings.Repeat(" | by(.a * 2)", lists),
+		"{ " + strings.Repeat(".a * 2 + (", lists) + "1" + strings.Repeat(")", lists) + " > 1 }",
+	} {
+		q, err := Parse(text, new(regex.Budget))
+		require.NoError(t, err)
+		charged, full := 0, errors.New("full")
+		ev := q.Evaluator(t.Context(), func(bytes int) error {
+			if charged += bytes; charged > lists/2*items*ValueBytes {
+				return full
+			}
+			return nil
+		})
+		if q.Metric != nil {
+			err = ev.Sample(new(Sample), []Value{list})
+		} else {
+			_, err = ev.Evaluate(&Trace{Spans: []Span{{ID: 1, Values: []Value{list}}}})
+		}
+		assert.ErrorIs(t, err, full, text)
+	}
+}

@@ -19,9 +19,9 @@ type Evaluator struct {
 	charge func(bytes int) error
 	trace  *Trace
 	steps  int
-	// mostItems is the longest List that calculate has paid for.
-	mostItems int
-	err       error
+	// items counts those of the Lists that it has made of the present span, and paidItems is the most that it has been.
+	items, paidItems int
+	err              error
 }
 
 // Evaluator returns an Evaluator, which charges for the spansets that it makes.
@@ -44,11 +44,21 @@ func (ev *Evaluator) hold(bytes int) {
 	}
 }
 
+// mayMake pays for a new List, and reports whether to go on.
+func (ev *Evaluator) mayMake(items int) bool {
+	if ev.items += items; ev.items > ev.paidItems {
+		ev.hold(ValueBytes * (ev.items - ev.paidItems))
+		ev.paidItems = ev.items
+	}
+	return ev.work(items)
+}
+
 // MayYield reports whether the query could yield a span, in some trace. The values are by the query's Fields.
 func (ev *Evaluator) MayYield(values []Value) (bool, error) {
 	for i := range values {
 		ev.work(len(values[i].Items) + len(values[i].Text)>>8) // which it took to read them
 	}
+	ev.items = 0
 	passes := ev.value(ev.query.sieve, subject{values: values}).isTrue()
 	return passes, ev.err
 }
@@ -60,6 +70,7 @@ type subject struct {
 }
 
 func (ev *Evaluator) valueOf(e expr, span int) Value {
+	ev.items = 0
 	return ev.value(e, subject{values: ev.trace.Spans[span].Values})
 }
 
@@ -102,11 +113,7 @@ func (ev *Evaluator) calculate(op string, left, right Value) Value {
 		ev.err = cmp.Or(ev.err, errTwoLists)
 	}
 	n := len(left.Items) + len(right.Items)
-	if n > ev.mostItems { // the operand and the result are held together
-		ev.hold(2 * ValueBytes * (n - ev.mostItems))
-		ev.mostItems = n
-	}
-	if !ev.work(n) {
+	if !ev.mayMake(n) {
 		return Value{}
 	}
 	items := make([]Value, 0, n)

@@ -136,6 +136,7 @@ type Sample struct {
 // Sample sets s, whose memory it reuses, from the values of a span that the query has yielded.
 func (ev *Evaluator) Sample(s *Sample, values []Value) error {
 	m := ev.query.Metric
+	ev.items = 0
 	s.group = s.group[:0]
 	for _, g := range m.by {
 		s.group = append(s.group, g.keyOf(ev, values))

@@ -99,10 +99,11 @@ func (h having) apply(ev *Evaluator, in spanset) []spanset {
 // keyOf returns what a span is grouped by. Of its events or links that is their distinct values, so two that are alike count as one.
 func (g grouping) keyOf(ev *Evaluator, values []Value) Value {
 	v := ev.value(g.by, subject{values: values})
-	if v.Type != List || !slices.ContainsFunc(appendFields(nil, g.by), Field.isOfParts) || !ev.work(len(v.Items)) {
+	if v.Type != List || !slices.ContainsFunc(appendFields(nil, g.by), Field.isOfParts) || !ev.mayMake(len(v.Items)) {
 		return v
 	}
-	items := slices.SortedFunc(slices.Values(v.Items), Order)
+	items := slices.Clone(v.Items)
+	slices.SortFunc(items, Order)
 	return OneOrList(slices.CompactFunc(items, func(a, b Value) bool { return Order(a, b) == 0 }))
 }
 
@@ -110,13 +111,14 @@ func (g grouping) apply(ev *Evaluator, in spanset) (groups []spanset) {
 	places := map[string]int{}
 	var key []byte
 	for _, span := range in.spans {
+		ev.items = 0
 		v := g.keyOf(ev, ev.trace.Spans[span].Values)
 		if key = v.AppendKey(key[:0]); !ev.work(len(key) >> 8) {
 			return nil
 		}
 		place, known := places[string(key)]
 		if !known {
-			ev.hold(len(key))
+			ev.hold(len(key) + ValueBytes*cap(v.Items))
 			place = len(groups)
 			places[string(key)] = place
 			groups = append(groups, ev.labelled(spanset{labels: in.labels}, g.label, v))
