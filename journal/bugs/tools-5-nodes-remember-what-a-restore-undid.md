@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The witness lacked the last two seconds of commits, and nodes kept their memory across the rebuild.
 
-**Fix.** A node adds the commits that only it remembers to the witness. When it takes a rebuilt checkpoint, it ends the lanes that are ahead of it and forgets the registrations. It takes no proof or word of a commit from before the rebuild, and stops if it remembers later deletions.
+**Fix.** A node adds the commits that only it remembers to the witness. When it takes a rebuilt checkpoint, it ends the lanes that are ahead of it and registers the others again, since a snapshot may have only one of their two registrations. It takes no proof or word of a commit from before the rebuild, and stops if it remembers later deletions.
 
-**Test.** `TestRestoresAndRepairsLoseOnlyWhatTheySay`, `TestARebuildCountsTheCommitsThatOnlyANodeRemembers` and `TestANodeThatRemembersDeletionsWhichARebuildLacksStops`. The first runs more seeds with `-restores N`. Of 1,000 histories none lost, doubled or brought back a line. In two, fsck afterwards named a lane's missing first registration while reads were right. Thirty more runs of each did not repeat that, and its cause is not known. The check lets no deletion be on its way during a restore: see [BUC-4](buc-4-repair-after-a-restore.md).
+**Test.** `TestRestoresAndRepairsLoseOnlyWhatTheySay`, `TestARebuildCountsTheCommitsThatOnlyANodeRemembers` and `TestANodeThatRemembersDeletionsWhichARebuildLacksStops`. The first runs more seeds with `-restores N`. It passed on 1,200. The check lets no deletion be on its way during a restore: see [BUC-4](buc-4-repair-after-a-restore.md).
 
 **Cost.** A few requests for each lane after a restore, and new lanes after a rebuild.

@@ -363,3 +363,16 @@ func TestAWriterThatSleptThroughARestoreCommitsNothingBehindItsFence(t *testing.
 		})
 	}
 }
+
+func TestALaneIsRegisteredAgainAfterARestoreFromBetweenItsTwoRegistrations(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		time.Sleep(10 * time.Second)
+		s.erase(append(s.Keys("lanes/"), catalog.CheckpointKey)...)
+		time.Sleep(10 * time.Second)
+		s.repair()
+		require.True(t, bucketPush(s, h, "later"))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, s.Fsck())
+	})
+}

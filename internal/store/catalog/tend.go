@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -16,10 +17,13 @@ const listedWithin = 6 * time.Second
 func (c *Catalog) Tend(ctx context.Context, lanes *commit.Lanes) {
 	c.tended.Store(lanes)
 	var unlisted map[commit.LaneID]time.Time
-	rebuilt := c.Current().Rebuilt
+	var heeded map[commit.LaneID]uint64 // the last rebuild after which each was registered
+	atStart := c.Current().Rebuilt
 	for round.Wait(ctx, c.Changed(), time.Minute) {
 		since := unlisted
 		unlisted = map[commit.LaneID]time.Time{}
+		before, rebuilt := heeded, c.Current().Rebuilt
+		heeded = map[commit.LaneID]uint64{}
 		for _, lane := range lanes.Live() {
 			state, listed := c.Current().Lane(lane.Lane)
 			switch {
@@ -27,8 +31,11 @@ func (c *Catalog) Tend(ctx context.Context, lanes *commit.Lanes) {
 				lane.End("the checkpoint closed it")
 			case !listed:
 				unlisted[lane.Lane] = registerIfLate(ctx, lane, since[lane.Lane])
-			case c.Current().Rebuilt != rebuilt && !since[lane.Lane].IsZero(): // a restore may have fallen between its two registrations
-				register(ctx, lane)
+			default:
+				if cmp.Or(before[lane.Lane], atStart) != rebuilt { // a snapshot or its restore may have fallen between its two registrations
+					register(ctx, lane)
+				}
+				heeded[lane.Lane] = rebuilt
 			}
 		}
 	}
