@@ -204,18 +204,27 @@ func (c choice) bearingOn(rules []*Rule, set labels.Labels, at int64) bearing {
 		if tells && !m.MayMatch(value) {
 			return unrelated
 		}
-		if !tells && !slices.ContainsFunc(rules, func(r *Rule) bool { return r.demands(m) }) {
+		if !tells && !allDemand(rules, m) {
 			how = mayBeDue
 		}
 	}
 	return how
 }
 
-// demands reports whether one of the rule's selectors chooses only what passes a matcher.
-func (r *Rule) demands(m *regex.Matcher) bool {
-	return slices.ContainsFunc(slices.Concat(r.matchers()...), func(own *regex.Matcher) bool {
+// allDemand reports whether some rules read only what passes a matcher, besides each other's series.
+func allDemand(rules []*Rule, m *regex.Matcher) bool {
+	demands := func(own *regex.Matcher) bool {
 		return own.Name == m.Name && (own.Type == m.Type && own.Value == m.Value || own.Type == labels.MatchEqual && m.MayMatch(own.Value))
-	})
+	}
+	for _, r := range rules {
+		for i, matchers := range r.matchers() {
+			readsRule := r.logs == nil && slices.ContainsFunc(rules, func(other *Rule) bool { return other.key != r.key && r.reads[i].mayRead(other) })
+			if !readsRule && !slices.ContainsFunc(matchers, demands) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // matchers returns those that are kept of each of the rule's selectors.

@@ -117,3 +117,15 @@ func TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletionOfOneOperandLosesNoAlertOfAnother(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(200, "{alert: A, expr: heat > 5 or smoke > 0}, {alert: B, expr: heat > 5 unless on(oven) smoke}"))
+		r.heat("1", plus(t0, 15), plus(t0, 35))
+		change := r.startDeleting()
+		until(t0, 101)
+		change(func(ds *catalog.Deletions) { ds.Add(deletionOf(signal.Metrics, "smoke", math.MinInt64, math.MaxInt64)) })
+		until(t0, 400)
+		assert.Equal(r.t, 2, episodesIn(r.take()))
+	})
+}

@@ -53,6 +53,7 @@ func linkMoves(groups []*Group) (bridges []*Group) {
 	}
 	linkNamesakes(groups, pairs)
 	linkRenamed(groups)
+	addSeamsForReplacements(groups)
 	return bridges
 }
 

@@ -61,6 +61,33 @@ func (g *Group) addOwnSeams() {
 	}
 }
 
+// addSeamsForReplacements has a new recording rule evaluated when one of its name ends that the same edit took from another group.
+func addSeamsForReplacements(groups []*Group) {
+	ends := map[likeness]int64{}
+	for _, from := range changes(groups, func(r, next *Rule) bool { return !r.Alerting && next == nil }) {
+		if like := (likeness{identity: from.rule.Name, edit: from.text.until}); !from.group.movedOut[from.rule] {
+			_, due := from.end()
+			ends[like] = earlier(ends[like], due)
+		}
+	}
+	for _, g := range groups {
+		before := new(Group)
+		for _, text := range g.textsSince(0) {
+			var due int64
+			var arrived []*Rule
+			for _, r := range text.Rules {
+				if end := ends[likeness{identity: r.Name, edit: text.began()}]; end != 0 && before.rule(r.key) == nil {
+					due, arrived = earlier(due, end), append(arrived, r)
+				}
+			}
+			if row := due - text.offset(); due != 0 && due < text.after(text.began()) && g.textAt(row) == text {
+				g.addSeam(row, text.replacing(arrived, before)...)
+			}
+			before = text
+		}
+	}
+}
+
 // replacing returns the rules that have changed since an earlier text, and have the name or the expression of one that was removed from it.
 // They begin when that ends, and so need the rules before them that they read.
 func (g *Group) replacing(removed []*Rule, earlier *Group) (rules []*Rule) {

@@ -180,3 +180,20 @@ func TestANewRuleThatMovesDuringThePauseLosesNoRows(t *testing.T) {
 		})
 	}
 }
+
+func TestARuleThatGetsALabelAsItMovesLeavesNoHoleInItsMetric(t *testing.T) {
+	reader := groupWith("reader", 2, 0, "{alert: Gone, expr: absent(a) and on() armed}")
+	for _, stays := range [][]string{nil, {groupWith("g", 60, 0, bystander)}} {
+		for _, name := range []string{"h", "i", "j"} {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{record: a, expr: vector(1)}"), reader))
+				r.write(plus(t0, 1), 1, "armed")
+				r.start()
+				until(t0, 5)
+				r.edit(ruleFile(append(stays, reader, groupWith(name, 60, 0, "{record: a, expr: vector(1), labels: {team: bakery}}"))...))
+				until(t0, 200)
+				assert.Empty(r.t, r.story())
+			})
+		}
+	}
+}
