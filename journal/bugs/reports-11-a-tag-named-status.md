@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Those names stood only for the intrinsics, and the value was put into a query as a bare word.
 
-**Fix.** Such a name stands for the attribute too, in the search and in the older list of values. The intrinsic is asked only for a word that it can have.
+**Fix.** Such a name stands for the attribute too, in the search and in the older list of values. The intrinsic is asked only for a word that it can have, or for OTLP's number under `status.code`.
 
 **Test.** internal/api/tempo/testdata/namesakes.test.
 

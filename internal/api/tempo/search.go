@@ -80,6 +80,9 @@ var intrinsicOfTag = map[string]string{
 	"name": "name", "root.name": "rootName", "root.service.name": "rootServiceName", "status": "status", "status.code": "status", "kind": "kind",
 }
 
+// statusOfCode names OTLP's numbers.
+var statusOfCode = map[string]string{"0": "unset", "1": "ok", "2": "error"}
+
 // conditionOf matches a string by any part of it, in either case. A key that names an intrinsic stands for the attribute too.
 func conditionOf(key, value string) string {
 	attribute := "." + strconv.Quote(key)
@@ -89,6 +92,8 @@ func conditionOf(key, value string) string {
 		either = append(either, attribute+" = "+value)
 	}
 	switch intrinsic, word := intrinsicOfTag[key], strings.ToLower(value); {
+	case key == "status.code" && statusOfCode[value] != "":
+		either = append(either, "status = "+statusOfCode[value])
 	case intrinsic == "status" || intrinsic == "kind":
 		if traceql.TypeOfWord(word).String() == intrinsic {
 			either = append(either, intrinsic+" = "+word)
