@@ -40,7 +40,7 @@ var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes
 // and each other raises it. Many doors can together let in too much at a limit of one, so there a door rests between requests.
 //
 // The caller that has lately had fewest places goes first. Its requests go in order, so that a burst is only delayed. Once some
-// are refused or given up, one of the four newest goes first, so that those which are answered are quick.
+// are refused or given up, one of the newest goes first, so that those which are answered are quick.
 type door struct {
 	callers  map[string]*caller // by tenant
 	queued   []*caller          // that have requests waiting
@@ -79,6 +79,7 @@ type request struct {
 	onTrial    bool
 	entries    int  // its caller's, when it began to wait
 	accepted   bool // it will not be refused, and goes first
+	came       time.Duration
 	admitted   chan struct{}
 }
 
@@ -193,6 +194,7 @@ func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 	if began < d.rests {
 		d.until = max(d.until, d.rests+holdFor)
 	}
+	r.came = began
 	r.admitted = make(chan struct{})
 	c.queue(r)
 	s.letIn(d)
@@ -304,9 +306,7 @@ func (s *Scheduler) letIn(d *door) {
 		}
 		next := c.waiting[0]
 		if now < d.refuses && !next.accepted {
-			// The very newest is of whatever kind comes just as a place is freed, if kinds come by turns.
-			scrambled := int(uint32(c.entries) * 2654435761 >> 30)
-			next = c.waiting[len(c.waiting)-1-scrambled%len(c.waiting)]
+			next = c.oneOfTheNewest()
 		}
 		c.unqueue(next)
 		c.enter(now)
@@ -318,6 +318,17 @@ func (s *Scheduler) letIn(d *door) {
 	if d.waiting > 0 {
 		d.alarm.Reset(d.opens() - now)
 	}
+}
+
+// oneOfTheNewest chooses among the waiting requests that came at about the same moment as the last.
+// That one is of whatever kind comes just as a place is freed, if kinds come by turns.
+func (c *caller) oneOfTheNewest() *request {
+	last := len(c.waiting) - 1
+	scrambled := int(uint32(c.entries) * 2654435761 >> 30)
+	if r := c.waiting[max(last-scrambled, 0)]; c.waiting[last].came-r.came <= longAfter {
+		return r
+	}
+	return c.waiting[last]
 }
 
 // letBy admits on trial as many of the waiting reads as the caller has earned, the newest first.

@@ -8,11 +8,13 @@ Status: partly fixed
 
 **Cause.** In an overload the newest request went first, and that was of the kind that comes just as a place is freed.
 
-**Fix.** One of the four newest goes first.
+**Fix.** One of the four newest goes first, if it came within 20 ms of the last.
+Without that bound, a door with few requests let in some that had waited for a second. The replacement of all query nodes among 48 then ended with a p99 of over 600 ms in 4 of 12 seeds, against none of 12 before.
+With the bound, three of those four were run again: two have about 300 ms, and one still misses its target, as [some seeds do](tes-15-two-scenarios-miss-their-targets.md).
 
 **What is left.** The burst is 10 s of work for the node. While it arrives it cannot be told from a lasting overload, which must be refused within 3 s.
 The second overload is 5 s of work, so no read of it waits for 3 s. Keeping the limit for a second after a lull mended that at thirty doors but not at one, and was undone.
 
 **Test.** internal/sched: `TestLongAndShortReadsThatComeByTurnsAreBothAnswered`. For the rest, `TestBugABurstOfShortReadsThatLastsTwoSecondsIsLetInWhole` and `TestBugALullInAnOverloadOfLongReadsStartsNoBurst`.
 
-**Cost.** The requests that are answered in an overload have waited a little longer.
+**Cost.** The requests that are answered in an overload have waited up to 20 ms longer.
