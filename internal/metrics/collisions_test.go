@@ -443,3 +443,11 @@ func TestEachScopeHasATurnAfterAnOutage(t *testing.T) {
 	b := benchOf(t, one.gauging(t, begin, epoch-minute), one.gauging(t, epoch, epoch), process{"a", "grpc"}.gauging(t, begin+4*second, epoch-minute))
 	require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second))
 }
+
+func TestBothWorkersCountOnceEachIsBackFromAnOutage(t *testing.T) {
+	one, other := process{"a", "app"}, process{"b", "app"}
+	for _, outage := range []int64{minute, 7 * minute} {
+		b := benchOf(t, one.gauging(t, begin+3*second, epoch-outage), other.gauging(t, begin, epoch-outage), one.gauging(t, epoch-7*second, epoch), other.gauging(t, epoch, epoch))
+		require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second), outage)
+	}
+}

@@ -39,7 +39,7 @@ func (r *reading) findEnds(stints []*stint) error {
 			later = later[:sort.Search(len(later), func(i int) bool { return later[i].first > s.silent() })]
 		}
 		successor := slices.IndexFunc(later, func(o *stint) bool {
-			return alone || !replaces[o] && o.Labels[series.Scope] == s.Labels[series.Scope] && !o.meets(s)
+			return alone || !o.resumed && !replaces[o] && o.Labels[series.Scope] == s.Labels[series.Scope] && !o.meets(s)
 		})
 		// While all are silent, as when their collector is down, none has ended.
 		survivor, _ := slices.BinarySearch(latest, s.silent())

@@ -121,6 +121,9 @@ func (c *collisions) add(ctx context.Context, stints []*stint) error {
 	for _, s := range stints {
 		if own := latest[s.Labels]; own != nil {
 			own.followed = true
+			if own.company > own.last { // the others may have been silent too
+				s.company = s.first
+			}
 		}
 		latest[s.Labels] = s
 		for _, earlier := range slices.Backward(byLast) {
