@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 
 	"pail/client"
@@ -33,7 +34,8 @@ type deleteCommand struct {
 	JSON        bool      `name:"json" help:"Print JSON."`
 }
 
-func (c *deleteCommand) Run(ctx context.Context) error {
+func (c *deleteCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	tenantIsTyped := slices.ContainsFunc(parsed.Path, func(p *kong.Path) bool { return p.Flag != nil && p.Flag.Name == "tenant" && !p.Resolved })
 	pail, err := c.dial(client.Config{RetryFor: time.Minute})
 	if err != nil {
 		return err
@@ -44,7 +46,7 @@ func (c *deleteCommand) Run(ctx context.Context) error {
 		return c.list(ctx, pail)
 	case c.Lift != 0:
 		return c.lift(ctx, pail)
-	case c.WholeTenant && c.Tenant == "":
+	case c.WholeTenant && !tenantIsTyped:
 		return errors.New("--whole-tenant needs the tenant's name: give --tenant")
 	case c.WholeTenant:
 		d.Signal = client.WholeTenant

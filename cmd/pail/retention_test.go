@@ -45,3 +45,13 @@ func TestARetentionThatRemovesStoredRowsNeedsApply(t *testing.T) {
 		})
 	}
 }
+
+func TestAWholeTenantIsNotChosenByTheEnvironment(t *testing.T) {
+	s := newSite(t)
+	args := []string{"delete", "--url", s.serve(), "--whole-tenant"}
+	cmd := s.command(s.Context(), args...)
+	cmd.Env = append(cmd.Env, "PAIL_TENANT=acme")
+	out, _ := cmd.CombinedOutput()
+	assert.Contains(t, string(out), "give --tenant")
+	s.pail(append(args, "--tenant", "acme")...)
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -40,8 +39,8 @@ type inventory struct {
 	complete bool
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
-	// lastSwept is then when the newest segment or block was stored that the witness calls garbage.
-	lastSwept time.Time
+	// swept then has the segments that the witness calls garbage.
+	swept []bucket.Entry
 
 	mu         sync.Mutex
 	found      catalog.Inventory
@@ -75,11 +74,13 @@ func (v *inventory) take(ctx context.Context) error {
 		recent = append(recent, v.remains.Witness)
 	}
 	v.chooseRetention(recent)
-	v.chooseDeletions()
 	if err := v.takeLanes(ctx); err != nil {
 		return err
 	}
 	if err := v.takeBlocks(ctx); err != nil {
+		return err
+	}
+	if err := v.chooseDeletions(ctx); err != nil {
 		return err
 	}
 	v.takeMissingBlocks()

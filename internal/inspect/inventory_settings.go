@@ -3,6 +3,7 @@ package inspect
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -12,9 +13,9 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
-	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -31,10 +32,44 @@ func (v *inventory) noteReturn(folder string, e bucket.Entry) {
 		return
 	}
 	v.restored = v.restored || stored.Whole && !compact.Garbage(stored.Checkpoint, e.Key)
-	if hasRows := folder == segment.Folder || folder == block.Folder; hasRows && e.Modified.After(v.lastSwept) {
-		v.lastSwept = e.Modified
+	if folder == segment.Folder {
+		v.swept = append(v.swept, e)
 	}
 }
+
+// sweptTenants returns when each tenant's last swept segment was stored. The empty name stands for segments that name no tenant.
+func (v *inventory) sweptTenants(ctx context.Context) (map[string]time.Time, error) {
+	last := map[string]time.Time{}
+	return last, round.Each(ctx, v.swept, blocksAtOnce, func(ctx context.Context, e bucket.Entry) error {
+		object, err := agreed(func() (bucket.Object, error) { return v.client.Get(ctx, e.Key, bucket.GetOptions{}) })
+		if errors.Is(err, bucket.ErrNotFound) {
+			return nil
+		}
+		tenants := segment.Tenants(object.Data)
+		if len(tenants) == 0 {
+			tenants = []string{""}
+		}
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		for _, tenant := range tenants {
+			last[tenant] = latest(last[tenant], e.Modified)
+		}
+		return err
+	})
+}
+
+// lastSwept returns the latest time of the objects that the witness calls garbage, and that may have rows of d. It is zero if there are none.
+func (v *inventory) lastSwept(d *catalog.Deletion, segments map[string]time.Time) time.Time {
+	last := latest(segments[d.Tenant], segments[""])
+	for i := range v.found.Blocks {
+		if b := &v.found.Blocks[i]; d.MayBeIn(b) && compact.Garbage(v.remains.Witness.Checkpoint, b.ID.Key()) {
+			last = latest(last, v.blocks[b.ID].Modified, time.UnixMilli(b.MaxTime))
+		}
+	}
+	return last
+}
+
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // witnessIsNewest reports whether the witness is ahead of a checkpoint that was put back, and no block was made by a later checkpoint.
 // Then it seems outlived only because the bucket has gone back.
@@ -109,39 +144,49 @@ func describeRetention(r catalog.Retention) string {
 }
 
 // chooseDeletions names each deletion on which the stored checkpoint or the witness differs from the new catalog.
-func (v *inventory) chooseDeletions() {
+func (v *inventory) chooseDeletions(ctx context.Context) error {
 	kept := v.remains.Deletions()
 	v.found.Deletions = kept
 	if v.remains.Stored == nil {
-		return
+		return nil
 	}
 	for _, d := range kept.Without(v.remains.Stored.Deletions) {
 		what := fmt.Sprintf("any restored rows of %s, which came after the stored checkpoint and still stands", describeDeletion(d))
 		v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
 	}
 	if !v.remains.PutBack() {
-		return
+		return nil
 	}
 	for _, d := range v.remains.Witness.Deletions.Without(kept) {
 		v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
 	}
+	if len(kept.Without(v.remains.Witness.Deletions)) == 0 {
+		return nil
+	}
+	segments, err := v.sweptTenants(ctx)
+	if err != nil {
+		return err
+	}
 	v.found.Deletions.Standing = nil
 	for _, d := range kept.Standing {
-		if v.remains.Witness.Deletions.FindEqual(d.Deletion) != nil || v.mustStandAgain(&d) {
+		if v.remains.Witness.Deletions.FindEqual(d.Deletion) != nil || v.mustStandAgain(&d, segments) {
 			v.found.Deletions.Standing = append(v.found.Deletions.Standing, d)
 		}
 	}
+	return nil
 }
 
 // mustStandAgain judges a deletion that the witness lacks. If it was lifted, its rows must stay hidden, and yet senders
 // count on new ones being kept. So it stands only if the restore may have brought some back, and then ends with those if it can.
-func (v *inventory) mustStandAgain(d *catalog.Deletion) bool {
+func (v *inventory) mustStandAgain(d *catalog.Deletion, segments map[string]time.Time) bool {
 	if witness := v.remains.Witness; witness.Whole && witness.SurelyDescends(v.remains.Stored.Version()) {
-		if v.lastSwept.IsZero() {
+		last := v.lastSwept(d, segments)
+		if last.IsZero() {
 			return false
 		}
-		if d.Kind == signal.Metrics || d.Kind == signal.Logs {
-			d.End = min(d.End, v.lastSwept.Add(time.Second).UnixNano()) // a listing's times may be rounded down
+		end := int64(last.Add(time.Second).Sub(time.Unix(0, 0))) // a listing's times may be rounded down
+		if (d.Kind == signal.Metrics || d.Kind == signal.Logs) && end >= d.Start {
+			d.End = min(d.End, end)
 		}
 	}
 	what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(*d))

@@ -2,13 +2,16 @@ package inspect_test
 
 import (
 	"context"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
+	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/known"
@@ -51,5 +54,44 @@ func TestBugAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost
 		rules, err := inspect.Retention(t.Context(), n.Client)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Duration(rules.Default), 400*day)
+	})
+}
+
+func TestBugADeletionThatStandsAgainCoversASegmentsRowsThatAreDatedAhead(t *testing.T) {
+	if known.Bug(t, "again-4") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		ahead := time.Now().Add(2 * time.Hour)
+		n.Write(compacttest.Row{Tenant: "default", Key: 1, Time: ahead.UnixMilli()})
+		n.Checkpoint(func(c *catalog.Checkpoint) {
+			c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: compacttest.Kind, End: math.MaxInt64, Keys: keys.All})
+		})
+		before := snapshot{}.take(n, "")
+		n.Compact()
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		before.putBack(t, n)
+		testify(t, n)
+		repair(t, n)
+		require.GreaterOrEqual(t, n.Refresh().Deletions.Standing[0].End, ahead.UnixNano())
+	})
+}
+
+func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
+	if known.Bug(t, "tools-15") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		keepFor(t, n, time.Second)
+		n.Write(row(1))
+		n.Compact()
+		time.Sleep(20 * time.Second)
+		n.Checkpoint()
+		n.Merge()
+		n.Checkpoint()
+		require.Empty(t, n.Rows(), "before the repair")
+		erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
+		repair(t, n)
+		require.Empty(t, n.Rows())
 	})
 }

@@ -346,6 +346,7 @@ func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
 func TestALiftOutlastsARestoreAsFarAsNoRowComesBack(t *testing.T) {
 	for _, rowsComeBack := range []bool{false, true} {
 		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()})
 			if rowsComeBack {
 				n.Write(row(1))
 			}

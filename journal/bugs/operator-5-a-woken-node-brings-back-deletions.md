@@ -1,4 +1,4 @@
-# operator-5, restore-2, restore-6: a node that slept through a restore brought back undone deletions
+# operator-5, restore-2, restore-6, again-5: a node that slept through a restore brought back undone deletions
 
 Status: fixed
 
@@ -10,8 +10,8 @@ Status: fixed
 
 **Fix.** A deletion is copied to `deletions` before it is acknowledged, so one that only the witness has was undone. Repair names it and leaves it out. The version rises past both histories, so that running nodes take the change for a lift.
 
-At first this ignored the witness's lifts too, so a lifted deletion stood again and dropped new rows (restore-2). To keep every lift failed too, since it showed rows that the snapshot had not purged yet (restore-6). Now a lift is kept if no swept segment or block has come back. Otherwise the deletion stands, and the plan lists it as a loss. One of series or lines then ends when the newest such object was stored.
+At first this ignored the witness's lifts too, so a lifted deletion stood again and dropped new rows (restore-2). To keep every lift failed too, since it showed rows that the snapshot had not purged yet (restore-6). Now a lift is kept if no swept segment or block of its tenant has come back. At first any tenant's counted (again-5). Otherwise the deletion stands, and the plan lists it as a loss. One of series or lines then ends when the newest such object was stored.
 
 **Test.** `TestANodeThatSleptThroughARestoreBringsBackNoDeletion` and `TestALiftOutlastsARestoreAsFarAsNoRowComesBack`.
 
-**Cost.** A deletion of a tenant or a trace that stands again also takes what was written between the restore and the repair. A deleted row that was dated ahead of the cut end can show again. That a second repair is needed at all is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).
+**Cost.** A deletion of a tenant or a trace that stands again also takes what the bucket has of its rows from after the lift, and the plan lists that. A deleted row that was dated ahead of the cut end can show again. That a second repair is needed at all is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).

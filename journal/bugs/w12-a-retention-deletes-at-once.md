@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestARetentionThatRemovesStoredRowsNeedsApply`.
 
 **Cost.** Scripts that shorten a retention need the flag. The count is an upper bound, since a block has only a filter of its tenants.
+
+**The same slip elsewhere.** `pail delete --whole-tenant` took its tenant from `PAIL_TENANT`. It now needs the flag: `TestAWholeTenantIsNotChosenByTheEnvironment`.

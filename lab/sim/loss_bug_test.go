@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 	"pail/lab/check"
 	"pail/lab/known"
 )
@@ -179,5 +181,34 @@ func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) 
 		search := check.Request{Path: withParams("/loki/api/v1/query_range", `query={service_name=~".+"}`)}
 		exchange, _, _ := s.insist(s.start(querier), "default", http.MethodGet, search)
 		require.True(t, exchange.OK(), exchange.Text)
+	})
+}
+
+func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
+	if known.Bug(t, "tools-8") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		write := check.Request{Path: "/v1/metrics", Header: http.Header{"Content-Type": {"application/json"}}}
+		write.Body = fmt.Appendf(nil, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"m","description":"deleted",`+
+			`"gauge":{"dataPoints":[{"timeUnixNano":"%d","asInt":"1"}]}}]}]}]}`, time.Now().UnixNano())
+		s.insist(h, "default", http.MethodPost, write)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m")
+		time.Sleep(time.Minute)
+		s.insist(h, "default", http.MethodPost, write)
+		require.NotContains(t, string(s.must(h, "default", http.MethodGet, "/api/v1/metadata")), "deleted")
+	})
+}
+
+func TestBugALateUploadOnAnIdleLaneHoldsUpNoDeletion(t *testing.T) {
+	if known.Bug(t, "again-3") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.putBack(objects{segment.ID{Lane: s.lanesOf(h)[0]}.Key(): []byte("given up, and then stored")})
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m")
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/lab/known"
 )
 
 func TestADiskThatFillsUpRefusesRowsFirstAndTheCatalogLast(t *testing.T) {
@@ -49,4 +51,14 @@ func TestADiskThatRunsOutOfInodesIsAsFullAsOneWithoutBytes(t *testing.T) {
 	free, total = spaceOf(disk)
 	assert.Less(t, free, reserve("stamps/a", total))
 	assert.Greater(t, free, reserve("blocks/a", total))
+}
+
+func TestBugADiskThatHasJustRefusedRowsHasRoomToRewriteABlock(t *testing.T) {
+	if known.Bug(t, "tools-11") {
+		return
+	}
+	d, err := openDirectory(t.TempDir())
+	require.NoError(t, err)
+	d.space = func(string) (int64, int64, error) { return mostReserved, 100 << 30, nil }
+	assert.NoError(t, d.checkRoom("blocks/a", 60<<20))
 }
