@@ -39,7 +39,7 @@ type inventory struct {
 	complete bool
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
-	// swept then has the segments that the witness calls garbage.
+	// swept then has the segments that it has counted, and that the witness calls garbage.
 	swept []bucket.Entry
 
 	mu         sync.Mutex

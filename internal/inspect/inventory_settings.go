@@ -32,7 +32,8 @@ func (v *inventory) noteReturn(folder string, e bucket.Entry) {
 		return
 	}
 	v.restored = v.restored || stored.Whole && !compact.Garbage(stored.Checkpoint, e.Key)
-	if folder == segment.Folder {
+	id, n, _ := commit.ParseKey(folder, e.Key)
+	if lane, _ := stored.Lane(id); folder == segment.Folder && segment.Original(n) < lane.Done {
 		v.swept = append(v.swept, e)
 	}
 }
@@ -58,11 +59,14 @@ func (v *inventory) sweptTenants(ctx context.Context) (map[string]time.Time, err
 	})
 }
 
-// lastSwept returns the latest time of the objects that the witness calls garbage, and that may have rows of d. It is zero if there are none.
+// lastSwept returns the latest time of the stored checkpoint's objects that the witness calls garbage, and that may have rows of d.
+// It is zero if there are none. Later objects do not count, since their rows may be from after the lift.
 func (v *inventory) lastSwept(d *catalog.Deletion, segments map[string]time.Time) time.Time {
 	last := latest(segments[d.Tenant], segments[""])
 	for i := range v.found.Blocks {
-		if b := &v.found.Blocks[i]; d.MayBeIn(b) && compact.Garbage(v.remains.Witness.Checkpoint, b.ID.Key()) {
+		b := &v.found.Blocks[i]
+		judged := v.remains.Stored.Block(b.ID) != nil || compact.Garbage(v.remains.Stored.Checkpoint, b.ID.Key())
+		if judged && d.MayBeIn(b) && compact.Garbage(v.remains.Witness.Checkpoint, b.ID.Key()) {
 			last = latest(last, v.blocks[b.ID].Modified, time.UnixMilli(b.MaxTime))
 		}
 	}
@@ -184,7 +188,7 @@ func (v *inventory) mustStandAgain(d *catalog.Deletion, segments map[string]time
 		if last.IsZero() {
 			return false
 		}
-		end := int64(last.Add(time.Second).Sub(time.Unix(0, 0))) // a listing's times may be rounded down
+		end := int64(last.Add(compact.CheckpointInterval + time.Second).Sub(time.Unix(0, 0))) // for the commits that it had not counted, and for rounding
 		if (d.Kind == signal.Metrics || d.Kind == signal.Logs) && end >= d.Start {
 			d.End = min(d.End, end)
 		}

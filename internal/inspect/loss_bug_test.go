@@ -95,3 +95,10 @@ func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 		require.Empty(t, n.Rows())
 	})
 }
+
+func TestBugRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes(t *testing.T) {
+	if known.Bug(t, "again-5") {
+		return
+	}
+	copyBackupOverALift(t, "default")
+}

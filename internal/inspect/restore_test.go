@@ -368,7 +368,29 @@ func TestALiftOutlastsARestoreAsFarAsNoRowComesBack(t *testing.T) {
 				return
 			}
 			require.Len(t, standing, 2)
-			assert.WithinRange(t, time.Unix(0, standing[1].End), restored, restored.Add(time.Second))
+			assert.WithinRange(t, time.Unix(0, standing[1].End), restored, restored.Add(3*time.Second))
 		})
 	}
+}
+
+func TestRowsFromAfterALiftDoNotMakeItsDeletionStandAgain(t *testing.T) {
+	copyBackupOverALift(t, "other")
+}
+
+// copyBackupOverALift has a row of some tenant in the backup, and requires that the row from after the lift is not deleted.
+func copyBackupOverALift(t *testing.T, backedUp string) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(compacttest.Row{Tenant: backedUp, Key: 2, Time: time.Now().UnixMilli()})
+		deleteTenant(t, n, "default")
+		backup := snapshot{}.take(n, "")
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		n.Write(row(1))
+		n.Compact()
+		for key, object := range backup {
+			n.Plant(key, object)
+		}
+		testify(t, n)
+		repair(t, n)
+		assert.Empty(t, n.Refresh().Deletions.Standing)
+	})
 }

@@ -1,4 +1,4 @@
-# operator-5, restore-2, restore-6, again-5: a node that slept through a restore brought back undone deletions
+# operator-5, restore-2, restore-6: a node that slept through a restore brought back undone deletions
 
 Status: fixed
 
@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A deletion is copied to `deletions` before it is acknowledged, so one that only the witness has was undone. Repair names it and leaves it out. The version rises past both histories, so that running nodes take the change for a lift.
 
-At first this ignored the witness's lifts too, so a lifted deletion stood again and dropped new rows (restore-2). To keep every lift failed too, since it showed rows that the snapshot had not purged yet (restore-6). Now a lift is kept if no swept segment or block of its tenant has come back. At first any tenant's counted (again-5). Otherwise the deletion stands, and the plan lists it as a loss. One of series or lines then ends when the newest such object was stored.
+At first this ignored the witness's lifts too, so a lifted deletion stood again and dropped new rows (restore-2). To keep every lift failed too, since it showed rows that the snapshot had not purged yet (restore-6). Now a lift is kept if no swept segment or block of its tenant has come back. At first any tenant's counted ([again-5](again-5-a-repair-deletes-rows-since-a-lift.md)). Otherwise the deletion stands, and the plan lists it as a loss. One of series or lines then ends when the newest such object was stored.
 
 **Test.** `TestANodeThatSleptThroughARestoreBringsBackNoDeletion` and `TestALiftOutlastsARestoreAsFarAsNoRowComesBack`.
 
