@@ -187,3 +187,49 @@ func TestBugManyValuesSilenceNoOtherAlert(t *testing.T) {
 		assert.True(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Labels.Get("user") == "root" }))
 	})
 }
+
+func TestBugARelabelledMoveToAShorterOffsetSkipsNoRows(t *testing.T) {
+	if known.Bug(t, "again-7") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(60, "{"+hot+"}"))
+		r.heat("1", plus(t0, 55), plus(t0, 85))
+		r.start()
+		until(t0, 101)
+		r.edit(ruleFile(groupWith("h", 10, 0, "{"+hot+", labels: {a: b}}")))
+		until(t0, 1500)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+func TestBugALabelWithAHigherOffsetLeavesNoHole(t *testing.T) {
+	if known.Bug(t, "again-2") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(0, "{record: a, expr: vector(1)}"))
+		r.start()
+		until(t0, 31)
+		r.edit(withOffset(60, "{record: a, expr: vector(1), labels: {team: bakery}}"))
+		until(t0, 60)
+		assert.Len(r.t, r.values("a"), 1)
+	})
+}
+
+func TestBugNamesakesThatAreEditedAndSwappedKeepTheirTimers(t *testing.T) {
+	if known.Bug(t, "again-6") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: A, for: 1h, expr: heat > 50", "alert: A, for: 1m, expr: heat > 90")
+		for second, heat := range map[int]float64{0: 70, 105: 95, 145: 70} {
+			r.write(plus(t0, second), heat, "heat")
+		}
+		r.start()
+		until(t0, 111)
+		r.load("alert: A, for: 1m, expr: heat > 91", "alert: A, for: 1h, expr: heat > 51")
+		until(t0, 300)
+		assert.Empty(r.t, r.story())
+	})
+}

@@ -161,23 +161,29 @@ func (d *division) find(id trackID) (w placement) {
 }
 
 // dueTo returns what a namesake gets of an earlier rule's estate, given what it and the keeper give.
-// One whose expression the edit has left alone has timers of its own. It only keeps an alert firing that has served its for.
-func (d *division) dueTo(w placement, c cession, e estate, own, kept map[uint64]bool) estate {
+// For an alert that it gave before the edit too, it has a timer of its own. It only keeps that firing if it has served its for.
+func (s share) dueTo(ctx context.Context, w placement, c cession, e estate, own, kept map[uint64]bool) (estate, error) {
 	e = e.only(func(set labels.Labels) bool { return own[set.Hash()] && !kept[set.Hash()] })
-	loaded, _ := w.beginning(d.edit)
-	isRewritten := loaded == d.edit
-	for _, c := range d.earlier {
-		if c.keeper.id() == w.id() {
-			if isRewritten = c.rule.Expr != w.rule.Expr; !isRewritten {
-				break
-			}
+	var before []*Rule
+	for _, earlier := range s.earlier {
+		if earlier.keeper.id() == w.id() {
+			before = append(before, earlier.rule)
 		}
 	}
-	e.alerts = slices.DeleteFunc(e.alerts, func(a Alert) bool {
-		served := a.FiredAt != 0 && (w.rule.For <= c.rule.For || d.edit-a.ActiveAt >= w.rule.For.Milliseconds())
-		return !isRewritten && !served
-	})
-	return e
+	if loaded, _ := w.beginning(s.edit); len(before) == 0 && loaded != s.edit {
+		before = append(before, w.rule)
+	}
+	for i := 0; i < len(before) && len(e.alerts) > 0; i++ {
+		gave, err := s.gives(ctx, before[i], c.lastRow())
+		if err != nil {
+			return e, err
+		}
+		e.alerts = slices.DeleteFunc(e.alerts, func(a Alert) bool {
+			served := a.FiredAt != 0 && (w.rule.For <= c.rule.For || s.edit-a.ActiveAt >= w.rule.For.Milliseconds())
+			return gave[a.Labels.Hash()] && !served
+		})
+	}
+	return e, nil
 }
 
 // gives returns the hashes of the labels of the alerts or series that a rule gives for a row time. One that fails for its rows gives none.
@@ -220,9 +226,13 @@ func (s share) take(ctx context.Context, c cession, self placement, own map[uint
 		return err
 	}
 	for _, e := range append(slices.Clip(theirs.estates), theirs.state.Rules[c.rule.key].estate(c.move())) {
-		if e.move == c.move() && !e.taken {
-			s.takeEstate(s.id.rule, s.result, s.dueTo(self, c, e, own, kept))
+		if e.move != c.move() || e.taken {
+			continue
 		}
+		if e, err = s.dueTo(ctx, self, c, e, own, kept); err != nil {
+			return err
+		}
+		s.takeEstate(s.id.rule, s.result, e)
 	}
 	return nil
 }
@@ -239,7 +249,11 @@ func (s share) letGo(ctx context.Context, c cession, own map[uint64]bool, at int
 		if err != nil {
 			return err
 		}
-		s.cede(s.dueTo(w, c, result.estate(move{s.id.group, s.id.rule, s.edit}), theirs, own), at)
+		left, err := s.dueTo(ctx, w, c, result.estate(move{s.id.group, s.id.rule, s.edit}), theirs, own)
+		if err != nil {
+			return err
+		}
+		s.cede(left, at)
 	}
 	for i, a := range result.Alerts {
 		result.Alerts[i].Removed = !own[a.Labels.Hash()]

@@ -138,9 +138,10 @@ func TestANamesakeThatAnEditLeavesAloneKeepsItsOwnTimer(t *testing.T) {
 		group string
 		want  []string
 	}{
-		"rewritten": {groupWith("g", 10, 0, fmt.Sprintf(warmRules, 55)+hotRules), []string{"Cut true"}},
-		"renamed":   {groupWith("h", 10, 0, fmt.Sprintf(warmRules, 50)+hotRules), []string{"Cut true"}},
-		"removed":   {groupWith("g", 10, 0, hotRules), []string{"Cut true", "Cut false"}},
+		"rewritten":      {groupWith("g", 10, 0, fmt.Sprintf(warmRules, 55)+hotRules), []string{"Cut true"}},
+		"both rewritten": {groupWith("g", 10, 0, fmt.Sprintf(warmRules, 99)+strings.ReplaceAll(hotRules, "90", "91")), []string{"Cut true", "Cut false"}},
+		"renamed":        {groupWith("h", 10, 0, fmt.Sprintf(warmRules, 50)+hotRules), []string{"Cut true"}},
+		"removed":        {groupWith("g", 10, 0, hotRules), []string{"Cut true", "Cut false"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {

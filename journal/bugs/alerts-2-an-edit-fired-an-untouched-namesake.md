@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A namesake took whatever it gave, even if the keeper kept that.
 
-**Fix.** Both sides go by `dueTo`. Nobody takes what the keeper gives. A namesake whose expression is unchanged takes no timer, and only an alert that has served its `for`.
+**Fix.** Both sides go by `dueTo`. Nobody takes what the keeper gives. A namesake that gave an alert before takes no timer for it, and keeps it firing only if it has served its `for`.
 
 **Test.** `TestANamesakeThatAnEditLeavesAloneKeepsItsOwnTimer`.
 

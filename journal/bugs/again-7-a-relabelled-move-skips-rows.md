@@ -1,0 +1,15 @@
+# again-7: a rule that is relabelled as it moves to a shorter offset skips rows
+
+Status: open
+
+**Found by** a model that tested the second fixes to rules.
+
+**How it showed.** One edit renamed a group, lowered its offset and changed a rule's labels. A cause between the two offsets never paged.
+
+**Cause.** Only a rule that keeps its labels counts as moved, and so gets a bridge for those rows.
+
+**Fix.** None was tried. Make the two changes in separate edits.
+
+**Test.** `TestBugARelabelledMoveToAShorterOffsetSkipsNoRows`.
+
+**Cost.** None.
