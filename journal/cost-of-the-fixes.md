@@ -51,3 +51,19 @@ The main job's p99 is about 15 ms higher, or 5%, in all three runs. Which fix co
 ## The fixes of the testers' finds
 
 Those after 46085cc were not measured by turns. None adds a request to a write or a read. Each page in [bugs](bugs/README.md) says what its fix costs: most of all, a node that starts waits for a put and a get, and a live tail sends at most 256 KiB in a round trip.
+
+## The fixes after 872a33df
+
+872a33df and 6f7dc9db by turns, on 32 cores, with `pail-lab bench --scale 0.1 --zones 3 --seconds 45` on a new store.
+
+| | 872a33df | 6f7dc9db |
+|---|---|---|
+| Write, then read it back, p99, ms | 424, 272, 264 | 7,500, 256, 255 |
+| Cores | 8.5, 5.4, 5.2 | 7.6, 5.6, 5.9 |
+| Memory, GB | 8.2, 7.5, 7.2 | 9.1, 7.5, 7.6 |
+| PUT a second | 162, 159, 159 | 160, 160, 159 |
+| GET a second | 191, 187, 190 | 190, 194, 192 |
+| Seconds that the machine's cores waited for their host | 564, 55, 26 | 550, 20, 31 |
+
+In the two calm pairs the latency is the same, and the fixes take 4% and 15% more CPU. In the first pair the host withheld much of the time, and the new build did far worse.
+One such pair cannot tell a fault from chance, so that is unexplained. No run had a wrong answer or gave up a request. An uneven or aged run was not made.

@@ -5,6 +5,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
+- [again-3](again-3-a-late-upload-on-an-idle-lane.md): an upload that lands late on an idle lane holds up every wait
+- [again-7](again-7-a-relabelled-move-skips-rows.md): a rule that is relabelled as it moves to a shorter offset skips rows
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
@@ -38,8 +40,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
+- [lines-4](lines-4-a-deleted-line-comes-back.md): a line that is deleted by a kept attribute comes back from the copy that 872a33df stored
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
-- [MET-15](met-15-rare-failovers-pass-their-bounds.md): three failovers in a thousand histories pass the bounds of hazard 37
+- [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
 - [page-11](page-11-graphs-that-mislead.md): some graphs mislead
@@ -48,6 +51,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
+- [tools-11](tools-11-a-full-disk-cannot-rewrite-a-block.md): on a full disk, one tenant's rows cannot leave a large shared block
+- [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
+- [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
@@ -59,6 +65,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Partly fixed
 
+- [again-2](again-2-a-moved-and-relabelled-rule.md): a recording rule that got a label as it moved left a hole in its metric
+- [again-4](again-4-a-cut-deletion-shows-rows-ahead.md): after a restore, a deleted row that is dated ahead can show again
+- [again-5](again-5-a-repair-deletes-rows-since-a-lift.md): after a backup is copied over the bucket, a lifted deletion takes the rows since the lift
+- [again-6](again-6-two-edited-namesakes.md): two namesakes that were both edited shared a timer
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
@@ -86,6 +96,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
+- [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -116,6 +127,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Fixed
 
+- [again-1](again-1-deleting-one-operand.md): deleting a metric that a rule also reads lost its true alerts
 - [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
 - [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
 - [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit
@@ -269,6 +281,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
+- [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
+- [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run
+- [lines-5](lines-5-the-end-of-a-stack-trace-came-first.md): a stack trace that one push has whole is scrambled if an earlier push had only its end
+- [lines-6](lines-6-a-hidden-attribute-counts-twice.md): a record of 700 kB is rejected if its long attribute has a field's name
+- [lines-7](lines-7-arithmetic-on-an-array.md): TraceQL's arithmetic on an array takes a node past its memory
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
 - [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice
 - [LOG-11](log-11-number-label.md): one label that was a number cost a Loki push all its streams
@@ -327,7 +344,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-2, operator-10](operator-2-copies-that-lie-apart.md): a merge writes two copies of a group into one block
 - [operator-3](operator-3-a-live-copy-loses-rows-unnamed.md): the repair of a live copy named no loss, and rows were gone
 - [operator-4](operator-4-deleting-a-long-trace.md): deleting a long trace takes twice the node's memory
-- [operator-5, restore-2](operator-5-a-woken-node-brings-back-deletions.md): a node that slept through a restore brought back undone deletions
+- [operator-5, restore-2, restore-6](operator-5-a-woken-node-brings-back-deletions.md): a node that slept through a restore brought back undone deletions
 - [operator-6](operator-6-an-orphan-holds-up-every-wait.md): one orphan segment held up every wait and lift
 - [outside-1](outside-1-a-lost-renewal-of-credentials.md): one unanswered renewal of credentials stops a node for good
 - [outside-2](outside-2-the-token-goes-to-the-bucket.md): with `?endpoint=`, a pod's identity token is posted to the bucket's server
@@ -433,6 +450,16 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
 - [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
 - [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
+- [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
+- [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
+- [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first
+- [samples-2](samples-2-a-burst-between-two-servers.md): a burst between two replica names is erased
+- [samples-3, samples-4](samples-3-telling-counters-apart-by-their-starts.md): telling counters apart by their starts doubles sums and empties ratios
+- [samples-5](samples-5-a-lone-server-passes-the-memory-limit.md): a sum over one server's series is refused for memory
+- [samples-6](samples-6-a-stored-scope-has-a-ratio-refused.md): a ratio is refused for memory if one series was written with otel_scope_name
+- [samples-7](samples-7-a-restart-hides-the-other-worker.md): when one of two workers restarts, the other vanishes until its next point
+- [samples-8](samples-8-the-first-scope-back-ends-the-others.md): after an outage, the first scope that is back ends the others
+- [samples-9](samples-9-a-reset-after-a-failback.md): a rise is erased if the target restarts just after a failback
 - [SEC-1](sec-1-dotted-names-lifted-limits.md): a name with a dot turned off the limits of PromQL, and made a late rule record wrong values
 - [SEC-10, MET-3](sec-10-promql-made-more-than-its-forecast.md): PromQL made far more than its forecast
 - [SEC-11, SEC-14](sec-11-replies-built-whole.md): a reply was built whole in memory, and nobody paid for it
@@ -495,6 +522,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tools-4](tools-4-merges-hold-a-full-disk.md): a merge that did not fit held a directory's disk full
 - [tools-5](tools-5-nodes-remember-what-a-restore-undid.md): after a restore and a repair, what nodes remembered stopped all reads
 - [tools-6, restore-3](tools-6-a-restore-loses-the-retention.md): a restore under a node that took writes set every retention to 100 years
+- [tools-7](tools-7-a-purge-keeps-attribute-names.md): a purged block of spans kept the deleted rows' attribute names
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
