@@ -66,4 +66,6 @@ Those after 46085cc were not measured by turns. None adds a request to a write o
 | Seconds that the machine's cores waited for their host | 564, 55, 26 | 550, 20, 31 |
 
 In the two calm pairs the latency is the same, and the fixes take 4% and 15% more CPU. In the first pair the host withheld much of the time, and the new build did far worse.
-One such pair cannot tell a fault from chance, so that is unexplained. No run had a wrong answer or gave up a request. An uneven or aged run was not made.
+One such pair cannot tell a fault from chance, so that is unexplained. No run had a wrong answer or gave up a request. No aged run was made.
+
+With `--uneven --seconds 45`, the p99 of 872a33df was 604, 334 and 322 ms, and that of 28139e30 was 329, 324 and 304. They took 4.4, 3.9 and 3.5 cores, against 3.8, 4.0 and 3.1.

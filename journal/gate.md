@@ -99,7 +99,7 @@ The large staged tests still run without it.
 | `TestShortCheckOfAlerts`, with two alerts that never ended | A replay may find an alert after the checker has stopped waiting for any. This comes from reading the code | The checker waits again before it kills the audit's nodes. An alert that was owed at the first wait gains no time |
 | `TestHazard24LongNamesAlone`, and later `NumerousNames`, with a block that was not merged in the last round | A small block of rows that are 11 to 16 minutes late widened the extreme block, or ended its run before its copy | The planner is [mended](bugs/tes-17-a-stray-block-keeps-its-neighbours-apart.md), and the tests demand the whole merge |
 | `TestHazard24AMillionStreams` | On a crowded machine, it took twice its usual time. The ordinary tenant got a 429, and an extreme write passed its 20 s | The 429 is mended in b2ab35ee. The slow write is not explained |
-| `TestHazard24NumerousNames`, in which the ordinary tenant's read got 503 after 6 s | Other programs were pinned to its two cores, at a load near 100. That it was starved is not proven | |
+| `TestHazard24NumerousNames`, in which the ordinary tenant's read got 503 after 6 s | Other programs were pinned to its two cores, at a load near 100. That it was starved is not proven: beside up to six busy loops, the first 100 s of 45 runs had no such refusal, nor did those of 872a33df | |
 | Three tests of `lab/bench` | They were starved, at a load of 100 on 32 cores | |
 
 Our first guess at the unmerged block was wrong. The tests take 10 quiet seconds for the end of merging, and we saw an idle node take 7.1 s to begin. It now plans with each checkpoint, and took 5.0 s at most, but the failure came again.

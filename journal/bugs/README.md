@@ -507,6 +507,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-14](tes-14-a-test-took-a-flush-for-whole.md): a test of tails after a restore failed when a node flushed before it had loaded every line
 - [TES-16](tes-16-two-seeds-do-not-come-to-rest.md): two seeds of the simulation did not come to rest within two minutes of their last fault
 - [TES-17](tes-17-a-stray-block-keeps-its-neighbours-apart.md): a stray block of late rows keeps its large neighbours from merging
+- [TES-18](tes-18-a-groups-delay-went-by-the-scheduler.md): the delay of a group of requests went by the scheduler
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure

@@ -180,15 +180,17 @@ func (m *Model) admit(r Request, now time.Time) (p Profile, random *rand.Rand, o
 	const golden = 0x9e3779b97f4a7c15 // spreads consecutive attempts over all bits
 	chance := *rand.NewPCG(id, (attempt+1)*golden)
 	if m.profile == Together {
-		chance = m.joinGroup(at.folder, chance, now)
+		chance = m.joinGroup(at.folder, now)
 	}
 	return m.profile, rand.New(&chance), m.load[at] > limit
 }
 
-// joinGroup returns the source of chance of the folder's open group. If there is none, the request opens one with its own.
-func (m *Model) joinGroup(folder string, own rand.PCG, now time.Time) rand.PCG {
+// joinGroup returns the source of chance of the folder's open group. If there is none, the request opens one.
+// That source does not depend on the request, since which of two copies comes first is up to the scheduler.
+func (m *Model) joinGroup(folder string, now time.Time) rand.PCG {
 	if !now.Before(m.groups[folder].closes) {
-		m.groups[folder] = group{chance: own, closes: now.Add(groupWindow)}
+		chance := rand.NewPCG(xxh3.HashStringSeed(folder, m.seed), xxh3.HashStringSeed(folder, uint64(now.UnixNano())))
+		m.groups[folder] = group{chance: *chance, closes: now.Add(groupWindow)}
 	}
 	return m.groups[folder].chance
 }

@@ -3,8 +3,8 @@
 // to HTTP requests, and Wrap to the calls of a bucket.Bucket.
 //
 // What is drawn for a request depends only on the seed, its operation and key,
-// and how many such requests came before it. Under Together, the first request
-// of a group draws for them all.
+// and how many such requests came before it. Under Together, it depends on
+// the seed, its folder and when its group began.
 package faults
 
 import (

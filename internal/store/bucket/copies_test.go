@@ -18,7 +18,7 @@ func TestCopiesCutTheTailWhetherOrNotTheStoreDelaysThemTogether(t *testing.T) {
 		p50, p99 time.Duration
 	}{
 		{faults.Stalls, 50 * time.Millisecond, 125 * time.Millisecond},
-		{faults.Together, 62 * time.Millisecond, 150 * time.Millisecond},
+		{faults.Together, 62 * time.Millisecond, 141 * time.Millisecond},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			client := newClient(t, faults.Wrap(bucket.NewMemory(), faults.NewModel(c.profile, 1)), bucket.ClientOptions{})
