@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A group's delay comes from the seed, its folder and when it began. The distribution is the same, but the seed now gives another sample, whose p99 is 137 ms. So the limit is now 141 ms, as far above that as 150 was above the old median.
 
-**Test.** That test.
+**Test.** That test. All of 72 runs under the race detector gave 137 ms, and a p50 of 58 as before. A second reader accepted the change, and noted that one sample is a weak ground for the limit: any change in the client's timing draws another. Several seeds were not measured.
 
 **Cost.** In real time, that profile's delays no longer repeat from run to run.

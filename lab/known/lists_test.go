@@ -29,8 +29,8 @@ const (
 
 var (
 	idPattern = regexp.MustCompile(id)
-	// listedPattern is an id as the text of a link.
-	listedPattern = regexp.MustCompile(`\[(` + id + `)\]`)
+	// listedPattern is an id as the text of a link, or one like WRI-1 anywhere.
+	listedPattern = regexp.MustCompile(`\[(` + id + `)\]|\b([A-Z]{3}-\d+)\b`)
 	// markPattern is a mark in Go, or in the page's tests.
 	markPattern  = regexp.MustCompile(`known\.Bug\(t, .*\)|knownBug\('[^']*'`)
 	entryPattern = regexp.MustCompile(`^# ([A-Za-z0-9, -]+): (.*)\n\nStatus: (fixed|partly fixed|open|unexplained)\n`)
@@ -81,7 +81,7 @@ func entries(t *testing.T) (all []entry) {
 func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
 	var listed []string
 	for _, link := range listedPattern.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
-		listed = append(listed, link[1])
+		listed = append(listed, link[1]+link[2])
 	}
 	slices.Sort(listed)
 	want := marked(t)
