@@ -136,11 +136,34 @@ func (m *Merger) purge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 	if p.Spared = len(covering) == 0; p.Spared {
 		return nil
 	}
-	err := m.signals[merge.Kind].Purge(ctx, b, covering, out)
+	err := m.rewrite(ctx, cp, b, covering, p, out)
 	nothingLeft := len(out.(*block.Sink).Finished()) == 0
 	lifted := m.proposer.catalog.Current().Deletions.Lifted[merge.Kind] > cp.Deletions.Version
 	if nothingLeft || lifted { // after a lift, the version has the proposal rejected
 		p.Purged = cp.Deletions.Version
+	}
+	return err
+}
+
+// rewrite purges b, and adds to the proposal the blocks that must lose a copy of a row in the same step.
+func (m *Merger) rewrite(ctx context.Context, cp *catalog.Checkpoint, b signal.Block, deletions []signal.Deletion, p *catalog.Proposal, out signal.BlockSink) error {
+	purger, copiesDiffer := m.signals[p.Kind].(signal.CopyPurger)
+	if !copiesDiffer {
+		return m.signals[p.Kind].Purge(ctx, b, deletions, out)
+	}
+	own := b.Contents()
+	near := slices.DeleteFunc(cp.BlocksIn(p.Kind, own.Keys), func(o *catalog.Block) bool {
+		return o.ID == p.Inputs[0] || !o.MayHold(own.Tenants, own.Keys, own.MinTime, own.MaxTime)
+	})
+	others := make([]signal.Block, len(near))
+	for i, o := range near {
+		others[i] = block.OpenUncached(m.proposer.client, o.Dated())
+	}
+	rewritten, err := purger.PurgeWithCopies(ctx, b, others, deletions, out)
+	for _, i := range rewritten {
+		p.Inputs = append(p.Inputs, near[i].ID)
+		p.Keys = p.Keys.Hull(near[i].Keys)
+		p.Purged = 0 // so the outputs are searched again
 	}
 	return err
 }

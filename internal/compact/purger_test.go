@@ -128,3 +128,30 @@ func TestThePartsOfAnUploadGoOnceItsBlockIsJudged(t *testing.T) {
 		assert.Equal(t, []string{underWay}, n.Keys(bucket.PartsFolder))
 	})
 }
+
+// copying is an erasing in which every other block has a copy that only the purged one gives away.
+type copying struct{ *erasing }
+
+func (c copying) PurgeWithCopies(ctx context.Context, b signal.Block, others []signal.Block, deletions []signal.Deletion, out signal.BlockSink) (rewritten []int, err error) {
+	for i := range others {
+		rewritten = append(rewritten, i)
+	}
+	return rewritten, c.Purge(ctx, b, deletions, out)
+}
+
+func TestAPurgeReplacesTheBlocksOfCopiesInTheSameStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, c := compacttest.Start(t, bucket.NewMemory(), 1), copying{&erasing{Signal: compacttest.Signals[compacttest.Kind]}}
+		for _, key := range []uint64{2, 9} {
+			n.Write(rowsWith("default", keys.One(key))...)
+			n.Compact()
+		}
+		writeAndDelete(n, "default", keys.Range{Lo: 1, Hi: 2})
+		ctx, stop := context.WithTimeout(t.Context(), compact.CheckpointInterval)
+		defer stop()
+		compact.NewMerger(n.Proposer, signal.Set{c, c, c}, compact.MergerOptions{}).Run(ctx)
+		n.Checkpoint()
+		assert.Len(t, n.Blocks(), 2)
+		assert.Len(t, n.Rows(), 2)
+	})
+}

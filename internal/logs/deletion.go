@@ -42,16 +42,22 @@ func (logs) Price(d signal.Deletion, pay func(bytes int64) error) error {
 }
 
 // Purge implements signal.Signal.
-func (logs) Purge(ctx context.Context, b signal.Block, deletions []signal.Deletion, out signal.BlockSink) error {
+func (l logs) Purge(ctx context.Context, b signal.Block, deletions []signal.Deletion, out signal.BlockSink) error {
+	_, err := l.PurgeWithCopies(ctx, b, nil, deletions, out)
+	return err
+}
+
+// PurgeWithCopies implements signal.CopyPurger.
+func (logs) PurgeWithCopies(ctx context.Context, b signal.Block, others []signal.Block, deletions []signal.Deletion, out signal.BlockSink) ([]int, error) {
 	byTenant := map[string]logql.Erasers{}
 	for _, d := range deletions {
 		erasers, err := logql.NewErasers(d)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		byTenant[d.Tenant] = append(byTenant[d.Tenant], erasers...)
 	}
-	return block.Purge(ctx, b, byTenant, out)
+	return block.Purge(ctx, b, others, byTenant, out)
 }
 
 // Cover implements signal.Tail.

@@ -84,8 +84,7 @@ func serialsWithExtras(t *testing.T, bytes int) (serials []uint64) {
 	return serials
 }
 
-func TestExtrasChangeOnlyTheSerialOfAGroupThatCannotHoldThem(t *testing.T) {
-	want := serialsWithExtras(t, 0)
-	require.Equal(t, want, serialsWithExtras(t, 1200))
-	require.Contains(t, serialsWithExtras(t, 4000), want[1])
+func TestAGroupKeepsItsSerialHoweverLongItsExtras(t *testing.T) {
+	require.Equal(t, serialsWithExtras(t, 0), serialsWithExtras(t, 1200))
+	require.Equal(t, serialsWithExtras(t, 0), serialsWithExtras(t, 4000))
 }

@@ -15,8 +15,6 @@ import (
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
-	"pail/internal/signal"
-	"pail/internal/signal/signaltest"
 	"pail/lab/known"
 )
 
@@ -125,28 +123,4 @@ func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
 			names[strings.ToLower(c.Name)] = c.Name
 		}
 	}
-}
-
-func TestBugAGroupKeepsItsSerialHoweverLongItsExtras(t *testing.T) {
-	if known.Bug(t, "lines-2") {
-		return
-	}
-	require.Equal(t, serialsWithExtras(t, 0), serialsWithExtras(t, 4000))
-}
-
-func TestBugALineThatIsDeletedByAKeptAttributeLeavesItsOlderCopyToo(t *testing.T) {
-	if known.Bug(t, "lines-4") {
-		return
-	}
-	s, old := newQueried(t), []line{{service("s"), nil, epoch, "private"}}
-	for _, stored := range [][]line{old, {{service("s"), map[string]string{"flags_2": "x"}, epoch, "private"}}} {
-		s.pushVariant("a key", old, stored)
-		s.flush()
-	}
-	deletion := signal.Deletion{Tenant: "t", Kind: signal.Logs, End: math.MaxInt64, Selectors: []string{ofS + ` | flags_2="x"`}}
-	var left signaltest.Sink
-	for _, b := range s.Blocks() {
-		require.NoError(t, New().Purge(t.Context(), b, []signal.Deletion{deletion}, &left))
-	}
-	require.Zero(t, len(left.Blocks))
 }

@@ -71,6 +71,13 @@ func DecodeDeletion(r *wire.Reader) Deletion {
 	return d
 }
 
+// CopyPurger is a Signal in which a deletion may cover one copy of a row and not another.
+type CopyPurger interface {
+	// PurgeWithCopies is Purge. It also writes those of some other blocks that may have such a copy, without
+	// it, and returns their indexes. What it writes of them may still have rows that the deletions cover.
+	PurgeWithCopies(ctx context.Context, b Block, others []Block, deletions []Deletion, out BlockSink) (rewritten []int, err error)
+}
+
 // Pricer is a Signal whose selectors can take far more memory than their text.
 type Pricer interface {
 	// Price has pay charged for the selectors of a deletion, before it compiles any.

@@ -40,7 +40,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
-- [lines-4](lines-4-a-deleted-line-comes-back.md): a line that is deleted by a kept attribute comes back from the copy that 872a33df stored
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
@@ -96,7 +95,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
-- [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -282,7 +280,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
 - [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
+- [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run
+- [lines-4](lines-4-a-deleted-line-comes-back.md): a line that is deleted by a kept attribute comes back from the copy that 872a33df stored
 - [lines-5](lines-5-the-end-of-a-stack-trace-came-first.md): a stack trace that one push has whole is scrambled if an earlier push had only its end
 - [lines-6](lines-6-a-hidden-attribute-counts-twice.md): a record of 700 kB is rejected if its long attribute has a field's name
 - [lines-7](lines-7-arithmetic-on-an-array.md): TraceQL's arithmetic on an array takes a node past its memory

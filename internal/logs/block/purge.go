@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/signal"
@@ -16,44 +14,64 @@ import (
 //
 // A group that is cut keeps its id, and so still counts once beside its retries, which are cut alike before they merge with it.
 type purge struct {
-	out Output
+	judge *judge
+	out   Output
 	// strays takes the groups that have lost their last rows, and so belong before one that has been written.
 	strays      Output
 	strayStream Stream
 
 	stream Stream
 	last   group.Header // of the stream's groups that are in order
-	labels labels.ScratchBuilder
 }
 
-// Purge is signal.Signal.Purge, given each tenant's erasers.
-func Purge(ctx context.Context, b signal.Block, erasers map[string]logql.Erasers, sink signal.BlockSink) error {
-	f, err := Open(ctx, b)
-	if err != nil {
-		return err
+// Purge is signal.CopyPurger.PurgeWithCopies, given each tenant's erasers.
+func Purge(ctx context.Context, b signal.Block, others []signal.Block, erasers map[string]logql.Erasers, sink signal.BlockSink) (rewritten []int, err error) {
+	j := &judge{erasers: erasers, byExtras: map[uint64]bool{}}
+	if err := purgeBlock(ctx, b, j, sink); err != nil {
+		return nil, err
 	}
-	out := Output{Sink: sink, unknown: signal.ArrivalsOf(b).Unknown}
-	p := purge{out: out, strays: out}
-	defer p.out.Stop(ctx)
-	defer p.strays.Stop(ctx)
-	c := f.newCursor(f.allRowGroups(), maxReadAhead)
-	for err = c.advance(ctx); err == nil && !c.done(); err = c.advance(ctx) {
-		if err := p.take(ctx, c, erasers[c.stream().Tenant]); err != nil {
-			return err
+	if rewritten, err = j.findCopies(ctx, b, others); err != nil {
+		return nil, err
+	}
+	for _, i := range rewritten {
+		if err := purgeBlock(ctx, others[i], j, sink); err != nil {
+			return nil, err
 		}
 	}
-	if err == nil {
-		err = p.strays.Finish(ctx)
+	return rewritten, nil
+}
+
+func purgeBlock(ctx context.Context, b signal.Block, j *judge, sink signal.BlockSink) error {
+	out := Output{Sink: sink, unknown: signal.ArrivalsOf(b).Unknown}
+	p := purge{judge: j, out: out, strays: out}
+	defer p.out.Stop(ctx)
+	defer p.strays.Stop(ctx)
+	if err := eachGroup(ctx, b, p.take); err != nil {
+		return err
 	}
-	if err != nil {
+	if err := p.strays.Finish(ctx); err != nil {
 		return err
 	}
 	return p.out.Finish(ctx)
 }
 
+func eachGroup(ctx context.Context, b signal.Block, visit func(context.Context, *cursor) error) error {
+	f, err := Open(ctx, b)
+	if err != nil {
+		return err
+	}
+	c := f.newCursor(f.allRowGroups(), maxReadAhead)
+	for err = c.advance(ctx); err == nil && !c.done(); err = c.advance(ctx) {
+		if err := visit(ctx, c); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // take writes what is left of c's group.
-func (p *purge) take(ctx context.Context, c *cursor, erasers logql.Erasers) error {
-	rows, err := p.spare(ctx, c, erasers)
+func (p *purge) take(ctx context.Context, c *cursor) error {
+	rows, err := p.judge.spare(ctx, c)
 	if err != nil || len(rows.Times) == 0 {
 		return err
 	}
@@ -63,26 +81,6 @@ func (p *purge) take(ctx context.Context, c *cursor, erasers logql.Erasers) erro
 		return err
 	}
 	return out.Add(ctx, c.stream(), &h, c.groupOrigins(), rows)
-}
-
-// spare returns the rows of c's group that stay, as Output.Add takes them.
-func (p *purge) spare(ctx context.Context, c *cursor, erasers logql.Erasers) (*logql.Batch, error) {
-	stored, err := c.decoder.gather(c.decoder.rowsOf(c.group))
-	if err != nil || len(erasers) == 0 {
-		return stored, err
-	}
-	instance, shared, err := c.streams[0].cutInstance(stored.Shared)
-	if err != nil {
-		return nil, err
-	}
-	sent := *stored
-	sent.Stream = c.streams[0].labelsWith(&p.labels, instance)
-	sent.Shared = shared
-	rest, err := erasers.Spare(ctx, &sent)
-	if err == nil {
-		rest.Shared = stored.Shared
-	}
-	return rest, err
 }
 
 // outputFor returns the output that can take a group next. A row group that is out of order has one stream.

@@ -308,20 +308,13 @@ func (b *Builder) finish() error {
 				rows[i].time = stamp(rows[i])
 			}
 		}
-		for whole := len(rows); len(rows) > 0; {
-			n := b.fittingLength(rows)
-			if n < whole { // a part must not pass for a copy of the group that a release without extras has stored
-				id.Serial += 1 << 24
-			}
-			at, err := b.encode(id, rows[:n], untimed)
-			if err != nil {
-				return err
-			}
-			rows = rows[n:]
-			if of.isStamped {
-				at.untimed = untimed
-				places = append(places, at)
-			}
+		at, err := b.encode(id, rows, untimed)
+		if err != nil {
+			return err
+		}
+		if of.isStamped {
+			at.untimed = untimed
+			places = append(places, at)
 		}
 	}
 	byPiece := b.takeChunks()
@@ -360,19 +353,6 @@ func groupLength(rows []row) int {
 	return len(rows)
 }
 
-// fittingLength returns how many rows of a group its columns can hold with their extras.
-func (b *Builder) fittingLength(rows []row) int {
-	shared := b.origins[rows[0].origin].shared
-	size := int(shared.end - shared.start)
-	for i, r := range rows {
-		size += int(r.pairs.end-r.pairs.start) + int(r.extra.end-r.extra.start) + hiddenBytes
-		if i > 0 && size > maxColumnBytes {
-			return i
-		}
-	}
-	return len(rows)
-}
-
 // encode appends one group to the chunk of its piece.
 func (b *Builder) encode(id ID, rows []row, untimed bool) (place, error) {
 	o := &b.origins[rows[0].origin]
@@ -384,7 +364,8 @@ func (b *Builder) encode(id ID, rows []row, untimed bool) (place, error) {
 	}
 	b.write.Services.Next(serviceOf(o.stream.bare(b.content.B))).Rows += len(rows)
 	id.Key |= o.keys.Lo
-	g := Group{Header{id, rows[0].time, rows[len(rows)-1].time, len(rows)}, b.encoder.encode(b.content.B, b.extras, o.shared, rows, b.src.Arrival)}
+	sharedExtras := b.fitExtras(rows)
+	g := Group{Header{id, rows[0].time, rows[len(rows)-1].time, len(rows)}, b.encoder.encode(b.content.B, b.extras, o.shared, sharedExtras, rows, b.src.Arrival)}
 	if err := b.Hold(b.encoder.metadata.size()); err != nil {
 		return place{}, err
 	}

@@ -36,7 +36,7 @@ type encoder struct {
 	compressor     compressor
 }
 
-func (e *encoder) encode(content, extras []byte, shared span, rows []row, arrival time.Time) []byte {
+func (e *encoder) encode(content, extras []byte, shared span, sharedExtras []byte, rows []row, arrival time.Time) []byte {
 	e.columns.B = e.columns.B[:0]
 	e.plain.B = e.plain.B[:0]
 	for i, r := range rows[1:] {
@@ -45,7 +45,7 @@ func (e *encoder) encode(content, extras []byte, shared span, rows []row, arriva
 	e.columns.Bytes(e.plain.B)
 
 	e.metadata.reset()
-	e.metadata.addList(shared.bare(content), nil, row{}, arrival)
+	e.metadata.addList(shared.bare(content), sharedExtras, row{}, arrival)
 	for _, r := range rows {
 		e.metadata.addList(r.pairs.bare(content), extras[r.extra.start:r.extra.end], r, arrival)
 	}

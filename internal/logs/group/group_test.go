@@ -101,7 +101,7 @@ func TestRepeatedMetadataTakesNextToNothing(t *testing.T) {
 		pairs := AppendPair(AppendPair(nil, []byte("a"), []byte("b")), []byte("c"), fmt.Append(nil, i%3))
 		rows[i] = row{time: 1, pairs: b.keep(pairs), line: b.keep(nil)}
 	}
-	g := Group{Header{MinTime: 1, MaxTime: 1, Rows: len(rows)}, new(encoder).encode(b.content.B, nil, shared, rows, time.Time{})}
+	g := Group{Header{MinTime: 1, MaxTime: 1, Rows: len(rows)}, new(encoder).encode(b.content.B, nil, shared, nil, rows, time.Time{})}
 	require.Less(t, len(g.Columns), len(rows)+200) // a byte for each time
 
 	batch, err := new(Decoder).Decode(&g, Whole)

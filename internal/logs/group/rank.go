@@ -1,7 +1,6 @@
 package group
 
 import (
-	"bytes"
 	"cmp"
 
 	"pail/internal/logs/derive"
@@ -51,6 +50,9 @@ func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
 			extra += worthOfExtra(sel, b.Metadata(row))
 		}
 	}
+	if h.Rows > 0 {
+		extra += worthOfExtra(sel, b.Shared)
+	}
 	if sel.Ordered {
 		r.Arrival = b.Arrival()
 	}
@@ -58,7 +60,7 @@ func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
 	return r
 }
 
-// worthOfExtra grows with each numbered name of a row, and is different for each level.
+// worthOfExtra grows with each numbered name, and is different for each level.
 func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
 	const letters = 32
 	var level byte
@@ -70,9 +72,4 @@ func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
 		}
 	}
 	return worth + uint32(level)
-}
-
-func isNumbered(name []byte) bool {
-	stem := bytes.TrimRightFunc(name, func(c rune) bool { return '0' <= c && c <= '9' })
-	return len(stem) < len(name) && bytes.HasSuffix(stem, []byte("_"))
 }

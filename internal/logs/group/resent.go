@@ -2,6 +2,7 @@ package group
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -39,10 +40,18 @@ func (id ID) MayShareLines(other ID) bool {
 // Fingerprints appends for each whole row of a shipped group a hash of its stream, time, line and metadata.
 // It is zero for a row with a coarse time, whose equals may be real repeats.
 func Fingerprints(dst []uint64, id ID, b *logql.Batch) []uint64 {
-	ofStream := b.Stream.Hash() ^ id.Key
+	return fingerprints(dst, b.Stream.Hash()^id.Key, b, IsCoarse)
+}
+
+// PrintsInGroup returns a hash for each whole row of a group, which is the same in a copy that lacks its extra names.
+func PrintsInGroup(b *logql.Batch) []uint64 {
+	return fingerprints(nil, 0, cmp.Or(WithoutExtras(b), b), func(int64) bool { return false })
+}
+
+func fingerprints(dst []uint64, ofStream uint64, b *logql.Batch, getsZero func(time int64) bool) []uint64 {
 	var pairs []logql.Pair
 	for row, time := range b.Times {
-		if IsCoarse(time) {
+		if getsZero(time) {
 			dst = append(dst, 0)
 			continue
 		}
