@@ -142,11 +142,14 @@ func (c copying) PurgeWithCopies(ctx context.Context, b signal.Block, others []s
 func TestAPurgeReplacesTheBlocksOfCopiesInTheSameStep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n, c := compacttest.Start(t, bucket.NewMemory(), 1), copying{&erasing{Signal: compacttest.Signals[compacttest.Kind]}}
-		for _, key := range []uint64{2, 9} {
-			n.Write(rowsWith("default", keys.One(key))...)
+		rows := rowsWith("default", keys.Range{Lo: 1, Hi: 3})
+		for _, ofBlock := range [][]compacttest.Row{rows[:2], rows[1:2], rows[2:]} {
+			n.Write(ofBlock...)
 			n.Compact()
 		}
-		writeAndDelete(n, "default", keys.Range{Lo: 1, Hi: 2})
+		n.Checkpoint(func(c *catalog.Checkpoint) {
+			c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: compacttest.Kind, End: math.MaxInt64, Keys: keys.One(1)})
+		})
 		ctx, stop := context.WithTimeout(t.Context(), compact.CheckpointInterval)
 		defer stop()
 		compact.NewMerger(n.Proposer, signal.Set{c, c, c}, compact.MergerOptions{}).Run(ctx)

@@ -17,11 +17,15 @@ type choices struct {
 	// Whether the last scan let through a group that was not the best, and if it did so with a line, what it found of all lines.
 	missedGroup bool
 	missedLines map[copyID]int64
+	// missedLevels says that the last scan met copies which only all their rows can rank, and noHints that the next reads those.
+	missedLevels, noHints bool
 }
 
 // learn reports whether the scan must be made again.
 func (c *choices) learn() (again bool) {
 	switch {
+	case c.missedLevels && !c.noHints:
+		*c = choices{groups: map[uint64]group.Rank{}, noHints: true}
 	case c.missedGroup: // so the lines were ranked by copies that do not count
 		c.lines = nil
 	case c.missedLines != nil && c.lines == nil:

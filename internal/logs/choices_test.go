@@ -15,6 +15,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -264,5 +265,78 @@ func TestAPushThatHasAStackTraceWholeOrdersItThoughItsEndCameFirst(t *testing.T)
 		require.Equal(t, texts, s.search(ofS))
 		require.Equal(t, texts[1:5], s.search(ofS+` |= "at "`))
 		s.flush()
+	}
+}
+
+func TestALineFilterDoesNotChooseAmongCopiesThatDifferInSeveralLevels(t *testing.T) {
+	with := func(levels ...string) (lines []line) {
+		for i, level := range levels {
+			lines = append(lines, line{service("s"), map[string]string{"detected_level": level}, epoch + int64(i), []string{"one two", "two", "three"}[i]})
+		}
+		return lines
+	}
+	copies := [][]line{with("error", "info", "warn"), with("info", "error", "debug")}
+	for seed := range uint64(10) {
+		s, random := newQueried(t), rand.New(rand.NewPCG(seed, 12))
+		for _, i := range random.Perm(2) {
+			s.pushVariant("a key", copies[0], copies[i])
+			s.age(random)
+		}
+		for range 3 {
+			require.Equal(t, 1, s.count(ofS+` |= "one" | detected_level="error"`), "seed %d", seed)
+			require.Equal(t, []string{"one two"}, s.search(ofS+` |= "two" | detected_level="error"`), "seed %d", seed)
+			s.age(random)
+		}
+	}
+}
+
+func TestAHintAfterThatOfTheLevelIsNotTakenForIt(t *testing.T) {
+	s := newQueried(t)
+	s.push("", line{map[string]string{"service_name": "s", "detected_level": "error"}, map[string]string{"n": "1"}, epoch, "failed"})
+	require.Len(t, s.search(ofS+` | detected_level="error" | n="1"`), 1)
+}
+
+func TestAMergeThatCopiesARowGroupKeepsTheBestCopy(t *testing.T) {
+	old := []line{{service("s"), nil, epoch, "first"}}
+	for _, withAttribute := range []bool{false, true} {
+		s := newQueried(t)
+		s.Store = signaltest.New(drawnSignal{sizes: block.Sizes{Rows: 16, SectionBytes: 1 << 20}}, nil)
+		s.Upgrade()
+		if withAttribute {
+			s.pushVariant("a key", old, []line{{service("s"), map[string]string{"flags_2": "x"}, epoch, "first"}})
+		} else {
+			s.push("a key", old...)
+		}
+		s.push("", line{service("s"), nil, epoch, "second"})
+		s.flush()
+		s.push("a key", old...)
+		s.push("", slices.Repeat([]line{{service("s"), nil, epoch + 1e6, "filler"}}, 10)...)
+		s.flush()
+		s.merge()
+		require.Equal(t, []string{"first", "second"}, s.search(ofS+` != "filler"`))
+		require.Equal(t, withAttribute, s.count(ofS+` | flags_2="x"`) == 1)
+		require.Equal(t, 12, s.rowsInBlocks())
+	}
+}
+
+func TestLinesKeepTheirOrderThoughAScanCannotRememberAllThatWereSentAgain(t *testing.T) {
+	s := newQueried(t)
+	s.Store = signaltest.New(drawnSignal{sizes: block.Sizes{Rows: 16, SectionBytes: 1 << 20}, linesAtOnce: 4}, nil)
+	s.Upgrade()
+	var file []line
+	var texts []string
+	for i := range 60 {
+		texts = append(texts, fmt.Sprint("at ", i*7919%60))
+		file = append(file, line{service("s"), nil, epoch + 1 + int64(i/20), texts[i]})
+	}
+	for _, size := range []int{3, 7} {
+		for _, batch := range slices.Collect(slices.Chunk(file, size)) {
+			s.push("", batch[:min(len(batch), 5)]...)
+		}
+		s.flush()
+	}
+	for _, step := range []func(){func() {}, s.merge} {
+		step()
+		require.Equal(t, texts, s.search(ofS))
 	}
 }

@@ -44,15 +44,23 @@ func (s *source) findInherited(ctx context.Context, sel *logql.Selection) (block
 	return block.GroupsOf(retries), s.Charge(copyBytes * int64(len(retries)))
 }
 
-// allowForOldLevels drops the hints about the level where a row and its retry may have two. They would choose the copy that counts.
-func (s *source) allowForOldLevels(sel *logql.Selection) {
-	isLevel := func(l labels.Label) bool { return l.Name == derive.LevelName }
-	if s.view.Inherited == nil || !slices.ContainsFunc(sel.Equals, isLevel) {
+// allowForOldLevels keeps hints from choosing the copy that counts, where a row and its retry may have two levels.
+// Those about the level would hide one copy, and always go. The others go once a scan has met two such copies.
+func (sc *scan) allowForOldLevels(o *once) {
+	sel := sc.sel
+	if sc.view.Inherited == nil || !sel.HasHints() || !sel.Needs(derive.LevelName) {
 		return
 	}
-	if minTime, maxTime := sel.Window.Bounds(); len(s.view.Inherited.Spans(s.view.Keys, group.Millis(minTime), group.Millis(maxTime))) > 0 {
-		sel.Equals = slices.DeleteFunc(slices.Clone(sel.Equals), isLevel)
+	if minTime, maxTime := sel.Window.Bounds(); len(sc.view.Inherited.Spans(sc.view.Keys, group.Millis(minTime), group.Millis(maxTime))) == 0 {
+		return
 	}
+	sel.Equals = slices.DeleteFunc(slices.Clone(sel.Equals), func(l labels.Label) bool { return l.Name == derive.LevelName })
+	if o.choices.noHints {
+		sel.Contains, sel.Equals, sel.Clues = nil, nil, nil
+	} else if sel.HasHints() {
+		o.levels = map[uint64]uint64{}
+	}
+	sc.needles = needlesOf(sel)
 }
 
 // restOfServices returns the keys that r lacks of the services at its two ends.

@@ -67,16 +67,38 @@ func (s *source) visitAgain(ctx context.Context, o *once, scans []*scan) error {
 		o.later = s.newOnce(ctx)
 		o.later.dueFrom = from
 		o.later.dueBefore = before
-		for _, sc := range scans {
-			if err := runTasks(ctx, sc.sel, sc.visitsBetween(from.time, before.time)); err != nil {
+		if scans[0].sel.Ordered { // so it matters which copy of a line is handed over
+			o.later.onlyRanks = true
+			if err := o.visitDue(ctx, scans); err != nil {
 				return err
 			}
+			o.later.keepRanks()
 		}
-		o.later.groups.release()
+		if err := o.visitDue(ctx, scans); err != nil {
+			return err
+		}
 		_ = s.Charge(-o.later.charged) // giving back cannot fail
 		from = before
 	}
 	return nil
+}
+
+func (o *once) visitDue(ctx context.Context, scans []*scan) error {
+	defer o.later.groups.release()
+	for _, sc := range scans {
+		if err := runTasks(ctx, sc.sel, sc.visitsBetween(o.later.dueFrom.time, o.later.dueBefore.time)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepRanks has o begin again, and let through the best copy of each line that it has met.
+func (o *once) keepRanks() {
+	o.onlyRanks = false
+	o.choices.lines = o.passed
+	o.passed = map[copyID]int64{}
+	clear(o.inWrite)
 }
 
 func (sc *scan) visitsBetween(from, to int64) (tasks []task) {
@@ -132,6 +154,6 @@ func (o *once) keepLater(sel *logql.Selection, h *group.Header, b *logql.Batch, 
 	return later.only(b, func(row int) bool {
 		line := lineKey{b.Times[row], prints[row]}
 		isDue := later.dueFrom.compare(line) <= 0 && line.compare(later.dueBefore) < 0
-		return isDue && line.print != 0 && !o.known[line.print] && later.isFirstOfLine(h, line.print, rankOfLine(sel, h, b, row))
+		return isDue && line.print != 0 && !o.known[line.print] && later.isFirstOfLine(h, line.print, rankOfLine(sel, h, b, row)) && !later.onlyRanks
 	})
 }

@@ -36,6 +36,11 @@ type once struct {
 	// later takes them when they are visited again, as far as they are from dueFrom on, and before dueBefore.
 	later              *once
 	dueFrom, dueBefore lineKey
+	// onlyRanks says that it lets no line through yet.
+	onlyRanks bool
+
+	// levels, unless it is nil, has group.HashOfLevels by serial: see allowForOldLevels.
+	levels map[uint64]uint64
 }
 
 // copyID is a line's fingerprint and its number among its equals. In once.inWrite the number is the write's.
@@ -61,6 +66,9 @@ func (s *source) newOnce(ctx context.Context) *once {
 // keep returns those of some rows of a group that count, or nil, and whether it has put off any. Prints is empty, or has their group.Fingerprints.
 func (o *once) keep(sel *logql.Selection, h *group.Header, b *logql.Batch, prints []uint64) (kept *logql.Batch, putOff bool, err error) {
 	o.size.Add(int64(1 + len(prints)))
+	if err := o.compareLevels(sel, h, b); err != nil {
+		return nil, false, err
+	}
 	if first, err := o.isFirstOfGroup(&o.groups, h.ID, group.RankWithin(sel, h.ID, b)); !first || err != nil {
 		return nil, false, err
 	}
@@ -75,6 +83,22 @@ func (o *once) keep(sel *logql.Selection, h *group.Header, b *logql.Batch, print
 		return prints[row] == 0 || o.isFirstOfLine(h, prints[row], rankOfLine(sel, h, b, row))
 	})
 	return kept, putOff, err
+}
+
+// compareLevels notes if two copies of a group give a row different levels.
+func (o *once) compareLevels(sel *logql.Selection, h *group.Header, b *logql.Batch) error {
+	if o.levels == nil {
+		return nil
+	}
+	levels := group.HashOfLevels(sel, b)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if other, isCopy := o.levels[h.Serial]; isCopy {
+		o.choices.missedLevels = o.choices.missedLevels || other != levels
+		return nil
+	}
+	o.levels[h.Serial] = levels
+	return o.memory.Add(copyBytes / 2)
 }
 
 // isFirstOfGroup reports whether to let a copy through, and adds it to those that were.

@@ -88,7 +88,7 @@ func (s *source) newScan(wanted func(group.ID) bool, q *block.Query, newConsumer
 func (s *source) scanInTurn(ctx context.Context, scans ...*scan) (err error) {
 	o := s.newOnce(ctx)
 	for _, sc := range scans {
-		sc.allowForOldLevels(sc.sel)
+		sc.allowForOldLevels(o)
 		if sc.query.Without, err = sc.findInherited(ctx, sc.sel); err != nil {
 			return err
 		}

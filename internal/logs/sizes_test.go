@@ -26,8 +26,9 @@ var sizeSeeds = flag.Uint64("logs.seeds", 12, "how many stores of random sizes t
 // drawnSignal writes blocks of small parts, and its scans see a standing deletion if it has one.
 type drawnSignal struct {
 	logs
-	sizes   block.Sizes
-	deleted []signal.Hidden
+	sizes       block.Sizes
+	deleted     []signal.Hidden
+	linesAtOnce int
 }
 
 func (d drawnSignal) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
@@ -39,18 +40,18 @@ func (d drawnSignal) Merge(ctx context.Context, inputs []signal.Block, horizon f
 }
 
 func (d drawnSignal) NewTail(r keys.Range, blocks []signal.Block) signal.Tail {
-	return drawnTail{d.logs.NewTail(r, blocks), d.deleted}
+	return drawnTail{d.logs.NewTail(r, blocks), d}
 }
 
 type drawnTail struct {
 	signal.Tail
-	deleted []signal.Hidden
+	of drawnSignal
 }
 
 func (t drawnTail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
-	v.Deleted = t.deleted
+	v.Deleted = t.of.deleted
 	v.Inherited = plainTails{v.Inherited}
-	return t.Tail.Scan(ctx, v, request)
+	return (&source{tail: t.Tail.(*tail), view: v, linesAtOnce: t.of.linesAtOnce}).serve(ctx, request)
 }
 
 type plainTails struct{ signal.Inherited }
@@ -114,7 +115,7 @@ var plainFilters = map[string]func(line) bool{
 func TestOneWarmStoreOfAnySizesAnswersAsAListOfItsLinesWould(t *testing.T) {
 	for seed := range *sizeSeeds {
 		random := rand.New(rand.NewPCG(seed, 33))
-		sig := drawnSignal{sizes: block.Sizes{Rows: 1 << random.IntN(8), SectionBytes: 1 << random.IntN(12)}}
+		sig := drawnSignal{sizes: block.Sizes{Rows: 1 << random.IntN(8), SectionBytes: 1 << random.IntN(12)}, linesAtOnce: 1 << (seed % 10)}
 		if random.IntN(3) == 0 {
 			deletion := signal.Deletion{Tenant: "t", Kind: signal.Logs, Keys: keys.All, End: math.MaxInt64, Selectors: []string{ofS + ` |= "secret"`}}
 			sig.deleted = []signal.Hidden{{Deletion: deletion, InBlocks: true}}

@@ -265,11 +265,14 @@ func (t *tail) appendVisible(found []*entry, service *serviceGroups, v *signal.V
 }
 
 func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
-	all := &source{tail: t, view: v}
-	if v.Added != nil {
-		return answerAdded(ctx, all, request)
+	return (&source{tail: t, view: v}).serve(ctx, request)
+}
+
+func (s *source) serve(ctx context.Context, request []byte) ([]byte, error) {
+	if s.view.Added != nil {
+		return answerAdded(ctx, s, request)
 	}
-	return all.answer(ctx, all, request)
+	return s.answer(ctx, s, request)
 }
 
 // answer answers from some of the rows of s.

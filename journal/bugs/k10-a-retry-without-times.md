@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Such a write gets a new id and the time of its arrival.
 
-**Fix.** None is possible. These two histories give a node the same bytes, on the same connections, at the same times:
+**Why no fix is possible.** These two histories give a node the same bytes, on the same connections, at the same times:
 
 1. A program logs "paid" once. The reply is lost, and it sends the request again.
 2. A program logs "paid". The reply is lost, and it gives up. Then it logs "paid" for the next customer.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Only in other Loki pushes are equal lines [taken for one](../lines-sent-again.md).
 
-**Fix.** None is possible. These two histories send the same two pushes, first `12:00:00 retry` and then `12:00:00 retry`, `12:00:01 done`:
+**Why no fix is possible.** These two histories send the same two pushes, first `12:00:00 retry` and then `12:00:00 retry`, `12:00:01 done`:
 
 1. The file has two lines. The shipper restarts after the first push, and reads it from the start.
 2. The file has three lines, since the program retried twice in one second. The shipper cuts its batch after the first.

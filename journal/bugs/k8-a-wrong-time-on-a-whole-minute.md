@@ -8,8 +8,11 @@ Status: open
 
 **Cause.** Real measurements of the 1970s have whole minutes, and are taken.
 
-**Fix.** The two requests are the same bytes, so no check can refuse one and take the other.
+**Why no fix is possible.** These two histories send the same sample, with the time 179999940000 ms:
 
-**Test.** `TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo` is marked.
+1. A sender drops the last digit of 1799999400000, which is 07:50 on 15 January 2027.
+2. Someone imports a measurement of 07:59 on 15 September 1975.
 
-**Cost.** None.
+P129 wants the first refused, and the manual promises that the second is taken. Pail takes both, since the row can still be read at the time that it states. Refusing both would make [W29](w29-a-valid-time-is-rejected.md) worse.
+
+**Test.** `TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo` in lab/sim.

@@ -19,4 +19,9 @@ A run that is itself an address, such as `add:2001:db8::1` or `2001:db8::1:80`, 
 
 That in turn missed an address beside a dotted name whose nearest part is hex (`host.db:2001:db8::1`, `2001:db8::1:db.host`). A word may now go on across one dot. The same test has these cases, and failed on them.
 
-**What is left.** `ip("2001:db8::1")` misses `2001:db8::1:80` and `add:2001:db8::1`. One program writes those for that address with a port or after a word, and another for two other valid addresses, so no filter is right for both. `TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt` in internal/logs shows it.
+**Why no fix is possible** for the rest. `ip("2001:db8::1")` misses `2001:db8::1:80` and `add:2001:db8::1`. These two histories store the same line, `to 2001:db8::1:80`:
+
+1. A program connects to port 80 of `2001:db8::1`, and logs that without brackets.
+2. A program connects to the host `2001:db8::1:80`.
+
+The filter must pass the first and not the second. Pail reads the longest valid address. `TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt` in internal/logs shows it.

@@ -11,8 +11,9 @@ Status: fixed
 **Fix.** `group.Rank` orders the copies by their content, and scans, flushes and merges all go by it. A scan that has let through a worse copy is made again. That replaces the two special cases for copies that were cut, and for their arrival.
 A hint can only rule out the poorer copy, except for a hint about the level, which is dropped for the times that have rows of format 2.
 
-Where two copies have one key, and differ only in the levels of several lines, a line filter can still tip the choice until they merge. Each line then counts once, under one of its two levels.
+Copies that differ in the levels of several lines can be ranked only by all their rows. So at those times a scan that meets such copies is made again without any hints.
+That showed another fault: once the hint about the level had been dropped, a tail took the next hint's name and value from it, and could miss lines.
 
-**Test.** `TestAFilterDoesNotChooseAmongCopiesThatDiffer` and `TestPushesThatShareLinesCountTheSameOnceRetriedAcrossTheUpgrade` in internal/logs.
+**Test.** `TestAFilterDoesNotChooseAmongCopiesThatDiffer`, `TestALineFilterDoesNotChooseAmongCopiesThatDifferInSeveralLevels`, `TestAHintAfterThatOfTheLevelIsNotTakenForIt` and `TestPushesThatShareLinesCountTheSameOnceRetriedAcrossTheUpgrade` in internal/logs.
 
-**Cost.** A scan that meets copies which differ may run up to three times. It holds 24 bytes for a group in place of 16. A filter on the level skips no row groups at the times that have rows of format 2.
+**Cost.** A scan that meets copies which differ may run up to four times. It holds 24 bytes for a group in place of 16. At the times that have rows of format 2, a filtered scan holds 32 more, and a filter on the level skips no row groups.

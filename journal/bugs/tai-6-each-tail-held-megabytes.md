@@ -16,4 +16,10 @@ Status: partly fixed
 
 **Tried against the fix.** Tails that remember no group at all went through kills, pauses, retries and merges with three new seeds, and sent each line once.
 
-**What is left.** A line that has expired or been lost, and is then written again, is sent again. Nothing in the store remembers it, so the tail would have to remember every line for ever. `TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired` in internal/logs shows it.
+**Why no fix is possible** for the rest. A line that has expired or been lost, and is then written again, is sent again. In these two histories the tail resumes with the same cursor, and the store holds the same rows:
+
+1. Commit 1 has `paid`. The tail sends it and stops. The line expires, and commit 2 is its retry.
+2. Commit 1 has `sent`. The tail sends it and stops. The line expires, and commit 2 has `paid` for the first time.
+
+The tail must leave `paid` out in the first and send it in the second. To tell them apart, either the store would keep a trace of every row past its retention, or a cursor would grow with every line.
+`TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired` in internal/logs shows it.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** That is how a retry, and [a line that a shipper sends again](../lines-sent-again.md), are known.
 
-**Fix.** None is possible. These two histories send the same two pushes, each with `12:00:00.000000001 paid`:
+**Why no fix is possible.** These two histories send the same two pushes, each with `12:00:00.000000001 paid`:
 
 1. One process logs the line, and its shipper restarts and sends it again.
 2. Two processes with the same labels log it in the same nanosecond.

@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** That number of nanoseconds is today's time in milliseconds.
 
-**Fix.** None is possible. A sender that uses the wrong unit sends the same number, and P129 promises it a refusal. Refusing loses nothing in silence.
+**Why no fix is possible.** These two histories send the same line, with the time 1800000000000 ns:
+
+1. A device whose clock began at zero logs it 30 minutes after starting.
+2. A program logs it on 15 January 2027, and sends milliseconds by mistake.
+
+P27 once promised to store the first, and P129 promises to refuse the second. Pail refuses both, which loses nothing in silence.
 
 **Test.** `TestBugALineOfTheFirstHourOf1970IsStored` in cmd/pail.

@@ -2,18 +2,19 @@ package block
 
 import (
 	"context"
+	"slices"
 
 	"pail/internal/logs/group"
 	"pail/internal/signal"
 )
 
-// The copies of a group nearly always meet in a merge. They lie apart if a purge has cut the end of one, or an earlier release gave
-// it another key, and the worse may then have been written before the better is met. The merge notes such groups, finishes
+// The copies of a group nearly always meet in a merge. They lie apart if one is in a row group that is copied, a purge has cut its end, or an
+// earlier release gave it another key, and the worse may then have been written before the better is met. The merge notes such groups, finishes
 // no more blocks, and begins again. Any block that it had finished only holds further copies.
 
 // apart is what a merge knows of a group whose copies lie apart.
 type apart struct {
-	worth   uint32 // of the best
+	rank    group.Rank // the best is no worse
 	origins []signal.Origin
 	// isDue says that the merge has begun again, and has not yet written the best.
 	isDue bool
@@ -35,17 +36,21 @@ func (r *recentGroups) add(h *group.Header) {
 // worthOf returns zero for a group that r lacks.
 func (r *recentGroups) worthOf(serial uint64) uint32 { return max(r.newer[serial], r.older[serial]) }
 
-// noteApart is told of a copy of a group of which one of some worth has been written.
-func (m *merge) noteApart(h *group.Header, origins Origins, written uint32) {
-	m.apart[h.Serial] = &apart{worth: max(written, h.Worth()), origins: origins.appendTo(nil)}
+// noteApart is told of a copy of a group of which one of at least some rank has been written.
+func (m *merge) noteApart(c *cursor, origins Origins, written group.Rank) {
+	m.apart[c.header.Serial] = &apart{rank: better(written, c.rank()), origins: origins.appendTo(nil)}
 	m.sink.isSpoilt = true
 }
 
+func better(a, b group.Rank) group.Rank {
+	return slices.MinFunc([]group.Rank{a, b}, group.Rank.Compare)
+}
+
 // meet is told of each copy. It reports whether to write that one, and with which origins.
-func (a *apart) meet(h *group.Header, origins Origins) (all Origins, write bool) {
+func (a *apart) meet(rank group.Rank, origins Origins) (all Origins, write bool) {
 	a.origins = origins.appendTo(a.origins)
-	a.worth = max(a.worth, h.Worth())
-	if !a.isDue || h.Worth() < a.worth {
+	a.rank = better(a.rank, rank)
+	if !a.isDue || rank != a.rank {
 		return nil, false
 	}
 	a.isDue = false

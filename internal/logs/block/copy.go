@@ -64,23 +64,19 @@ func (m *merge) takeWhole(ctx context.Context, c *cursor) error {
 			return err
 		}
 		if copied {
-			m.noteCopied(&c.decoder.vectors[groupColumn])
+			m.noteCopied(c, ids)
 			return nil
 		}
 	}
 	return m.rewriteWhole(ctx, c)
 }
 
-// noteCopied remembers the groups of the row group that was just copied, given its groupColumn.
-func (m *merge) noteCopied(ids *columns.Vector) {
-	rows := make([]int, ids.Strings.Len())
-	for _, entry := range ids.Index {
-		rows[entry]++
-	}
-	first := m.out.current.origins.next() - len(rows)
-	for entry := range rows {
-		h := group.Header{ID: readID(0, ids.Strings.At(entry)), Rows: rows[entry]}
-		m.unsorted.add(ids.Strings.At(entry), first+entry, h.Worth())
+// noteCopied remembers the groups of the row group that was just copied.
+func (m *merge) noteCopied(c *cursor, ids *columns.Strings) {
+	m.unsorted.copied = append(m.unsorted.copied, copiedRowGroup{c.file, c.run().rowGroup})
+	first := m.out.current.origins.next() - ids.Len()
+	for entry := range ids.Len() {
+		m.unsorted.add(ids.At(entry), writtenGroup{number: int32(first + entry), copied: int32(len(m.unsorted.copied))})
 	}
 }
 

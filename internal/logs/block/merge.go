@@ -3,6 +3,7 @@ package block
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"time"
 	"unsafe"
@@ -59,18 +60,27 @@ type merge struct {
 type writtenGroups struct {
 	ids    columns.Interner
 	groups []writtenGroup
+	copied []copiedRowGroup
 }
 
 type writtenGroup struct {
 	number int32
-	worth  uint32
+	// copied, unless it is zero, says which of writtenGroups.copied has the group, from 1. Its rank is then not known yet.
+	copied int32
+	rank   group.Rank
+}
+
+// copiedRowGroup is one of an input.
+type copiedRowGroup struct {
+	file   *File
+	number int
 }
 
 func serialOf(id []byte) []byte { return id[max(len(id)-8, 0):] }
 
-func (w *writtenGroups) add(id []byte, number int, worth uint32) {
+func (w *writtenGroups) add(id []byte, g writtenGroup) {
 	if int(w.ids.Add(serialOf(id))) == len(w.groups) {
-		w.groups = append(w.groups, writtenGroup{int32(number), worth})
+		w.groups = append(w.groups, g)
 	}
 }
 
@@ -83,6 +93,22 @@ func (w *writtenGroups) find(id []byte) (g writtenGroup, found bool) {
 		return g, false
 	}
 	return w.groups[i], true
+}
+
+// ranked is find, with the group's rank. That takes reading its row group again, if it was copied.
+func (w *writtenGroups) ranked(ctx context.Context, id []byte) (g writtenGroup, found bool, err error) {
+	if g, found = w.find(id); g.copied == 0 {
+		return g, found, nil
+	}
+	from := w.copied[g.copied-1]
+	c := from.file.newCursor([]int{from.number}, minReadAhead/2)
+	for err = c.advance(ctx); err == nil && !c.done(); err = c.advance(ctx) {
+		written := &w.groups[w.ids.Find(serialOf(c.storedID()))]
+		written.rank = c.rank()
+		written.copied = 0
+	}
+	g, found = w.find(id)
+	return g, found, err
 }
 
 func (w *writtenGroups) bytes() int64 {
@@ -193,13 +219,20 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 	}
 	if a := m.apart[h.Serial]; a != nil {
 		var write bool
-		if origins, write = a.meet(&h, origins); !write {
+		if origins, write = a.meet(c.rank(), origins); !write {
 			return nil
 		}
 	}
-	first, isUnsorted := m.unsorted.find(c.storedID())
-	if worth := m.recent.worthOf(h.Serial); worth != 0 || isUnsorted && (first.worth < h.Worth() || int(first.number) >= m.out.current.origins.groups) {
-		m.noteApart(&h, origins, max(worth, first.worth))
+	if worth := m.recent.worthOf(h.Serial); worth != 0 {
+		m.noteApart(c, origins, group.Rank{Worth: worth, Arrival: math.MaxInt64})
+		return nil
+	}
+	first, isUnsorted, err := m.unsorted.ranked(ctx, c.storedID())
+	if err != nil {
+		return err
+	}
+	if isUnsorted && (c.rank().Compare(first.rank) < 0 || int(first.number) >= m.out.current.origins.groups) {
+		m.noteApart(c, origins, first.rank)
 		return nil
 	}
 	if isUnsorted {
@@ -219,7 +252,7 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 		return err
 	}
 	if c.whole {
-		m.unsorted.add(c.storedID(), m.out.current.origins.next()-1, h.Worth())
+		m.unsorted.add(c.storedID(), writtenGroup{number: int32(m.out.current.origins.next() - 1), rank: c.rank()})
 	} else {
 		m.recent.add(&h)
 	}

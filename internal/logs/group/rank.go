@@ -3,6 +3,8 @@ package group
 import (
 	"cmp"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/logs/derive"
 	"pail/internal/logs/logql"
 )
@@ -19,7 +21,11 @@ type Rank struct {
 	Arrival int64
 }
 
-const extraBits = 19
+const (
+	extraBits = 19
+	// letters is more than a level is worth.
+	letters = 32
+)
 
 // Compare puts the better copy first.
 func (r Rank) Compare(o Rank) int {
@@ -62,7 +68,6 @@ func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
 
 // worthOfExtra grows with each numbered name, and is different for each level.
 func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
-	const letters = 32
 	var level byte
 	for _, p := range pairs {
 		if string(p.Name) == derive.LevelName && len(p.Value) > 0 && sel.Needs(derive.LevelName) {
@@ -72,4 +77,14 @@ func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
 		}
 	}
 	return worth + uint32(level)
+}
+
+// HashOfLevels stands for those of the rows that a scan is sure to read.
+func HashOfLevels(sel *logql.Selection, b *logql.Batch) (sum uint64) {
+	for row, time := range b.Times {
+		if sel.MeetsHints(b, row) {
+			sum += xxh3.HashSeed([]byte{byte(worthOfExtra(sel, b.Metadata(row)) % letters)}, scatter(time))
+		}
+	}
+	return sum
 }
