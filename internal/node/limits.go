@@ -36,7 +36,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	limits := n.guard.Limits(src.Tenant)
 	req := quota.Request{Tenant: src.Tenant, MaxRate: limits.RowsPerSecond, MaxSeries: limits.Series, Rows: int64(w.Rows)}
 	if limits.Series > 0 && w.Kind == signal.Metrics {
-		req.Series, err = chunk.Identities(w.Chunks)
+		req.Series, req.Runs, err = chunk.Wholes(w.Chunks)
 	}
 	if err != nil || len(w.Chunks) == 0 || req.MaxRate == 0 && len(req.Series) == 0 {
 		return w, err

@@ -8,13 +8,16 @@ Status: partly fixed
 
 **Cause.** The next keeper knew only what the last had saved.
 
-**Fix.** It asks the shards before it refuses any, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md).
-New series are also saved within a few seconds, so that a crash seldom lets a tenant pass its limit.
+**Fix.** A write that gets new places waits until they are in the bucket. They go to a second, small object under `quota/`, so that a large tenant does not put all its series each time.
+The next keeper also asks the shards before it refuses any, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md). That alone let a flood take the tenant past its limit after a crash.
 
-**What is left.** If no query node answers at that moment, or one metric's series pass a query's memory, the keeper goes by what was saved.
-Series of the last second before a crash keep their places, but a flood can take as many again, so the tenant passes its limit by those.
-After 10 to 20 minutes without a write, as in a long outage, all places are free as before.
+**What is left.** If the bucket has not taken the places within 2 s, the write goes on without. A crash just then leaves only the shards' answer, and so does a new limit. A flood can then take the tenant past its limit.
+After 10 to 20 minutes without a write, as in a long outage, all places are free, as P274 says.
 
-**Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashSomeSecondsAfterItWasReached` and `TestSeriesThatBeganJustBeforeACrashAreNotRefused`. For the rest, `TestBugTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`, and internal/access/quota: `TestBugSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode`.
+**Why no fix is possible.** For a new limit of 1,000, a tenant has 100 series with recent samples, and 1,000 new ones come. If the 100 are written again, only 900 may get places.
+If they have ended, or were recorded by rules, which take no places, all 1,000 fit. Only later writes tell, and passing the limit loses no rows.
 
-**Cost.** As for record-1.
+**Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`. internal/access/quota: `TestSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode` and `TestTheLimitIsExactThroughCrashAfterCrash`.
+The rest is `TestBugANewLimitIsNotPassedByAFloodThatComesFirst`.
+
+**Cost.** Under a series limit, a write with a new series takes one more put, which writes at the same time share. It waits 2 s at most, buffered or not.

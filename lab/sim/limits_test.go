@@ -212,6 +212,6 @@ func TestTheSeriesLimitIsExactThroughACrashSomeSecondsAfterItWasReached(t *testi
 	onStage(t, func(s *stage) { crashAtTheLimit(s, 2*time.Second, 202) })
 }
 
-func TestSeriesThatBeganJustBeforeACrashAreNotRefused(t *testing.T) {
-	onStage(t, func(s *stage) { crashAtTheLimit(s, 0, 200) })
+func TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached(t *testing.T) {
+	onStage(t, func(s *stage) { crashAtTheLimit(s, 0, 202) })
 }

@@ -124,10 +124,3 @@ func TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered(t *testing.T) {
 		s.callAsFew(h, http.MethodGet, fmt.Sprintf("/api/v1/query_range?query=count_values('v',depth)&step=60&start=%d&end=%d&commit_token=%s", end-600_000, end, token), "")
 	})
 }
-
-func TestBugTheSeriesLimitIsExactThroughACrashJustAfterItWasReached(t *testing.T) {
-	if known.Bug(t, "K7") {
-		return
-	}
-	onStage(t, func(s *stage) { crashAtTheLimit(s, 0, 202) })
-}

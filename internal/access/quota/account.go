@@ -5,27 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"pail/internal/base/round"
-	"pail/internal/store/bucket"
 )
-
-// folder holds an object for each tenant that has had a series limit. Losing one loses no rows.
-const folder = "quota/"
 
 const (
 	// An account is synced with the bucket every syncEvery. It leaves memory if it was not used since the last time.
 	syncEvery = 30 * time.Second
-	// It is also synced as soon as more than one in unsavedShare of its series are new, and after saveAfter and savePerSeries if any is.
-	unsavedShare  = 16
-	saveAfter     = time.Second
-	savePerSeries = 4 * time.Microsecond
 	// loadWait is how long a write waits for an account to be read. The reading goes on.
 	loadWait = 10 * time.Second
 )
@@ -35,24 +24,21 @@ type account struct {
 	tenant string
 	used   bool // lately; guarded by Ledger.mu
 
-	loaded  chan struct{} // closed once loadErr is set
-	loadErr error
-	early   *time.Timer // for a sync that new series bring forward
+	loaded   chan struct{} // closed once loadErr is set
+	loadErr  error
+	added    chan struct{} // says that new series wait to be saved
+	progress round.Broadcast
 
-	syncing chan struct{} // a lock that is held for a whole sync, and guards etag
-	etag    string
+	syncing        chan struct{} // a lock that is held for a whole sync, and guards the objects
+	all, additions object
 
 	mu     sync.Mutex
 	active activeSeries
 	stored *storedSeries // or nil
-	// changes counts the series that were added or renewed here, and saved how many of those the bucket has.
-	changes, saved int
-	added          int // since the last save began
-}
-
-// key ends in the version of the series' identities. Those of another version would take places for the same series.
-func (a *account) key() string {
-	return fmt.Sprintf("%s%016x.2", folder, xxh3.HashString(a.tenant))
+	// changes counts the series that were added or renewed here, and saved how many of those the object of all series has.
+	// A save of either object has been tried for so many.
+	changes, saved, tried int
+	newer                 map[uint64]int // the series that are newer than that object, each with its change
 }
 
 // account returns a tenant's account, once it holds what the bucket does.
@@ -79,7 +65,9 @@ func (l *Ledger) use(tenant string) *account {
 	}
 	a := l.accounts[tenant]
 	if a == nil {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), early: time.NewTimer(math.MaxInt64), syncing: make(chan struct{}, 1)}
+		a = &account{tenant: tenant, loaded: make(chan struct{}), added: make(chan struct{}, 1), syncing: make(chan struct{}, 1), newer: map[uint64]int{}}
+		a.all.key = a.key()
+		a.additions.key = a.key() + ".new"
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)
@@ -95,16 +83,14 @@ func (a *account) admit(req Request) (refused []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.active.advance(time.Now())
-	all := a.active.len()
 	recent := len(a.active.recent)
-	refused = a.active.admit(req.Series, req.MaxSeries)
+	added, refused := a.active.admit(req)
 	a.changes += len(a.active.recent) - recent
-	wasSaved := a.added == 0
-	a.added += a.active.len() - all
-	if a.added*unsavedShare > a.active.len() {
-		a.early.Reset(0)
-	} else if wasSaved && a.added > 0 {
-		a.early.Reset(saveAfter + time.Duration(all)*savePerSeries)
+	for _, id := range added {
+		a.newer[id] = a.changes
+	}
+	if len(added) > 0 && len(a.added) == 0 {
+		a.added <- struct{}{}
 	}
 	return refused
 }
@@ -117,7 +103,7 @@ func (a *account) unsaved() bool {
 
 // keep loads an account, and keeps it and the bucket in step for as long as it is used.
 func (l *Ledger) keep(a *account) {
-	a.loadErr = l.sync(l.life, a)
+	a.loadErr = l.load(l.life, a)
 	if a.loadErr != nil {
 		l.mu.Lock()
 		delete(l.accounts, a.tenant)
@@ -130,13 +116,13 @@ func (l *Ledger) keep(a *account) {
 		select {
 		case <-l.life.Done():
 			return
-		case <-a.early.C:
-			l.save(l.life, a)
+		case <-a.added:
+			l.save(l.life, a, &a.additions)
 		case <-ticker.C:
 			if l.retire(a) {
 				return
 			}
-			l.save(l.life, a)
+			l.save(l.life, a, &a.all)
 		}
 	}
 }
@@ -164,81 +150,10 @@ func (l *Ledger) Save(ctx context.Context) {
 	for _, a := range accounts {
 		if a.unsaved() {
 			saving.Go(func() error {
-				l.save(ctx, a)
+				l.save(ctx, a, &a.all)
 				return nil
 			})
 		}
 	}
 	_ = saving.Wait() // save logs its own errors
-}
-
-func (l *Ledger) save(ctx context.Context, a *account) {
-	if err := l.sync(ctx, a); err != nil && l.life.Err() == nil {
-		l.log.Warn("cannot save a tenant's active series", "tenant", a.tenant, "err", err)
-	}
-}
-
-// sync leaves both the account and the bucket with all that either knew.
-func (l *Ledger) sync(ctx context.Context, a *account) (err error) {
-	defer round.Catch(&err)
-	select {
-	case a.syncing <- struct{}{}:
-		defer func() { <-a.syncing }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	for {
-		if err := l.read(ctx, a); err != nil {
-			return fmt.Errorf("read the active series of tenant %s: %w", a.tenant, err)
-		}
-		if err := l.write(ctx, a); !errors.Is(err, bucket.ErrConflict) {
-			return err
-		}
-	}
-}
-
-func (l *Ledger) read(ctx context.Context, a *account) error {
-	object, err := l.client.Get(ctx, a.key(), bucket.GetOptions{IfNoneMatch: a.etag})
-	switch {
-	case errors.Is(err, bucket.ErrNotModified):
-		return nil
-	case errors.Is(err, bucket.ErrNotFound):
-		a.etag = ""
-		return nil
-	case err != nil:
-		return err
-	}
-	a.etag = object.ETag
-	other, err := decodeSeries(object.Data)
-	if err != nil {
-		l.log.Warn("a tenant's active series are damaged, and are counted anew", "tenant", a.tenant, "key", a.key(), "err", err)
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.active.advance(time.Now())
-	a.active.merge(other)
-	return nil
-}
-
-func (a *account) beginSave() (series savedSeries, changes int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.added = 0
-	return a.active.copy(), a.changes
-}
-
-func (l *Ledger) write(ctx context.Context, a *account) error {
-	if !a.unsaved() {
-		return nil
-	}
-	series, changes := a.beginSave()
-	etag, err := l.client.Put(ctx, a.key(), series.encode(), bucket.Condition{IfAbsent: a.etag == "", IfMatch: a.etag})
-	if err != nil {
-		return err
-	}
-	a.etag = etag
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.saved = changes
-	return nil
 }

@@ -35,19 +35,45 @@ func (s *activeSeries) advance(now time.Time) {
 	s.period = current
 }
 
-// admit renews the series that have a place, and gives places to the others, in order, while the limit allows.
-func (s *activeSeries) admit(ids []uint64, limit int64) (refused []uint64) {
+// admit renews the series that have a place, and gives places to the others, in order, to all of a run or none.
+func (s *activeSeries) admit(req Request) (added, refused []uint64) {
+	var fresh []uint64
+	for ids, runs := req.Series, req.Runs; len(ids) > 0; {
+		n := 1
+		if len(runs) > 0 {
+			n, runs = min(int(runs[0]), len(ids)), runs[1:]
+		}
+		fresh = s.renewKnown(fresh[:0], ids[:n])
+		ids = ids[n:]
+		distinct := fresh
+		if len(fresh) > 1 {
+			distinct = slices.Compact(slices.Sorted(slices.Values(fresh)))
+		}
+		if int64(s.len()+len(distinct)) > req.MaxSeries {
+			refused = append(refused, fresh...)
+			continue
+		}
+		for _, id := range distinct {
+			s.renew(id)
+		}
+		added = append(added, distinct...)
+	}
+	return added, refused
+}
+
+// renewKnown appends the series that have no place.
+func (s *activeSeries) renewKnown(fresh, ids []uint64) []uint64 {
 	for _, id := range ids {
 		if _, renewed := s.recent[id]; renewed {
 			continue
 		}
-		if _, known := s.older[id]; known || int64(s.len()) < limit {
+		if _, known := s.older[id]; known {
 			s.renew(id)
 		} else {
-			refused = append(refused, id)
+			fresh = append(fresh, id)
 		}
 	}
-	return refused
+	return fresh
 }
 
 func (s *activeSeries) renew(id uint64) {

@@ -7,7 +7,7 @@
 //
 // A series that is being written keeps its place. Every ledger that judges a
 // tenant shares the tenant's active series through the bucket, so the next keeper
-// knows them before it takes any new one.
+// knows them before it takes any new one. A write waits until its new places are saved.
 package quota
 
 import (
@@ -31,6 +31,8 @@ type Request struct {
 	Rows               int64
 	// Series identifies the write's series, perhaps with repeats.
 	Series []uint64
+	// Runs divides the first of Series into runs of these lengths. The new series of one get places together or not at all.
+	Runs []uint32
 }
 
 // Ledger records what tenants have used.
@@ -84,6 +86,7 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		}
 		// A flood of refused series must not use up the rate of the others.
 		r.giveBack(int64(len(refused)))
+		a.awaitSave(ctx, req.Series)
 	}
 	return refused, nil
 }

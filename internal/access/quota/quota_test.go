@@ -203,7 +203,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(savedSeries{1, []uint64{2}, []uint64{3}}.encode(), int64(1), int64(2), int64(3), uint64(4))
 	f.Fuzz(func(t *testing.T, data []byte, maxRate, maxSeries, rows int64, series uint64) {
 		_, _ = decodeSeries(data)
-		_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), Request{"a", maxRate, maxSeries, rows, []uint64{series}})
+		_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), Request{"a", maxRate, maxSeries, rows, []uint64{series}, []uint32{uint32(rows)}})
 	})
 }
 
@@ -258,5 +258,43 @@ func TestTheShardsAreAskedAgainUnderAnotherLimit(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		stored = []uint64{7}
 		assert.Equal(t, []uint64{3}, j.refuses(2, 2, 3, 7))
+	})
+}
+
+func TestSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bucket.NewMemory()
+		first := newJudge(t, b)
+		require.Empty(t, first.refuses(1000, numbers(0, 990)...))
+		synctest.Wait()
+		require.Empty(t, first.refuses(1000, numbers(990, 10)...))
+		first.kill()
+		next := newJudge(t, b)
+		next.Stored = func(context.Context, string, time.Time) ([]uint64, error) { return nil, assert.AnError }
+		next.refuses(1000, numbers(5000, 10)...)
+		assert.Empty(t, next.refuses(1000, numbers(990, 10)...))
+	})
+}
+
+func TestTheLimitIsExactThroughCrashAfterCrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bucket.NewMemory()
+		for taken := uint64(990); taken <= 1000; taken++ {
+			j := newJudge(t, b)
+			require.Empty(t, j.refuses(1001, append(numbers(0, 990), taken)...))
+			time.Sleep(time.Duration(taken%4/3) * 2 * syncEvery)
+			j.kill()
+		}
+		assert.Equal(t, []uint64{5000}, newJudge(t, b).refuses(1001, append([]uint64{5000}, numbers(0, 1001)...)...))
+	})
+}
+
+func TestTheNewSeriesOfARunGetPlacesTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		require.Empty(t, j.refuses(4, 1))
+		refused, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 4, Series: []uint64{1, 2, 3, 4, 5, 6, 6, 6, 7, 8, 9}, Runs: []uint32{5, 4}})
+		require.NoError(t, err)
+		assert.Equal(t, []uint64{2, 3, 4, 5, 9}, refused)
 	})
 }
