@@ -105,7 +105,7 @@ func (w window) read(ctx context.Context, to *sender, done func(float64)) error 
 				added = append(added, name)
 			}
 		}
-		err := w.each(ctx, matchers, func(series labels.Labels, add func(*sender) error) error {
+		err := w.eachAsSent(ctx, matchers, func(series labels.Labels, add func(*sender) error) error {
 			done(0)
 			if selected, err := to.begin(labels.NewBuilder(series).Del(added...).Labels(), external); !selected || err != nil {
 				return err
@@ -146,6 +146,11 @@ func (w window) external(ctx context.Context, names []string) (map[string]string
 type pastLimit struct{ error }
 
 func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) error {
+	return w.eachEither(ctx, matchers, f, f)
+}
+
+// eachEither calls one function for a reply that is streamed, and the other for one that is in memory as a whole, as Pail's is.
+func (w window) eachEither(ctx context.Context, matchers []*labels.Matcher, streamed, whole found) error {
 	reply, err := w.ask(ctx, matchers)
 	if err != nil {
 		return err
@@ -153,9 +158,9 @@ func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) e
 	defer func() { _ = reply.Body.Close() }()
 	switch kind := reply.Header.Get("Content-Type"); {
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-streamed-protobuf"):
-		return w.readStream(bufio.NewReader(reply.Body), f)
+		return w.readStream(bufio.NewReader(reply.Body), streamed)
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-protobuf"):
-		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), f))
+		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), whole))
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
 	err = fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))

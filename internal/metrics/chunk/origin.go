@@ -47,7 +47,7 @@ func (b *Builder) sourceSymbol(s series.Source) uint32 {
 	return n
 }
 
-// withReplica returns the symbol of a source, which may be absent, with a replica's label added.
+// withReplica returns the symbol of a source, which may be absent, with one of series.SentLabels added.
 func (b *Builder) withReplica(source, label uint32) uint32 {
 	key := [2]uint32{source, label}
 	if b.replicas != nil && key == b.lastReplica {
@@ -59,7 +59,7 @@ func (b *Builder) withReplica(source, label uint32) uint32 {
 		if source != absent {
 			s = series.Pair(b.bytes(b.all[source].pair)).Source()
 		}
-		s.Labels[series.ReplicaPlace(b.bytes(b.all[label].name))] = string(b.valueOf(label))
+		s.Labels[series.SentPlace(b.bytes(b.all[label].name))] = string(b.valueOf(label))
 		n = b.sourceSymbol(s)
 		if b.replicas == nil {
 			b.replicas = map[[2]uint32]uint32{}

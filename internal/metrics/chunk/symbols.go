@@ -104,7 +104,7 @@ func roleOf(name, value []byte) role {
 		return nameLabel
 	case string(name) == model.JobLabel:
 		return jobLabel
-	case series.ReplicaPlace(name) >= 0:
+	case series.SentPlace(name) >= 0:
 		return replicaLabel
 	}
 	return plainLabel

@@ -21,6 +21,14 @@ type Source struct {
 // HiddenLabels are the labels of a Source, in order. An answer has them only if the query names them, or senders collide.
 var HiddenLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
 
+// SentLabels are those by which a write gives its Source, in the same order. Only an import uses those of OTLP's senders.
+var SentLabels = [len(HiddenLabels)]string{HiddenLabels[Replica], "__otel_scope_name__", "__otel_sender_id__", HiddenLabels[OperatorReplica]}
+
+// SentPlace returns the place of one of SentLabels, or -1.
+func SentPlace(name []byte) int {
+	return slices.IndexFunc(SentLabels[:], func(label string) bool { return label == string(name) })
+}
+
 // The places in HiddenLabels.
 const (
 	Replica = iota

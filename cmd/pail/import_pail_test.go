@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
+	s := newSite(t)
+	s.epoch = s.epoch.Add(-time.Hour)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	send := func(node string, first, last time.Duration, edits ...string) {
+		var points []point
+		for after := first; after <= last; after += time.Minute {
+			points = append(points, point{"q", after, 1})
+		}
+		s.store(node+"/v1/metrics", strings.NewReplacer(edits...).Replace(s.metrics(points...)))
+	}
+	const name = `{"key":"service.name"`
+	process := func(pid int) string {
+		return fmt.Sprintf(`{"key":"process.pid","value":{"intValue":%d}},{"key":"service.instance.id","value":{"stringValue":"one"}},%s`, pid, name)
+	}
+	// The two overlap only in the second window, and from then on they write to both.
+	for node, first := range map[string]time.Duration{source: 0, target: 13 * time.Minute} {
+		send(node, first, 16*time.Minute, name, process(1))
+		send(node, 13*time.Minute+time.Second, 30*time.Minute, name, process(2))
+	}
+	for _, replica := range []string{`"a"`, `"b"`} {
+		send(source, 0, time.Minute, "queue_depth", "up", `"queue"`, `"prometheus_replica"`, `"q"`, replica)
+	}
+	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339), "--window", "10m")
+	for after := 30 * time.Second; after < 30*time.Minute; after += time.Minute {
+		assert.Equal(t, s.valuesAt(source, "sum(queue_depth)", after), s.valuesAt(target, "sum(queue_depth)", after), after)
+	}
+	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "count by (prometheus_replica) (up)", time.Minute))
+}
