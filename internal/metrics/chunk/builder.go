@@ -75,6 +75,8 @@ type Builder struct {
 	// described holds the metadata already added: job, name, help, type and unit.
 	described map[[5]uint32]struct{}
 	stale     staleHistograms
+	// fingerprints is how many of the points are those. No sender sent them, so they count towards none of its limits on rows.
+	fingerprints int
 
 	expanded int // bytes of labels read
 	stored   int // and those of every series, which is what a flush writes
@@ -101,7 +103,8 @@ type sectionKey struct {
 // section is a list of entries.
 type section struct {
 	sectionKey
-	first, last uint32
+	first, last  uint32
+	fingerprints int
 }
 
 type point struct {
@@ -127,8 +130,10 @@ func NewBuilder(src signal.Source) *Builder {
 // full reports whether the request has passed a limit, so that the rest need not be read.
 func (b *Builder) full() bool {
 	bytes := max(b.expanded+b.compared, b.stored) + len(b.text) + len(b.values)
-	return bytes > maxExpandedBytes || len(b.points) > maxRows || len(b.all) > maxSymbols || b.refused != nil
+	return bytes > maxExpandedBytes || b.rows() > maxRows || len(b.all) > maxSymbols || b.refused != nil
 }
+
+func (b *Builder) rows() int { return len(b.points) - b.fingerprints }
 
 // pay charges for what the Builder has grown by, and for as much again, since a slice grows by being copied.
 func (b *Builder) pay() {
@@ -252,7 +257,7 @@ func (b *Builder) reject(why error) {
 
 // add ends a point of the current series, whose value is in b.values from start.
 func (b *Builder) add(stream series.Stream, t int64, start int) {
-	if b.pay(); b.problem != nil || len(b.points) > maxRows || b.refused != nil {
+	if b.pay(); b.problem != nil || b.rows() > maxRows || b.refused != nil {
 		b.values = b.values[:start]
 		b.reject(b.problem)
 		return
@@ -261,11 +266,15 @@ func (b *Builder) add(stream series.Stream, t int64, start int) {
 	b.points = append(b.points, point{t, span{uint32(start), uint32(len(b.values))}})
 	if e.points.len() > 0 && b.place.stream == uint32(stream) {
 		b.entries[len(b.entries)-1].points.end++
-		return
+	} else {
+		b.place.stream, e.points = uint32(stream), span{at, at + 1}
+		b.entries = append(b.entries, *e)
+		b.link(uint32(len(b.entries) - 1))
 	}
-	b.place.stream, e.points = uint32(stream), span{at, at + 1}
-	b.entries = append(b.entries, *e)
-	b.link(uint32(len(b.entries) - 1))
+	if series.IsFingerprint(b.values[start:]) {
+		b.sections[b.last].fingerprints++
+		b.fingerprints++
+	}
 }
 
 // link adds an entry to the section of the current series.
@@ -274,7 +283,7 @@ func (b *Builder) link(e uint32) {
 		var known bool
 		if b.last, known = b.byKey[b.place]; !known {
 			b.last, b.byKey[b.place] = len(b.sections), len(b.sections)
-			b.sections = append(b.sections, section{b.place, e, e})
+			b.sections = append(b.sections, section{sectionKey: b.place, first: e, last: e})
 			return
 		}
 	}

@@ -30,7 +30,7 @@ func (b *Builder) Finish() (signal.Write, error) {
 	if b.full() {
 		return signal.Write{}, cmp.Or(b.refused, errTooLarge)
 	}
-	w := signal.Write{Kind: signal.Metrics, Rows: len(b.points), Rejected: b.rejected, Reason: b.reason, Sent: b.stale}
+	w := signal.Write{Kind: signal.Metrics, Rows: b.rows(), Rejected: b.rejected, Reason: b.reason, Sent: b.stale}
 	b.scratch.labels.symbols = &b.symbols
 	b.scratch.labels.chunk = 0
 	slices.SortFunc(b.sections, func(x, y section) int {
@@ -43,7 +43,11 @@ func (b *Builder) Finish() (signal.Write, error) {
 		}
 		c := b.emitChunk(rest[:n])
 		w.Chunks = append(w.Chunks, c)
-		w.Services.Next(b.valueOf(rest[0].job)).Rows += b.scratch.rows
+		sent := b.scratch.rows
+		for _, s := range rest[:n] {
+			sent -= s.fingerprints
+		}
+		w.Services.Next(b.valueOf(rest[0].job)).Rows += sent
 		// Each chunk has its own copy of the labels that several jobs share. It is
 		// never copied to grow, so it counts half.
 		b.besides += (chunkOverhead + len(c.Data)) / 2

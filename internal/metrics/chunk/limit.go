@@ -210,8 +210,14 @@ func (f *filter) copySeries(job []byte, s *Section, identity uint64) error {
 }
 
 func (f *filter) drop(job []byte, s *Section) {
-	f.dropped.Rows += f.cursor.pointsLeft
-	f.services.Next(job).Refused += f.cursor.pointsLeft
+	rows := 0
+	for _, value := f.cursor.Point(); value != nil; _, value = f.cursor.Point() {
+		if !series.IsFingerprint(value) {
+			rows++
+		}
+	}
+	f.dropped.Rows += rows
+	f.services.Next(job).Refused += rows
 	if f.dropped.First == "" {
 		set, _ := f.labels(job, s)
 		f.dropped.First = fmt.Sprintf("%.300s", set)

@@ -2,12 +2,15 @@ package chunk
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/prometheus/prometheus/model/exemplar"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
+	"github.com/zeebo/xxh3"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
@@ -226,6 +229,29 @@ func (d *otlpDecoder) prepareHistogram(p pmetric.HistogramDataPoint) {
 			p.SetCount(p.Count() + count)
 		}
 	}
+	if isDelta(d.single.metric) {
+		d.point.whole = hashHistogram(p)
+	}
+}
+
+// hashHistogram covers what is stored of a point, and is never zero. If it ever changed, a retry would count twice.
+func hashHistogram(p pmetric.HistogramDataPoint) uint32 {
+	var hash uint64
+	add := func(bits uint64) {
+		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), bits), hash)
+	}
+	addFloat := func(f float64) {
+		if f != 0 && !math.IsNaN(f) { // whose bits JSON may not carry
+			add(math.Float64bits(f))
+		}
+	}
+	add(p.Count())
+	addFloat(p.Sum())
+	for i := range min(p.ExplicitBounds().Len(), p.BucketCounts().Len()) {
+		addFloat(p.ExplicitBounds().At(i))
+		add(p.BucketCounts().At(i))
+	}
+	return max(uint32(hash), 1)
 }
 
 func (d *otlpDecoder) prepareExponential(p pmetric.ExponentialHistogramDataPoint) {

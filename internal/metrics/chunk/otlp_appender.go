@@ -3,6 +3,7 @@ package chunk
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -42,6 +43,7 @@ type appender struct {
 type skipped struct {
 	exemplars     []exemplar.Exemplar
 	zeroThreshold float64
+	whole         uint32 // the hash of a classic histogram's delta, or zero
 }
 
 type sampleKey struct {
@@ -101,7 +103,10 @@ func (a *appender) addSample(t int64, f float64, h *histogram.Histogram) {
 	if len(a.values) == start { // it was rejected
 		return
 	}
-	a.noteSample(t, xxh3.Hash(a.values[start:]))
+	a.noteSample(t, xxh3.HashSeed(a.values[start:], uint64(a.point.whole)))
+	if a.point.whole != 0 && f != 0 && !math.IsNaN(f) {
+		a.fingerprint(t, a.point.whole)
+	}
 	a.valid.identities = append(a.valid.identities, a.identity())
 	a.besides += 12
 	if len(a.times) == 0 || a.times[len(a.times)-1] != t {

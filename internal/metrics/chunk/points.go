@@ -49,6 +49,14 @@ func (b *Builder) wrapDelta(start int) {
 	b.values = series.AppendBlob(b.values[:start], b.blob)
 }
 
+// fingerprint says which point the delta that was added last is part of.
+func (b *Builder) fingerprint(t int64, point uint32) {
+	start := len(b.values)
+	b.blob = series.AppendFingerprint(b.blob[:0], *b.delta, b.blob, point)
+	b.values = series.AppendBlob(b.values, b.blob)
+	b.add(series.Samples, t, start)
+}
+
 func (b *Builder) staleHistogram(t int64, marker float64) {
 	const entryBytes = 24
 	before := len(b.points)

@@ -104,12 +104,16 @@ func (r *reading) unwrap(p series.Points) error {
 			out.Blobs, blobs = append(out.Blobs, blobs[0]), blobs[1:]
 			continue
 		}
-		for r.deltas = r.deltas[:0]; len(blobs) > 0 && blobs[0].T == t; blobs = blobs[1:] {
-			w, err := blobs[0].Unwrap()
-			if err != nil {
-				return damaged(err)
-			}
-			r.deltas = append(r.deltas, w)
+		n := 1
+		for n < len(blobs) && blobs[n].T == t {
+			n++
+		}
+		var err error
+		if r.deltas, err = series.UnwrapAll(r.deltas[:0], blobs[:n]); err != nil {
+			return damaged(err)
+		}
+		if blobs = blobs[n:]; len(r.deltas) == 0 { // a repair has given up the part of a fingerprint
+			continue
 		}
 		if w := r.deltas[0]; !w.Delta {
 			r.doubt(t, series.TwoValues)
