@@ -25,8 +25,7 @@ That replaced the rules that looked at the range's ends, the search for a server
 - The newest samples are judged before the other server's have come: [senders-1](bugs/senders-1-a-series-beside-its-successor.md), [senders-8](bugs/senders-8-a-recorded-counter-goes-back.md).
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently.
-- With 1,000 seeds in place of its 24, the test of hazard 37 fails its check of gaps for two, and 872a33df for none.
-  A gap may now be a few milliseconds over one and a half scrapes, where the alternative is two samples too many in a window. The range's edge used to prevent that.
+- If servers scrape half an interval apart and fail over every few scrapes, jitter can leave no sample to drop without a gap. A window then has two too many.
 - One of 1,000 histories of a shared counter's bursts is miscounted.
 
 ## Costs

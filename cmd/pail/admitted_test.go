@@ -67,22 +67,6 @@ func TestBugALineOfTheFirstHourOf1970IsStored(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, got.status, got.body)
 }
 
-func TestBugTheIncreaseOfDeltasIsRightOnASubquery(t *testing.T) {
-	if known.Bug(t, "W33") {
-		return
-	}
-	s := newSite(t)
-	node := s.serve()
-	for i := range int64(5) {
-		end := s.epoch.UnixNano() + i*10e9
-		metric := fmt.Sprintf(`{"name":"sold_total","sum":{"aggregationTemporality":1,"isMonotonic":true,"dataPoints":[{"startTimeUnixNano":"%d","timeUnixNano":"%d","asInt":7}]}}`, end-10e9, end)
-		require.Equal(t, "{}", s.send(node+"/v1/metrics", export("Metrics", "metrics", "shop", []string{metric})).body)
-	}
-	want := s.valuesAt(node, "increase(sold_total[40s])", 40*time.Second)
-	require.Equal(t, []float64{28}, want)
-	require.Equal(t, want, s.valuesAt(node, "increase(sold_total[40s:10s])", 40*time.Second), "on a subquery")
-}
-
 func TestBugFsckNamesADamagedBlockBesideADamagedCheckpoint(t *testing.T) {
 	if known.Bug(t, "W49") {
 		return
@@ -99,10 +83,20 @@ func TestBugFsckNamesADamagedBlockBesideADamagedCheckpoint(t *testing.T) {
 	require.Contains(t, string(said), "blocks/")
 }
 
-func TestBugAtTheSeriesLimitAHistogramIsStoredWholeOrNotAtAll(t *testing.T) {
-	if known.Bug(t, "W76") {
-		return
+func TestTheIncreaseOfDeltasIsRightOnASubquery(t *testing.T) {
+	s := newSite(t)
+	node := s.serve()
+	for i := range int64(5) {
+		end := s.epoch.UnixNano() + i*10e9
+		metric := fmt.Sprintf(`{"name":"sold_total","sum":{"aggregationTemporality":1,"isMonotonic":true,"dataPoints":[{"startTimeUnixNano":"%d","timeUnixNano":"%d","asInt":7}]}}`, end-10e9, end)
+		require.Equal(t, "{}", s.send(node+"/v1/metrics", export("Metrics", "metrics", "shop", []string{metric})).body)
 	}
+	want := s.valuesAt(node, "increase(sold_total[40s])", 40*time.Second)
+	require.Equal(t, []float64{28}, want)
+	require.Equal(t, want, s.valuesAt(node, "increase(sold_total[40s:10s])", 40*time.Second), "on a subquery")
+}
+
+func TestAtTheSeriesLimitAHistogramIsStoredWholeOrNotAtAll(t *testing.T) {
 	s := newSite(t)
 	s.pail("access", "limit", "default", "--series", "3")
 	node := s.serve()
@@ -111,4 +105,18 @@ func TestBugAtTheSeriesLimitAHistogramIsStoredWholeOrNotAtAll(t *testing.T) {
 		return s.send(node+"/v1/metrics", export("Metrics", "metrics", "shop", []string{metric})).status != http.StatusServiceUnavailable
 	}, time.Minute, time.Second)
 	require.Contains(t, []int{0, 6}, len(s.valuesAt(node, `{__name__=~"wait.+"}`, time.Second)))
+}
+
+func TestBugAHistogramInTwoWritesIsStoredWholeOrNotAtAll(t *testing.T) {
+	if known.Bug(t, "W76") {
+		return
+	}
+	s := newSite(t)
+	s.pail("access", "limit", "default", "--series", "1")
+	node := s.serve()
+	for _, bound := range []string{"+Inf", "1"} {
+		body := strings.NewReplacer("queue_depth", "wait_bucket", `"queue"`, `"le"`).Replace(s.metrics(point{bound, 0, 1}))
+		require.Eventually(t, func() bool { return s.send(node+"/v1/metrics", body).status != http.StatusServiceUnavailable }, time.Minute, time.Second)
+	}
+	require.Contains(t, []int{0, 2}, len(s.valuesAt(node, "wait_bucket", time.Second)))
 }

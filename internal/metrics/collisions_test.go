@@ -451,3 +451,22 @@ func TestBothWorkersCountOnceEachIsBackFromAnOutage(t *testing.T) {
 		require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second), outage)
 	}
 }
+
+func TestRatiosOfDifferentSendersAreBothInTheirUnion(t *testing.T) {
+	var writes []signal.Write
+	for pod, failure := range map[string]string{"a": "errors", "b": "timeouts", "c": "retries"} {
+		writes = append(writes, process{pod, "app"}.write(t, func(metrics pmetric.MetricSlice) {
+			for _, name := range []string{"requests", failure} {
+				m := metrics.AppendEmpty()
+				m.SetName(name)
+				point := spanning(m.SetEmptyGauge().DataPoints().AppendEmpty(), epoch, epoch)
+				point.SetIntValue(1)
+				if name == "timeouts" {
+					point.Attributes().PutStr("peer", "db")
+				}
+			}
+		}))
+	}
+	const text = "count(errors / requests or timeouts / ignoring (peer) requests)"
+	require.Equal(t, map[int64]float64{epoch: 2}, benchOf(t, writes).graph(text, epoch, epoch, minute))
+}

@@ -11,6 +11,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
 )
@@ -143,7 +144,7 @@ func TestTheIncreaseOfSparseAndUnevenDeltasIsTheirSum(t *testing.T) {
 		}
 		require.Equal(t, want, b.values("increase(jobs_total[1m])", at), at)
 	}
-	require.Contains(t, fmt.Sprint(b.ask("rate(sum(jobs_total)[5m:10s])", epoch).Warnings), "delta points")
+	require.Contains(t, fmt.Sprint(b.ask("rate(max(jobs_total)[5m:10s])", epoch).Warnings), "delta points")
 }
 
 func TestDeltasOfOneMillisecondAreMergedInParts(t *testing.T) {
@@ -220,4 +221,79 @@ func TestSamplesForAnotherProgramsRateAreThoseOfOneCounter(t *testing.T) {
 	for _, text := range []string{"rate(own_total[5m])", "rate(jobs_total[5m])", "histogram_count(rate(native[5m]))"} {
 		require.InDeltaSlice(t, []float64{10}, reader.values(text, epoch), 1e-6, text)
 	}
+}
+
+func TestEqualPartsOfDifferentDeltaHistogramsBothCount(t *testing.T) {
+	var writes []signal.Write
+	for _, counts := range [][]uint64{{3, 0}, {0, 3}} {
+		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+			addClassic(metrics, pmetric.AggregationTemporalityDelta, []float64{1}, counts...)
+		}))
+	}
+	require.EqualValues(t, 6, benchOf(t, writes).value("increase(wait_count[5m])"))
+}
+
+func TestEachDistinctDeltaHistogramCountsOnceInAnyBatches(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		sent := map[[2]uint64]bool{}
+		var writes []signal.Write
+		for range 1 + random.IntN(6) {
+			order := random.Perm(9)[:1+random.IntN(3)]
+			w := process{}.write(b, func(metrics pmetric.MetricSlice) {
+				for _, n := range order {
+					counts := [2]uint64{uint64(n / 3), uint64(n % 3)}
+					sent[counts] = true
+					addClassic(metrics, pmetric.AggregationTemporalityDelta, []float64{1}, counts[:]...)
+				}
+			})
+			require.Equal(b, 3*len(order)+2, w.Rows, "with target_info and its metadata")
+			copied, _, err := chunk.Without(signal.Source{Tenant: tenant, Hasher: hasher}, w, nil)
+			require.NoError(b, err)
+			require.Equal(b, w.Rows, copied.Rows)
+			writes = append(writes, anyOf(random, w, copied))
+		}
+		var quick, all float64
+		for counts := range sent {
+			quick += float64(counts[0])
+			all += float64(counts[0] + counts[1])
+		}
+		b.deliver(random, writes)
+		b.everywhere(func() {
+			require.Equal(b, all, b.value("increase(wait_count[5m])"))
+			require.Equal(b, quick, b.value(`sum_over_time(wait_bucket{le!="+Inf"}[5m])`))
+		})
+	})
+}
+
+func TestASubqueryOfDeltasHasTheRateOfItsSelector(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		writes = append(writes, process{"a", "app"}.deltas(t, end-10*second, end, end%997), process{"b", "app"}.deltas(t, end-13*second, end-3*second, end%89))
+	}
+	b := benchOf(t, writes)
+	b.everywhere(func() {
+		for text, plain := range map[string]string{
+			"sum(increase(jobs_total[2m:7s]))":                                "sum(increase(jobs_total[2m]))",
+			"rate(sum(jobs_total)[2m:1m])":                                    "sum(rate(jobs_total[2m]))",
+			"irate(((sum by (job) ((jobs_total offset 7s)))[2m:] offset 1m))": "sum(irate(jobs_total[2m] offset 67s))",
+			"histogram_count(increase(sum(native)[90s:1s]))":                  "histogram_count(sum(increase(native[90s])))",
+			"rate(sum(jobs_total offset 1m)[2m:1m] @ 1800000000)":             "sum(rate(jobs_total[2m] @ 1800000000 offset 1m))",
+			"max_over_time(rate(sum(jobs_total)[1m:5s])[3m:1m])":              "max_over_time(sum(rate(jobs_total[1m]))[3m:1m])",
+			"rate(sum(jobs_total)[1m:5s]) / rate(sum(classic_count)[2m:5s])":  "sum(rate(jobs_total[1m])) / sum(rate(classic_count[2m]))",
+		} {
+			require.InDeltaMapValues(t, b.graph(plain, epoch-minute, epoch, 17*second), b.graph(text, epoch-minute, epoch, 17*second), 1e-9, text)
+			require.Len(t, b.values(text, epoch), 1, text)
+		}
+	})
+}
+
+func TestNegativeDeltasAreNotGivenToAnotherProgramAsACounter(t *testing.T) {
+	b := benchOf(t, []signal.Write{process{}.write(t, func(metrics pmetric.MetricSlice) {
+		addSum(metrics, pmetric.AggregationTemporalityDelta, begin, epoch-minute, 1000)
+		addSum(metrics, pmetric.AggregationTemporalityDelta, epoch-minute, epoch, -1)
+	})})
+	_, err := clientOf(b.Store, tenant).Samples(t.Context(), query.Match{MaxTime: epoch, Function: "increase"})
+	require.ErrorContains(t, err, "negative deltas")
+	_, err = clientOf(b.Store, tenant).Samples(t.Context(), query.Match{MaxTime: epoch, Function: "sum_over_time"})
+	require.NoError(t, err)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
-	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
@@ -133,19 +132,6 @@ func TestBugASeriesOfAHealthyPairEndsBeforeTheSecondServerHasScraped(t *testing.
 	require.EqualValues(t, 1, b.value(`count({job="api"})`))
 }
 
-func TestBugEqualPartsOfDifferentDeltaHistogramsBothCount(t *testing.T) {
-	if known.Bug(t, "senders-3") {
-		return
-	}
-	var writes []signal.Write
-	for _, counts := range [][]uint64{{3, 0}, {0, 3}} {
-		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
-			addClassic(metrics, pmetric.AggregationTemporalityDelta, []float64{1}, counts...)
-		}))
-	}
-	require.EqualValues(t, 6, benchOf(t, writes).value("increase(wait_count[5m])"))
-}
-
 func TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce(t *testing.T) {
 	if known.Bug(t, "senders-5") {
 		return
@@ -176,15 +162,6 @@ func TestBugRemoteReadForARateGivesTheStoredSamples(t *testing.T) {
 	require.Equal(t, []series.Float{{T: epoch - minute, F: 2}, {T: epoch, F: 2}}, matrix[0].Floats)
 }
 
-func TestBugRareFailoversKeepToTheBoundsOfHazard37(t *testing.T) {
-	if known.Bug(t, "MET-15") {
-		return
-	}
-	for _, seed := range []uint64{428, 860} {
-		checkFailovers(t, seed, 1)
-	}
-}
-
 func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T) {
 	if known.Bug(t, "K14") {
 		return
@@ -194,4 +171,27 @@ func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T
 		b.write(append(scrapes("a", begin, begin+5*minute, interval, 1e6), scrapes("b", begin+5*minute+interval, epoch, interval, total)...))
 		b.requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
 	}
+}
+
+func TestBugTheRateOfDeltasIsRightOnAnySubquery(t *testing.T) {
+	if known.Bug(t, "W33") {
+		return
+	}
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		writes = append(writes, process{}.deltas(t, end-10*second, end, 100))
+	}
+	require.InDelta(t, 10, benchOf(t, writes).value("rate(max(jobs_total)[5m:10s])"), 0.1)
+}
+
+func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
+	if known.Bug(t, "MET-16") {
+		return
+	}
+	b := newBench(t, nil)
+	for replica, failed := range map[string]int64{"a": epoch, "b": epoch - interval + second} {
+		b.write(append(scrapes(replica, failed-10*minute, failed-interval, interval, 0), replicaRow("jobs_total", replica, failed, stale)))
+		b.write(scrapes(replica, failed+interval, failed+minute, interval, 0))
+	}
+	require.Len(t, b.values("jobs_total", epoch+2*second), 1)
 }

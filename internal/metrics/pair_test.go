@@ -386,3 +386,24 @@ func TestARiseJustBeforeAFailbackAndAResetCounts(t *testing.T) {
 	b.write(rows)
 	require.InDelta(t, 530, b.values("increase(jobs_total[10m])", epoch)[0], 30)
 }
+
+func TestRareFailoversKeepToTheBoundsOfHazard37(t *testing.T) {
+	for _, seed := range []uint64{428, 860} {
+		checkFailovers(t, seed, 1)
+	}
+}
+
+func TestRemoteReadForARateGivesOnlyStoredSamplesOfASharedCounter(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		var rows []row
+		var stored []promql.FPoint
+		failingPair(random, interval, func(_ int, replica string, at int64) {
+			rows = append(rows, scrapes(replica, at, at, interval, 0)...)
+			stored = append(stored, promql.FPoint{T: at, F: rows[len(rows)-1].f})
+		})
+		b.deliverRows(random, rows)
+		matrix, err := clientOf(b.Store, tenant).Samples(b.Context(), query.Match{MaxTime: epoch, Function: "rate"})
+		require.NoError(b, err)
+		require.Subset(b, stored, matrix[0].Floats)
+	})
+}

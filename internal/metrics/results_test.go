@@ -211,3 +211,14 @@ func TestAGraphOfOneServerIsComputedAgainWhenTheOtherComesBackJustAfterIt(t *tes
 	b.write([]row{replicaRow("m", "a", epoch+second, 0), replicaRow("m", "a", epoch+second+interval, 0)})
 	b.graph("sum(m)", epoch-30*minute, epoch, minute)
 }
+
+func TestBothEvaluatorsWarnOfTheSameSpan(t *testing.T) {
+	for _, at := range []int64{epoch - 7*minute - second, epoch + second} {
+		b := newBench(t, nil)
+		set := labels.FromStrings("__name__", "m")
+		b.write([]row{{labels: set, t: at, f: 1}, {labels: set, t: at, f: 2}})
+		const end = epoch + 2*second
+		requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), query.Query{Text: "max_over_time(sum(m)[3m:1m])", Start: end, End: end})
+		requireSameAnswer(t, b.rows, clientOf(b.Store, tenant), query.Query{Text: "sum(m)", Start: epoch - minute, End: end, Step: minute})
+	}
+}

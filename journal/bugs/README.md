@@ -40,14 +40,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
-- [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
-- [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
+- [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
 - [page-11](page-11-graphs-that-mislead.md): some graphs mislead
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [tools-11](tools-11-a-full-disk-cannot-rewrite-a-block.md): on a full disk, one tenant's rows cannot leave a large shared block
@@ -57,9 +55,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
-- [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
-- [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -98,6 +94,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
+- [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
@@ -113,6 +110,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
+- [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
+- [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
@@ -314,6 +313,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-11](met-11-typed-series-clash-depended-on-shards.md): series that differ only in `__type__` gave an error on one shard and a number on many
 - [MET-12](met-12-odd-inputs-panicked.md): two odd inputs made a query panic, and get 500
 - [MET-13](met-13-three-faults-of-the-api.md): three small faults of the Prometheus API
+- [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
+- [MET-17](met-17-a-warning-that-depends-on-the-evaluator.md): a subquery's warnings depended on the evaluator
+- [MET-18](met-18-negative-deltas-through-remote-read.md): through remote read, a negative delta looked like a reset
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
@@ -485,9 +487,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
 - [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
 - [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty
+- [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
 - [senders-6](senders-6-two-rules-of-one-series.md): two rules that recorded one series held up their group
 - [senders-7](senders-7-a-target-with-its-own-timestamps.md): a healthy pair counts a fifth too many samples of a target that sets its own timestamps
 - [senders-9](senders-9-an-import-from-pail-spoils-deltas.md): an import from another Pail stores deltas as plain samples
+- [shippers-1, shippers-2, shippers-3](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
+- [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end

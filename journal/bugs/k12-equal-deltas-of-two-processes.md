@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** The second request is byte for byte the first one's retry, which must count once.
 
-**Fix.** The points allow none. Give each process a `service.instance.id`.
+**Why no fix is possible.** One history has a process that sends a request, loses the reply and sends it again: `increase` must be 2 (P4). The other has two processes that send it once each: it must be 4.
+Pail gets the same two requests in both. Give each process a `service.instance.id`.
 
 **Test.** `TestBugEqualDeltasOfTwoProcessesWithEqualResourcesBothCount`.
 

@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** Remote write does not name its sender. One server that scrapes twice as often sends the same samples, and all of those must count.
 
-**Fix.** The samples allow none. Give each server a replica label.
+**Why no fix is possible.** One history has two servers that scrape every 30 s, 15 s apart: it needs half the count, or a warning. The other has one server that scrapes every 15 s: it needs the whole count, and no warning.
+The requests' bodies are the same, and behind a proxy so are their addresses. Give each server a replica label.
 
 **Test.** `TestBugTwoRemoteWritersThatAreEvenlySpacedAreNoticed`.
 

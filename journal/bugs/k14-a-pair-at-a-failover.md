@@ -18,6 +18,10 @@ Status: partly fixed
 - If neither server has samples on both sides of a failover, the step between unrelated counters looks like a burst while both were down. It counts. Bridging it [erased real bursts](samples-2-a-burst-between-two-servers.md).
 - A shifted counter is not near zero, where PromQL stops extrapolating. So there a graph can differ a little from an instant query.
 
+**Why no fix is possible.** Server a's last sample of a counter is 1,000,000, and b's first, one scrape later, is 2,000,000. If they scraped one target, which had a burst, `increase` must have that million.
+If each scraped itself, it must not. The samples are the same. Counters that are a scrape apart, or bursts in a row, are alike in the same way.
+At a failover to a slower server, a true rate conflicts with P47: the samples that are left are those of one Prometheus whose interval was changed, and Prometheus answers 9.55 for those.
+
 **Test.** `TestBugARateHoldsAtAFailoverToASlowerServer` and `TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap`.
 
 **Cost.** Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.

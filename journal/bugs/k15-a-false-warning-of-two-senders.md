@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** By chance, a short and a long spacing alternate. Two remote writers of one gauge send just such samples, and must be warned of.
 
-**Fix.** The samples of the window allow none. More of them would make it rarer, but every uneven series would then be read twice.
+**Why no fix is possible.** A gauge has samples at 0, 1, 30 and 31 s. If two writers each sent it every 30 s, P118 wants a warning. If one sender wrote it at four events, the warning is false.
+The samples are the same. Waiting for more of them makes a false warning rarer, and a true one later.
 
 **Test.** `TestBugSamplesAtRandomTimesGetNoWarning`.
 

@@ -1,6 +1,6 @@
 # MET-14: remote read for a rate does not give the stored samples
 
-Status: open
+Status: partly fixed
 
 **Found by** the review of the fix for [clients-16](clients-16-remote-read-of-counters.md), which caused it.
 
@@ -8,8 +8,14 @@ Status: open
 
 **Cause.** The reader takes what it gets for one counter. From the stored samples its rate is 0 for deltas, and a thousand times too high for a pair's own counters, against P116 and P117.
 
-**Fix.** None keeps all three promises, since the protocol can mark neither a delta nor a failover. The right rate was chosen. A read without such a hint is not affected.
+**Fix.** Remote read no longer evens out the samples around a failover. So for a counter that both servers scrape, with clocks that agree, it gives only stored samples.
+The reader's own `rate` can then dip at a failover, as it did at 872a33df.
 
-**Test.** `TestBugRemoteReadForARateGivesTheStoredSamples`.
+**What is left.** Deltas still come as a running total, and unrelated counters of two servers are still shifted.
+
+**Why no fix is possible.** P135 conflicts with P116 and P117. The stored samples of steady deltas are 2, 2, 2, and the reader's `rate` of those is 0. Those of two servers' own counters leap from 5,000 to 900,000 at a failover.
+The protocol can mark neither a delta nor a failover, so any reply with a right rate has other samples than the stored ones. A wrong rate was the worse bug. A read without such a hint is not affected.
+
+**Test.** `TestRemoteReadForARateGivesOnlyStoredSamplesOfASharedCounter`. The rest is `TestBugRemoteReadForARateGivesTheStoredSamples`.
 
 **Cost.** None.

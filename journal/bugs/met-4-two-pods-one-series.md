@@ -27,6 +27,9 @@ with the same metric. Only labels that Prometheus does not give could tell those
 **Tried against the fix.** 30,000 random requests of senders with an id gave the same samples, exemplars and metadata as Prometheus's translation of the whole request.
 The one exception was a sender's own metric named `target_info` that clashed with its resource's, which the reply reports.
 
-**What is left.** Processes with equal resources are still one series, and answers warn where they notice. Two such gauges send the same points as one that is exported unevenly.
+**What is left.** Processes with equal resources are still one series, and answers warn where they notice.
 Telling their counters apart by their start times was built, and [undone](samples-3-telling-counters-apart-by-their-starts.md).
 Test: `TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount`.
+
+**Why no fix is possible.** Two processes with equal resources each export a gauge of 1 every 10 s, 3 s apart, and their `sum` must be 2.
+One process exports it every 10 s and also after a job that ends 3 s later, and its `sum` must be 1. The requests are the same.

@@ -10,8 +10,15 @@ Status: partly fixed
 
 **Fix.** If both mark the series, it ends at the marker of the server in use. An older test demanded the later marker. It now demands this one, as `TestASeriesOfAPairIsStaleUnlessTheOtherServerGoesOnWithIt`.
 
-**What is left.** A query in the seconds before the second server's marker has arrived still shows both. The series' points are then the same whether it has ended or only the first server has lost its target, and in the second case there must be no gap.
+**What is left.** A query in the seconds before the second server's marker has arrived still shows both.
+
+**Why no fix is possible.** Server a has just marked a series and begun another, and b has not scraped yet.
+
+1. The target has changed a label. `count` must be 1.
+2. Only a has lost the first series' target, and has found a new target with the second. b will go on with both. `count` must be 2, or the first has a gap, against P116.
+
+Until b's next scrape arrives, Pail holds the same points of both series.
 
 **Test.** `TestAHealthyPairNeverShowsASeriesBesideItsSuccessor`. The rest is `TestBugASeriesOfAHealthyPairEndsBeforeTheSecondServerHasScraped`.
 
-**Cost.** If both servers fail one scrape each, the hole is now a whole interval, where it was only the time in which both had failed. A tester counted 23 of 1,044 random steps, against 17. Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.
+**Cost.** [MET-16](met-16-a-longer-hole-when-both-servers-fail.md). Such series are read twice. [Five rules for several senders](../sender-rules.md) has the figures.

@@ -10,7 +10,14 @@ Status: partly fixed
 
 **Fix.** Points that come just in another sender's missed turns follow it, in the same series.
 
-**What is left.** A process that goes through two Collectors by turns still counts twice. Two processes that began together, count alike and export half an interval apart send the very same points, and must count twice.
+**What is left.** A process that goes through two Collectors by turns still counts twice.
+
+**Why no fix is possible.** These two histories send the same requests, byte for byte.
+
+1. One process exports a gauge of 1 every 10 s. Two Collectors take the exports by turns, and add `host.name` a or b. Its `sum` must be 1.
+2. Two processes with one `service.instance.id` have `host.name` a and b. Each exports a gauge of 1 every 20 s, 10 s after the other. P118 wants a `sum` of 2, and `TestSendersThatRunSideBySideAreKeptApart` holds Pail to that.
+
+A counter's start time does not tell them apart either: forked workers inherit it to the nanosecond.
 
 **Test.** `TestAProcessCountsOnceThoughSomeOfItsExportsLackAnAttribute`. The rest is `TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce`.
 

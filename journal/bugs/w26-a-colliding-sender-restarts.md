@@ -8,6 +8,11 @@ Status: open
 
 **Cause.** OTLP does not say that a process has ended.
 
-**Fix.** None is possible. A third process that starts beside the other two sends the same points until then, and needs the answer three.
+**Why no fix is possible.** Processes a and b report every 20 s, last at 40 s. Process c first reports at 45 s.
+
+1. c has replaced b. At 46 s the `sum` must be 2.
+2. c has joined them, and b will report at 60 s. At 46 s the `sum` must be 3.
+
+The requests are the same until 60 s. Even afterwards, nothing says whether b ended at 41 s or at 59 s.
 
 **Test.** `TestBugACollidingSenderThatRestartsCountsOnce` in cmd/pail.

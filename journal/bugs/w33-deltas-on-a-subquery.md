@@ -1,6 +1,6 @@
 # W33: the rate of deltas is wrong on a subquery
 
-Status: open
+Status: partly fixed
 
 **Found by** reading the manual, which admitted it.
 
@@ -8,6 +8,13 @@ Status: open
 
 **Cause.** A subquery gives plain values at its steps, so the function takes them for a counter's totals.
 
-**Fix.** None was tried. The steps repeat or skip deltas, so the selector below would have to give running totals. Apply the function to the selector.
+**Fix.** If the subquery is a selector or a `sum` of one, and all its series have deltas, the query is evaluated again with the function on the selector: `rate(sum(m)[5m:1m])` as `sum(rate(m[5m]))`.
 
-**Test.** `TestBugTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail.
+**What is left.** Any other subquery of deltas still has the wrong rate, and the warning.
+
+**Why no fix is possible.** For `max(m)` or `m > 5`, P47 and P117 conflict. P47 makes a subquery the values of its expression at its steps, and for deltas those are no counter's totals.
+They also repeat some points and skip others, so no function of them counts each point once. Other linear expressions, such as `m * 8`, could be rewritten like a sum. That was not built.
+
+**Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, and `TestASubqueryOfDeltasHasTheRateOfItsSelector`. The rest is `TestBugTheRateOfDeltasIsRightOnAnySubquery`.
+
+**Cost.** Such a query is evaluated once more, without aggregating at the shards.

@@ -34,6 +34,9 @@ var ErrIrregular = errors.New("the query needs evaluating in full")
 type Grid struct {
 	Start, Step int64
 	Steps       int
+	// The engine selects over a whole range, which may begin so long Before the first step and end so long After the last.
+	// No value depends on that, but warnings and the labels of colliding senders do.
+	Before, After int64
 }
 
 func (g Grid) at(step int) int64 { return g.Start + int64(step)*g.Step }

@@ -61,14 +61,14 @@ func (s *sameness) breaks() error {
 // fromKept is fromLines for an aggregation of one selector's series.
 func (a *aggregation) fromKept(ctx context.Context, memory *account) (groups table[span[Cell]], err error) {
 	key, ahead := a.key()
-	maxTime := a.steps.at(a.steps.Steps-1) + ahead
+	maxTime := a.steps.at(a.steps.Steps-1) + a.steps.After + ahead
 	kept, sameBefore, wanted := a.store.Keeper.Recall(key, a.input.sameness.name, a.input.selector.MinTime, maxTime)
 	if kept != nil && kept.grid == a.steps && sameBefore > maxTime && len(kept.notes) == 0 {
 		a.store.Keeper.Keep(key, kept)
 		return kept.groups, memory.add(int(kept.Bytes))
 	}
 	err = errNotSame
-	if kept != nil && kept.grid.Start <= a.steps.Start && sameBefore > a.steps.Start {
+	if kept != nil && kept.grid.Start <= a.steps.Start && kept.grid.Start-kept.grid.Before <= a.steps.Start-a.steps.Before && sameBefore > a.steps.Start {
 		changed := min(min(sameBefore, kept.grid.at(kept.grid.Steps)+ahead)-ahead, a.steps.at(a.steps.Steps))
 		if reused := a.steps.from(changed-overlap) - 1; reused > a.steps.Steps/4 {
 			groups, err = a.extend(ctx, kept, reused, memory)
@@ -110,7 +110,7 @@ func (a *aggregation) key() (key string, ahead int64) {
 // extend takes the first steps from what was kept, and computes the rest.
 func (a *aggregation) extend(ctx context.Context, kept *Kept, reused int, memory *account) (groups table[span[Cell]], err error) {
 	rest := *a
-	rest.steps = Grid{a.steps.at(reused), a.steps.Step, a.steps.Steps - reused}
+	rest.steps = Grid{Start: a.steps.at(reused), Step: a.steps.Step, Steps: a.steps.Steps - reused, After: a.steps.After}
 	a.counting = a.inCounter
 	if rest.compileInput(); rest.input.run == nil {
 		return nil, errNotSame // a subquery has no step there

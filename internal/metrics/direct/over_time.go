@@ -111,6 +111,8 @@ func (p *Plan) subquery(n *parser.SubqueryExpr, outer Grid) (term, func(context.
 		return term{}, nil
 	}
 	g.Steps = int(length/g.Step) + 1
+	g.Before = outer.Before + g.Start - after
+	g.After = outer.After + length%g.Step
 	t := p.distinct(p.compile(n.Expr, g))
 	if t.run == nil {
 		return term{}, nil

@@ -24,7 +24,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 		return term{}, nil
 	}
 	offset := n.OriginalOffset.Milliseconds()
-	s := series.Selector{MinTime: g.Start - offset - width + 1, MaxTime: g.at(g.Steps-1) - offset, Matchers: n.LabelMatchers, Counter: counter, Workers: len(p.workers), Columns: true}
+	s := series.Selector{MinTime: g.Start - g.Before - offset - width + 1, MaxTime: g.at(g.Steps-1) + g.After - offset, Matchers: n.LabelMatchers, Counter: counter, Workers: len(p.workers), Columns: true}
 	if sparse && g.Steps > 1 {
 		s.Stride = g.Step
 	} else if sparse {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -79,6 +80,10 @@ func (t *term) countedBy(call *parser.Call) {
 func (t *term) noteDeltas(found []*selected) {
 	if t.counterOf == nil || !slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) > 0 }) {
 		return
+	}
+	name := found[0].labels.Get(model.MetricNameLabel) // series that differ only in it would become equal
+	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) == 0 || s.labels.Get(model.MetricNameLabel) != name }) {
+		t.ofDeltas = append(t.ofDeltas, t.counterOf.PosRange)
 	}
 	if t.counterOf.Args[0] != t.window {
 		t.annotations.Add(fmt.Errorf("%w: %s of a subquery takes delta points for a counter's totals: apply it to the selector", annotations.PromQLWarning, t.counterOf.Func.Name))

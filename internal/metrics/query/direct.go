@@ -56,7 +56,9 @@ func plan(ctx context.Context, q Query, expr parser.Expr, lookback int64, from s
 	if q.Step > 0 && q.steps() == 1 && setsOrder(expr) {
 		return nil // it would be taken for an instant query
 	}
-	if d.Plan = direct.Compile(ctx, expr, direct.Grid{Start: q.Start, Step: max(q.Step, 1), Steps: q.steps()}, lookback, source); d.Plan == nil {
+	grid := direct.Grid{Start: q.Start, Step: max(q.Step, 1), Steps: q.steps()}
+	grid.After = (q.End - q.Start) % grid.Step
+	if d.Plan = direct.Compile(ctx, expr, grid, lookback, source); d.Plan == nil {
 		return nil
 	}
 	return d

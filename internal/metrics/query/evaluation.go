@@ -55,6 +55,7 @@ type evaluation struct {
 	// apart is added to each selector's matchers.
 	apart   []*labels.Matcher
 	senders toldApart
+	maySkip map[*parser.Call]bool // the forecast's
 
 	forecast *forecast
 	fetches  round.Group
@@ -108,6 +109,7 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	defer done()
 	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.aligns, e.from.charge)
 	e.forecast.paid = e.paid
+	e.forecast.maySkip = e.maySkip
 	defer func() { e.paid = e.forecast.paid }()
 	defer e.forecast.unwatch()
 	if err := e.forecast.pay(); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"pail/internal/metrics/direct"
@@ -54,6 +55,9 @@ type forecast struct {
 	watched []*parser.Call
 	// annotations are those of what Pail computes in the engine's place.
 	annotations annotations.Annotations
+	// maySkip is the calls that skipSubqueries could rewrite, and ofDeltas those for which it must.
+	maySkip  map[*parser.Call]bool
+	ofDeltas []posrange.PositionRange
 }
 
 // term mirrors an expression, since the engine rewrites those as it goes.

@@ -150,14 +150,21 @@ func (t *toldApart) again(matchesAll bool) (apart []*labels.Matcher) {
 }
 
 // helpful returns those of an evaluation's matchers whose label is in each selector that found its instance. Any other may only have parted partners.
-func (t *toldApart) helpful(apart []*labels.Matcher) []*labels.Matcher {
+// But a series that needs another sender's label to find its own partner, since senders collide in that, is not one of those.
+func (t *toldApart) helpful(apart []*labels.Matcher, ignored []string) []*labels.Matcher {
+	collides := t.collisions(ignored)
 	harmful := map[string]bool{}
 	for _, found := range t.selections {
 		has := map[senderLabel]bool{}
 		for _, s := range found {
 			for _, place := range series.OTLPPlaces {
 				l := senderLabelOf(s, place)
-				has[l], has[senderLabel{job: l.job, instance: l.instance}] = true, true
+				if l.value != "" {
+					has[l] = true
+				}
+			}
+			if l := senderLabelOf(s, series.Sender); !collides(s) {
+				has[senderLabel{job: l.job, instance: l.instance}] = true
 			}
 		}
 		for l := range t.labels {
@@ -167,6 +174,43 @@ func (t *toldApart) helpful(apart []*labels.Matcher) []*labels.Matcher {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(apart), func(m *labels.Matcher) bool { return harmful[m.Value] })
+}
+
+// collisions returns a function that reports whether a series has the labels of a sender that some selector
+// has told from another, in series that it matches without the ignored labels.
+func (t *toldApart) collisions(ignored []string) func(*selected) bool {
+	ofSenders := []string{series.HiddenLabels[series.Scope], series.HiddenLabels[series.Sender]}
+	hash := func(s *selected, without []string) uint64 {
+		h, _ := s.labels.HashWithoutLabels(nil, without...)
+		return h
+	}
+	collided := map[uint64]bool{}
+	for _, found := range t.selections {
+		met := map[uint64]*selected{}
+		for _, s := range found {
+			if other := met[hash(s, ofSenders)]; other != nil && hash(other, nil) != hash(s, nil) {
+				collided[hash(s, ignored)], collided[hash(other, ignored)] = true, true
+			}
+			met[hash(s, ofSenders)] = s
+		}
+	}
+	return func(s *selected) bool { return collided[hash(s, ignored)] }
+}
+
+// ignoredBy returns, in order, the labels that some part of an expression drops or does not match by.
+func ignoredBy(expr parser.Expr) []string {
+	names := []string{model.BucketLabel}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if n, ok := node.(*parser.AggregateExpr); ok && n.Without {
+			names = append(names, n.Grouping...)
+		}
+		if n, ok := node.(*parser.BinaryExpr); ok && n.VectorMatching != nil && !n.VectorMatching.On {
+			names = append(names, n.VectorMatching.MatchingLabels...)
+		}
+		return nil
+	})
+	slices.Sort(names)
+	return names
 }
 
 // matchesAllLabels reports whether an expression matches series by labels that it does not name.

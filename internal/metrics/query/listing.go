@@ -56,6 +56,7 @@ func (m Match) selectors(stream series.Stream, shown series.Shown) []series.Sele
 	}
 	for i := range all {
 		all[i].Shown, all[i].Counter = shown, direct.ReadsCounter(m.Function)
+		all[i].Unmoved = true
 	}
 	return all
 }

@@ -182,13 +182,14 @@ func (p Piece) aggregateNumber(ctx context.Context, q Query, number uint64) (*pa
 	if a.expr.Expr != a.selector {
 		e.kinds = map[kind]bool{}
 	}
+	e.maySkip = skipSubqueries(e.statement.Expr, nil)
 	result, err := e.run(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer e.prepared.Close()
 	part := newPartial(a)
-	if len(e.kinds) > 1 {
+	if len(e.kinds) > 1 || len(e.forecast.ofDeltas) > 0 {
 		return nil, errIrregular
 	}
 	for k := range e.kinds {

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/strutil"
 
 	"pail/internal/base/keys"
@@ -304,6 +305,8 @@ type manner struct {
 	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
 	paid  float64
 	apart []*labels.Matcher // see toldApart
+	// ofDeltas is the calls whose subqueries have only deltas. See skipSubqueries.
+	ofDeltas []posrange.PositionRange
 }
 
 func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, error) {
@@ -312,6 +315,8 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 		return Result{}, err
 	}
 	ordered, matchesAll := setsOrder(e.statement.Expr), matchesAllLabels(e.statement.Expr)
+	ignored := ignoredBy(e.statement.Expr)
+	e.maySkip = skipSubqueries(e.statement.Expr, m.ofDeltas)
 	e.apart = m.apart
 	e.aligns = m.aligns
 	e.paid = m.paid
@@ -320,11 +325,16 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	}
 	result, err := e.run(ctx)
 	m.paid = e.paid
+	if e.forecast != nil && len(e.forecast.ofDeltas) > 0 {
+		m.ofDeltas = append(m.ofDeltas, e.forecast.ofDeltas...)
+		m.shortcuts = false // pieces are sent the text as it was written
+		return evaluateAs(ctx, q, from, m)
+	}
 	apart := m.apart
 	if apart == nil {
 		apart = e.senders.again(matchesAll)
 	} else if matchesAll {
-		apart = e.senders.helpful(apart)
+		apart = e.senders.helpful(apart, ignored)
 	}
 	if len(apart) != len(m.apart) && !errors.Is(err, errIrregular) {
 		if m.shortcuts = false; len(e.delegated) == 0 { // an aggregation's results may not say whose they are

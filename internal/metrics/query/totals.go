@@ -3,9 +3,11 @@ package query
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
 
@@ -34,6 +36,9 @@ func asTotals(ctx context.Context, s promql.Series, encodedLengths []byte, minTi
 	previous, total := minTime-1, 0.0
 	for _, p := range s.Floats {
 		if start, isDelta := startOf(p.T); isDelta {
+			if p.F < 0 {
+				return s, executionError(fmt.Sprintf("the metric %.200q has negative deltas, which the reader would take for resets: ask Pail's own query API for its rate", s.Metric.Get(model.MetricNameLabel)))
+			}
 			if previous+1 < start && start < p.T {
 				totals.Floats = append(totals.Floats, promql.FPoint{T: start, F: total})
 			}

@@ -36,6 +36,8 @@ type Selector struct {
 	// Counter says that a function will take any fall of a series for a reset.
 	Shown   Shown
 	Counter bool
+	// Unmoved, beside Counter, says that every sample must keep its time.
+	Unmoved bool
 }
 
 // Filter is a Selector made ready for a scan.

@@ -124,7 +124,7 @@ func (r *reading) choose() error {
 			return err
 		}
 	}
-	if len(r.out.Lengths) == 0 && r.Counter {
+	if len(r.out.Lengths) == 0 && r.Counter && !r.Unmoved {
 		r.evenOut()
 	}
 	for _, s := range r.chosen {

@@ -1,5 +1,7 @@
 package sources
 
+import "slices"
+
 // thin drops a sample beside a failover, if that leaves no gap and there have been too many so far.
 // Servers that scrape half an interval apart would otherwise add half a sample at each failover, and again on the way back.
 func (r *reading) thin() {
@@ -28,15 +30,19 @@ func (r *reading) thin() {
 			}
 			return interval - (b.t - a.t)
 		}
-		excess, longest := surplus+lack(before, s)+lack(s, after), 3*interval/2
-		if before.replica != s.replica && 10*excess > 12*interval { // a gap that jitter has made too long does less harm than a second sample too many
-			longest += interval / 100
-		}
-		if i+1 < len(all) && after.t-before.t <= longest && 10*excess > 7*interval {
+		spans := func(a, b sample) bool { return b.t-a.t <= 3*interval/2 }
+		if i+1 < len(all) && spans(before, after) && 10*(surplus+lack(before, s)+lack(s, after)) > 7*interval {
 			continue
 		}
 		surplus += lack(before, s)
 		kept = append(kept, s)
+		// Jitter may leave no sample to spare at this failover. One of an earlier failover then goes.
+		for j := len(kept) - 2; j > max(len(kept)-2*evenReach, 0) && 10*surplus > 12*interval; j-- {
+			if a, b, c := kept[j-1], kept[j], kept[j+1]; (a.replica != b.replica || b.replica != c.replica) && spans(a, c) {
+				kept = slices.Delete(kept, j, j+1)
+				surplus -= interval
+			}
+		}
 	}
 	r.chosen = kept
 }
