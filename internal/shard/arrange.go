@@ -24,6 +24,8 @@ func (s *Server) arrange() {
 		r.lagging.ring()
 		r.untidy.ring()
 	}
+	// All are listed before any runs, so that the first fetches serve them all.
+	var runs []func()
 	for kind := range signal.Kinds {
 		for _, shard := range cp.Shards[kind] {
 			if !s.Owns(kind, shard) || s.has(kind, shard.Keys) {
@@ -35,8 +37,12 @@ func (s *Server) arrange() {
 			}
 			r := s.newReplica(cp, kind, shard.Keys)
 			r.waiting.Store(s.shouldWait(r, parent))
-			s.start(r, parent)
+			s.list(r)
+			runs = append(runs, func() { s.run(r, parent) })
 		}
+	}
+	for _, run := range runs {
+		run()
 	}
 }
 
@@ -114,7 +120,13 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 // start lists a new replica, and starts all its goroutines. It first takes
 // what it can from parent, which may be nil. s.arranging must be held.
 func (s *Server) start(r, parent *replica) {
-	s.replicas.Store(new(append(slices.Clone(s.all()), r)))
+	s.list(r)
+	s.run(r, parent)
+}
+
+func (s *Server) list(r *replica) { s.replicas.Store(new(append(slices.Clone(s.all()), r))) }
+
+func (s *Server) run(r, parent *replica) {
 	if s.life.Err() != nil {
 		return
 	}
