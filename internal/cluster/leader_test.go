@@ -174,13 +174,17 @@ func TestManyThatStartTogetherHaveOneLeaderThatCallsNobody(t *testing.T) {
 func TestTheRestGoOnWhenManyDieWithTheLeader(t *testing.T) {
 	for name, c := range map[string]struct {
 		dead, replaced int
-		silent         bool
-		limit          time.Duration
+		// The first standbys surely die, and the last surely live. Chance decides for those between.
+		firstDie, lastLive int
+		silent             bool
+		limit              time.Duration
 	}{
-		"a third":           {dead: 100, limit: 2 * time.Second},
-		"a third, silently": {dead: 100, silent: true, limit: 4 * health.DeadAfter},
-		"two thirds":        {dead: 200, limit: 8 * time.Second},
-		"all":               {dead: 300, replaced: 300, limit: 3 * time.Second},
+		"a third":                            {dead: 100, firstDie: 2, lastLive: 1, limit: 2 * time.Second},
+		"a third, with all standbys but one": {dead: 100, firstDie: 7, lastLive: 1, limit: 2 * time.Second},
+		"a third, with all standbys":         {dead: 100, firstDie: 8, limit: 8 * time.Second},
+		"a third, silently":                  {dead: 100, firstDie: 2, silent: true, limit: 4 * health.DeadAfter},
+		"two thirds":                         {dead: 200, firstDie: 2, limit: 8 * time.Second},
+		"all":                                {dead: 300, replaced: 300, limit: 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -190,11 +194,16 @@ func TestTheRestGoOnWhenManyDieWithTheLeader(t *testing.T) {
 				nodes := crowd.start(300)
 				old, _ := crowd.agree(nodes)
 				time.Sleep(5 * time.Second)
-				// The first standbys die too.
-				doomed := append(succession(old.Catalog.Roster())[:3:3], old.Self.Writer)
-				slices.SortStableFunc(nodes, func(a, b *member) int {
-					return slices.Index(doomed, b.Self.Writer) - slices.Index(doomed, a.Self.Writer)
-				})
+				standbys := old.Catalog.Roster().Standbys
+				require.Len(t, standbys, 8)
+				turn := map[commit.NodeID]int{old.id: -1}
+				for _, w := range standbys[:c.firstDie] {
+					turn[w.Node] = -1
+				}
+				for _, w := range standbys[len(standbys)-c.lastLive:] {
+					turn[w.Node] = 1
+				}
+				slices.SortStableFunc(nodes, func(a, b *member) int { return turn[a.id] - turn[b.id] })
 				for _, m := range nodes[:c.dead] {
 					m.kill()
 				}

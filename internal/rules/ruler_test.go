@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -293,21 +294,29 @@ func TestALargeStateIsRestoredAndAnOversizeOneFails(t *testing.T) {
 }
 
 func TestOnlyTheGroupsOfANodeThatLeavesMove(t *testing.T) {
-	members := []catalog.Member{{Ingest: true}}
-	for range 6 {
-		members = append(members, catalog.Member{Writer: commit.Writer{Node: commit.NodeID(rand.Uint64())}, Query: true})
-	}
-	shares := map[commit.NodeID]int{}
-	for i := range 6000 {
-		id := groupID{byte(i), byte(i >> 8)}
-		node := evaluator(members, id)
-		if shares[node]++; node != members[6].Node {
-			require.Equal(t, node, evaluator(members[:6], id))
+	const clusters = 100
+	random := rand.New(rand.NewPCG(1, 1))
+	var squares float64
+	for range clusters {
+		members := []catalog.Member{{Ingest: true}}
+		for range 6 {
+			members = append(members, catalog.Member{Writer: commit.Writer{Node: commit.NodeID(random.Uint64())}, Query: true})
+		}
+		shares := map[commit.NodeID]float64{}
+		for i := range 6000 {
+			id := groupID{byte(i), byte(i >> 8)}
+			node := evaluator(members, id)
+			if shares[node]++; node != members[6].Node {
+				require.Equal(t, node, evaluator(members[:6], id))
+			}
+		}
+		for _, m := range members[1:] {
+			off := shares[m.Node] - 1000
+			squares += off * off
 		}
 	}
-	for _, m := range members[1:] {
-		assert.InDelta(t, 1000, shares[m.Node], 250)
-	}
+	// Groups go by the bundle, so a fair draw of these 960 is off by 78 groups. One in 130 has a share that is off by 250.
+	assert.Less(t, math.Sqrt(squares/(6*clusters)), 90.0)
 }
 
 func TestAnAlertThatCameAndWentWhileItsQueryWasRefusedIsSent(t *testing.T) {

@@ -513,7 +513,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-16](tes-16-two-seeds-do-not-come-to-rest.md): two seeds of the simulation did not come to rest within two minutes of their last fault
 - [TES-17](tes-17-a-stray-block-keeps-its-neighbours-apart.md): a stray block of late rows keeps its large neighbours from merging
 - [TES-18](tes-18-a-groups-delay-went-by-the-scheduler.md): the delay of a group of requests went by the scheduler
+- [TES-19](tes-19-a-draw-killed-every-standby.md): a test of the leader's death let chance choose between two cases
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
+- [TES-20](tes-20-a-fair-draw-failed-the-test-of-shares.md): a fair draw failed the test of each node's share of the rule groups
+- [TES-21](tes-21-a-replica-fetched-before-its-sibling-was-listed.md): a replica fetched commits before its sibling was listed
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
