@@ -9,6 +9,7 @@ It showed in 2 of 2 runs on a72051f5, and on 872a33df. The control, with an inst
 
 **Cause.** `yieldsToTwin` in internal/history/sender.go lets the source's series go on after a gap of five minutes. Its counter then leaps by all that the twin has counted in between.
 
-**Fix.** None was tried.
+**Attempt.** a7878d3a wrote such samples into the twin's own series, and this case passes on it. But the source does not say which pod a sample came from, so that [spoiled another pod's series](import-4-an-import-spoils-another-pods-series.md) in any rolling update.
+Leaving the gap empty gives the right `increase`, and loses its samples. Joining the two series when they are read has not been tried.
 
 **Test.** `TestBugASeriesThatResumesCountsItsTwinsGrowth` in lab/bugs is marked.
