@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -119,12 +120,23 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	return emit(&c.nodeFlags, value, render.Value)
 }
 
+// limit is how many results to print. A node would take 0 for its default.
+type limit int
+
+// Validate is called by the parser of flags.
+func (n limit) Validate() error {
+	if n < 1 {
+		return errors.New("give 1 or more")
+	}
+	return nil
+}
+
 type logsCommand struct {
 	nodeFlags
 	moment
 	Query string         `arg:"" help:"LogQL, such as '{service_name=\"api\"} |= \"error\"'."`
 	Since model.Duration `default:"1h" help:"How far back to look (${default})."`
-	Limit int            `default:"100" help:"Print only the last so many lines (${default})."`
+	Limit limit          `default:"100" help:"Print only the last so many lines (${default})."`
 	// Follow shows new lines as they are committed. It is off so that the command ends. Turn it on to watch a service. The gain
 	// was not measured, and no journal entry covers the flag: see docs/client.md.
 	Follow bool `short:"f" help:"Go on printing lines as they come."`
@@ -141,12 +153,12 @@ func (c *logsCommand) Run(ctx context.Context) error {
 	}
 	start := c.end().Add(-time.Duration(c.Since))
 	if c.Follow {
-		if err := pail.Follow(ctx, c.Query, start, c.Limit, show); ctx.Err() == nil {
+		if err := pail.Follow(ctx, c.Query, start, int(c.Limit), show); ctx.Err() == nil {
 			return err
 		}
 		return nil
 	}
-	lines, err := pail.Logs(ctx, c.Query, start, c.end(), c.Limit)
+	lines, err := pail.Logs(ctx, c.Query, start, c.end(), int(c.Limit))
 	for i := 0; i < len(lines) && err == nil; i++ {
 		err = show(lines[i])
 	}
@@ -175,7 +187,7 @@ type tracesCommand struct {
 	moment
 	Query string         `arg:"" help:"TraceQL, such as '{ status = error && duration > 1s }'."`
 	Since model.Duration `default:"1h" help:"How far back to look (${default})."`
-	Limit int            `default:"20" help:"List only the newest so many traces (${default})."`
+	Limit limit          `default:"20" help:"List only the newest so many traces (${default})."`
 }
 
 func (c *tracesCommand) Run(ctx context.Context) error {
@@ -184,7 +196,7 @@ func (c *tracesCommand) Run(ctx context.Context) error {
 		return err
 	}
 	end := c.end()
-	found, err := pail.SearchTraces(ctx, c.Query, end.Add(-time.Duration(c.Since)), end, c.Limit)
+	found, err := pail.SearchTraces(ctx, c.Query, end.Add(-time.Duration(c.Since)), end, int(c.Limit))
 	if err != nil {
 		return err
 	}

@@ -37,6 +37,7 @@ func TestReadCommands(t *testing.T) {
 
 	assert.Equal(t, stamp+"  shop  paid\n"+stamp+"  shop  paid", read("logs", `{service_name="shop"}`))
 	assert.Regexp(t, `^\{"time":"[^"]+","labels":\{.*"trace_id":"`+traceID+`"\},"line":"paid"\}$`, read("logs", `{service_name="shop"}`, "--limit", "1", "--json"))
+	assert.Contains(t, s.refused("logs", "{}", "--limit", "0", "--url", node), "--limit: give 1 or more")
 	assert.Contains(t, s.refused("logs", "{", "--follow", "--url", node), "(400 Bad Request)")
 
 	assert.Regexp(t, `^2 spans in 3s, .*\n.*\npaid +shop +\+0s +3s +█{30}\n  child +shop +\+1s +2s +·{10}█{20}$`, read("trace", traceID))

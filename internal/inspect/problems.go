@@ -12,9 +12,10 @@ type Problem string
 
 // The problems.
 const (
-	WritesRefused  Problem = "writes_refused" // for a reason that may pass, so senders should retry
-	RowsRejected   Problem = "rows_rejected"  // for good, from a write that was otherwise stored
-	Damaged        Problem = "damaged"        // an object is missing or corrupt
+	WritesRefused  Problem = "writes_refused"  // for a reason that may pass, so senders should retry
+	WritesRejected Problem = "writes_rejected" // for good, as invalid or not allowed
+	RowsRejected   Problem = "rows_rejected"   // for good, from a write that was otherwise stored
+	Damaged        Problem = "damaged"         // an object is missing or corrupt
 	CatalogDamaged Problem = "catalog_damaged"
 	BucketFailing  Problem = "bucket_failing"
 )

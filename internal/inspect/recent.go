@@ -22,6 +22,8 @@ const (
 	maxSenders = 10_000
 	// toldSenders is how many of the largest a node reports.
 	toldSenders = 50
+	// toldFailures is how many tenants a node names for each problem.
+	toldFailures = 5
 	// damageLasts is how long a node reports an object that a request found damaged. Nothing tells it of the repair.
 	damageLasts = 15 * time.Minute
 )
@@ -40,8 +42,15 @@ type period struct {
 }
 
 type failure struct {
-	at   time.Time
-	text string
+	at           time.Time
+	tenant, text string
+}
+
+func (f failure) String() string {
+	if f.tenant == "" {
+		return f.text
+	}
+	return f.tenant + ": " + f.text
 }
 
 // Recent remembers who has written to a node lately, and why it last refused. Counters cannot say
@@ -51,21 +60,25 @@ type Recent struct {
 
 	mu                sync.Mutex
 	previous, current period
-	failures          map[Problem]failure
+	failures          map[Problem][]failure // the newest first
 }
 
 // Wrote notes the outcome of a client's write.
-func (r *Recent) Wrote(w signal.Write, err error) {
+func (r *Recent) Wrote(tenant string, w signal.Write, err error) {
 	if err != nil {
-		if refusal.Of(err).Retryable() && !errors.Is(err, context.Canceled) { // as it is if the client hangs up
+		switch class := refusal.Of(err); {
+		case errors.Is(err, context.Canceled): // as it is if the client hangs up
+		case class.Retryable():
 			r.refused.Add(1)
-			r.note(WritesRefused, err.Error())
+			r.note(WritesRefused, tenant, err.Error())
+		case class != refusal.Damaged:
+			r.note(WritesRejected, tenant, err.Error())
 		}
 		r.Met(err)
 		return
 	}
 	if w.Rejected > 0 {
-		r.note(RowsRejected, w.Reason)
+		r.note(RowsRejected, tenant, w.Reason)
 	}
 	if len(w.Chunks) == 0 {
 		return
@@ -88,17 +101,19 @@ func (r *Recent) Wrote(w signal.Write, err error) {
 // Met notes a request's error, if that is of damage.
 func (r *Recent) Met(err error) {
 	if err != nil && refusal.Of(err) == refusal.Damaged {
-		r.note(Damaged, err.Error())
+		r.note(Damaged, "", err.Error())
 	}
 }
 
-func (r *Recent) note(p Problem, text string) {
+// note keeps the last failure of each of the tenants that failed last.
+func (r *Recent) note(p Problem, tenant, text string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.failures == nil {
-		r.failures = map[Problem]failure{}
+		r.failures = map[Problem][]failure{}
 	}
-	r.failures[p] = failure{time.Now(), text}
+	others := slices.DeleteFunc(r.failures[p], func(f failure) bool { return f.tenant == tenant })
+	r.failures[p] = slices.Insert(others[:min(len(others), toldFailures)], 0, failure{time.Now(), tenant, text})
 }
 
 // advance keeps the two periods within the last rateWindow.
@@ -120,9 +135,13 @@ func (r *Recent) AddTo(v *calls.Vitals) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range slices.Sorted(maps.Keys(r.failures)) {
-		f := r.failures[p]
-		if age := time.Since(f.at); age < rateWindow || p == Damaged && age < damageLasts {
-			Complain(v, p, f.text, age)
+		for i, f := range r.failures[p] {
+			if i == toldFailures {
+				f = failure{at: f.at, text: "more tenants, which pail usage lists"}
+			}
+			if age := time.Since(f.at); age < rateWindow || p == Damaged && age < damageLasts {
+				Complain(v, p, f.String(), age)
+			}
 		}
 	}
 	r.advance()

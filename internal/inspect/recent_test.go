@@ -31,9 +31,9 @@ func TestRecentRanksSendersAndForgetsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var r inspect.Recent
 		for range 200 {
-			r.Wrote(linesOf("small", 1), nil)
-			r.Wrote(linesOf("large", 100), nil)
-			r.Wrote(linesOf("refused", 1000), refusal.OverRate.Errorf("too fast"))
+			r.Wrote("", linesOf("small", 1), nil)
+			r.Wrote("", linesOf("large", 100), nil)
+			r.Wrote("", linesOf("refused", 1000), refusal.OverRate.Errorf("too fast"))
 			time.Sleep(time.Second)
 		}
 		var got []string
@@ -46,7 +46,7 @@ func TestRecentRanksSendersAndForgetsThem(t *testing.T) {
 		assert.Empty(t, told(&r).Senders)
 
 		for i := range 10_100 {
-			r.Wrote(linesOf(fmt.Sprint("tenant", i), 1), nil)
+			r.Wrote("", linesOf(fmt.Sprint("tenant", i), 1), nil)
 		}
 		senders := told(&r).Senders
 		require.Len(t, senders, 50)
@@ -69,18 +69,32 @@ func TestRecentRemembersDamageLongerThanARefusal(t *testing.T) {
 		}
 		r.Met(nil)
 		r.Met(refusal.OverLimit.Errorf("too many series"))
-		r.Wrote(signal.Write{}, refusal.Invalid.Errorf("not JSON"))
-		r.Wrote(signal.Write{}, context.Canceled)
+		r.Wrote("", signal.Write{}, context.Canceled)
 		assert.Empty(t, complaints(), "those are the clients' own mistakes")
 
 		r.Met(refusal.Damaged.Errorf("a block is missing"))
-		r.Wrote(signal.Write{}, refusal.Busy.Errorf("no room"))
-		r.Wrote(signal.Write{Rejected: 1, Reason: "label \xff"}, nil)
+		r.Wrote("", signal.Write{}, refusal.Busy.Errorf("no room"))
+		r.Wrote("", signal.Write{Rejected: 1, Reason: "label \xff"}, nil)
 		assert.Equal(t, []string{"damaged: a block is missing", "rows_rejected: label ?", "writes_refused: no room"}, complaints())
 		assert.EqualValues(t, 1, told(&r).RefusedWrites)
 		time.Sleep(time.Minute)
 		assert.Equal(t, []string{"damaged: a block is missing"}, complaints())
 		time.Sleep(14 * time.Minute)
 		assert.Empty(t, complaints())
+	})
+}
+
+func TestRecentNamesEachTenantWhoseWritesFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r inspect.Recent
+		for _, tenant := range "abcdefgg" {
+			r.Wrote(string(tenant), signal.Write{}, refusal.Busy.Errorf("no room"))
+		}
+		r.Wrote("a", signal.Write{}, refusal.Invalid.Errorf("not JSON"))
+		var texts []string
+		for _, c := range told(&r).Complaints {
+			texts = append(texts, c.Text)
+		}
+		assert.Equal(t, []string{"g: no room", "f: no room", "e: no room", "d: no room", "c: no room", "more tenants, which pail usage lists", "a: not JSON"}, texts)
 	})
 }

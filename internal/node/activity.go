@@ -11,7 +11,7 @@ import (
 
 // wrote is told how each write has ended.
 func (n *Node) wrote(tenant string, w signal.Write, err error) {
-	n.recent.Wrote(w, err)
+	n.recent.Wrote(tenant, w, err)
 	if tenant != "" {
 		n.book.Wrote(tenant, w, err)
 	}

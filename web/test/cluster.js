@@ -2,7 +2,18 @@
 import assert from 'node:assert/strict';
 import { rmSync, writeFileSync } from 'node:fs';
 import { join, relative } from 'node:path';
-import { card, eventually, gauge, newStore, pageTest, rows, send, texts, writeLogs } from './harness.js';
+import {
+  card,
+  eventually,
+  gauge,
+  newRemoteStore,
+  newStore,
+  pageTest,
+  rows,
+  send,
+  texts,
+  writeLogs,
+} from './harness.js';
 
 const problem = (page, title) => page.getByRole('status').filter({ hasText: title });
 const lines = (length) => Array.from({ length }, (_, i) => ({ line: `line ${Math.sin(i)}` }));
@@ -72,4 +83,40 @@ pageTest('the cluster shows a block that is missing, and a corrupt catalog', asy
     writeFileSync(join(store.path, 'catalog/current'), 'rubbish');
     await problem(page, 'The catalog is damaged').waitFor({ timeout: 1000 });
   });
+});
+
+pageTest('the cluster does not say that no write was refused while all are', async (page, open) => {
+  const to = await newStore().startNode();
+  for (const tenant of ['north', 'south'])
+    await assert.rejects(send('/v1/logs', 'rubbish', { to, headers: { 'X-Scope-OrgID': tenant } }));
+  await open('cluster', {}, to);
+  assert.doesNotMatch(await page.getByRole('status').first().innerText(), /No problems seen/);
+  for (const tenant of ['north', 'south']) await problem(page, 'Some writes are invalid').getByText(tenant).waitFor();
+});
+
+pageTest('the cluster says how many senders it leaves out', async (page, open) => {
+  const to = await newStore().startNode();
+  await Promise.all(
+    Array.from({ length: 10 }, (_, i) => writeLogs('bell', lines(1), { 'X-Scope-OrgID': `t${i}` }, to)),
+  );
+  await open('cluster', {}, to);
+  const tenants = card(page, 'Tenants that send the most');
+  await tenants.getByRole('button', { name: 'Show 2 more' }).click();
+  await tenants.locator('tbody tr').nth(9).waitFor();
+});
+
+pageTest('the cluster says that the bucket is failing while it is', async (page, open) => {
+  const { link, startNode } = await newRemoteStore();
+  const [bucket, node] = [link.to, await startNode()];
+  await open('cluster', {}, node);
+  await well(page).waitFor();
+
+  link.to = undefined;
+  await problem(page, 'The bucket is failing').getByText(node.addr).waitFor({ timeout: 60_000 });
+  await page.reload();
+  await problem(page, 'The bucket is failing').waitFor();
+  assert.equal(await well(page).count(), 0);
+
+  link.to = bucket;
+  await well(page).waitFor({ timeout: 90_000 });
 });

@@ -3,9 +3,11 @@ import assert from 'node:assert/strict';
 import { execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync, mkdtempSync, rmSync } from 'node:fs';
+import { createServer, request } from 'node:http';
 import { tmpdir } from 'node:os';
 import { delimiter, join } from 'node:path';
 import { createInterface } from 'node:readline';
+import { pipeline } from 'node:stream';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
@@ -57,10 +59,57 @@ export function newStore() {
 
 export const { pail, startNode } = newStore();
 
+/** Makes an empty bucket on the stand-in for S3, which its nodes reach through a link. */
+export async function newRemoteStore() {
+  const child = spawn(`${binary}-lab`, ['s3', '--listen', '127.0.0.1:0'], { stdio: ['ignore', 'pipe', 'pipe'] });
+  children.push(child);
+  let log = '';
+  for (const output of [child.stdout, child.stderr]) output.on('data', (text) => (log += text));
+  const addr = await eventually(() => /127\.0\.0\.1:[1-9]\d*/.exec(log)[0]);
+  const link = await newProxy({ addr });
+  return { link, startNode: (...args) => serve(`s3://pail/store?endpoint=${link.url}`, args) };
+}
+
+/** An HTTP proxy that passes websockets and `Host`, under a prefix. Set `to` to change its target. Without one it answers 503. */
+export async function newProxy(to, prefix = '') {
+  const pass = ({ url, method, headers }) =>
+    request(`http://${proxy.to.addr}`, { path: url.slice(prefix.length), method, headers, agent: false });
+  const server = createServer((asked, reply) => {
+    if (!proxy.to || !asked.url.startsWith(prefix)) return reply.writeHead(503).end();
+    const onward = asked.pipe(pass(asked));
+    onward.on('response', (answer) => pipeline(answer, reply.writeHead(answer.statusCode, answer.headers), () => {}));
+    onward.on('error', () => reply.destroy());
+  });
+  server.on('upgrade', (asked, near) => {
+    near.on('error', () => {});
+    if (!proxy.to || !asked.url.startsWith(prefix)) return near.destroy();
+    const onward = pass(asked).end();
+    for (const failure of ['error', 'response']) onward.on(failure, () => near.destroy());
+    onward.on('upgrade', ({ headers }, far, head) => {
+      const lines = Object.entries(headers).map(([name, value]) => `${name}: ${value}\r\n`);
+      near.write(`HTTP/1.1 101 Switching Protocols\r\n${lines.join('')}\r\n`);
+      near.write(head);
+      pipeline(near, far, near, () => {});
+    });
+  });
+  server.on('connection', (socket) => socket.unref());
+  await once(server.listen(0, '127.0.0.1').unref(), 'listening');
+  const proxy = { to, url: `http://127.0.0.1:${server.address().port}${prefix}` };
+  return proxy;
+}
+
+const labCredentials = {
+  AWS_ACCESS_KEY_ID: 'lab',
+  AWS_SECRET_ACCESS_KEY: 'lab',
+  AWS_REGION: 'us-east-1',
+  AWS_EC2_METADATA_DISABLED: 'true',
+};
+
 /** Starts a node, and waits until it is ready. */
 async function serve(bucket, args) {
   const child = spawn(binary, ['serve', '--bucket', bucket, '--listen', '127.0.0.1:0', ...args], {
     stdio: ['ignore', 'ignore', 'pipe'],
+    env: { ...process.env, ...labCredentials },
   });
   children.push(child);
   let log = '';
@@ -153,7 +202,7 @@ export function writeSpans(service, traceId, all, headers) {
     parentSpanId: parent && spanID(parent),
     attributes: attributes(tags),
     startTimeUnixNano: nanoseconds(at),
-    endTimeUnixNano: nanoseconds(at + ms),
+    endTimeUnixNano: `${BigInt(nanoseconds(at)) + BigInt(Math.round(ms * 1e6))}`,
     status: { code: failed ? 2 : 0 },
   }));
   return send('/v1/traces', { resourceSpans: [{ resource: resource(service), scopeSpans: [{ spans }] }] }, { headers });

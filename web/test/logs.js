@@ -250,3 +250,27 @@ pageTest(
     await texts(lines(page), ['{"n":1}', '{"n":2}', '{"env":"prod"}']);
   },
 );
+
+pageTest('a line is shown with its white space, so that it can be found again', async (page, open) => {
+  const token = await writeLogs('spaced', [{ line: 'a   b', fields: { user: 'c   d' } }]);
+  await open('logs', { token, q: '{service_name="spaced"}' });
+  await lines(page).click();
+  assert.equal(await page.locator('.entry .text').innerText(), 'a   b');
+  assert((await page.locator('.entry dd').allInnerTexts()).includes('c   d'));
+});
+
+pageTest('a new query ends the search for an id', async (page, open) => {
+  const token = await writeLogs('sieve', [{ line: 'about r-9001' }, { line: 'other' }]);
+  await open('logs', { token, q: '{}', find: 'r-9001' });
+  await texts(lines(page), ['about r-9001']);
+  await page.getByLabel('LogQL query').fill('{service_name="sieve"} |= "other"');
+  await page.getByRole('button', { name: 'Run' }).click();
+  await texts(lines(page), ['other']);
+  assert.equal(parameter(page, 'find'), null);
+});
+
+pageTest('an id of 64 bits that is padded to 128 is found in the text', async (page, open) => {
+  const token = await writeLogs('padded', [{ line: 'served 7a3f9c2e5b1d4086' }]);
+  await open('logs', { token, q: '{}', find: '7a3f9c2e5b1d4086'.padStart(32, '0') });
+  await texts(lines(page), ['served 7a3f9c2e5b1d4086']);
+});

@@ -111,3 +111,43 @@ pageTest("a link keeps the legend's choice", async (page, open) => {
   await page.reload();
   await texts(page.locator('.legend .off'), ['job=right ']);
 });
+
+pageTest('the legend, the ticks and the tooltip tell large values apart', async (page, open) => {
+  const token = await Promise.all([1, 2].map((n) => writeGauge('disk', 'large', [1e9 + 1000 * n], { n: `${n}` })));
+  await page.addInitScript(() => {
+    window.painted = [];
+    CanvasRenderingContext2D.prototype.fillText = (text) => window.painted.push(text);
+  });
+  await open('metrics', { token, q: 'large' });
+  await texts(page.locator('tbody td:nth-child(4)'), ['1,000,002,000', '1,000,001,000']);
+  await eventually(async () => assert((await page.evaluate('painted')).includes('1.000002G')));
+  await open('metrics', { q: 'vector(1000001000)' });
+  await page.getByText('1 series').waitFor();
+  await page.locator('.u-over').hover();
+  await page.locator('.tooltip', { hasText: '1,000,001,000' }).waitFor();
+});
+
+pageTest('a new query shows all its series', async (page, open) => {
+  const token = [await writeGauge('left', 'fan_watts', [1]), await writeGauge('right', 'fan_watts', [2])];
+  await open('metrics', { token, q: 'sum by (job) (fan_watts)' });
+  await page.getByRole('button', { name: 'job=left' }).click();
+  await page.getByLabel('PromQL query').fill('sum by (job) (fan_watts) * 10');
+  await page.getByRole('button', { name: 'Run' }).click();
+  await texts(page.locator('tbody td:nth-child(4)'), ['20', '10']);
+  await texts(page.locator('.legend .off'), []);
+});
+
+pageTest('only a count that has a sum is first drawn as a rate', async (page, open) => {
+  const names = ['belt_queue_count', 'belt_wait_count', 'belt_wait_sum'];
+  const token = await Promise.all(names.map((name) => writeGauge('belt', name, [42])));
+  for (const view of ['metrics', 'find']) {
+    for (const [name, q] of [
+      ['belt_queue_count', 'belt_queue_count'],
+      ['belt_wait_count', 'sum by (job) (rate(belt_wait_count[5m]))'],
+    ]) {
+      await open(view, { token, find: 'belt count' });
+      await page.getByRole('link', { name }).click();
+      assert.equal(parameter(page, 'q'), q);
+    }
+  }
+});

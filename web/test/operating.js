@@ -92,6 +92,42 @@ pageTest('an alert shows its description and runbook, and its graph ends now', a
   await page.getByRole('link', { name: 'Graph NoIce, which is firing' }).waitFor();
 });
 
+pageTest('an alert links to the lines behind it, whatever its labels call their service', async (page, open) => {
+  const headers = { 'X-Scope-OrgID': 'linked' };
+  const rules = [
+    { alert: 'Declined', expr: 'sum(count_over_time({service_name="payment"} |= "declined [1]" [5m])) > 0' },
+    { alert: 'Named', expr: 'vector(1)', labels: { job: 'payment', service: 'payment-http' } },
+  ];
+  const at = Date.now() - 30_000;
+  const token = await writeLogs(
+    'payment',
+    [
+      { line: 'paid', at: at - 1 },
+      { line: 'declined [1]', at },
+    ],
+    headers,
+  );
+  await send(
+    '/api/v1/rules/files/pay',
+    { groups: [{ name: 'pay', interval: '1s', rules }] },
+    { method: 'PUT', headers },
+  );
+  await eventually(async () =>
+    assert.equal((await (await fetch(`${node.url}/api/v1/alerts`, { headers })).json()).data.alerts.length, 2),
+  );
+  for (const [alert, want] of [
+    ['Declined', ['declined [1]']],
+    ['Named', ['declined [1]', 'paid']],
+  ]) {
+    await open('alerts', { token, tenant: 'linked' });
+    await page
+      .locator('tr', { has: page.getByRole('link', { name: alert }) })
+      .getByRole('link', { name: 'Logs' })
+      .click();
+    await texts(page.locator('.entry .text'), want);
+  }
+});
+
 pageTest('the cluster shows every node, its acknowledgements, and one that stops answering', async (page, open) => {
   const other = await startNode('--roles', 'ingest', '--zone', 'east');
   await open('cluster');

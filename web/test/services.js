@@ -316,3 +316,24 @@ pageTest('of 30,000 services, only those shown are measured until the user asks 
     .waitFor();
   assert.equal(await list(page).locator('tbody tr').count(), 100);
 });
+
+pageTest('a service with a slash in its name is one service', async (page, open) => {
+  const headers = { 'X-Scope-OrgID': 'slashed' };
+  const steady = Array.from({ length: 40 }, (_, i) => 100 * i);
+  const metric = 'http_server_request_duration_seconds';
+  const resourceMetrics = ['@shop/cart', 'staging/@shop/cart'].flatMap((job) => [
+    gauge(job, `${metric}_count`, steady, { code: '500' }),
+    ...['1', '+Inf'].map((le) => gauge(job, `${metric}_bucket`, steady, { le })),
+  ]);
+  const token = [
+    await send('/v1/metrics', { resourceMetrics }, { headers }),
+    await writeLogs('@shop/cart', [{ line: 'added' }], headers),
+  ];
+  await open('services', { token, tenant: 'slashed' });
+  await page.locator('tbody tr', { hasText: /@shop\/cart.*100%.*990 ms/ }).waitFor();
+  assert.equal(await page.locator('tbody tr').count(), 1);
+
+  await open('metrics', { token, tenant: 'slashed', q: `${metric}_count{job="@shop/cart"}` });
+  await page.locator('.legend').getByRole('link', { name: 'Logs' }).click();
+  await texts(page.locator('.entry .text'), ['added']);
+});

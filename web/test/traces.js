@@ -162,3 +162,12 @@ pageTest('the form says that it cannot compare, and takes a long number for no t
   await page.keyboard.press('Enter');
   await page.waitForURL(/#\/find/);
 });
+
+pageTest("TraceQL's list shows a short trace as short, and what select() asks for", async (page, open) => {
+  const token = await writeSpans('blink', 'b1'.repeat(16), [
+    { id: 1, name: 'wink', at, ms: 0.4, tags: { eye: 'left' } },
+  ]);
+  await open('traces', { token, q: '{ name = "wink" } | select(.eye)' });
+  await texts(page.locator('tbody td:nth-child(3)'), ['< 1 ms']);
+  await page.locator('tbody .pair', { hasText: 'eye=left' }).waitFor();
+});

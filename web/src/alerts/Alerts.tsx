@@ -2,11 +2,12 @@ import { useState } from 'preact/hooks';
 import { getData } from '../lib/api';
 import { ago, count, duration, number, whole } from '../lib/format';
 import { useLoad } from '../lib/load';
-import { Card, LabelList, Related, Stat, Table } from '../parts/bits';
+import { Card, LabelList, Stat, Table } from '../parts/bits';
+import { Related, useServicesFor } from '../parts/Related';
 import { Await, Empty } from '../parts/states';
 import { Annotations } from './Annotations';
 import { History } from './History';
-import { queryLink, sinceBefore, stateOf, states, tones, type Group, type Rule } from './rules';
+import { linesOf, queryLink, sinceBefore, stateOf, states, tones, type Group, type Rule } from './rules';
 
 const reloadEvery = 10;
 const maxRows = 200;
@@ -82,6 +83,10 @@ function Active({ rules }: { rules: Rule[] }) {
     .flatMap((rule) => (rule.alerts ?? []).map((alert) => ({ ...alert, rule, range: sinceBefore([alert]) })))
     .filter((alert) => passes(alert.state, ...Object.values(alert.labels)))
     .sort((a, b) => a.state.localeCompare(b.state) || Date.parse(b.activeAt) - Date.parse(a.activeAt));
+  const services = useServicesFor(
+    alerts.map((alert) => alert.labels),
+    () => ({ from: Date.now() - 3600_000, to: Date.now() }),
+  );
   const rows = alerts
     .slice(0, maxRows)
     .map(({ labels: { alertname, ...labels }, ...alert }) => [
@@ -91,7 +96,7 @@ function Active({ rules }: { rules: Rule[] }) {
       <LabelList labels={labels} />,
       number(Number(alert.value.replace('Inf', 'Infinity'))),
       ago(Date.parse(alert.activeAt)),
-      <Related labels={labels} range={alert.range} />,
+      <Related labels={labels} services={services} range={alert.range} logs={linesOf(alert.rule, labels)} />,
     ]);
   return (
     <Card title="Active alerts" aside={filter}>

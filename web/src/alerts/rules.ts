@@ -1,5 +1,6 @@
 import type { Labels } from '../lib/format';
 import { href, type Params } from '../lib/route';
+import { linesIn, withFilter } from '../logs/logql';
 
 export interface Alert {
   labels: Labels;
@@ -14,6 +15,7 @@ export interface Rule {
   name: string;
   query: string;
   language: string;
+  labels?: Labels;
   state?: string;
   duration?: number;
   health: string;
@@ -51,3 +53,9 @@ export function sinceBefore(alerts: Alert[] = []): Params {
 
 export const queryLink = (rule: Rule, range = sinceBefore(rule.alerts)) =>
   href(/logql/i.test(rule.language) ? 'logs' : 'metrics', { q: rule.query, ...range });
+
+/** The query of the lines behind an alert, if its rule is about logs. */
+export function linesOf(rule: Rule, { service_name: service }: Labels): string | undefined {
+  const query = /logql/i.test(rule.language) ? linesIn(rule.query) : undefined;
+  return query && service && !rule.labels?.service_name ? withFilter(query, 'service_name', '=', service) : query;
+}

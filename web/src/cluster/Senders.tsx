@@ -9,24 +9,31 @@ import { Await, Empty } from '../parts/states';
 import { few, listServices } from '../services/directory';
 import type { ClusterState } from './state';
 
-const [maxRows, seconds] = [8, 60];
+const [maxRows, seconds, toldSenders] = [8, 60, 50];
 const rowsOf: Record<string, string> = { metrics: 'samples', logs: 'lines', traces: 'spans' };
 
 /** What the nodes have counted of each tenant's writes. */
 export function Tenants({ senders }: ClusterState) {
-  const rows = (senders ?? [])
-    .slice(0, maxRows)
-    .map((s) => [
-      s.tenant ?? <span class="dim">others</span>,
-      `${perSecond(s.rows_per_second ?? 0)} ${rowsOf[s.signal]}/s`,
-      `${bytes(s.bytes_per_second ?? 0)}/s`,
-    ]);
+  const [shown, show] = useState(maxRows);
+  const rows = (senders ?? []).map((s) => [
+    s.tenant ?? <span class="dim">others</span>,
+    `${perSecond(s.rows_per_second ?? 0)} ${rowsOf[s.signal]}/s`,
+    `${bytes(s.bytes_per_second ?? 0)}/s`,
+  ]);
   return (
-    <Card title="Tenants that send the most" aside="in the last minute">
+    <Card title="Tenants that send the most" aside="by bytes, in the last minute">
       {rows.length ? (
-        <Table head={['Tenant', '>Rows', '>Compressed']} rows={rows} />
+        <Table head={['Tenant', '>Rows', '>Compressed']} rows={rows.slice(0, shown)} />
       ) : (
         <Empty title="No recent writes" />
+      )}
+      {rows.length > shown && (
+        <footer>
+          <button onClick={() => show(Infinity)}>Show {rows.length - shown} more</button>
+        </footer>
+      )}
+      {shown >= rows.length && rows.length === toldSenders && (
+        <footer>The nodes report only these {toldSenders}.</footer>
       )}
     </Card>
   );

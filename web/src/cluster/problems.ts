@@ -94,6 +94,12 @@ export function problemsOf(state: ClusterState): Problem[] {
       mild: true,
     },
     reported(
+      'Some writes are invalid or not allowed',
+      said('writes_rejected'),
+      'They got a status such as 400, 401 or 403, and senders do not retry them. Each is listed for a minute.',
+      true,
+    ),
+    reported(
       'Some rows are rejected',
       said('rows_rejected'),
       'They are not stored, and senders do not retry them.',

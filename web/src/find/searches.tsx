@@ -14,7 +14,7 @@ import { findLines, searchedIn } from '../logs/mentions';
 import { firstQuery } from '../metrics/Browser';
 import { Card } from '../parts/bits';
 import { NameList } from '../parts/Names';
-import { labelValues, listServices } from '../services/directory';
+import { labelValues, listServices, slashed } from '../services/directory';
 import { fetchTrace, searchTraces, summarize } from '../traces/finding';
 import { TraceList } from '../traces/TraceList';
 
@@ -100,7 +100,11 @@ const inServices: Search = async (text, signal) => {
 const inMetrics: Search = async (text, signal) => {
   if (text.length > maxName) return { card: false };
   const names = await labelValues('__name__', currentRange(), signal, `{__name__=~${quote(firstWord(text))}}`);
-  return named('metric', names.filter(having(text)), (name) => href('metrics', { q: firstQuery(name) }));
+  const mayBePaired = names.some((name) => /_(count|sum)$/.test(name));
+  const others = mayBePaired
+    ? await labelValues('__name__', currentRange(), signal, '{__name__=~".+_(count|sum)"}')
+    : [];
+  return named('metric', names.filter(having(text)), (name) => href('metrics', { q: firstQuery(name, others) }));
 };
 
 const inTargets: Search = async (text, signal) => {
@@ -111,7 +115,9 @@ const inTargets: Search = async (text, signal) => {
   const sample = await getData<Labels[]>('api/v1/series', args, signal);
   const labels = sample.length ? likelyFields(text, sample, ['instance', 'pod', 'k8s_pod_name']) : [];
   const jobsBy = (label: string) => labelValues('job', range, signal, `{${targets}, ${quote(label)}=${quote(text)}}`);
-  const names = [...new Set((await Promise.all(labels.map(jobsBy))).flat().map(serviceOfJob))];
+  const jobs = (await Promise.all(labels.map(jobsBy))).flat();
+  const known = slashed(jobs).length ? (await listServices(range, signal)).services.map(({ name }) => name) : [];
+  const names = [...new Set(jobs.map((job) => serviceOfJob(job, known)))];
   return {
     where: labels.length ? `The series up and target_info, in ${labels.join(', ')}` : undefined,
     card: names.length > 0 && (

@@ -7,13 +7,27 @@ function scaled(n: number, base: number, names: string[], precision?: number): s
   return digits(n / base ** power, precision) + names[power];
 }
 
+const prefixes = ['', 'k', 'M', 'G', 'T', 'P'];
+
 export function number(n: number | null | undefined): string {
   if (n == null) return '–';
   if (n !== 0 && (Math.abs(n) < 1e-4 || Math.abs(n) >= 1e18)) return n.toExponential(2);
-  return isFinite(n) ? scaled(n, 1000, ['', 'k', 'M', 'G', 'T', 'P'], 4) : String(n);
+  return isFinite(n) ? scaled(n, 1000, prefixes, 4) : String(n);
 }
 
 export const whole = (n: number) => Math.round(n).toLocaleString('en-US');
+
+/** Like number, but with every digit of a large one. */
+export const precise = (n: number | null | undefined) =>
+  n && Math.abs(n) >= 1e4 && Math.abs(n) < 1e18 ? whole(n) : number(n);
+
+/** An axis's ticks, with as many digits as tell them apart. */
+export function ticksOf(ticks: number[]): string[] {
+  const exponent = (n: number) => Math.floor(Math.log10(Math.abs(n)));
+  const precision = Math.min(2 + Math.max(...ticks.map(exponent)) - exponent(ticks[1] - ticks[0]), 16);
+  return ticks.map((n) => (precision > 4 ? scaled(n, 1000, prefixes, precision) : number(n)));
+}
+
 export const count = (n: number, one: string, many = `${one}s`) => `${whole(n)} ${n === 1 ? one : many}`;
 export const bytes = (n: number) => scaled(n, 1024, [' B', ' KiB', ' MiB', ' GiB', ' TiB', ' PiB']);
 export const perSecond = (n: number) => number(Number(n.toPrecision(3)));

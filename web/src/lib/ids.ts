@@ -30,3 +30,6 @@ export function traceIDsIn(text: string): string[] {
   const uuid = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text) ? [text.replaceAll('-', '')] : [];
   return [...new Set([...found, ...uuid])].sort((a, b) => b.length - a.length).slice(0, 3);
 }
+
+/** A sender of 64-bit ids logs them without the zeros that make them 128. */
+export const unpadded = (id: string) => id.replace(/^0{16}(?=.{16}$)/, '');

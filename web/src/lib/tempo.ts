@@ -1,11 +1,21 @@
 // TraceQL, through Tempo's API.
 import { get } from './api';
-import { bare, seriesName, sum } from './format';
+import { bare, seriesName, sum, type Labels } from './format';
 import { timesOf, type Matrix } from './series';
 import { iso, type Grid, type Range } from './time';
 
+type Attributes = { key: string; value: Record<string, unknown> }[];
+
+function textOf(value: Record<string, unknown>): string {
+  const array = value.arrayValue as { values?: Record<string, unknown>[] } | undefined;
+  return array ? `[${(array.values ?? []).map(textOf).join(', ')}]` : String(Object.values(value)[0]);
+}
+
+const labelsOf = (all: Attributes = []): Labels =>
+  Object.fromEntries(all.map(({ key, value }) => [key, textOf(value)]));
+
 interface RawSeries {
-  labels: { key: string; value: Record<string, unknown> }[];
+  labels: Attributes;
   value?: number;
   samples?: { timestampMs: string; value: number }[];
 }
@@ -19,7 +29,7 @@ export async function spanSteps(q: string, range: Range, signal: AbortSignal, st
   const answer = await get<{ series: RawSeries[] }>(`tempo/api/metrics/${path}`, { q, ...args }, signal);
   const times = timesOf(steps);
   const series = answer.series.map((raw) => {
-    const labels = Object.fromEntries(raw.labels.map(({ key, value }) => [key, String(Object.values(value)[0])]));
+    const labels = labelsOf(raw.labels);
     const points = new Map(raw.samples?.map((s) => [Number(s.timestampMs) / 1000, s.value]));
     const values = times.map((at) => Number(raw.value ?? points.get(at))).map((n) => (isFinite(n) ? n : null));
     return { labels, name: seriesName(labels), values };
@@ -37,6 +47,10 @@ export interface Summary {
   services: string[];
   spans: number;
   failures: number;
+  /** Whether `seconds` has been rounded down to milliseconds. */
+  rounded?: boolean;
+  /** What `select()` gives for the first few of the spans that match, and how many more match. */
+  selected?: { spans: Labels[]; more: number };
 }
 
 interface RawMatch {
@@ -45,11 +59,21 @@ interface RawMatch {
   rootTraceName: string;
   startTimeUnixNano: string;
   durationMs: number;
+  spanSets: { matched: number; spans: { name: string; attributes?: Attributes }[] }[];
   serviceStats: Record<string, { spanCount: number; errorCount: number }>;
 }
 
+const selectedSpans = 3;
+
+function selectedOf({ spanSets }: RawMatch): Summary['selected'] {
+  const shown = spanSets.flatMap((set) => set.spans).slice(0, selectedSpans);
+  const spans = shown.map(({ name, attributes }) => ({ ...labelsOf(attributes), __name__: name }));
+  return { spans, more: sum(spanSets.map((set) => set.matched)) - spans.length };
+}
+
 export async function matchTraces(q: string, range: Range, limit: number, signal: AbortSignal): Promise<Summary[]> {
-  const args = { q, limit, spss: 1, start: iso(range.from), end: iso(range.to) };
+  const selects = /\|\s*select\s*\(/.test(bare(q));
+  const args = { q, limit, spss: selects ? selectedSpans : 1, start: iso(range.from), end: iso(range.to) };
   const { traces } = await get<{ traces: RawMatch[] }>('tempo/api/search', args, signal);
   return traces.map((t) => ({
     id: t.traceID,
@@ -57,6 +81,8 @@ export async function matchTraces(q: string, range: Range, limit: number, signal
     operation: t.rootTraceName,
     start: Number(t.startTimeUnixNano) / 1e6,
     seconds: t.durationMs / 1000,
+    rounded: true,
+    selected: selects ? selectedOf(t) : undefined,
     services: Object.keys(t.serviceStats),
     spans: sum(Object.values(t.serviceStats).map((s) => s.spanCount)),
     failures: sum(Object.values(t.serviceStats).map((s) => s.errorCount)),

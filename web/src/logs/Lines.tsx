@@ -72,7 +72,11 @@ interface RowProps {
 }
 
 function Row({ entry, query, sought, mixed, open, toggle }: RowProps) {
-  const [level, traceID, preview] = [levelOf(entry.fields), traceOf(entry), entry.line.slice(0, maxPreview)];
+  const [level, traceID] = [levelOf(entry.fields), traceOf(entry)];
+  const preview = entry.line
+    .slice(0, maxPreview)
+    .replace(/\r?\n$/, '')
+    .replace(/\r?\n/g, '↵');
   return (
     <div class={`entry ${level}`}>
       <div class="head">

@@ -16,6 +16,14 @@ const rewriting = /\|\s*(line_format|label_format|drop|keep|decolorize|unpack)\b
 /** A query up to its first stage that changes a line's text or its stream's labels. */
 export const beforeRewriting = (query: string) => query.slice(0, rewriting.exec(bare(query))?.index);
 
+/** The first query of lines in a query of series. */
+export function linesIn(query: string): string | undefined {
+  const found = /\{.*?(?=\s*(\[|\|\s*unwrap\b))/s.exec(bare(query));
+  if (!found) return undefined;
+  const unopened = found[0].split(')').length - found[0].split('(').length;
+  return query.slice(found.index, found.index + found[0].replace(new RegExp(`(\\s*\\)){${unopened}}$`), '').length);
+}
+
 /** Narrows a query, at its end. Only the service can go in the selector, since every stream has it as a label. */
 export function withFilter(query: string, name: string, operator: '=' | '!=', value: string): string {
   const [filter, syntax] = [name + operator + quote(value), bare(query)];

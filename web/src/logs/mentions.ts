@@ -1,5 +1,5 @@
 import { oneOf, quote } from '../lib/format';
-import { likelyFields } from '../lib/ids';
+import { likelyFields, unpadded } from '../lib/ids';
 import type { Range } from '../lib/time';
 import { newestFirst, queryLines } from './entries';
 
@@ -33,7 +33,8 @@ async function placesOf(query: string, text: string, range: Range, signal: Abort
  */
 export async function findLines(query: string, text: string, range: Range, limit: number, signal: AbortSignal) {
   const places = text ? await placesOf(query, text, range, signal) : [];
-  const texts = [...new Set(isHexID(text) ? [text, text.toLowerCase(), text.toUpperCase()] : [text])].map(quote);
+  const id = unpadded(text);
+  const texts = [...new Set(isHexID(text) ? [id, id.toLowerCase(), id.toUpperCase()] : [text])].map(quote);
   const queries = [text ? `${query}\n|= ${texts.join(' or ')}` : query];
   let others = texts.map((one) => `!= ${one}`).join(' ');
   for (const { name, matching } of places) {

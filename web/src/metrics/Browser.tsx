@@ -7,14 +7,16 @@ import { Names } from '../parts/Names';
 import { Await, Empty, NothingYet } from '../parts/states';
 import { labelValues } from '../services/directory';
 
-/** A first query for a metric, from what its name says of its type. */
-export function firstQuery(name: string, service?: string): string {
+/** A first query for a metric, from what its name and those beside it say of its type. */
+export function firstQuery(name: string, others: string[], service?: string): string {
   const plain = /^[a-zA-Z_:][\w:]*$/.test(name);
   const matchers = [!plain && quote(name), service && jobMatcher(service)].filter(Boolean).join(', ');
   const selector = (plain ? name : '') + (matchers && `{${matchers}}`);
   const by = service ? 'instance' : 'job';
   if (name.endsWith('_bucket')) return `histogram_quantile(0.99, sum by (le, ${by}) (rate(${selector}[5m])))`;
-  return /_(total|count|sum)$/.test(name) ? `sum by (${by}) (rate(${selector}[5m]))` : selector;
+  const partner = name.replace(/_(count|sum)$/, (end) => (end === '_sum' ? '_count' : '_sum'));
+  const isCounter = name.endsWith('_total') || (partner !== name && others.includes(partner));
+  return isCounter ? `sum by (${by}) (rate(${selector}[5m]))` : selector;
 }
 
 /** The names of the metrics, or of one service's, to start from. */
@@ -34,7 +36,7 @@ export function Browser({ service }: { service?: string }) {
             names={all}
             label="Filter the metrics"
             title={(found) => count(found, 'metric') + (service ? ` of ${service}` : '')}
-            link={(name) => href('metrics', { q: firstQuery(name, service) })}
+            link={(name) => href('metrics', { q: firstQuery(name, all, service) })}
           />
         );
       }}

@@ -5,9 +5,10 @@ import { useLoad } from '../lib/load';
 import { update, useParams } from '../lib/route';
 import { metricSteps, type Answer, type RawSeries } from '../lib/series';
 import { currentRange, dateTime } from '../lib/time';
-import { Card, LabelList, Related, Table, Tabs } from '../parts/bits';
+import { Card, LabelList, Table, Tabs } from '../parts/bits';
 import { Editor } from '../parts/Editor';
 import { OverTime } from '../parts/Graph';
+import { Related, useServicesFor } from '../parts/Related';
 import { Await, Empty, Notes } from '../parts/states';
 import { Browser } from './Browser';
 
@@ -67,6 +68,7 @@ function valueOf({ value, histogram, values = [], histograms = [] }: RawSeries):
 
 function Instant({ query }: { query: string }) {
   const answer = useLoad((signal) => queryInstant(query, signal), [query]);
+  const services = useServicesFor(answer.data?.series.map((s) => s.metric) ?? []);
   return (
     <Await of={answer}>
       {({ at, series, notes }) =>
@@ -86,7 +88,11 @@ function Instant({ query }: { query: string }) {
                   head={['Series', '>Value', '>']}
                   rows={series
                     .slice(0, maxRows)
-                    .map((s) => [<LabelList labels={s.metric} />, valueOf(s), <Related labels={s.metric} />])}
+                    .map((s) => [
+                      <LabelList labels={s.metric} />,
+                      valueOf(s),
+                      <Related labels={s.metric} services={services} />,
+                    ])}
                 />
               </div>
             </Card>

@@ -1,7 +1,7 @@
 import { useLayoutEffect, useRef, useState } from 'preact/hooks';
 import uPlot from 'uplot';
 import 'uplot/dist/uPlot.min.css';
-import { number } from '../lib/format';
+import { precise, ticksOf } from '../lib/format';
 import { theme, useStore, zone } from '../lib/store';
 import { dateTime, setRange, type Range } from '../lib/time';
 import { Swatch } from './bits';
@@ -100,7 +100,12 @@ function options(
     },
     axes: [
       { ...axis, size: 28, space: 100, values: timeTicks },
-      { ...axis, size: 62, space: bars || format ? 28 : 40, values: (_, ticks) => ticks.map(format ?? number) },
+      {
+        ...axis,
+        size: (_, labels) => Math.max(62, ...(labels ?? []).map((label) => 12 + 7 * label.length)),
+        space: bars || format ? 28 : 40,
+        values: (_, ticks) => (format ? ticks.map(format) : ticksOf(ticks)),
+      },
     ],
     series: [{}, ...lines.map((line) => style(paint(line.color)))],
     hooks: {
@@ -131,7 +136,7 @@ export function Chart(props: Props) {
   }, [times, lines, useStore(theme), useStore(zone)]);
 
   const named = bars ? lines : lines.filter((_, i) => i === hover?.line);
-  const written = (value: number | null) => (value != null && props.format ? props.format(value) : number(value));
+  const written = (value: number | null) => (value != null && props.format ? props.format(value) : precise(value));
   const flip = hover && hover.left > host.current!.clientWidth / 2;
   return (
     <div class="chart" style={{ height: `${height}px` }}>

@@ -13,7 +13,7 @@ import { tags } from '@lezer/highlight';
 import type { ComponentChildren } from 'preact';
 import { useLayoutEffect, useRef } from 'preact/hooks';
 import { useKeys } from '../lib/keys';
-import { submit } from '../lib/route';
+import { route, submit } from '../lib/route';
 
 const colors = HighlightStyle.define([
   { tag: tags.string, color: 'var(--string)' },
@@ -59,7 +59,9 @@ export function Editor({ query, label, hint, language, children }: Props) {
   const view = useRef<EditorView>(null);
   const run = () => {
     closeCompletion(view.current!);
-    submit({ q: view.current!.state.doc.toString().trim() });
+    const q = view.current!.state.doc.toString().trim();
+    // What narrowed the last query's answer does not hold for a new one.
+    submit(q === route.value.params.q ? { q } : { q, find: undefined, only: undefined });
     return true;
   };
 

@@ -1,11 +1,12 @@
 import { useMemo, useState } from 'preact/hooks';
-import { color, count, duration, number, seriesName, whole, type Labels } from '../lib/format';
+import { color, count, duration, precise, seriesName, whole, type Labels } from '../lib/format';
 import { useLoad } from '../lib/load';
 import { update, useParams } from '../lib/route';
 import { queryRange, type Matrix, type Series, type Steps } from '../lib/series';
 import { currentRange } from '../lib/time';
-import { Card, LabelList, Related, Swatch, Table } from './bits';
+import { Card, LabelList, Swatch, Table } from './bits';
 import { Chart } from './Chart';
+import { Related, useServicesFor } from './Related';
 import { Await, Empty, Notes } from './states';
 
 const firstSeries = 50;
@@ -27,7 +28,7 @@ function summary(values: (number | null)[]): string[] {
   const known = values.filter((value) => value != null);
   if (!known.length) return ['–', '–', '–', '–'];
   const mean = known.reduce((a, b) => a + b) / known.length;
-  return [Math.min(...known), mean, Math.max(...known), known.at(-1)].map(number);
+  return [Math.min(...known), mean, Math.max(...known), known.at(-1)].map(precise);
 }
 
 /** The answer to a range query, in any of the languages, with its legend. */
@@ -39,6 +40,7 @@ export function OverTime({ ask, query }: { ask: Steps; query: string }) {
 function Graph({ matrix, seconds }: { matrix: Matrix; seconds?: number }) {
   const [limit, setLimit] = useState(firstSeries);
   const { only } = useParams();
+  const services = useServicesFor(matrix.series.map((s) => s.labels));
   const common = useMemo(() => commonLabels(matrix.series), [matrix]);
   const listed = useMemo(
     () =>
@@ -72,7 +74,7 @@ function Graph({ matrix, seconds }: { matrix: Matrix; seconds?: number }) {
       <LabelList labels={s.own} />
     </button>,
     ...summary(s.values),
-    <Related labels={s.labels} />,
+    <Related labels={s.labels} services={services} />,
   ]);
   const aside = `a point every ${duration(matrix.step)} · answered in ${duration(seconds)} · drag to zoom`;
   return (

@@ -1,7 +1,5 @@
 import type { ComponentChildren } from 'preact';
 import type { Labels } from '../lib/format';
-import { service as serviceLink, serviceLogs, serviceOf, serviceTraces } from '../lib/links';
-import type { Params } from '../lib/route';
 
 export function Card(props: { title: ComponentChildren; aside?: ComponentChildren; children: ComponentChildren }) {
   return (
@@ -77,18 +75,6 @@ export function LabelList({ labels: { __name__, ...labels } }: { labels: Labels 
       ))}
     </span>
   );
-}
-
-/** Links to the service that some labels name, and to its logs and traces. */
-export function Related({ labels, range }: { labels: Labels; range?: Params }) {
-  const service = serviceOf(labels);
-  return service ? (
-    <span class="links">
-      <a href={serviceLink(service, range)}>Service</a>
-      <a href={serviceLogs(service, range)}>Logs</a>
-      <a href={serviceTraces(service, range)}>Traces</a>
-    </span>
-  ) : null;
 }
 
 export function Stat(props: { name: string; value: string; detail?: string; tone?: string | false }) {

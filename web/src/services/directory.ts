@@ -15,6 +15,9 @@ export interface Service {
 /** Up to this many services, the page asks about all at once. Beyond it, only the user's click does. */
 export const few = 100;
 
+/** The names that a job alone does not give. */
+export const slashed = (names: string[]) => names.filter((name) => name.includes('/'));
+
 const names = async (...request: Parameters<typeof getData>) => (await getData<string[] | null>(...request)) ?? [];
 
 export const tracedServices = ({ from, to }: Range, signal: AbortSignal) =>
@@ -29,7 +32,7 @@ export const labelValues = (label: string, { from, to }: Range, signal: AbortSig
  * signal cannot be read, the notes say so.
  */
 export async function listServices(range: Range, signal: AbortSignal, pattern?: string) {
-  const query = pattern && `{service_name=~${quote(pattern)}}`;
+  const query = pattern && `{service_name=~${quote(`(.*/)?${pattern}`)}}`;
   const lists = await Promise.allSettled([
     labelValues('job', range, signal, pattern && `{job=~${quote(`(.*/)?${pattern}`)}}`),
     names('loki/api/v1/label/service_name/values', { query, start: iso(range.from), end: iso(range.to) }, signal),
@@ -41,7 +44,8 @@ export async function listServices(range: Range, signal: AbortSignal, pattern?: 
     if (!byName.has(name)) byName.set(name, { name, jobs: [], logs: false, traces: false });
     return byName.get(name)!;
   };
-  for (const job of jobs) named(serviceOfJob(job)).jobs.push(job);
+  const known = slashed([...logged, ...traced]);
+  for (const job of jobs) named(serviceOfJob(job, known)).jobs.push(job);
   for (const name of logged) named(name).logs = true;
   for (const name of traced) named(name).traces = true;
   const notes = lists.flatMap((list, i) => {

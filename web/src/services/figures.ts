@@ -39,14 +39,16 @@ async function fromSource(source: Source, scope: Scope, range: Range, seconds: n
 }
 
 /** How many of each service's scraped instances are up and down. */
-async function countInstances(scope: Scope, range: Range, signal: AbortSignal) {
+async function countInstances(services: Service[], scope: Scope, range: Range, signal: AbortSignal) {
   const counts = new Map<string, { up: number; down: number }>();
   if (scope?.every((service) => !service.jobs.length)) return counts;
+  const names = new Map(services.flatMap(({ name, jobs }) => jobs.map((job) => [job, name])));
   const query = `count_values by (job) ("up", up{${jobsIn(scope)}})`;
   for (const { labels, value } of await valuesAt(metricSteps, query, range, 1, signal)) {
-    const own = counts.get(serviceOfJob(labels.job)) ?? { up: 0, down: 0 };
+    const name = names.get(labels.job) ?? serviceOfJob(labels.job);
+    const own = counts.get(name) ?? { up: 0, down: 0 };
     own[labels.up === '0' ? 'down' : 'up'] += value;
-    counts.set(serviceOfJob(labels.job), own);
+    counts.set(name, own);
   }
   return counts;
 }
@@ -63,7 +65,7 @@ export async function measure(services: Service[], crowded: boolean, range: Rang
   };
   const scopeOf = (some: Service[]) => (some.length > few ? undefined : some);
   const recent = { from: range.to - secondsOf('metrics', crowded) * 1000, to: range.to };
-  const counting = countInstances(scopeOf(services), range, signal).catch(without('up'));
+  const counting = countInstances(services, scopeOf(services), range, signal).catch(without('up'));
   const figures = new Map<string, Figures>();
   for (const source of await sourcesOf(scopeOf(services), recent, signal)) {
     const left = services.filter((service) => source.has(service) && !figures.has(service.name));

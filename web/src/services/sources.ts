@@ -1,12 +1,12 @@
 // Where a service's rate, errors and latency can come from. Metrics are best: they are the cheapest to read, and count
 // every request where traces may be sampled. Logs can tell only of lines.
-import { oneOf, type Labels } from '../lib/format';
+import { escapeRegExp, oneOf, quote, type Labels } from '../lib/format';
 import { jobMatcher, serviceOfJob } from '../lib/links';
 import { logSteps, metricSteps, type Steps } from '../lib/series';
 import { spanSteps } from '../lib/tempo';
 import type { Range } from '../lib/time';
 import { levelLabel, levelOf } from '../logs/entries';
-import { few, labelValues, type Service } from './directory';
+import { few, labelValues, slashed, type Service } from './directory';
 
 /** Some services, or all. */
 export type Scope = Service[] | undefined;
@@ -89,17 +89,17 @@ function protocolTraffic(names: string[], scope: Scope, seconds: number): string
   return `sum by (job, ${outcomes}) (${taken})`;
 }
 
-function quantileOf(buckets: string, scope: Scope, seconds: number, quantile: number): string {
+function quantileOf(buckets: string, known: string[], scope: Scope, seconds: number, quantile: number): string {
   const byJob = `sum by (job, le) (${rate(buckets, scope, seconds)})`;
   // A service may have a job in each of several namespaces, and quantiles cannot be added afterwards.
   const joined = scope?.every((service) => service.jobs.length === 1)
     ? byJob
-    : `sum by (service, le) (label_replace(${byJob}, "service", "$1", "job", "(?:.*/)?(.+)"))`;
+    : `sum by (service, le) (label_replace(${byJob}, "service", "$1", "job", ${quote(`(?:.*?/)??(${[...known.map(escapeRegExp), '[^/]+/?'].join('|')})`)}))`;
   return `histogram_quantile(${quantile}, ${joined})${buckets.includes('_milliseconds') ? ' / 1000' : ''}`;
 }
 
 /** One source for all of the request metrics that are stored. Its latency is that of the slowest. */
-function metricSource(stored: string[]): Source[] {
+function metricSource(stored: string[], known: string[]): Source[] {
   const isStored = (name: string) => stored.includes(name);
   const counts = conventions.flatMap(({ histogram: h, counter = '' }) => [counter, `${h}_count`, h]).filter(isStored);
   const buckets = conventions.flatMap(({ histogram: h }) => [`${h}_bucket`, h]).filter(isStored);
@@ -107,7 +107,7 @@ function metricSource(stored: string[]): Source[] {
     .map((http) => counts.filter((name) => name.startsWith('http') === http))
     .filter((names) => names.length);
   const latency: Source['latency'] = (...args) =>
-    `max by (job, service) (${parts(buckets.map((name) => quantileOf(name, ...args)))})`;
+    `max by (job, service) (${parts(buckets.map((name) => quantileOf(name, known, ...args)))})`;
   if (!counts.length) return [];
   return [
     {
@@ -118,7 +118,7 @@ function metricSource(stored: string[]): Source[] {
       has: (service) => service.jobs.length > 0,
       traffic: (...args) => parts(protocols.map((names) => protocolTraffic(names, ...args))),
       latency: buckets.length ? latency : undefined,
-      serviceOf: (labels) => labels.service ?? serviceOfJob(labels.job),
+      serviceOf: (labels) => labels.service ?? serviceOfJob(labels.job, known),
       failed: serverFailed,
     },
   ];
@@ -155,11 +155,16 @@ const lines: Source = {
 };
 
 /** The sources that may know of some services, best first. */
-export async function sourcesOf(scope: Scope, range: Range, signal: AbortSignal): Promise<Source[]> {
+export async function sourcesOf(
+  scope: Scope,
+  range: Range,
+  signal: AbortSignal,
+  services = scope ?? [],
+): Promise<Source[]> {
   const known = conventions.flatMap(({ histogram: h, counter = h }) => [h, `${h}_count`, `${h}_bucket`, counter]);
   const selector = `{__name__${oneOf(known)}, ${jobsIn(scope)}}`;
   const none = scope?.every((service) => !service.jobs.length);
   const stored = none ? [] : await labelValues('__name__', range, signal, selector);
-  const all = [...metricSource(stored), spans, lines];
+  const all = [...metricSource(stored, slashed(namesOf(services))), spans, lines];
   return all.filter((source) => !scope || scope.some(source.has));
 }
