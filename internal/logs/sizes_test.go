@@ -136,6 +136,7 @@ func TestOneWarmStoreOfAnySizesAnswersAsAListOfItsLinesWould(t *testing.T) {
 		for turn := range 30 {
 			s.ship(turn < 5)
 			s.disturb()
+			s.CheckMemos("parquet footer", "pail.logs.index") // the first is slow to load, and the second gets a new serial
 			for _, filter := range slices.Sorted(maps.Keys(plainFilters)) {
 				query, files := ofS+filter, s.files[:]
 				if pod := random.IntN(2 * len(files)); pod < len(files) {

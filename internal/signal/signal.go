@@ -252,6 +252,9 @@ type Inherited interface {
 	Read(ctx context.Context, r keys.Range, use func(Tail, View) error) error
 }
 
+// ReplyCost is about how much memory a query needs for each byte that its scans return. A Scanner charges it that.
+const ReplyCost = 4
+
 // Scanner runs a query's scans, for one tenant and signal, all at one snapshot.
 //
 // A scan pins what it needs as soon as it arrives. A query that needs several

@@ -77,6 +77,7 @@ type blockWriter struct {
 	file       *columns.Writer
 	pipeline   columns.Pipeline
 	spare      []columns.Vector // in the pipeline, or empty
+	groupRows  int
 	shredder   *shredder
 	manifest   manifest
 	contents   signal.Contents
@@ -129,7 +130,7 @@ func (w *blockWriter) endsBefore(r *row) bool {
 	if w.group.Rows == 0 {
 		return false
 	}
-	if w.size >= w.groupBytes || w.group.Rows >= groupRows {
+	if w.size >= w.groupBytes || int(w.group.Rows) >= w.groupRows {
 		return true
 	}
 	if r.tenant.is(w.first) {

@@ -24,8 +24,9 @@ const (
 // mergeInput is a block, and what becomes of each of its row groups.
 type mergeInput struct {
 	*block
-	byGroup []groupFilter
-	traces  map[int]int // about how many each row group has
+	fullRows int // of a row group
+	byGroup  []groupFilter
+	traces   map[int]int // about how many each row group has
 	// sorted are rewritten with those of the other inputs. thinned were out of order already, but
 	// cannot be copied, so each is rewritten alone.
 	sorted, copied, thinned []int
@@ -35,7 +36,7 @@ type mergeInput struct {
 func (t traces) planMerge(ctx context.Context, blocks []signal.Block, left leftOut) ([]*mergeInput, []attribute, error) {
 	inputs, err := round.Map(ctx, blocks, func(ctx context.Context, from signal.Block) (*mergeInput, error) {
 		b, err := openBlock(ctx, from)
-		return &mergeInput{block: b}, err
+		return &mergeInput{block: b, fullRows: groupRowsIn(ctx)}, err
 	})
 	if err != nil {
 		return nil, nil, err
@@ -66,7 +67,7 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, left leftO
 		}
 		for group := range in.Groups {
 			inOrder := group < len(in.Groups)-in.Copied
-			worthCopying := copying && in.traces[group] >= minCopiedTraces
+			worthCopying := copying && in.traces[group] >= minCopiedTraces*in.fullRows/groupRows
 			switch {
 			case left.purged == nil && (worthCopying || !inOrder) && in.isFull(group) && in.canCopy(group, attributes, left.horizon):
 				in.copied = append(in.copied, group)
@@ -83,7 +84,7 @@ func (t traces) planMerge(ctx context.Context, blocks []signal.Block, left leftO
 // isFull reports whether a row group is at least half full. Its Size is about a quarter of what a writer counts.
 func (in *mergeInput) isFull(group int) bool {
 	g := &in.Groups[group]
-	return g.Rows >= groupRows/2 || g.Size >= maxGroupBytes/8
+	return g.Rows >= in.fullRows/2 || g.Size >= maxGroupBytes/8
 }
 
 func (in *mergeInput) hasFullGroups() bool {

@@ -133,7 +133,7 @@ func (r *repeats) eachLookalike(ctx context.Context, w Window, fields *fieldRead
 			Name: bytes.Clone(s.Name), Origin: Origin{Service: bytes.Clone(s.Service)},
 		}
 		found = append(found, lookalike{kept, slices.Clone(values)})
-		return r.memory.Add(sizeSeen(s, values))
+		return r.memory.Add(sizeSeen(len(s.Name)+len(s.Service), values))
 	})
 	for i := 0; i < len(found) && err == nil; i++ {
 		err = visit(&found[i].Span, found[i].values)
@@ -142,8 +142,8 @@ func (r *repeats) eachLookalike(ctx context.Context, w Window, fields *fieldRead
 }
 
 // sizeSeen is the memory of what a query sees of a span, with its places in indexes and spansets.
-func sizeSeen(s *Span, values []traceql.Value) int {
-	size := spanOverhead + len(s.Name) + len(s.Service)
+func sizeSeen(textBytes int, values []traceql.Value) int {
+	size := spanOverhead + textBytes
 	for _, v := range values {
 		size += v.Size()
 	}

@@ -32,6 +32,8 @@ type scan struct {
 	commits     []*commit
 	deleted     idSet
 	inFlight    inFlight
+	// across, unless it is nil, stands in for the view: see answerAcross.
+	across *pieces
 	// mu guards the results of the step that is running.
 	mu sync.Mutex
 }
@@ -78,7 +80,7 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 	switch q.Verb {
 	case servicesVerb, operationsVerb:
 		return s.names(ctx, q.Verb, &q.Filter)
-	case matchVerb, measureVerb, valuesVerb:
+	case matchVerb, measureVerb, valuesVerb, candidatesVerb, partsVerb:
 		return s.answerTraceQL(ctx, &q)
 	case estimateVerb:
 		return s.estimate(ctx, &q.Filter, limit)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// The traces that are evaluated together begin as few, and double while their spans take less than half of batchBytes.
+	// The traces that are evaluated together begin as few, and double while their spans take less than half of mostBytes.
 	firstBatch = 32
 	maxBatch   = 8192
 	// metTraceBytes is the memory of a trace's place in a map.
@@ -35,20 +35,31 @@ type traceSweep struct {
 	done    map[ID]struct{}
 	tab     signal.Tab
 	batch   int
+	// mostBytes is half of what a query may keep, or less. Only a trace by itself may take more.
+	mostBytes int64
 }
 
-// eachTrace needs no sweep if it is given the only traces to evaluate, or if the query names one.
-func (s *scan) eachTrace(ctx context.Context, q *traceql.Query, w Window, only []ID, best *ranking, take func(ID, *traceql.Evaluator, traceql.Result) error) error {
-	t := &traceSweep{best: best, take: take, waiting: map[ID]uint64{}, done: map[ID]struct{}{}, tab: signal.Tab{Charge: s.view.Charge}, batch: firstBatch}
+func (s *scan) newTraceSweep(q *traceql.Query, w Window, best *ranking) *traceSweep {
+	t := &traceSweep{best: best, waiting: map[ID]uint64{}, done: map[ID]struct{}{}, tab: signal.Tab{Charge: s.view.Charge}, batch: firstBatch}
+	t.mostBytes = min(s.inFlight.bytes, 64<<20)
 	t.sweep = sweep{scan: s, query: q, window: w, fields: q.Sieved(), projection: projectionOf(q.Sieved()), settle: t.evaluateWaiting}
 	t.begin = func(*traceql.Evaluator) spanVisitor { return t.note }
 	if best != nil {
 		t.closedTo = best.closedTo
 	}
+	return t
+}
+
+// eachTrace needs no sweep if it is given the only traces to evaluate, or if the query names one.
+func (s *scan) eachTrace(ctx context.Context, q *traceql.Query, w Window, only []ID, best *ranking, take func(ID, *traceql.Evaluator, traceql.Result) error) error {
+	t := s.newTraceSweep(q, w, best)
+	t.take = take
 	if id, err := hex.DecodeString(narrowingOf(q).trace); err == nil && len(id) == len(ID{}) {
 		only = []ID{ID(id)}
 	}
-	if len(only) == 0 {
+	if len(only) == 0 && s.across != nil {
+		return t.sweepAcross(ctx)
+	} else if len(only) == 0 {
 		return t.run(ctx)
 	}
 	for _, id := range only {
@@ -56,9 +67,6 @@ func (s *scan) eachTrace(ctx context.Context, q *traceql.Query, w Window, only [
 	}
 	return t.evaluateWaiting(ctx, 0)
 }
-
-// batchBytes is half of what a query may keep, or less. Only a trace by itself may take more.
-func (t *traceSweep) batchBytes() int64 { return min(t.inFlight.bytes, 64<<20) }
 
 func (t *traceSweep) isOfUse(h hit) bool { return t.best == nil || t.best.admits(h) }
 
@@ -76,14 +84,19 @@ func (t *traceSweep) note(s *Span, _ []traceql.Value) error {
 	return t.tab.Add(metTraceBytes)
 }
 
-func (t *traceSweep) evaluateWaiting(ctx context.Context, _ int64) error {
+// takeWaiting returns the best first.
+func (t *traceSweep) takeWaiting() []hit {
 	hits := make([]hit, 0, len(t.waiting))
 	for id, start := range t.waiting {
 		hits = append(hits, hit{id, start})
 	}
 	clear(t.waiting)
 	slices.SortFunc(hits, compareHits)
-	for len(hits) > 0 && t.isOfUse(hits[0]) {
+	return hits
+}
+
+func (t *traceSweep) evaluateWaiting(ctx context.Context, _ int64) error {
+	for hits := t.takeWaiting(); len(hits) > 0 && t.isOfUse(hits[0]); {
 		n := min(t.batch, len(hits))
 		switch err := t.evaluate(ctx, hits[:n]); {
 		case err == nil:
@@ -104,7 +117,7 @@ func (t *traceSweep) evaluate(ctx context.Context, hits []hit) error {
 	if err != nil {
 		return err
 	}
-	t.batch = min(2*t.batch, maxBatch, 1+int(int64(len(hits))*t.batchBytes()/2/(1+memory.paid)))
+	t.batch = min(2*t.batch, maxBatch, 1+int(int64(len(hits))*t.mostBytes/2/(1+memory.paid)))
 	for i, h := range hits {
 		if err := cmp.Or(t.evaluateOne(ctx, h.id, traces[i]), sched.Yield(ctx)); err != nil {
 			return err
@@ -130,21 +143,19 @@ func (t *traceSweep) evaluateOne(ctx context.Context, id ID, spans []traceql.Spa
 
 // load returns the distinct spans of some traces.
 func (t *traceSweep) load(ctx context.Context, hits []hit, memory *loan) ([][]traceql.Span, error) {
+	if t.across != nil {
+		return t.loadAcross(ctx, hits, memory)
+	}
 	traces := make([][]traceql.Span, len(hits))
 	places := make(map[ID]int, len(hits))
 	for i, h := range hits {
 		places[h.id] = i
 	}
 	keep := func(s *Span, values []traceql.Value) error {
-		if len(hits) > 1 && memory.paid > t.batchBytes() {
-			return errBatchTooLarge
-		}
-		spans := &traces[places[s.Trace]]
-		*spans = append(*spans, traceql.Span{
+		return t.keep(traces, places[s.Trace], traceql.Span{
 			ID: s.ID, Parent: s.Parent, Start: s.Start, End: s.End, Name: string(s.Name), Service: string(s.Service),
 			Failed: s.Status == statusError, Kind: s.Kind, Values: slices.Clone(values),
-		})
-		return memory.Add(sizeSeen(s, values))
+		}, memory)
 	}
 	repeats := t.newRepeats()
 	defer repeats.release()
@@ -164,4 +175,13 @@ func (t *traceSweep) load(ctx context.Context, hits []hit, memory *loan) ([][]tr
 		return nil, err
 	}
 	return traces, repeats.eachLookalike(ctx, AllTime, fields, &looks, keep)
+}
+
+// keep adds a span to one of a batch of traces.
+func (t *traceSweep) keep(traces [][]traceql.Span, place int, s traceql.Span, memory *loan) error {
+	if len(traces) > 1 && memory.paid > t.mostBytes {
+		return errBatchTooLarge
+	}
+	traces[place] = append(traces[place], s)
+	return memory.Add(sizeSeen(len(s.Name)+len(s.Service), s.Values))
 }

@@ -16,7 +16,7 @@ import (
 	"pail/internal/traces/traceql"
 )
 
-// A whole trace lies in one piece, so each piece evaluates a TraceQL query by itself, and replies only with what it has found.
+// A tenant's whole trace lies in one piece, so each piece evaluates a TraceQL query by itself, and replies only with what it has found.
 
 type traceQLRequest struct {
 	Text string
@@ -26,13 +26,22 @@ type traceQLRequest struct {
 	Fields []traceql.Field
 }
 
-// askTraceQL has every piece answer, and calls use with each answer, which is a list.
-func askTraceQL[T any](ctx context.Context, sc signal.Scanner, q scanRequest, read func(*wire.Reader) T, use func([]T) error) (failure error) {
-	err := q.ask(ctx, sc, keys.All, func(r *wire.Reader) {
+// askTraceQL has every piece answer, and calls use with each answer, which is a list. A query that goes span by span needs no traces.
+func askTraceQL[T any](ctx context.Context, sc signal.Scanner, q scanRequest, needsTraces bool, read func(*wire.Reader) T, use func([]T) error) (failure error) {
+	take := func(r *wire.Reader) {
 		if answer := wire.ReadList(r, read); failure == nil && r.Done() == nil {
 			failure = cmp.Or(use(answer), sched.Yield(ctx))
 		}
-	})
+	}
+	if needsTraces && isFederation(sc) {
+		if reply, err := answerAcross(ctx, sc, q); err == nil {
+			take(wire.NewReader(reply))
+			return failure
+		} else if !isOfOlderNode(err) {
+			return err
+		}
+	}
+	err := q.ask(ctx, sc, keys.All, take)
 	return cmp.Or(err, failure)
 }
 
@@ -63,19 +72,14 @@ func SearchSummaries(ctx context.Context, sc signal.Scanner, f Filter, limit int
 		return nil, err
 	}
 	request := scanRequest{Verb: matchVerb, IDs: ids, Filter: Filter{Window: AllTime}, Limit: limit, TraceQL: traceQLRequest{Text: "{}"}}
-	var all []Match
-	if tenants, ok := sc.(signal.Federation); ok { // each part of a trace has a summary, and the limit counts traces
-		all, err = signal.Gather(ctx, tenants, func(ctx context.Context, m signal.Member) ([]Match, error) { return request.matches(ctx, m) })
-	} else {
-		all, err = request.matches(ctx, sc)
-	}
+	all, err := request.matches(ctx, sc)
 	slices.SortStableFunc(all, func(a, b Match) int { return cmp.Compare(ranks[a.ID], ranks[b.ID]) })
 	return all, err
 }
 
 func (q scanRequest) matches(ctx context.Context, sc signal.Scanner) (best []Match, err error) {
 	held := 0
-	err = askTraceQL(ctx, sc, q, readMatch, func(matches []Match) error {
+	err = askTraceQL(ctx, sc, q, true, readMatch, func(matches []Match) error {
 		best = append(best, matches...)
 		slices.SortFunc(best, func(a, b Match) int { return compareHits(hit{a.ID, a.Newest}, hit{b.ID, b.Newest}) })
 		best = slices.Delete(best, min(len(best), q.Limit), len(best))
@@ -97,7 +101,7 @@ func Measure(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window,
 	tab := signal.Tab{Charge: sc.Charge}
 	table := q.Metric.Table(grid, tab.Add)
 	request := scanRequest{Verb: measureVerb, Filter: Filter{Window: w}, TraceQL: traceQLRequest{Text: q.Text, Grid: grid}}
-	err := askTraceQL(ctx, sc, request, traceql.ReadGroup, func(groups []traceql.Group) (err error) {
+	err := askTraceQL(ctx, sc, request, !q.SpanBySpan(), traceql.ReadGroup, func(groups []traceql.Group) (err error) {
 		for i := 0; i < len(groups) && err == nil; i++ {
 			err = table.Merge(groups[i].By, groups[i].Cells...)
 		}
@@ -114,7 +118,8 @@ func Measure(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window,
 func Values(ctx context.Context, sc signal.Scanner, q *traceql.Query, w Window, fields ...traceql.Field) ([][]traceql.Value, error) {
 	found := newValueSets(len(fields), sc.Charge)
 	request := scanRequest{Verb: valuesVerb, Filter: Filter{Window: w}, TraceQL: traceQLRequest{Text: q.Text, Fields: fields}}
-	err := askTraceQL(ctx, sc, request, traceql.ReadValues, func(lists [][]traceql.Value) (err error) {
+	needsTraces := !q.SpanBySpan() || slices.ContainsFunc(fields, func(f traceql.Field) bool { return !f.Stored() })
+	err := askTraceQL(ctx, sc, request, needsTraces, traceql.ReadValues, func(lists [][]traceql.Value) (err error) {
 		for i := 0; i < len(lists) && err == nil; i++ {
 			err = found.add(i, slices.Values(lists[i]))
 		}

@@ -16,9 +16,18 @@ func (s *scan) answerTraceQL(ctx context.Context, request *scanRequest) ([]byte,
 	if err != nil {
 		return nil, err
 	}
+	places := make([]int, len(asked.Fields))
+	for i, f := range asked.Fields {
+		places[i] = q.Place(f)
+	}
 	switch {
+	case request.Verb == candidatesVerb:
+		candidates, err := s.candidateTraces(ctx, q, w, request.Limit)
+		return replyOf(candidates, found.write, err)
+	case request.Verb == partsVerb:
+		return s.parts(ctx, q, request.IDs, request.Bytes)
 	case request.Verb == valuesVerb:
-		lists, err := s.values(ctx, q, w, asked.Fields)
+		lists, err := s.values(ctx, q, w, places)
 		return replyOf(lists, traceql.WriteValues, err)
 	case q.Metric != nil:
 		groups, err := s.measure(ctx, q, w, asked.Grid)
@@ -141,12 +150,8 @@ func (s *scan) measure(ctx context.Context, q *traceql.Query, w Window, grid tra
 	return table.Groups, err
 }
 
-func (s *scan) values(ctx context.Context, q *traceql.Query, w Window, fields []traceql.Field) ([][]traceql.Value, error) {
-	places := make([]int, len(fields))
-	for i, f := range fields {
-		places[i] = q.Place(f)
-	}
-	found := newValueSets(len(fields), s.view.Charge)
+func (s *scan) values(ctx context.Context, q *traceql.Query, w Window, places []int) ([][]traceql.Value, error) {
+	found := newValueSets(len(places), s.view.Charge)
 	visit := func(_ uint64, values []traceql.Value) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()

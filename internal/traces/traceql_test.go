@@ -40,6 +40,15 @@ type trial struct {
 	all    []sent
 	known  map[string]bool
 	byID   map[ID][]sent
+	// isShared says that tenant "c" has some of those spans in its place.
+	isShared bool
+}
+
+func (r *trial) scanner() signal.Scanner {
+	if r.isShared {
+		return signal.Federate([]signal.Scope{{Tenant: "a", Keys: keys.All}, {Tenant: "c", Keys: keys.All}}, r.store.Scanner)
+	}
+	return r.store.Scanner("a")
 }
 
 func (r *trial) cuts() keys.Cuts {
@@ -121,7 +130,7 @@ func (r *trial) checkSearch(q naiveStage, w Window) (traces int) {
 	for _, id := range ids[:min(limit, len(ids))] {
 		want = append(want, described[id])
 	}
-	found, err := MatchTraces(r.Context(), r.store.Scanner("a"), parsed(r, q.text), w, limit, math.MaxInt)
+	found, err := MatchTraces(r.Context(), r.scanner(), parsed(r, q.text), w, limit, math.MaxInt)
 	require.NoError(r, err, q.text)
 	for _, m := range found {
 		sets, spans, failed := make([][]string, len(m.Spansets)), 0, 0
@@ -158,7 +167,7 @@ func (r *trial) checkMetric(q naiveStage, w Window) {
 		}
 	}
 	text := fmt.Sprintf("%s | %s_over_time(%s) by (%s)", q.text, function, of.text, by.text)
-	series, err := Measure(r.Context(), r.store.Scanner("a"), parsed(r, text), w, traceql.Grid{First: epoch, Step: step, Points: 5})
+	series, err := Measure(r.Context(), r.scanner(), parsed(r, text), w, traceql.Grid{First: epoch, Step: step, Points: 5})
 	require.NoError(r, err, text)
 	for _, s := range series {
 		for _, p := range slices.DeleteFunc(s.Points, func(p traceql.Point) bool { return p.Value == 0 }) {
@@ -290,4 +299,18 @@ func BenchmarkTraceQL(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestTraceQLSeesATraceOfTwoTenantsWhole(t *testing.T) {
+	s := newStore()
+	for tenant, span := range map[string][]byte{"a": spanOf(1, 1), "b": spanOf(1, 2, nest(spanParent, []byte{7: 1}))} {
+		w, err := DecodeOTLP(signal.Source{Tenant: tenant, Hasher: signaltest.Hasher}, requestOf(span))
+		require.NoError(t, err)
+		_, err = s.Commit(w)
+		require.NoError(t, err)
+	}
+	both := signal.Federate([]signal.Scope{{Tenant: "a", Keys: keys.All}, {Tenant: "b", Keys: keys.All}}, s.Scanner)
+	found, err := MatchTraces(t.Context(), both, parsed(t, "{} > {}"), AllTime, 20, 3)
+	require.NoError(t, err)
+	require.Len(t, found, 1)
 }

@@ -8,6 +8,7 @@
 package traces
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -36,6 +37,14 @@ func (t traces) within(ctx context.Context) traces {
 
 // groupBytes is smaller on a small node, since encoding a row group takes several copies of it.
 func (t traces) groupBytes() int { return int(min(max(t.flushBytes/8, minGroupBytes), maxGroupBytes)) }
+
+// groupRowsKey is for a context's value that replaces groupRows. Tests draw it at random, so that a few spans reach what otherwise takes many.
+type groupRowsKey struct{}
+
+func groupRowsIn(ctx context.Context) int {
+	rows, _ := ctx.Value(groupRowsKey{}).(int)
+	return cmp.Or(rows, groupRows)
+}
 
 // indexBytes bounds what a block's writer gathers for its indexes of traces and terms.
 func (t traces) indexBytes() int { return int(min(t.flushBytes/2, signal.MaxIndexBytes)) }

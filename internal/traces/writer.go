@@ -38,6 +38,7 @@ func (w *writer) add(ctx context.Context, r *row) error {
 func (w *writer) open(ctx context.Context) *blockWriter {
 	if w.block == nil {
 		w.block = newBlockWriter(w.out.NewBlock(ctx), w.attributes, w.groupBytes())
+		w.block.groupRows = groupRowsIn(ctx)
 		w.block.digest = w.digest
 		w.digest = nil
 	}

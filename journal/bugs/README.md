@@ -21,7 +21,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
-- [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
 - [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
@@ -42,8 +41,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
-- [page-11](page-11-graphs-that-mislead.md): some graphs mislead
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
@@ -99,7 +96,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
-- [page-7](page-7-smaller-faults.md): a restart loses the reader's place, and smaller faults of the page
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
@@ -274,6 +270,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [import-9](import-9-a-reload-keeps-a-revoked-tenants-views.md): if a reload finds a secret revoked, the next tenant gets its views
 - [K16, E2](k16-colliding-senders-retry-across-the-upgrade.md): colliding senders that retry across the upgrade count twice
 - [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
+- [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
@@ -359,11 +356,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
 - [OVE-6](ove-6-long-reads-ended-too-late.md): in an overload through many nodes, the long reads that were let in all ended after their clients had left
 - [page-1](page-1-live-view-leaves-lines-out.md): the live view leaves lines out in silence
+- [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
+- [page-11](page-11-graphs-that-mislead.md): some graphs mislead
+- [page-12](page-12-a-limit-of-zero.md): `pail logs --limit 0` prints 100 lines
 - [page-2](page-2-wrong-context.md): "Lines around this" shows the wrong lines
 - [page-3](page-3-the-box-misses-ids.md): the box finds nothing where the API finds the id
 - [page-4](page-4-the-form-cannot-compare.md): the form of traces answers "No traces" to a comparison
 - [page-5](page-5-the-histogram-counts-outside.md): the histogram of logs counts lines outside the range
 - [page-6](page-6-a-click-misses-lines.md): clicking a value misses matching lines
+- [page-7](page-7-smaller-faults.md): a restart loses the reader's place, and smaller faults of the page
 - [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
 - [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL

@@ -256,7 +256,7 @@ pageTest('a line is shown with its white space, so that it can be found again', 
   await open('logs', { token, q: '{service_name="spaced"}' });
   await lines(page).click();
   assert.equal(await page.locator('.entry .text').innerText(), 'a   b');
-  assert((await page.locator('.entry dd').allInnerTexts()).includes('c   d'));
+  assert.equal(await page.locator('.entry dd .value', { hasText: 'c d' }).innerText(), 'c   d');
 });
 
 pageTest('a new query ends the search for an id', async (page, open) => {

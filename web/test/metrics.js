@@ -131,7 +131,8 @@ pageTest('a new query shows all its series', async (page, open) => {
   const token = [await writeGauge('left', 'fan_watts', [1]), await writeGauge('right', 'fan_watts', [2])];
   await open('metrics', { token, q: 'sum by (job) (fan_watts)' });
   await page.getByRole('button', { name: 'job=left' }).click();
-  await page.getByLabel('PromQL query').fill('sum by (job) (fan_watts) * 10');
+  await page.getByLabel('PromQL query').press('End');
+  await page.keyboard.insertText(' * 10');
   await page.getByRole('button', { name: 'Run' }).click();
   await texts(page.locator('tbody td:nth-child(4)'), ['20', '10']);
   await texts(page.locator('.legend .off'), []);

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"reflect"
 	"sync"
 	"sync/atomic"
 
@@ -45,6 +46,7 @@ type Block struct {
 	Holds            signal.Contents
 	Reads, BytesRead atomic.Int64
 	memos            sync.Map
+	checksMemo       func(name string) bool
 }
 
 // Contents implements signal.Block.
@@ -84,10 +86,17 @@ func (b *Block) Forget() { b.memos.Clear() }
 
 // Memo implements signal.Block.
 func (b *Block) Memo(ctx context.Context, name string, load func(context.Context) (any, int64, error)) (any, error) {
-	if v, ok := b.memos.Load(name); ok {
-		return v, nil
+	kept, isHit := b.memos.Load(name)
+	if isHit && (b.checksMemo == nil || !b.checksMemo(name)) {
+		return kept, nil
 	}
 	v, _, err := load(ctx)
+	if isHit && err == nil {
+		if !reflect.DeepEqual(kept, v) {
+			return nil, fmt.Errorf("the memo %q differs from what is loaded in its place", name)
+		}
+		return kept, nil
+	}
 	if err == nil {
 		b.memos.Store(name, v)
 	}

@@ -169,6 +169,15 @@ func (s *Store) Blocks() []signal.Block {
 	return slices.Clone(s.blocks)
 }
 
+// CheckMemos has the live blocks load each memo again when it is hit, and fail if it differs.
+func (s *Store) CheckMemos(except ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range s.blocks {
+		b.(*Block).checksMemo = func(name string) bool { return !slices.Contains(except, name) }
+	}
+}
+
 // Scanner returns a tenant's way to read the store.
 func (s *Store) Scanner(tenant string) signal.Scanner { return &scanner{Store: s, tenant: tenant} }
 

@@ -34,6 +34,24 @@ func WriteValues(values []Value, w *wire.Writer) { wire.WriteList(w, values, Val
 // ReadValues reads what WriteValues wrote.
 func ReadValues(r *wire.Reader) []Value { return wire.ReadList(r, readValue) }
 
+// Write encodes s for another node.
+func (s *Span) Write(w *wire.Writer) {
+	w.Fixed(s.ID)
+	w.Fixed(s.Parent)
+	w.Fixed(s.Start)
+	w.Fixed(s.End)
+	WriteValues(s.Values, w)
+	w.Text(s.Name)
+	w.Text(s.Service)
+	w.Bool(s.Failed)
+	w.Int(int64(s.Kind))
+}
+
+// ReadSpan reads what Span.Write wrote.
+func ReadSpan(r *wire.Reader) Span {
+	return Span{r.Fixed(), r.Fixed(), r.Fixed(), r.Fixed(), ReadValues(r), r.Text(), r.Text(), r.Bool(), int32(r.Int())}
+}
+
 func (l Label) write(w *wire.Writer) {
 	w.Text(l.Key)
 	l.Value.write(w)
