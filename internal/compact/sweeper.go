@@ -159,8 +159,9 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 		s.forgetHistory()
 	}
 	s.history = append(s.history, reading{cp, time.Now()})
-	if !mine || len(s.history) == 1 {
-		s.lastGarbage = time.Now() // there is no telling what was left before this node led
+	// There is no telling what was left before this node led. And whoever has made a deletion may be waiting for any late upload to go.
+	if !mine || len(s.history) == 1 || s.history[len(s.history)-2].Deletions.Version != cp.Deletions.Version {
+		s.lastGarbage = time.Now()
 	}
 	oldest := len(s.history)
 	for _, b := range s.brooms {
@@ -277,6 +278,9 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		}
 		deleted, err := s.delete(ctx, batch)
 		if err != nil {
+			return err
+		}
+		if err := s.catalog.FenceIdle(ctx, cp, page.Entries, landsWithin); err != nil {
 			return err
 		}
 		if !page.More || len(page.Entries) == 0 {

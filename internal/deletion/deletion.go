@@ -202,13 +202,23 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 	if !gone {
 		return false, storedBy, err
 	}
-	// A read with an older proof could still leave out a row that is written next.
-	_, err = s.change(ctx, query.Staleness, func(next *catalog.Deletions) error {
+	lift := catalog.Lift{Deletion: catalog.Deletion{ID: id}}
+	if d := s.Catalog.Current().Deletions.Find(id); d != nil {
+		lift.Deletion = *d
+	}
+	lift.By, err = s.change(ctx, 0, func(next *catalog.Deletions) error {
 		if next.Find(id) != nil {
 			next.Lift(id)
 		}
 		return nil
 	})
+	if err == nil {
+		err = lift.Note(bucket.WithLimit(ctx, bucket.JobLimit), s.Client)
+	}
+	// A read with an older proof could still leave out a row that is written next.
+	if err == nil && !round.Sleep(ctx, query.Staleness) {
+		err = context.Cause(ctx)
+	}
 	return true, storedBy, err
 }
 

@@ -205,14 +205,16 @@ func (c *checker) checkContents(ctx context.Context, cp *catalog.Checkpoint, ref
 
 // checkSeals checks the small objects that nothing names, and that may be absent.
 func (c *checker) checkSeals(ctx context.Context) error {
-	stamps, err := c.client.ListAll(ctx, stamp.Folder, "")
-	if err != nil {
-		return fmt.Errorf("list %s: %w", stamp.Folder, err)
-	}
 	unchecked := slices.Clone(catalog.MarkKeys)
-	for _, e := range stamps {
-		if stamp.IsKey(e.Key) && !c.sound[e.Key] {
-			unchecked = append(unchecked, e.Key)
+	for _, folder := range []string{stamp.Folder, catalog.LiftsFolder} {
+		entries, err := c.client.ListAll(ctx, folder, "")
+		if err != nil {
+			return fmt.Errorf("list %s: %w", folder, err)
+		}
+		for _, e := range entries {
+			if _, isNote := catalog.ParseLiftKey(e.Key); (isNote || stamp.IsKey(e.Key)) && !c.sound[e.Key] {
+				unchecked = append(unchecked, e.Key)
+			}
 		}
 	}
 	return round.Each(ctx, unchecked, smallAtOnce, func(ctx context.Context, key string) error {

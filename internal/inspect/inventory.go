@@ -39,8 +39,10 @@ type inventory struct {
 	complete bool
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
-	// swept then has the segments that it has counted, and that the witness calls garbage.
-	swept []bucket.Entry
+	// settled, which may be nil, is the stored checkpoint if that is whole and has all its blocks. Its garbage holds no row that the store should have.
+	settled *catalog.Remnant
+	// lifts are the deletions that some of the remains have, and that were lifted since.
+	lifts []catalog.Lift
 
 	mu         sync.Mutex
 	found      catalog.Inventory
@@ -63,10 +65,10 @@ func (v *inventory) take(ctx context.Context) error {
 	if i := slices.IndexFunc(recent, mayBeBase); i >= 0 {
 		v.base = recent[i]
 		v.found.Holes = slices.Clone(v.base.Holes)
-		v.complete = !v.remains.PutBack()
-		for b := range v.base.Blocks() {
-			v.complete = v.complete && v.has(b)
-		}
+		v.complete = !v.remains.PutBack() && v.hasBlocksOf(v.base)
+	}
+	if stored := v.remains.Stored; stored != nil && stored.Whole && v.hasBlocksOf(stored) {
+		v.settled = stored
 	}
 	if newest, err := v.witnessIsNewest(ctx); err != nil {
 		return err
@@ -80,9 +82,7 @@ func (v *inventory) take(ctx context.Context) error {
 	if err := v.takeBlocks(ctx); err != nil {
 		return err
 	}
-	if err := v.chooseDeletions(ctx); err != nil {
-		return err
-	}
+	v.chooseDeletions()
 	v.takeMissingBlocks()
 	v.step.UnknownLosses = v.base == nil || v.remains.Undone()
 	source := "the bucket alone"
@@ -114,7 +114,7 @@ func (v *inventory) list(ctx context.Context) error {
 				v.found.Now = e.Modified
 			}
 			v.note(folder, e)
-			v.noteReturn(folder, e)
+			v.noteReturn(e)
 		}
 	}
 	return nil
@@ -174,6 +174,15 @@ func (v *inventory) has(b *catalog.Block) bool {
 	return there
 }
 
+func (v *inventory) hasBlocksOf(c *catalog.Remnant) bool {
+	for b := range c.Blocks() {
+		if !v.has(b) {
+			return false
+		}
+	}
+	return true
+}
+
 // mayBeMergedFrom reports whether a block has all the keys, times and tenants of another, and as many rows.
 func mayBeMergedFrom(merged, input *catalog.Block) bool {
 	return merged.Kind == input.Kind && merged.Keys.Covers(input.Keys) && merged.MinTime <= input.MinTime && input.MaxTime <= merged.MaxTime &&
@@ -195,7 +204,7 @@ func (v *inventory) takeBlocks(ctx context.Context) error {
 		}
 		if known != nil {
 			v.found.Blocks = append(v.found.Blocks, *known)
-		} else {
+		} else if v.settled == nil || !compact.Garbage(v.settled.Checkpoint, e.Key) {
 			unknown = append(unknown, id)
 		}
 	}

@@ -154,6 +154,10 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 	records, _ := slices.BinarySearch(objects.slots, lane.Next)
 	slots := objects.slots[:records]
 	compacted := lane.Position
+	var settled uint64
+	if v.settled != nil {
+		settled = compact.Spent(v.settled.Checkpoint, lane.Lane).Next
+	}
 	for len(slots) > 0 {
 		slot := commit.ID{Lane: lane.Lane, Seq: slots[0]}
 		rec, ok, err := readSlot(ctx, v.client, slot)
@@ -161,7 +165,7 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 			return compacted, err
 		}
 		holed := slices.ContainsFunc(v.remains.All(), func(c *catalog.Remnant) bool { return c.KeepsRecord(slot) })
-		needed := holed || slices.ContainsFunc(rec.Entries, objects.hasSegmentOf) || !ok && len(objects.segments) > 0
+		needed := holed || slot.Seq >= settled && (slices.ContainsFunc(rec.Entries, objects.hasSegmentOf) || !ok && len(objects.segments) > 0)
 		if needed && !isStray(slots, lane.Next) {
 			compacted.Next = slot.Seq
 			break
@@ -174,13 +178,13 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 		compacted.Done = min(compacted.Done, segment.Original(n))
 	}
 	var err error
-	compacted.Next, err = v.findLostBefore(ctx, commit.ID{Lane: lane.Lane, Seq: compacted.Next}, objects)
+	compacted.Next, err = v.findLostBefore(ctx, commit.ID{Lane: lane.Lane, Seq: compacted.Next}, settled, objects)
 	return compacted, err
 }
 
 // findLostBefore goes back from a slot over the empty ones whose segments are all there. Those were lost, and not swept.
-func (v *inventory) findLostBefore(ctx context.Context, slot commit.ID, objects *laneObjects) (first uint64, err error) {
-	for first = slot.Seq; first > 0 && len(objects.segments) > 0; first-- {
+func (v *inventory) findLostBefore(ctx context.Context, slot commit.ID, floor uint64, objects *laneObjects) (first uint64, err error) {
+	for first = slot.Seq; first > floor && len(objects.segments) > 0; first-- {
 		slot.Seq = first - 1
 		if _, taken := slices.BinarySearch(objects.slots, slot.Seq); taken {
 			break

@@ -3,77 +3,32 @@ package inspect
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 
-	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
-	"pail/internal/store/segment"
 )
 
 // forEver is the retention of a store whose own was lost.
 const forEver = 100 * 365 * 24 * time.Hour
 
 // noteReturn notes an object that the witness calls garbage, once a checkpoint has been put back.
-func (v *inventory) noteReturn(folder string, e bucket.Entry) {
+func (v *inventory) noteReturn(e bucket.Entry) {
 	stored, witness := v.remains.Stored, v.remains.Witness
 	if !v.remains.PutBack() || !witness.Whole || !compact.Garbage(witness.Checkpoint, e.Key) {
 		return
 	}
 	v.restored = v.restored || stored.Whole && !compact.Garbage(stored.Checkpoint, e.Key)
-	id, n, _ := commit.ParseKey(folder, e.Key)
-	if lane, _ := stored.Lane(id); folder == segment.Folder && segment.Original(n) < lane.Done {
-		v.swept = append(v.swept, e)
-	}
 }
-
-// sweptTenants returns when each tenant's last swept segment was stored. The empty name stands for segments that name no tenant.
-func (v *inventory) sweptTenants(ctx context.Context) (map[string]time.Time, error) {
-	last := map[string]time.Time{}
-	return last, round.Each(ctx, v.swept, blocksAtOnce, func(ctx context.Context, e bucket.Entry) error {
-		object, err := agreed(func() (bucket.Object, error) { return v.client.Get(ctx, e.Key, bucket.GetOptions{}) })
-		if errors.Is(err, bucket.ErrNotFound) {
-			return nil
-		}
-		tenants := segment.Tenants(object.Data)
-		if len(tenants) == 0 {
-			tenants = []string{""}
-		}
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		for _, tenant := range tenants {
-			last[tenant] = latest(last[tenant], e.Modified)
-		}
-		return err
-	})
-}
-
-// lastSwept returns the latest time of the stored checkpoint's objects that the witness calls garbage, and that may have rows of d.
-// It is zero if there are none. Later objects do not count, since their rows may be from after the lift.
-func (v *inventory) lastSwept(d *catalog.Deletion, segments map[string]time.Time) time.Time {
-	last := latest(segments[d.Tenant], segments[""])
-	for i := range v.found.Blocks {
-		b := &v.found.Blocks[i]
-		judged := v.remains.Stored.Block(b.ID) != nil || compact.Garbage(v.remains.Stored.Checkpoint, b.ID.Key())
-		if judged && d.MayBeIn(b) && compact.Garbage(v.remains.Witness.Checkpoint, b.ID.Key()) {
-			last = latest(last, v.blocks[b.ID].Modified, time.UnixMilli(b.MaxTime))
-		}
-	}
-	return last
-}
-
-func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // witnessIsNewest reports whether the witness is ahead of a checkpoint that was put back, and no block was made by a later checkpoint.
 // Then it seems outlived only because the bucket has gone back.
@@ -148,58 +103,54 @@ func describeRetention(r catalog.Retention) string {
 }
 
 // chooseDeletions names each deletion on which the stored checkpoint or the witness differs from the new catalog.
-func (v *inventory) chooseDeletions(ctx context.Context) error {
+func (v *inventory) chooseDeletions() {
+	v.lifts = v.remains.Lifts()
 	kept := v.remains.Deletions()
 	v.found.Deletions = kept
+	for _, lift := range v.lifts {
+		v.advise("The tenant %s has lifted %s. Its rows are taken out of the restored objects, and those that were sent since are kept.", lift.Tenant, describeDeletion(lift.Deletion))
+	}
+	for _, d := range kept.Standing {
+		if v.mayHaveBeenLifted(d) {
+			what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(d))
+			v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
+			v.advise("To end %s, run pail delete --tenant %s --lift %d.", describeDeletion(d), d.Tenant, d.ID)
+		}
+	}
 	if v.remains.Stored == nil {
-		return nil
+		return
 	}
 	for _, d := range kept.Without(v.remains.Stored.Deletions) {
 		what := fmt.Sprintf("any restored rows of %s, which came after the stored checkpoint and still stands", describeDeletion(d))
 		v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
 	}
+	for _, id := range slices.Sorted(maps.Keys(v.remains.Noted)) {
+		if id > v.remains.Stored.Deletions.Version && !slices.ContainsFunc(v.lifts, func(l catalog.Lift) bool { return l.ID == id }) {
+			v.advise("Deletion %d was made and lifted after the stored checkpoint, so any restored rows of it show again.", id)
+		}
+	}
 	if !v.remains.PutBack() {
-		return nil
+		return
 	}
 	for _, d := range v.remains.Witness.Deletions.Without(kept) {
-		v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
-	}
-	if len(kept.Without(v.remains.Witness.Deletions)) == 0 {
-		return nil
-	}
-	segments, err := v.sweptTenants(ctx)
-	if err != nil {
-		return err
-	}
-	v.found.Deletions.Standing = nil
-	for _, d := range kept.Standing {
-		if v.remains.Witness.Deletions.FindEqual(d.Deletion) != nil || v.mustStandAgain(&d, segments) {
-			v.found.Deletions.Standing = append(v.found.Deletions.Standing, d)
+		if !slices.ContainsFunc(v.lifts, func(l catalog.Lift) bool { return l.Is(d) }) {
+			v.advise("The restore has undone %s of the tenant %s. If those rows must go, run pail delete again.", describeDeletion(d), d.Tenant)
 		}
 	}
-	return nil
 }
 
-// mustStandAgain judges a deletion that the witness lacks. If it was lifted, its rows must stay hidden, and yet senders
-// count on new ones being kept. So it stands only if the restore may have brought some back, and then ends with those if it can.
-func (v *inventory) mustStandAgain(d *catalog.Deletion, segments map[string]time.Time) bool {
-	if witness := v.remains.Witness; witness.Whole && witness.SurelyDescends(v.remains.Stored.Version()) {
-		last := v.lastSwept(d, segments)
-		if last.IsZero() {
-			return false
-		}
-		end := int64(last.Add(compact.CheckpointInterval + time.Second).Sub(time.Unix(0, 0))) // for the commits that it had not counted, and for rounding
-		if (d.Kind == signal.Metrics || d.Kind == signal.Logs) && end >= d.Start {
-			d.End = min(d.End, end)
-		}
+// mayHaveBeenLifted reports whether the store has gone on since a deletion was last known to stand. Earlier releases put no note of a lift.
+func (v *inventory) mayHaveBeenLifted(d catalog.Deletion) bool {
+	stored := v.remains.Stored
+	if stored == nil {
+		return false
 	}
-	what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(*d))
-	if d.End != math.MaxInt64 {
-		what += ", up to " + time.Unix(0, d.End).UTC().Format(time.RFC3339)
+	if v.remains.PutBack() && v.remains.Witness.Deletions.FindEqual(d.Deletion) == nil {
+		return true
 	}
-	v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
-	v.advise("To end %s, run pail delete --tenant %s --lift %d.", describeDeletion(*d), d.Tenant, d.ID)
-	return true
+	return v.base == nil && slices.ContainsFunc(v.found.Blocks, func(b catalog.Block) bool {
+		return stored.Block(b.ID) == nil && !compact.Garbage(stored.Checkpoint, b.ID.Key()) && d.MayCover(b.Kind, &b.Contents)
+	})
 }
 
 func describeDeletion(d catalog.Deletion) string {

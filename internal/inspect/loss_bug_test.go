@@ -2,16 +2,13 @@ package inspect_test
 
 import (
 	"context"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
-	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/known"
@@ -57,26 +54,6 @@ func TestBugAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost
 	})
 }
 
-func TestBugADeletionThatStandsAgainCoversASegmentsRowsThatAreDatedAhead(t *testing.T) {
-	if known.Bug(t, "again-4") {
-		return
-	}
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		ahead := time.Now().Add(2 * time.Hour)
-		n.Write(compacttest.Row{Tenant: "default", Key: 1, Time: ahead.UnixMilli()})
-		n.Checkpoint(func(c *catalog.Checkpoint) {
-			c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: compacttest.Kind, End: math.MaxInt64, Keys: keys.All})
-		})
-		before := snapshot{}.take(n, "")
-		n.Compact()
-		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
-		before.putBack(t, n)
-		testify(t, n)
-		repair(t, n)
-		require.GreaterOrEqual(t, n.Refresh().Deletions.Standing[0].End, ahead.UnixNano())
-	})
-}
-
 func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 	if known.Bug(t, "tools-15") {
 		return
@@ -94,11 +71,4 @@ func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 		repair(t, n)
 		require.Empty(t, n.Rows())
 	})
-}
-
-func TestBugRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes(t *testing.T) {
-	if known.Bug(t, "again-5") {
-		return
-	}
-	copyBackupOverALift(t, "default")
 }

@@ -66,7 +66,7 @@ func (m *mender) mend(ctx context.Context, flaw commit.Flaw) error {
 	case flaw.Key == catalog.RollKey:
 		step.Action = "make it again from the slots"
 		return m.take(step, func() error { return m.catalog.MendRoll(ctx) })
-	case slices.Contains(catalog.MarkKeys, flaw.Key):
+	case slices.Contains(catalog.MarkKeys, flaw.Key), folder == catalog.LiftsFolder:
 		step.Action = "make it again from the checkpoint"
 		return m.take(step, func() error { return m.catalog.MendMark(ctx, flaw.Key) })
 	case stamp.IsKey(flaw.Key):

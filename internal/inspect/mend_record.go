@@ -25,15 +25,11 @@ func (m *mender) remakeRecord(ctx context.Context, step Step, slot commit.ID) er
 		}
 		step.Losses = []Loss{loss}
 	}
-	var rows segment.Slice
-	for _, copies := range recalled.Segments {
-		kept, losses, err := m.readBestCopy(ctx, slot.Lane, copies)
-		if err != nil {
-			return err
-		}
-		rows.Append(kept, segment.Everything)
-		step.Losses = append(step.Losses, losses...)
+	rows, losses, err := m.readRecalled(ctx, recalled)
+	if err != nil {
+		return err
 	}
+	step.Losses = append(step.Losses, losses...)
 	object, sections := segment.Build(rows)
 	if len(sections) == 0 {
 		step.Action = "give up the commit"
@@ -102,6 +98,19 @@ func recallTwice(ctx context.Context, client *bucket.Client, slot commit.ID, kno
 func (m *mender) recall(ctx context.Context, slot commit.ID) (segment.Recalled, error) {
 	recalled, err := recallTwice(ctx, m.client, slot, m.cp.Positions(slot.Lane))
 	return recalled.Given(m.cp.Holes), err
+}
+
+// readRecalled reads what is intact of a record's segments.
+func (m *mender) readRecalled(ctx context.Context, recalled segment.Recalled) (rows segment.Slice, losses []Loss, err error) {
+	for _, copies := range recalled.Segments {
+		kept, lost, err := m.readBestCopy(ctx, recalled.Lane, copies)
+		if err != nil {
+			return rows, nil, err
+		}
+		rows.Append(kept, segment.Everything)
+		losses = append(losses, lost...)
+	}
+	return rows, losses, nil
 }
 
 // readBestCopy reads the first copy of a segment that is intact, or else the one that has lost the least.

@@ -261,6 +261,9 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	if len(r.plan.Unmendable) > 0 || r.foreign(inv.unreadable) {
 		return nil
 	}
+	if err := r.repurge(ctx, inv); err != nil {
+		return fmt.Errorf("take deleted rows out of the restored objects: %w", err)
+	}
 	inv.found.Format = store.Format
 	next := remains.Rebuild(inv.found, r.Random)
 	err = r.take(inv.step, func() error {

@@ -343,34 +343,50 @@ func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
 	}
 }
 
-func TestALiftOutlastsARestoreAsFarAsNoRowComesBack(t *testing.T) {
-	for _, rowsComeBack := range []bool{false, true} {
-		withNode(t, func(t *testing.T, n *compacttest.Node) {
-			n.Write(compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()})
-			if rowsComeBack {
-				n.Write(row(1))
-			}
-			deleteTenant(t, n, "default")
-			n.Checkpoint(func(c *catalog.Checkpoint) {
-				c.Deletions.Add(signal.Deletion{Tenant: "default", Kind: signal.Metrics, Selectors: []string{"m"}, End: math.MaxInt64, Keys: keys.All})
-			})
-			before := snapshot{}.take(n, "")
-			n.Compact()
-			n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) }, func(c *catalog.Checkpoint) { c.Deletions.Lift(2) })
-			before.putBack(t, n)
-			restored := time.Now()
-			testify(t, n)
+func TestALiftOutlastsARestoreAndNoDeletedRowComesBack(t *testing.T) {
+	for _, flushed := range []bool{false, true} {
+		for _, shownBy := range []string{"a node", "its note"} {
+			withNode(t, func(t *testing.T, n *compacttest.Node) {
+				other := compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}
+				ahead := compacttest.Row{Tenant: "default", Key: 1, Time: time.Now().Add(2 * time.Hour).UnixMilli()}
+				n.Write(other, row(1), ahead)
+				if flushed {
+					n.Compact()
+				}
+				deleteTenant(t, n, "default")
+				before := snapshot{}.take(n, "")
+				n.Compact()
+				n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, []compacttest.Row{other})
+				require.Empty(t, n.Checkpoint())
+				n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+				lift := catalog.Lift{Deletion: catalog.Deletion{ID: 1}, By: n.Refresh()}
 
-			plan, standing := textOf(t, repair(t, n)), n.Refresh().Deletions.Standing
-			assert.Equal(t, len(standing), strings.Count(plan, "LOSES: the rows that deletion"))
-			if !rowsComeBack {
-				assert.Empty(t, standing)
-				return
-			}
-			require.Len(t, standing, 2)
-			assert.WithinRange(t, time.Unix(0, standing[1].End), restored, restored.Add(3*time.Second))
-		})
+				before.putBack(t, n)
+				if shownBy == "a node" {
+					testify(t, n)
+				} else {
+					require.NoError(t, lift.Note(t.Context(), n.Client))
+				}
+				later := row(3)
+				n.Write(later)
+				assert.Contains(t, textOf(t, repair(t, n)), "has lifted deletion 1")
+				assert.Empty(t, n.Refresh().Deletions.Standing)
+				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
+
+				repaired := snapshot{}.take(n, "") // with the deleted rows in its garbage
+				n.Checkpoint()
+				repaired.putBack(t, n)
+				testify(t, n)
+				flip(n, n.Keys(catalog.LiftsFolder)[0])
+				repair(t, n)
+				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
+			})
+		}
 	}
+}
+
+func TestRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes(t *testing.T) {
+	copyBackupOverALift(t, "default")
 }
 
 func TestRowsFromAfterALiftDoNotMakeItsDeletionStandAgain(t *testing.T) {

@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
-- [again-3](again-3-a-late-upload-on-an-idle-lane.md): an upload that lands late on an idle lane holds up every wait
 - [again-7](again-7-a-relabelled-move-skips-rows.md): a rule that is relabelled as it moves to a shorter offset skips rows
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
@@ -58,8 +57,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Partly fixed
 
 - [again-2](again-2-a-moved-and-relabelled-rule.md): a recording rule that got a label as it moved left a hole in its metric
-- [again-4](again-4-a-cut-deletion-shows-rows-ahead.md): after a restore, a deleted row that is dated ahead can show again
-- [again-5](again-5-a-repair-deletes-rows-since-a-lift.md): after a backup is copied over the bucket, a lifted deletion takes the rows since the lift
 - [again-6](again-6-two-edited-namesakes.md): two namesakes that were both edited shared a timer
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
@@ -121,6 +118,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Fixed
 
 - [again-1](again-1-deleting-one-operand.md): deleting a metric that a rule also reads lost its true alerts
+- [again-3](again-3-a-late-upload-on-an-idle-lane.md): an upload that lands late on an idle lane holds up every wait
+- [again-4](again-4-a-cut-deletion-shows-rows-ahead.md): after a restore, a deleted row that is dated ahead can show again
+- [again-5](again-5-a-repair-deletes-rows-since-a-lift.md): after a backup is copied over the bucket, a lifted deletion takes the rows since the lift
 - [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
 - [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
 - [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit

@@ -1,6 +1,6 @@
 # again-3: an upload that lands late on an idle lane holds up every wait
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fixes to restore, repair and deletion.
 
@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** Its writer had it deleted before it landed. It becomes garbage only once its lane commits or closes.
 
-**Fix.** None was tried. A restart of that ingester closes the lane.
+**Fix.** The sweeper fences a lane that has a segment over a minute old, and no record since. The leader's next survey reads that lane from the bucket, whatever its writer says, and so closes it. A fence is safe at any time.
+A new deletion also ends the sweeper's rest, in which it lists only every ten minutes.
 
-**Test.** `TestBugALateUploadOnAnIdleLaneHoldsUpNoDeletion` is marked.
+**Test.** lab/sim: `TestALateUploadOnAnIdleLaneHoldsUpNoDeletion`, which was marked.
 
-**Cost.** None.
+**Cost.** The writer opens another lane.

@@ -1,6 +1,6 @@
 # again-4: after a restore, a deleted row that is dated ahead can show again
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the fixes to restore, repair and deletion.
 
@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** The repair ends such a deletion when the restored objects were stored, so that new rows are kept.
 
-**Fix.** The end now also takes in the times of restored blocks, and is never cut to before the start. The times of a segment's rows are not read, so those can still show.
+**Fix.** No time is guessed any more. The repair takes the deletion's rows out of the restored objects, whatever their times: see [again-5](again-5-a-repair-deletes-rows-since-a-lift.md).
 
-**Test.** `TestBugADeletionThatStandsAgainCoversASegmentsRowsThatAreDatedAhead` is marked.
+**Test.** `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`, with such a row in a segment and in a block. It replaces the marked test, which asked for the end of a deletion that now does not stand.
 
 **Cost.** None.

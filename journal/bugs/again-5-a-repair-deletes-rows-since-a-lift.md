@@ -1,18 +1,23 @@
 # again-5: after a backup is copied over the bucket, a lifted deletion takes the rows since the lift
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the fixes to restore, repair and deletion.
 
 **How it showed.** The backup was from before the lift. After the repair, the tenant's line from after the lift was gone.
 
-**Cause.** The deletion stood again if any swept segment or block had come back, even another tenant's.
+**Cause.** A repair had only one way to keep a backup's deleted rows hidden: to let their deletion stand again. A deletion goes by content, so it took the newer rows too.
+And the backup overwrites every object that showed the lift, so only a running node knew of it.
 
-**Fix.** Only objects count that the backup's checkpoint knows, and that may have the deletion's rows. To go by the tenant alone failed, since its newer segments were still waiting for the sweeper.
+**A try that failed.** The deletion stood only if some restored object might have its rows. That is just the usual case.
 
-**Test.** `TestRowsFromAfterALiftDoNotMakeItsDeletionStandAgain`. `TestBugRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes` is marked.
+**Fix.** A lift puts a note under `lifts/`, a key that no earlier backup has. A checkpoint from before a note is refused. The note says which objects had been swept by the time of the lift, and only those can have the deleted rows.
+The repair itself rewrites such blocks and commits without them, and the deletion stays lifted. A running node's checkpoint does for a note that the restore has removed.
+The rewritten objects wait for the sweeper, so no rebuild now takes what a stored checkpoint calls garbage, if that has all its blocks.
 
-**Cost.** Such a repair reads those segments. A covered row that came in the backup's last 2 s can show again if it was the only one.
+**Tests.** internal/inspect: `TestRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes`, which was marked, and `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`. lab/sim: `TestRestoresAndRepairsLoseOnlyWhatTheySay` now copies backups over the bucket.
 
-**What is left.** If the backup has such objects of the tenant, the deletion stands, so that its old rows stay hidden, and takes the newer ones too. The plan lists that as a loss. 872a33df kept the newer rows, by throwing the restored objects away.
-If no node ran during the restore, nothing shows the lift, and nothing is listed.
+**Cost.** One object for each lift, kept for ever, with about ten bytes for each lane that the store has had. One more listing when a node starts or has lost sight of the checkpoint.
+
+**Limits.** 872a33df puts no note. If nothing shows its lift, the deletion stands, and the plan lists that as a loss if newer blocks may have its rows.
+A restore that removes the newer objects, with no node to remember the lift, undoes the lift like all else since the snapshot.

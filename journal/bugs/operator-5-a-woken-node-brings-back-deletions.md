@@ -12,6 +12,6 @@ Status: fixed
 
 At first this ignored the witness's lifts too, so a lifted deletion stood again and dropped new rows (restore-2). To keep every lift failed too, since it showed rows that the snapshot had not purged yet (restore-6). Now a lift is kept if no swept segment or block of its tenant has come back. At first any tenant's counted ([again-5](again-5-a-repair-deletes-rows-since-a-lift.md)). Otherwise the deletion stands, and the plan lists it as a loss. One of series or lines then ends when the newest such object was stored.
 
-**Test.** `TestANodeThatSleptThroughARestoreBringsBackNoDeletion` and `TestALiftOutlastsARestoreAsFarAsNoRowComesBack`.
+**Test.** `TestANodeThatSleptThroughARestoreBringsBackNoDeletion` and `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`.
 
-**Cost.** A deletion of a tenant or a trace that stands again also takes what the bucket has of its rows from after the lift, and the plan lists that. A deleted row that was dated ahead of the cut end can show again. That a second repair is needed at all is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).
+**Cost.** Letting a lifted deletion stand again caused [again-4](again-4-a-cut-deletion-shows-rows-ahead.md) and [again-5](again-5-a-repair-deletes-rows-since-a-lift.md), whose fix has replaced it. That a second repair is needed at all is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).

@@ -273,3 +273,12 @@ func TestAPurgedBlockKeepsNoAttributesNameOfADeletedSpan(t *testing.T) {
 		require.Equal(t, []bool{true, false}, []bool{strings.Contains(stored, "of0"), strings.Contains(stored, "of7")})
 	})
 }
+
+func TestALateUploadOnAnIdleLaneHoldsUpNoDeletion(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.putBack(objects{segment.ID{Lane: s.lanesOf(h)[0]}.Key(): []byte("given up, and then stored")})
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m")
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
-	"pail/internal/store/segment"
 	"pail/lab/check"
 	"pail/lab/known"
 )
@@ -198,17 +197,5 @@ func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.insist(h, "default", http.MethodPost, write)
 		require.NotContains(t, string(s.must(h, "default", http.MethodGet, "/api/v1/metadata")), "deleted")
-	})
-}
-
-func TestBugALateUploadOnAnIdleLaneHoldsUpNoDeletion(t *testing.T) {
-	if known.Bug(t, "again-3") {
-		return
-	}
-	play(t, func(s *stage) {
-		h := s.start(both)
-		s.putBack(objects{segment.ID{Lane: s.lanesOf(h)[0]}.Key(): []byte("given up, and then stored")})
-		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m")
-		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
 	})
 }

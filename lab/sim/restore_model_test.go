@@ -7,8 +7,11 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,24 +21,53 @@ import (
 	"pail/internal/compact"
 	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/lab/check"
 	"pail/lab/faults"
 )
 
 var restoreSeeds = flag.Uint64("restores", 8, "how many histories of copies and restores to try")
 
-// ledger says which lines a store must have once, and which it may. It must have no others.
-type ledger struct {
-	lines   map[string]bool // true for those that it must have
-	deleted []string        // words
+var ledgerTenants = []string{"default", "other"}
+
+// owned is a row of some tenant.
+type owned struct {
+	tenant string
+	plainRow
 }
 
-func (l ledger) clone() ledger { return ledger{maps.Clone(l.lines), slices.Clone(l.deleted)} }
+// order is a deletion of the default tenant's rows: all of them, or those of one signal and choice.
+type order struct {
+	kind   signal.Kind
+	choice int
+}
 
-func (l ledger) note(line string, must bool) {
-	if word, _, _ := strings.Cut(line, " "); !slices.Contains(l.deleted, word) {
-		l.lines[line] = must
+func (d order) covers(r owned) bool {
+	return r.tenant == "default" && (d.kind == signal.WholeTenant || d.kind == r.kind && d.choice == r.choice)
+}
+
+func (d order) selector() string {
+	return []string{fmt.Sprint("m", d.choice), fmt.Sprintf(`{kind="tailed"} |= "=w%d"`, d.choice), plainRow{choice: d.choice}.traceID(), ""}[d.kind]
+}
+
+// ledger says which rows a store must have once, and which it may. It must have no others. Likewise for the deletions that stand.
+type ledger struct {
+	rows     map[int]bool // by number, and true for those that it must have
+	standing map[order]bool
+}
+
+func (l ledger) clone() ledger { return ledger{maps.Clone(l.rows), maps.Clone(l.standing)} }
+
+// either returns what may be there if it is in a or in b, and must be if both say so.
+func either[K comparable](a, b map[K]bool) map[K]bool {
+	joined := map[K]bool{}
+	for _, m := range []map[K]bool{a, b} {
+		for k := range m {
+			joined[k] = a[k] && b[k]
+		}
 	}
+	return joined
 }
 
 // operator does at random what operators do to a store, and keeps its ledger.
@@ -45,33 +77,25 @@ type operator struct {
 	chance  *rand.Rand
 	client  *bucket.Client
 	hosts   [2]*Host
-	written []string
+	written []owned
+	ordered []order
+	// admitted has the steps of the repairs since the last check.
+	admitted []inspect.Step
 }
 
 func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
-	for seed := range *restoreSeeds {
+	for i := range *restoreSeeds {
+		seed := *firstSeed - 1 + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
 				s.ExpectDamage()
-				o := &operator{stage: s, ledger: ledger{lines: map[string]bool{}}, chance: rand.New(rand.NewPCG(seed, 1))}
+				o := &operator{stage: s, ledger: ledger{map[int]bool{}, map[order]bool{}}, chance: rand.New(rand.NewPCG(seed, 1))}
 				o.client = bucket.NewClient(faults.Wrap(s.Store, s.Model), bucket.ClientOptions{})
 				defer o.client.Close()
 				o.restart(0)
 				o.restart(1)
 				for range 2 {
-					o.doSome(o.push, o.push, o.wait, o.restartOne, o.deleteWord, o.deleteAllAndLift)
-					then, before := o.clone(), len(o.written)
-					backup, atOnce := o.copyBucket()
-					o.doSome(o.push, o.wait, o.restartOne, o.deleteWord, o.deleteAllAndLift)
-					if o.chance.IntN(3) == 0 {
-						o.blunder()
-					}
-					plan := o.restore(backup)
-					o.ledger = then
-					for _, line := range o.written[before:] { // a node or the copy may have kept it
-						o.note(line, false)
-					}
-					o.check(!atOnce && !strings.Contains(plan, "No loss") && !strings.Contains(plan, "No damage"))
+					o.check(o.backUpAndRestore())
 					o.push()
 					time.Sleep(time.Minute)
 					o.check(false)
@@ -80,6 +104,49 @@ func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// backUpAndRestore reports whether anything that is not Pail's to prevent may have cost rows.
+func (o *operator) backUpAndRestore() (harmed bool) {
+	o.doSome(o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.delete, o.liftOne)
+	then, written, ordered := o.clone(), len(o.written), len(o.ordered)
+	backup, atOnce := o.copyBucket()
+	then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)}
+	o.doSome(o.push, o.wait, o.restartOne, o.delete, o.liftOne, o.liftOne)
+	over := o.chance.IntN(3) == 0
+	if over {
+		o.push()
+	} else if o.chance.IntN(3) == 0 {
+		o.blunder()
+	}
+
+	now := o.ledger
+	o.ledger = ledger{then.rows, either(then.standing, now.standing)}
+	for _, d := range o.ordered[ordered:] { // it may have been lifted, and made again
+		if _, may := o.standing[d]; may {
+			o.standing[d] = false
+		}
+	}
+	for _, r := range o.written[written:] { // a node or the copy may have kept it
+		if !o.hides(r, true) {
+			o.rows[r.number] = false
+		}
+	}
+	if over {
+		o.rows = either(o.rows, nil)
+		maps.Copy(o.rows, now.rows)
+	}
+	return o.restore(backup, over) || !atOnce && !over
+}
+
+// hides reports whether a deletion covers a row that stands surely, or else perhaps.
+func (o *operator) hides(r owned, surely bool) bool {
+	for d, must := range o.standing {
+		if d.covers(r) && (must || !surely) {
+			return true
+		}
+	}
+	return false
 }
 
 func (o *operator) doSome(deeds ...func()) {
@@ -111,36 +178,76 @@ func (o *operator) restart(i int) {
 	}()
 }
 
-func (o *operator) push() {
-	for range 1 + o.chance.IntN(4) {
-		word := fmt.Sprint("w", o.chance.IntN(8))
-		line := fmt.Sprint(word, " ", len(o.written))
-		o.written = append(o.written, line)
-		o.t.Log("push", line)
-		require.True(o.t, bucketPush(o.stage, o.anyHost(), line))
-		o.note(line, true)
+func (o *operator) push() { o.pushTo(o.anyHost) }
+
+func (o *operator) pushTo(host func() *Host) {
+	for range 1 + o.chance.IntN(8) {
+		ahead := []time.Duration{0, 0, 5 * time.Minute}[o.chance.IntN(3)]
+		row := plainRow{kind: signal.Kind(o.chance.IntN(3)), choice: o.chance.IntN(3), number: len(o.written) + 1, at: time.Now().Add(ahead)}
+		r := owned{ledgerTenants[o.chance.IntN(4)/3], row}
+		o.written = append(o.written, r)
+		o.t.Log("push", r.number, r.tenant, r.kind, r.choice)
+		sent, _, _ := o.insist(host(), r.tenant, http.MethodPost, plainWrite([]plainRow{row}))
+		_, closed := o.standing[order{kind: signal.WholeTenant}]
+		require.True(o.t, sent.OK() || closed && r.tenant == "default", sent.Text)
+		if sent.OK() && !o.hides(r, true) {
+			o.rows[r.number] = !o.hides(r, false)
+		}
 	}
 }
 
-func (o *operator) deleteWord() {
-	word := fmt.Sprint("w", o.chance.IntN(8))
-	o.t.Log("delete", word)
-	o.must(o.anyHost(), "default", http.MethodPost, deletionsPath, "signal=logs", fmt.Sprintf(`match[]={service_name="shop"} |= %q`, word), "end=4e9")
-	o.deleted = append(o.deleted, word)
-	maps.DeleteFunc(o.lines, func(line string, _ bool) bool { return strings.HasPrefix(line, word) })
+func (o *operator) delete() {
+	d := order{signal.Kind(o.chance.IntN(4)), o.chance.IntN(3)}
+	params := []string{"signal=" + d.kind.String(), "match[]=" + d.selector(), "end=4e9"}
+	switch d.kind {
+	case signal.Traces:
+		params = params[:2]
+	case signal.WholeTenant:
+		params, d.choice = []string{"signal=whole-tenant"}, 0
+	}
+	o.t.Log("delete", d)
+	o.must(o.anyHost(), "default", http.MethodPost, deletionsPath, params...)
+	o.standing[d] = true
+	o.ordered = append(o.ordered, d)
+	maps.DeleteFunc(o.rows, func(number int, _ bool) bool { return d.covers(o.written[number-1]) })
 }
 
-func (o *operator) deleteAllAndLift() {
-	o.t.Log("delete all, and lift that")
-	var made struct{ ID uint64 }
-	require.NoError(o.t, json.Unmarshal(o.must(o.anyHost(), "default", http.MethodPost, deletionsPath, "signal=whole-tenant"), &made))
-	clear(o.lines)
+// listed returns the IDs of the deletions that stand.
+func (o *operator) listed() map[order]uint64 {
+	var reply struct {
+		Deletions []struct {
+			ID        uint64
+			Selectors []string
+		}
+	}
+	require.NoError(o.t, json.Unmarshal(o.must(o.anyHost(), "default", http.MethodGet, deletionsPath), &reply))
+	known := map[string]order{}
+	for _, d := range o.ordered {
+		known[d.selector()] = d
+	}
+	ids := map[order]uint64{}
+	for _, d := range reply.Deletions {
+		require.Contains(o.t, known, strings.Join(d.Selectors, ""))
+		ids[known[strings.Join(d.Selectors, "")]] = d.ID
+	}
+	return ids
+}
+
+// liftOne lifts the oldest deletion that can be.
+func (o *operator) liftOne() {
+	i := slices.IndexFunc(o.ordered, func(d order) bool { return o.standing[d] && d.kind != signal.Logs })
+	if i < 0 {
+		return
+	}
+	o.t.Log("lift", o.ordered[i])
+	id := o.listed()[o.ordered[i]]
 	time.Sleep(time.Minute)
 	var storedBy int64
 	o.until("the deletion is lifted", func() bool {
 		time.Sleep(3 * time.Second)
-		return o.lift(o.anyHost(), made.ID, &storedBy)
+		return o.lift(o.anyHost(), id, &storedBy)
 	})
+	delete(o.standing, o.ordered[i])
 }
 
 // blunder sets too short a retention, and may put it right.
@@ -160,41 +267,58 @@ func (o *operator) copyBucket() (copied objects, atOnce bool) {
 		return o.backUp(""), true
 	}
 	copied = objects{}
-	prefixes := []string{"blocks/", "catalog/", "commits/", "deletions", "lanes", "retention", "segments/", "store", "witness"}
+	prefixes := []string{"blocks/", "catalog/", "commits/", "deletions", "lanes", "lifts/", "retention", "segments/", "store", "witness"}
 	for _, i := range o.chance.Perm(len(prefixes)) {
 		o.t.Log("copy", prefixes[i])
 		maps.Copy(copied, o.backUp(prefixes[i]))
 		if o.chance.IntN(3) == 0 {
-			o.doSome(o.push, o.wait, o.restartOne)
+			o.doSome(o.push, o.wait, o.restartOne, o.delete)
 		}
 	}
 	return copied, false
 }
 
-// restore puts a copy back under nodes that run, are stopped or are frozen, and returns the plan of its repair.
-func (o *operator) restore(backup objects) (plan string) {
-	var stopped []int
+// restore puts a copy in the bucket's place, or over it, under nodes that run, are stopped or are frozen. It then repairs.
+// It reports whether a sweeper's deletion was on its way, and so landed on the restored bucket.
+func (o *operator) restore(backup objects, over bool) (struck bool) {
+	var stopped, awake []int
 	var frozen []func()
+	var lands [len(o.hosts)]atomic.Int64 // until when a deletion may have been asked for before the restore
 	for i, h := range o.hosts {
+		onItsWay := func() { lands[i].Store(time.Now().Add(time.Second).UnixNano()) }
+		onItsWay()
 		switch o.chance.IntN(4) {
 		case 0:
 			h.Kill()
 			stopped = append(stopped, i)
 		case 1:
-			frozen = append(frozen, h.Pause().Lift)
+			paused := h.Pause()
+			frozen = append(frozen, func() { onItsWay(); paused.Lift() })
+			continue
 		}
+		awake = append(awake, i)
 	}
-	o.t.Log("restore, with nodes", stopped, "stopped and", len(frozen), "frozen")
-	noDeletions := o.Obstruct(Refuse, requests(nil, "delete", "")) // one that is on its way would land after the restore: see BUC-4
-	time.Sleep(time.Second)
-	o.reset(backup)
-	time.AfterFunc(10*time.Second, noDeletions.Lift)
-	plan = o.repairPatiently()
+	hosts := o.hosts
+	late := o.count(func(hop Hop) bool {
+		i := slices.IndexFunc(hosts[:], func(h *Host) bool { return h.Name == hop.Caller })
+		return hop.Op == "delete" && i >= 0 && time.Now().UnixNano() < lands[i].Load()
+	})
+	o.t.Log("restore, with nodes", stopped, "stopped and", len(frozen), "frozen; over the bucket:", over)
+	if over {
+		o.putBack(backup)
+	} else {
+		o.reset(backup)
+	}
+	o.repairPatiently()
 	for _, i := range stopped {
 		o.restart(i)
 	}
 	for _, wake := range frozen {
 		o.wait()
+		if len(awake) > 0 && o.hosts[awake[0]].Node().Ousted() == nil {
+			o.pushTo(func() *Host { return o.hosts[awake[0]] })
+		}
+		o.t.Log("wake a node")
 		wake()
 		time.Sleep(time.Minute)
 		o.repairPatiently()
@@ -206,33 +330,75 @@ func (o *operator) restore(backup objects) (plan string) {
 		}
 	}
 	time.Sleep(30 * time.Second)
-	return plan
+	return late.Load() > 0
 }
 
-func (o *operator) repairPatiently() string {
+func (o *operator) repairPatiently() {
 	plan, err := inspect.Repair(o.life, o.client, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: o.chance.Uint64, Patience: inspect.DefaultPatience})
 	var text strings.Builder
 	require.NoError(o.t, plan.WriteText(&text))
 	o.t.Log(&text)
 	require.NoError(o.t, err)
 	require.Empty(o.t, plan.Unmendable)
-	return text.String()
+	o.admitted = append(o.admitted, plan.Steps...)
+}
+
+// ownedUpTo reports whether a repair has named a loss that takes in a row, or has said that it cannot name them all.
+func (o *operator) ownedUpTo(r owned) bool {
+	names := func(l inspect.Loss) bool {
+		inTime := l.Oldest.IsZero() || !r.at.Before(l.Oldest) && r.at.Before(l.Newest.Add(time.Millisecond))
+		return inTime && (l.Signal == "" || l.Signal == r.kind.String()) && (l.OtherTenants || slices.Contains(l.Tenants, r.tenant))
+	}
+	return slices.ContainsFunc(o.admitted, func(s inspect.Step) bool { return s.UnknownLosses || slices.ContainsFunc(s.Losses, names) })
+}
+
+// numbersAt returns those of the rows that a node shows to strong reads.
+func (o *operator) numbersAt(h *Host) (numbers []int) {
+	from, to := time.Now().Add(-12*time.Hour), time.Now().Add(time.Hour)
+	for _, tenant := range ledgerTenants {
+		read := func(pattern string, base int, path string, params ...string) {
+			e, _, body := o.Client.Do(o.life, h.Door(), http.MethodGet, check.Request{
+				Path: withParams(path, params...), Header: http.Header{"X-Read-Consistency": {"strong"}, "X-Scope-Orgid": {tenant}},
+			})
+			require.True(o.t, e.OK(), "a read gets %d %s", e.Status, e.Text)
+			for _, found := range regexp.MustCompile(pattern).FindAllSubmatch(body, -1) {
+				number, err := strconv.ParseInt(string(found[1]), base, 0)
+				require.NoError(o.t, err)
+				require.Equal(o.t, tenant, o.written[number-1].tenant)
+				numbers = append(numbers, int(number))
+			}
+		}
+		read(`,"(\d+)"\]`, 10, "/api/v1/query", `query={job="s0"}[13h]`, fmt.Sprint("time=", to.Unix()))
+		read(`row=(\d+)`, 10, "/loki/api/v1/query_range", `query={kind="tailed"}`, "limit=5000", fmt.Sprint("start=", from.UnixNano()), fmt.Sprint("end=", to.UnixNano()))
+		read(`"spanID":"(\w+)"`, 16, "/api/traces", "service=s0", fmt.Sprint("start=", from.UnixMicro()), fmt.Sprint("end=", to.UnixMicro()))
+	}
+	return numbers
 }
 
 // check holds each node against the ledger. From then on the store must have just what they show.
-func (o *operator) check(mayLack bool) {
+func (o *operator) check(harmed bool) {
 	for _, h := range o.hosts {
-		lines, exchange := bucketLines(o.stage, h)
-		require.True(o.t, exchange.OK(), "a read gets %d %s", exchange.Status, exchange.Text)
-		shown := map[string]bool{}
-		for _, line := range lines {
-			require.Contains(o.t, o.lines, line, "a line has come back")
-			require.False(o.t, shown[line], "a line shows twice: %s", line)
-			shown[line] = true
+		shown := map[int]bool{}
+		for _, number := range o.numbersAt(h) {
+			require.Contains(o.t, o.rows, number, "a row has come back")
+			require.False(o.t, shown[number], "a row shows twice: %d", number)
+			shown[number] = true
 		}
-		for line, must := range o.lines {
-			require.True(o.t, shown[line] || !must || mayLack, "a line is lost: %s", line)
+		for number, must := range o.rows {
+			if must && !shown[number] {
+				require.True(o.t, harmed && o.ownedUpTo(o.written[number-1]), "a row is lost: %d", number)
+				o.t.Log("a repair has owned up to", number)
+			}
 		}
-		o.lines, mayLack = shown, false
+		o.rows, o.admitted = shown, nil
 	}
+	stand := map[order]bool{}
+	for d := range o.listed() {
+		require.Contains(o.t, o.standing, d, "a deletion has come back")
+		stand[d] = true
+	}
+	for d, must := range o.standing {
+		require.True(o.t, stand[d] || !must, "a deletion is lost: %v", d)
+	}
+	o.standing = stand
 }

@@ -129,3 +129,42 @@ func (rowSignal) Count(c signal.Chunk) (int, error) {
 	rows, err := decodeRows(c.Data)
 	return len(rows), err
 }
+
+// covered takes no notice of selectors.
+func (r Row) covered(d signal.Deletion) bool {
+	minTime, maxTime := d.Millis()
+	return r.Tenant == d.Tenant && minTime <= r.Time && r.Time <= maxTime
+}
+
+func (rowSignal) Purge(ctx context.Context, b signal.Block, deletions []signal.Deletion, out signal.BlockSink) error {
+	rows, err := readBlock(ctx, b)
+	if err != nil {
+		return err
+	}
+	return WriteBlock(ctx, slices.DeleteFunc(rows, func(r Row) bool { return slices.ContainsFunc(deletions, r.covered) }), out)
+}
+
+// emptyTail can only search blocks.
+type emptyTail struct {
+	signal.Tail
+	compacted []signal.Block
+}
+
+func (rowSignal) NewTail(_ keys.Range, compacted []signal.Block) signal.Tail {
+	return emptyTail{compacted: compacted}
+}
+
+func (t emptyTail) Cover(ctx context.Context, _ signal.View, d signal.Deletion, found func(signal.Covered) error) error {
+	for _, b := range t.compacted {
+		rows, err := readBlock(ctx, b)
+		for _, r := range rows {
+			if err == nil && r.covered(d) {
+				err = found(signal.Covered{Rows: 1, MinTime: r.Time, MaxTime: r.Time})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -48,6 +48,7 @@ type Catalog struct {
 	roll          atomic.Pointer[roll]
 	registrations sync.Map // a *cachedRegistration for each open commit.LaneID
 	heard         sync.Map // its keys are the commit.LaneIDs that may be strays
+	fenced        sync.Map // its keys are the commit.LaneIDs that FenceIdle has fenced
 }
 
 // Open reads the store's identity and checkpoint, and refuses a checkpoint that

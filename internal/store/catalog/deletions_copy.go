@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 )
@@ -44,19 +46,33 @@ func (c *Catalog) CopyDeletions(ctx context.Context, cp *Checkpoint) error {
 	return nil
 }
 
-// checkDeletions fails if the stored checkpoint has older deletions than the copy.
+// checkDeletions fails if the stored checkpoint has older deletions than the copy, or is from before a lift that has a note.
 func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
+	var lifted []uint64
+	var listing round.Group
+	listing.Go(func() (err error) {
+		lifted, err = listLifts(ctx, c.client)
+		return err
+	})
 	copied, _, err := readDeletionsCopy(ctx, c.client)
-	if err != nil || copied.Version <= cp.Deletions.Version {
+	isOld := func() error {
+		if copied.Version > cp.Deletions.Version {
+			return stale(CheckpointKey, "it is an old one: it has version %d of the deletions, and the store has had %d", cp.Deletions.Version, copied.Version)
+		} else if i := slices.IndexFunc(lifted, cp.Deletions.precedesLift); i >= 0 {
+			return stale(CheckpointKey, "it is an old one: deletion %d has been lifted since", lifted[i])
+		}
+		return nil
+	}
+	if err = cmp.Or(listing.Wait(), err); err != nil || isOld() == nil {
 		return err
 	}
-	if cp, err = c.fetch(ctx, cp); err != nil || copied.Version <= cp.Deletions.Version {
+	if cp, err = c.fetch(ctx, cp); err != nil {
 		return err
 	}
-	return stale(CheckpointKey, "it is an old one: it has version %d of the deletions, and the store has had %d", cp.Deletions.Version, copied.Version)
+	return isOld()
 }
 
-// Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer.
+// Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer, without the Lifts.
 //
 // A deletion is copied before it is acknowledged. So one that the witness alone has is of a history that a restore has undone,
 // and a node that remembered it has put it there.
@@ -65,16 +81,38 @@ func (r *Remains) Deletions() Deletions {
 	if own := cmp.Or(r.Stored, r.Witness); own != nil && own.Deletions.Version > kept.Version {
 		kept = own.Deletions
 	}
-	if !r.PutBack() {
-		return kept
+	highest, differs := kept.Version, false
+	if r.PutBack() {
+		highest = max(highest, r.Witness.Deletions.Version)
+		differs = len(r.Witness.Deletions.Without(kept)) > 0
 	}
-	other := r.Witness.Deletions
-	// To the nodes that know the other history, the change must look like a lift.
-	if other.Version > kept.Version || len(other.Without(kept)) > 0 {
-		kept.Version = max(kept.Version, other.Version) + 1
-		for kind := range kept.Lifted {
-			kept.Lifted[kind] = kept.Version
+	for id, note := range r.Noted {
+		if kept.precedesLift(id) {
+			highest, differs = max(highest, id+1, cmp.Or(note, new(Checkpoint)).Deletions.Version), true
 		}
 	}
-	return kept
+	if highest == kept.Version && !differs {
+		return kept
+	}
+	// To the nodes that know the other history, the change must look like a lift.
+	next := Deletions{Version: highest + 1}
+	for kind := range next.Lifted {
+		next.Lifted[kind] = next.Version
+	}
+	lifts := r.Lifts()
+	var namesakes []Deletion // whose ID has a note that is corrupt, or of another history
+	for _, d := range kept.Standing {
+		_, noted := r.Noted[d.ID]
+		switch {
+		case slices.ContainsFunc(lifts, func(l Lift) bool { return l.Is(d) }):
+		case noted:
+			namesakes = append(namesakes, d)
+		default:
+			next.Standing = append(next.Standing, d)
+		}
+	}
+	for _, d := range namesakes {
+		next.Add(d.Deletion)
+	}
+	return next
 }

@@ -51,6 +51,8 @@ type Remains struct {
 	RetentionVersion uint64
 	// ReservedVersion is the highest that any command has meant to store.
 	ReservedVersion uint64
+	// Noted has, by the deletion's ID, the note of each lift that came after any of these. One that is corrupt is nil.
+	Noted           map[uint64]*Checkpoint
 	copiedDeletions Deletions
 	etag            string
 }
@@ -92,11 +94,12 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 			return nil, err
 		}
 	}
-	if w.checkpoint == nil {
-		return r, nil
+	if w.checkpoint != nil {
+		if r.Witness, err = loadRemnant(ctx, client, w.checkpoint); err != nil {
+			return nil, err
+		}
 	}
-	r.Witness, err = loadRemnant(ctx, client, w.checkpoint)
-	return r, err
+	return r, r.readLifts(ctx, client)
 }
 
 func loadRemnant(ctx context.Context, client *bucket.Client, cp *Checkpoint) (*Remnant, error) {

@@ -97,7 +97,7 @@ func (c *Catalog) withRetention(search slotSearch) slotSearch {
 // MarkKeys are those of the objects that repeat a part of the checkpoint, so that an old one cannot be put back unseen. Any may be absent.
 var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey}
 
-// MendMark replaces one of them, if it is corrupt, by what the stored checkpoint says.
+// MendMark replaces one of them or the note of a lift, if it is corrupt, by what the stored checkpoint says.
 func (c *Catalog) MendMark(ctx context.Context, key string) error {
 	object, err := c.client.Get(ctx, key, bucket.GetOptions{})
 	if err != nil || wire.Sealed(object.Data) {
@@ -110,6 +110,8 @@ func (c *Catalog) MendMark(ctx context.Context, key string) error {
 	mark := encodeRetentionMark(cp.Retention.Version)
 	if key == DeletionsKey {
 		mark = deletionsFormat.Seal(cp.Deletions.encode)
+	} else if id, ok := ParseLiftKey(key); ok {
+		mark = Lift{Deletion{ID: id}, cp}.encode()
 	}
 	_, err = c.client.Put(ctx, key, mark, replacing(object.ETag))
 	return err

@@ -145,6 +145,24 @@ func (c *Catalog) RegisterOrphans(ctx context.Context, segments []bucket.Entry, 
 	return nil
 }
 
+// FenceIdle fences the lanes that have committed nothing since some segments were stored, though cp is of a survey that came patience later.
+// Their writers have given those up, and only a later record or the lane's end can show that. A live writer goes on with another lane.
+func (c *Catalog) FenceIdle(ctx context.Context, cp *Checkpoint, segments []bucket.Entry, patience time.Duration) error {
+	for _, e := range segments {
+		id, n, ok := commit.ParseKey(segment.Folder, e.Key)
+		lane, known := c.Current().Lane(id)
+		if _, fenced := c.fenced.Load(id); !ok || !known || fenced || lane.Closed || segment.Original(n) < lane.Done || cp.Surveyed().Sub(e.Modified) < patience {
+			continue
+		}
+		if won, err := c.Fence(ctx, commit.ID{Lane: id, Seq: lane.Next}); err != nil {
+			return err
+		} else if won {
+			c.fenced.Store(id, nil)
+		}
+	}
+	return nil
+}
+
 // RegisterStray registers a lane, unless it has a registration or no record.
 func (c *Catalog) RegisterStray(ctx context.Context, id commit.LaneID) error {
 	reg, err := commit.ReadRegistration(ctx, c.client, id)

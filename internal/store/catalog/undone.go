@@ -91,6 +91,7 @@ func (c *Catalog) checkRebuilt(ctx context.Context, known, next *Checkpoint) err
 // that the checkpoint has not counted, so that a lane which has such slots would go on behind a gap.
 func (c *Catalog) forgetLanes(rebuilt *Checkpoint) {
 	c.registrations.Clear()
+	c.fenced.Clear()
 	if lanes := c.tended.Load(); lanes != nil {
 		for _, lane := range lanes.Live() {
 			if counted, _ := rebuilt.Lane(lane.Lane); counted.Next < lane.Position().Next {

@@ -1,0 +1,221 @@
+package inspect
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"pail/internal/base/keys"
+	"pail/internal/compact"
+	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+// flushBytes is about how many bytes of chunks a repair makes into blocks at once.
+const flushBytes = 16 << 20
+
+// repurger takes the rows of lifted deletions out of the objects that a restore has brought back from before the lifts.
+// If such a deletion stood again instead, it would also take the rows that were sent since.
+//
+// It only adds blocks, on a lane of its own that is closed from the start. So it may be killed at any point.
+type repurger struct {
+	*mender
+	inv     *inventory
+	lane    commit.LaneID
+	numbers uint64
+}
+
+// repurge changes what an inventory has found. Unless the repair is applied, it only finds the losses.
+func (r *repairer) repurge(ctx context.Context, inv *inventory) error {
+	if len(inv.lifts) == 0 {
+		return nil
+	}
+	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: inv.lifts[0].By}, inv: inv, lane: commit.LaneID(r.Random())}
+	p.findTenants(ctx)
+	if r.Apply {
+		for _, lift := range inv.lifts {
+			if err := lift.Note(ctx, r.client); err != nil {
+				return err
+			}
+		}
+		if _, err := commit.Fence(ctx, r.client, commit.ID{Lane: p.lane}); err != nil {
+			return err
+		}
+		own := catalog.Lane{Position: commit.Position{Lane: p.lane}, Kind: commit.Compaction, Closed: true}
+		inv.found.Lanes = append(inv.found.Lanes, catalog.FoundLane{Lane: own})
+		if err := p.purgeBlocks(ctx); err != nil {
+			return err
+		}
+	}
+	for i := range inv.found.Lanes {
+		if lane := &inv.found.Lanes[i]; lane.Kind == commit.Ingest {
+			if err := p.flushLane(ctx, lane); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// liftedAfter returns the deletions that were lifted after some object had been swept.
+func (p *repurger) liftedAfter(swept func(by *catalog.Checkpoint) bool) (lifted []signal.Deletion) {
+	for _, lift := range p.inv.lifts {
+		if swept(lift.By) {
+			lifted = append(lifted, lift.Deletion.Deletion)
+		}
+	}
+	return lifted
+}
+
+func (p *repurger) purgeBlocks(ctx context.Context) error {
+	blocks := p.inv.found.Blocks
+	p.inv.found.Blocks = nil
+	for _, b := range blocks {
+		lifted := p.liftedAfter(func(by *catalog.Checkpoint) bool { return compact.Garbage(by, b.ID.Key()) })
+		lifted = slices.DeleteFunc(lifted, func(d signal.Deletion) bool { return !d.MayCover(b.Kind, &b.Contents) })
+		replaced, err := p.purgeBlock(ctx, b, lifted)
+		if err != nil && isVerdict(err) { // on one reply
+			replaced, err = p.purgeBlock(ctx, b, lifted)
+		}
+		if !isVerdict(err) {
+			return err
+		}
+		if !replaced { // the next pass gives it up if it is damaged
+			p.inv.found.Blocks = append(p.inv.found.Blocks, b)
+		}
+	}
+	return nil
+}
+
+func (p *repurger) purgeBlock(ctx context.Context, b catalog.Block, lifted []signal.Deletion) (replaced bool, err error) {
+	if len(lifted) == 0 {
+		return false, nil
+	}
+	s, in := p.inv.signals[b.Kind], block.OpenUncached(p.client, b.Dated())
+	if covers, err := signal.Covers(ctx, s, in, lifted); !covers {
+		return false, err
+	}
+	err = p.addBlocks(b, func(out signal.BlockSink) error { return s.Purge(ctx, in, lifted, out) })
+	return err == nil, err
+}
+
+// addBlocks adds to the inventory the blocks that write makes. They have the signal and the dates of like.
+func (p *repurger) addBlocks(like catalog.Block, write func(signal.BlockSink) error) error {
+	made, err := p.writeBlocks(p.client, like.Kind, write)
+	for _, like.Meta = range made {
+		p.inv.found.Blocks = append(p.inv.found.Blocks, like)
+	}
+	return err
+}
+
+func (p *repurger) writeBlocks(to *bucket.Client, kind signal.Kind, write func(signal.BlockSink) error) ([]block.Meta, error) {
+	sink := block.NewSink(to, kind, func() block.ID {
+		p.numbers++
+		return block.ID{Lane: uint64(p.lane), N: p.numbers}
+	})
+	defer sink.Discard()
+	if err := write(sink.WeighWith(p.inv.signals[kind].Weigh)); err != nil {
+		return nil, err
+	}
+	return sink.Finished(), nil
+}
+
+// flushLane makes blocks of a lane's commits from before any lift, as far as the new catalog would need those.
+func (p *repurger) flushLane(ctx context.Context, lane *catalog.FoundLane) error {
+	var rows segment.Slice
+	var lifted []signal.Deletion
+	unread := false
+	for _, slot := range p.takeCommits(lane) {
+		next := p.liftedAfter(func(by *catalog.Checkpoint) bool { return slot.Seq < compact.Spent(by, slot.Lane).Next })
+		if len(next) != len(lifted) || rows.EncodedSize() > flushBytes {
+			if err := p.flush(ctx, rows, lifted); err != nil {
+				return err
+			}
+			rows, lifted = segment.Slice{}, next
+		}
+		whole, err := p.readCommit(ctx, slot, &rows)
+		if err != nil {
+			return err
+		}
+		unread = unread || !whole
+	}
+	if unread {
+		p.inv.step.Losses = append(p.inv.step.Losses, Loss{What: "some writes of lane " + lane.Lane.Lane.String() + ", unless they are in blocks", OtherTenants: true})
+	}
+	return p.flush(ctx, rows, lifted)
+}
+
+// takeCommits returns those commits, in order, and has the inventory say that they are in blocks.
+func (p *repurger) takeCommits(lane *catalog.FoundLane) (slots []commit.ID) {
+	spent := commit.Position{Lane: lane.Lane.Lane}
+	for _, lift := range p.inv.lifts {
+		spent = spent.Join(compact.Spent(lift.By, spent.Lane))
+	}
+	spent.Next, spent.Done = min(spent.Next, lane.Next), min(spent.Done, lane.Done)
+	var seqs []uint64
+	p.inv.found.Holes = slices.DeleteFunc(p.inv.found.Holes, func(h segment.Hole) bool {
+		taken := h.Commit.Lane == spent.Lane && h.Commit.Seq < spent.Next
+		if taken {
+			seqs = append(seqs, h.Commit.Seq)
+		}
+		return taken
+	})
+	for seq := lane.Compacted.Next; seq < spent.Next; seq++ {
+		seqs = append(seqs, seq)
+	}
+	if lane.Compacted.Next < spent.Next {
+		lane.Compacted = lane.Compacted.Join(spent)
+	}
+	slices.Sort(seqs)
+	for _, seq := range slices.Compact(seqs) {
+		slots = append(slots, commit.ID{Lane: spent.Lane, Seq: seq})
+	}
+	return slots
+}
+
+// readCommit adds what is intact of a commit to rows, and reports whether it is certain which segments that had.
+func (p *repurger) readCommit(ctx context.Context, slot commit.ID, rows *segment.Slice) (whole bool, err error) {
+	rec, ok, err := readSlot(ctx, p.client, slot)
+	if err != nil {
+		return false, err
+	}
+	indexes, damage := segment.Indexes(rec)
+	named := segment.Recalled{ID: slot, Segments: slices.Collect(slices.Chunk(indexes, 1)), Whole: true}
+	if !ok || rec.Fence || damage != nil {
+		if named, err = recallTwice(ctx, p.client, slot, nil); err != nil {
+			return false, err
+		}
+	}
+	kept, losses, err := p.readRecalled(ctx, named)
+	rows.Append(kept, segment.Everything)
+	p.inv.step.Losses = append(p.inv.step.Losses, losses...)
+	return named.Whole, err
+}
+
+// flush adds blocks of the rows that no deletion covers. The others are in no object that a later repair could find.
+func (p *repurger) flush(ctx context.Context, rows segment.Slice, lifted []signal.Deletion) error {
+	scratch := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{NoHedging: true})
+	defer scratch.Close()
+	for kind := range signal.Kinds {
+		if !p.Apply || len(rows[kind]) == 0 {
+			continue
+		}
+		s := p.inv.signals[kind]
+		own := slices.DeleteFunc(slices.Clone(lifted), func(d signal.Deletion) bool { return !d.Concerns(kind, keys.All) })
+		flushed, err := p.writeBlocks(scratch, kind, func(out signal.BlockSink) error { return s.Flush(ctx, keys.All, rows[kind], out) })
+		if err != nil {
+			return err
+		}
+		for _, m := range flushed {
+			like := catalog.Block{Meta: m, Arrived: p.inv.found.Now.Add(time.Second).Unix()}
+			if err := p.addBlocks(like, func(out signal.BlockSink) error { return s.Purge(ctx, block.OpenUncached(scratch, m), own, out) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
