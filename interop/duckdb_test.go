@@ -64,7 +64,10 @@ func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []stri
 	cluster := launchtest.Start(t, launch.Config{Ingesters: 1, Queriers: 1, NodeArgs: []string{"--compact-interval", "1s", "--flush-interval", "10ms"}})
 	second := strconv.FormatInt(time.Now().Unix(), 10)
 	send := func(path, form string, parts ...string) {
-		for _, part := range parts {
+		for i, part := range parts {
+			if i > 0 && path == "/v1/traces" {
+				time.Sleep(5 * time.Second) // so that it is in another block
+			}
 			body := strings.ReplaceAll(fmt.Sprintf(form, part), "NOW", second)
 			response, err := http.Post(cluster.URLs(launch.Ingest)[0]+path, "application/json", strings.NewReader(body))
 			require.NoError(t, err)
@@ -100,14 +103,6 @@ func TestDuckDBCountsLinesThatAShipperSendsAgainOnce(t *testing.T) {
 	const fine, coarse = `["NOW000000001","x"]`, `["NOW000000000","x"]`
 	pushes := []string{fine + "," + fine + "," + coarse, fine + "," + coarse + `,["NOW000000001","x",{"user":"u"}],["NOW000000002","x"]`}
 	require.Equal(t, 6, countInSQL(t, 7, 1, pushes, []string{""}).Logs)
-}
-
-func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
-	if known.Bug(t, "K19") {
-		return
-	}
-	spans := []string{"", `,"attributes":[{"key":"try","value":{"intValue":2}}]`}
-	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, spans).Spans)
 }
 
 func post(t *testing.T, node string, workload *fleet.Fleet, w fleet.Write) (rows int) {
@@ -169,4 +164,18 @@ func copyLiveBlocks(t *testing.T, cluster *launch.Cluster) (dir string, ok bool)
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "files.json"), []byte(list), 0o600))
 	return dir, len(signals) == len(fleet.Signals)
+}
+
+func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
+	if known.Bug(t, "K19") {
+		return
+	}
+	spans := []string{"", `,"attributes":[{"key":"try","value":{"intValue":2}}]`}
+	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, spans).Spans)
+}
+
+
+func TestDuckDBKeepsTheSpansOfOneWriteThatDifferOnlyInAnAttribute(t *testing.T) {
+	second := `},{"traceId":"` + strings.Repeat("1", 32) + `","spanId":"1111111111111111","startTimeUnixNano":"NOW000000000","attributes":[{"key":"try","value":{"intValue":2}}]`
+	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, []string{second}).Spans)
 }

@@ -66,9 +66,9 @@ func TestAWriteIsToldOfTheAttributesThatItsGroupCannotHold(t *testing.T) {
 
 func TestALineThatIsDeletedByAKeptAttributeLeavesItsOlderCopyToo(t *testing.T) {
 	var old, kept []line
-	for _, l := range [][2]string{{"private", "x"}, {"equal", "x"}, {"equal", "y"}, {"equal", "x"}, {"public", "y"}} {
-		old = append(old, line{service("s"), map[string]string{}, epoch, l[0]})
-		kept = append(kept, line{service("s"), map[string]string{"flags_2": l[1]}, epoch, l[0]})
+	for i, l := range [][2]string{{"private", "x"}, {"equal", "x"}, {"equal", "y"}, {"equal", "x"}, {"public", "y"}} {
+		old = append(old, line{service("s"), map[string]string{"flags_7": fmt.Sprint(i)}, epoch, l[0]})
+		kept = append(kept, line{service("s"), map[string]string{"flags_7": fmt.Sprint(i), "flags_2": l[1]}, epoch, l[0]})
 	}
 	s := newQueried(t)
 	for _, stored := range [][]line{kept, old, kept} {

@@ -124,3 +124,18 @@ func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
 		}
 	}
 }
+
+func TestBugAStackTraceWithEqualFramesKeepsItsOrderWhenItIsSentAgain(t *testing.T) {
+	if known.Bug(t, "shippers-9") {
+		return
+	}
+	s, texts := newQueried(t), []string{"first", "recurse", "middle", "recurse", "last"}
+	var file []line
+	for _, text := range texts {
+		file = append(file, line{service("s"), nil, epoch + 1, text})
+	}
+	for _, batch := range [][]line{file[:2], file[2:], file} {
+		s.push("", batch...)
+	}
+	require.Equal(t, texts, s.search(ofS))
+}

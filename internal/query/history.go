@@ -17,6 +17,8 @@ const stepCommits = 256
 
 var errBehindCursor = refusal.Unavailable.Errorf("this node has yet to read the checkpoint that the tail needs: try again")
 
+var errExpiredCursor = refusal.Invalid.Errorf("the tail cannot go on without a gap, since its cursor is older than the retention: start a new one")
+
 // errUnproven makes a read start again as a strong one.
 var errUnproven = refusal.Unavailable.Errorf("this node has yet to hear of some commits that the tail has read: try again")
 
@@ -101,6 +103,9 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	if since, err = s.recount(since); err != nil {
 		return step, err
 	}
+	if s.isPastRetention(since) {
+		return step, errExpiredCursor
+	}
 	var until cursor
 	switch low := s.cp.LowWatermark(); {
 	case since.Floor > low:
@@ -134,6 +139,22 @@ func (s *session) recount(c cursor) (cursor, error) {
 	c.Floor = floor
 	c.Epoch = floor
 	return c, nil
+}
+
+// isPastRetention reports whether lines that came on time after c may have expired.
+// A cursor that is catching up keeps its old time, so the blocks that it has passed date it too.
+func (s *session) isPastRetention(c cursor) bool {
+	kind := s.request.Kind
+	horizon := s.cp.Passed().Add(-s.cp.Retention.Of(s.request.Tenant, kind)).Unix()
+	if _, high := s.cp.Watermarks(kind, s.request.Keys); c.time == 0 || c.time >= horizon || s.cp.Inside(high, c.Snapshot) {
+		return false
+	}
+	for b := range s.cp.Blocks() {
+		if b.Kind == kind && b.Arrived >= horizon && signal.ReadArrivals(b.Note).Last <= c.Epoch {
+			return false
+		}
+	}
+	return true
 }
 
 // lacksPartOf reports whether c has commits that the snapshot has not. The shards might then take their retries for new rows.

@@ -42,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [tools-11](tools-11-a-full-disk-cannot-rewrite-a-block.md): on a full disk, one tenant's rows cannot leave a large shared block
@@ -272,6 +273,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
+- [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
@@ -493,6 +495,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-7](senders-7-a-target-with-its-own-timestamps.md): a healthy pair counts a fifth too many samples of a target that sets its own timestamps
 - [senders-9](senders-9-an-import-from-pail-spoils-deltas.md): an import from another Pail stores deltas as plain samples
 - [shippers-1, shippers-2, shippers-3](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
+- [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence

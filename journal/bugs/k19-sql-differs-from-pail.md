@@ -10,11 +10,19 @@ Status: partly fixed
 
 **Fix.** The views in docs/sql.md now take the fullest copy of each serial, and count a shipper's line as often as the push that has it most often.
 
-**Test.** `TestDuckDBCountsLinesThatAShipperSendsAgainOnce` in interop.
+The view of spans keeps all that one row group has under the same ids, name and times, since a row group holds a span only once. A whole block may not: a merge can copy two row groups that each have a retry.
 
-**Cost.** The view has four windows in place of one.
+**Test.** `TestDuckDBCountsLinesThatAShipperSendsAgainOnce` and `TestDuckDBKeepsTheSpansOfOneWriteThatDifferOnlyInAnAttribute` in interop.
 
-**What is left.** The view of spans keeps one of two spans that differ only in attributes or events. A block chooses its own columns for attributes, so SQL cannot compare those across blocks, and to keep both would count retries twice.
-For the same reason a line that was sent again shows twice if its metadata has a column in only one of two blocks.
-The view of samples keeps both servers of a pair, and one of several deltas of a millisecond. All views see deleted rows until they are purged, and a part of a write until all of it is flushed, since only a node knows of those.
-`TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute` in interop shows the first.
+**Cost.** The view of logs has four windows in place of one, and that of spans two and a join.
+
+**Why no fix is possible** for spans in different row groups. These two histories give SQL the same columns:
+
+1. A span is sent, flushed, and sent again.
+2. A span is sent and flushed, and another process of its service sends one that differs only in its resource.
+
+The first has one span and the second two. A hash of each span in a new column would tell them apart, but only in new blocks. `TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute` in interop shows the like case of an attribute.
+Nor can a view know of the part of a write that is not yet in a block.
+
+**What is left besides.** No fix was tried for these. A line that was sent again shows twice if its metadata has a column in only one of two blocks.
+The view of samples keeps both servers of a pair, and one of several deltas of a millisecond. All views see deleted rows until they are purged.

@@ -313,3 +313,21 @@ func TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+func TestALiveTailDoesNotSkipExpiredLinesInSilence(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		_, err := inspect.SetRetention(s.life, bucket.NewClient(newLink(h), bucket.ClientOptions{NoHedging: true}), "", time.Minute, rand.Uint64)
+		require.NoError(t, err)
+		away, present := s.openTail(h), s.openTail(h)
+		s.sendTailed(h, 0, time.Now())
+		for range 20 {
+			present.catchUp(h)
+			time.Sleep(10 * time.Second)
+		}
+		s.sendTailed(h, 1, time.Now())
+		present.catchUp(h)
+		require.Equal(t, []string{"0", "1"}, present.lines)
+		require.ErrorContains(t, away.poll(h, signal.Strong), "older than the retention")
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/pipeline"
 	"pail/internal/signal"
 )
 
@@ -20,8 +21,8 @@ type judge struct {
 	labels  labels.ScratchBuilder
 	// byExtras has the serials of the groups with such rows.
 	byExtras map[uint64]bool
-	// left counts the rows that stay of those that another block has too, by serial and group.PrintsInGroup.
-	left map[uint64]map[uint64]int
+	// left counts the rows that stay of those that another block has too, by serial.
+	left map[uint64]map[rowKey]int
 }
 
 // spare returns the rows of c's group that stay, as Output.Add takes them.
@@ -53,13 +54,32 @@ func (j *judge) spare(ctx context.Context, c *cursor) (*logql.Batch, error) {
 	return rest, err
 }
 
-// cutTo keeps no more equals of a row than another copy has left.
-func cutTo(left map[uint64]int, b *logql.Batch) *logql.Batch {
-	prints, met := group.PrintsInGroup(b), map[uint64]int{}
+// rowKey stands for the rows of a group that are equal but for numbered names, or for the one of those that has some place.
+type rowKey struct {
+	print uint64
+	place string
+}
+
+func keysOf(b *logql.Batch) (keys []rowKey) {
+	for row, print := range group.PrintsInGroup(b) {
+		key := rowKey{print: print}
+		for _, p := range b.Metadata(row) {
+			if string(p.Name) == pipeline.PlaceName {
+				key.place = string(p.Value)
+			}
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// cutTo keeps the rows that another copy has left. If an early release gave them no places, it keeps as many equal ones.
+func cutTo(left map[rowKey]int, b *logql.Batch) *logql.Batch {
+	keys, met := keysOf(b), map[rowKey]int{}
 	return b.Only(func(row int) bool {
-		met[prints[row]]++
-		most, wasThere := left[prints[row]]
-		return !wasThere || met[prints[row]] <= most
+		met[keys[row]]++
+		most, wasThere := left[keys[row]]
+		return !wasThere || met[keys[row]] <= most
 	})
 }
 
@@ -78,11 +98,11 @@ func (j *judge) noteIfByExtras(ctx context.Context, serial uint64, erasers logql
 
 // findCopies returns which other blocks have a copy of a group of b that was noted. From then on, j cuts those as b's were, and nothing else.
 func (j *judge) findCopies(ctx context.Context, b signal.Block, others []signal.Block) (found []int, err error) {
-	left := map[uint64]map[uint64]int{}
+	left := map[uint64]map[rowKey]int{}
 	for i := 0; i < len(others) && len(j.byExtras) > 0 && err == nil; i++ {
 		err = eachGroup(ctx, others[i], func(_ context.Context, c *cursor) error {
 			if j.byExtras[c.header.Serial] {
-				left[c.header.Serial] = map[uint64]int{}
+				left[c.header.Serial] = map[rowKey]int{}
 				found = slices.Compact(append(found, i))
 			}
 			return nil
@@ -102,20 +122,24 @@ func (j *judge) findCopies(ctx context.Context, b signal.Block, others []signal.
 }
 
 // count notes how many equals stay of each row of c's group.
-func (j *judge) count(ctx context.Context, c *cursor, counts map[uint64]int) error {
+func (j *judge) count(ctx context.Context, c *cursor, counts map[rowKey]int) error {
 	whole, err := c.decoder.gather(c.decoder.rowsOf(c.group))
 	if err != nil {
 		return err
 	}
-	for _, print := range group.PrintsInGroup(whole) {
-		counts[print] = 0
+	for _, key := range keysOf(whole) {
+		counts[key] = 0
+		counts[rowKey{print: key.print}] = 0
 	}
 	rest, err := j.spare(ctx, c)
 	if err != nil {
 		return err
 	}
-	for _, print := range group.PrintsInGroup(rest) {
-		counts[print]++
+	for _, key := range keysOf(rest) {
+		counts[key]++
+		if key.place != "" {
+			counts[rowKey{print: key.print}]++
+		}
 	}
 	return nil
 }
