@@ -108,6 +108,8 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (%d %s)", e.Message, e.Status, http.StatusText(e.Status))
 }
 
+func (e *Error) isLimit() bool { return e != nil && e.Status == http.StatusTooManyRequests }
+
 func refusalOf(reply *http.Response, body []byte) *Error {
 	e := &Error{Status: reply.StatusCode, Message: messageIn(reply.Header.Get("Content-Type"), body)}
 	after := reply.Header.Get("Retry-After")
@@ -131,7 +133,7 @@ func retryable(err error) (wait time.Duration, ok bool) {
 // retry calls try with one node after another. It pauses when a node asks it to, and when all have failed.
 func (c *Client) retry(ctx context.Context, try func(base string) error) error {
 	var giveUp time.Time
-	var refused error // the last refusal, which says more than a later failure to connect
+	var refused *Error // the last that says most: a limit is the tenant's, and any other failure may be one node's
 	for failures, backoff := 1, minBackoff; ; failures++ {
 		node := c.node.Load()
 		err := try(c.urls[node%uint64(len(c.urls))])
@@ -139,10 +141,10 @@ func (c *Client) retry(ctx context.Context, try func(base string) error) error {
 		if err == nil || !again || ctx.Err() != nil {
 			return err
 		}
-		if _, ok := errors.AsType[*Error](err); ok {
-			refused = err
+		if e, ok := errors.AsType[*Error](err); ok && (e.isLimit() || !refused.isLimit()) {
+			refused = e
 		} else if refused != nil {
-			err = fmt.Errorf("%w, after: %w", err, refused)
+			err = fmt.Errorf("%w, and then: %w", refused, err)
 		}
 		if c.node.CompareAndSwap(node, node+1); failures == 1 {
 			giveUp = time.Now().Add(c.config.RetryFor)

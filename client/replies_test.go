@@ -76,6 +76,19 @@ func TestADeadNodeHidesNoOtherNodesRefusal(t *testing.T) {
 	})
 }
 
+func TestAnUnavailableNodeHidesNoRateLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		status := http.StatusTooManyRequests
+		err := clientOf(t, func(w *httptest.ResponseRecorder, _ *http.Request) {
+			w.Code, status = status, http.StatusServiceUnavailable
+		}).WriteRemote(t.Context(), nil)
+		var refusal *Error
+		require.ErrorAs(t, err, &refusal)
+		assert.Equal(t, http.StatusTooManyRequests, refusal.Status)
+		assert.ErrorContains(t, err, "503")
+	})
+}
+
 func TestCallsAtOnceKeepTheirConnections(t *testing.T) {
 	const callers = 10
 	var together sync.WaitGroup

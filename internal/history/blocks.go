@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,15 +32,36 @@ func holds(dir, name string) bool {
 	return err == nil || os.IsPermission(err)
 }
 
-// holdsBlocks reports whether a block is seen at any depth of a folder.
-func holdsBlocks(dir string) (found bool) {
-	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, _ fs.DirEntry, _ error) error { // what cannot be read shows none
-		if found = holds(filepath.Join(dir, name), "meta.json"); found {
-			return fs.SkipAll
+// holdsBlocks reports whether a block is at any depth of a folder, through links too. It enters no folder that it has seen.
+func holdsBlocks(dir string, seen map[string]bool) (bool, error) {
+	place, err := placeOf(dir)
+	if err != nil {
+		if _, notLink := os.Readlink(dir); notLink == nil {
+			return false, fmt.Errorf("%s is a link that leads nowhere, and may be a block: mend it or remove it", dir)
 		}
-		return nil
-	})
-	return found
+		return false, nil // a running server has just removed it
+	}
+	if seen[place] {
+		return false, nil
+	}
+	if seen[place] = true; holds(dir, "meta.json") {
+		return true, nil
+	}
+	entries, _ := os.ReadDir(dir) // a file has none
+	for _, e := range entries {
+		if found, err := holdsBlocks(filepath.Join(dir, e.Name()), seen); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+func placeOf(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // Blocks returns the block that dir is, or those in it. It calls note for whatever it leaves out that may hold samples.
@@ -78,6 +98,11 @@ func blockFolders(dir string, note func(string)) (dirs []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	place, err := placeOf(dir)
+	if err != nil {
+		return nil, err
+	}
+	seen := map[string]bool{place: true}
 	for _, e := range entries {
 		switch inner := filepath.Join(dir, e.Name()); {
 		case e.Name() == "lost+found", strings.Contains(e.Name(), ".tmp"): // a block that is being made or deleted
@@ -88,8 +113,12 @@ func blockFolders(dir string, note func(string)) (dirs []string, err error) {
 		case holds(inner, "chunks"):
 			note(inner + " is left out, since it has no meta.json")
 		case holds(dir, "wal") && (e.Name() == "snapshots" || e.Name() == "thanos"): // where Prometheus and its sidecar link the same blocks
-		case holdsBlocks(inner):
-			return nil, fmt.Errorf("%s holds blocks, which may be another server's or tenant's: import each folder of blocks by itself", inner)
+		default:
+			if found, err := holdsBlocks(inner, seen); err != nil {
+				return nil, err
+			} else if found {
+				return nil, fmt.Errorf("%s holds blocks, which may be another server's or tenant's: import each folder of blocks by itself", inner)
+			}
 		}
 	}
 	if len(dirs) == 0 {

@@ -144,3 +144,24 @@ func TestBlocksInASubfolderAreNotPassedOver(t *testing.T) {
 	_, err := Blocks(dir, everything, func(string) {})
 	assert.ErrorContains(t, err, "west holds blocks")
 }
+
+func TestNoLinkIsPassedOver(t *testing.T) {
+	far := filepath.Dir(writeBlock(t, t.TempDir(), 0, 1, named("up")))
+	for _, c := range []struct{ link, target, refusal string }{
+		{"block", "unmounted", "is a link that leads nowhere"},
+		{"west/block", "unmounted", "is a link that leads nowhere"},
+		{"west/data", far, "west holds blocks"},
+		{"west/itself", ".", ""},
+		{"west/back", "..", ""},
+	} {
+		dir := t.TempDir()
+		writeBlock(t, dir, 0, 1, named("up"))
+		require.NoError(t, os.Mkdir(filepath.Join(dir, "west"), 0o700))
+		require.NoError(t, os.Symlink(c.target, filepath.Join(dir, c.link)))
+		if _, err := Blocks(dir, everything, func(string) {}); c.refusal == "" {
+			assert.NoError(t, err, c.link)
+		} else {
+			assert.ErrorContains(t, err, c.refusal, c.link)
+		}
+	}
+}

@@ -497,6 +497,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-1, shippers-2, shippers-3](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
+- [shippers-6](shippers-6-a-503-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes answers 503
+- [shippers-7](shippers-7-an-import-passes-over-links.md): an import passes over a broken link, and a linked folder of blocks in a subfolder
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end
