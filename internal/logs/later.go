@@ -125,7 +125,11 @@ const samplesPerCut = 16
 
 // putsOff reports whether a line is left for later, and otherwise notes that it is known.
 func (o *once) putsOff(line lineKey) bool {
-	if o.known[line.print] || len(o.known) < o.mostLines {
+	hasRoom := len(o.known) < o.mostLines
+	if o.choices.lines != nil { // the scan is made again, and may meet other lines first than those that it ranked
+		_, hasRoom = o.choices.lines[copyID{line.print, 1}]
+	}
+	if o.known[line.print] || hasRoom {
 		o.known[line.print] = true
 		return false
 	}

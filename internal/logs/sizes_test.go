@@ -153,3 +153,32 @@ func TestOneWarmStoreOfAnySizesAnswersAsAListOfItsLinesWould(t *testing.T) {
 		}
 	}
 }
+
+// A shipper cuts a file anywhere, often goes back, and retries old batches.
+func TestLinesOfOneTimeKeepTheirOrderInAStoreOfAnySizes(t *testing.T) {
+	for seed := range *sizeSeeds {
+		s, random := newQueried(t), rand.New(rand.NewPCG(seed, 21))
+		s.Store = signaltest.New(drawnSignal{sizes: block.Sizes{Rows: 1 << random.IntN(6), SectionBytes: 1 << random.IntN(12)}, linesAtOnce: 1 << random.IntN(7)}, nil)
+		s.Upgrade()
+		var file []line
+		var texts []string
+		for at := epoch + 1; len(file) < 40; at += []int64{0, 0, 0, 0, 0, 7}[random.IntN(6)] {
+			texts = append(texts, fmt.Sprint("at ", len(file)*7919%40))
+			file = append(file, line{service("s"), nil, at, texts[len(file)]})
+		}
+		var pushes [][]line
+		for from, sent := 0, 0; sent < len(file); {
+			end := min(from+1+random.IntN(9), len(file))
+			pushes = append(pushes, file[from:end])
+			s.push("", file[from:end]...)
+			s.push("", pushes[random.IntN(len(pushes))]...)
+			s.age(random)
+			from, sent = max(end-max(random.IntN(24)-16, 0), 0), max(sent, end)
+			require.Equal(t, texts[:sent], s.search(ofS+[]string{"", ` |= "at"`}[random.IntN(2)]), "seed %d", seed)
+		}
+		s.flush()
+		s.merge()
+		require.GreaterOrEqual(t, s.rowsInBlocks(), len(file))
+		require.Equal(t, texts, s.search(ofS), "seed %d", seed)
+	}
+}

@@ -11,9 +11,9 @@ Status: partly fixed
 **Fix.** [logs-2](logs-2-a-stack-trace-out-of-order.md) and [logs-1](logs-1-order-under-two-scopes.md) mended the cases of plain use. Two more are mended here:
 
 - A merge copied a full row group with a retry before it met the first copy, so the lines kept the retry's arrival. It now reads that row group's ranks, and [begins again](operator-2-copies-that-lie-apart.md) if it has written the worse copy. That also keeps the copy that has `flags_2`.
-- A search that met more lines sent again than its table holds took any copy of the others. It now visits them twice, first only to rank the copies.
+- A search that met more lines sent again than its table holds took any copy of the others. It now visits them twice, first only to rank the copies. A search that is made again keeps the same lines in its table.
 
-**Test.** `TestAMergeThatCopiesARowGroupKeepsTheBestCopy` and `TestLinesKeepTheirOrderThoughAScanCannotRememberAllThatWereSentAgain` in internal/logs.
+**Test.** `TestLinesOfOneTimeKeepTheirOrderInAStoreOfAnySizes`, `TestAMergeThatCopiesARowGroupKeepsTheBestCopy` and `TestLinesKeepTheirOrderThoughAScanCannotRememberAllThatWereSentAgain` in internal/logs.
 
 **Cost.** A merge of a busy stream that holds a retry can run twice, and holds 16 more bytes for each copied group. Such a search reads the lines beyond its table three times, where it read them twice.
 

@@ -38,3 +38,6 @@ To keep every term would not outlast a repair that finds no checkpoint, and to r
 **Tried against the first fix.** In the simulator, a tail resumed after 34 restarts of all nodes, and after repairs that lost nothing: without the checkpoint or the whole catalog, with its lanes retired 15 minutes before, and at a node that had been paused or could not read the checkpoint. It was never closed, and sent each line once.
 
 **What is left.** A catalog does not say which of the blocks that a repair found were recorded. So an anchor can rest on a lone one that was not, and a tail could then skip lines after a restore. And a tail can close after a repair that lost none of its lines. To doubt more blocks trades the first for the second. `TestBugAnAnchorDoesNotRestOnALoneBlockThatWasNeverRecorded` and `TestBugAnAnchorHoldsAfterARepairThatLostNoLine` in internal/query show both on the anchor.
+
+**Attempt.** An anchor was made to doubt every block from before the last repair. The first of those tests then passed, but tails that had lost nothing were closed:
+`TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes/a_repair` and `TestLiveTailsGoOnFromCursorsThatNoCheckpointRemembers/a_repair` failed. That would break P167 after two plain repairs, so it was undone.
