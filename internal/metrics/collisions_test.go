@@ -347,7 +347,9 @@ func TestTheBucketsOfAScopeStayTogether(t *testing.T) {
 			addClassic(metrics, pmetric.AggregationTemporalityCumulative, []float64{1, bound}, 0, 10, 0)
 		}))
 	}
-	require.Equal(t, []float64{3, 5}, benchOf(t, writes).values("histogram_quantile(0.5, wait_bucket)", epoch))
+	for _, text := range []string{"%s", "%s * on (job, instance) group_left target_info", "info(%s)", "%s and on (job) target_info"} {
+		require.Equal(t, []float64{3, 5}, benchOf(t, writes).values(fmt.Sprintf(text, "histogram_quantile(0.5, wait_bucket)"), epoch), text)
+	}
 }
 
 func addClassic(metrics pmetric.MetricSlice, temporality pmetric.AggregationTemporality, bounds []float64, counts ...uint64) {

@@ -167,10 +167,14 @@ func (m *machine) checkListings(t *rapid.T) {
 	require.NoError(t, err)
 	match := query.Match{Selectors: [][]*labels.Matcher{matchers}, MaxTime: m.now - pick[int64](t, "ago", 0, minute/4, 80*minute)}
 	match.MinTime = match.MaxTime - pick[int64](t, "span", minute/8, minute, 600*minute)
-	label := pick(t, "label", "__name__", "job", "z", "A")
+	requireSameListings(t, m.visible[tenant], clientOf(m.store, tenant), match, pick(t, "label", "__name__", "job", "z", "A"))
+}
+
+// requireSameListings takes a match that has one selector at most.
+func requireSameListings(t require.TestingT, want naive, c query.Client, match query.Match, label string) {
 	var sets []labels.Labels
 	var names, values []string
-	for _, rows := range m.visible[tenant].matching(match.MinTime, match.MaxTime, matchers...) {
+	for _, rows := range want.matching(match.MinTime, match.MaxTime, slices.Concat(match.Selectors...)...) {
 		sets = append(sets, rows[0].labels)
 		rows[0].labels.Range(func(l labels.Label) {
 			if names = append(names, l.Name); l.Name == label {
@@ -179,7 +183,7 @@ func (m *machine) checkListings(t *rapid.T) {
 		})
 	}
 	distinct := func(s []string) []string { return slices.Compact(slices.Sorted(slices.Values(s))) }
-	c, ctx := clientOf(m.store, tenant), context.Background()
+	ctx := context.Background()
 	gotSets, err := c.Series(ctx, match)
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprint(sets), fmt.Sprint(gotSets))

@@ -142,11 +142,11 @@ type stretch struct {
 	written  chan struct{}
 }
 
-func stretchesOf(families []*sections) (stretches []stretch) {
+func stretchesOf(families []*sections, size int) (stretches []stretch) {
 	var previous chan struct{}
 	for len(families) > 0 {
 		n := 0
-		for bytes := 0; n < len(families) && bytes < stretchBytes; n++ {
+		for bytes := 0; n < len(families) && bytes < size; n++ {
 			bytes += families[n].bytes
 		}
 		written := make(chan struct{})
@@ -164,7 +164,7 @@ func (f *flusher) writeFamilies(ctx context.Context) error {
 	f.listed = 0
 	cores := int(min(int64(sched.Cores(ctx)), 1+f.memory/aheadBytes))
 	idle := make(chan *gatherer, cores)
-	err := round.Each(ctx, stretchesOf(inOrder), cores, func(ctx context.Context, s stretch) error {
+	err := round.Each(ctx, stretchesOf(inOrder, sizesIn(ctx).StretchBytes), cores, func(ctx context.Context, s stretch) error {
 		var g *gatherer
 		select {
 		case g = <-idle:

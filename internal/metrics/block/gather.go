@@ -48,7 +48,7 @@ func newGatherer(f *flusher) *gatherer {
 	encoder := new(columns.Encoder)
 	for class, w := range f.writers {
 		emit := func(ctx context.Context, group encodedGroup) error { return g.emit(ctx, readyGroup{group, w}) }
-		g.groupers[class] = grouper{maxRows: flushedGroupRows, level: pack.Fast, encoder: encoder, emit: emit}
+		g.groupers[class] = grouper{maxRows: f.writers[class].sizes.FlushedGroupRows, level: pack.Fast, encoder: encoder, emit: emit}
 	}
 	return g
 }

@@ -63,12 +63,12 @@ func (w *writer) noteRow(f *series.Family, set []byte, times seen) {
 		w.endHead()
 		w.head.tenant = f.Tenant
 	}
-	w.head.add(f, set, times)
+	w.head.add(f, set, times, w.sizes.MaxHeadBytes)
 }
 
-func (h *headWriter) add(f *series.Family, set []byte, times seen) {
+func (h *headWriter) add(f *series.Family, set []byte, times seen, maxBytes int) {
 	const lifted = 2 // the name and the job
-	if f.Stream != series.Samples || h.bytes > maxHeadBytes {
+	if f.Stream != series.Samples || h.bytes > maxBytes {
 		return
 	}
 	h.rows++
@@ -98,7 +98,7 @@ func (h *headWriter) add(f *series.Family, set []byte, times seen) {
 			}
 		}
 	}
-	h.shrink()
+	h.shrink(maxBytes)
 }
 
 func (h *headWriter) find(item *headItem, name, value []byte, times seen) {
@@ -130,12 +130,12 @@ func (h *headWriter) largestFirst() []*headLabel {
 }
 
 // shrink leaves the head too large only if its names alone are. It is then not written.
-func (h *headWriter) shrink() {
-	if h.bytes <= maxHeadBytes {
+func (h *headWriter) shrink(maxBytes int) {
+	if h.bytes <= maxBytes {
 		return
 	}
 	for _, l := range h.largestFirst() {
-		if h.bytes <= maxHeadBytes*7/8 {
+		if h.bytes <= maxBytes*7/8 {
 			return
 		}
 		h.bytes -= l.bytes
@@ -147,7 +147,7 @@ func (h *headWriter) shrink() {
 func (w *writer) endHead() {
 	h := w.head
 	w.head = headWriter{}
-	if h.rows < minHeadRows || h.bytes > maxHeadBytes {
+	if h.rows < w.sizes.MinHeadRows || h.bytes > w.sizes.MaxHeadBytes {
 		return
 	}
 	w.begin()

@@ -27,7 +27,7 @@ func Purge(ctx context.Context, h *keys.Hasher, b signal.Block, deleted map[stri
 func (m *merger) run(ctx context.Context, inputs []signal.Block, out signal.BlockSink) error {
 	w := newWriter(ctx, out, pack.Balanced)
 	write := func(_ context.Context, g encodedGroup) error { return w.write(g) }
-	m.out = grouper{maxRows: mergedGroupRows, level: w.level, encoder: new(columns.Encoder), emit: write, noteRow: w.noteRow}
+	m.out = grouper{maxRows: w.sizes.MergedGroupRows, level: w.level, encoder: new(columns.Encoder), emit: write, noteRow: w.noteRow}
 	defer m.out.release()
 	take := func(r *Row, newSeries bool) error { return m.take(ctx, r, newSeries) }
 	if err := join(ctx, inputs, nil, (*file).allGroups, take); err != nil {

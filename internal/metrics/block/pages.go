@@ -33,10 +33,10 @@ func (p *page) name() string {
 	return string(strconv.AppendInt(append(name, ' '), int64(p.First), 32))
 }
 
-func (f *file) directoryOf(group int, withPoints bool) page {
+func (f *file) directoryOf(ctx context.Context, group int, withPoints bool) page {
 	g := &f.Groups[group]
 	span := g.Span(0, timesColumn)
-	if whole := g.Span(0, columnCount); withPoints && whole.Length <= smallGroupBytes {
+	if whole := g.Span(0, columnCount); withPoints && whole.Length <= sizesIn(ctx).SmallGroupBytes {
 		span = whole
 	}
 	return page{f, group, labelsColumn, columns.Slice{Span: span, Rows: g.Rows, Size: g.Size + 8*columnCount*int64(g.Rows)}}

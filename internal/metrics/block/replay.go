@@ -27,12 +27,12 @@ func Divide(ctx context.Context, b signal.Block) ([]Range, error) {
 	rows := 0
 	for group := range f.extents {
 		end := f.extents[group].first
-		if rows >= rangeRows && first.Compare(&end) < 0 {
+		if rows >= sizesIn(ctx).RangeRows && first.Compare(&end) < 0 {
 			ranges = append(ranges, Range{first, end})
 			first = end
 			rows = 0
 		}
-		rows += max(f.Groups[group].Rows, flushedGroupRows) // a group with fewer has long ones
+		rows += max(f.Groups[group].Rows, sizesIn(ctx).FlushedGroupRows) // a group with fewer has long ones
 	}
 	return append(ranges, Range{first, series.Family{Tenant: lastText}}), nil
 }

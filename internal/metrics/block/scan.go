@@ -74,7 +74,7 @@ func (s *scan) directories(ctx context.Context, settled func(context.Context, *f
 		}
 		groups, err = f.Sift(ctx, groups, wanted, columns.Borrowed(s.view))
 		for _, group := range groups {
-			found[len(blocks)-1-i] = append(found[len(blocks)-1-i], f.directoryOf(group, !s.filter.LabelsOnly))
+			found[len(blocks)-1-i] = append(found[len(blocks)-1-i], f.directoryOf(ctx, group, !s.filter.LabelsOnly))
 		}
 		return err
 	})

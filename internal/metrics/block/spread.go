@@ -31,7 +31,7 @@ func (f *Found) Spread(ctx context.Context, maxTime int64, recent Recent, work s
 	atOnce := int(max(1, min(int64(workers+batchesAhead), f.memory/readAhead)))
 	room := f.memory / int64(atOnce)
 	all := f.points + seriesPoints*len(f.series)
-	batches := f.batches(max(min(all/(4*workers), maxBatchPoints, int(room/storedPointBytes)), series.BatchPoints))
+	batches := f.batches(max(min(all/(4*workers), maxBatchPoints, int(room/storedPointBytes)), sizesIn(ctx).BatchPoints))
 	readers := make([]*seriesReader, workers)
 	defer func() {
 		for _, r := range readers {

@@ -44,7 +44,7 @@ func Verify(ctx context.Context, h *keys.Hasher, b signal.Block) (signal.Content
 			}
 			head = headWriter{tenant: r.Tenant}
 		}
-		head.add(&r.Family, r.Set, seen{r.MinTime, r.MaxTime})
+		head.add(&r.Family, r.Set, seen{r.MinTime, r.MaxTime}, maxHeadBytes)
 	}
 	if r.err != nil {
 		return v.contents, r.err

@@ -163,7 +163,8 @@ type writer struct {
 	sink  signal.BlockSink
 	level pack.Level
 	// life is the context of the blocks, which outlast the goroutines that write to them.
-	life context.Context
+	life  context.Context
+	sizes *Sizes
 
 	out      signal.BlockWriter
 	file     *columns.Writer
@@ -175,7 +176,7 @@ type writer struct {
 }
 
 func newWriter(ctx context.Context, sink signal.BlockSink, level pack.Level) *writer {
-	return &writer{sink: sink, level: level, life: ctx}
+	return &writer{sink: sink, level: level, life: ctx, sizes: sizesIn(ctx)}
 }
 
 // begin opens a block, unless one is open.
@@ -183,7 +184,7 @@ func (w *writer) begin() {
 	if w.file == nil {
 		w.out = w.sink.NewBlock(w.life)
 		w.file = columns.NewWriter(w.out, schema, w.level)
-		w.file.SheetBytes = sheetBytes
+		w.file.SheetBytes = w.sizes.SheetBytes
 	}
 }
 
@@ -196,7 +197,7 @@ func (w *writer) write(g encodedGroup) error {
 	if err := w.file.Append(g.Encoded); err != nil {
 		return err
 	}
-	if w.footerBytes() >= signal.MaxFooterBytes {
+	if w.footerBytes() >= w.sizes.FooterBytes {
 		return w.finish()
 	}
 	return nil

@@ -3,14 +3,12 @@ package query
 import (
 	"fmt"
 	"math/bits"
-	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"pail/internal/metrics/series"
-	"pail/internal/metrics/sources"
 )
 
 // shownBy returns the hidden labels that an expression asks about. To drop or ignore one is not to ask.
@@ -90,139 +88,4 @@ func (d doubts) notes() (n Notes) {
 		}
 	}
 	return n
-}
-
-// toldApart gathers the labels that tell OTLP's senders apart among the series of an evaluation.
-type toldApart struct {
-	selections [][]*selected
-	shapes     uint16 // a bit for each series.Shown that a series had
-	twins      bool   // two series of a selector had equal labels
-	labels     map[senderLabel]bool
-}
-
-// senderLabel is a hidden label of some series of one instance.
-type senderLabel struct {
-	job, instance string
-	place         int
-	value         string
-}
-
-func senderLabelOf(s *selected, place int) senderLabel {
-	return senderLabel{s.labels.Get(model.JobLabel), s.labels.Get(model.InstanceLabel), place, s.labels.Get(series.HiddenLabels[place])}
-}
-
-// note takes a selector's series, in order. A scope's name is often an ordinary label, so it counts only if two series differ in nothing else.
-func (t *toldApart) note(found []*selected, shown series.Shown) {
-	if t.selections = append(t.selections, found); t.labels == nil {
-		t.labels = map[senderLabel]bool{}
-	}
-	scoped := map[uint64]*selected{}
-	for i, s := range found {
-		var shape series.Shown
-		for _, place := range series.OTLPPlaces {
-			if shown&(1<<place) == 0 && s.labels.Has(series.HiddenLabels[place]) {
-				shape |= 1 << place
-			}
-		}
-		t.shapes |= 1 << shape
-		t.twins = t.twins || shape != 0 && i > 0 && !s.computed && labels.Equal(s.labels, found[i-1].labels)
-		if shape&(1<<series.Sender) != 0 {
-			t.labels[senderLabelOf(s, series.Sender)] = true
-		}
-		if shape&(1<<series.Scope) != 0 {
-			hash, _ := s.labels.HashWithoutLabels(nil, series.HiddenLabels[series.Scope], series.HiddenLabels[series.Sender])
-			if other := scoped[hash]; other != nil {
-				t.labels[senderLabelOf(s, series.Scope)], t.labels[senderLabelOf(other, series.Scope)] = true, true
-			}
-			scoped[hash] = s
-		}
-	}
-}
-
-// again returns the matchers with which an expression must select again. See sources.Apart.
-func (t *toldApart) again(matchesAll bool) (apart []*labels.Matcher) {
-	if t.twins || matchesAll && bits.OnesCount16(t.shapes) > 1 {
-		for l := range t.labels {
-			apart = append(apart, sources.Apart(l.job, l.instance, l.place, l.value))
-		}
-	}
-	return apart
-}
-
-// helpful returns those of an evaluation's matchers whose label is in each selector that found its instance. Any other may only have parted partners.
-// But a series that needs another sender's label to find its own partner, since senders collide in that, is not one of those.
-func (t *toldApart) helpful(apart []*labels.Matcher, ignored []string) []*labels.Matcher {
-	collides := t.collisions(ignored)
-	harmful := map[string]bool{}
-	for _, found := range t.selections {
-		has := map[senderLabel]bool{}
-		for _, s := range found {
-			for _, place := range series.OTLPPlaces {
-				l := senderLabelOf(s, place)
-				if l.value != "" {
-					has[l] = true
-				}
-			}
-			if l := senderLabelOf(s, series.Sender); !collides(s) {
-				has[senderLabel{job: l.job, instance: l.instance}] = true
-			}
-		}
-		for l := range t.labels {
-			if !has[l] && has[senderLabel{job: l.job, instance: l.instance}] {
-				harmful[sources.Apart(l.job, l.instance, l.place, l.value).Value] = true
-			}
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(apart), func(m *labels.Matcher) bool { return harmful[m.Value] })
-}
-
-// collisions returns a function that reports whether a series has the labels of a sender that some selector
-// has told from another, in series that it matches without the ignored labels.
-func (t *toldApart) collisions(ignored []string) func(*selected) bool {
-	ofSenders := []string{series.HiddenLabels[series.Scope], series.HiddenLabels[series.Sender]}
-	hash := func(s *selected, without []string) uint64 {
-		h, _ := s.labels.HashWithoutLabels(nil, without...)
-		return h
-	}
-	collided := map[uint64]bool{}
-	for _, found := range t.selections {
-		met := map[uint64]*selected{}
-		for _, s := range found {
-			if other := met[hash(s, ofSenders)]; other != nil && hash(other, nil) != hash(s, nil) {
-				collided[hash(s, ignored)], collided[hash(other, ignored)] = true, true
-			}
-			met[hash(s, ofSenders)] = s
-		}
-	}
-	return func(s *selected) bool { return collided[hash(s, ignored)] }
-}
-
-// ignoredBy returns, in order, the labels that some part of an expression drops or does not match by.
-func ignoredBy(expr parser.Expr) []string {
-	names := []string{model.BucketLabel}
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if n, ok := node.(*parser.AggregateExpr); ok && n.Without {
-			names = append(names, n.Grouping...)
-		}
-		if n, ok := node.(*parser.BinaryExpr); ok && n.VectorMatching != nil && !n.VectorMatching.On {
-			names = append(names, n.VectorMatching.MatchingLabels...)
-		}
-		return nil
-	})
-	slices.Sort(names)
-	return names
-}
-
-// matchesAllLabels reports whether an expression matches series by labels that it does not name.
-func matchesAllLabels(expr parser.Expr) (found bool) {
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		switch n := node.(type) {
-		case *parser.BinaryExpr:
-			found = found || n.VectorMatching != nil && !n.VectorMatching.On
-		case *parser.Call:
-			found = found || slices.Contains([]string{"histogram_quantile", "histogram_quantiles", "histogram_fraction"}, n.Func.Name)
-		}
-		return nil
-	})
-	return found
 }

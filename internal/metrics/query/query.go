@@ -333,8 +333,8 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	apart := m.apart
 	if apart == nil {
 		apart = e.senders.again(matchesAll)
-	} else if matchesAll {
-		apart = e.senders.helpful(apart, ignored)
+	} else if matchesAll && e.forecast != nil {
+		apart = e.senders.helpful(apart, e.forecast.root, ignored)
 	}
 	if len(apart) != len(m.apart) && !errors.Is(err, errIrregular) {
 		if m.shortcuts = false; len(e.delegated) == 0 { // an aggregation's results may not say whose they are
