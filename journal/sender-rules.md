@@ -8,6 +8,7 @@ Most had one root: a decision used only the points in the query's range. At the 
 ## What was chosen
 
 [The manual](../docs/metric-senders.md) states five rules, and `internal/metrics/invariants_test.go` holds random histories to them. `-history.seeds` runs more of those.
+`sizes_test.go` beside it asks runs of questions of one warm store, whose blocks have parts of random sizes, through retries, deletions and splits. `-sizes.seeds` and `-sizes.from` choose its seeds.
 
 Each decision now depends only on the points near it in time. A series that needs one is read again with a margin on both sides of the range: 16 scrapes for a pair, the deltas before the range, and 30 minutes for several OTLP senders.
 That replaced the rules that looked at the range's ends, the search for a server that missed nothing, and the five cases of a failover.

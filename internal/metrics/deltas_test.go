@@ -297,3 +297,28 @@ func TestNegativeDeltasAreNotGivenToAnotherProgramAsACounter(t *testing.T) {
 	_, err = clientOf(b.Store, tenant).Samples(t.Context(), query.Match{MaxTime: epoch, Function: "sum_over_time"})
 	require.NoError(t, err)
 }
+
+func TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		workers, spread, jitter := 2+random.Int64N(5), anyOf[int64](random, 3, 50, 10*second), anyOf[int64](random, 3, 10, 300)
+		var writes []signal.Write
+		for worker := range workers {
+			start := begin + random.Int64N(spread)
+			writes = append(writes, process{}.write(b, func(metrics pmetric.MetricSlice) {
+				for due := start + 10*second; due <= epoch; due += 10 * second {
+					end := due + random.Int64N(jitter)
+					addSum(metrics, pmetric.AggregationTemporalityDelta, start, end, 1000*(end-start)+worker) // equal ones would be a retry
+					start = end
+				}
+			}))
+		}
+		b.deliver(random, writes)
+		for text, step := range map[string]int64{"irate(jobs_total[1m])": 23, "rate(jobs_total[95s])": 10 * second} {
+			values := b.byTime(b.Scanner(tenant), query.Query{Text: text, Start: epoch - 116*second, End: epoch - 56*second, Step: step})
+			require.Len(b, values, int(minute/step)+1, text)
+			for at, f := range values {
+				require.InDelta(b, workers, f/1e6, 0.05, "%s at %d", text, at-epoch)
+			}
+		}
+	})
+}

@@ -308,3 +308,20 @@ func TestProcessesThatShareTheirLabelsCountJustWhileTheyRun(t *testing.T) {
 		}
 	})
 }
+
+func TestABurstThatBothServersSawCountsOnceBesideAResetAndAFailover(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		const cycle = 8 * interval
+		// The counter has each value for a scrape at least, so either server would see it.
+		phase, high := random.Int64N(cycle), anyOf[int64](random, interval, cycle-interval)
+		valueAt := func(at int64) float64 { return float64(500 * min(1, (at+phase)%cycle/(cycle-high))) }
+		var rows []row
+		failingPair(random, interval, func(_ int, replica string, at int64) {
+			rows = append(rows, counterRows(replica, at, valueAt(min(max(at, epoch-76*interval), epoch-4*interval)))...)
+		})
+		b.deliverRows(random, rows)
+		for _, text := range []string{"increase(jobs_total[1h])", "histogram_count(increase(wait[1h]))"} {
+			require.InEpsilon(b, 500*9, b.value(text), 0.03, text)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -194,4 +195,37 @@ func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
 		b.write(scrapes(replica, failed+interval, failed+minute, interval, 0))
 	}
 	require.Len(t, b.values("jobs_total", epoch+2*second), 1)
+}
+
+func TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue(t *testing.T) {
+	if known.Bug(t, "shippers-8") {
+		return
+	}
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += minute {
+		writes = append(writes, process{}.deltas(t, end-second, end, 60))
+	}
+	require.EqualValues(t, 1, benchOf(t, writes).value("irate(jobs_total[5m])"))
+}
+
+func TestBugAResetThatOnlyTheReturningServerSawAddsNothing(t *testing.T) {
+	if known.Bug(t, "shippers-11") {
+		return
+	}
+	const back = begin + 5*minute + 10*second
+	rows := append(scrapes("a", back, epoch, interval, 0), scrapes("b", begin, epoch, interval, 0)...)
+	for i, r := range rows {
+		rows[i].f = []float64{100, 0, 500}[1+cmp.Compare(r.t, back)]
+	}
+	b := newBench(t, nil)
+	b.write(rows)
+	require.Less(t, b.value("increase(jobs_total[10m])"), 550.0)
+}
+
+func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
+	if known.Bug(t, "shippers-5") {
+		return
+	}
+	b := benchOf(t, process{"a", "app"}.gauging(t, epoch-60*minute, epoch-20*minute), process{"b", "app"}.gauging(t, epoch-20*minute-second, epoch))
+	b.graph("sum(heat / heat offset 30m)", epoch-30*minute, epoch, minute)
 }

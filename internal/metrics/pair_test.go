@@ -407,3 +407,17 @@ func TestRemoteReadForARateGivesOnlyStoredSamplesOfASharedCounter(t *testing.T) 
 		require.Subset(b, stored, matrix[0].Floats)
 	})
 }
+
+func TestAResetBetweenTheServersOfAFailoverNeitherDoublesNorErasesARise(t *testing.T) {
+	for _, values := range [][3]float64{{0, 500, 0}, {100, 0, 500}} {
+		const failover = begin + 5*minute
+		rows := append(scrapes("a", begin, failover, interval, 0), scrapes("b", begin+2*second, epoch, interval, 0)...)
+		for i, r := range rows {
+			changes, _ := slices.BinarySearch([]int64{failover - 5*second, failover + 10*second}, r.t)
+			rows[i].f = values[changes]
+		}
+		b := newBench(t, nil)
+		b.write(rows)
+		require.InDelta(t, 500, b.value("increase(jobs_total[10m])"), 30, values)
+	}
+}

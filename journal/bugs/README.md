@@ -42,6 +42,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
+- [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
@@ -100,6 +102,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
+- [shippers-11](shippers-11-a-reset-at-a-failover.md): a reset at a pair's failover doubles or erases a rise
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
@@ -315,6 +318,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
 - [MET-17](met-17-a-warning-that-depends-on-the-evaluator.md): a subquery's warnings depended on the evaluator
 - [MET-18](met-18-negative-deltas-through-remote-read.md): through remote read, a negative delta looked like a reset
+- [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped

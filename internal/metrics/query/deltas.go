@@ -39,14 +39,16 @@ type deltaSeries struct {
 }
 
 // delta is a point of a window. Its start and end are in milliseconds after the window's start.
+// Those that end in one millisecond each have the sum of them all.
 type delta struct {
 	t          int64
 	f          float64
 	h          *histogram.FloatHistogram
 	start, end float64
 	// apart is how far its start is from the nearest end of an earlier one, in the window or before it.
-	apart float64
-	chain int
+	apart  float64
+	chain  int
+	weight float64
 }
 
 // chain is some deltas that follow each other, as one process sends them.
@@ -125,6 +127,7 @@ func withDeltas(name string, function, sum promql.FunctionCall) promql.FunctionC
 		} else {
 			d.weighAll(float64(width))
 		}
+		d.addWeighed()
 		if len(d.weighed.Floats)+len(d.weighed.Histograms) == 0 {
 			return h.Out, nil
 		}
@@ -164,7 +167,7 @@ func (d *deltaSeries) read(s promql.Series, after int64) {
 		for at < len(lengths) && lengths[at].T < t {
 			at++
 		}
-		if end := float64(t - after); at < len(lengths) && lengths[at].T == t {
+		for end := float64(t - after); at < len(lengths) && lengths[at].T == t; at++ {
 			d.window = append(d.window, delta{t: t, f: f, h: h, start: end - lengths[at].F, end: end, apart: d.apart[at]})
 		}
 	}
@@ -238,20 +241,39 @@ func (d *deltaSeries) weighAll(width float64) {
 		case covered < width && c.first.apart <= leeway*c.first.length():
 			weight = width / covered
 		}
-		d.weigh(*one, weight)
+		one.weight = weight
 	}
 }
 
 // weighLast counts, for each second, the last delta of each chain that has not been followed by another.
 func (d *deltaSeries) weighLast() {
 	latest := &d.window[len(d.window)-1]
-	if latest.length() == 0 && len(d.window) > 1 {
-		latest.start = d.window[len(d.window)-2].end
+	if first := slices.IndexFunc(d.window, func(o delta) bool { return o.t == latest.t }); first > 0 {
+		for i := first; i < len(d.window) && d.window[i].length() == 0; i++ {
+			d.window[i].start = d.window[first-1].end
+			d.window[i].weight = 1000 / d.window[i].length()
+		}
 	}
 	for _, c := range d.chains {
-		if length := c.last.length(); length > 0 && latest.end-c.last.end < length {
-			d.weigh(*c.last, 1000/length)
+		if length := c.last.length(); length > 0 && latest.end-c.last.end < (1+leeway)*length {
+			c.last.weight = 1000 / length
 		}
+	}
+}
+
+// addWeighed gives the sum of each millisecond the mean weight of its deltas.
+func (d *deltaSeries) addWeighed() {
+	var weights, count float64
+	for i, one := range d.window {
+		weights += one.weight
+		count++
+		if i+1 < len(d.window) && d.window[i+1].t == one.t {
+			continue
+		}
+		if weights > 0 {
+			d.weigh(one, weights/count)
+		}
+		weights, count = 0, 0
 	}
 }
 

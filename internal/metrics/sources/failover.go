@@ -16,6 +16,9 @@ import (
 // Replicas that scrape themselves have counters that are unrelated. So for a function that reads a counter,
 // the step from one to the other counts only as far as a server has seen it, and the new one is shifted to go on from there.
 func (r *reading) steady() error {
+	if r.Counter {
+		r.keepResets()
+	}
 	var previous, anchor sample // before any shift
 	var shifted series.Value    // what the anchor is shown as
 	shifts := false
@@ -41,6 +44,30 @@ func (r *reading) steady() error {
 		previous = s
 	}
 	return nil
+}
+
+// keepResets takes back the samples that a failover has passed over, if their server saw a reset in that time.
+// Only those say whether a rise came before it or after.
+func (c *chooser) keepResets() {
+	all := c.filled[:0]
+	for i, s := range c.chosen {
+		if i > 0 && s.replica != c.chosen[i-1].replica {
+			if f := c.failoverOf(c.chosen[i-1], s); f.hasReset() {
+				all = append(all, f.witness[f.first+1:f.last]...)
+			}
+		}
+		all = append(all, s)
+	}
+	c.chosen, c.filled = all, c.chosen
+}
+
+func (f *failover) hasReset() bool {
+	for i := f.first; i < f.last; i++ {
+		if fell(f.witness[i], f.witness[i+1]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *reading) mayBeCounter(s sample) bool {

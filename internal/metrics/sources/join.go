@@ -97,7 +97,7 @@ func (r *reading) unwrap(p series.Points) error {
 	out := &r.out
 	out.Reset()
 	out.Floats = append(out.Floats, p.Floats...)
-	lengths := len(out.Lengths)
+	lengths, deltas := len(out.Lengths), 0
 	for blobs := p.Blobs; len(blobs) > 0; {
 		t := blobs[0].T
 		if !blobs[0].Wraps() {
@@ -120,13 +120,14 @@ func (r *reading) unwrap(p series.Points) error {
 			out.AddValue(t, w.Value)
 		} else if err := r.addDeltas(t); err != nil {
 			return err
+		} else if r.inSpan(t) {
+			deltas++
 		}
 	}
 	out.Normalize()
 	forgetFixedStarts(out.Lengths[lengths:])
 	all := out.Between(r.MinTime, r.MaxTime)
-	deltas := (&series.Points{Floats: out.Lengths[lengths:]}).Between(r.MinTime, r.MaxTime)
-	if r.Counter && 0 < deltas.Len() && deltas.Len() < all.Len()-markers(all.Floats) {
+	if r.Counter && 0 < deltas && deltas < all.Len()-markers(all.Floats) {
 		out.Doubt |= series.TwoKinds
 	}
 	return nil
@@ -136,6 +137,7 @@ func (r *reading) unwrap(p series.Points) error {
 func forgetFixedStarts(lengths []series.Float) {
 	start := func(f series.Float) float64 { return float64(f.T) - f.F }
 	near := func(f series.Float, t float64) int { return int(math.Trunc(start(f) - t)) } // within a millisecond
+	ends := series.Points{Floats: slices.Clone(lengths)}
 	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Compare(start(a), start(b)) })
 	for first, end := 0, 1; first < len(lengths); first, end = end, end+1 {
 		for end < len(lengths) && near(lengths[end], start(lengths[first])) == 0 {
@@ -146,11 +148,15 @@ func forgetFixedStarts(lengths []series.Float) {
 			_, followed := slices.BinarySearchFunc(lengths[end:], float64(min(lengths[first].T, lengths[first+1].T)), near)
 			fixed = !followed
 		}
+		if at := int64(start(lengths[first])); fixed { // they are those of several processes if as many ended there, or all end together
+			before := ends.Between(at-1, at+2)
+			fixed = before.Len() < end-first && slices.ContainsFunc(lengths[first:end], func(f series.Float) bool { return f.T != lengths[first].T })
+		}
 		for i := first; i < end && fixed; i++ {
 			lengths[i].F = 0
 		}
 	}
-	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Compare(a.T, b.T) })
+	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.F, b.F)) })
 }
 
 func markers(floats []series.Float) (count int) {
@@ -168,11 +174,9 @@ func (r *reading) addDeltas(t int64) error {
 		r.deltas = series.Distinct(r.deltas)
 	}
 	var sum series.Value
-	shortest := r.deltas[0].Length
 	var histograms [][]byte
 	for i, d := range r.deltas {
 		sum.F += d.F
-		shortest = min(shortest, d.Length)
 		if d.Histogram != nil {
 			histograms = append(histograms, d.Histogram)
 		}
@@ -190,7 +194,9 @@ func (r *reading) addDeltas(t int64) error {
 		}
 	}
 	r.out.AddValue(t, sum)
-	r.out.Lengths = append(r.out.Lengths, series.Float{T: t, F: float64(shortest) / float64(time.Millisecond)})
+	for _, d := range r.deltas {
+		r.out.Lengths = append(r.out.Lengths, series.Float{T: t, F: float64(d.Length) / float64(time.Millisecond)})
+	}
 	return nil
 }
 

@@ -1,0 +1,12 @@
+# shippers-5: one overlap of two senders changes a graph's steps far from it
+
+Status: open
+
+**Found by** a model that tested senders and connectors. 872a33df has it too.
+
+**How it showed.** A process with a fixed `service.instance.id` restarted cleanly, and an hour later with 10 s of overlap. Just after the first restart, an `increase` was 789 as an instant query, and 0 in a graph of both.
+`memory / memory offset 30m` had a hole of 30 minutes in the graph alone.
+
+**Cause.** A sender that meets another anywhere in a selector's span has its label for the whole span. That parts it from the senders that it only followed.
+
+**Test.** `TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt`.
