@@ -143,6 +143,9 @@ func TestBlocksInASubfolderAreNotPassedOver(t *testing.T) {
 	require.NoError(t, os.Symlink(writeBlock(t, t.TempDir(), 0, 1, named("up")), filepath.Join(dir, "west", "linked")))
 	_, err := Blocks(dir, everything, func(string) {})
 	assert.ErrorContains(t, err, "west holds blocks")
+	writeBlock(t, filepath.Join(dir, "east"), 0, 1, named("up"))
+	_, err = Blocks(dir, everything, func(string) {})
+	assert.ErrorContains(t, err, "east holds blocks")
 }
 
 func TestNoLinkIsPassedOver(t *testing.T) {
