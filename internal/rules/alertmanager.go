@@ -2,6 +2,7 @@ package rules
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -102,6 +103,7 @@ func (m *Alertmanager) notifyAt(ctx context.Context, tenant string, alerts []Ale
 	return err
 }
 
+// post sends alerts. An end that is still ahead by Alertmanager's clock resolves nothing, so it is sent again with the time of that one's reply.
 func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, now time.Time) error {
 	list := make([]notification, len(alerts))
 	for i, a := range alerts {
@@ -114,21 +116,43 @@ func (m *Alertmanager) post(ctx context.Context, tenant string, alerts []Alert, 
 			list[i].EndsAt = time.UnixMilli(a.ResolvedAt).UTC()
 		}
 	}
+	theirs, err := m.postList(ctx, tenant, list)
+	var early []notification
+	for i, n := range list {
+		if alerts[i].ResolvedAt != 0 && !theirs.IsZero() && n.EndsAt.After(theirs) {
+			n.StartsAt, n.EndsAt = time.UnixMilli(min(alerts[i].FiredAt, theirs.UnixMilli())).UTC(), theirs
+			early = append(early, n)
+		}
+	}
+	if len(early) > 0 && (err == nil || errors.Is(err, errSomeInvalid)) {
+		_, again := m.postList(ctx, tenant, early)
+		return cmp.Or(again, err)
+	}
+	return err
+}
+
+// postList returns the time of the reply, which is zero if it has none.
+func (m *Alertmanager) postList(ctx context.Context, tenant string, list []notification) (replied time.Time, err error) {
 	body, err := json.Marshal(list)
 	if err != nil {
-		return err
+		return replied, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, m.url.String(), bytes.NewReader(body))
 	if err != nil {
-		return err
+		return replied, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("X-Scope-OrgID", tenant)
 	response, err := m.client.Do(request)
 	if err != nil {
-		return err
+		return replied, err
 	}
 	defer func() { _ = response.Body.Close() }()
+	replied, _ = http.ParseTime(response.Header.Get("Date"))
+	return replied, m.errorIn(response)
+}
+
+func (m *Alertmanager) errorIn(response *http.Response) error {
 	said, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
 	page := len(said) > 0 && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") // which only a proxy sends
 	switch {

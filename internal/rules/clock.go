@@ -58,3 +58,38 @@ func (r *Ruler) latestNow() time.Time {
 	}
 	return stored
 }
+
+// followClock takes back the times, in receipts and in a state that is not committed yet, which a clock that was ahead has given.
+// They would keep ends back for as long as it was wrong.
+func (o *outbox) followClock(s *state, now time.Time) {
+	limit, setBack := now.Add(maxAhead).UnixMilli(), int64(0)
+	if s.SenderAt > limit {
+		setBack = s.SenderAt - now.UnixMilli()
+	}
+	pull := func(alerts []Alert) {
+		for i := range alerts {
+			a := &alerts[i]
+			if a.ToldAt > limit {
+				a.ToldAt = now.UnixMilli()
+			}
+			for _, until := range []*int64{&a.HeldUntil, &a.OpenUntil, &a.LookBy} {
+				*until = max(*until-setBack, 0)
+			}
+		}
+	}
+	pull(s.Resolved)
+	for _, result := range s.Rules {
+		pull(result.Alerts)
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, receipts := range o.receipts {
+		for _, r := range receipts {
+			for _, at := range []*time.Time{&r.first, &r.last, &r.again} {
+				if at.UnixMilli() > limit {
+					*at = now
+				}
+			}
+		}
+	}
+}

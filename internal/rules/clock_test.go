@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -117,5 +118,76 @@ func TestALineThatIsAcknowledgedSecondsLateTripsItsAlert(t *testing.T) {
 		r.log(plus(t0, 58), "oops")
 		until(t0, 600)
 		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
+	})
+}
+
+// slowClock is an Alertmanager whose clock is 3 s behind.
+type slowClock struct{ http.RoundTripper }
+
+func (c slowClock) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := c.RoundTripper.RoundTrip(request)
+	response.Header = http.Header{"Date": {time.Now().Add(-3 * time.Second).UTC().Format(http.TimeFormat)}}
+	return response, err
+}
+
+func TestAnEndDoesNotLieInAlertmanagersFuture(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heatFor(t0, 20)
+		node := r.newRuler()
+		node.Alertmanagers[0].Through(slowClock{r})
+		r.run(node)
+		until(t0, 35)
+		got := r.take()
+		assert.Equal(r.t, plus(t0, 27), got[len(got)-1].EndsAt)
+	})
+}
+
+// The record is as a node would have left it whose clock was an hour ahead, in its wait after an outage.
+func TestAClockThatIsSetBackHoldsNeitherRulesNorEnds(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heatFor(t0, 40)
+		kill := r.start()
+		until(t0, 25)
+		kill()
+		node, g := r.newRuler(), r.statuses()[0].Group
+		left, err := node.records().read(r.t.Context(), g, "")
+		require.NoError(r.t, err)
+		left.state.Seq++
+		left.state.SenderAt += time.Hour.Milliseconds()
+		left.state.Rules[g.Rules[0].key].Alerts[0].ToldAt = left.state.SenderAt
+		_, err = node.records().replace(r.t.Context(), g, left)
+		require.NoError(r.t, err)
+		r.run(node)
+		until(t0, 100)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+
+		waiting := r.newRuler().newRunner(g)
+		waiting.RetryWait, waiting.state = SendersRetry, &state{Respite: respite{1, left.state.SenderAt}}
+		assert.Equal(r.t, plus(t0, 150).UnixMilli(), waiting.respite().Until)
+	})
+}
+
+// The node that is asked has a clock a minute behind, by which the next evaluation is not due.
+func TestASlowClockShowsNoOldState(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		kill := r.start()
+		until(t0, 45)
+		kill()
+		node, ahead := r.newRuler(), new(atomic.Int64)
+		ahead.Store(int64(-time.Minute))
+		node.Members = dated{node.Members, ahead}
+		show := func() Status {
+			all, err := node.Status(r.t.Context(), tenant, func(*Group) bool { return true })
+			require.NoError(r.t, err)
+			return all[0]
+		}
+		next := plus(t0, 100).UnixMilli()
+		line, err := store{r}.stateWrite(show().Group, &state{Version: stateVersion, Stamp: next, At: next, Evaluated: next})
+		require.NoError(r.t, err)
+		r.accept(line)
+		assert.Equal(r.t, plus(t0, 100), show().Evaluated)
 	})
 }

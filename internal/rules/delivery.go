@@ -155,6 +155,7 @@ func (o *outbox) rejected(name string, err error, now time.Time) {
 func (r *runner) noteDelivery(p *pass) {
 	s, room := p.state, r.endRoom.hasRoom()
 	if len(r.Alertmanagers) > 0 {
+		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now
 	} else if p.now-s.SenderAt < giveUpOnAll.Milliseconds() && room && alertBytes(s.Resolved) < maxEndBytes/2 {
 		return // the ends are kept for a node that can send them

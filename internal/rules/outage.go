@@ -106,11 +106,13 @@ func (r *runner) respite() (left respite) {
 	o, now := &r.outage, time.Now()
 	if r.state.Respite.Until > now.UnixMilli() {
 		left = r.state.Respite
+		left.Until = min(left.Until, now.Add(r.RetryWait).UnixMilli()) // the clock may have been set back
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if deadline := o.deadline(r.RetryWait); now.Before(deadline) {
-		left = respite{earlier(left.After, max(o.from.UnixMilli(), 1)), max(left.Until, deadline.UnixMilli())}
+		from := r.now().Add(o.from.Sub(now))
+		left = respite{earlier(left.After, max(from.UnixMilli(), 1)), max(left.Until, now.Add(deadline.Sub(now)).UnixMilli())}
 	}
 	return left
 }

@@ -64,12 +64,12 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 		return nil, fmt.Errorf("wait for the tenant's other lists of rules: %w", err)
 	}
 	defer release()
-	groups, now := shelf.Groups(), time.Now()
+	groups, now, latest := shelf.Groups(), time.Now(), r.latestNow()
 	states, edited := r.shown.get(tenant, groups), shelf.lastEdit()
 	lookups, ctx := round.NewGroup(ctx)
 	lookups.SetLimit(lookupsAtOnce)
 	for i, g := range groups {
-		if wanted(g) && mayHaveChanged(g, states[i], edited, now) {
+		if wanted(g) && mayHaveChanged(g, states[i], edited, latest) {
 			lookups.Go(func() error {
 				found, err := reader.latest(ctx, g, states[i].state)
 				if err == nil {
