@@ -148,7 +148,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K63 | The gate replays one schedule of each simulated test | No promise breaks. It is a limit of the tests |
 | K64 | The test of conditional puts failed once on SeaweedFS | **Open, no test yet.** Its message was lost |
 | K65 | Some checks were eased after they had failed | No promise breaks. Each was reviewed, and those that hid a fault have pages |
-| K66 | 877 answers of the whole fleet's last run could not be judged | **Open, no test yet.** It takes 90 machines |
+| K66 | 877 answers of the whole fleet's last run could not be judged | [K66](bugs/k66-wrong-and-undecided-answers-under-overload.md) |
 | K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | **Open, no test yet.** It takes dozens of machines |
 | K68 | Once each, a node passed its memory by 7%, searches got 503 for 422, and ingesters stayed down for 85 s | **Open, no test yet.** None has been repeated |
 | K69 | A trickle of small puts may overrate a link, and a growing family of series holds a lock | **Open, no test yet.** No failure has been seen |

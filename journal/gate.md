@@ -91,6 +91,11 @@ The gate now runs each with `-replay`: in a process of its own, on [the runtime 
 This mends no test, and the seed is simply 1. One that fails in 1% of runs now fails on 1% of commits, but every time, so it can be traced. The gate no longer runs these tests on several threads, which `go test ./lab/sim` still does.
 The large staged tests still run without it.
 
+## Repeating every quick test
+
+CI failed 37685c83 on two tests that draw without a seed ([TES-19](bugs/tes-19-a-draw-killed-every-standby.md), [TES-20](bugs/tes-20-a-fair-draw-failed-the-test-of-shares.md)). So 1,857 quick tests were each repeated on a busy machine, up to 150 or 400 times, or for half a minute of CPU.
+That met TES-20 again and found [TES-21](bugs/tes-21-a-replica-fetched-before-its-sibling-was-listed.md). It missed TES-19, and would miss others as rare: over 200 tests had fewer than 30 runs. Those of `cmd`, `e2e`, `internal/node` and most of `lab` were not repeated.
+
 ## Failures that were seen once
 
 | Test | Cause | Mend |

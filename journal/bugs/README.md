@@ -116,6 +116,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Unexplained
 
+- [K66](k66-wrong-and-undecided-answers-under-overload.md): under overload, the benchmark once counted 184 wrong answers, and leaves others undecided
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
 
