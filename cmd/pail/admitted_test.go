@@ -67,10 +67,7 @@ func TestBugALineOfTheFirstHourOf1970IsStored(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, got.status, got.body)
 }
 
-func TestBugFsckNamesADamagedBlockBesideADamagedCheckpoint(t *testing.T) {
-	if known.Bug(t, "W49") {
-		return
-	}
+func TestFsckNamesADamagedBlockBesideADamagedCheckpoint(t *testing.T) {
 	s := newSite(t)
 	require.NoError(t, os.CopyFS(s.dir(), os.DirFS("testdata/old-stores/872a33df/bucket")))
 	blocks, err := filepath.Glob(s.dir() + "/blocks/*/*")

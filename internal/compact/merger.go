@@ -28,9 +28,8 @@ const (
 	// planLife is how long one plan is worked on before the blocks are looked at again.
 	planLife = time.Minute
 	// The inputs of a merge that failed are left alone for a while, so that other
-	// merges go on. A damaged block is tried again in case it has been restored.
+	// merges go on. A damaged block is read again by itself, in case it has been restored.
 	restAfterFailure = time.Minute
-	restAfterDamage  = time.Hour
 	digestCacheBytes = 1 << 20
 	// fullBacklog is how many merges of the target size are due when merges have their greatest share of the cores.
 	fullBacklog = 4
@@ -118,6 +117,7 @@ func (m *Merger) Run(ctx context.Context) {
 // how many proposals it made. It leaves out purges, and must not run twice at once.
 func (m *Merger) Pass(ctx context.Context) (proposed int, failures error) {
 	ctx = bucket.WithLimit(ctx, bucket.Limit{Timeout: longWait})
+	m.recheck(ctx)
 	cp := m.proposer.catalog.Current()
 	began := time.Now()
 	plan := slices.DeleteFunc(m.plan(ctx, cp), func(merge Merge) bool { return merge.Reason == Purge })
@@ -185,7 +185,7 @@ func (m *Merger) try(ctx context.Context, cp *catalog.Checkpoint, j job) (propos
 func (m *Merger) plan(ctx context.Context, cp *catalog.Checkpoint) []Merge {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.resting, func(id block.ID, r rest) bool { return time.Until(r.until) <= 0 || cp.Block(id) == nil })
+	maps.DeleteFunc(m.resting, func(id block.ID, r rest) bool { return !r.damaged && time.Until(r.until) <= 0 || cp.Block(id) == nil })
 	damaged := 0
 	for _, r := range m.resting {
 		if r.damaged {
@@ -279,11 +279,7 @@ func (m *Merger) blameless(ctx context.Context, merge Merge, failure error) bool
 	damage := map[block.ID]error{}
 	if isDamage(failure) {
 		for _, b := range merge.Inputs {
-			err := round.Try(func() error {
-				_, err := m.signals[b.Kind].Verify(ctx, block.OpenUncached(m.proposer.client, b.Meta))
-				return err
-			})
-			if isDamage(err) {
+			if err := m.verify(ctx, b); isDamage(err) {
 				damage[b.ID] = err
 			}
 		}
@@ -296,13 +292,37 @@ func (m *Merger) blameless(ctx context.Context, merge Merge, failure error) bool
 	defer m.mu.Unlock()
 	for _, b := range merge.Inputs {
 		if err := damage[b.ID]; err != nil {
-			m.resting[b.ID] = rest{time.Now().Add(restAfterDamage), true}
+			m.resting[b.ID] = rest{time.Now().Add(restAfterFailure), true}
 			m.opt.Log.Error("a block is damaged and will not be merged: run pail fsck", "block", b.ID.Key(), "err", err)
 		} else if len(damage) == 0 {
 			m.resting[b.ID] = rest{until: time.Now().Add(restAfterFailure)}
 		}
 	}
 	return false
+}
+
+func (m *Merger) verify(ctx context.Context, b *catalog.Block) error {
+	return round.Try(func() error {
+		_, err := m.signals[b.Kind].Verify(ctx, block.OpenUncached(m.proposer.client, b.Meta))
+		return err
+	})
+}
+
+// recheck reads the damaged blocks that have had their rest, and lets those merge that are sound again.
+func (m *Merger) recheck(ctx context.Context) {
+	m.mu.Lock()
+	resting := maps.Clone(m.resting)
+	m.mu.Unlock()
+	for id, r := range resting {
+		if b := m.proposer.catalog.Current().Block(id); b != nil && r.damaged && time.Until(r.until) <= 0 {
+			if r.damaged = m.verify(ctx, b) != nil; r.damaged {
+				r.until = time.Now().Add(restAfterFailure)
+			}
+			m.mu.Lock()
+			m.resting[id] = r
+			m.mu.Unlock()
+		}
+	}
 }
 
 func isDamage(err error) bool {

@@ -8,7 +8,9 @@
 package deletion
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
@@ -49,6 +51,8 @@ type Deleter struct {
 	Random  func() uint64
 	// Read is api.Backend's.
 	Read func(context.Context, signal.Query, func(context.Context, signal.Scanner) error) ([]string, error)
+	// Buffered returns the age of a tenant's oldest write that any ingester has acknowledged and not yet committed, or zero.
+	Buffered func(ctx context.Context, tenant string) (time.Duration, error)
 
 	began   time.Time
 	changes *round.Shared[struct{}]
@@ -66,6 +70,16 @@ func (s *Deleter) Start(life context.Context) *Deleter {
 	s.prices = map[string]int64{}
 	s.holders = map[question]holders{}
 	return s
+}
+
+// Now returns the end of a deletion that is to cover all rows so far, in Unix nanoseconds. It also returns a refusal if this
+// node's clock is behind the bucket's. Nothing says which is right, and the earlier would spare rows while the later would take new ones.
+func (s *Deleter) Now() (end int64, behind error) {
+	now := time.Now()
+	if lag := s.Catalog.Current().Stored.Sub(now); lag > compact.CheckpointInterval {
+		behind = refusal.Invalid.Errorf("this node's clock is at least %s behind the bucket's, so nothing is deleted: put the clocks right, or run pail delete with --end", lag.Truncate(time.Second))
+	}
+	return now.UnixNano(), behind
 }
 
 // Payer is charged for the memory that a request's selectors take. It may be nil.
@@ -187,6 +201,9 @@ func (s *Deleter) priceOf(d signal.Deletion) int64 {
 // the bucket may have such rows from up to storedBy. For 0 it takes, and returns, a time by which all that were sent so far are stored.
 func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy int64) (lifted bool, _ int64, err error) {
 	if storedBy == 0 {
+		if err := s.awaitBuffered(ctx, tenant); err != nil {
+			return false, 0, err
+		}
 		now, err := s.Survey(ctx, tenant, 0, func(catalog.Deletion) bool { return false })
 		if err != nil {
 			return false, 0, err
@@ -220,6 +237,22 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 		err = context.Cause(ctx)
 	}
 	return true, storedBy, err
+}
+
+// awaitBuffered returns once the bucket has the tenant's buffered writes from before the call.
+func (s *Deleter) awaitBuffered(ctx context.Context, tenant string) error {
+	ctx, cancel := context.WithTimeout(ctx, uploadTime)
+	defer cancel()
+	for began := time.Now(); ; {
+		waited := time.Since(began)
+		oldest, err := s.Buffered(ctx, tenant)
+		if err == nil && oldest <= waited {
+			return nil
+		}
+		if !round.Sleep(ctx, time.Second/4) {
+			return refusal.Unavailable.Errorf("buffered writes that the deletion covers may be on their way, so ask again: %v", cmp.Or(err, errors.New("the bucket is slow")))
+		}
+	}
 }
 
 func (s *Deleter) mayLift(ctx context.Context, tenant string, id uint64, storedBy int64) (bool, error) {

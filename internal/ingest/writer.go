@@ -10,6 +10,7 @@ package ingest
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -207,6 +208,18 @@ func (w *Writer) admit(wr *write, buffered bool) error {
 	w.unsent.push(wr)
 	w.send()
 	return nil
+}
+
+// OldestOwed returns the age of the oldest write of some tenants that is acknowledged and not yet committed, or zero.
+func (w *Writer) OldestOwed(tenants []string) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, wr := range w.pending {
+		if wr.acknowledged && !wr.finished() && slices.Contains(tenants, wr.tenant) {
+			return max(time.Since(wr.arrived), 1)
+		}
+	}
+	return 0
 }
 
 // add accounts for a new write. w.mu must be held.

@@ -64,7 +64,7 @@ func (r *Report) WriteText(out io.Writer) error {
 		p.line("DAMAGED %s: %s", flaw.Key, flaw.Why)
 	}
 	if r.Generation == 0 {
-		p.line("Nothing else can be checked until pail repair has mended that.")
+		p.line("Only checksums can be checked until pail repair has mended the catalog. Run it without --apply to see what is missing.")
 		return p.flush()
 	}
 	p.line("Checked checkpoint %d, %d pages, %d records, %d fences, %d segments (%s rows) and %d blocks (%s rows, %s).",
@@ -99,9 +99,11 @@ func Fsck(ctx context.Context, client *bucket.Client, signals func(*keys.Hasher)
 		err = c.checkStore(ctx, cat)
 	}
 	if flaws := flawsIn(err); len(flaws) > 0 {
-		c.report.Damaged, c.report.Generation, err = append(c.report.Damaged, flaws...), 0, nil
+		c.report.Damaged, c.report.Generation = append(c.report.Damaged, flaws...), 0
+		err = c.checkUnlisted(ctx)
 	}
-	slices.SortFunc(c.report.Damaged, func(a, b commit.Flaw) int { return cmp.Compare(a.Key, b.Key) })
+	slices.SortStableFunc(c.report.Damaged, func(a, b commit.Flaw) int { return cmp.Compare(a.Key, b.Key) })
+	c.report.Damaged = slices.CompactFunc(c.report.Damaged, func(a, b commit.Flaw) bool { return a.Key == b.Key })
 	if err == nil && len(c.report.Damaged) > 0 {
 		_, err = catalog.StoredFormat(ctx, client) // a newer build may have moved the store on meanwhile
 	}
@@ -176,15 +178,8 @@ func (c *checker) checkStore(ctx context.Context, cat *catalog.Catalog) error {
 }
 
 func (c *checker) checkContents(ctx context.Context, cp *catalog.Checkpoint, refresh func(context.Context) (*catalog.Checkpoint, error)) error {
-	_, err := access.Load(ctx, c.client)
-	if err := c.blame(ctx, access.Key, err); err != nil {
-		return err
-	}
-	if err = rules.Check(ctx, c.client); err != nil && len(flawsIn(err)) == 0 {
-		return err
-	}
-	c.report.Damaged = append(c.report.Damaged, flawsIn(err)...)
-	if err := c.checkSeals(ctx); err != nil {
+	err := c.checkSettings(ctx)
+	if err != nil {
 		return err
 	}
 	if err := c.checkLanes(ctx, cp); err != nil {
@@ -201,6 +196,19 @@ func (c *checker) checkContents(ctx context.Context, cp *catalog.Checkpoint, ref
 			return nil
 		}
 	}
+}
+
+// checkSettings checks the objects that the catalog does not name.
+func (c *checker) checkSettings(ctx context.Context) error {
+	_, err := access.Load(ctx, c.client)
+	if err := c.blame(ctx, access.Key, err); err != nil {
+		return err
+	}
+	if err = rules.Check(ctx, c.client); err != nil && len(flawsIn(err)) == 0 {
+		return err
+	}
+	c.report.Damaged = append(c.report.Damaged, flawsIn(err)...)
+	return c.checkSeals(ctx)
 }
 
 // checkSeals checks the small objects that nothing names, and that may be absent.

@@ -148,58 +148,67 @@ func (v *inventory) findCompacted(ctx context.Context, lane catalog.Lane, object
 	return spent, err
 }
 
-// findUnswept returns the position from which a lane's commits are still in the bucket. The sweeper
-// has worked from the oldest on, and has left a record that is needed with its segments.
+// findUnswept returns the position from which a lane's commits are still in the bucket. The sweeper has worked from the oldest on,
+// and has left a record that is needed with its segments. So any that lie before a swept one have come back, and are strays.
 func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects *laneObjects) (commit.Position, error) {
-	records, _ := slices.BinarySearch(objects.slots, lane.Next)
-	slots := objects.slots[:records]
 	compacted := lane.Position
+	for _, n := range objects.segments {
+		compacted.Done = min(compacted.Done, segment.Original(n))
+	}
 	var settled uint64
 	if v.settled != nil {
 		settled = compact.Spent(v.settled.Checkpoint, lane.Lane).Next
 	}
-	for len(slots) > 0 {
-		slot := commit.ID{Lane: lane.Lane, Seq: slots[0]}
-		rec, ok, err := readSlot(ctx, v.client, slot)
-		if err != nil {
-			return compacted, err
-		}
+	unswept, err := v.findLastSwept(ctx, lane, settled, objects)
+	if err != nil {
+		return compacted, err
+	}
+	needs := func(ctx context.Context, seq uint64) (rec commit.Record, needed bool, err error) {
+		slot := commit.ID{Lane: lane.Lane, Seq: seq}
 		holed := slices.ContainsFunc(v.remains.All(), func(c *catalog.Remnant) bool { return c.KeepsRecord(slot) })
-		needed := holed || slot.Seq >= settled && (slices.ContainsFunc(rec.Entries, objects.hasSegmentOf) || !ok && len(objects.segments) > 0)
-		if needed && !isStray(slots, lane.Next) {
-			compacted.Next = slot.Seq
-			break
+		if seq < settled && !holed {
+			return rec, false, nil
+		}
+		rec, ok, err := readSlot(ctx, v.client, slot)
+		return rec, holed || slices.ContainsFunc(rec.Entries, objects.hasSegmentOf) || !ok && len(objects.segments) > 0, err
+	}
+	for compacted.Next = unswept; compacted.Next < lane.Next; compacted.Next++ {
+		if _, needed, err := needs(ctx, compacted.Next); err != nil {
+			return compacted, err
 		} else if needed {
-			v.takeStray(slot, rec)
-		}
-		slots = slots[1:]
-	}
-	for _, n := range objects.segments {
-		compacted.Done = min(compacted.Done, segment.Original(n))
-	}
-	var err error
-	compacted.Next, err = v.findLostBefore(ctx, commit.ID{Lane: lane.Lane, Seq: compacted.Next}, settled, objects)
-	return compacted, err
-}
-
-// findLostBefore goes back from a slot over the empty ones whose segments are all there. Those were lost, and not swept.
-func (v *inventory) findLostBefore(ctx context.Context, slot commit.ID, floor uint64, objects *laneObjects) (first uint64, err error) {
-	for first = slot.Seq; first > floor && len(objects.segments) > 0; first-- {
-		slot.Seq = first - 1
-		if _, taken := slices.BinarySearch(objects.slots, slot.Seq); taken {
 			break
 		}
-		recalled, err := recallTwice(ctx, v.client, slot, nil)
-		if err != nil || !recalled.Found {
-			return first, err
-		}
 	}
-	return first, nil
+	earlier, _ := slices.BinarySearch(objects.slots, unswept)
+	return compacted, round.Each(ctx, objects.slots[:earlier], labelsAtOnce, func(ctx context.Context, seq uint64) error {
+		rec, needed, err := needs(ctx, seq)
+		if needed && err == nil {
+			v.takeStray(commit.ID{Lane: lane.Lane, Seq: seq}, rec)
+		}
+		return err
+	})
 }
 
-// isStray reports whether more slots are missing than not, from the first of some to a lane's end.
-// Then the sweeper has passed it by, and those after it were not lost.
-func isStray(slots []uint64, end uint64) bool { return end-slots[0] > 2*uint64(len(slots)) }
+// findLastSwept returns the slot after the last that is gone with its segments, or floor. An empty one whose segments are all there was lost, and not swept.
+func (v *inventory) findLastSwept(ctx context.Context, lane catalog.Lane, floor uint64, objects *laneObjects) (after uint64, err error) {
+	after = lane.Next
+	if v.base != nil {
+		after = max(floor, compact.Spent(v.base.Checkpoint, lane.Lane).Next)
+	}
+	for ; after > floor; after-- {
+		if _, taken := slices.BinarySearch(objects.slots, after-1); taken {
+			continue
+		}
+		if len(objects.segments) == 0 {
+			break
+		}
+		recalled, err := recallTwice(ctx, v.client, commit.ID{Lane: lane.Lane, Seq: after - 1}, nil)
+		if err != nil || !recalled.Found {
+			return after, err
+		}
+	}
+	return after, nil
+}
 
 // takeStray makes holes of a commit that lies among swept ones. The nodes fill them at once, if it can be read.
 func (v *inventory) takeStray(slot commit.ID, rec commit.Record) {

@@ -64,7 +64,7 @@ func (v *inventory) witnessIsNewest(ctx context.Context) (bool, error) {
 // A restore may be meant to undo a change, so then each row is kept for as long as either checkpoint would.
 func (v *inventory) chooseRetention(recent []*catalog.Remnant) {
 	all := v.remains.All()
-	marked := func(c *catalog.Remnant) bool { return c.Retention.Version >= v.remains.RetentionVersion }
+	marked := func(c *catalog.Remnant) bool { return v.remains.Retention.Allows(c.Checkpoint) }
 	if !slices.ContainsFunc(recent, marked) {
 		v.found.Retention = catalog.Retention{Default: forEver}
 		v.advise("The retention may have been changed after the last checkpoint that can be read, so it becomes %s for all tenants. Set it again with pail retention.", model.Duration(forEver))

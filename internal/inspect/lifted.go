@@ -24,9 +24,8 @@ const flushBytes = 16 << 20
 // It only adds blocks, on a lane of its own that is closed from the start. So it may be killed at any point.
 type repurger struct {
 	*mender
-	inv     *inventory
-	lane    commit.LaneID
-	numbers uint64
+	inv *inventory
+	ownLane
 }
 
 // repurge changes what an inventory has found. Unless the repair is applied, it only finds the losses.
@@ -34,7 +33,7 @@ func (r *repairer) repurge(ctx context.Context, inv *inventory) error {
 	if len(inv.lifts) == 0 {
 		return nil
 	}
-	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: inv.lifts[0].By}, inv: inv, lane: commit.LaneID(r.Random())}
+	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: inv.lifts[0].By}, inv: inv, ownLane: ownLane{signals: inv.signals, lane: commit.LaneID(r.Random())}}
 	p.findTenants(ctx)
 	if r.Apply {
 		for _, lift := range inv.lifts {
@@ -110,18 +109,6 @@ func (p *repurger) addBlocks(like catalog.Block, write func(signal.BlockSink) er
 		p.inv.found.Blocks = append(p.inv.found.Blocks, like)
 	}
 	return err
-}
-
-func (p *repurger) writeBlocks(to *bucket.Client, kind signal.Kind, write func(signal.BlockSink) error) ([]block.Meta, error) {
-	sink := block.NewSink(to, kind, func() block.ID {
-		p.numbers++
-		return block.ID{Lane: uint64(p.lane), N: p.numbers}
-	})
-	defer sink.Discard()
-	if err := write(sink.WeighWith(p.inv.signals[kind].Weigh)); err != nil {
-		return nil, err
-	}
-	return sink.Finished(), nil
 }
 
 // flushLane makes blocks of a lane's commits from before any lift, as far as the new catalog would need those.

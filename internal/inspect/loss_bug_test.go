@@ -1,15 +1,12 @@
 package inspect_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
-	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/known"
 )
@@ -27,30 +24,6 @@ func TestBugANodeThatSleptThroughManyTermsNoticesARollback(t *testing.T) {
 		}
 		_, err := sleeper.Catalog.Refresh(t.Context())
 		require.ErrorIs(t, err, catalog.ErrStale)
-	})
-}
-
-func TestBugAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost(t *testing.T) {
-	if known.Bug(t, "BUC-16") {
-		return
-	}
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		undoChange := backUpCatalog(n)
-		killAtTheCheckpoint(t, n, func(ctx context.Context, client *bucket.Client) error {
-			_, err := inspect.SetRetention(ctx, client, "", day, n.Random)
-			return err
-		})
-		redoChange := backUpCatalog(n)
-		undoChange()
-		erase(t, n, catalog.MarkKeys...)
-		_, err := inspect.SetRetention(t.Context(), n.Client, "", 400*day, n.Random)
-		require.NoError(t, err)
-
-		redoChange()
-		tryRepair(t, n)
-		rules, err := inspect.Retention(t.Context(), n.Client)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, time.Duration(rules.Default), 400*day)
 	})
 }
 

@@ -122,11 +122,15 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	} else if live == nil {
 		return nil // it has just been merged away
 	}
+	if step.Why == signal.ErrDoubled.Error() {
+		step.Action = "rewrite it with each row once"
+		return m.take(step, func() error { return m.mergeAlone(ctx, live) })
+	}
 	if contents, readable := m.checker.miscounted[step.Key]; readable {
 		amended := live.Meta
 		amended.Contents = contents
 		step.Action = "correct what the catalog says of it"
-		return m.take(step, func() error { return m.edit(ctx, func(c *catalog.Checkpoint) { c.Correct(amended) }) })
+		return m.take(step, func() error { return m.edit(ctx, func(c *catalog.Checkpoint) { c.Correct(id, amended) }) })
 	}
 	loss := Loss{
 		What: "the block", Signal: live.Kind.String(), Keys: live.Keys.String(), Rows: live.Rows, Bytes: live.Size,

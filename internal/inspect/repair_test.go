@@ -163,7 +163,7 @@ func TestRepairCorrectsAWrongCountAndKeepsTheRows(t *testing.T) {
 		}
 		wrong := *slices.Collect(n.Refresh().Blocks())[0]
 		wrong.Rows++
-		n.Checkpoint(func(next *catalog.Checkpoint) { next.Correct(wrong.Meta) })
+		n.Checkpoint(func(next *catalog.Checkpoint) { next.Correct(wrong.ID, wrong.Meta) })
 		assert.Empty(t, repair(t, n).Losses())
 		n.Sweep()
 		assert.Len(t, n.Rows(), 300)

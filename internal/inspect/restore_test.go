@@ -410,3 +410,42 @@ func copyBackupOverALift(t *testing.T, backedUp string) {
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
+
+func TestAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		undoChange := backUpCatalog(n)
+		killAtTheCheckpoint(t, n, func(ctx context.Context, client *bucket.Client) error {
+			_, err := inspect.SetRetention(ctx, client, "", day, n.Random)
+			return err
+		})
+		redoChange := backUpCatalog(n)
+		undoChange()
+		erase(t, n, catalog.MarkKeys...)
+		_, err := inspect.SetRetention(t.Context(), n.Client, "", 400*day, n.Random)
+		require.NoError(t, err)
+
+		redoChange()
+		tryRepair(t, n)
+		rules, err := inspect.Retention(t.Context(), n.Client)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Duration(rules.Default), 400*day)
+	})
+}
+
+func TestANodeThatSleptThroughManyTermsStopsOnlyIfItsCommitsWereUndone(t *testing.T) {
+	for _, want := range []error{nil, catalog.ErrUndone} {
+		withNode(t, func(t *testing.T, sleeper *compacttest.Node) {
+			before := snapshot{}.take(sleeper, "")
+			sleeper.Write(row(1))
+			sleeper.Checkpoint()
+			if want != nil {
+				before.putBack(t, sleeper)
+			}
+			for seed := range uint64(40) {
+				compacttest.Start(t, sleeper.Bucket, 2+seed).Checkpoint()
+			}
+			_, err := sleeper.Catalog.Refresh(t.Context())
+			require.ErrorIs(t, err, want)
+		})
+	}
+}

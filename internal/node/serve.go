@@ -141,7 +141,7 @@ func (n *Node) API() *api.Server {
 	jaeger.Register(s)
 	tempo.Register(s)
 	ruler.Register(s, n.ruler)
-	deleter := &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read}
+	deleter := &deletion.Deleter{Catalog: n.catalog, Client: n.client, Signals: Signals(n.hasher), Hasher: n.hasher, Sched: n.sched, Random: n.cfg.Random, Read: n.Read, Buffered: n.oldestBuffered}
 	admin.Register(s, deleter.Start(n.life))
 	return s
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 )
 
@@ -127,7 +128,7 @@ type Signal interface {
 	// is proposed unless it succeeds. It runs as soon as b is finished, when reading the
 	// footer and the 64 KiB before it is free, and anything else costs a request.
 	Weigh(ctx context.Context, b Block) (Weight, error)
-	// Verify decodes every row of b and describes what it found.
+	// Verify decodes every row of b and describes what it found. It returns ErrDoubled only if nothing else is wrong.
 	Verify(ctx context.Context, b Block) (Contents, error)
 	// Count decodes every row of c and returns how many there are.
 	Count(c Chunk) (int, error)
@@ -137,6 +138,9 @@ type Signal interface {
 	// No index, filter or summary in those may keep a trace of the other rows.
 	Purge(ctx context.Context, b Block, deletions []Deletion, out BlockSink) error
 }
+
+// ErrDoubled means that an intact block has rows twice which its scans count twice. A merge of it mends that.
+var ErrDoubled = refusal.Damaged.Errorf("an earlier release has written some rows into it twice")
 
 // Digester is a Signal whose large blocks can carry an index of other blocks.
 type Digester interface {

@@ -19,11 +19,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
-- [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
 - [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
-- [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
 - [K30](k30-a-repair-brings-rule-files-back.md): a repair of the rules' index can bring deleted files back
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
 - [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants can take a node past its memory
@@ -47,14 +45,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [tools-11](tools-11-a-full-disk-cannot-rewrite-a-block.md): on a full disk, one tenant's rows cannot leave a large shared block
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
-- [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -70,7 +66,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
-- [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
 - [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
@@ -83,11 +78,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
 - [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
+- [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
+- [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
+- [ledger-1](ledger-1-a-deletion-refuses-a-token-in-an-outage.md): in an outage, an `any` read with a token is refused if its tenant has a deletion
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -192,6 +190,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
+- [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
 - [BUC-19](buc-19-a-node-on-a-copy-joined-the-original.md): a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-20](buc-20-a-repair-came-before-the-nodes-objected.md): a repair straight after a restore under running nodes found no damage, and the cluster stayed down
@@ -276,11 +275,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K16, E2](k16-colliding-senders-retry-across-the-upgrade.md): colliding senders that retry across the upgrade count twice
 - [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
+- [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
+- [keeper-6](keeper-6-swept-commits-count-as-lost.md): after a recent backup is copied over the bucket, repair takes swept commits for lost
 - [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
+- [keeper-9](keeper-9-a-restored-block-rests-for-an-hour.md): a block that is put back holds a deletion up for an hour
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
+- [ledger-2](ledger-2-one-damaged-reply-fails-the-probe.md): one damaged reply makes a starting node call a sound store unfit
 - [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
 - [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run
@@ -534,6 +537,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
 - [tools-1](tools-1-a-restore-opens-the-store-beside-running-nodes.md): a restore to before the first credential opens the store beside running nodes
 - [tools-10](tools-10-delete-takes-an-empty-or-repeated-flag.md): `pail delete` takes an empty `--tenant` or a repeated `--start`
+- [tools-11](tools-11-a-full-disk-cannot-rewrite-a-block.md): on a full disk, one tenant's rows cannot leave a large shared block
 - [tools-12](tools-12-a-write-behind-a-fence.md): an ingester that slept through a restore acknowledged a write behind its fence
 - [tools-13](tools-13-damage-ends-a-live-tail.md): a lost checkpoint ends every live tail, though there is no gap
 - [tools-14](tools-14-a-disk-without-inodes.md): on `file://`, writes use up the last inode
@@ -546,6 +550,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
+- [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock

@@ -31,3 +31,5 @@ Putting the store's id into every record was not done: it would let readers refu
 Writes go on while either `store` or the witness is left, with or without the checkpoint: TestEitherCopyOfTheIdentityConfirmsTheStore.
 
 **Test of what is left.** `TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged` is marked. A look after the record would only move the moment, since the bucket may be emptied just after any look.
+
+**Why no fix is possible.** In one history the bucket is emptied just after the writer's last request has been answered, and in the other it is left alone. The writer has seen the same in both. It must acknowledge in the second, and so does in the first.

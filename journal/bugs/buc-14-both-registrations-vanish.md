@@ -42,4 +42,7 @@ That was one run each, and the second writes took 1.3 and 0.4 s, so some of the 
 
 **Limit.** Writes must go on whatever becomes of one object, so a writer gives the roll up after 2 s. The old gap is open only if no checkpoint lists the lane in that time either.
 
-**What is left.** In that gap a strong read still gets 200 without acknowledged writes. No further fix was tried. `TestBugAStrongReadSeesALaneThatReachedNeitherTheRollNorACheckpoint` in lab/sim shows it.
+**What is left.** In that gap a strong read still gets 200 without acknowledged writes. `TestBugAStrongReadSeesALaneThatReachedNeitherTheRollNorACheckpoint` in lab/sim shows it.
+
+**Attempt.** The writer did not give the roll up: it acknowledged nothing until the roll or a checkpoint had its lane. That closes the gap, but the marked test then gets no write acknowledged in two minutes, and `TestWritesGoOnThoughTheRollCannotBeStored` fails.
+So a store whose checkpoint cannot be replaced would stop taking writes, against P68, whenever the roll is stuck or contended too. That is likelier than the four faults which this bug needs at once, so it was undone.

@@ -1,6 +1,6 @@
 # BUC-16: a repaired checkpoint that was put back brought back a shorter retention
 
-Status: partly fixed
+Status: fixed
 
 **Found by** whom was not recorded.
 
@@ -26,4 +26,5 @@ In 400 random runs of up to five changes, each killed at some put, with earlier 
 **Cost.** After a command that was killed between its reservation and its checkpoint, the next change skips a version. Alerting rules take that for a loss, as they do two changes at once, and some do not replay their earlier evaluations.
 A few requests for each pass, and a new object, which older builds ignore. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.
 
-**What is left.** With the reservation deleted, the checkpoint of a killed change can still be put back unseen: `TestBugAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost` is marked. A reservation that is corrupt is now named by fsck.
+**If the reservation is lost too.** The killed change and the later one then had the same number. So the mark now also names the checkpoint that made it, and any that does not follow from that is refused.
+`TestAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost` was marked. To 872a33df such a mark shows nothing, as a missing one does.

@@ -24,3 +24,6 @@ It must find out before it acts. So the repair notes the rebuild in `store`, whi
 **Cost.** One put for each rebuild, and no request otherwise.
 
 **What is left.** If the snapshot is sound and no node objects, the repair rebuilds nothing and leaves no trace. A node that wakes later then objects, and reads fail until a second repair. `TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond` is marked.
+
+**Attempt.** A node exited instead of objecting if the stored checkpoint had gone on without it, and a new node would have accepted that. The marked test still failed: fsck found the stored checkpoint contradicted all the same.
+And `TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore` failed too, since a running node no longer recovered once something else had gone on from the restored checkpoint. It was undone.

@@ -16,3 +16,5 @@ Status: partly fixed
 A bucket that is still wholly empty cannot be told from a new one.
 
 **What is left.** A node that starts on the empty target makes a new store, as it must on any empty bucket. `TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite` is marked.
+
+**Why no fix is possible.** In one history the bucket is new, and in the other a restore into it begins a moment later. Both are empty. The node must make a store and take writes in the first. In the second, the restore then replaces its secret and may delete all that it has stored.

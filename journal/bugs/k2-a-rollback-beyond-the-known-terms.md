@@ -1,6 +1,6 @@
 # K2: a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 
-Status: open
+Status: partly fixed
 
 **Found by** a reading of the journal and the manual.
 
@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** A checkpoint knows only its last 32 terms.
 
-**Fix.** None was tried. To refuse all older versions would stop any node that was merely paused through 16 deletions.
+**Fix.** A node whose term the checkpoint has forgotten holds that against its memory, as after a rebuild. If the store lacks a commit or a deletion that it remembers, it exits and says why.
 
-**Test.** `TestBugANodeThatSleptThroughManyTermsNoticesARollback` is marked.
+**Test.** `TestANodeThatSleptThroughManyTermsStopsOnlyIfItsCommitsWereUndone`. `TestBugANodeThatSleptThroughManyTermsNoticesARollback` is marked.
 
-**Cost.** None.
+**Cost.** Such a node reads a slot of each lane that it knows to be ahead of the checkpoint.
+
+**Attempt.** That fix does not pass the marked test, whose rollback undoes no commit and no deletion. Only the terms could show that one. To keep them all needs a new format, and to refuse every forgotten term would stop any node that was merely paused through 16 deletions. Neither was built.

@@ -1,6 +1,6 @@
 # K3: a proxy's bare 404 counts as an absent object on Google's store
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal and the manual.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** The emulator that the tests use answers with the same bytes.
 
-**Fix.** None was tried. It needs a way to tell the emulator from a proxy.
+**Fix.** Such a 404 is believed only if a listing then lacks the object. A proxy's page does not pass for a listing.
 
-**Test.** `TestBugAProxysBareNotFoundIsNoAbsentObjectOnGoogle` is marked.
+**Test.** `TestAProxysBareNotFoundIsNoAbsentObjectOnGoogle`, which was marked.
 
-**Cost.** None.
+**Cost.** One listing for each absent object, on the emulator alone.

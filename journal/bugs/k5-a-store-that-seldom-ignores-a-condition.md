@@ -13,3 +13,5 @@ Status: open
 **Test.** `TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand` is marked.
 
 **Cost.** None.
+
+**Why no fix is possible.** One store keeps every condition, and another keeps all until the probe has ended. The probe gets the same replies from both, and must accept the first. A longer probe would catch the marked test's store, and miss one that fails less often.

@@ -12,7 +12,7 @@ Status: fixed
 Until the merge, a scan takes [the copy with the most rows](logs-10-copies-that-differ.md).
 
 Ending the block at the second copy would have needed no second pass, but two blocks would then merge into two for ever.
-fsck still passes a block in which 872a33df has written a group twice, since a repair would drop all its rows. Its next merge mends it.
+fsck names a block in which 872a33df has written a group twice, and a repair rewrites it with nothing lost. Until then, or its next merge, it counts those lines twice. lab/sim has such a block: `TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines`.
 
 **Test.** `TestAPurgedCopyBesideAWholeOneNeitherDoublesNorHidesALine` and `TestPushesThatShareLinesCountTheSameOnceRetriedAcrossTheUpgrade` in internal/logs.
 

@@ -1,6 +1,6 @@
 # W49: if the checkpoint is damaged, fsck checks nothing else
 
-Status: open
+Status: fixed
 
 **Found by** reading the manual, which admitted it.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The checkpoint says which objects the store needs, and has their checksums.
 
-**Fix.** None was tried. `pail repair` without `--apply` looks at the other objects.
+**Fix.** Without a catalog, fsck holds every stored object against its own checksums. It cannot know which are missing, and says that `pail repair` lists those.
 
-**Test.** `TestBugFsckNamesADamagedBlockBesideADamagedCheckpoint` in cmd/pail.
+**Test.** `TestFsckNamesADamagedBlockBesideADamagedCheckpoint` in cmd/pail, which was marked.
+
+**Cost.** Such a check now reads the whole store, and may name a corrupt object that is garbage.

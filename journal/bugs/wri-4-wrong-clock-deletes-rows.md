@@ -21,3 +21,5 @@ writer's clock is over a minute ahead of the bucket's. Older builds cannot read 
 **What is left.** If all clocks are wrong together for over an hour of running, they are believed: nothing tells that from a store that was switched off for so long.
 
 **Test of what is left.** `TestBugClocksThatAreAllAheadForHoursExpireNothing` is marked.
+
+**Why no fix is possible.** In one history the machines are off for a year, and in the other all their clocks are set a year ahead while they restart. Every clock and object reads the same afterwards. P64 and P249 have the rows go within an hour in the first, and P62 has them kept in the second.

@@ -47,3 +47,5 @@ Eight records of cmd/pail/testdata/old-store were each removed and corrupted. Re
 A copy of every record would have been simpler, and would have cost a fifth put for each flush.
 
 **What is left.** A write that lies in several sections, of which a repair gives up some, is half visible afterwards. A segment does not say which rows were one write, so to hide the rest would lose all its intact sections. `TestBugARepairLeavesAllOfAWriteOrNone` in internal/inspect shows it.
+
+**Why no fix is possible.** Two promises conflict for a write that lies in an intact section and a damaged one. P204 has the repair keep the first, and P10 has no query see it without the second. Pail keeps the rows, and the plan names what is lost.

@@ -282,3 +282,54 @@ func TestALateUploadOnAnIdleLaneHoldsUpNoDeletion(t *testing.T) {
 		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
 	})
 }
+
+func TestALiftShowsNoBufferedWriteThatALongStallHeldUp(t *testing.T) {
+	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second, 0) })
+}
+
+func TestABlockThatIsPutBackIsSoonPurged(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.sendRows(s.start(both), "default", rowNow(signal.Metrics))
+		s.rest()
+		s.killAll()
+		blocks := s.backUp("blocks/")
+		s.erase(s.Keys("blocks/")...)
+		h := s.start(both)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		time.Sleep(100 * time.Second)
+		s.putBack(blocks)
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+	})
+}
+
+func TestADeletionNeedsAnEndWhileTheNodesClockIsBehindTheBuckets(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.SetBucketClock(20 * time.Second)
+		h := s.start(both)
+		for _, path := range []string{withParams(deletionsPath, "signal=metrics", "match[]=m0"), withParams("/api/v1/admin/tsdb/delete_series", "match[]=m0", "end=4e9")} {
+			e, _, _ := s.insist(h, "default", http.MethodPost, check.Request{Path: path})
+			require.Contains(t, e.Text, "behind the bucket's")
+		}
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
+	})
+}
+
+func TestInAnOutageAReadWithATokenIsAnsweredBesideADeletionOfAnotherService(t *testing.T) {
+	readWithATokenInAnOutage(t, `{service_name="other"}`)
+}
+
+func readWithATokenInAnOutage(t *testing.T, deleted string) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", "match[]="+deleted, "end=4e9")
+		s.Obstruct(Refuse, requests(nil, "put", catalog.CheckpointKey))
+		_, token := writePush(s, h, "shop", "written", time.Now())
+		s.Obstruct(Refuse, requests(nil, "", ""))
+		time.Sleep(15 * time.Second)
+		e, _, body := s.Client.Do(s.life, h.Door(), http.MethodGet, check.Request{
+			Path:   withParams("/loki/api/v1/query_range", `query={service_name="shop"}`, "commit_token="+token),
+			Header: http.Header{api.HeaderConsistency: {"any"}},
+		})
+		require.Contains(t, string(body), "written", e.Text)
+	})
+}

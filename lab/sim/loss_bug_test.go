@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/unixtime"
+	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -126,13 +127,6 @@ func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testi
 	})
 }
 
-func TestBugALiftShowsNoBufferedWriteThatALongStallHeldUp(t *testing.T) {
-	if known.Bug(t, "operator-7", "tools-9") {
-		return
-	}
-	play(t, func(s *stage) { liftDuringStall(s, 30*time.Second, 0) })
-}
-
 func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
 	if known.Bug(t, "K32") {
 		return
@@ -197,5 +191,43 @@ func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.insist(h, "default", http.MethodPost, write)
 		require.NotContains(t, string(s.must(h, "default", http.MethodGet, "/api/v1/metadata")), "deleted")
+	})
+}
+
+func TestBugALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
+	if known.Bug(t, "operator-7", "tools-9") {
+		return
+	}
+	play(t, func(s *stage) {
+		h, holder := s.start(both), s.start(ingester)
+		write := plainWrite(rowNow(signal.Metrics))
+		write.Header.Set("X-Write-Mode", "buffered")
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		s.insist(holder, "default", http.MethodPost, write)
+		paused := holder.Pause()
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+		paused.Lift()
+		time.Sleep(30 * time.Second)
+		require.False(t, s.showsSamples(h, time.Now()))
+	})
+}
+
+func TestBugInAnOutageAReadWithATokenIsAnsweredBesideADeletionOfItsService(t *testing.T) {
+	if known.Bug(t, "ledger-1") {
+		return
+	}
+	readWithATokenInAnOutage(t, `{service_name="shop"} |= "secret"`)
+}
+
+func TestBugADeletionWithoutAnEndTakesAllThatWasAcknowledged(t *testing.T) {
+	if known.Bug(t, "keeper-10") {
+		return
+	}
+	play(t, func(s *stage) {
+		h, at := s.start(both), time.Now().Add(3*time.Second)
+		s.sendRows(h, "default", []plainRow{{at: at}})
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		require.False(t, s.showsSamples(h, at.Add(time.Second)))
 	})
 }

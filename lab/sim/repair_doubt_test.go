@@ -6,6 +6,7 @@ import (
 	endian "encoding/binary"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -375,4 +376,53 @@ func TestALaneIsRegisteredAgainAfterARestoreFromBetweenItsTwoRegistrations(t *te
 		time.Sleep(10 * time.Second)
 		require.NoError(t, s.Fsck())
 	})
+}
+
+// 872a33df merged the block from 108 lines, and a copy of 100 of them from which a deletion had taken 10.
+func TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines(t *testing.T) {
+	doubled, err := os.ReadFile("testdata/doubled-block")
+	require.NoError(t, err)
+	playDamaged(t, func(s *stage) {
+		s.start(both)
+		s.killAll()
+		s.putBack(objects{block.ID{Lane: 0x7f08869b89342677, N: 6}.Key(): doubled})
+		s.erase(catalog.CheckpointKey)
+		require.Empty(t, s.repair().Losses())
+		s.start(both)
+		s.rest()
+		blocks := slices.Collect(s.checkpoint().Blocks())
+		require.Len(t, blocks, 1)
+		require.EqualValues(t, 108, blocks[0].Rows)
+	})
+}
+
+func TestRepairTakesNoSweptCommitForLostBehindThoseOfARecentBackup(t *testing.T) {
+	for _, nodes := range []string{"stopped", "running"} {
+		t.Run(nodes, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.ExpectDamage()
+				writer := s.start(ingester)
+				push := func(commits int) {
+					for range commits {
+						require.True(t, bucketPush(s, writer, "line"))
+					}
+				}
+				push(30)
+				backup := s.backUp("")
+				s.start(querier)
+				push(20)
+				s.rest()
+				if nodes == "stopped" {
+					s.killAll()
+				}
+				s.putBack(backup)
+				time.Sleep(15 * time.Second)
+				require.Len(t, s.repair().Steps, 1)
+				h := s.start(querier)
+				time.Sleep(30 * time.Second)
+				lines, exchange := bucketLines(s, h)
+				require.Len(t, lines, 50, exchange.Text)
+			})
+		})
+	}
 }

@@ -27,7 +27,11 @@ func (c *call) deleteUpToNow(kind signal.Kind, selectors []string) error {
 	if err != nil {
 		return err
 	}
-	d.End = min(d.End, time.Now().UnixNano())
+	if now, behind := c.deleter.Now(); d.End > now {
+		if d.End = now; behind != nil {
+			return behind
+		}
+	}
 	_, err = c.deleter.Delete(c.Context(), d, api.Payer(c.Request))
 	return err
 }

@@ -46,7 +46,10 @@ func (c *call) only(known ...string) error {
 func (c *call) deletion(kind signal.Kind, selectors []string) (signal.Deletion, error) {
 	latest := int64(math.MaxInt64)
 	if kind == signal.Metrics || kind == signal.Logs {
-		latest = time.Now().UnixNano()
+		var behind error
+		if latest, behind = c.deleter.Now(); behind != nil && !c.Form.Has("end") {
+			return signal.Deletion{}, behind
+		}
 	}
 	for i := range selectors {
 		selectors[i] = strings.TrimSpace(selectors[i])

@@ -34,6 +34,7 @@ type Inquiry struct {
 	//	*Inquiry_Queries
 	//	*Inquiry_Stop
 	//	*Inquiry_UsageSince
+	//	*Inquiry_Buffered
 	Wanted        isInquiry_Wanted `protobuf_oneof:"wanted"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -117,6 +118,15 @@ func (x *Inquiry) GetUsageSince() int64 {
 	return 0
 }
 
+func (x *Inquiry) GetBuffered() bool {
+	if x != nil {
+		if x, ok := x.Wanted.(*Inquiry_Buffered); ok {
+			return x.Buffered
+		}
+	}
+	return false
+}
+
 type isInquiry_Wanted interface {
 	isInquiry_Wanted()
 }
@@ -135,21 +145,29 @@ type Inquiry_UsageSince struct {
 	UsageSince int64 `protobuf:"varint,5,opt,name=usage_since,json=usageSince,proto3,oneof"`
 }
 
+type Inquiry_Buffered struct {
+	Buffered bool `protobuf:"varint,6,opt,name=buffered,proto3,oneof"`
+}
+
 func (*Inquiry_Queries) isInquiry_Wanted() {}
 
 func (*Inquiry_Stop) isInquiry_Wanted() {}
 
 func (*Inquiry_UsageSince) isInquiry_Wanted() {}
 
+func (*Inquiry_Buffered) isInquiry_Wanted() {}
+
 type Activity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oldest that are running, or the one that was stopped.
 	Queries []*RunningQuery `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	// How many more are running.
-	Unlisted      int64          `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
-	Usage         []*TenantUsage `protobuf:"bytes,3,rep,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unlisted int64          `protobuf:"varint,2,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Usage    []*TenantUsage `protobuf:"bytes,3,rep,name=usage,proto3" json:"usage,omitempty"`
+	// The age of the oldest write that is acknowledged and not yet committed, or 0.
+	BufferedNanoseconds int64 `protobuf:"varint,4,opt,name=buffered_nanoseconds,json=bufferedNanoseconds,proto3" json:"buffered_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -201,6 +219,13 @@ func (x *Activity) GetUsage() []*TenantUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Activity) GetBufferedNanoseconds() int64 {
+	if x != nil {
+		return x.BufferedNanoseconds
+	}
+	return 0
 }
 
 type RunningQuery struct {
@@ -505,19 +530,21 @@ var File_internal_cluster_calls_activity_proto protoreflect.FileDescriptor
 const file_internal_cluster_calls_activity_proto_rawDesc = "" +
 	"\n" +
 	"%internal/cluster/calls/activity.proto\x12\n" +
-	"pail.calls\"\xa5\x01\n" +
+	"pail.calls\"\xc3\x01\n" +
 	"\aInquiry\x12\x18\n" +
 	"\atenants\x18\x01 \x03(\tR\atenants\x12!\n" +
 	"\fevery_tenant\x18\x02 \x01(\bR\veveryTenant\x12\x1a\n" +
 	"\aqueries\x18\x03 \x01(\bH\x00R\aqueries\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\tH\x00R\x04stop\x12!\n" +
 	"\vusage_since\x18\x05 \x01(\x03H\x00R\n" +
-	"usageSinceB\b\n" +
-	"\x06wanted\"\x89\x01\n" +
+	"usageSince\x12\x1c\n" +
+	"\bbuffered\x18\x06 \x01(\bH\x00R\bbufferedB\b\n" +
+	"\x06wanted\"\xbc\x01\n" +
 	"\bActivity\x122\n" +
 	"\aqueries\x18\x01 \x03(\v2\x18.pail.calls.RunningQueryR\aqueries\x12\x1a\n" +
 	"\bunlisted\x18\x02 \x01(\x03R\bunlisted\x12-\n" +
-	"\x05usage\x18\x03 \x03(\v2\x17.pail.calls.TenantUsageR\x05usage\"\xeb\x01\n" +
+	"\x05usage\x18\x03 \x03(\v2\x17.pail.calls.TenantUsageR\x05usage\x121\n" +
+	"\x14buffered_nanoseconds\x18\x04 \x01(\x03R\x13bufferedNanoseconds\"\xeb\x01\n" +
 	"\fRunningQuery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
@@ -598,6 +625,7 @@ func file_internal_cluster_calls_activity_proto_init() {
 		(*Inquiry_Queries)(nil),
 		(*Inquiry_Stop)(nil),
 		(*Inquiry_UsageSince)(nil),
+		(*Inquiry_Buffered)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -320,7 +320,10 @@ func Verify(ctx context.Context, b signal.Block) (found signal.Contents, err err
 		return found, err
 	}
 	found.Note = b.Contents().Note
-	return found, f.verifySieves(ctx)
+	if err := f.verifySieves(ctx); err != nil || !order.doubled {
+		return found, err
+	}
+	return found, signal.ErrDoubled
 }
 
 func (f *File) allRowGroups() []int {
@@ -336,6 +339,9 @@ type orderCheck struct {
 	stream   Stream
 	unsorted columns.Interner
 	last     group.Header // of the stream's groups that are in order, if it has Rows
+	recent   recentGroups
+	// doubled means that two copies of a group lie apart, as 872a33df could leave them.
+	doubled bool
 }
 
 func (o *orderCheck) allows(c *cursor) bool {
@@ -346,6 +352,7 @@ func (o *orderCheck) allows(c *cursor) bool {
 		o.stream = *c.stream()
 		o.unsorted.Reset()
 		o.last = group.Header{}
+		o.recent = recentGroups{}
 	}
 	if o.unsorted.Find(c.storedID()) >= 0 {
 		return false
@@ -356,5 +363,7 @@ func (o *orderCheck) allows(c *cursor) bool {
 	}
 	follows := o.last.Rows == 0 || o.last.Compare(&c.header) < 0
 	o.last = c.header
+	o.doubled = o.doubled || o.recent.worthOf(c.header.Serial) != 0
+	o.recent.add(&c.header)
 	return follows
 }

@@ -34,9 +34,10 @@ const (
 // are synced, so a reader that finds a file with two names syncs them itself:
 // nothing is ever seen that a power cut could take back.
 type directory struct {
-	root  string
-	made  atomic.Bool // by the first write
-	space func(folder string) (free, total int64, err error)
+	root   string
+	made   atomic.Bool // by the first write
+	space  func(folder string) (free, total int64, err error)
+	blocks blockSizes
 }
 
 func openDirectory(root string) (*directory, error) {

@@ -2,12 +2,20 @@ package bucket
 
 import (
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 )
 
-// mostReserved bounds the part of a disk that new rows must leave free.
-const mostReserved = 64 << 20
+const (
+	// mostReserved bounds the part of a disk that new rows must leave free, beside the room to rewrite a block.
+	mostReserved = 64 << 20
+	// ampleRoom is more than both take.
+	ampleRoom = 4 << 30
+)
 
 // space returns how many bytes of the disk under a folder this user may still take, and how many it has.
 func space(folder string) (free, total int64, err error) {
@@ -43,7 +51,11 @@ func reserve(key string, total int64) int64 {
 // A block is denied, since a job that waited for room would keep its drafts, and hold up the expiry that frees some.
 func (d *directory) checkRoom(key string, bytes int64) error {
 	free, total, unknown := d.space(d.root)
-	if kept := reserve(key, total); unknown == nil && kept > 0 && free-bytes < kept {
+	kept := reserve(key, total)
+	if unknown == nil && strings.HasPrefix(key, "segments/") && free-bytes < ampleRoom {
+		kept += 2 * d.largestBlock() // its parts take as much again while they are joined
+	}
+	if unknown == nil && kept > 0 && free-bytes < kept {
 		err := fmt.Errorf("%w, but for %d bytes that are kept so that rows can expire", syscall.ENOSPC, kept)
 		if strings.HasPrefix(key, "blocks/") {
 			return fmt.Errorf("%w: %w", ErrDenied, err)
@@ -51,4 +63,29 @@ func (d *directory) checkRoom(key string, bytes int64) error {
 		return err
 	}
 	return nil
+}
+
+// blockSizes is what a directory last found of its blocks.
+type blockSizes struct {
+	mu      sync.Mutex
+	largest int64
+	found   time.Time
+}
+
+// largestBlock looks at most once a second, since each flush asks.
+func (d *directory) largestBlock() int64 {
+	s := &d.blocks
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.found) > time.Second {
+		s.largest = 0
+		_ = filepath.Walk(filepath.Join(d.root, "blocks"), func(_ string, info fs.FileInfo, gone error) error {
+			if gone == nil && !info.IsDir() {
+				s.largest = max(s.largest, info.Size())
+			}
+			return nil
+		})
+		s.found = time.Now()
+	}
+	return s.largest
 }

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"pail/lab/known"
 )
 
 func TestADiskThatFillsUpRefusesRowsFirstAndTheCatalogLast(t *testing.T) {
@@ -53,12 +51,25 @@ func TestADiskThatRunsOutOfInodesIsAsFullAsOneWithoutBytes(t *testing.T) {
 	assert.Greater(t, free, reserve("blocks/a", total))
 }
 
-func TestBugADiskThatHasJustRefusedRowsHasRoomToRewriteABlock(t *testing.T) {
-	if known.Bug(t, "tools-11") {
-		return
+func TestADiskThatStillTakesRowsHasRoomToRewriteItsLargestBlock(t *testing.T) {
+	const part, parts = 1 << 20, 4
+	for free := int64(4 << 20); free <= 14<<20; free += 2 << 20 {
+		d, err := openDirectory(t.TempDir())
+		require.NoError(t, err)
+		_, err = d.Put(t.Context(), "blocks/a/1", make([]byte, parts*part), Condition{})
+		require.NoError(t, err)
+		left := free
+		d.space = func(string) (int64, int64, error) { return left, 16 << 20, nil }
+		if d.checkRoom("segments/a/1", 0) != nil {
+			require.Less(t, free, int64(14<<20))
+			continue
+		}
+		upload, err := d.StartUpload(t.Context(), "blocks/a/2")
+		require.NoError(t, err)
+		for n := range parts {
+			require.NoError(t, upload.PutPart(t.Context(), n+1, make([]byte, part)))
+			left -= part
+		}
+		require.NoError(t, upload.Complete(t.Context()))
 	}
-	d, err := openDirectory(t.TempDir())
-	require.NoError(t, err)
-	d.space = func(string) (int64, int64, error) { return mostReserved, 100 << 30, nil }
-	assert.NoError(t, d.checkRoom("blocks/a", 60<<20))
 }

@@ -78,8 +78,8 @@ func googleError(err error, absent string) error {
 		return err
 	}
 	e := &serviceError{status: refused.Code, message: strings.TrimSpace(cmp.Or(refused.Message, refused.Body))}
-	// Another 404 may be a proxy's, and proves nothing. The last wording is the emulator's.
-	isGoogles := refused.Header.Get("X-Guploader-Uploadid") != "" || strings.Contains(e.message, "No such object") || e.message == "Not Found"
+	// Another 404 may be a proxy's, and proves nothing.
+	isGoogles := refused.Header.Get("X-Guploader-Uploadid") != "" || strings.Contains(e.message, "No such object")
 	switch {
 	case e.status == http.StatusNotFound && strings.Contains(e.message, "bucket does not exist"):
 		e.code = "NoSuchBucket"
@@ -93,6 +93,18 @@ func googleError(err error, absent string) error {
 		e.code = codeBusyKey
 	}
 	return e
+}
+
+// errorAbout is googleError for a request that names an object. An emulator words its 404 as a proxy does, so a listing must bear that out.
+func (g *googleService) errorAbout(ctx context.Context, name string, err error) error {
+	err = googleError(err, "NoSuchKey")
+	if e, ok := errors.AsType[*serviceError](err); ok && e.status == http.StatusNotFound && e.code == "" && e.message == "Not Found" {
+		listed, next, failure := g.list(ctx, name, "", "", 1)
+		if failure == nil && (len(listed) == 0 && next == "" || len(listed) > 0 && listed[0].Key != name) {
+			e.code = "NoSuchKey"
+		}
+	}
+	return err
 }
 
 func etagOfGeneration(generation int64) string {
@@ -121,7 +133,7 @@ func (g *googleService) get(ctx context.Context, name string, opt GetOptions) (*
 	}
 	reply, err := call.Download()
 	if err != nil {
-		return nil, "", googleError(err, "NoSuchKey")
+		return nil, "", g.errorAbout(ctx, name, err)
 	}
 	return reply, reply.Header.Get("X-Goog-Generation"), nil
 }
@@ -164,7 +176,7 @@ func (g *googleService) list(ctx context.Context, prefix, from, token string, mo
 }
 
 func (g *googleService) delete(ctx context.Context, name string) error {
-	return googleError(g.objects.Delete(g.bucket, name).Context(ctx).Do(), "NoSuchKey")
+	return g.errorAbout(ctx, name, g.objects.Delete(g.bucket, name).Context(ctx).Do())
 }
 
 // partName names the object that has the parts from first to last.

@@ -138,7 +138,9 @@ func (p probe) exists(ctx context.Context) bool {
 
 // checkRead reads the key as a node does that has its first version.
 func (p probe) checkRead(ctx context.Context, first, last string) error {
-	object, err := p.client.getOnce(ctx, p.key, GetOptions{IfNoneMatch: first})
+	object, err := p.client.GetSound(ctx, p.key, GetOptions{IfNoneMatch: first}, func(data []byte) bool {
+		return bytes.Contains(data, []byte("If-Match")) || bytes.Contains(data, []byte("If-None-Match"))
+	})
 	switch {
 	case errors.Is(err, ErrNotFound), errors.Is(err, ErrNotModified), err == nil && !bytes.Contains(object.Data, []byte("If-Match")):
 		return fmt.Errorf("%w: a read does not show the last write", ErrUnfit)
@@ -154,8 +156,9 @@ func (p probe) checkRead(ctx context.Context, first, last string) error {
 
 func (p probe) checkRange(ctx context.Context) error {
 	const from, to = 2, 7
-	object, err := p.client.getOnce(ctx, p.key, GetOptions{Offset: from, Length: to - from})
-	if err == nil && string(object.Data) != probeText[from:to] {
+	right := func(data []byte) bool { return string(data) == probeText[from:to] }
+	object, err := p.client.GetSound(ctx, p.key, GetOptions{Offset: from, Length: to - from}, right)
+	if err == nil && !right(object.Data) {
 		return fmt.Errorf("%w: a read of a range gives other bytes", ErrUnfit)
 	}
 	return err

@@ -2,7 +2,6 @@ package bucket_test
 
 import (
 	"context"
-	"net/http"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,13 +27,4 @@ func TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand(t *testing.T) {
 		}}, bucket.ClientOptions{NoHedging: true})
 		assert.Error(t, bucket.Probe(t.Context(), c, "probes/"))
 	})
-}
-
-func TestBugAProxysBareNotFoundIsNoAbsentObjectOnGoogle(t *testing.T) {
-	if known.Bug(t, "K3") {
-		return
-	}
-	b := servedAs(t, google, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "Not Found", http.StatusNotFound) })
-	_, err := b.Get(t.Context(), "key", bucket.GetOptions{})
-	assert.NotErrorIs(t, err, bucket.ErrNotFound)
 }

@@ -99,7 +99,7 @@ func probeParts(ctx context.Context, c *Client, key string) error {
 		return err
 	}
 	defer c.discard(ctx, key)
-	object, err := c.getOnce(ctx, key, GetOptions{})
+	object, err := c.GetSound(ctx, key, GetOptions{}, func(got []byte) bool { return bytes.Equal(got, data) })
 	if errors.Is(err, ErrNotFound) || err == nil && !bytes.Equal(object.Data, data) {
 		return fmt.Errorf("%w: it does not give back what a multipart upload has stored", ErrUnfit)
 	}

@@ -136,7 +136,7 @@ func (c *Catalog) fetch(ctx context.Context, known *Checkpoint) (*Checkpoint, er
 			why := stale(CheckpointKey, "it is an old one: generation %d does not follow from %d, which this node has seen", next.Generation, known.Generation)
 			return nil, usurped{why, next}
 		}
-		if next.Rebuilt != known.Rebuilt && next.Deletions.Version < known.Deletions.Version {
+		if next.Deletions.Version < known.Deletions.Version {
 			c.oust(ErrUndone) // its snapshots would wait for ever for the version that it remembers
 			return nil, ErrUndone
 		}

@@ -304,7 +304,7 @@ func TestARebuiltCheckpointSucceedsAllThatCameBefore(t *testing.T) {
 		}, rand.Uint64)
 		rebuilt.Drop(blocks[0].ID)
 		blocks[1].Rows = 7
-		rebuilt.Correct(blocks[1])
+		rebuilt.Correct(blocks[1].ID, blocks[1])
 		require.NoError(t, remains.Replace(r.ctx, r.client, rebuilt))
 		assert.ErrorIs(t, remains.Replace(r.ctx, r.client, rebuilt), bucket.ErrConflict, "a second repair must read the remains again")
 

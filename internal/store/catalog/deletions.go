@@ -79,6 +79,11 @@ func (ds *Deletions) Newest(tenant string, kind signal.Kind) uint64 {
 	return 0
 }
 
+// Reach reports whether any of a tenant's deletions may cover rows of some keys.
+func (ds *Deletions) Reach(tenant string, kind signal.Kind, r keys.Range) bool {
+	return slices.ContainsFunc(ds.Standing, func(d Deletion) bool { return d.Tenant == tenant && d.Concerns(kind, r) })
+}
+
 // CheckOpen refuses a write of a tenant that has been deleted whole, since none of it would be kept.
 func (ds *Deletions) CheckOpen(tenant string) error {
 	for i := range ds.Standing {

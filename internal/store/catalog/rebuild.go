@@ -84,7 +84,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 // highest returns the highest generation or epoch of which a trace is left. Each earlier
 // rebuild may have leapt further ahead of the clock, and left its start as the version of the retention.
 func (r *Remains) highest(blocks []Block) uint64 {
-	highest := r.RetentionVersion
+	highest := max(r.Retention.Version, r.Retention.by.Generation)
 	for _, old := range r.All() {
 		highest = max(highest, old.Generation, old.Epoch)
 	}
@@ -130,12 +130,13 @@ func (c *Checkpoint) Drop(id block.ID) { c.blocks.remove(sortKey{id.Lane, id.N})
 // NoteLoss has a candidate say that rows have been given up.
 func (c *Checkpoint) NoteLoss() { c.Retention.Version++ }
 
-// Correct replaces what a candidate says of a live block.
-func (c *Checkpoint) Correct(m block.Meta) {
-	if live := c.Block(m.ID); live != nil {
+// Correct has a candidate say that a live block's rows are in some blocks, of which it may be one.
+func (c *Checkpoint) Correct(id block.ID, by ...block.Meta) {
+	if live := c.Block(id); live != nil {
 		amended := *live
-		amended.Meta = m
-		c.Drop(m.ID)
-		c.blocks.add(amended)
+		c.Drop(id)
+		for _, amended.Meta = range by {
+			c.blocks.add(amended)
+		}
 	}
 }

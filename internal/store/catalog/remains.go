@@ -47,8 +47,8 @@ func Halt(ctx context.Context, client *bucket.Client) error {
 type Remains struct {
 	// Stored is from CheckpointKey and Witness from WitnessKey. Either may be nil.
 	Stored, Witness *Remnant
-	// RetentionVersion is one that the store is known to have had, or 0.
-	RetentionVersion uint64
+	// Retention marks one that the store is known to have had.
+	Retention RetentionMark
 	// ReservedVersion is the highest that any command has meant to store.
 	ReservedVersion uint64
 	// Noted has, by the deletion's ID, the note of each lift that came after any of these. One that is corrupt is nil.
@@ -75,7 +75,7 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 		return nil, fmt.Errorf("read the checkpoint: %w", err)
 	}
 	r := &Remains{etag: object.ETag}
-	if r.RetentionVersion, _, err = readRetentionMark(ctx, client, RetentionKey); err != nil {
+	if r.Retention, _, err = readRetentionMark(ctx, client, RetentionKey); err != nil {
 		return nil, err
 	}
 	if r.ReservedVersion, err = ReservedRetention(ctx, client); err != nil {
@@ -128,7 +128,7 @@ func (r *Remains) PutBack() bool {
 // Then it may have dropped rows that the store should have again.
 func (r *Remains) Undone() bool {
 	return r.PutBack() && (r.Witness.Deletions.Version > max(r.Stored.Deletions.Version, r.copiedDeletions.Version) ||
-		r.Witness.Retention.Version > max(r.Stored.Retention.Version, r.RetentionVersion))
+		r.Witness.Retention.Version > max(r.Stored.Retention.Version, r.Retention.Version))
 }
 
 // Forked reports whether neither remnant follows from the other.

@@ -19,29 +19,56 @@ const reservedKey = "retention-reserved"
 
 var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
 
-// readRetentionMark returns version 0 if the mark is missing or corrupt, since it then shows nothing.
-func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (version uint64, etag string, err error) {
+// RetentionMark is what those two objects hold.
+type RetentionMark struct {
+	Version uint64
+	// by is a checkpoint with that version, since two histories may each come to one number. It is zero in a reservation,
+	// and in a mark of 872a33df, to which any other shows nothing.
+	by Version
+}
+
+// Allows reports whether cp has the marked retention, or a later one.
+func (m RetentionMark) Allows(cp *Checkpoint) bool {
+	return cp.Retention.Version >= m.Version && cp.Descends(m.by)
+}
+
+func (m RetentionMark) encode() []byte {
+	return retentionFormat.Seal(func(w *wire.Writer) {
+		w.Uint(m.Version)
+		if m.by != (Version{}) {
+			w.Uint(m.by.Generation)
+			w.Fixed(m.by.Term)
+		}
+	})
+}
+
+// readRetentionMark returns the zero mark if it is missing or corrupt, since it then shows nothing.
+func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (m RetentionMark, etag string, err error) {
 	object, err := client.Get(ctx, key, bucket.GetOptions{})
 	if errors.Is(err, bucket.ErrNotFound) {
-		return 0, "", nil
+		return m, "", nil
 	} else if err != nil {
-		return 0, "", fmt.Errorf("read the retention's version: %w", err)
+		return m, "", fmt.Errorf("read the retention's version: %w", err)
 	}
-	if corrupt := retentionFormat.Open(object.Data, func(r *wire.Reader) { version = r.Uint() }); corrupt != nil {
-		version = 0
+	corrupt := retentionFormat.Open(object.Data, func(r *wire.Reader) {
+		if m.Version = r.Uint(); len(r.B) > 0 {
+			m.by = Version{r.Uint(), r.Fixed()}
+		}
+	})
+	if corrupt != nil {
+		m = RetentionMark{}
 	}
-	return version, object.ETag, nil
+	return m, object.ETag, nil
 }
 
 // raiseRetentionMark returns once a mark holds the version, or a higher one.
-func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, version uint64) error {
+func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, m RetentionMark) error {
 	for {
 		marked, etag, err := readRetentionMark(ctx, client, key)
-		if err != nil || marked >= version {
+		if err != nil || marked.Version >= m.Version {
 			return err
 		}
-		mark := encodeRetentionMark(version)
-		if _, err = client.Put(ctx, key, mark, replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
+		if _, err = client.Put(ctx, key, m.encode(), replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
 	}
@@ -49,36 +76,36 @@ func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, 
 
 // MarkRetention returns once no checkpoint is believed whose retention is older than that of cp, a stored one.
 func (c *Catalog) MarkRetention(ctx context.Context, cp *Checkpoint) error {
-	return raiseRetentionMark(ctx, c.client, RetentionKey, cp.Retention.Version)
+	return raiseRetentionMark(ctx, c.client, RetentionKey, RetentionMark{cp.Retention.Version, cp.Version()})
 }
 
 // RetentionIsMarked reports whether MarkRetention has nothing to do.
 func (c *Catalog) RetentionIsMarked(ctx context.Context, cp *Checkpoint) (bool, error) {
 	marked, _, err := readRetentionMark(ctx, c.client, RetentionKey)
-	return marked >= cp.Retention.Version, err
+	return marked.Version >= cp.Retention.Version, err
 }
 
 // ReserveRetention must come before a candidate is stored that raises the version of the retention.
 func ReserveRetention(ctx context.Context, client *bucket.Client, next *Checkpoint) error {
-	return raiseRetentionMark(ctx, client, reservedKey, next.Retention.Version)
+	return raiseRetentionMark(ctx, client, reservedKey, RetentionMark{Version: next.Retention.Version})
 }
 
 // ReservedRetention returns a version that a change of the retention must go beyond.
 func ReservedRetention(ctx context.Context, client *bucket.Client) (uint64, error) {
-	version, _, err := readRetentionMark(ctx, client, reservedKey)
-	return version, err
+	reserved, _, err := readRetentionMark(ctx, client, reservedKey)
+	return reserved.Version, err
 }
 
 // checkRetention fails if the stored checkpoint has an older retention than the mark.
 func (c *Catalog) checkRetention(ctx context.Context, cp *Checkpoint) error {
 	marked, _, err := readRetentionMark(ctx, c.client, RetentionKey)
-	if err != nil || marked <= cp.Retention.Version {
+	if err != nil || marked.Allows(cp) {
 		return err
 	}
-	if cp, err = c.fetch(ctx, cp); err != nil || marked <= cp.Retention.Version {
+	if cp, err = c.fetch(ctx, cp); err != nil || marked.Allows(cp) {
 		return err
 	}
-	return stale(CheckpointKey, "it is an old one: it has version %d of the retention, and the store has had %d", cp.Retention.Version, marked)
+	return stale(CheckpointKey, "it is an old one: it has version %d of the retention, and the store has since had %d", cp.Retention.Version, marked.Version)
 }
 
 // withRetention adds checkRetention and checkDeletions to a search. Like the slots, they are for a node that did not see the checkpoint go back.
@@ -107,7 +134,7 @@ func (c *Catalog) MendMark(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	mark := encodeRetentionMark(cp.Retention.Version)
+	mark := RetentionMark{Version: cp.Retention.Version}.encode()
 	if key == DeletionsKey {
 		mark = deletionsFormat.Seal(cp.Deletions.encode)
 	} else if id, ok := ParseLiftKey(key); ok {
@@ -115,8 +142,4 @@ func (c *Catalog) MendMark(ctx context.Context, key string) error {
 	}
 	_, err = c.client.Put(ctx, key, mark, replacing(object.ETag))
 	return err
-}
-
-func encodeRetentionMark(version uint64) []byte {
-	return retentionFormat.Seal(func(w *wire.Writer) { w.Uint(version) })
 }

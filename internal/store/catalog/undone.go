@@ -13,7 +13,7 @@ import (
 
 // ErrUndone means that this node remembers commits which a restore has taken from the bucket, and of which the repair after it
 // knew nothing. Its lanes would go on behind a gap, and it would tell the other nodes of rows that they cannot find.
-var ErrUndone = errors.New("the bucket was restored and repaired while this node was away, and lacks commits or deletions that it remembers: start the node again")
+var ErrUndone = errors.New("the bucket was restored while this node was away, and lacks commits or deletions that it remembers: start the node again")
 
 // Remember tells the Catalog how to find the commits that this node knows of beyond its checkpoint.
 func (c *Catalog) Remember(commits func() commit.Frontier) { c.remembered.Store(&commits) }
@@ -60,9 +60,9 @@ func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, 
 }
 
 // checkRebuilt ousts a node that saw no trouble before a rebuilt catalog, if the store has lost commits that it remembers.
-// One that did see it has stored its checkpoint as the witness, by which the repair went.
+// One that did see it has stored its checkpoint as the witness, by which the repair went. A checkpoint that has forgotten the node's term gets the same doubt.
 func (c *Catalog) checkRebuilt(ctx context.Context, known, next *Checkpoint) error {
-	if known.Generation == 0 || next.Rebuilt == known.Rebuilt {
+	if next.SurelyDescends(known.Version()) {
 		return nil
 	}
 	for _, p := range known.Snapshot().Frontier.Join(c.recall()) {
