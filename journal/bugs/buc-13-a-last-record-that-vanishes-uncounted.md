@@ -60,5 +60,11 @@ Without both, surveys still found the lane on the roll and met its delete marker
 lab/sim: TestARepairEndsThoughADeletedLaneHasLostItsRegistrationsToo. It was found by running the tests of repairs on a bucket with versions.
 
 **What is left.** Without versions a strong read still lacks the write: `TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted` is marked.
-The second try was not finished, because its double count cannot be taken out. A copy without its record is what a deletion leaves, and also what a kill between the two puts leaves. To take it doubles a retried line without a timestamp after an ordinary kill, and to refuse it is this bug.
-Only a copy that is put after the record tells the two apart. That adds a third put in a row to every write, and still misses a deletion that takes both. It was not built.
+The second try was not finished. Its copies lie in the lane's own folder, so that a survey lists them for nothing, and whatever empties that folder takes both.
+
+**Attempt.** Once its record had won, the writer put an empty receipt in another folder, and acknowledged only then. A survey or fsck that found a receipt without its record went on as it does at a delete marker. The sweeper took receipts that a checkpoint had counted.
+That closes this bug for any one deleted folder, and doubles nothing. The marked test passed, and so did the same case on real processes.
+
+It was not kept, since it makes every write three puts in a row. In the simulated zone of 12 nodes, puts rose from 107 a second to 161, and the p99 from about 265 ms to 330.
+Twelve tests of internal/ingest failed. Most hold writes to their time and cost, and two have SIGTERM commit buffered writes to a slow bucket, such as `TestBufferedWritesAreDrainedWheneverTheStoreTurnsSlow`.
+So a fix is possible, at half as much again on the bill, and only if those limits are given up. Turning versioning on gives the same protection on S3.
