@@ -472,3 +472,22 @@ func TestRatiosOfDifferentSendersAreBothInTheirUnion(t *testing.T) {
 	const text = "count(errors / requests or timeouts / ignoring (peer) requests)"
 	require.Equal(t, map[int64]float64{epoch: 2}, benchOf(t, writes).graph(text, epoch, epoch, minute))
 }
+
+func TestACounterWhoseStartsAlternateHasItsRate(t *testing.T) {
+	b := benchOf(t, []signal.Write{process{}.write(t, func(metrics pmetric.MetricSlice) {
+		for k := range int64(61) {
+			addSum(metrics, pmetric.AggregationTemporalityCumulative, long+k%2*minute, begin+k*10*second, 1000+10*k)
+		}
+	})})
+	require.InDelta(t, 1, b.graph("sum(rate(jobs_total[2m]))", epoch, epoch, minute)[epoch], 1e-9)
+}
+
+func TestAWorkerThatComesBackCountsForAWholeLookback(t *testing.T) {
+	const lost = begin + 2*minute
+	one := process{"a", "app"}
+	b := benchOf(t, one.gauging(t, begin, lost), one.gauging(t, lost+6*minute, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch),
+		process{"c", "app"}.gauging(t, begin-5*second, lost), process{"c again", "app"}.gauging(t, lost+5*second, epoch))
+	for at, f := range b.graph("sum(heat)", begin, lost+5*minute-1, 7*second) {
+		require.EqualValues(t, 3, f, at-lost)
+	}
+}

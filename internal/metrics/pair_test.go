@@ -388,7 +388,7 @@ func TestARiseJustBeforeAFailbackAndAResetCounts(t *testing.T) {
 }
 
 func TestRareFailoversKeepToTheBoundsOfHazard37(t *testing.T) {
-	for _, seed := range []uint64{428, 860} {
+	for _, seed := range []uint64{428, 463, 860} {
 		checkFailovers(t, seed, 1)
 	}
 }

@@ -24,6 +24,9 @@ func (r *reading) findEnds(stints []*stint) error {
 	replaces := map[*stint]bool{}
 	// A newcomer replaces the one that has last missed its turn. If none has, it may be one more, or replace the one that is due first.
 	rank := func(s *stint) int64 {
+		if s.returns {
+			return math.MaxInt64
+		}
 		if ago := latest[len(latest)-1] - s.last; ago >= s.pause {
 			return math.MinInt64 + ago
 		}
@@ -50,6 +53,7 @@ func (r *reading) findEnds(stints []*stint) error {
 			if !alone && latest[len(latest)-1] < s.due() {
 				s.end = s.due() + s.pause/10
 			}
+		case s.returns:
 		case survivor < len(stints) && stints[survivor].resumed: // so each has a turn after an outage
 			s.end = max(s.due(), stints[survivor].first+s.pause+s.pause/10)
 		case survivor < len(stints):

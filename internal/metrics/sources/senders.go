@@ -27,6 +27,7 @@ type stint struct {
 	// single says that its sender has no other point nearby, and brief that others have lately had only one too.
 	single, brief bool
 	resumes       bool  // its sender is back within the lookback
+	returns       bool  // or within half of the margin
 	resumed       bool  // the one before it resumes
 	followed      bool  // by another of its sender
 	company       int64 // until when it ran beside another
@@ -186,6 +187,7 @@ func (r *reading) stintsOf(strands []strand) (stints []*stint) {
 		if s == nil || at.t > s.silent() || previous.t > s.last && crowded <= s.last {
 			if s != nil {
 				s.resumes = at.t-s.last <= lookback
+				s.returns = at.t-s.last <= wideMargin/2
 			}
 			s = &stint{strand: at.strand, first: at.t, start: at.startAt(at.t), resumed: s != nil && s.resumes}
 			current[at.Labels] = s
