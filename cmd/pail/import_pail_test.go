@@ -29,6 +29,7 @@ func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
 		send(node, first, 16*time.Minute, name, process(1))
 		send(node, 13*time.Minute+time.Second, 30*time.Minute, name, process(2))
 	}
+	send(source, 0, 16*time.Minute, name, process(1), "queue_depth", "stuck")
 	for _, replica := range []string{`"a"`, `"b"`} {
 		send(source, 0, time.Minute, "queue_depth", "up", `"queue"`, `"prometheus_replica"`, `"q"`, replica)
 	}
@@ -36,5 +37,6 @@ func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
 	for after := 30 * time.Second; after < 30*time.Minute; after += time.Minute {
 		assert.Equal(t, s.valuesAt(source, "sum(queue_depth)", after), s.valuesAt(target, "sum(queue_depth)", after), after)
 	}
+	assert.Equal(t, []float64{1}, s.valuesAt(target, "stuck / queue_depth", 15*time.Minute))
 	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "count by (prometheus_replica) (up)", time.Minute))
 }

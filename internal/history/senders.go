@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/metrics/series"
@@ -26,58 +27,69 @@ type held struct {
 	add    func(*sender) error
 }
 
+// heldReply groups those series that differ only in the labels of OTLP senders.
+type heldReply struct {
+	order  []string
+	groups map[string][]held
+}
+
+func (r *heldReply) hold(set labels.Labels, add func(*sender) error) error {
+	key := asStored(set).String()
+	if r.groups[key] == nil {
+		r.order = append(r.order, key)
+	}
+	r.groups[key] = append(r.groups[key], held{set, add})
+	return nil
+}
+
+func (h held) instance() [2]string {
+	return [2]string{h.labels.Get(model.JobLabel), h.labels.Get(model.InstanceLabel)}
+}
+
 // eachAsSent is like each, but a colliding sender's series has series.SentLabels besides its hidden ones.
 func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f found) error {
 	matchers = slices.Concat(matchers, showing(series.Replica, series.OperatorReplica))
-	labelled := map[string][]held{}
-	var order []string
-	collide := false
-	err := w.eachEither(ctx, matchers, f, func(set labels.Labels, add func(*sender) error) error {
-		stored := asStored(set)
-		if stored.Len() == set.Len() {
-			return f(set, add)
-		}
-		key := stored.String()
-		if labelled[key] = append(labelled[key], held{set, add}); len(labelled[key]) == 1 {
-			order = append(order, key)
-		} else {
-			collide = true
-		}
-		return nil
-	})
-	if err == nil && collide {
-		err = w.replaceBySenders(ctx, matchers, labelled)
+	plain, bySender := heldReply{groups: map[string][]held{}}, heldReply{groups: map[string][]held{}}
+	if err := w.eachEither(ctx, matchers, f, plain.hold); err != nil {
+		return err
 	}
-	for _, key := range order {
-		for _, one := range labelled[key] {
-			if err == nil {
-				err = f(one.labels, one.add)
+	collides := map[[2]string]bool{}
+	for _, group := range plain.groups {
+		if len(group) > 1 {
+			collides[group[0].instance()] = true
+		}
+	}
+	if len(collides) > 0 {
+		hold := func(set labels.Labels, add func(*sender) error) error { return bySender.hold(withSent(set), add) }
+		if err := w.each(ctx, slices.Concat(matchers, showing(series.OTLPPlaces[:]...)), hold); err != nil {
+			return err
+		}
+	}
+	for _, key := range plain.order {
+		group, senders := plain.groups[key], bySender.groups[key]
+		// A series with one sender needs it too, to find its partner in a ratio.
+		lone := len(senders) == 1 && collides[group[0].instance()] && group[0].labels.String() == key
+		if lone || len(group) > 1 && len(senders) > 0 {
+			group = senders
+		}
+		for _, one := range group {
+			if err := f(one.labels, one.add); err != nil {
+				return err
 			}
 		}
 	}
-	return err
+	return nil
 }
 
-// replaceBySenders asks again for the series that differ only in the labels of OTLP senders.
-func (w window) replaceBySenders(ctx context.Context, matchers []*labels.Matcher, labelled map[string][]held) error {
-	replaced := map[string]bool{}
-	return w.each(ctx, slices.Concat(matchers, showing(series.OTLPPlaces[:]...)), func(set labels.Labels, add func(*sender) error) error {
-		key := asStored(set).String()
-		if !replaced[key] && len(labelled[key]) > 1 {
-			replaced[key], labelled[key] = true, nil
-		}
-		if !replaced[key] {
-			return nil
-		}
-		b := labels.NewBuilder(set)
-		if set.Has(series.HiddenLabels[series.Sender]) {
-			for _, place := range series.OTLPPlaces {
-				b.Set(series.SentLabels[place], set.Get(series.HiddenLabels[place]))
-			}
-		}
-		labelled[key] = append(labelled[key], held{b.Labels(), add})
-		return nil
-	})
+func withSent(set labels.Labels) labels.Labels {
+	if !set.Has(series.HiddenLabels[series.Sender]) {
+		return set
+	}
+	b := labels.NewBuilder(set)
+	for _, place := range series.OTLPPlaces {
+		b.Set(series.SentLabels[place], set.Get(series.HiddenLabels[place]))
+	}
+	return b.Labels()
 }
 
 // asSent takes the hidden labels off a series that says who sent it.

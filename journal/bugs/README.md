@@ -324,6 +324,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-18](met-18-negative-deltas-through-remote-read.md): through remote read, a negative delta looked like a reset
 - [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
+- [MET-20](met-20-lost-exports-end-a-worker.md): a worker whose exports were lost for over five minutes stopped counting at once
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
@@ -502,7 +503,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-6](senders-6-two-rules-of-one-series.md): two rules that recorded one series held up their group
 - [senders-7](senders-7-a-target-with-its-own-timestamps.md): a healthy pair counts a fifth too many samples of a target that sets its own timestamps
 - [senders-9](senders-9-an-import-from-pail-spoils-deltas.md): an import from another Pail stores deltas as plain samples
-- [shippers-1, shippers-2, shippers-3](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
+- [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [shippers-6](shippers-6-a-503-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes answers 503
