@@ -60,8 +60,7 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 		}
 	}
 	if len(collides) > 0 {
-		hold := func(set labels.Labels, add func(*sender) error) error { return bySender.hold(withSent(set), add) }
-		if err := w.each(ctx, slices.Concat(matchers, showing(series.OTLPPlaces[:]...)), hold); err != nil {
+		if err := w.each(ctx, slices.Concat(matchers, showing(series.OTLPPlaces[:]...)), bySender.hold); err != nil {
 			return err
 		}
 	}
@@ -71,6 +70,9 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 		lone := len(senders) == 1 && collides[group[0].instance()] && group[0].labels.String() == key
 		if lone || len(group) > 1 && len(senders) > 0 {
 			group = senders
+			for i := range group {
+				group[i].labels = withSent(group[i].labels)
+			}
 		}
 		for _, one := range group {
 			if err := f(one.labels, one.add); err != nil {
