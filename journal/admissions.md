@@ -48,7 +48,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W39 | Across tenants, TraceQL sees each part of a trace alone | [K22](bugs/k22-traceql-across-tenants.md) |
 | W40 | Lines of one time in several writes do not always keep their order | [K21](bugs/k21-lines-of-one-time-change-their-order.md) |
 | W41 | SQL may see a part of a recent write | [K19](bugs/k19-sql-differs-from-pail.md) |
-| W42 | Rules need a clock, and have not been checked under a wrong one | **Open, no test yet.** No failure has been seen |
+| W42 | Rules need a clock, and have not been checked under a wrong one | [keeper-4](bugs/keeper-4-a-slow-clock-backdates-an-edit.md) |
 | W43 | One damaged commit record can fail all tenants' reads | [WRI-21](bugs/wri-21-a-record-that-cannot-be-recalled.md) |
 | W44 | In an outage, an `any` read of a block that is not cached is refused | [CHK-5](bugs/chk-5-any-read-of-an-uncached-block.md) |
 | W45 | A live tail may close at a repair that lost none of its lines | [TAI-9](bugs/tai-9-a-cursor-from-before-a-restore.md), [TAI-8](bugs/tai-8-a-tail-closes-at-rows-without-an-origin.md) |
@@ -66,9 +66,9 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W57 | Two episodes can be sent as one | [K29](bugs/k29-two-episodes-sent-as-one.md) |
 | W58 | An alert can page twice while two nodes evaluate it | [ALE-58](bugs/ale-58-two-seeds-that-page-again.md) |
 | W59 | After a move, a rule can read its source's previous sample, or lack a staleness marker | [ALE-61](bugs/ale-61-a-past-writer-closes-a-cycle.md), [ALE-60](bugs/ale-60-a-short-removal-that-no-node-saw.md) |
-| W60 | Recorded series are never corrected for late rows | **Open, no test yet.** It breaks P9 where a fault has held the rows up for longer than rules wait |
+| W60 | Recorded series are never corrected for late rows | [W60](bugs/w60-recorded-series-lack-late-rows.md) |
 | W61 | A moved rule's alerts start anew in a slow group | [K29](bugs/k29-two-episodes-sent-as-one.md) |
-| W62 | An alert's end is never sent if no node runs, or Alertmanager is down, for a day | **Open, no test yet.** It breaks P79, though the alert has expired long before |
+| W62 | An alert's end is never sent if no node runs, or Alertmanager is down, for a day | [W62](bugs/w62-an-end-after-a-day.md) |
 | W63 | Clients' queries can delay rules by minutes on small nodes | **Open, no test yet.** It breaks P85, and takes starved cores |
 | W64 | With the chart's defaults, rules are evaluated and nobody is told | No promise breaks. No Alertmanager has been named, and the alerts are still kept and listed |
 | W65 | Two nodes that evaluate one rule no longer promise to write the same samples | No promise breaks. Only one of the evaluations takes effect, so nothing counts twice |
@@ -124,7 +124,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K4 | Google's real store may word its errors otherwise than its emulator | **Open, no test yet.** It has never been run there |
 | K6 | A node that is frozen through an upgrade loses its buffered writes | No promise breaks. P6 allows that |
 | K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | No promise breaks. OTLP gives both statuses one meaning, and every span has the right resource |
-| K28 | An alert's end is never sent after a day's outage | **Open, no test yet.** It is W62 |
+| K28 | An alert's end is never sent after a day's outage | [W62](bugs/w62-an-end-after-a-day.md) |
 | K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | No promise breaks. P259 leaves rule files alone, and the preview counts the same lines |
 | K35 | Without authentication, a client can delete, and escape limits by naming another tenant | [W5](bugs/w5-strangers-can-delete.md) |
 | K39 | An error shows a tenant the bucket's URL | No promise breaks. It shows no row and no secret |
@@ -166,7 +166,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | LDR-2, LDR-3 | Shards moved in one run in a hundred of two tests | No promise breaks. The tests pass since their fixes, and a move costs only time |
 | LOG-9, LOG-10, WRI-10 | Some retries across the upgrade from 6aee70d count twice | [K17](bugs/k17-a-retry-that-two-builds-read-differently.md) |
 | RUL-26 | More lines of one time than a query's limit take a filter to reach | No promise breaks. The query returns the lines that it promises |
-| SEC-17 | A rule group with another tenant's id, if loaded under 6aee70d, may read that one's last state | **Open, no test yet.** It would break P90, and has not been tried on today's engine |
+| SEC-17 | A rule group with another tenant's id, if loaded under 6aee70d, may read that one's last state | [SEC-17](bugs/sec-17-one-tenant-passed-for-another.md) |
 | TAI-3 | A live tail repeats a line that has unflushed copies on over 4,096 lanes at once | No promise breaks. No cluster within P15 has so many |
 | TAI-7 | Hundreds of tails that are behind on a small node hardly get on | **Open, no test yet.** It depends on the machine's speed |
 | TAI-14 | `Follow` waits in silence while its cluster is gone | No promise breaks. P50 asks it to wait |

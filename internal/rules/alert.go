@@ -21,6 +21,8 @@ type Alert struct {
 	Rule string `json:"rule,omitempty"`
 	// Row is the row time of the evaluation that fired it.
 	Row int64 `json:"row,omitempty"`
+	// Reached is the row time up to which a namesake had evaluated it, if its rule was behind that.
+	Reached int64 `json:"reached,omitempty"`
 	// AbsentAt is since when only keep_firing_for has kept it firing.
 	AbsentAt   int64 `json:"absent_at,omitempty"`
 	ResolvedAt int64 `json:"resolved_at,omitempty"`
@@ -138,11 +140,18 @@ func (r *Rule) advance(before, found []Alert, at int64) (active, resolved []Aler
 
 // advance is the rule's for a row time. Its timers count the time of the rows, whatever becomes of query_offset.
 func (p *pass) advance(r *Rule, result *Result, found []Alert, at int64) (active, resolved []Alert) {
-	before := slices.Clone(result.Alerts)
-	for i, a := range before {
-		before[i] = a.shifted(p.group.offset() - result.Offset)
+	var before, ahead []Alert
+	for _, a := range result.Alerts {
+		if a = a.shifted(p.group.offset() - result.Offset); a.Reached < at {
+			before = append(before, a)
+		} else {
+			ahead = append(ahead, a)
+		}
 	}
+	found = slices.DeleteFunc(slices.Clone(found), func(a Alert) bool { return hasAlert(ahead, a) })
 	active, resolved = r.advance(before, found, at+p.group.offset())
+	active = append(active, ahead...)
+	slices.SortFunc(active, byLabels)
 	var ends map[uint64]int64
 	if p.group.skipped { // its times go back, and no episode may begin before the last has ended
 		ends = p.ledger.lastEnds()

@@ -1,8 +1,10 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 
@@ -16,17 +18,59 @@ import (
 // annotationsOverhead is what the map of an alert's annotations takes in memory.
 const annotationsOverhead = 350
 
-// alert evaluates an alerting rule, and keeps the outcome if there is room for it. It changes nothing if it fails.
+// alert evaluates an alerting rule. It changes nothing if it fails, unless that is for too many alerts.
 func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) error {
-	found, err := p.findAlerts(ctx, r, at)
-	if err != nil {
-		return err
+	found, err := p.findOwnAlerts(ctx, r, at)
+	if err == nil {
+		err = p.keepAlerts(ctx, r, result, found, at)
 	}
+	if errors.Is(err, errAlertBytes) {
+		if few, failure := p.findFewAlerts(ctx, r, result.Alerts, at); failure == nil {
+			_ = p.keepAlerts(ctx, r, result, few, at) // it fails in any case
+		}
+	}
+	return err
+}
+
+// findFewAlerts is findAlerts for a rule that gives too many. It returns those that the rule has, and the
+// shortest of the others within fewAlertBytes, so that somebody is paged and the group's other rules keep their room.
+func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64) ([]Alert, error) {
+	held := loan{from: p.memory}
+	defer held.giveBack()
+	found, err := p.query(ctx, r, at, &held)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(found, func(a, b promql.Sample) int {
+		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
+	})
+	own := pass{group: p.group, memory: p.memory, templates: p.newExpander()}
+	kept, room := found[:0], fewAlertBytes-alertBytes(has)
+	for _, s := range found {
+		asked := r
+		if room <= 0 {
+			asked = &Rule{Name: r.Name, Labels: r.Labels}
+		}
+		a, err := own.newAlert(ctx, asked, s, at)
+		switch {
+		case err != nil:
+			return nil, err
+		case hasAlert(has, a):
+			kept = append(kept, s)
+		case room > 0:
+			kept, room = append(kept, s), room-alertBytes([]Alert{a})
+		}
+	}
+	return own.newAlerts(ctx, r, kept, at)
+}
+
+// keepAlerts takes a rule's alerts forward by what it has found, if there is room for them. It changes nothing if it fails.
+func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) (err error) {
 	found = p.withoutGaps(r, result, found, at)
 	var active, resolved []Alert
 	if !p.isUnsure(at) {
 		active, resolved = p.advance(r, result, found, at)
-	} else if active, err = p.advanceUnsure(r, result, found, at); err != nil {
+	} else if active, err = p.advanceUnsure(ctx, r, result, found, at); err != nil {
 		return err
 	}
 	size, before := alertBytes(active), alertBytes(result.Alerts)
@@ -108,7 +152,7 @@ func (p *pass) findAlerts(ctx context.Context, r *Rule, at int64) (alerts []Aler
 	defer held.giveBack()
 	found, err := p.query(ctx, r, at, &held)
 	if err == nil && len(found) > maxAlertBytes/alertOverhead {
-		err = refusal.OverLimit.Errorf("its %d series pass the limit of %d alerts: aggregate them", len(found), maxAlertBytes/alertOverhead)
+		err = fmt.Errorf("it gives %d series: %w", len(found), errAlertBytes)
 	}
 	if err != nil {
 		return nil, err
@@ -175,6 +219,9 @@ func (p *pass) newAlert(ctx context.Context, r *Rule, s promql.Sample, at int64)
 func (p *pass) showAlerts(before, active []Alert, at int64) error {
 	show := func(alerts []Alert) (samples promql.Vector) {
 		for _, a := range alerts {
+			if a.Reached >= at {
+				continue
+			}
 			b := labels.NewBuilder(a.Labels)
 			samples = append(samples, promql.Sample{Metric: b.Set(model.MetricNameLabel, forStateMetric).Labels(), F: float64(a.ActiveAt / 1000)})
 			samples = append(samples, promql.Sample{Metric: a.series(), F: 1})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 )
@@ -11,14 +12,18 @@ import (
 // An ancestor is an alerting rule as it was in another group, or under other labels or another name.
 // It has no followers of its own any more, so those of the present rule go over its evaluations too.
 
-// linkRenamed pairs each alerting rule that has no heir with one that the same edit brought, and that has its name or its expression.
-func linkRenamed(groups []*Group) {
+// findRenamed pairs each alerting rule that has no heir with one that the same edit brought, and that has its name or its expression.
+func findRenamed(groups []*Group, moves [][2]placement) (pairs [][2]placement) {
 	gone := changes(groups, func(r, next *Rule) bool { return r.Alerting && next == nil })
 	if len(gone) == 0 {
-		return
+		return nil
 	}
-	likenesses := func(r *Rule, edit int64) [2]likeness {
-		return [2]likeness{{identity: r.Name, edit: edit}, {expr: r.Expr, edit: edit}}
+	moved := map[*Rule]bool{}
+	for _, m := range moves {
+		moved[m[0].rule] = m[0].handsOver()
+	}
+	likenesses := func(r *Rule, edit int64) []likeness {
+		return []likeness{{r.Name, r.Expr, edit}, {identity: r.Name, edit: edit}, {expr: r.Expr, edit: edit}}
 	}
 	arrivals := map[likeness]placement{}
 	for _, g := range groups {
@@ -35,23 +40,29 @@ func linkRenamed(groups []*Group) {
 	}
 	for _, from := range gone {
 		for _, like := range likenesses(from.rule, from.text.until) {
-			if to, there := arrivals[like]; there && !from.group.movedOut[from.rule] {
-				if to.group.renamed == nil {
-					to.group.renamed = map[string][]placement{}
-				}
-				to.group.renamed[to.rule.key] = append(to.group.renamed[to.rule.key], from)
+			if to, there := arrivals[like]; there && !moved[from.rule] && to.rule.identity() != from.rule.identity() {
+				from.arrived = from.text.until
+				pairs = append(pairs, [2]placement{from, to})
 				break
 			}
 		}
 	}
+	return pairs
+}
+
+func noteRenamed(from, to placement) {
+	if to.group.renamed == nil {
+		to.group.renamed = map[string][]placement{}
+	}
+	to.group.renamed[to.rule.key] = append(to.group.renamed[to.rule.key], from)
 }
 
 // ancestors returns those of a rule, the nearest first.
 func (g *Group) ancestors(key string) []placement {
-	all := slices.Concat(g.movedIn[key], g.renamed[key])
+	all := slices.Concat(g.movedIn[key], g.renamed[key], g.donors(key))
 	for i := 0; i < len(all); i++ {
 		g, key := all[i].group, all[i].rule.key
-		for _, earlier := range slices.Concat(g.movedIn[key], g.renamed[key]) {
+		for _, earlier := range slices.Concat(g.movedIn[key], g.renamed[key], g.donors(key)) {
 			if earlier.precedes(all[i]) && !slices.Contains(all, earlier) {
 				all = append(all, earlier)
 			}
@@ -65,7 +76,7 @@ func (p *pass) rewind(r *Rule, result *Result) {
 	c := &result.Followers
 	rewound := c.Rewound
 	for _, a := range p.latest.ancestors(r.key) {
-		if a.text.until <= rewound || result.Last <= c.Floor {
+		if a.text.until <= rewound || c.Floor == 0 || result.Last <= c.Floor { // its floor is yet to be raised
 			continue
 		}
 		c.Rewound = max(c.Rewound, a.text.until)
@@ -149,4 +160,44 @@ func (c contents) lastRowOf(w placement) int64 {
 		}
 	}
 	return last
+}
+
+// forerunners returns the rules that hand their alerts to one, at its evaluations after some row time.
+func (g *Group) forerunners(key string, since int64) []placement {
+	return slices.DeleteFunc(slices.Concat(g.movedIn[key], g.donors(key)), func(from placement) bool {
+		return g.nextOf(key, max(g.dueBy(from.arrived), from.lastRow())) <= since
+	})
+}
+
+// addForerunners has a plan go over some time before each edit in a window, so that a late cause keeps its timer across that.
+// The stint gets what their groups know of that time.
+func (f follower) addForerunners(ctx context.Context, p *plan, s *stint, w window, margin time.Duration) error {
+	judged := p.order[len(p.order)-1]
+	horizon, _ := p.horizon(s.group, s.rule, f.retention)
+	all := s.group.forerunners(s.rule.key, w.from)
+	for i := 0; i < min(len(all), maxMoves); i++ {
+		from := all[i]
+		theirs, err := f.contentsOf(ctx, from.group)
+		if err != nil {
+			return err
+		}
+		since := min(from.lastRow(), w.from) - (margin + s.rule.remembers()).Milliseconds()
+		since = max(since, f.due-horizon.Milliseconds(), f.state.RepairedAt, theirs.state.RepairedAt, theirs.state.LostAt, theirs.ledger.since)
+		if own := from.group.planFor(from.rule, since); since > w.from || own.obstacle != "" || p.visits+own.visits > maxTracks {
+			continue
+		}
+		p.visit(from.group, from.rule.key, w.from, time.Duration(w.from-since)*time.Millisecond).shareLead()
+		s.ledger.spans = slices.Concat(s.ledger.spans, theirs.ledger.spans, theirs.spansLeftBy(from))
+		s.gaps = slices.Concat(s.gaps, theirs.state.Gaps[from.rule.key], p.gaps)
+		for _, earlier := range from.group.forerunners(from.rule.key, since) {
+			if earlier.precedes(from) && !slices.Contains(all, earlier) {
+				all = append(all, earlier)
+			}
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	p.order = append(slices.DeleteFunc(p.order, func(t *track) bool { return t == judged }), judged)
+	return f.prepare(ctx, p)
 }

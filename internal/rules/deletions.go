@@ -127,6 +127,9 @@ func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []choice, oldest int64)
 		g.To = min(g.To, last)
 	}
 	g.To += (r.remembers() + p.latest.Interval).Milliseconds()
+	if r.KeepFiringFor > 0 { // which is rounded up to an evaluation
+		g.To += p.latest.Interval.Milliseconds()
+	}
 	return g
 }
 

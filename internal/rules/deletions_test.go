@@ -129,3 +129,24 @@ func TestADeletionOfOneOperandLosesNoAlertOfAnother(t *testing.T) {
 		assert.Equal(r.t, 2, episodesIn(r.take()))
 	})
 }
+
+// Oven 2 keeps the mean down until it is deleted, at 301 s. The late cause comes after that.
+func TestADeletionDropsNoLateAlertOfAnAggregate(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: avg(heat) > 5")
+		r.heat("1", plus(t0, 5), plus(t0, 25))
+		r.write(plus(t0, 5), 0, "heat", "oven", "2")
+		change := r.startDeleting()
+		until(t0, 301)
+		change(func(ds *catalog.Deletions) {
+			ds.Add(deletionOf(signal.Metrics, `heat{oven="2"}`, math.MinInt64, math.MaxInt64))
+		})
+		r.forget(signal.Metrics)
+		r.heat("1", plus(t0, 5), plus(t0, 25))
+		until(t0, 400)
+		r.giveCause(plus(t0, 51))
+		until(t0, 4500)
+		assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
+		assert.Equal(r.t, []float64{1}, r.values(`count_over_time(ALERTS{pail_late="true"}[2h])`))
+	})
+}

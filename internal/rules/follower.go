@@ -108,6 +108,7 @@ func (c cursors) window(i int, r *Rule, last, due, most int64) (w window, ripe b
 type report struct {
 	cursors  map[string]cursors
 	findings map[string][]finding
+	surveys  map[string]survey
 	missed   int64     // evaluations that could not be gone over
 	looked   []episode // the ends that were waiting for those looks
 }
@@ -149,7 +150,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
 	f.deletions, f.records, f.others = &r.deletions, r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
-		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}}
+		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}, surveys: map[string]survey{}}
 		r.lookAtAll(ctx, f, rules, t)
 		if r.hasLostRows(g, f.state) { // they may have taken deleted rows for absent
 			t = new(report)
@@ -176,6 +177,11 @@ func (r *runner) lookAtAll(ctx context.Context, f follower, rules []*Rule, t *re
 			for _, rule := range rules {
 				moved = r.lookIfDue(ctx, f, rule, i, t) || moved
 			}
+		}
+	}
+	for _, rule := range rules {
+		if !t.hasNews() && time.Since(began) < f.group.Interval/2 {
+			r.surveyOn(ctx, f, rule, t)
 		}
 	}
 }
@@ -254,6 +260,7 @@ func (p *pass) takeReport(t *report) {
 		} else {
 			p.crowded = true
 		}
+		result.Survey = cmp.Or(t.surveys[r.key], result.Survey)
 		if atRest {
 			p.rewind(r, result)
 		}

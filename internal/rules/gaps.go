@@ -1,10 +1,6 @@
 package rules
 
-import (
-	"slices"
-
-	"github.com/prometheus/prometheus/model/labels"
-)
+import "slices"
 
 // maxGaps bounds those of one rule in a state. More are taken together.
 const maxGaps = 8
@@ -39,14 +35,24 @@ func with(gaps []gap, g gap) []gap {
 	return append(slices.Clone(gaps[:len(gaps)-1]), both)
 }
 
-// outside returns the parts of some findings that the gap cannot have caused.
-func (g gap) outside(found []finding, bears func(labels.Labels, int64) bearing) (parts []finding) {
-	for _, f := range found {
-		if f.to <= g.From || f.from > g.To || bears(f.alert.Labels, max(f.from, g.From)) == unrelated {
-			parts = append(parts, f)
+// outside returns the parts of some findings that a gap alone cannot have caused.
+func (f follower) outside(g gap, p *plan, found []finding) (parts []finding) {
+	bears := f.deletions.bearingOf(g, p)
+	for _, e := range found {
+		how := bears(e.alert.Labels, max(e.from, g.From))
+		if e.to <= g.From || e.from > g.To || how == unrelated {
+			parts = append(parts, e)
 			continue
 		}
-		before, after := f, f
+		if how == mayBeDue && f.survey.clears(g, e) {
+			e.alert.Doubt = doubtDeleted
+			parts = append(parts, e)
+			continue
+		}
+		if f.suspectUntil != nil {
+			*f.suspectUntil = max(*f.suspectUntil, e.to)
+		}
+		before, after := e, e
 		before.to, after.from = g.From, g.To+1
 		parts = append(parts, before, after)
 	}

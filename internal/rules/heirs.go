@@ -39,20 +39,26 @@ func linkMoves(groups []*Group) (bridges []*Group) {
 			delete(to.group.newcomers, to.rule.key)
 		}
 	}
+	pairs = append(pairs, findRenamed(groups, pairs)...)
+	slices.SortStableFunc(pairs, func(a, b [2]placement) int { return cmp.Compare(b[0].text.until, a[0].text.until) })
 	pairs, bridges = bridged(pairs)
+	isRenamed := func(pair [2]placement) bool { return pair[0].rule.identity() != pair[1].rule.identity() }
 	for _, pair := range pairs {
 		if pair[0].arrived <= pair[0].text.until {
 			pair[0].addSeamFor(pair[1])
 		}
-		if pair[0].handsOver() {
+		if isRenamed(pair) {
+			noteRenamed(pair[0], pair[1])
+		} else if pair[0].handsOver() {
 			noteMove(pair[0], pair[1])
 		}
 	}
+	pairs = slices.DeleteFunc(pairs, isRenamed)
+	noteCopies(groups)
 	for _, pair := range slices.Backward(pairs) {
 		notePrecedent(pair[0], pair[1])
 	}
 	linkNamesakes(groups, pairs)
-	linkRenamed(groups)
 	addSeamsForReplacements(groups)
 	return bridges
 }
@@ -82,11 +88,43 @@ func notePrecedent(from, to placement) {
 		from.group.successors = append(from.group.successors, to)
 		to.group.predecessors = append(to.group.predecessors, from)
 	}
-	if to.group.precedents == nil {
-		to.group.precedents = map[string][]precedent{}
-	}
-	to.group.precedents[to.rule.key] = append(to.group.precedents[to.rule.key], precedent{from.arrived, row})
+	to.beginAfter(precedent{from.arrived, row})
 }
+
+func (w placement) beginAfter(before precedent) {
+	if w.group.precedents == nil {
+		w.group.precedents = map[string][]precedent{}
+	}
+	w.group.precedents[w.rule.key] = append(w.group.precedents[w.rule.key], before)
+}
+
+// noteCopies has the copy of an alerting rule, which is the first step of a move, page for no rows that the original has passed.
+func noteCopies(groups []*Group) {
+	alike := map[likeness][]placement{}
+	for _, g := range groups {
+		for _, text := range g.textsSince(0) {
+			for _, r := range text.Rules {
+				if like := (likeness{identity: r.key, expr: r.Expr}); r.Alerting && len(alike[like]) < maxHeirs {
+					alike[like] = append(alike[like], placement{group: g, text: text, rule: r})
+				}
+			}
+		}
+	}
+	for _, all := range alike {
+		for _, to := range all {
+			loaded, resumes := to.beginning(to.text.began())
+			for _, from := range all {
+				if from.group != to.group && from.text.began() < loaded && from.follows(loaded) &&
+					loaded == to.text.began() && to.isNew() && from.group.dueBy(loaded) > resumes {
+					to.beginAfter(precedent{loaded, from.group.dueBy(loaded)})
+				}
+			}
+		}
+	}
+}
+
+// isNew reports whether the rule is known to have come with its text.
+func (w placement) isNew() bool { return w.text != w.group.oldest() || w.text.edited == 0 }
 
 // writtenElsewhere returns the row time up to which other groups had written a rule's series when some text began, or 0.
 // This one writes nothing of them up to then, so that a series' time only moves forward, wherever its rule goes.

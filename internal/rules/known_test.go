@@ -2,14 +2,18 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/lab/known"
 )
 
@@ -57,24 +61,6 @@ func TestBugALateRowFiresARuleWhoseSourceHasALongerOffset(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := loadFile(r, ruleFile(groupWith("g", 10, 30, "{record: a, expr: heat}"), groupWith("h", 10, 0, "{alert: Hot, expr: a > 5}")))
 		r.start()
-		until(t0, 400)
-		r.giveCause(plus(t0, 51))
-		until(t0, 1500)
-		assert.Equal(r.t, 1, episodesIn(r.take()))
-	})
-}
-
-// The cause lasts for less than the rule's for on either side of the move.
-func TestBugALateCauseThatSpansAMoveFires(t *testing.T) {
-	if known.Bug(t, "RUL-9") {
-		return
-	}
-	const rule = "{alert: Hot, for: 2m, expr: heat > 5}"
-	withRig(t, func(r *rig) {
-		t0 := loadFile(r, ruleFile(groupWith("g", 10, 0, rule)))
-		r.start()
-		until(t0, 141)
-		r.edit(ruleFile(groupWith("h", 10, 0, rule)))
 		until(t0, 400)
 		r.giveCause(plus(t0, 51))
 		until(t0, 1500)
@@ -172,64 +158,130 @@ func TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL(t *testing.T) {
 	})
 }
 
-func TestBugManyValuesSilenceNoOtherAlert(t *testing.T) {
-	if known.Bug(t, "RUL-8") {
+// The quick sender's samples have been stored since 195 s, and have served the rule's for.
+func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
+	if known.Bug(t, "rules-5") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Denied, expr: 'sum by (user) (count_over_time({service_name="shop"} | logfmt [1m]))'`)
-		for i := range 10_000 {
-			r.log(plus(t0, 1), fmt.Sprintf("user=%0250d", i))
-		}
-		r.log(plus(t0, 1), "user=root")
-		r.start()
-		until(t0, 16)
-		assert.True(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Labels.Get("user") == "root" }))
+		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, for: 20s, expr: heat > 5"), isOfQuick))
 	})
 }
 
-func TestBugARelabelledMoveToAShorterOffsetSkipsNoRows(t *testing.T) {
-	if known.Bug(t, "again-7") {
+// Oven 2 had kept the mean down.
+func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
+	if known.Bug(t, "alerts-1") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, withOffset(60, "{"+hot+"}"))
-		r.heat("1", plus(t0, 55), plus(t0, 85))
-		r.start()
-		until(t0, 101)
-		r.edit(ruleFile(groupWith("h", 10, 0, "{"+hot+", labels: {a: b}}")))
-		until(t0, 1500)
+		t0 := loadFile(r, withOffset(200, "{alert: Hot, expr: avg(heat) > 5}"))
+		r.write(plus(t0, 5), 0, "heat", "oven", "2")
+		playDeletedOven(r, t0, 101)
+		assert.Empty(r.t, r.story())
+	})
+}
+
+func TestBugALateRowJustBeforeADeletionFiresAnAggregate(t *testing.T) {
+	if known.Bug(t, "rules-9") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		playDeletedOven(r, r.load("alert: Hot, expr: avg(heat) > 5"), 301)
 		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }
 
-func TestBugALabelWithAHigherOffsetLeavesNoHole(t *testing.T) {
-	if known.Bug(t, "again-2") {
+// playDeletedOven deletes oven 2 at some second, and leaves a short cause of oven 1.
+func playDeletedOven(r *rig, t0 time.Time, second int) {
+	change := r.startDeleting()
+	until(t0, second)
+	r.forget(signal.Metrics)
+	r.heat("1", plus(t0, 5), plus(t0, 25))
+	change(func(ds *catalog.Deletions) {
+		ds.Add(deletionOf(signal.Metrics, `heat{oven="2"}`, math.MinInt64, math.MaxInt64))
+	})
+	until(t0, 1500)
+}
+
+func TestBugALateRowCorrectsARecordedSeries(t *testing.T) {
+	if known.Bug(t, "W60") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, withOffset(0, "{record: a, expr: vector(1)}"))
+		t0 := r.load("record: coolest, expr: min(heat)")
+		r.write(t0, 9, "heat", "oven", "1")
 		r.start()
-		until(t0, 31)
-		r.edit(withOffset(60, "{record: a, expr: vector(1), labels: {team: bakery}}"))
-		until(t0, 60)
-		assert.Len(r.t, r.values("a"), 1)
+		until(t0, 100)
+		r.write(t0, 1, "heat", "oven", "2")
+		until(t0, 1500)
+		assert.Equal(r.t, []float64{1}, r.values("max_over_time(coolest[1h])"))
 	})
 }
 
-func TestBugNamesakesThatAreEditedAndSwappedKeepTheirTimers(t *testing.T) {
-	if known.Bug(t, "again-6") {
+// No node runs from before the deletion until after an edit, a day later.
+func TestBugAGroupThatWasDeletedADayAgoResolvesItsAlert(t *testing.T) {
+	if known.Bug(t, "W62") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := r.load("alert: A, for: 1h, expr: heat > 50", "alert: A, for: 1m, expr: heat > 90")
-		for second, heat := range map[int]float64{0: 70, 105: 95, 145: 70} {
-			r.write(plus(t0, second), heat, "heat")
-		}
+		t0 := r.load("alert: Hot, expr: vector(1)")
+		kill := r.start()
+		until(t0, 15)
+		kill()
+		require.NoError(r.t, change(r, r.library, "f", ""))
+		time.Sleep(keepDeletedFor + time.Hour)
+		loadFile(r, ruleFile(groupWith("h", 10, 0, bystander)))
 		r.start()
-		until(t0, 111)
-		r.load("alert: A, for: 1m, expr: heat > 91", "alert: A, for: 1h, expr: heat > 51")
-		until(t0, 300)
+		time.Sleep(10 * time.Minute)
+		assert.Contains(r.t, r.story(), "Hot false")
+	})
+}
+
+func TestBugAGroupWithAnotherTenantsIDReadsNoStateOfTheFirstVersion(t *testing.T) {
+	if known.Bug(t, "SEC-17") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		twin := namedGroup("evil", "f", twinName)
+		twin.Interval, twin.created = time.Minute, time.Now().UnixMilli()
+		r.storeAsFirstVersion("acme", "alerts.yaml", "groups: [{name: api, interval: 10s, rules: [{alert: Down, expr: vector(1)}]}]")
+		r.reveal()
+		found, err := store{r}.latest(r.t.Context(), twin, new(state))
+		require.NoError(r.t, err)
+		assert.Empty(r.t, found.firing())
+	})
+}
+
+// The file is loaded 30 s after the cause has ended, by a clock that is 50 s behind.
+func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
+	if known.Bug(t, "keeper-4") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		r.heat("1", plus(time.Now(), -45), plus(time.Now(), -30))
+		f, err := parseFile(tenant, "f", []byte(withOffset(0, "{"+hot+"}")))
+		require.NoError(r.t, err)
+		shelf, _ := new(Shelf).with([]File{f}, plus(time.Now(), -50))
+		_, won, err := r.library.replace(r.t.Context(), index{}, tenant, shelf)
+		require.True(r.t, won, err)
+		r.start()
+		time.Sleep(time.Minute)
 		assert.Empty(r.t, r.story())
+	})
+}
+
+func TestBugManyShortValuesSilenceNoOtherAlert(t *testing.T) {
+	if known.Bug(t, "RUL-8") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: heat > 5, annotations: {says: " + strings.Repeat("x", 10_000) + "}")
+		for oven := range 500 {
+			r.write(t0, 9, "heat", "oven", fmt.Sprint(oven))
+		}
+		r.write(t0, 9, "heat", "by", "quick", "oven", "main")
+		r.start()
+		until(t0, 5)
+		assert.True(r.t, slices.ContainsFunc(r.take(), isOfQuick))
 	})
 }

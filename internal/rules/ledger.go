@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"pail/internal/base/wire"
+	"pail/internal/metrics/query"
 )
 
 const (
@@ -124,11 +125,18 @@ type finding struct {
 	// inherited says that it is of an ancestor, and seen is what the ledgers that the follower read had of it.
 	inherited bool
 	seen      span
+	// results are those of the sources that it was found with, until its look is over.
+	results *query.Overlay
 	// longestHold is how long an alert must fire for every route to have looked at it.
 	longestHold time.Duration
+	interval    int64 // of the group that its rule was in
 }
 
 func (f finding) length() int64 { return f.to - f.from }
+
+func (f finding) isPartOf(o finding) bool {
+	return o.from <= f.from && f.from < o.to && labels.Equal(f.alert.Labels, o.alert.Labels)
+}
 
 // lengthUpTo returns its length, given that the rule has fired up to some row time. The rule may have gone on since the follower looked.
 func (f finding) lengthUpTo(to int64) int64 {
@@ -263,7 +271,7 @@ func (c claim) settle() verdict {
 		return stillPending
 	case c.active == nil && c.ongoing && seesItSoon:
 		return stillPending
-	case c.inAlerts, isKnown && !goesOn && (outlasted || c.length() <= c.known.shown+interval):
+	case c.inAlerts, isKnown && !goesOn && (outlasted || c.length() <= c.known.shown+c.interval):
 		return heardOf
 	case fires:
 		c.keepFor(c.active)
@@ -301,7 +309,7 @@ func (c claim) doubt() string {
 	case c.from <= c.pass.state.RepairedAt:
 		return doubtRepaired
 	}
-	return ""
+	return c.alert.Doubt
 }
 
 // owe adds a late episode to those that Alertmanager is owed. It starts now, and is held for as long as it would have fired.

@@ -212,6 +212,9 @@ type follower struct {
 	deletions     *deletionLog
 	records       records
 	others        map[*Group]contents // the records that it has read
+	survey        survey              // of the rule that it is looking at
+	// suspectUntil, unless it is nil, gets the end of the last finding that a gap has cut.
+	suspectUntil *int64
 }
 
 // stint is the row times for which a rule was evaluated in one group, after floor and up to last, and what is known of them.
@@ -231,6 +234,7 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	if obstacle != "" {
 		return nil, 0, nil
 	}
+	f.survey = result.Survey
 	floor := f.due - horizon.Milliseconds()
 	own := stint{
 		placement: placement{group: g, text: g, rule: r}, floor: max(floor, result.Followers.Floor), last: result.Last,
@@ -240,7 +244,18 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 		return nil, failed, err
 	}
 	earlier, missed, err := f.lookAtAncestors(ctx, r, w, floor, recent)
-	return append(found, earlier...), failed + missed, err
+	earlier = slices.DeleteFunc(earlier, func(e finding) bool { return slices.ContainsFunc(found, e.isPartOf) })
+	line := append([]placement{own.placement}, g.ancestors(r.key)...)
+	found = slices.DeleteFunc(append(found, earlier...), func(e finding) (gone bool) {
+		if err == nil {
+			gone, err = f.hasGoneElsewhere(ctx, line, e)
+		}
+		return gone
+	})
+	for i := range found {
+		found[i].results = nil
+	}
+	return found, failed + missed, err
 }
 
 // lookAt is look for one stint.
@@ -270,9 +285,9 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 		if s.text != g { // it has left, and the next time of its group is none of its own
 			e.to = min(e.to, s.last+1)
 		}
-		return e.to <= max(w.from, e.from) || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], s.text.Interval.Milliseconds())
+		return e.to <= e.from || e.to <= w.from && !e.inherited || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], s.text.Interval.Milliseconds())
 	}
-	if len(slices.DeleteFunc(run.episodes, isOld)) == 0 {
+	if len(slices.DeleteFunc(run.episodes, isOld))+len(g.forerunners(r.key, w.from)) == 0 {
 		return nil, run.failed, nil
 	}
 	hold := defaultHold
@@ -281,17 +296,29 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	}
 	margin := min(hold, maxMargin)
 	wide := window{from: max(w.from-(margin+r.remembers()).Milliseconds(), s.floor), to: min(w.to+margin.Milliseconds(), s.last)}
-	whole, err := f.run(ctx, s.planFrom(wide.from, recent), wide, false)
+	plan := s.planFrom(wide.from, recent)
+	if err := f.addForerunners(ctx, plan, &s, wide, margin); err != nil {
+		return nil, 0, err
+	}
+	index = s.ledger.byLabels(s.active)
+	whole, err := f.run(ctx, plan, wide, false)
 	if found = slices.DeleteFunc(whole.episodes, isOld); err != nil || len(found) == 0 {
 		return nil, run.failed, err
 	}
 	all := len(found)
+	for i, e := range found { // a gap, or the stint's end, may cut it off from what is known of it
+		if s.text != g && e.to > s.last {
+			e.to += s.text.Interval.Milliseconds()
+		}
+		found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
+	}
 	if found, err = f.dueToLateRows(ctx, s, whole, found); err != nil {
 		return nil, 0, err
 	}
 	found = slices.DeleteFunc(found, isOld)
 	for i, e := range found {
 		found[i].ongoing, found[i].recent, found[i].longestHold = e.to > s.last, recent, hold
+		found[i].interval = s.text.Interval.Milliseconds()
 		if s.text != g {
 			found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
 		}
@@ -344,7 +371,7 @@ func (f follower) dueToLateRows(ctx context.Context, s stint, run *rerun, found 
 		return nil, err
 	}
 	for _, g := range slices.Concat(s.gaps, plan.gaps, upgrade) {
-		found = g.outside(found, f.deletions.bearingOf(g, plan))
+		found = f.outside(g, plan, found)
 	}
 	if err := f.findInAlerts(ctx, s, found, since); err != nil {
 		return nil, err
@@ -367,7 +394,8 @@ func (f follower) followBack(ctx context.Context, s stint, found []finding, sinc
 		}
 		for i, e := range found {
 			if k, there := run.open[e.alert.Labels.Hash()]; there && run.episodes[k].from < e.from && run.episodes[k].to > e.from {
-				found[i].from, found[i].alert = run.episodes[k].from, run.episodes[k].alert
+				found[i] = run.episodes[k]
+				found[i].to = e.to
 			}
 		}
 		since = w.from

@@ -44,10 +44,16 @@ func (p *pass) keepEstate(e estate) {
 }
 
 // handOver leaves a rule's series to its heir, if it has moved away since it gave them. Another may have its key by now.
-func (p *pass) handOver(key string, result *Result) {
+func (p *pass) handOver(ctx context.Context, key string, result *Result, at int64) error {
 	for _, text := range p.latest.past[:p.place()] {
 		r := text.rule(key)
-		if p.latest.movedOut[r] && r != p.group.rule(key) && result.Text != 0 && result.Text <= text.began() {
+		if !p.latest.movedOut[r] || r == p.group.rule(key) {
+			continue
+		}
+		if err := p.divide(ctx, key, result, at, text.until); err != nil {
+			return err
+		}
+		if result.Text != 0 && result.Text <= text.began() {
 			left := result.estate(placement{group: p.latest, text: text, rule: r}.move())
 			left.final = true
 			left.alerts = append(left.alerts, p.state.giveUpEnds(r)...)
@@ -57,6 +63,7 @@ func (p *pass) handOver(key string, result *Result) {
 			result.Followers.raiseFloor(result.Last) // its heir's ledger gets the episodes under way
 		}
 	}
+	return nil
 }
 
 // openMoves returns from where a rule has come to the group by some time, unless it has
@@ -132,7 +139,9 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 		if old := theirs.state.Rules[from.rule.key]; !handedOver && old.Text <= from.text.began() {
 			left = old.estate(from.move())
 		}
-		if r.removed && !handedOver && slices.ContainsFunc(theirs.state.Resolved, from.rule.owesEnd) { // it will not ask again
+		owesEnds := r.removed && slices.ContainsFunc(theirs.state.Resolved, from.rule.owesEnd) // it will not ask again
+		undivided := p.rerun == nil && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
+		if !handedOver && (owesEnds || undivided) {
 			return sourceIn(from.group, from.text, from.rule, 0).errWaiting()
 		}
 		for _, e := range theirs.estates {
@@ -255,12 +264,14 @@ func (p *pass) settleIn(ctx context.Context, r *Rule, result *Result, at int64) 
 			return err
 		}
 	}
-	p.handOver(key, result)
+	if err := p.handOver(ctx, key, result, at); err != nil {
+		return err
+	}
 	result.Text = p.group.began()
 	if err := p.inherit(ctx, r, result, at); err != nil {
 		return err
 	}
-	return p.divide(ctx, r, result, at)
+	return p.divide(ctx, key, result, at, p.evaluatedAt(at))
 }
 
 // mayInherit reports whether an edit may have left a rule the alerts of another.
@@ -275,7 +286,7 @@ func (r *runner) inheritsEarly(g *Group) bool {
 
 // inheritEarly takes over alerts between two evaluations, since nobody else repeats them. It reports whether it has all that will come.
 func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
-	g, at := p.latest, max(p.state.At, p.until)+1
+	g, at := p.latest, max(p.state.At, p.latest.dueBy(p.dueBy+p.latest.delay().Milliseconds()))+1
 	p.useText(g)
 	complete = true
 	for _, r := range g.Rules {

@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,9 +25,14 @@ type division struct {
 type cession struct {
 	placement
 	keeper placement
+	// reached is the row time up to which it had been evaluated, in any group.
+	reached int64
 }
 
 func (w placement) id() trackID { return trackID{w.group.key, w.rule.key} }
+
+// address is what the alerts that are ceded to a rule have in place of its key.
+func (id trackID) address() string { return fmt.Sprintf("%x/%s", id.group, id.rule) }
 
 // follows reports whether the rule's text was in force just after some time.
 func (w placement) follows(edit int64) bool {
@@ -41,9 +48,9 @@ func cessions(groups []*Group, moves [][2]placement) (all []cession) {
 		}
 	}
 	for _, from := range changes(groups, func(r, next *Rule) bool { return next == nil || next.Expr != r.Expr }) {
-		c := cession{from, from}
+		c := cession{placement: from, keeper: from}
 		for to, moved := heirs[from.move()]; moved; to, moved = heirs[move{to.group.key, to.rule.key, from.text.until}] {
-			c = cession{c.keeper, to}
+			c = cession{placement: c.keeper, keeper: to}
 		}
 		all = append(all, c)
 	}
@@ -86,7 +93,8 @@ func (d *division) link(namesakes []placement) {
 			parts[w.id()] = w
 		}
 	}
-	for _, c := range d.earlier {
+	for i, c := range d.earlier {
+		d.earlier[i].reached = c.lastRowAnywhere()
 		parts[c.keeper.id()] = c.keeper
 	}
 	if len(parts) == 1 {
@@ -100,23 +108,85 @@ func (d *division) link(namesakes []placement) {
 	}
 }
 
-// divide plays a rule's part in the divisions before some row time, unless it has done so or has long gone on.
+// lastRowAnywhere is given the divisions before its own.
+func (c cession) lastRowAnywhere() int64 {
+	last := max(c.lastRow(), c.group.writtenElsewhere(c.rule.key, c.text))
+	for _, d := range c.group.divisions[c.rule.key] {
+		if self := d.find(c.id()); self.rule != nil && len(d.formerTexts(self)) == 0 { // it began as a part of others
+			for _, earlier := range d.earlier {
+				last = max(last, earlier.reached)
+			}
+		}
+	}
+	return last
+}
+
+// isStale reports whether a rule has long gone on since the division, by some row time.
+func (d *division) isStale(g *Group, key string, at int64) bool {
+	return g.nextOf(key, g.dueBy(d.edit)+lookback.Milliseconds()) < at
+}
+
+// share returns the name under which a rule leaves what it lets go of. As a taken estate, that says that it has done so.
+func (d *division) share(id trackID) move { return move{id.group, id.rule, d.edit} }
+
+// divide plays a rule's part in the divisions before some time, at a row time, unless it has done so or has long gone on.
 // One whose namesakes keep failing goes on with what it has.
-func (p *pass) divide(ctx context.Context, r *Rule, result *Result, at int64) error {
+func (p *pass) divide(ctx context.Context, key string, result *Result, at, before int64) error {
 	g := p.latest
-	for _, d := range g.divisions[r.key] {
-		wentOn := g.nextOf(r.key, g.dueBy(d.edit)+lookback.Milliseconds()) < at
-		if d.edit <= result.Divided || d.edit >= p.evaluatedAt(at) || wentOn {
+	for _, d := range g.divisions[key] {
+		if d.edit <= result.Divided || d.edit >= before || d.isStale(g, key, at) {
 			continue
 		}
-		s := share{pass: p, division: d, id: trackID{g.key, r.key}, result: result, answers: map[answerOf]map[uint64]bool{}}
-		if err := s.settle(ctx, at); err != nil && (p.rerun != nil || p.paces[r.key].failingFor() <= lookback) {
+		s := share{pass: p, division: d, id: trackID{g.key, key}, result: result, answers: map[answerOf]map[uint64]bool{}}
+		if err := s.settle(ctx, at); err != nil && !p.hasWaitedEnough(key) {
 			return err
 		}
 		result.Divided = d.edit
+		result.Text = cmp.Or(result.Text, d.edit)
+		if len(result.Alerts) > 0 { // for an heir of its own
+			result.Last = cmp.Or(result.Last, p.takenUntil(key), g.dueBy(d.edit))
+		}
 		p.changed = true
 	}
 	return nil
+}
+
+func (p *pass) hasWaitedEnough(key string) bool {
+	return p.rerun == nil && p.paces[key].failingFor() > lookback
+}
+
+// admitLeavers enters the rules that have left the group before their part in a division. They play it as they end.
+func (p *pass) admitLeavers() {
+	for _, key := range p.leavers(p.latest) {
+		p.state.Rules[key] = Result{}
+		p.changed = true
+	}
+}
+
+func (c *contents) leavers(g *Group) (keys []string) {
+	next := g.next(c.state.At)
+	for key, divisions := range g.divisions {
+		id := trackID{g.key, key}
+		_, entered := c.state.Rules[key]
+		isOpen := func(d *division) bool {
+			_, played := c.estateOf(d.share(id), true)
+			return !played && d.edit <= g.textAt(next).began() && !d.isStale(g, key, next)
+		}
+		if !entered && g.textAt(next).rule(key) == nil && slices.ContainsFunc(divisions, isOpen) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// lastDivision returns the edit of the division that a rule may not have played yet when it left, or 0.
+func (w placement) lastDivision() (edit int64) {
+	for _, d := range w.group.divisions[w.rule.key] {
+		if d.edit < w.text.until && !d.isStale(w.group, w.rule.key, w.lastRow()) {
+			edit = d.edit
+		}
+	}
+	return edit
 }
 
 // share is one rule's part in a division.
@@ -133,21 +203,31 @@ type answerOf struct {
 	row  int64
 }
 
+// settle lets go before it takes, since namesakes may wait for each other to do that.
 func (s share) settle(ctx context.Context, at int64) error {
-	self := s.find(s.id)
 	for _, c := range s.earlier {
-		own, err := s.gives(ctx, self.rule, c.lastRow())
-		if err != nil {
+		if c.keeper.id() != s.id {
+			continue
+		}
+		if err := s.letGo(ctx, c, at); err != nil {
 			return err
 		}
-		if c.keeper.id() == s.id {
-			err = s.letGo(ctx, c, own, at)
-		} else {
-			err = s.take(ctx, c, self, own)
+	}
+	if _, played := s.estateOf(s.share(s.id), true); !played && s.rerun == nil {
+		s.keepEstate(estate{move: s.share(s.id), taken: true})
+	}
+	var portions []portion
+	for _, c := range s.earlier {
+		if self := s.find(s.id); c.keeper.id() != s.id && self.rule != nil {
+			due, err := s.portionOf(ctx, c, self, at)
+			if err != nil {
+				return err
+			}
+			portions = append(portions, due)
 		}
-		if err != nil {
-			return err
-		}
+	}
+	for _, due := range portions {
+		s.take(due, at)
 	}
 	return nil
 }
@@ -160,21 +240,27 @@ func (d *division) find(id trackID) (w placement) {
 	return w
 }
 
-// dueTo returns what a namesake gets of an earlier rule's estate, given what it and the keeper give.
-// For an alert that it gave before the edit too, it has a timer of its own. It only keeps that firing if it has served its for.
-func (s share) dueTo(ctx context.Context, w placement, c cession, e estate, own, kept map[uint64]bool) (estate, error) {
-	e = e.only(func(set labels.Labels) bool { return own[set.Hash()] && !kept[set.Hash()] })
+// formerTexts returns the earlier rules that a present one goes on from.
+func (d *division) formerTexts(w placement) []*Rule {
 	var before []*Rule
-	for _, earlier := range s.earlier {
+	for _, earlier := range d.earlier {
 		if earlier.keeper.id() == w.id() {
 			before = append(before, earlier.rule)
 		}
 	}
-	if loaded, _ := w.beginning(s.edit); len(before) == 0 && loaded != s.edit {
+	if loaded, _ := w.beginning(d.edit); len(before) == 0 && loaded != d.edit {
 		before = append(before, w.rule)
 	}
+	return before
+}
+
+// dueTo returns what a namesake gets of an earlier rule's estate, given what it and the keeper give.
+// For an alert that it gave before the edit too, it has a timer of its own. It only keeps that firing if it has served its for.
+func (s share) dueTo(ctx context.Context, w placement, c cession, e estate, own, kept map[uint64]bool) (estate, error) {
+	e = e.only(func(set labels.Labels) bool { return own[set.Hash()] && !kept[set.Hash()] })
+	before := s.formerTexts(w)
 	for i := 0; i < len(before) && len(e.alerts) > 0; i++ {
-		gave, err := s.gives(ctx, before[i], c.lastRow())
+		gave, err := s.gives(ctx, before[i], c.reached)
 		if err != nil {
 			return e, err
 		}
@@ -211,47 +297,28 @@ func (s share) gives(ctx context.Context, r *Rule, row int64) (map[uint64]bool, 
 	return hashes, nil
 }
 
-// take gives the rule what an earlier one had of its own.
-func (s share) take(ctx context.Context, c cession, self placement, own map[uint64]bool) error {
-	has := s.result.estate(move{}).among(own)
-	if len(has.series)+len(has.alerts) == len(own) && !slices.ContainsFunc(has.alerts, func(a Alert) bool { return a.FiredAt == 0 }) {
-		return nil
-	}
-	theirs, err := s.contentsAfter(ctx, c.placement)
-	if err != nil {
-		return err
-	}
-	kept, err := s.gives(ctx, s.find(c.keeper.id()).rule, c.lastRow())
-	if err != nil {
-		return err
-	}
-	for _, e := range append(slices.Clip(theirs.estates), theirs.state.Rules[c.rule.key].estate(c.move())) {
-		if e.move != c.move() || e.taken {
-			continue
-		}
-		if e, err = s.dueTo(ctx, self, c, e, own, kept); err != nil {
-			return err
-		}
-		s.takeEstate(s.id.rule, s.result, e)
-	}
-	return nil
-}
-
 // letGo takes from a keeper what only its namesakes give, and leaves that in the record.
 // They may yet give any of the rest, so no end of that is repeated.
-func (s share) letGo(ctx context.Context, c cession, own map[uint64]bool, at int64) error {
+func (s share) letGo(ctx context.Context, c cession, at int64) error {
+	own, err := s.gives(ctx, s.find(s.id).rule, c.reached)
+	if err != nil {
+		return err
+	}
 	result := s.result
 	for _, w := range s.present {
 		if kept := result.estate(move{}).among(own); len(kept.series)+len(kept.alerts) == len(result.series)+len(result.Alerts) {
 			break
 		}
-		theirs, err := s.gives(ctx, w.rule, c.lastRow())
+		theirs, err := s.gives(ctx, w.rule, c.reached)
 		if err != nil {
 			return err
 		}
 		left, err := s.dueTo(ctx, w, c, result.estate(move{s.id.group, s.id.rule, s.edit}), theirs, own)
 		if err != nil {
 			return err
+		}
+		for i := range left.alerts {
+			left.alerts[i].Rule = w.id().address()
 		}
 		s.cede(left, at)
 	}

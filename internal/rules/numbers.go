@@ -52,19 +52,42 @@ func (g *Group) storedNumbers() []int64 {
 }
 
 // likenesses say what a rule has in common with the one that it replaces, the most telling first.
-var likenesses = []func(*Rule) string{
-	func(r *Rule) string {
-		return fmt.Sprintf("%s%q%d %d%q", r.identity(), r.Expr, r.For, r.KeepFiringFor, r.Annotations)
-	},
-	func(r *Rule) string { return r.identity() + r.Expr },
-	(*Rule).identity,
+// Its timing says nothing if a namesake has a new one, since all may have been raised.
+func likenesses(retimed map[string]bool) []func(*Rule) string {
+	return []func(*Rule) string{
+		func(r *Rule) string { return fmt.Sprintf("%s%q%q", r.timing(), r.Expr, r.Annotations) },
+		func(r *Rule) string { return r.identity() + r.Expr },
+		func(r *Rule) string {
+			if retimed[r.identity()] {
+				return r.identity()
+			}
+			return r.timing()
+		},
+		(*Rule).identity,
+	}
+}
+
+func (r *Rule) timing() string { return fmt.Sprint(r.identity(), r.For, r.KeepFiringFor) }
+
+// retimed returns the identities of the rules whose timing no namesake had in an earlier text.
+func (g *Group) retimed(old *Group) map[string]bool {
+	counts, identities := map[string]int{}, map[string]bool{}
+	for _, r := range old.Rules {
+		counts[r.timing()]++
+	}
+	for _, r := range g.Rules {
+		if counts[r.timing()]--; counts[r.timing()] < 0 {
+			identities[r.identity()] = true
+		}
+	}
+	return identities
 }
 
 // numbersAfter returns the numbers with which a group's rules go on from those of its text before.
 func (g *Group) numbersAfter(old *Group) []int64 {
 	numbers := make([]int64, len(g.Rules))
 	replaced := map[*Rule]bool{}
-	for _, likeness := range likenesses {
+	for _, likeness := range likenesses(g.retimed(old)) {
 		free := map[xxh3.Uint128][]*Rule{}
 		for _, r := range old.Rules {
 			if !replaced[r] {

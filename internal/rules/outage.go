@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -123,7 +124,7 @@ func (p *pass) isUnsure(at int64) bool {
 
 // advanceUnsure is advance while an outage may be holding rows up. It returns errOutage if the rule must wait for them.
 // An alert that stored rows prove does not wait. Those that are no longer found then stay as they are until the next evaluation.
-func (p *pass) advanceUnsure(r *Rule, result *Result, found []Alert, at int64) ([]Alert, error) {
+func (p *pass) advanceUnsure(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) ([]Alert, error) {
 	var missing []Alert
 	for _, a := range result.Alerts {
 		if !hasAlert(found, a) {
@@ -134,10 +135,21 @@ func (p *pass) advanceUnsure(r *Rule, result *Result, found []Alert, at int64) (
 	active = slices.DeleteFunc(active, func(a Alert) bool { return !hasAlert(found, a) })
 	fires := slices.ContainsFunc(active, func(a Alert) bool { return a.Row == at })
 	pends := slices.ContainsFunc(active, func(a Alert) bool { return a.FiredAt == 0 })
-	if len(missing) > 0 && !fires || (fires || pends) && !p.latest.isProvedByRows(r) {
+	if (len(missing) > 0 || fires || pends) && !p.latest.isProvedByRows(r) || len(missing) > 0 && !fires && !p.wouldFire(ctx, r, active, missing) {
 		return nil, errOutage
 	}
 	return slices.SortedFunc(slices.Values(append(active, missing...)), byLabels), nil
+}
+
+// wouldFire reports whether a rule's latest evaluation that is due gives a new alert, besides those whose rows are missing.
+func (p *pass) wouldFire(ctx context.Context, r *Rule, active, missing []Alert) bool {
+	if slices.ContainsFunc(missing, func(a Alert) bool { return a.FiredAt == 0 }) { // only its rows can tell whether its timer runs on
+		return false
+	}
+	found, _ := p.findAlerts(ctx, r, p.group.tickBy(p.lastTime(r))) // it waits in any case
+	delete(p.ahead, r.key)
+	known := labelsOf(slices.Concat(missing, slices.DeleteFunc(slices.Clone(active), func(a Alert) bool { return a.FiredAt == 0 })))
+	return slices.ContainsFunc(found, func(a Alert) bool { return !known[a.Labels.Hash()] })
 }
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.

@@ -102,3 +102,32 @@ func TestTheWaitForSendersOutlastsARestartAndKeepsTheirTimers(t *testing.T) {
 		assert.Equal(r.t, []float64{float64(t0.Unix()), float64(t0.Unix())}, r.values("ALERTS_FOR_STATE"))
 	})
 }
+
+// playQuickSender has the store down from 101 s to 191 s. Only one sender has retried by 215 s.
+func playQuickSender(r *rig, rule string) []sent {
+	t0 := r.load(rule)
+	for s := -30; s < 101; s += 5 {
+		r.write(plus(t0, s), 9, "heat", "by", "slow")
+	}
+	kill := r.startWaitingForSenders(faulty{})
+	until(t0, 101)
+	kill()
+	until(t0, 191)
+	r.startWaitingForSenders(faulty{})
+	for s := 175; s < 215; s += 5 {
+		until(t0, max(s, 195))
+		r.write(plus(t0, s), 9, "heat", "by", "quick")
+	}
+	until(t0, 215)
+	return r.take()
+}
+
+func isOfQuick(s sent) bool { return s.Labels.Get("by") == "quick" }
+
+func TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule(t *testing.T) {
+	withRig(t, func(r *rig) {
+		got := playQuickSender(r, "alert: Hot, expr: 'max_over_time(heat[20s]) > 5'")
+		assert.True(r.t, slices.ContainsFunc(got, isOfQuick))
+		assert.Empty(r.t, slices.DeleteFunc(got, sent.firing))
+	})
+}

@@ -29,8 +29,8 @@ const (
 	// Ends that every Alertmanager has are kept for that only while they are few.
 	repeatEndsFor  = 5 * time.Minute
 	repeatEndBytes = 256 << 10
-	// An end is given up this long after it was due, if some Alertmanager has it, or if none has.
-	// One whose alert none has ever had is not given up.
+	// An end is given up this long after it was due, if some Alertmanager has it. One that none has is not given up,
+	// unless no node has had an Alertmanager for giveUpOnAll.
 	giveUpOnSome   = 15 * time.Minute
 	giveUpOnAll    = 24 * time.Hour
 	alertsAtOnce   = 256
@@ -178,7 +178,7 @@ func (o *outbox) note(s *state, now time.Time, room bool) {
 			return !repeated || age > repeatEndsFor || kept > repeatEndBytes
 		}
 		age = min(age, now.Sub(time.UnixMilli(a.ToldAt))-min(a.hold(), maxHold))
-		return a.ToldAt != 0 && (know > 0 && age > giveUpOnSome || age > giveUpOnAll)
+		return a.ToldAt != 0 && know > 0 && age > giveUpOnSome
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 const (
 	// maxAlertBytes bounds the labels and annotations of a group's alerts, which are in every state.
 	maxAlertBytes = 4 << 20
+	// fewAlertBytes is what a rule may still have whose alerts pass that.
+	fewAlertBytes = maxAlertBytes / 64
 	// maxEndBytes bounds those of the resolved alerts that wait for an Alertmanager.
 	maxEndBytes    = 16 << 20
 	alertOverhead  = 200
@@ -127,6 +129,7 @@ func (p *pass) goOn(ctx context.Context, first int64) error {
 // evaluate takes the group to its next time. A rule that owes earlier evaluations owes this one too.
 func (p *pass) evaluate(ctx context.Context, at int64) error {
 	p.admitNewcomers()
+	p.admitLeavers()
 	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool {
 		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at)
 	})

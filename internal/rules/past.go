@@ -338,6 +338,9 @@ func (p *pass) endRow(key string, result *Result, at int64) int64 {
 			at = min(at, begins-1)
 		}
 	}
+	for _, a := range result.Alerts {
+		at = max(at, a.Reached+1)
+	}
 	return max(at, result.Last+1, p.writtenElsewhere(key)+1)
 }
 
@@ -363,17 +366,25 @@ func (g *Group) pausedEnd(key string, at int64) (reached, removed int64) {
 // pausedEndBy is pausedEnd for the text in some place.
 func (g *Group) pausedEndBy(key string, place int) (reached, removed int64) {
 	var furthest, offset int64 // the longest since it was removed
-	for _, text := range g.past[:place] {
+	texts, last := g.textsSince(0), 0
+	for i, text := range g.past[:place] {
 		furthest = max(furthest, text.lastRow())
 		offset = max(offset, text.offset())
 		if text.rule(key) != nil {
 			reached, removed, offset = furthest, text.until, 0
+			last = i
 		}
 	}
-	if reached <= removed-max(offset, g.textsSince(0)[place].offset()) {
+	if reached <= removed-max(offset, texts[place].offset()) || removed != 0 && texts[place].relabels(texts[last], key) && texts[last+1].relabels(texts[last], key) {
 		return 0, 0
 	}
 	return reached, removed
+}
+
+// relabels reports whether a text has a new recording rule for the metric of an earlier text's. The old series must last until that begins.
+func (g *Group) relabels(earlier *Group, key string) bool {
+	old := earlier.rule(key)
+	return !old.Alerting && slices.ContainsFunc(g.Rules, func(r *Rule) bool { return r.Name == old.Name && earlier.rule(r.key) == nil })
 }
 
 func (p *pass) pausedEnd(key string, at int64) (reached, removed int64) {

@@ -312,7 +312,7 @@ func (t *track) evaluate(ctx context.Context, r *Rule, at int64) error {
 	if mayQuery(r.Labels) {
 		p.templates.repeats = func(text string) bool { return t.group.isRepeatableIn(r, text) }
 	}
-	found, err := p.findAlerts(ctx, r, at)
+	found, err := p.findOwnAlerts(ctx, r, at)
 	active := result.Alerts
 	if err == nil {
 		active, _ = p.advance(r, result, found, at)
@@ -369,13 +369,20 @@ func (run *rerun) observe(t *track, at int64) error {
 			continue
 		}
 		run.open[a.Labels.Hash()] = len(run.episodes)
-		run.episodes = append(run.episodes, finding{alert: a, from: at, to: t.next})
+		run.episodes = append(run.episodes, finding{alert: a, from: cmp.Or(a.Row, at), to: t.next, results: t.pass.results})
 		run.bytes += alertBytes([]Alert{a})
 	}
 	if run.bytes > maxEndBytes {
 		return errLookTooLarge
 	}
 	return nil
+}
+
+// observeEnded adds the episodes that have ended before the judged rule's own evaluations.
+func (run *rerun) observeEnded(resolved []Alert, at int64) {
+	for _, a := range resolved {
+		run.episodes = append(run.episodes, finding{alert: a, from: a.Row, to: at, inherited: true})
+	}
 }
 
 // sift leaves out what the plan's rules have stored of a series since their tracks began. Samples at other times are a client's.

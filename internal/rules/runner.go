@@ -226,7 +226,7 @@ func (r *runner) owes(g *Group) bool {
 			return true
 		}
 	}
-	if len(g.newcomers) > 0 && r.state.Text < g.began() {
+	if len(g.newcomers) > 0 && r.state.Text < g.began() || len(r.leavers(g)) > 0 {
 		return true
 	}
 	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || r.inheritsEarly(g) || len(g.endedInPause(r.state, r.due(g))) > 0
@@ -383,7 +383,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 }
 
 func (r *runner) keepPacesFor(g *Group, rules []*Rule) {
-	keys := slices.Concat(slices.Collect(maps.Keys(r.state.Rules)), slices.Collect(maps.Keys(g.movedIn)))
+	keys := slices.Concat(slices.Collect(maps.Keys(r.state.Rules)), slices.Collect(maps.Keys(g.movedIn)), slices.Collect(maps.Keys(g.divisions)))
 	for _, rule := range rules {
 		keys = append(keys, rule.key)
 	}
@@ -418,6 +418,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 		r.refusedSince = time.Now()
 	}
 	p.admitNewcomers()
+	p.admitLeavers()
 	if err := p.endWhilePaused(ctx); err != nil {
 		return err
 	}

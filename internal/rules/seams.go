@@ -52,7 +52,7 @@ func (g *Group) addOwnSeams() {
 		next := texts[i+1]
 		reached = max(reached, text.lastRow())
 		if last := g.textAt(reached); !last.deleted && !next.deleted && next.tickBy(reached) > last.tickBy(reached) {
-			g.addSeam(reached, last.Rules...)
+			g.addSeam(reached, slices.DeleteFunc(slices.Clone(last.Rules), func(r *Rule) bool { return text.rule(r.key) == nil })...)
 		}
 		removed := slices.DeleteFunc(slices.Clone(text.Rules), func(r *Rule) bool { return next.rule(r.key) != nil })
 		if row := reached + endWithin.Milliseconds(); g.textAt(row).Interval > endWithin && len(removed) > 0 {

@@ -76,6 +76,7 @@ type Result struct {
 	// Followers is how far an alerting rule has been followed for late rows. Unfollowed says why it is not.
 	Followers  cursors `json:"followers,omitzero"`
 	Unfollowed string  `json:"unfollowed,omitempty"`
+	Survey     survey  `json:"survey,omitzero"`
 	// Rejection is Alertmanager's last complaint about the rule's alerts.
 	Rejection rejection `json:"rejection,omitzero"`
 

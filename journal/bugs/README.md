@@ -5,7 +5,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Open
 
-- [again-7](again-7-a-relabelled-move-skips-rows.md): a rule that is relabelled as it moves to a shorter offset skips rows
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
@@ -36,6 +35,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
+- [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
@@ -51,17 +51,17 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
+- [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
 
-- [again-2](again-2-a-moved-and-relabelled-rule.md): a recording rule that got a label as it moved left a hole in its metric
-- [again-6](again-6-two-edited-namesakes.md): two namesakes that were both edited shared a timer
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
+- [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
@@ -94,9 +94,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
+- [reference-2](reference-2-late-rows-across-edits.md): late rows from before an edit were lost, or cut another page
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
+- [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
+- [SEC-17](sec-17-one-tenant-passed-for-another.md): one tenant could see and silence another's alerts
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
@@ -106,6 +110,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
+- [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
@@ -121,9 +126,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Fixed
 
 - [again-1](again-1-deleting-one-operand.md): deleting a metric that a rule also reads lost its true alerts
+- [again-2](again-2-a-moved-and-relabelled-rule.md): a recording rule that got a label as it moved left a hole in its metric
 - [again-3](again-3-a-late-upload-on-an-idle-lane.md): an upload that lands late on an idle lane holds up every wait
 - [again-4](again-4-a-cut-deletion-shows-rows-ahead.md): after a restore, a deleted row that is dated ahead can show again
 - [again-5](again-5-a-repair-deletes-rows-since-a-lift.md): after a backup is copied over the bucket, a lifted deletion takes the rows since the lift
+- [again-6](again-6-two-edited-namesakes.md): two namesakes that were both edited shared a timer
+- [again-7](again-7-a-relabelled-move-skips-rows.md): a rule that is relabelled as it moves to a shorter offset skips rows
 - [ALE-1](ale-1-alertmanager-forgot-an-alert.md): an alert paged nobody if Alertmanager restarted before it had announced it
 - [ALE-10](ale-10-replays-paged-twice.md): an alert paged twice, once by a replay
 - [ALE-11](ale-11-an-edit-before-an-upgrade.md): after an upgrade, a replay asked an edited recording rule of the time before its edit
@@ -180,7 +188,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-7](ale-7-links-between-rules-and-memory.md): the links between rules were in no budget
 - [ALE-8](ale-8-a-deleted-group-and-a-stall.md): a deleted group lost its last alerts to a stall of the store
 - [ALE-9](ale-9-one-alertmanager-dead-and-one-back.md): an alert paged nobody if the only Alertmanager that had it died
-- [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
 - [alerts-2](alerts-2-an-edit-fired-an-untouched-namesake.md): an edit to one rule fired a namesake whose `for` had not run out
 - [alerts-3](alerts-3-a-relabelled-rule-left-a-hole.md): adding a label to a recording rule left a hole in its metric
 - [alerts-4, alerts-5](alerts-4-a-newcomers-rows.md): a rule that came into a paused group had rows twice, or lost them
@@ -277,6 +284,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
+- [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
+- [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
+- [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
+- [keeper-5](keeper-5-a-slow-node-showed-old-alerts.md): a node with a slow clock listed old alerts
 - [keeper-6](keeper-6-swept-commits-count-as-lost.md): after a recent backup is copied over the bucket, repair takes swept commits for lost
 - [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
 - [keeper-9](keeper-9-a-restored-block-rests-for-an-hour.md): a block that is put back holds a deletion up for an hour
@@ -408,6 +419,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [record-5](record-5-a-paused-node-answers-400.md): after a pause, a node answers a valid query with 400
 - [record-6](record-6-sigterm-cuts-the-scans-of-peers.md): SIGTERM cuts the scans that a node runs for its peers
 - [recovery-1](recovery-1-the-window-stays-shut.md): after both owners are lost, an idle node loads a shard one commit at a time
+- [reference-1](reference-1-a-split-lost-alerts.md): splitting or joining rules could skip rows, end an alert or leave it to expire
+- [reference-3](reference-3-smaller-faults-at-edits.md): a moved alert was not repeated, and two false late alerts
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape
@@ -459,11 +472,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-21](rules-21-a-small-ingester-hid-alerts.md): a small ingester listed no alerts while one fired
 - [rules-3](rules-3-a-recorded-pair-counted-thrice.md): a rule counted a recorded series with a replica label three times
 - [rules-4](rules-4-a-second-sender-paged-an-old-alert.md): an ended alert paged again when a second OTLP sender started
-- [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [rules-6, rules-13](rules-6-an-upgrade-paged-for-a-pair.md): the upgrade from b2bf69e paged for a pair's past
 - [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
 - [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
-- [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
 - [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
 - [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first
@@ -480,7 +491,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-12](sec-12-small-otlp-write-ended-a-node.md): an OTLP write of 31 KB ended a node
 - [SEC-13](sec-13-refused-series-lifted-the-rate.md): refused series lifted a tenant's rate limit
 - [SEC-15, RUL-13, RES-5](sec-15-stored-rules-and-memory.md): rules that had been accepted took every query node past its memory
-- [SEC-17](sec-17-one-tenant-passed-for-another.md): one tenant could see and silence another's alerts
 - [SEC-18](sec-18-the-limits-came-to-more-than-the-memory.md): requests within their limits together took a small node past its memory
 - [SEC-19](sec-19-one-tenants-lists-of-alerts.md): one tenant's lists of alerts got another's refused
 - [SEC-2, SEC-16](sec-2-regexp-groups-ended-nodes.md): one regular expression ended every replica, and as a rule each new node

@@ -1,6 +1,6 @@
 # again-2: a recording rule that got a label as it moved left a hole in its metric
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the second fixes to rules.
 
@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** One more evaluation.
 
-**What is left.** If the edit also raises the offset, the old series ends at once and the new one begins after the pause (`TestBugALabelWithAHigherOffsetLeavesNoHole`). That is so at 872a33df too.
+If the edit also raises the offset, the old series now lasts until the new one begins, after the pause (`TestALabelWithAHigherOffsetLeavesNoHole`).

@@ -1,6 +1,6 @@
 # again-6: two namesakes that were both edited shared a timer
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the second fixes to rules.
 
@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** One more query after such an edit.
 
-**What is left.** Namesakes of one group whose expressions all change are paired by their order. If they are swapped too, and both give an alert, each has the other's timer (`TestBugNamesakesThatAreEditedAndSwappedKeepTheirTimers`). That is so at 872a33df too.
+Namesakes whose expressions all change are paired by `for` and `keep_firing_for`, unless those change too, and then by their order (`TestNamesakesThatAreEditedAndSwappedKeepTheirTimers`). Beyond that, a swap is the same text as an edit in place.

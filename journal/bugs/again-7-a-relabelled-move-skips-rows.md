@@ -1,6 +1,6 @@
 # again-7: a rule that is relabelled as it moves to a shorter offset skips rows
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the second fixes to rules.
 
@@ -8,8 +8,8 @@ Status: open
 
 **Cause.** Only a rule that keeps its labels counts as moved, and so gets a bridge for those rows.
 
-**Fix.** None was tried. Make the two changes in separate edits.
+**Fix.** A renamed or relabelled alerting rule gets a bridge too, and ends there.
 
-**Test.** `TestBugARelabelledMoveToAShorterOffsetSkipsNoRows`.
+**Test.** `TestARelabelledMoveToAShorterOffsetSkipsNoRows`.
 
-**Cost.** None.
+**Cost.** Those rows are evaluated at once, with the old text.

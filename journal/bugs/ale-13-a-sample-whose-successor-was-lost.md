@@ -13,7 +13,7 @@ Status: open
 **Why it stays.** The rows are just what they would be had that sample come late, and then the alert must fire. Ending these replays at a repair was tried, and dropped the alerts of late rows (RUL-9).
 A page for a value that really was over the threshold is the lesser harm.
 
-**Why knowing what was lost would not help.** Take two histories. In one the peak is on time, and the lost block has the sample after it. In the other the peak arrives just before the repair, and the lost block has another series of the same times and keys.
+**Why no fix is possible.** Take two histories. In one the peak is on time, and the lost block has the sample after it. In the other the peak arrives just before the repair, and the lost block has another series of the same times and keys.
 No evaluation or replay has seen an alert in either, so the rows, states, `ALERTS` and list of losses are the same. Blocks do not say when a row came, and only the lost block could say what it held.
 The first must not page and the second must (`TestALateSampleThatCameJustBeforeARepairTripsItsAlert`). Every false page of this kind comes from a replay that touches a loss, so ending only those replays
 removes it, but loses the second history's alert as well.

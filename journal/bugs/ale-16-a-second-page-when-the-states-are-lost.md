@@ -4,6 +4,8 @@ Status: partly fixed
 
 **What is left.** If the record and the states are both lost, an alert pages again (`TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain`). Nothing then says whether it was ever sent.
 
+**Why no fix is possible.** In one history the alert paged, and all traces of that were lost. In the other its rows came while no node ran, and the same objects were lost. The buckets are equal, and only the second must page.
+
 **What was done.** The ledger in [the record](../rule-records.md) outlasts `ALERTS` and the state lines (`TestAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain`). If it is lost too, the stated policy is to page with the annotation `pail_doubt` (`TestAnAlertWhoseRecordAndStatesAreLostPagesAgainMarked`). The rest of this page is about the engine of b2bf69e.
 
 **Found by** whom was not recorded.

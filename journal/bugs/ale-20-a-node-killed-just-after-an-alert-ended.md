@@ -4,6 +4,8 @@ Status: partly fixed
 
 **What is left.** If Alertmanager restarts between two requests, and its status is hidden or does not show that, a short alert pages nobody (`TestBugAnUnseenRestartSwallowsNoAlert`). To hold every end twice was rejected, and to read its list of alerts was not tried.
 
+**Why no fix is possible.** Behind a proxy that passes only posts, every reply is the same with and without the restart. One history needs the alert again, and in the other that is a second page.
+
 **What was done.** A receipt now goes into [the record](../rule-records.md) at once. If Alertmanager hides its status, a successor announces again, with `pail_doubt`, each end that lacks one (`TestASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen`). The rest of this page is about the engine of b2bf69e.
 
 **Found by** whom was not recorded.

@@ -4,6 +4,8 @@ Status: partly fixed
 
 **What is left.** A short alert whose last rows come late still pages twice (`TestBugAShortAlertWhoseEndCameLatePagesOnce`). Alertmanager does not say whether it has paged, so to drop the second page would bring back the lost one of ALE-26.
 
+**Why no fix is possible.** When the alert ends, the rows are the same whether more will come or not, so the end must be sent. When they have come, Pail has had the same replies whether a route paged for the short alert or passed over it. Only the second needs another page.
+
 **What was done.** It is a stated policy: the second page has the annotation `pail_doubt`. Test: `TestAShortAlertWhoseEndCameLatePagesAgainMarked`. The rest of this page is about the engine of b2bf69e.
 
 **Found by** a tester of the fixes, on real processes.

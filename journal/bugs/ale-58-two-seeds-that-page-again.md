@@ -21,6 +21,8 @@ In seed 10000038 a node went on holding an alert whose end its rival had sent. I
 
 **What is left.** The waits are bounded, or a node that cannot put would send nothing. A later sweep of seeds 0 to 1,499 had 16 failures, and most had no failing put. At 872a33df, 13 of those fail in each of 20 runs, and the marked test plays five of them. Alertmanager fences no sender, so no wait closes this altogether.
 
+**Why no fix is possible.** A node's read of the record may be overtaken before its request arrives, and Alertmanager takes no condition. The node sees the same whether a rival has sent since or is dead. In the second case it must send.
+
 **Three sieges** announced an alert again minutes after Alertmanager had restarted.
 
 - In 7000037 new nodes could make no strong read for 200 s, and sent only alerts that still fired. They now also send the ends that the record owes.

@@ -1,6 +1,6 @@
 # alerts-1: deleting other series lost the true alerts of a group that was behind
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that tested the fixes to rules.
 
@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind`.
 
-**Cost.** A group that is behind can page, marked, for an aggregate that a deletion has changed.
+**Cost.** A group that is behind can page, marked, for an aggregate that a deletion has changed (`TestBugADeletionPagesNoGroupThatIsBehind`).
+
+**Why no fix is possible.** Take `avg(heat) > 5`, a series at 9, and a deleted one that was at 0 or at 9. If the deletion comes before the evaluation, the rows that may be read are the same, and only the second must page.

@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** The past is given up so that the present does not wait without end.
 
-**Fix.** None was tried. A group that needs more time than passes must either leave evaluations out or fall behind for good.
+**Attempt.** With nothing left out, the marked test passed. But the group of `TestAGroupThatIsSlowerThanItsIntervalStaysNearThePresent` was then 90 minutes behind, as all its pages would be.
+
+**Why no fix is possible.** A group that needs more time than passes must either leave evaluations out or fall behind without bound, until their rows have expired.
 
 **Test.** `TestBugAGroupThatIsSlowerThanItsIntervalLosesNoAlert`.
 

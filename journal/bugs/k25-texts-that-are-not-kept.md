@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A shelf keeps 32 earlier texts of a group, in 8 MiB.
 
-**Fix.** None was tried. A higher bound only moves the case. To refuse edits while a group is behind would also refuse the edit that mends it.
+**Why no fix is possible.** Edits need no running node, so any number may come before the next evaluation, and each node holds a tenant's texts in bounded memory. Past any bound, either a text is dropped or the edit is refused. To refuse it breaks the promise that a change is followed, also for the edit that would mend the group.
 
 **Test.** `TestBugManyEditsDuringAnOutageLoseNoAlert`.
 

@@ -12,6 +12,8 @@ Status: partly fixed
 
 **What is left.** An annotation can still read a gap, since no page should wait for its text. A tenant with over 200,000 pairs of reader and source has the rest unlinked.
 
+**Attempt.** With the words of annotations as sources, the marked test passed. But while the source's logs could not be read, a plain threshold on metrics paged nobody in the test's 30 minutes.
+
 **Test.** `TestALabelWaitsForTheGroupThatItQueries`, and `TestBugAnAnnotationWaitsForTheGroupThatItQueries` for the rest.
 
 **Cost.** Such a rule waits when its source does.

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Alertmanager believes the last request, and fences no sender.
 
-**Fix.** None is possible in Pail alone: whatever a node checks last, it can be paused between that and its request. [Sending alerts](../sending-alerts.md) has what narrows it.
+**Why no fix is possible.** Whatever a node checks last, it can be paused between that and its request. [Sending alerts](../sending-alerts.md) has what narrows it.
 
 **Test.** `TestBugAPausedNodeRevivesNoAlert`.
 

@@ -12,6 +12,8 @@ Status: partly fixed
 
 **What is left.** An episode that has waited a minute is still joined with the one before. Without that bound, a flapping alert's present state would wait behind all of its past.
 
+**Attempt.** Without the bound, the marked test passed. But after an hour without Alertmanager, an alert that had flapped 30 times fired for 30 minutes with no cause, against 6 now.
+
 **Test.** `TestASlowOrPausedGroupRepeatsAnAlertThatMovesIntoIt`, and `TestBugEpisodesThatWaitedForAlertmanagerAreSentApart` for the rest.
 
 **Cost.** None.

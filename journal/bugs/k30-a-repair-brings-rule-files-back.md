@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Only the index says which shelf is in force.
 
-**Fix.** None was tried. Nothing that is left tells that shelf from the true one, and to drop it would lose all of a tenant's rules.
+**Why no fix is possible.** In one history a file is loaded, and the index is lost. In the other the file is then deleted, the bucket fails to delete its shelf, and the index and the new shelf are lost. If no node ran meanwhile, the buckets are equal. The first must get the file back, and the second must not.
 
 **Test.** `TestBugARepairBringsNoDeletedFileBack`.
 

@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** It is valid in both languages, and `service_name` chooses LogQL.
 
-**Fix.** None was tried. To refuse it would refuse the usual alert on a silent service's logs. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
+**Why no fix is possible.** Two users load this text, for a service that has samples and no logs. One means its silent logs and must be paged, and the other must not. To refuse the text would refuse the first, who follows the manual. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
 
 **Test.** `TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL`.
 

@@ -2,7 +2,9 @@
 
 Status: partly fixed
 
-**What is left.** About 10,000 distinct values still fail the rule, and so silence its other alerts (`TestBugManyValuesSilenceNoOtherAlert`). A group's alerts must be bounded, and nothing tells which of them matter.
+**What is left.** A rule that gives too many alerts still fails, but no longer in silence. It goes on with those that it has, and sends the shortest of the others, up to 64 KiB (`TestManyValuesSilenceNoOtherAlert`). That costs it a second query. The rest are not sent (`TestBugManyShortValuesSilenceNoOtherAlert`).
+
+**Why no fix is possible.** A group's alerts must be bounded, since they are in every record. Of 30,000 users with one line each, nothing tells which is the real one.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -12,7 +14,6 @@ Status: partly fixed
 
 **Fix.** `storable` cuts the longest values of such a series, drops labels if it must, and adds `pail_cut` with a hash of the
 whole. It does so for recording rules too. If a rule's alerts pass 4 MiB, all long values are cut.
-Whoever can write about 10,000 distinct values can still make the rule fail, which shows.
 
 **Tests.** `TestOneSeriesThatCannotBeStoredSilencesNoOtherAlert`, `TestManyLongValuesSilenceNoOtherAlert`,
 `TestAnyLabelsCanBeMadeStorable`.

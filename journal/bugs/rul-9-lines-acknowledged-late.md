@@ -4,7 +4,9 @@ Status: partly fixed
 
 **What is left.** A late row fires nothing in [the cases that the manual lists](../../docs/rules.md#late-rows), nor for most rules after a repair. `TestBugALateRowFiresARuleWhoseSourceHasALongerOffset` shows one.
 The silent case is narrowed: followers now go over what a rule was in its earlier groups, or under earlier labels or names, against the ledgers of all those groups (`ancestors.go`, `TestALateRowFiresTheAlertThatItsRuleWasThen`). That costs a read of those records for each such look.
-Each of those stints starts its timers anew, so a cause whose `for` needs both sides of the edit is still lost in silence (`TestBugALateCauseThatSpansAMoveFires`). So is a late row of a rule that was deleted.
+A late cause also keeps its timer across a move (`TestALateCauseThatSpansAMoveFires`). A late row of a rule that was deleted is still lost in silence.
+
+**Attempt.** Replaying a rule whose source has a longer offset passed the marked test. But with every row on time, one cause then paged twice: the replay sees it at its own time, and the evaluation had seen it an offset later.
 
 **What was done.** [Followers](../rule-records.md) have replaced the rechecks, replays and audits, and also serve rules that read their own results (`TestALateSampleTripsAnAlertThatReadsItself`). The rest of this page is about the engine of b2bf69e.
 

@@ -1,6 +1,6 @@
 # rules-5: after an outage, rules paged and resolved for the rows that it had held up
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that tested rules and alerts.
 
@@ -14,4 +14,8 @@ Lateness alone was rejected as the sign, since a slow group is always late. A se
 
 **Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
 
-**Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off. An alert that ends just as stored rows start another of its rule lasts one evaluation longer.
+**Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off. An alert whose rows are missing holds up no other of its rule that stored rows prove, unless it is pending (`TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule`). It is then kept, so it can last longer by the outage and the wait.
+
+**What is left.** A gauge with `for`, a ratio or a reader of recorded series waits even if its own sender has retried (`TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome`). A node that starts beside another, and has no group that was due meanwhile, does not wait (`TestBugNodesThatStartTogetherWaitForSenders`).
+
+**Why no fix is possible.** This holds for rules that join or aggregate series. The stored rows are the same whether a sender has died or is about to retry, and only one of those should page. For a gauge with `for`, and for the node that does not wait, no fix was tried.

@@ -1,6 +1,6 @@
 # SEC-17: one tenant could see and silence another's alerts
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -17,3 +17,5 @@ that was loaded before the upgrade can read the last shared state.
 cmd/pail.
 
 **Cost.** Format: the lines of state have a new label.
+
+**What is left.** Such a twin still reads that state today (`TestBugAGroupWithAnotherTenantsIDReadsNoStateOfTheFirstVersion`). The line does not say whose it is. To ignore it would lose the true owner's alerts and timers at the upgrade. No fix was tried.

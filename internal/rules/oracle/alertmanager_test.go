@@ -28,6 +28,8 @@ type alert struct {
 	pages []page
 	// latest and expires are the times of the last notification that said it was firing.
 	latest, expires time.Duration
+	// repeats has when each such notification came.
+	repeats []time.Duration
 }
 
 // page is a time in which Alertmanager had an alert as firing, without a break.
@@ -132,6 +134,7 @@ func (r *run) hear(n notification, from *node) (said string) {
 		a.pages = append(a.pages, page{span: span{now, forever}, startsAt: startsAt, mark: n.Annotations[doubtAnnotation], begunBy: from})
 	}
 	a.expires, a.latest = endsAt, startsAt
+	a.repeats = append(a.repeats, now)
 	return fmt.Sprint(name, " fires ", span{startsAt, forever}, n.Annotations[doubtAnnotation])
 }
 

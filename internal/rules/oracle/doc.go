@@ -5,6 +5,10 @@
 // a test's own clock, once as it is and once calm, with one node, no fault and every row on time. The two must agree in
 // their episodes, pages and samples, and the calm run must agree with a model that shares no code with the engine.
 //
+// An edit can break both runs alike. So other worlds, with namesakes, deletions, pairs and outages, are played once,
+// and their pages are held against the episodes that a plain reference derives from the complete rows (reference_test.go).
+//
+//	go test ./internal/rules/oracle -run Reference -seeds 2000
 //	go test ./internal/rules/oracle -run Seeds -seeds 5000
 //	go test ./internal/rules/oracle -run Seeds -from 17 -seeds 1 -shrink -steps
 package oracle

@@ -66,9 +66,13 @@ func (r *run) start(slot int) *node {
 func (n *node) newRuler(ctx context.Context, client *bucket.Client) *rules.Ruler {
 	m, err := rules.NewAlertmanager("http://alertmanager")
 	n.must(err)
+	var wait time.Duration
+	if n.world.ingesting {
+		wait = rules.SendersRetry
+	}
 	return rules.NewRuler(rules.Config{
 		Node: n.id, Members: n, Library: rules.NewLibrary(ctx, client, n.unique), Backend: n, Memory: 1 << 30,
-		Alertmanagers: []*rules.Alertmanager{m.Through(n)}, Log: slog.New(slog.DiscardHandler),
+		Alertmanagers: []*rules.Alertmanager{m.Through(n)}, Log: slog.New(slog.DiscardHandler), RetryWait: wait,
 	})
 }
 
@@ -137,7 +141,7 @@ func (n *node) Roster() *catalog.Roster      { return n.roster.Load() }
 func rosterOf(nodes ...*node) *catalog.Roster {
 	roster := new(catalog.Roster)
 	for _, n := range nodes {
-		roster.Members = append(roster.Members, catalog.Member{Writer: commit.Writer{Node: n.id}, Query: true})
+		roster.Members = append(roster.Members, catalog.Member{Writer: commit.Writer{Node: n.id}, Query: true, Ingest: n.world.ingesting})
 	}
 	return roster
 }
@@ -153,7 +157,7 @@ type replica struct {
 	*run
 	stores   map[signal.Kind]*signaltest.Store
 	applying sync.Mutex
-	applied  int
+	applied  []signal.Ref
 }
 
 func (r *run) newReplica() *replica {
@@ -165,9 +169,10 @@ func (r *run) newReplica() *replica {
 func (c *replica) catchUp(committed []signal.Write) {
 	c.applying.Lock()
 	defer c.applying.Unlock()
-	for ; c.applied < len(committed); c.applied++ {
-		w := committed[c.applied]
-		_, err := c.stores[w.Kind].Commit(w)
+	for len(c.applied) < len(committed) {
+		w := committed[len(c.applied)]
+		ref, err := c.stores[w.Kind].Commit(w)
 		c.must(err)
+		c.applied = append(c.applied, ref)
 	}
 }

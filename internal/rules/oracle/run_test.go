@@ -39,6 +39,7 @@ type run struct {
 	downUntil    []time.Duration
 	edited       time.Duration
 	commits      []signal.Write
+	sent         map[int]row // by the place of their commits
 	effects      []effect
 	steps, puts  int
 	stepsInFault []int
@@ -108,6 +109,9 @@ func play(t *testing.T, w world, scenes ...func(*run)) (r *run) {
 				r.running.Go(func() { r.until(row.at + row.late); r.send(row) })
 			}
 		}
+		for _, d := range w.deletions {
+			r.running.Go(func() { r.until(d.at); r.delete(d) })
+		}
 		r.keepNodes()
 		r.until(w.lasts + 3*second/4)
 		r.readStatus(ctx, client)
@@ -126,7 +130,7 @@ func play(t *testing.T, w world, scenes ...func(*run)) (r *run) {
 
 func newRun(w world) *run {
 	r := &run{
-		world: w, began: time.Now(), bucket: bucket.NewMemory(), samples: map[string][]point{}, alerts: map[string]*alert{},
+		world: w, began: time.Now(), bucket: bucket.NewMemory(), samples: map[string][]point{}, alerts: map[string]*alert{}, sent: map[int]row{},
 		nodes: make([]*node, w.nodes), downUntil: make([]time.Duration, w.nodes), stepsInFault: make([]int, len(w.faults)),
 	}
 	r.checkpoint.Store(new(catalog.Checkpoint))
@@ -188,12 +192,17 @@ func (r *run) send(row row) {
 		w, err = logs.DecodeLokiJSON(source, fmt.Appendf(nil, `{"streams": [{"stream": {"service_name": "shop", "oven": %q}, "values": [["%d", "oops"]]}]}`, row.oven, at.UnixNano()))
 	} else {
 		b := chunk.NewBuilder(source)
-		b.Series(labels.FromStrings("__name__", "heat", "oven", row.oven))
+		b.Series(labels.FromStrings("__name__", "heat", "oven", row.oven, "__replica__", row.replica).WithoutEmpty())
 		b.Float(at.UnixMilli(), row.value())
 		w, err = b.Finish()
 	}
 	r.must(err)
-	r.publish([]signal.Write{w}, nil)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.world.isDeleted(row, r.now()) {
+		r.sent[len(r.commits)] = row
+		r.commits = append(r.commits, w)
+	}
 }
 
 var stale = math.Float64frombits(value.StaleNaN)

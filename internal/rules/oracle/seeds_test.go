@@ -35,9 +35,14 @@ func playSeeds(t *testing.T, draw func(uint64) world, first, count uint64) {
 // demand fails a test if anything is wrong in a world.
 func demand(t *testing.T, w world) *run {
 	t.Helper()
+	return demandOf(t, w, judge, parts)
+}
+
+func demandOf(t *testing.T, w world, judge func(*testing.T, world) *run, parts []part) *run {
+	t.Helper()
 	r := judge(t, w)
 	if len(r.findings) > 0 && *shrinking {
-		r = shrink(t, r)
+		r = shrink(t, r, judge, parts)
 	}
 	report(t, r)
 	return r
@@ -56,7 +61,7 @@ func report(t *testing.T, r *run) {
 }
 
 // shrink returns the run of a smaller world that has the same kind of finding.
-func shrink(t *testing.T, r *run) *run {
+func shrink(t *testing.T, r *run, judge func(*testing.T, world) *run, parts []part) *run {
 	kind := r.findings[0].kind
 	try := func(w world) bool {
 		smaller := judge(t, w)
@@ -82,10 +87,17 @@ func shrink(t *testing.T, r *run) *run {
 	return r
 }
 
-// parts each return a world without its so-manyth part of some kind, and whether it has that many.
-var parts = []func(w world, i int) (world, bool){
+// part returns a world without its so-manyth part of some kind, and whether it has that many.
+type part func(w world, i int) (world, bool)
+
+func withoutEdit(w world, i int) (_ world, there bool) {
+	w.edits, there = without(w.edits, i)
+	return w, there
+}
+
+var parts = []part{
 	func(w world, i int) (_ world, there bool) { w.faults, there = without(w.faults, i); return w, there },
-	func(w world, i int) (_ world, there bool) { w.edits, there = without(w.edits, i); return w, there },
+	withoutEdit,
 	withoutRule,
 	func(w world, i int) (_ world, there bool) {
 		if i >= len(ovens) {

@@ -22,6 +22,9 @@ type world struct {
 	hidden bool
 	// begins is when the first nodes start.
 	begins time.Duration
+	// ingesting has the nodes take writes, so that they wait for senders after an outage.
+	ingesting bool
+	deletions []deletion
 }
 
 func (w world) calm() world {
@@ -57,8 +60,13 @@ func (w world) String() string {
 	for _, e := range w.edits {
 		fmt.Fprintf(&b, "at %v, %s:\n%v", e.at, e.what, e.file)
 	}
-	for _, r := range w.rows {
-		fmt.Fprintf(&b, "at %v, oven %s: %s, %v late\n", r.at, r.oven, r.kind, r.late)
+	for i, r := range w.rows {
+		if before := w.rows[max(i-1, 0)]; i == 0 || r.kind == line || r.oven != before.oven || r.kind != before.kind || (r.late > 0) != (before.late > 0) {
+			fmt.Fprintf(&b, "at %v, oven %s%s: %s, %v late\n", r.at, r.oven, r.replica, r.kind, r.late)
+		}
+	}
+	for _, d := range w.deletions {
+		fmt.Fprintf(&b, "at %v, oven %s: %v is deleted\n", d.at, d.oven, d.span)
 	}
 	for _, f := range w.faults {
 		fmt.Fprintf(&b, "from %v to %v, node %d: %s (step %d)\n", f.from, f.until, f.node, f.kind, f.step)
@@ -86,6 +94,8 @@ type row struct {
 	oven string
 	kind rowKind
 	late time.Duration
+	// replica is its sender, if that is one of a pair.
+	replica string
 }
 
 type file []group
@@ -188,7 +198,7 @@ const (
 
 type input struct {
 	reading reading
-	rule    string
+	rule    string // or, for a reading of some ovens, their letters
 }
 
 func (in input) String() string { return fmt.Sprintf(string(in.reading), in.rule) }
