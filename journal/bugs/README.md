@@ -381,6 +381,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
 - [page-11](page-11-graphs-that-mislead.md): some graphs mislead
 - [page-12](page-12-a-limit-of-zero.md): `pail logs --limit 0` prints 100 lines
+- [page-13](page-13-a-busier-metric-hides-errors.md): a busier metric without a status hides a service's errors
 - [page-2](page-2-wrong-context.md): "Lines around this" shows the wrong lines
 - [page-3](page-3-the-box-misses-ids.md): the box finds nothing where the API finds the id
 - [page-4](page-4-the-form-cannot-compare.md): the form of traces answers "No traces" to a comparison

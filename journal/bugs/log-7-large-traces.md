@@ -41,3 +41,4 @@ Such a reply now ends with a byte that makes it malformed. `TestACutReplyIsMalfo
 For 50 s, two clients read about 100,000 spans of three traces in sections, by search and by ids, while writes, retries, flushes and merges went on. In all 47 answers each write was whole or absent, and none that had been acknowledged before was absent.
 
 **What is left.** A trace that is read in sections is cut off if more spans arrive in one section than its sketch can tell, and one with over a million spans of one start may pass the two minutes of a query. `TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive` in internal/traces shows the first.
+No further fix was tried. It would take holding one snapshot for as long as a client cares to read.

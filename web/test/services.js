@@ -337,3 +337,20 @@ pageTest('a service with a slash in its name is one service', async (page, open)
   await page.locator('.legend').getByRole('link', { name: 'Logs' }).click();
   await texts(page.locator('.entry .text'), ['added']);
 });
+
+pageTest('a busier metric without a status does not hide the errors of another', async (page, open) => {
+  const [headers, params] = of('muted');
+  const resourceMetrics = [
+    counter('till', 'http_request_duration_seconds_count', 12),
+    ...['200', '500'].map((code) => counter('till', 'http_requests_total', 5, { code })),
+  ];
+  await send('/v1/metrics', { resourceMetrics }, { headers });
+  await open('services', params);
+  await list(page)
+    .locator('tbody tr', { hasText: /till.*12.*50%/ })
+    .waitFor();
+  await open('service', { ...params, name: 'till' });
+  await panels(page)
+    .filter({ hasText: /Errors\s*50%/ })
+    .waitFor();
+});

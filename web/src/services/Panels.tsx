@@ -35,8 +35,9 @@ async function requestPanels(service: Service, source: Source, signal: AbortSign
     link: href(source.view, { q }),
     matrix: await queryRange(source.ask, q, range, signal, points),
   });
-  const [traffic, ...latencies] = await Promise.all([
+  const [traffic, outcomes = traffic, ...latencies] = await Promise.all([
     ask(source.traffic([service], seconds)),
+    source.failures && ask(source.failures([service], seconds)),
     ...[0.99, 0.5].flatMap((quantile) => (source.latency ? [ask(source.latency([service], seconds, quantile))] : [])),
   ]);
   const { series } = traffic.matrix;
@@ -44,11 +45,12 @@ async function requestPanels(service: Service, source: Source, signal: AbortSign
   const rates = total(traffic.matrix, series).map((rate, i) =>
     counted && series.every((s) => s.values[i] == null) ? null : rate,
   );
+  const told = outcomes.matrix.series;
   const failures = total(
     traffic.matrix,
-    series.filter((s) => source.failed(s.labels)),
+    told.filter((s) => source.failed(s.labels)),
   );
-  const shares = total(traffic.matrix, judged(source, series)).map((rate, i) => (rate ? failures[i] / rate : null));
+  const shares = total(traffic.matrix, judged(source, told)).map((rate, i) => (rate ? failures[i] / rate : null));
   const lines = source.unit === 'lines';
   const panels: Panel[] = [
     {
@@ -58,9 +60,9 @@ async function requestPanels(service: Service, source: Source, signal: AbortSign
       lines: [{ name: '', color: color(0), values: rates }],
     },
   ];
-  if (series.some((s) => source.failed(s.labels) !== undefined)) {
+  if (told.some((s) => source.failed(s.labels) !== undefined)) {
     const line = { name: '', color: 'var(--level-error)', values: shares };
-    panels.push({ ...traffic, title: lines ? 'Error lines' : 'Errors', format: percent, lines: [line] });
+    panels.push({ ...outcomes, title: lines ? 'Error lines' : 'Errors', format: percent, lines: [line] });
   }
   const quantiles = latencies.flatMap(({ matrix }, i) =>
     matrix.series.map(({ values }) => ({ name: ['p99', 'p50'][i], color: color(i + 1), values })),

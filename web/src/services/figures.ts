@@ -18,8 +18,9 @@ export const secondsOf = (view: Source['view'], crowded: boolean) => (crowded &&
 
 async function fromSource(source: Source, scope: Scope, range: Range, seconds: number, signal: AbortSignal) {
   const ask = (query?: string) => (query ? valuesAt(source.ask, query, range, seconds, signal) : []);
-  const [traffic, latency] = await Promise.all([
+  const [traffic, failures, latency] = await Promise.all([
     ask(source.traffic(scope, seconds)),
+    source.failures && ask(source.failures(scope, seconds)),
     ask(source.latency?.(scope, seconds, 0.99)),
   ]);
   const p99s = new Map(latency.map(({ labels, value }) => [source.serviceOf(labels), value]));
@@ -30,8 +31,9 @@ async function fromSource(source: Source, scope: Scope, range: Range, seconds: n
     figures.rate += value;
     found.set(name, figures);
   }
-  for (const { labels, value } of judged(source, traffic)) {
-    const figures = found.get(source.serviceOf(labels))!;
+  for (const { labels, value } of judged(source, failures ?? traffic)) {
+    const figures = found.get(source.serviceOf(labels));
+    if (!figures) continue;
     figures.judged += value;
     if (source.failed(labels)) figures.errors += value;
   }

@@ -20,6 +20,8 @@ export interface Source {
   has: (service: Service) => boolean;
   /** A query of the rates by service and outcome, each over some seconds. */
   traffic: (scope: Scope, seconds: number) => string;
+  /** Like traffic, for the share that fails. It is absent where traffic tells all that is known of that. */
+  failures?: Source['traffic'];
   /** A query of a quantile by service, in seconds. */
   latency?: (scope: Scope, seconds: number, quantile: number) => string;
   serviceOf: (labels: Labels) => string;
@@ -62,7 +64,11 @@ function serverFailed(labels: Labels): boolean | undefined {
   return http ? /^(5|err|fail)/i.test(http) : labels.error_type ? true : undefined;
 }
 
-const outcomes = [...httpStatuses, ...grpcStatuses, 'error_type'].join(', ');
+const outcomes = [...httpStatuses, ...grpcStatuses, 'error_type'];
+
+/** Those of a query's series that have any of these labels. */
+const withOutcome = (query: string) =>
+  `label_join(${query}, "outcome", "", ${outcomes.map(quote).join(', ')}) unless on (outcome) vector(0)`;
 
 const rate = (metric: string, scope: Scope, seconds: number) => `rate(${metric}{${jobsIn(scope)}}[${seconds}s])`;
 
@@ -74,9 +80,9 @@ const parts = (queries: string[]) =>
 
 /**
  * An instance may count one protocol's requests in several metrics, so at each time only its busiest is taken. Of those
- * that are about as busy, that is the first.
+ * that are about as busy, that is the first. With `told`, only the requests that state their outcome make one busy.
  */
-function protocolTraffic(names: string[], scope: Scope, seconds: number): string {
+function protocolTraffic(names: string[], told: boolean, scope: Scope, seconds: number): string {
   const rates = names.map((name) =>
     // A histogram's bare name is that of a native one.
     conventions.some((c) => c.histogram === name)
@@ -84,9 +90,9 @@ function protocolTraffic(names: string[], scope: Scope, seconds: number): string
       : rate(name, scope, seconds),
   );
   const weighed = parts(rates.map((one, i) => `${one} * ${100 - 2 * i}`));
-  const busiest = `topk by (job, instance) (1, sum by (job, instance, part) (${weighed}))`;
+  const busiest = `topk by (job, instance) (1, sum by (job, instance, part) (${told ? withOutcome(weighed) : weighed}))`;
   const taken = rates.length === 1 ? rates[0] : `(${parts(rates)}) and on (job, instance, part) ${busiest}`;
-  return `sum by (job, ${outcomes}) (${taken})`;
+  return `sum by (job, ${outcomes.join(', ')}) (${taken})`;
 }
 
 function quantileOf(buckets: string, known: string[], scope: Scope, seconds: number, quantile: number): string {
@@ -108,6 +114,10 @@ function metricSource(stored: string[], known: string[]): Source[] {
     .filter((names) => names.length);
   const latency: Source['latency'] = (...args) =>
     `max by (job, service) (${parts(buckets.map((name) => quantileOf(name, known, ...args)))})`;
+  const traffic =
+    (told: boolean): Source['traffic'] =>
+    (...args) =>
+      parts(protocols.map((names) => protocolTraffic(names, told, ...args)));
   if (!counts.length) return [];
   return [
     {
@@ -116,7 +126,8 @@ function metricSource(stored: string[], known: string[]): Source[] {
       unit: 'requests',
       ask: metricSteps,
       has: (service) => service.jobs.length > 0,
-      traffic: (...args) => parts(protocols.map((names) => protocolTraffic(names, ...args))),
+      traffic: traffic(false),
+      failures: protocols.length < counts.length ? traffic(true) : undefined,
       latency: buckets.length ? latency : undefined,
       serviceOf: (labels) => labels.service ?? serviceOfJob(labels.job, known),
       failed: serverFailed,
