@@ -13,14 +13,6 @@ import (
 // Another Pail joins the servers of a pair, and labels OTLP senders only in the windows in which they collide.
 // The import asks for what each has sent, so that the target decides as the source does.
 
-// showing returns matchers that every series passes, and that make Pail show some hidden labels.
-func showing(places ...int) (matchers []*labels.Matcher) {
-	for _, place := range places {
-		matchers = append(matchers, matching(series.HiddenLabels[place], ".*"))
-	}
-	return matchers
-}
-
 // held is a series of a reply that was not streamed.
 type held struct {
 	labels labels.Labels
@@ -48,7 +40,7 @@ func (h held) instance() [2]string {
 
 // eachAsSent is like each, but a colliding sender's series has series.SentLabels besides its hidden ones.
 func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f found) error {
-	matchers = slices.Concat(matchers, showing(series.Replica, series.OperatorReplica))
+	matchers = slices.Concat(matchers, series.Showing(series.Replica, series.OperatorReplica))
 	plain, bySender := heldReply{groups: map[string][]held{}}, heldReply{groups: map[string][]held{}}
 	if err := w.eachEither(ctx, matchers, f, plain.hold); err != nil {
 		return err
@@ -60,7 +52,7 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 		}
 	}
 	if len(collides) > 0 {
-		if err := w.each(ctx, slices.Concat(matchers, showing(series.OTLPPlaces[:]...)), bySender.hold); err != nil {
+		if err := w.each(ctx, slices.Concat(matchers, series.Showing(series.OTLPPlaces[:]...)), bySender.hold); err != nil {
 			return err
 		}
 	}

@@ -20,8 +20,14 @@ import (
 
 // storedSeries is quota.Ledger.Stored. If one listing cannot hold them all, it lists each metric alone, so that a flood hides no other.
 func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) (ids []uint64, err error) {
-	if strings.HasSuffix(tenant, replicasSuffix) {
-		return nil, nil
+	m := query.Match{MinTime: since.UnixMilli(), MaxTime: time.Now().Add(time.Minute).UnixMilli()}
+	identities := chunk.Identities
+	var showing []*labels.Matcher
+	tenant, ofReplicas := strings.CutSuffix(tenant, replicasSuffix)
+	if ofReplicas {
+		identities = func(chunks []signal.Chunk) ([]uint64, error) { return chunk.ReplicaIdentities(chunks, nil) }
+		showing = series.Showing(series.Replica, series.OperatorReplica)
+		m.Selectors = append(m.Selectors, showing)
 	}
 	q := signal.Query{Tenant: tenant, Payer: tenant + "/limits", Kind: signal.Metrics, Keys: keys.All, Consistency: signal.Strong}
 	read := func(run func(context.Context, query.Client) error) error {
@@ -30,11 +36,10 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 		})
 		return err
 	}
-	m := query.Match{MinTime: since.UnixMilli(), MaxTime: time.Now().Add(time.Minute).UnixMilli()}
 	list := func(ctx context.Context, c query.Client) error {
 		sets, err := c.Series(ctx, m)
 		if err == nil {
-			ids, err = n.appendIdentities(ids, tenant, sets)
+			ids, err = n.appendIdentities(ids, tenant, sets, identities)
 		}
 		return err
 	}
@@ -48,14 +53,14 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 		return err
 	})
 	for _, name := range names {
-		m.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}}
+		m.Selectors = [][]*labels.Matcher{append(slices.Clip(showing), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name))}
 		err = cmp.Or(err, read(list))
 	}
 	return ids, err
 }
 
-// appendIdentities appends the chunk.Identities of a write of some series.
-func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Labels) ([]uint64, error) {
+// appendIdentities appends the identities of a write of some series.
+func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Labels, identities func([]signal.Chunk) ([]uint64, error)) ([]uint64, error) {
 	for some := range slices.Chunk(sets, 1000) {
 		b := chunk.NewBuilder(signal.Source{Tenant: tenant, Hasher: n.hasher})
 		for _, set := range some {
@@ -73,7 +78,7 @@ func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Label
 		if err != nil {
 			return ids, err
 		}
-		more, err := chunk.Identities(w.Chunks)
+		more, err := identities(w.Chunks)
 		if err != nil {
 			return ids, err
 		}

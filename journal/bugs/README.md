@@ -290,6 +290,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-5](keeper-5-a-slow-node-showed-old-alerts.md): a node with a slow clock listed old alerts
 - [keeper-6](keeper-6-swept-commits-count-as-lost.md): after a recent backup is copied over the bucket, repair takes swept commits for lost
 - [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
+- [keeper-8](keeper-8-a-new-limit-refuses-established-replicas.md): a new series limit refuses established series that have a replica label
 - [keeper-9](keeper-9-a-restored-block-rests-for-an-hour.md): a block that is put back holds a deletion up for an hour
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster

@@ -30,4 +30,8 @@ Sorting the input and replaying with a query for each evaluation was tried first
 Dealing the sorted values out to the series does not work either, because the engine puts the series in the order of a map once more.
 
 **What is left.** The order of the shards still decides a sum whose terms cancel to 30 digits, and the sign of a `min`, `max` or `quantile` that is zero.
-No fix was built. An exact sum needs a number of any length in each cell of an aggregation. Test: `TestBugASumThatCancelsIsTheSameInAnyShards`.
+An exact sum needs a number of any length in each cell of an aggregation. Test: `TestBugASumThatCancelsIsTheSameInAnyShards`.
+
+**Attempt.** A sum went to the engine, which adds in the order of the labels, whenever what it keeps of the rounding was itself rounded. The marked test passed.
+But some shards then give the exact sum and others the engine's inexact one, and 37 of 100 orders of five such terms still differed.
+An ordinary sum of 100,000 values between 0.001 and 10^9 also went to the engine, which holds all its input. So it was not kept.

@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** PromQL is charged before it runs, as if every series had a sample at every step.
 
-**Fix.** None was tried. Prometheus's engine does not say what it allocates.
+**Attempt.** Each series was charged only for the steps that its one sample reaches, and the query was answered. But Prometheus's engine reserves up to 5,000 points for each series that it makes, however few it fills.
+It allocated 159 MiB, nearly all of it uncharged, so two such queries could end that node. A fix needs a change to the engine. Bare selectors and functions over time share that room, and could be charged less. That was not built.
 
 **Test.** lab/sim: `TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered`.

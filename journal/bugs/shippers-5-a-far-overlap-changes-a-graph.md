@@ -9,4 +9,7 @@ Status: open
 
 **Cause.** A sender that meets another anywhere in a selector's span has its label for the whole span. That parts it from the senders that it only followed.
 
+**Attempt.** Only the points within five minutes of the overlap were labelled. The series then changes its labels in the middle of a process's life.
+A burst of 500 at that seam had an `increase` of 0 in a graph, and the ratio still had a hole. So it was not kept.
+
 **Test.** `TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt`.

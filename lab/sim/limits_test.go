@@ -215,3 +215,18 @@ func TestTheSeriesLimitIsExactThroughACrashSomeSecondsAfterItWasReached(t *testi
 func TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached(t *testing.T) {
 	onStage(t, func(s *stage) { crashAtTheLimit(s, 0, 202) })
 }
+
+func TestANewLimitRefusesNoEstablishedReplica(t *testing.T) {
+	onStage(t, func(s *stage) {
+		replica := func(name string) string {
+			return strings.ReplaceAll(gauges(20, 1), `"attributes":[`, `"attributes":[{"key":"prometheus_replica","value":{"stringValue":"`+name+`"}},`)
+		}
+		h := s.start(both)
+		s.export(h, replica("a"), 0)
+		s.export(h, replica("b"), 0)
+		s.limitSeries(4)
+		s.export(h, replica("a"), 0)
+		s.export(h, replica("b"), 0)
+		s.export(h, replica("c"), 20)
+	})
+}

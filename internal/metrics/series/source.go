@@ -6,6 +6,8 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Source says who sent some points of a series. It is stored as the first pair of the set, under
@@ -49,6 +51,14 @@ func ShownBy(label string) Shown {
 		return 1 << place
 	}
 	return 0
+}
+
+// Showing returns matchers that every series passes, and that make a read show the hidden labels of some places.
+func Showing(places ...int) (matchers []*labels.Matcher) {
+	for _, place := range places {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchRegexp, HiddenLabels[place], ".*"))
+	}
+	return matchers
 }
 
 // ReplicaPlace returns the place of a label that tells the servers of a pair apart, or -1.
