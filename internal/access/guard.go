@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"log/slog"
+	"maps"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -90,9 +91,7 @@ func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Lo
 		return nil, err
 	}
 	v := g.view.Load()
-	if v.Authentication {
-		_ = putMark(ctx, client, v.Version) // in case an earlier build stored the policy, or a command that was killed
-	}
+	_ = putMark(ctx, client, v.Policy) // in case an earlier build stored the policy, or a command that was killed
 	return g, v.refusal
 }
 
@@ -150,11 +149,23 @@ func (g *Guard) read(ctx context.Context) error {
 	case err != nil:
 		return err
 	case old.Authentication && !p.Authentication && p.Version <= old.Version: // a restore may have taken the mark too, without which no other would know
-		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Version))
+		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Policy))
 	case etag == "" || etag != old.etag || old.refusal == errStale:
+		if err := g.keepRevoked(ctx, &p, old.Policy); err != nil {
+			return err
+		}
 		g.adopt(p, etag)
 	}
 	return nil
+}
+
+// keepRevoked holds a newly read policy against the mark and the last one. If a restore has taken the mark back too, it tells the other nodes.
+func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
+	if known := p.revoked.join(last.revoked); !maps.Equal(known, p.revoked) {
+		p.revoked = known
+		_ = putMark(ctx, g.client, last) // this node knows without it
+	}
+	return p.dropRevoked(ctx, g.client)
 }
 
 // confirmOpen holds a policy that asks for no credentials against the mark. One that does may have come and gone since the last read.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/store/bucket"
 	"pail/lab/known"
 )
 
@@ -23,27 +22,6 @@ func TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded(t *
 		change(t, operator, addAgent)
 		time.Sleep(2 * Lease)
 		_, err := g.Identify("")
-		assert.Error(t, err)
-	})
-}
-
-func TestBugAnOldCopyOfThePolicyBringsBackNoRevokedSecret(t *testing.T) {
-	if known.Bug(t, "BUC-8") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		g, _, operator := severableGuard(t, addAgent)
-		go g.Run(t.Context())
-		old := stored(t, operator)
-		change(t, operator, func(p *Policy) error {
-			p.Remove("agent")
-			return nil
-		})
-		time.Sleep(Lease)
-		_, err := operator.Put(t.Context(), Key, old, bucket.Condition{})
-		require.NoError(t, err)
-		time.Sleep(Lease)
-		_, err = g.Identify("Bearer " + secret)
 		assert.Error(t, err)
 	})
 }

@@ -54,6 +54,8 @@ type Policy struct {
 	Salt           []byte            `json:"salt,omitempty"`
 	Credentials    []Credential      `json:"credentials"`
 	Limits         map[string]Limits `json:"limits"`
+
+	revoked revocations
 }
 
 // Credential lets whoever knows a secret act as one tenant, or as any of several.
@@ -63,6 +65,10 @@ type Credential struct {
 	OtherTenants []string `json:"other_tenants,omitempty"`
 	Rights       Rights   `json:"rights"`
 	Hash         []byte   `json:"hash,omitempty"`
+}
+
+func (c Credential) equal(other Credential) bool {
+	return bytes.Equal(c.Hash, other.Hash) && c.Name == other.Name && c.Tenants() == other.Tenants() && c.Rights == other.Rights
 }
 
 // Limits bound one tenant. Zero is no limit.
@@ -107,12 +113,12 @@ func (p *Policy) Add(name, tenants string, rights Rights, secret string) error {
 	added.Hash = sum[:]
 	p.Authentication = true
 	for _, c := range p.Credentials {
-		switch same := bytes.Equal(c.Hash, sum[:]); {
-		case same && c.Name == name && c.Tenants() == added.Tenants() && c.Rights == rights:
+		switch {
+		case c.equal(added):
 			return nil
 		case c.Name == name:
 			return fmt.Errorf("there is a credential called %s already: remove it, or choose another name", name)
-		case same:
+		case bytes.Equal(c.Hash, added.Hash):
 			return fmt.Errorf("the credential %s has that secret already", c.Name)
 		}
 	}
@@ -160,11 +166,12 @@ func (p *Policy) check() (err error) {
 // does not know such a name passes over that list, and would take it for damage in the other.
 type storedPolicy struct {
 	Policy
-	More []Credential `json:"more_credentials,omitempty"`
+	More    []Credential `json:"more_credentials,omitempty"`
+	Revoked revocations  `json:"revoked,omitempty"`
 }
 
 func (p *Policy) encode() []byte {
-	stored := storedPolicy{Policy: *p}
+	stored := storedPolicy{Policy: *p, Revoked: p.revoked}
 	stored.Credentials = []Credential{}
 	for _, c := range p.Credentials {
 		if c.Rights == Admin || Rules.Allow(c.Rights) {
@@ -183,6 +190,7 @@ func decode(object []byte) (p Policy, err error) {
 		var stored storedPolicy
 		err = json.Unmarshal(body, &stored)
 		p = stored.Policy
+		p.revoked = stored.Revoked
 		p.Credentials = append(p.Credentials, stored.More...)
 	}
 	if err == nil {
@@ -232,12 +240,18 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 	if lost && err == nil {
 		err = commit.Damage(Key, errLost)
 	}
+	if err == nil {
+		err = p.dropRevoked(ctx, client)
+	}
 	return p, err
 }
 
 // readForChange returns the policy with its next version. That is past the mark's, also if an older policy was put back.
 func readForChange(ctx context.Context, client *bucket.Client) (p Policy, etag string, err error) {
 	p, etag, _, err = readMarked(ctx, client)
+	if err == nil {
+		err = p.dropRevoked(ctx, client)
+	}
 	if err != nil {
 		return p, "", err
 	}
@@ -258,17 +272,19 @@ func Change(ctx context.Context, client *bucket.Client, change func(*Policy) err
 			p.Salt = make([]byte, saltBytes)
 			_, _ = rand.Read(p.Salt) // it never fails
 		}
+		before := slices.Clone(p.Credentials)
 		if err := errors.Join(change(&p), p.check()); err != nil {
 			return p, err
 		}
+		p.noteRevoked(before)
 		_, err = client.Put(ctx, Key, p.encode(), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
 		if errors.Is(err, bucket.ErrConflict) {
 			continue
 		}
-		if err != nil || !p.Authentication {
+		if err != nil {
 			return p, err
 		}
-		if err := putMark(ctx, client, p.Version); err != nil {
+		if err := putMark(ctx, client, p); err != nil {
 			return p, fmt.Errorf("the change is stored, but not the mark that the store asks for credentials: %w", err)
 		}
 		return p, nil

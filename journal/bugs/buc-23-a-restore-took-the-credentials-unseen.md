@@ -15,3 +15,7 @@ Status: partly fixed
 **Cost.** A bucket that is emptied under such a node stays shut too. Stop the nodes first.
 
 **What is left.** If no node runs meanwhile, nothing remembers, and the store is open on loopback or with `--insecure`. After a whole restore the bucket is exactly that of a store which never had a credential. `TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut` shows it.
+
+**Why no fix is possible.** In one history a store is backed up, its nodes stop, and one starts again. In the other a credential is added, or revoked, after the backup, the nodes stop, the backup is restored, and one starts again.
+The bucket is the only durable state, and has the same bytes in both. The first node must go by the backup's policy, and the second would have to refuse it.
+A third object would only help if that one were left out of the restore.

@@ -19,3 +19,7 @@ A node that can read the bucket goes by that alone, so a leader with an old copy
 **Limit.** A node that reaches neither the bucket nor a leader that has heard of the policy stays open. BUC-9 closed two more cases.
 
 **What is left.** An open node that reaches neither the bucket nor a leader goes on serving strangers after a credential is added. It cannot tell that from an outage in which nothing has changed, and there it must answer `any` reads (P39). `TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded` shows it.
+
+**Why no fix is possible.** A store has one node and no credentials, and from some moment none of the node's requests to the bucket is answered. In one history the bucket is down, and P39 says that a stranger's `any` read is answered.
+In the other only the node's link is cut, and `pail access add` returns elsewhere, so P93 says that the same read is refused. The node sees the same in both.
+The command could wait for the node's word instead. But it cannot tell that node from one that was killed, and would then never return.
