@@ -39,6 +39,7 @@ const (
 	// storeDescriptors is what the stand-in has on a usual machine. A thousand nodes must leave a tenth of them free.
 	storeDescriptors = 20_000
 	visitsAtOnce     = 32
+	crowdZones       = 3
 )
 
 // All nodes are started together, and then meet one fault after another under a light load. Within a minute of
@@ -56,7 +57,7 @@ func TestLongACrowdServesAgainWithinAMinute(t *testing.T) {
 		"outage":  c.takeStoreDown,
 		"silence": func() { c.cutEveryLink(Silent) },
 		"reset":   func() { c.cutEveryLink(Reset) },
-		"third":   c.loseAThird,
+		"third":   func() { c.lose(c.aThird()) },
 	}
 	for name := range strings.SplitSeq(*crowdFaults, ",") {
 		require.Contains(t, faults, name)
@@ -65,7 +66,12 @@ func TestLongACrowdServesAgainWithinAMinute(t *testing.T) {
 	}
 	stopLoad()
 	load.Wait()
+	c.audit()
+}
 
+// audit holds the history against the promises, and against what new nodes find.
+func (c *crowd) audit() {
+	t := c.t
 	c.client.Incident(c.client.AuditAnew(t.Context(), c.cluster))
 	c.client.readLogs(c.cluster.Nodes())
 	history := c.client.History()
@@ -98,7 +104,7 @@ type member struct {
 func startCrowd(t *testing.T, size int) *crowd {
 	pail, lab := launchtest.Binaries(t)
 	cluster, err := launch.Start(t.Context(), launch.Config{
-		Pail: pail, Lab: lab, Zones: 3, Profile: "stalls", Memory: 512 << 20, Logs: *crowdLogs, NodeEnv: []string{"GOMAXPROCS=1"},
+		Pail: pail, Lab: lab, Zones: crowdZones, Profile: "stalls", Memory: 512 << 20, Logs: *crowdLogs, NodeEnv: []string{"GOMAXPROCS=1"},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, cluster.Close()) })
@@ -202,14 +208,17 @@ func (c *crowd) setLinks(members []member, cut Cut) {
 	require.NoError(c.t, setting.Wait())
 }
 
-// loseAThird kills the leader and a third of the nodes, for good. Half of them fall silent, and the others refuse calls.
-func (c *crowd) loseAThird() {
+// aThird returns a third of the nodes, the leader first.
+func (c *crowd) aThird() []member {
 	c.random.Shuffle(len(c.members), func(i, j int) { c.members[i], c.members[j] = c.members[j], c.members[i] })
 	leader := c.leader()
 	c.members[0], c.members[leader] = c.members[leader], c.members[0]
-	lost := c.members[:len(c.members)/3]
-	c.members = c.members[len(lost):]
+	return slices.Clone(c.members[:len(c.members)/3])
+}
 
+// lose kills some nodes. Half of them fall silent, and the others refuse calls.
+func (c *crowd) lose(lost []member) {
+	c.members = slices.DeleteFunc(slices.Clone(c.members), func(m member) bool { return slices.Contains(lost, m) })
 	event := Event{Fault: Kill, Span: Span{Start: c.client.Now()}}
 	c.setLinks(lost[:len(lost)/2], Silent)
 	var killing sync.WaitGroup
