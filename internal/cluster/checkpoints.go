@@ -124,6 +124,9 @@ func (c *Cluster) readCheckpoints(ctx context.Context) {
 		changed := c.Catalog.Changed()
 		signs := c.standing.signs.Next()
 		roster := c.Catalog.Roster()
+		if len(roster.Members) > 1 {
+			c.hadPeers.Store(new(time.Now()))
+		}
 		cp := c.Catalog.Current()
 		newest := c.standing.newest()
 		wanted := newest > max(cp.Generation, sought) && (c.Self.Query || hasMoreShards(roster, cp))

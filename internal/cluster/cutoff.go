@@ -21,7 +21,10 @@ const (
 	reachSample = 8
 )
 
-var errCutOff = refusal.Unavailable.Errorf("this node is cut off from nearly all the others: try another")
+var (
+	errCutOff   = refusal.Unavailable.Errorf("this node is cut off from nearly all the others: try another")
+	errStranded = refusal.Unavailable.Errorf("this node reaches neither the bucket nor another node: try another")
+)
 
 // CutOff returns an error if this node reaches less than one in maxSides of the members, itself included.
 //
@@ -45,6 +48,22 @@ func (c *Cluster) CutOffFromCrew() error {
 		return nil
 	}
 	return err
+}
+
+// Stranded returns an error if this node has nothing to offer a client: it refuses both reads and writes for being cut off,
+// or it reaches neither the bucket nor a peer. A store's only node still answers from its shards, and no other could.
+func (c *Cluster) Stranded() error {
+	if err := c.CutOffFromCrew(); err != nil || !c.lacksBucket() {
+		return err
+	}
+	sample, _ := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
+	reached := func(m catalog.Member) bool { return c.Health.State(m.Node) != health.Dead }
+	hadPeers := c.hadPeers.Load() // a leader that is cut off drops them all
+	onlyNode := hadPeers == nil || time.Since(*hadPeers) > c.Catalog.Unread()
+	if onlyNode && c.Shards != nil || c.hearsLeader() || slices.ContainsFunc(sample, reached) {
+		return nil
+	}
+	return errStranded
 }
 
 // watchReach keeps CutOff true to what the detector knows. That is only of the peers that have

@@ -12,6 +12,9 @@ import (
 // shedAt is the least lateness at which an ingester refuses. Where many share a few cores, some are slow and starved by chance.
 const shedAt = 20 * time.Millisecond
 
+// missedCheckpoints is how many a node must have failed to read before it counts as without the bucket.
+const missedCheckpoints = 5
+
 var errStarved = refusal.Unavailable.Errorf("this node is short of CPU, and others of its zone are not: try another")
 
 // lateness is what the leader compares nodes by. Half a second more for each request to the bucket slows a duty about as much as timers that are 5 ms late.
@@ -22,11 +25,14 @@ func (c *Cluster) lateness() time.Duration {
 	return max(sched.From(c.life).Lateness(), c.Client.Distance()/100)
 }
 
+// lacksBucket reports whether this node has long been unable to read the checkpoint.
+func (c *Cluster) lacksBucket() bool {
+	return c.Catalog.Unread() > c.checkpointGap(c.Catalog.Roster())+missedCheckpoints*compact.CheckpointInterval
+}
+
 // aloneLacksBucket reports whether this node has long been unable to read the checkpoints that another goes on writing.
 func (c *Cluster) aloneLacksBucket() bool {
-	const missed = 5
-	overdue := c.Catalog.Unread() > c.checkpointGap(c.Catalog.Roster())+missed*compact.CheckpointInterval
-	if !overdue || c.standing.newest() < c.Catalog.Current().Generation+missed {
+	if !c.lacksBucket() || c.standing.newest() < c.Catalog.Current().Generation+missedCheckpoints {
 		c.knewBehind.Store(nil)
 		return false
 	}

@@ -165,6 +165,8 @@ func (n *Node) Routes(stopping context.Context, registry *prometheus.Registry) *
 			api.Fail(w, errShuttingDown)
 		} else if !n.Ready() {
 			api.Fail(w, notReady(n.cfg.Watch, "this node is catching up with the bucket"))
+		} else if err := n.Stranded(); err != nil {
+			api.Fail(w, err)
 		} else {
 			_, _ = fmt.Fprintln(w, "ready")
 		}

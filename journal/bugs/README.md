@@ -71,7 +71,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
-- [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
@@ -207,6 +206,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
+- [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
@@ -433,6 +433,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RES-1](res-1-evaluations-lost-to-the-bucket.md): an alert was lost if its query waited 2 minutes for the bucket, or met a block that was later put back
 - [RES-10](res-10-no-room-for-one-alert.md): other tenants left no room for one alert, or held it up
 - [RES-11](res-11-terminal-escapes.md): a rule group's name steered the terminal of whoever ran `pail rules list`
+- [RES-12](res-12-a-stranded-node-said-ready.md): a node that could do nothing said that it was ready
 - [RES-2](res-2-rules-outran-compaction.md): one tenant's recording rules got the other tenants' reads refused
 - [RES-4](res-4-a-large-batch-blocked-all.md): if a proxy refused a large batch of alerts, none was ever sent
 - [RES-6](res-6-a-lowered-rate-was-lifted.md): to lower a tenant's rate lifted it altogether for up to 10 s
