@@ -299,6 +299,11 @@ func TestNegativeDeltasAreNotGivenToAnotherProgramAsACounter(t *testing.T) {
 }
 
 func TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce(t *testing.T) {
+	checkWorkers(t, time.Nanosecond)
+}
+
+// checkWorkers takes what each worker's clock adds to the one before.
+func checkWorkers(t *testing.T, apart time.Duration) {
 	eachHistory(t, func(b *bench, random *rand.Rand) {
 		workers, spread, jitter := 2+random.Int64N(5), anyOf[int64](random, 3, 50, 10*second), anyOf[int64](random, 3, 10, 300)
 		var writes []signal.Write
@@ -308,6 +313,10 @@ func TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce(t *testing.T) {
 				for due := start + 10*second; due <= epoch; due += 10 * second {
 					end := due + random.Int64N(jitter)
 					addSum(metrics, pmetric.AggregationTemporalityDelta, start, end, 1000*(end-start)+worker) // equal ones would be a retry
+					point := metrics.At(metrics.Len() - 1).Sum().DataPoints().At(0)
+					later := pcommon.Timestamp(worker * apart.Nanoseconds())
+					point.SetStartTimestamp(point.StartTimestamp() + later)
+					point.SetTimestamp(point.Timestamp() + later)
 					start = end
 				}
 			}))
@@ -321,4 +330,39 @@ func TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker(t *testing.T) {
+	for _, length := range []int64{minute, 5 * second} {
+		const burst = begin + 5*minute
+		writes := []signal.Write{process{}.deltas(t, burst-length, burst, 1200)}
+		for end := int64(begin); end <= epoch; end += minute {
+			writes = append(writes, process{}.deltas(t, end-minute, end, 6))
+		}
+		b := benchOf(t, writes)
+		require.InDelta(t, 1212, b.value("increase(jobs_total[2m] offset 235s)"), 1, length)
+		require.InDelta(t, 0.1, b.value("irate(jobs_total[5m] offset 239s)"), 1e-9, length)
+	}
+}
+
+func TestASeriesOfTotalsFarAwayChangesNoSubqueryOfDeltas(t *testing.T) {
+	writes := []signal.Write{writeOf(t, tenant, nil, sourceless(long, epoch-60*minute, epoch-50*minute, "old", "yes")...)}
+	for end := int64(begin); end <= epoch; end += minute {
+		writes = append(writes, process{}.deltas(t, end-minute, end, 600))
+	}
+	b := benchOf(t, writes)
+	const text = "rate(sum(jobs_total)[5m:1m])"
+	require.EqualValues(t, 10, b.graph(text, epoch-70*minute, epoch, 70*minute)[epoch])
+	require.Contains(t, fmt.Sprint(b.ask(text, epoch-70*minute, epoch, 70*minute).Warnings), "delta points")
+}
+
+func TestDeltaHistogramsThatDifferOnlyInTheirExtremesBothCount(t *testing.T) {
+	var writes []signal.Write
+	for _, most := range []float64{0.5, 0.9} {
+		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+			addClassic(metrics, pmetric.AggregationTemporalityDelta, []float64{1}, 3, 0)
+			metrics.At(0).Histogram().DataPoints().At(0).SetMax(most)
+		}))
+	}
+	require.EqualValues(t, 6, benchOf(t, writes).value("increase(wait_count[5m])"))
 }

@@ -229,3 +229,10 @@ func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
 	b := benchOf(t, process{"a", "app"}.gauging(t, epoch-60*minute, epoch-20*minute), process{"b", "app"}.gauging(t, epoch-20*minute-second, epoch))
 	b.graph("sum(heat / heat offset 30m)", epoch-30*minute, epoch, minute)
 }
+
+func TestBugWorkersWithWholeMillisecondsEachCountOnce(t *testing.T) {
+	if known.Bug(t, "MET-19") {
+		return
+	}
+	checkWorkers(t, 0)
+}

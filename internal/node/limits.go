@@ -92,11 +92,11 @@ func (n *Node) refusedReplicas(ctx context.Context, req quota.Request, w signal.
 	if len(req.Series) == 0 {
 		return nil, nil
 	}
-	ids, err := chunk.ReplicaIdentities(w.Chunks, refused)
+	ids, runs, err := chunk.ReplicaWholes(w.Chunks, refused)
 	if err != nil || len(ids) == 0 {
 		return nil, err
 	}
 	limit := replicasPerPlace * min(req.MaxSeries, math.MaxInt64/replicasPerPlace)
-	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + replicasSuffix, MaxSeries: limit, Series: ids})
+	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + replicasSuffix, MaxSeries: limit, Series: ids, Runs: runs})
 	return verdict.Refused, err
 }

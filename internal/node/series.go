@@ -25,7 +25,10 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	var showing []*labels.Matcher
 	tenant, ofReplicas := strings.CutSuffix(tenant, replicasSuffix)
 	if ofReplicas {
-		identities = func(chunks []signal.Chunk) ([]uint64, error) { return chunk.ReplicaIdentities(chunks, nil) }
+		identities = func(chunks []signal.Chunk) ([]uint64, error) {
+			ids, _, err := chunk.ReplicaWholes(chunks, nil)
+			return ids, err
+		}
 		showing = series.Showing(series.Replica, series.OperatorReplica)
 		m.Selectors = append(m.Selectors, showing)
 	}

@@ -89,6 +89,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
+- [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
@@ -334,7 +335,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
 - [MET-17](met-17-a-warning-that-depends-on-the-evaluator.md): a subquery's warnings depended on the evaluator
 - [MET-18](met-18-negative-deltas-through-remote-read.md): through remote read, a negative delta looked like a reset
-- [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
 - [MET-20](met-20-lost-exports-end-a-worker.md): a worker whose exports were lost for over five minutes stopped counting at once
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
@@ -512,10 +512,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
 - [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
 - [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty
-- [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
+- [senders-3, series-8](senders-3-delta-histograms-lose-their-equal-parts.md): two different delta histograms of one interval lose the parts in which they agree
 - [senders-6](senders-6-two-rules-of-one-series.md): two rules that recorded one series held up their group
 - [senders-7](senders-7-a-target-with-its-own-timestamps.md): a healthy pair counts a fifth too many samples of a target that sets its own timestamps
 - [senders-9](senders-9-an-import-from-pail-spoils-deltas.md): an import from another Pail stores deltas as plain samples
+- [series-1, series-2](series-1-deltas-of-one-millisecond.md): a second delta in one millisecond was taken for a steady worker
+- [series-3](series-3-a-keeper-that-returns-is-stale.md): a keeper that gets the count back gives the same places again
+- [series-4](series-4-the-replicas-account-splits-a-histogram.md): the limit on replicas stores part of a histogram
+- [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty

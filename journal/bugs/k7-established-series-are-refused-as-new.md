@@ -20,4 +20,4 @@ If they have ended, or were recorded by rules, which take no places, all 1,000 f
 **Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`. internal/access/quota: `TestSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode` and `TestTheLimitIsExactThroughCrashAfterCrash`.
 The rest is `TestBugANewLimitIsNotPassedByAFloodThatComesFirst`.
 
-**Cost.** Under a series limit, a write with a new series takes one more put, which writes at the same time share. It waits 2 s at most, buffered or not.
+**Cost.** Under a series limit, a write with a new series takes one more put, which writes at the same time share. It waits 2 s at most, buffered or not, and twice that if it has replica labels.

@@ -230,3 +230,14 @@ func TestANewLimitRefusesNoEstablishedReplica(t *testing.T) {
 		s.export(h, replica("c"), 20)
 	})
 }
+
+func TestTheLimitOnReplicasDoesNotSplitAHistogram(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		s.limitSeries(4)
+		for i, refused := range []int{0, 0, 0, 0, 0, 3} {
+			replica := fmt.Sprintf(`"attributes":[{"key":"prometheus_replica","value":{"intValue":%d}},`, i+1)
+			s.export(h, strings.NewReplacer(`"attributes":[`, replica, "depth", "wait_bucket", `"n"`, `"le"`).Replace(gauges(3, 1)), refused)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -31,6 +32,7 @@ type account struct {
 
 	syncing        chan struct{} // a lock that is held for a whole sync, and guards the objects
 	all, additions object
+	loads          atomic.Int64 // that have begun
 
 	mu     sync.Mutex
 	active activeSeries
@@ -41,30 +43,31 @@ type account struct {
 	newer                 map[uint64]int // the series that are newer than that object, each with its change
 }
 
-// account returns a tenant's account, once it holds what the bucket does.
-func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {
-	a := l.use(tenant)
+// account returns a tenant's account, once it holds what the bucket does, and how many loads had begun before the call.
+func (l *Ledger) account(ctx context.Context, tenant string) (*account, int64, error) {
+	a, loads := l.use(tenant)
 	if a == nil {
-		return nil, errors.New("this node is stopping: try another")
+		return nil, 0, errors.New("this node is stopping: try another")
 	}
 	round.Wait(ctx, a.loaded, loadWait)
 	select {
 	case <-a.loaded:
-		return a, a.loadErr
+		return a, loads, a.loadErr
 	default:
-		return nil, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", tenant)
+		return nil, 0, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", tenant)
 	}
 }
 
 // use returns a tenant's account, or nil after Wait.
-func (l *Ledger) use(tenant string) *account {
+func (l *Ledger) use(tenant string) (a *account, loads int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.accounts == nil {
-		return nil
+		return nil, 0
 	}
-	a := l.accounts[tenant]
-	if a == nil {
+	if a = l.accounts[tenant]; a != nil {
+		loads = a.loads.Load()
+	} else {
 		a = &account{tenant: tenant, loaded: make(chan struct{}), added: make(chan struct{}, 1), syncing: make(chan struct{}, 1), newer: map[uint64]int{}}
 		a.all.key = a.key()
 		a.additions.key = a.key() + ".new"
@@ -75,7 +78,35 @@ func (l *Ledger) use(tenant string) *account {
 		})
 	}
 	a.used = true
-	return a
+	return a, loads
+}
+
+// place returns the series of a request that get no place. Before it gives any, it learns which another keeper has given, and afterwards it saves them.
+// If the bucket fails or is slow it goes on without, since the write would otherwise go to another judge, which would allow the whole limit.
+func (l *Ledger) place(ctx context.Context, a *account, loads int64, req Request) (refused []uint64, err error) {
+	briefly, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	if a.mayAdd(req) {
+		round.Pause(ctx)
+		_ = l.load(briefly, a, loads) // the save logs what is wrong with the bucket
+	}
+	if refused, err = l.spare(ctx, a, req.MaxSeries, a.admit(req)); err == nil {
+		a.awaitSave(briefly, req.Series)
+	}
+	return refused, err
+}
+
+func (a *account) mayAdd(req Request) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.active.advance(time.Now())
+	room := req.MaxSeries - int64(a.active.len())
+	for run := range req.runs() {
+		if _, distinct := a.active.unplaced(run); len(distinct) > 0 && int64(len(distinct)) <= room {
+			return true
+		}
+	}
+	return false
 }
 
 // admit judges the series of a request.
@@ -103,7 +134,7 @@ func (a *account) unsaved() bool {
 
 // keep loads an account, and keeps it and the bucket in step for as long as it is used.
 func (l *Ledger) keep(a *account) {
-	a.loadErr = l.load(l.life, a)
+	a.loadErr = l.load(l.life, a, 0)
 	if a.loadErr != nil {
 		l.mu.Lock()
 		delete(l.accounts, a.tenant)

@@ -37,43 +37,42 @@ func (s *activeSeries) advance(now time.Time) {
 
 // admit renews the series that have a place, and gives places to the others, in order, to all of a run or none.
 func (s *activeSeries) admit(req Request) (added, refused []uint64) {
-	var fresh []uint64
-	for ids, runs := req.Series, req.Runs; len(ids) > 0; {
-		n := 1
-		if len(runs) > 0 {
-			n, runs = min(int(runs[0]), len(ids)), runs[1:]
-		}
-		fresh = s.renewKnown(fresh[:0], ids[:n])
-		ids = ids[n:]
-		distinct := fresh
-		if len(fresh) > 1 {
-			distinct = slices.Compact(slices.Sorted(slices.Values(fresh)))
-		}
-		if int64(s.len()+len(distinct)) > req.MaxSeries {
+	for run := range req.runs() {
+		fresh, distinct := s.unplaced(run)
+		fits := int64(s.len()+len(distinct)) <= req.MaxSeries
+		if fits {
+			added = append(added, distinct...)
+		} else {
 			refused = append(refused, fresh...)
-			continue
 		}
-		for _, id := range distinct {
-			s.renew(id)
+		for _, id := range run {
+			if _, renewed := s.recent[id]; !renewed && (fits || s.has(id)) {
+				s.renew(id)
+			}
 		}
-		added = append(added, distinct...)
 	}
 	return added, refused
 }
 
-// renewKnown appends the series that have no place.
-func (s *activeSeries) renewKnown(fresh, ids []uint64) []uint64 {
+func (s *activeSeries) has(id uint64) bool {
+	_, has := s.recent[id]
+	if !has {
+		_, has = s.older[id]
+	}
+	return has
+}
+
+// unplaced returns the series that have no place, with and without repeats.
+func (s *activeSeries) unplaced(ids []uint64) (all, distinct []uint64) {
 	for _, id := range ids {
-		if _, renewed := s.recent[id]; renewed {
-			continue
-		}
-		if _, known := s.older[id]; known {
-			s.renew(id)
-		} else {
-			fresh = append(fresh, id)
+		if !s.has(id) {
+			all = append(all, id)
 		}
 	}
-	return fresh
+	if len(all) < 2 {
+		return all, all
+	}
+	return all, slices.Compact(slices.Sorted(slices.Values(all)))
 }
 
 func (s *activeSeries) renew(id uint64) {

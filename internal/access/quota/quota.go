@@ -12,6 +12,7 @@ package quota
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"sync"
 	"time"
@@ -33,6 +34,21 @@ type Request struct {
 	Series []uint64
 	// Runs divides the first of Series into runs of these lengths. The new series of one get places together or not at all.
 	Runs []uint32
+}
+
+func (r Request) runs() iter.Seq[[]uint64] {
+	return func(yield func([]uint64) bool) {
+		for i, ids := 0, r.Series; len(ids) > 0; i++ {
+			n := 1
+			if i < len(r.Runs) {
+				n = min(int(r.Runs[i]), len(ids))
+			}
+			if !yield(ids[:n]) {
+				return
+			}
+			ids = ids[n:]
+		}
+	}
 }
 
 // Ledger records what tenants have used.
@@ -69,8 +85,9 @@ func (l *Ledger) Wait() {
 // less. Only the caller knows how many more they have, and may GiveBack those.
 func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
 	var a *account
+	var loads int64
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
-		a, err = l.account(ctx, req.Tenant)
+		a, loads, err = l.account(ctx, req.Tenant)
 		if err != nil {
 			return nil, err
 		}
@@ -80,13 +97,12 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		return nil, refusal.OverRate.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		if refused, err = l.spare(ctx, a, req.MaxSeries, a.admit(req)); err != nil {
+		if refused, err = l.place(ctx, a, loads, req); err != nil {
 			r.giveBack(req.Rows)
 			return nil, err
 		}
 		// A flood of refused series must not use up the rate of the others.
 		r.giveBack(int64(len(refused)))
-		a.awaitSave(ctx, req.Series)
 	}
 	return refused, nil
 }

@@ -298,3 +298,15 @@ func TestTheNewSeriesOfARunGetPlacesTogether(t *testing.T) {
 		assert.Equal(t, []uint64{2, 3, 4, 5, 9}, refused)
 	})
 }
+
+func TestAKeeperThatGetsTheCountBackKnowsThePlacesGivenMeanwhile(t *testing.T) {
+	for _, given := range []uint64{10, 500} {
+		synctest.Test(t, func(t *testing.T) {
+			b := bucket.NewMemory()
+			first := newJudge(t, b)
+			require.Empty(t, first.refuses(1000, numbers(0, 1000-given)...))
+			require.Empty(t, newJudge(t, b).refuses(1000, numbers(2000, given)...))
+			assert.Equal(t, numbers(5000, given), first.refuses(1000, append(numbers(5000, given), numbers(2000, given)...)...))
+		})
+	}
+}

@@ -37,7 +37,7 @@ func (l *Ledger) save(ctx context.Context, a *account, o *object) {
 		o = &a.all
 	}
 	a.mu.Unlock()
-	if err := l.sync(ctx, a, o); err != nil && l.life.Err() == nil {
+	if err := a.alone(ctx, func() error { return l.sync(ctx, a, o) }); err != nil && l.life.Err() == nil {
 		l.log.Warn("cannot save a tenant's active series", "tenant", a.tenant, "err", err)
 	}
 	a.mu.Lock()
@@ -46,46 +46,47 @@ func (l *Ledger) save(ctx context.Context, a *account, o *object) {
 	a.progress.Notify()
 }
 
-// awaitSave returns once the next keeper would know the places of some series. If the bucket fails or is slow, it returns all the same,
-// since the write would otherwise go to another judge, which would allow the whole limit.
+// awaitSave returns once the next keeper would know the places of some series, or saving them has failed.
 func (a *account) awaitSave(ctx context.Context, ids []uint64) {
-	deadline := time.Now().Add(askWait)
 	for {
 		progress := a.progress.Next()
 		a.mu.Lock()
 		waits := len(a.newer) > 0 && slices.ContainsFunc(ids, func(id uint64) bool { return a.newer[id] > a.tried })
 		a.mu.Unlock()
-		if !waits || ctx.Err() != nil || !time.Now().Before(deadline) {
+		if !waits || ctx.Err() != nil {
 			return
 		}
-		round.Wait(ctx, progress, time.Until(deadline))
+		round.Wait(ctx, progress, askWait)
 	}
 }
 
-// load reads the newer series first, since they leave their object only once the other has them.
-func (l *Ledger) load(ctx context.Context, a *account) (err error) {
-	defer round.Catch(&err)
-	a.syncing <- struct{}{}
-	defer func() { <-a.syncing }()
-	if err := l.read(ctx, a, &a.additions); err != nil {
-		return err
-	}
-	err = l.read(ctx, a, &a.all)
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.tried = a.changes
-	return err
+// load reads both objects, unless another load has begun since the account had so many.
+// It reads the newer series first, since they leave their object only once the other has them.
+func (l *Ledger) load(ctx context.Context, a *account, loads int64) error {
+	return a.alone(ctx, func() error {
+		if !a.loads.CompareAndSwap(loads, loads+1) {
+			return nil
+		}
+		if err := l.read(ctx, a, &a.additions); err != nil {
+			return err
+		}
+		return l.read(ctx, a, &a.all)
+	})
 }
 
-// sync leaves both the account and one of its objects with all that either knew.
-func (l *Ledger) sync(ctx context.Context, a *account, o *object) (err error) {
+func (a *account) alone(ctx context.Context, useObjects func() error) (err error) {
 	defer round.Catch(&err)
 	select {
 	case a.syncing <- struct{}{}:
 		defer func() { <-a.syncing }()
+		return useObjects()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// sync leaves both the account and one of its objects with all that either knew.
+func (l *Ledger) sync(ctx context.Context, a *account, o *object) error {
 	for unread := o == &a.all; ; unread = true {
 		if unread {
 			if err := l.read(ctx, a, o); err != nil {

@@ -52,27 +52,6 @@ func Identities(chunks []signal.Chunk) (ids []uint64, err error) {
 	return ids, nil
 }
 
-// ReplicaIdentities is like Identities, but for the series that have a replica label, and it tells their replicas apart.
-// It leaves out the series that have some Identities.
-func ReplicaIdentities(chunks []signal.Chunk, without []uint64) (ids []uint64, err error) {
-	without = slices.Sorted(slices.Values(without))
-	var cursor Cursor
-	marks := replicaMarks{}
-	for _, c := range chunks {
-		err := walk(c, &cursor, func(_ []byte, s *Section, identity uint64) error {
-			mark := marks.at(&cursor)
-			if _, left := slices.BinarySearch(without, identity); mark != 0 && !left && s.Stream != series.Metadata {
-				ids = append(ids, identity^mark)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return ids, nil
-}
-
 // replicaMarks holds, by the mark of a source, that of its replica labels alone. A restart changes only the rest.
 type replicaMarks map[uint64]uint64
 
@@ -116,7 +95,7 @@ func (d *dataPoints) countWith(identities map[uint64]struct{}) (count int) {
 	return count
 }
 
-// Without returns w without the series that have the given Identities or ReplicaIdentities, and without
+// Without returns w without the series that have the given Identities or those of ReplicaWholes, and without
 // the metadata of those metrics of which it then has no series left.
 func Without(src signal.Source, w signal.Write, identities []uint64) (signal.Write, Dropped, error) {
 	f := filter{refused: make(map[uint64]struct{}, len(identities)), lost: map[uint64]struct{}{}, survives: map[uint64]bool{}, marks: replicaMarks{}, seed: src.Hasher.Seed(src.Tenant)}

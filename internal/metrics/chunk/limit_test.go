@@ -170,7 +170,7 @@ func TestAnOTLPSenderThatRestartsIsStillOneReplica(t *testing.T) {
 		p.Attributes().PutStr("prometheus_replica", replica)
 		w, err := decodeOTLP(t, request, nil)
 		require.NoError(t, err)
-		ids, err := ReplicaIdentities(w.Chunks, nil)
+		ids, _, err := ReplicaWholes(w.Chunks, nil)
 		require.NoError(t, err)
 		require.Len(t, ids, 1)
 		return w, ids

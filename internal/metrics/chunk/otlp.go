@@ -234,19 +234,22 @@ func (d *otlpDecoder) prepareHistogram(p pmetric.HistogramDataPoint) {
 	}
 }
 
-// hashHistogram covers what is stored of a point, and is never zero. If it ever changed, a retry would count twice.
+// hashHistogram covers the numbers of a point, and is never zero. If it ever changed, a retry would count twice.
 func hashHistogram(p pmetric.HistogramDataPoint) uint32 {
 	var hash uint64
 	add := func(bits uint64) {
 		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), bits), hash)
 	}
 	addFloat := func(f float64) {
-		if f != 0 && !math.IsNaN(f) { // whose bits JSON may not carry
-			add(math.Float64bits(f))
+		if f == 0 || math.IsNaN(f) { // whose bits JSON may not carry
+			f = 0
 		}
+		add(math.Float64bits(f))
 	}
 	add(p.Count())
 	addFloat(p.Sum())
+	addFloat(p.Min())
+	addFloat(p.Max())
 	for i := range min(p.ExplicitBounds().Len(), p.BucketCounts().Len()) {
 		addFloat(p.ExplicitBounds().At(i))
 		add(p.BucketCounts().At(i))

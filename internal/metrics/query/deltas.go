@@ -84,7 +84,8 @@ func (t *term) noteDeltas(found []*selected) {
 		return
 	}
 	name := found[0].labels.Get(model.MetricNameLabel) // series that differ only in it would become equal
-	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) == 0 || s.labels.Get(model.MetricNameLabel) != name }) {
+	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return s.labels.Get(model.MetricNameLabel) != name }) {
+		t.alsoTotals = t.alsoTotals || slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) == 0 })
 		t.ofDeltas = append(t.ofDeltas, t.counterOf.PosRange)
 	}
 	if t.counterOf.Args[0] != t.window {
@@ -123,7 +124,7 @@ func withDeltas(name string, function, sum promql.FunctionCall) promql.FunctionC
 		d.weighed = promql.Series{Metric: matrix[0].Metric, Floats: d.weighed.Floats[:0], Histograms: d.weighed.Histograms[:0]}
 		d.link()
 		if name == "irate" {
-			d.weighLast()
+			d.weighLast(float64(width))
 		} else {
 			d.weighAll(float64(width))
 		}
@@ -246,7 +247,8 @@ func (d *deltaSeries) weighAll(width float64) {
 }
 
 // weighLast counts, for each second, the last delta of each chain that has not been followed by another.
-func (d *deltaSeries) weighLast() {
+// One that is a little late counts too.
+func (d *deltaSeries) weighLast(width float64) {
 	latest := &d.window[len(d.window)-1]
 	if first := slices.IndexFunc(d.window, func(o delta) bool { return o.t == latest.t }); first > 0 {
 		for i := first; i < len(d.window) && d.window[i].length() == 0; i++ {
@@ -255,7 +257,9 @@ func (d *deltaSeries) weighLast() {
 		}
 	}
 	for _, c := range d.chains {
-		if length := c.last.length(); length > 0 && latest.end-c.last.end < (1+leeway)*length {
+		length := c.last.length()
+		due := c.last.end + length
+		if length > 0 && (latest.end < due || width-due < leeway*length) {
 			c.last.weight = 1000 / length
 		}
 	}

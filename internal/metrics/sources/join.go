@@ -194,10 +194,20 @@ func (r *reading) addDeltas(t int64) error {
 		}
 	}
 	r.out.AddValue(t, sum)
-	for _, d := range r.deltas {
+	r.addLengths(t)
+	return nil
+}
+
+// addLengths adds that of each of r.deltas' distinct intervals. They share one sample, so if they are not all about as long, it adds only the shortest.
+func (r *reading) addLengths(t int64) {
+	deltas := slices.CompactFunc(r.deltas, func(a, b series.Wrapped) bool { return a.Interval == b.Interval })
+	slices.SortFunc(deltas, func(a, b series.Wrapped) int { return cmp.Compare(a.Length, b.Length) })
+	if shortest := deltas[0].Length; deltas[len(deltas)-1].Length-shortest >= shortest/10 {
+		deltas = deltas[:1]
+	}
+	for _, d := range deltas {
 		r.out.Lengths = append(r.out.Lengths, series.Float{T: t, F: float64(d.Length) / float64(time.Millisecond)})
 	}
-	return nil
 }
 
 func (r *reading) addHistograms(blobs [][]byte) ([]byte, error) {
