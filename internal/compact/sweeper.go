@@ -91,6 +91,8 @@ type Sweeper struct {
 	deleted     *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
+	// noted means that the lifts from before this node first swept have a note.
+	noted bool
 }
 
 // reading is a checkpoint, and when this node had it by its monotonic clock.
@@ -193,6 +195,9 @@ func (s *Sweeper) begin(ctx context.Context, lost []string) (cp *catalog.Checkpo
 		return nil, err
 	}
 	s.newest = cp
+	if !s.noted {
+		s.noted = catalog.NoteEarlierLifts(ctx, s.client, cp) == nil
+	}
 	_, err = s.delete(ctx, lost)
 	return cp, err
 }

@@ -39,7 +39,8 @@ type inventory struct {
 	complete bool
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
-	// settled, which may be nil, is the stored checkpoint if that is whole and has all its blocks. Its garbage holds no row that the store should have.
+	// settled, which may be nil, is the stored checkpoint if its garbage must be left out: it has all its blocks,
+	// or it follows a lift, so that nothing says any more which rows of the garbage are deleted.
 	settled *catalog.Remnant
 	// lifts are the deletions that some of the remains have, and that were lifted since.
 	lifts []catalog.Lift
@@ -67,7 +68,7 @@ func (v *inventory) take(ctx context.Context) error {
 		v.found.Holes = slices.Clone(v.base.Holes)
 		v.complete = !v.remains.PutBack() && v.hasBlocksOf(v.base)
 	}
-	if stored := v.remains.Stored; stored != nil && stored.Whole && v.hasBlocksOf(stored) {
+	if stored := v.remains.Stored; stored != nil && stored.Whole && (v.hasBlocksOf(stored) || stored.Deletions.LastLift() > 0) {
 		v.settled = stored
 	}
 	if newest, err := v.witnessIsNewest(ctx); err != nil {
@@ -202,9 +203,11 @@ func (v *inventory) takeBlocks(ctx context.Context) error {
 		for _, c := range v.remains.All() {
 			known = cmp.Or(known, c.Block(id))
 		}
-		if known != nil {
+		switch ofOtherHistory := known != nil && v.remains.PutBack(); {
+		case v.settled != nil && !ofOtherHistory && compact.Garbage(v.settled.Checkpoint, e.Key):
+		case known != nil:
 			v.found.Blocks = append(v.found.Blocks, *known)
-		} else if v.settled == nil || !compact.Garbage(v.settled.Checkpoint, e.Key) {
+		default:
 			unknown = append(unknown, id)
 		}
 	}

@@ -157,7 +157,8 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 	}
 	var settled uint64
 	if v.settled != nil {
-		settled = compact.Spent(v.settled.Checkpoint, lane.Lane).Next
+		spent := compact.Spent(v.settled.Checkpoint, lane.Lane)
+		settled, compacted.Done = spent.Next, max(compacted.Done, spent.Done)
 	}
 	unswept, err := v.findLastSwept(ctx, lane, settled, objects)
 	if err != nil {

@@ -109,6 +109,10 @@ func (v *inventory) chooseDeletions() {
 	v.found.Deletions = kept
 	for _, lift := range v.lifts {
 		v.advise("The tenant %s has lifted %s. Its rows are taken out of the restored objects, and those that were sent since are kept.", lift.Tenant, describeDeletion(lift.Deletion))
+		if stored := v.remains.Stored; stored != nil && slices.ContainsFunc(stored.Deletions.Standing, lift.Is) && !lift.By.Descends(stored.Version()) {
+			what := fmt.Sprintf("any rows that %s has taken since the restore", describeDeletion(lift.Deletion))
+			v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{lift.Tenant}})
+		}
 	}
 	for _, d := range kept.Standing {
 		if v.mayHaveBeenLifted(d) {
@@ -124,10 +128,8 @@ func (v *inventory) chooseDeletions() {
 		what := fmt.Sprintf("any restored rows of %s, which came after the stored checkpoint and still stands", describeDeletion(d))
 		v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
 	}
-	for _, id := range slices.Sorted(maps.Keys(v.remains.Noted)) {
-		if id > v.remains.Stored.Deletions.Version && !slices.ContainsFunc(v.lifts, func(l catalog.Lift) bool { return l.ID == id }) {
-			v.advise("Deletion %d was made and lifted after the stored checkpoint, so any restored rows of it show again.", id)
-		}
+	if v.hasLaterLift() {
+		v.advise("A deletion was lifted after the stored checkpoint. If it was also made after that, any restored rows of it show again.")
 	}
 	if !v.remains.PutBack() {
 		return
@@ -139,6 +141,10 @@ func (v *inventory) chooseDeletions() {
 	}
 }
 
+func (v *inventory) hasLaterLift() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(v.remains.Noted)), func(id uint64) bool { return id > v.remains.Stored.Deletions.Version })
+}
+
 // mayHaveBeenLifted reports whether the store has gone on since a deletion was last known to stand. Earlier releases put no note of a lift.
 func (v *inventory) mayHaveBeenLifted(d catalog.Deletion) bool {
 	stored := v.remains.Stored
@@ -147,6 +153,11 @@ func (v *inventory) mayHaveBeenLifted(d catalog.Deletion) bool {
 	}
 	if v.remains.PutBack() && v.remains.Witness.Deletions.FindEqual(d.Deletion) == nil {
 		return true
+	}
+	for _, note := range v.remains.Noted {
+		if note == nil || note.Deletions.Find(d.ID) == nil && note.Deletions.Version > stored.Deletions.Version {
+			return true
+		}
 	}
 	return v.base == nil && slices.ContainsFunc(v.found.Blocks, func(b catalog.Block) bool {
 		return stored.Block(b.ID) == nil && !compact.Garbage(stored.Checkpoint, b.ID.Key()) && d.MayCover(b.Kind, &b.Contents)

@@ -80,10 +80,12 @@ func (p *repurger) purgeBlocks(ctx context.Context) error {
 		if err != nil && isVerdict(err) { // on one reply
 			replaced, err = p.purgeBlock(ctx, b, lifted)
 		}
-		if !isVerdict(err) {
+		switch {
+		case !isVerdict(err):
 			return err
-		}
-		if !replaced { // the next pass gives it up if it is damaged
+		case err != nil: // if it could be read later, it would show the deleted rows
+			p.inv.step.Losses = append(p.inv.step.Losses, p.lossOf(&b))
+		case !replaced:
 			p.inv.found.Blocks = append(p.inv.found.Blocks, b)
 		}
 	}

@@ -45,3 +45,15 @@ func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 		require.Empty(t, n.Rows())
 	})
 }
+
+func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
+	if known.Bug(t, "lifts-3") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, _ := liftAndWrite(t, n)
+		backup.copyOver(n)
+		tryRepair(t, n)
+		require.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
+	})
+}

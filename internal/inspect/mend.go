@@ -132,18 +132,22 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 		step.Action = "correct what the catalog says of it"
 		return m.take(step, func() error { return m.edit(ctx, func(c *catalog.Checkpoint) { c.Correct(id, amended) }) })
 	}
-	loss := Loss{
-		What: "the block", Signal: live.Kind.String(), Keys: live.Keys.String(), Rows: live.Rows, Bytes: live.Size,
-		Oldest: printableTime(live.MinTime), Newest: printableTime(live.MaxTime),
-	}
-	m.name(&loss, live.Tenants)
 	step.Action = "drop it from the catalog"
-	step.Losses = []Loss{loss}
+	step.Losses = []Loss{m.lossOf(live)}
 	drop := func(c *catalog.Checkpoint) {
 		c.Drop(id)
 		c.NoteLoss()
 	}
 	return m.take(step, func() error { return m.edit(ctx, drop) })
+}
+
+func (m *mender) lossOf(live *catalog.Block) Loss {
+	loss := Loss{
+		What: "the block", Signal: live.Kind.String(), Keys: live.Keys.String(), Rows: live.Rows, Bytes: live.Size,
+		Oldest: printableTime(live.MinTime), Newest: printableTime(live.MaxTime),
+	}
+	m.name(&loss, live.Tenants)
+	return loss
 }
 
 // edit stores a checkpoint that differs from the last by one change, and by what it is told of some lanes.

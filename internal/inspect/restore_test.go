@@ -449,3 +449,87 @@ func TestANodeThatSleptThroughManyTermsStopsOnlyIfItsCommitsWereUndone(t *testin
 		})
 	}
 }
+
+func TestACopyThatWasMadeAcrossALiftBringsNoDeletedRowBack(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		deleted, other := row(1), compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}
+		n.Write(deleted, other)
+		n.Compact()
+		early := snapshot{}.take(n, block.Folder, "segments/", "commits/")
+		deleteTenant(t, n, "default")
+		n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, []compacttest.Row{other})
+		require.Empty(t, n.Checkpoint())
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		n.Sweep()
+		early.take(n, "catalog/", "lanes", "commits/", catalog.StoreKey, catalog.WitnessKey)
+		n.Checkpoint()
+		early.putBack(t, n)
+		testify(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: the block, 1 rows")
+		assert.NotContains(t, n.Rows(), deleted)
+	})
+}
+
+// liftAndWrite purges and lifts a deletion as 872a33df did, and flushes a later row. It returns a backup from before the purge, and the rows that are to stay.
+func liftAndWrite(t *testing.T, n *compacttest.Node) (snapshot, []compacttest.Row) {
+	other := compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}
+	n.Write(row(1), other)
+	n.Compact()
+	deleteTenant(t, n, "default")
+	backup := snapshot{}.take(n, "")
+	n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, []compacttest.Row{other})
+	require.Empty(t, n.Checkpoint())
+	n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+	kept := []compacttest.Row{other, row(3)}
+	n.Write(kept[1])
+	n.Compact()
+	n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks()}, kept)
+	require.Empty(t, n.Checkpoint())
+	return backup, kept
+}
+
+func (s snapshot) copyOver(n *compacttest.Node) {
+	for key, object := range s {
+		n.Plant(key, object)
+	}
+}
+
+func TestARepairThatIsKilledAsItPurgesKeepsTheRowsSinceALift(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		backup.copyOver(n)
+		testify(t, n)
+		ctx, kill := context.WithCancel(t.Context())
+		defer kill()
+		_, err := inspect.Repair(ctx, n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: func(inspect.Step) { kill() }})
+		require.Error(t, err)
+		repair(t, n)
+		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}
+
+func TestALiftThatAnEarlierReleaseServedOutlastsABackup(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		n.Sweep()
+		backup.copyOver(n)
+		repair(t, n)
+		assert.Empty(t, n.Refresh().Deletions.Standing)
+		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}
+
+func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		n.Sweep()
+		backup.copyOver(n)
+		restored := n.Keys(block.Folder)[0]
+		flip(n, restored)
+		heal := func(inspect.Step) { n.Plant(restored, backup[restored]) }
+		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: heal})
+		require.NoError(t, err)
+		assert.Contains(t, textOf(t, plan), "LOSES: the block")
+		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}

@@ -9,6 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
+- [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
@@ -85,6 +86,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [ledger-1](ledger-1-a-deletion-refuses-a-token-in-an-outage.md): in an outage, an `any` read with a token is refused if its tenant has a deletion
+- [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -245,6 +247,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try
 - [core-2, recovery-2](core-2-the-backlogs-hour-is-minutes.md): the backlog's hour can be five minutes
 - [core-3](core-3-any-reads-fail-after-a-lane-retired.md): in an outage, `any` reads fail if a lane has lately retired
@@ -297,6 +300,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
 - [ledger-2](ledger-2-one-damaged-reply-fails-the-probe.md): one damaged reply makes a starting node call a sound store unfit
+- [lifts-1](lifts-1-a-second-repair-purges-newer-rows.md): a repair that is killed and run again purges the rows since a lift
+- [lifts-2](lifts-2-an-unread-block-keeps-deleted-rows.md): a restored block that repair cannot read for a moment keeps its deleted rows
 - [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
 - [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run

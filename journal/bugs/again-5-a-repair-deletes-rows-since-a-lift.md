@@ -19,5 +19,5 @@ The rewritten objects wait for the sweeper, so no rebuild now takes what a store
 
 **Cost.** One object for each lift, kept for ever, with about ten bytes for each lane that the store has had. One more listing when a node starts or has lost sight of the checkpoint.
 
-**Limits.** 872a33df puts no note. If nothing shows its lift, the deletion stands, and the plan lists that as a loss if newer blocks may have its rows.
+**Limits.** 872a33df puts no note: see [lifts-3](lifts-3-a-lift-without-a-note.md).
 A restore that removes the newer objects, with no node to remember the lift, undoes the lift like all else since the snapshot.

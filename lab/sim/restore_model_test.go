@@ -110,8 +110,7 @@ func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
 func (o *operator) backUpAndRestore() (harmed bool) {
 	o.doSome(o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.delete, o.liftOne)
 	then, written, ordered := o.clone(), len(o.written), len(o.ordered)
-	backup, atOnce := o.copyBucket()
-	then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)}
+	backup, atOnce := o.copyBucket(func() { then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)} })
 	o.doSome(o.push, o.wait, o.restartOne, o.delete, o.liftOne, o.liftOne)
 	over := o.chance.IntN(3) == 0
 	if over {
@@ -261,7 +260,7 @@ func (o *operator) blunder() {
 }
 
 // copyBucket copies at one instant, or else folder by folder in any order while the store goes on.
-func (o *operator) copyBucket() (copied objects, atOnce bool) {
+func (o *operator) copyBucket(beforeEach func()) (copied objects, atOnce bool) {
 	if o.chance.IntN(2) == 0 {
 		o.t.Log("take a snapshot")
 		return o.backUp(""), true
@@ -270,9 +269,10 @@ func (o *operator) copyBucket() (copied objects, atOnce bool) {
 	prefixes := []string{"blocks/", "catalog/", "commits/", "deletions", "lanes", "lifts/", "retention", "segments/", "store", "witness"}
 	for _, i := range o.chance.Perm(len(prefixes)) {
 		o.t.Log("copy", prefixes[i])
+		beforeEach()
 		maps.Copy(copied, o.backUp(prefixes[i]))
 		if o.chance.IntN(3) == 0 {
-			o.doSome(o.push, o.wait, o.restartOne, o.delete)
+			o.doSome(o.push, o.wait, o.restartOne, o.delete, o.liftOne)
 		}
 	}
 	return copied, false
@@ -308,6 +308,9 @@ func (o *operator) restore(backup objects, over bool) (struck bool) {
 		o.putBack(backup)
 	} else {
 		o.reset(backup)
+	}
+	if o.chance.IntN(2) == 0 {
+		o.wait()
 	}
 	o.repairPatiently()
 	for _, i := range stopped {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,14 +40,29 @@ func (l Lift) Note(ctx context.Context, client *bucket.Client) error {
 	return err
 }
 
+// NoteEarlierLifts puts one note for all the lifts before a stored checkpoint, since 872a33df put none.
+// Its number is the version of the last of them, which is no deletion's ID.
+func NoteEarlierLifts(ctx context.Context, client *bucket.Client, cp *Checkpoint) error {
+	if cp.Deletions.LastLift() == 0 {
+		return nil
+	}
+	return Lift{Deletion{ID: cp.Deletions.LastLift()}, cp}.Note(ctx, client)
+}
+
+// LastLift returns the version in which any deletion was last lifted, or 0.
+func (ds *Deletions) LastLift() uint64 { return slices.Max(ds.Lifted[:]) }
+
 func (l Lift) encode() []byte {
 	note := *l.By
 	note.Deletions.Standing = nil
+	for _, d := range l.By.Deletions.Standing {
+		note.Deletions.Standing = append(note.Deletions.Standing, Deletion{ID: d.ID})
+	}
 	note.epochs = list[epoch]{inline: copies(l.By.epochs.all())}
 	note.retired = list[retiredLane]{inline: copies(l.By.retired.all())}
 	note.blocks = list[Block]{}
 	for _, b := range copies(l.By.Blocks()) {
-		if l.Tenant == "" || l.MayBeIn(&b) {
+		if l.Tenant == "" || l.MayCover(b.Kind, &b.Contents) {
 			note.blocks.inline = append(note.blocks.inline, Block{Meta: block.Meta{ID: b.ID}})
 		}
 	}
@@ -111,7 +127,7 @@ func (r *Remains) Lifts() (lifts []Lift) {
 	}
 	for _, c := range r.All() {
 		for _, d := range c.Deletions.Standing {
-			if note := r.Noted[d.ID]; note != nil && note.Descends(c.Version()) {
+			if note := r.noteOf(d, c); note != nil {
 				add(d, note)
 			} else if w := r.Witness; r.PutBack() && w.Whole && w.SurelyDescends(c.Version()) && w.Deletions.Find(d.ID) == nil {
 				add(d, w.Checkpoint)
@@ -125,6 +141,21 @@ func (r *Remains) Lifts() (lifts []Lift) {
 		}
 	}
 	return lifts
+}
+
+// noteOf returns the note which shows that a deletion of c was lifted, or nil.
+func (r *Remains) noteOf(d Deletion, c *Remnant) *Checkpoint {
+	for _, id := range slices.Sorted(maps.Keys(r.Noted)) {
+		note := r.Noted[id]
+		if note == nil || !note.Descends(c.Version()) {
+			continue
+		}
+		// A rebuild may have left the deletion out for another reason.
+		if forAll := id == note.Deletions.LastLift() && note.Rebuilt == c.Rebuilt; id == d.ID || forAll && id > d.ID && note.Deletions.Find(d.ID) == nil {
+			return note
+		}
+	}
+	return nil
 }
 
 // Is reports whether d is the deletion that was lifted.
