@@ -93,7 +93,11 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 	for _, a := range ancestors {
 		_, began := a.beginning(a.text.until)
 		s := stint{placement: a, floor: max(floor, began, a.group.keptAfter(), f.state.RepairedAt), active: own.Alerts}
-		if max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
+		goesOn := slices.ContainsFunc(ancestors, func(later placement) bool {
+			_, row := later.beginning(later.text.until)
+			return later.id() == a.id() && later.text.until > a.text.until && row == began
+		})
+		if !goesOn && max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
 			stints = append(stints, s)
 		}
 	}

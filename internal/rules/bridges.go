@@ -36,7 +36,8 @@ func bridged(moves [][2]placement) (legs [][2]placement, bridges []*Group) {
 func newBridge(from, to placement) *Group {
 	edit, reached := from.text.until, from.lastRow()
 	loaded, resumes := to.beginning(edit)
-	if from.arrived != edit || resumes <= reached {
+	isOther := from.rule.Expr != to.rule.Expr && from.rule.identity() != to.rule.identity() // and may still need its offset
+	if from.arrived != edit || resumes <= reached || isOther {
 		return nil
 	}
 	file := fmt.Sprintf("\x00%x %x %d %d", from.group.key, to.group.key, edit, loaded)     // no file has such a name

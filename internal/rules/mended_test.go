@@ -80,3 +80,18 @@ func TestAnEndIsSentAfterAlertmanagerWasDownForADay(t *testing.T) {
 	o.note(s, now, true)
 	assert.Len(t, s.Resolved, 1)
 }
+
+// The bills come a minute late.
+func TestANewRuleWithItsNameDoesNotHurryARemovedRule(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, withOffset(120, "{alert: Down, expr: 'absent_over_time(bills[30s])'}"))
+		for s := -200; s < 40; s += 10 {
+			r.write(plus(t0, s), 1, "bills")
+		}
+		r.start()
+		until(t0, 101)
+		r.edit(ruleFile(groupWith("h", 10, 0, "{alert: Down, expr: up == 0, labels: {team: shop}}")))
+		until(t0, 300)
+		assert.Empty(r.t, r.story())
+	})
+}

@@ -10,8 +10,12 @@ import (
 // A namesake that takes alerts over may be at other rows than the rule that had them. If it is behind, it leaves those alerts
 // alone until it has caught up. If it is ahead, it first takes them through the rows between, as a bridge does for a whole rule.
 
-// maxBetween bounds the evaluations for those rows.
-const maxBetween = 360
+const (
+	// maxBetween bounds the evaluations for those rows.
+	maxBetween = 360
+	// Followers trace no portions of an edit that changes over maxDonors namesakes, since each would replay all the others.
+	maxDonors = 4
+)
 
 // portion is what a namesake gets of an earlier rule, as of the row time reached.
 type portion struct {
@@ -187,11 +191,11 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 	return found, nil
 }
 
-// donors returns the other rules that an edit may have given a rule a portion of. Followers do not trace those of very many.
+// donors returns the other rules that an edit may have given a rule a portion of.
 func (g *Group) donors(key string) (all []placement) {
 	for _, d := range g.divisions[key] {
 		for _, c := range d.earlier {
-			if id := (trackID{g.key, key}); len(d.earlier) <= maxMoves && c.keeper.id() != id && d.hasChanged(d.find(id)) {
+			if id := (trackID{g.key, key}); len(d.earlier) <= maxDonors && c.keeper.id() != id && d.hasChanged(d.find(id)) {
 				c.arrived = d.edit
 				all = append(all, c.placement)
 			}
@@ -207,7 +211,7 @@ func (f follower) hasGoneElsewhere(ctx context.Context, line []placement, e find
 	for _, holder := range line {
 		for _, d := range holder.group.divisions[holder.rule.key] {
 			i := slices.IndexFunc(d.earlier, func(c cession) bool { return c.id() == holder.id() })
-			if i < 0 || len(d.earlier) > maxMoves || e.alert.Row > d.earlier[i].reached || holder.text.until != 0 && holder.text.until < d.edit {
+			if i < 0 || len(d.earlier) > maxDonors || e.alert.Row > d.earlier[i].reached || holder.text.until != 0 && holder.text.until < d.edit {
 				continue
 			}
 			s := share{pass: asking, division: d, answers: map[answerOf]map[uint64]bool{}}

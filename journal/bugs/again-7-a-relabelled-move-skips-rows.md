@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only a rule that keeps its labels counts as moved, and so gets a bridge for those rows.
 
-**Fix.** A renamed or relabelled alerting rule gets a bridge too, and ends there.
+**Fix.** A renamed or relabelled alerting rule that keeps its expression gets a bridge too, and ends there.
 
 **Test.** `TestARelabelledMoveToAShorterOffsetSkipsNoRows`.
 

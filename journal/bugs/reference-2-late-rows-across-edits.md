@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Test.** `TestBakeriesThatOnceDisagreedAgree`, and `TestBugLateRowsOutlastTwoQuickEditsOfNamesakes` for the rest.
 
-**Cost.** For some hours after namesakes were rewritten together, each replays the others too. With over 16 of them, none does.
+**Cost.** For some hours after namesakes were rewritten together, each replays the others too. With over 4 of them, none does.
