@@ -25,8 +25,8 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 		err = p.keepAlerts(ctx, r, result, found, at)
 	}
 	if errors.Is(err, errAlertBytes) {
-		if few, failure := p.findFewAlerts(ctx, r, result.Alerts, at); failure == nil {
-			_ = p.keepAlerts(ctx, r, result, few, at) // it fails in any case
+		if few, failure := p.findFewAlerts(ctx, r, result.Alerts, at); failure == nil && p.keepAlerts(ctx, r, result, few, at) == nil {
+			return fmt.Errorf("%w; %w", err, errFewAlerts)
 		}
 	}
 	return err
@@ -119,6 +119,7 @@ func (s *state) alertBytes() (size int) {
 
 var (
 	errAlertBytes = refusal.OverLimit.Errorf("with its alerts, the group passes the limit of %d MiB of alerts: aggregate them", maxAlertBytes>>20)
+	errFewAlerts  = errors.New("until then, only a few are sent")
 	errEndBytes   = deferred{refusal.Busy.Errorf("it waits for room among the resolved alerts that are yet to be sent: see that Alertmanager takes them")}
 )
 

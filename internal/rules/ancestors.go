@@ -57,12 +57,16 @@ func noteRenamed(from, to placement) {
 	to.group.renamed[to.rule.key] = append(to.group.renamed[to.rule.key], from)
 }
 
-// ancestors returns those of a rule, the nearest first.
+// ancestors returns those of a rule. A donor's earlier names stay with its keeper, since no division tells whose those alerts are.
 func (g *Group) ancestors(key string) []placement {
-	all := slices.Concat(g.movedIn[key], g.renamed[key], g.donors(key))
+	whole := func(g *Group, key string) []placement { return slices.Concat(g.movedIn[key], g.renamed[key]) }
+	alike := func(g *Group, key string) []placement { return slices.Concat(g.movedIn[key], g.donors(key)) }
+	return traceBack(append(traceBack(whole(g, key), whole), g.donors(key)...), alike)
+}
+
+func traceBack(all []placement, before func(*Group, string) []placement) []placement {
 	for i := 0; i < len(all); i++ {
-		g, key := all[i].group, all[i].rule.key
-		for _, earlier := range slices.Concat(g.movedIn[key], g.renamed[key], g.donors(key)) {
+		for _, earlier := range before(all[i].group, all[i].rule.key) {
 			if earlier.precedes(all[i]) && !slices.Contains(all, earlier) {
 				all = append(all, earlier)
 			}

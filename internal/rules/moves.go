@@ -268,6 +268,13 @@ func (p *pass) settleIn(ctx context.Context, r *Rule, result *Result, at int64) 
 		return err
 	}
 	result.Text = p.group.began()
+	firstMove := p.evaluatedAt(at)
+	for _, from := range p.openMoves(key, at) {
+		firstMove = min(firstMove, from.text.until)
+	}
+	if err := p.divide(ctx, key, result, at, firstMove); err != nil { // or it would let go of what came later
+		return err
+	}
 	if err := p.inherit(ctx, r, result, at); err != nil {
 		return err
 	}

@@ -187,9 +187,9 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 		if r.Alerting {
 			result.Followers.evaluated(at, p.until)
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, errFewAlerts) {
 			_ = p.showAlerts(result.Alerts, result.Alerts, at) // they could be written before
-		} else if p.latest.isOwedBy(r.key, result.Owed, p.dueBy) {
+		} else if err == nil && p.latest.isOwedBy(r.key, result.Owed, p.dueBy) {
 			err = errMakingUp
 		}
 	}

@@ -7,6 +7,7 @@ The silent case is narrowed: followers now go over what a rule was in its earlie
 A late cause also keeps its timer across a move (`TestALateCauseThatSpansAMoveFires`). A late row of a rule that was deleted is still lost in silence.
 
 **Attempt.** Replaying a rule whose source has a longer offset passed the marked test. But with every row on time, one cause then paged twice: the replay sees it at its own time, and the evaluation had seen it an offset later.
+For a deleted rule, the followers of another rule of its group were made to replay it. Its late row then paged. But nothing did if no alerting rule was left in the group. And if the rule had been loaded again elsewhere, the late alert's end resolved the one that was firing there.
 
 **What was done.** [Followers](../rule-records.md) have replaced the rechecks, replays and audits, and also serve rules that read their own results (`TestALateSampleTripsAnAlertThatReadsItself`). The rest of this page is about the engine of b2bf69e.
 

@@ -30,6 +30,8 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"two rules answered a division with different rows":    {625, 1113},
 		"a late alert stayed with the rule that had ceded it":  {38, 155},
 		"a late cause lost its beginning in a move":            {63, 1087, 1581},
+		"both parts of a split replayed its earlier labels":    {2698},
+		"an earlier division took what a move had brought":     {2521},
 		"a relabelled move skipped rows":                       {46, 390},
 		"a copy with a longer offset paged again":              {204},
 		"an heir that took over early replayed nothing before": {541, 721},
