@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/signal"
@@ -531,5 +532,14 @@ func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
 		require.NoError(t, err)
 		assert.Contains(t, textOf(t, plan), "LOSES: the block")
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}
+
+// 872a33df takes any other for a corrupt one.
+func TestTheMarkOfTheRetentionHoldsOnlyItsVersion(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		keepFor(t, n, day)
+		want := wire.Format{Magic: "PailRetention", Version: 1}.Seal(func(w *wire.Writer) { w.Uint(1) })
+		assert.Equal(t, want, n.Object(catalog.RetentionKey))
 	})
 }

@@ -302,6 +302,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ledger-2](ledger-2-one-damaged-reply-fails-the-probe.md): one damaged reply makes a starting node call a sound store unfit
 - [lifts-1](lifts-1-a-second-repair-purges-newer-rows.md): a repair that is killed and run again purges the rows since a lift
 - [lifts-2](lifts-2-an-unread-block-keeps-deleted-rows.md): a restored block that repair cannot read for a moment keeps its deleted rows
+- [lifts-4](lifts-4-an-old-node-cannot-read-the-mark.md): 872a33df takes the retention's longer mark for an absent one
 - [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
 - [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run

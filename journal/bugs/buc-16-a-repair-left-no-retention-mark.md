@@ -26,5 +26,5 @@ In 400 random runs of up to five changes, each killed at some put, with earlier 
 **Cost.** After a command that was killed between its reservation and its checkpoint, the next change skips a version. Alerting rules take that for a loss, as they do two changes at once, and some do not replay their earlier evaluations.
 A few requests for each pass, and a new object, which older builds ignore. If both the checkpoint and the witness from before such a repair are put back, the store needs another repair, which sets the retention to 100 years and says so.
 
-**If the reservation is lost too.** The killed change and the later one then had the same number. So the mark now also names the checkpoint that made it, and any that does not follow from that is refused.
-`TestAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost` was marked. To 872a33df such a mark shows nothing, as a missing one does.
+**If the reservation is lost too.** The killed change and the later one then had the same number. So `retention-lineage` now names the checkpoint that made the mark, and any that does not follow from that is refused.
+`TestAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost` was marked. At first the mark itself did, which was [lifts-4](lifts-4-an-old-node-cannot-read-the-mark.md).

@@ -75,7 +75,7 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 		return nil, fmt.Errorf("read the checkpoint: %w", err)
 	}
 	r := &Remains{etag: object.ETag}
-	if r.Retention, _, err = readRetentionMark(ctx, client, RetentionKey); err != nil {
+	if r.Retention, err = readMarkAndLineage(ctx, client); err != nil {
 		return nil, err
 	}
 	if r.ReservedVersion, err = ReservedRetention(ctx, client); err != nil {

@@ -17,13 +17,15 @@ const RetentionKey = "retention"
 // its checkpoint, so a command that is killed between the two leaves no other trace of that version.
 const reservedKey = "retention-reserved"
 
+// lineageKey holds the marked version and its checkpoint. It is apart from RetentionKey, which 872a33df must go on reading.
+const lineageKey = "retention-lineage"
+
 var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
 
-// RetentionMark is what those two objects hold.
+// RetentionMark is what those objects hold.
 type RetentionMark struct {
 	Version uint64
-	// by is a checkpoint with that version, since two histories may each come to one number. It is zero in a reservation,
-	// and in a mark of 872a33df, to which any other shows nothing.
+	// by is a checkpoint with that version, since two histories may each come to one number. Only lineageKey has it.
 	by Version
 }
 
@@ -61,6 +63,19 @@ func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (
 	return m, object.ETag, nil
 }
 
+// readMarkAndLineage returns the mark, with its checkpoint if that is known.
+func readMarkAndLineage(ctx context.Context, client *bucket.Client) (RetentionMark, error) {
+	marked, _, err := readRetentionMark(ctx, client, RetentionKey)
+	if err != nil || marked.Version == 0 {
+		return marked, err
+	}
+	lineage, _, err := readRetentionMark(ctx, client, lineageKey)
+	if lineage.Version == marked.Version {
+		marked = lineage
+	}
+	return marked, err
+}
+
 // raiseRetentionMark returns once a mark holds the version, or a higher one.
 func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, m RetentionMark) error {
 	for {
@@ -76,7 +91,15 @@ func raiseRetentionMark(ctx context.Context, client *bucket.Client, key string, 
 
 // MarkRetention returns once no checkpoint is believed whose retention is older than that of cp, a stored one.
 func (c *Catalog) MarkRetention(ctx context.Context, cp *Checkpoint) error {
-	return raiseRetentionMark(ctx, c.client, RetentionKey, RetentionMark{cp.Retention.Version, cp.Version()})
+	if err := raiseRetentionMark(ctx, c.client, RetentionKey, RetentionMark{Version: cp.Retention.Version}); err != nil {
+		return err
+	}
+	m := RetentionMark{cp.Retention.Version, cp.Version()}
+	known, _, err := readRetentionMark(ctx, c.client, lineageKey)
+	if err == nil && (known.Version != m.Version || !known.Allows(cp)) { // a restore may have left one of another history
+		_, err = c.client.Put(ctx, lineageKey, m.encode(), bucket.Condition{})
+	}
+	return err
 }
 
 // RetentionIsMarked reports whether MarkRetention has nothing to do.
@@ -98,7 +121,7 @@ func ReservedRetention(ctx context.Context, client *bucket.Client) (uint64, erro
 
 // checkRetention fails if the stored checkpoint has an older retention than the mark.
 func (c *Catalog) checkRetention(ctx context.Context, cp *Checkpoint) error {
-	marked, _, err := readRetentionMark(ctx, c.client, RetentionKey)
+	marked, err := readMarkAndLineage(ctx, c.client)
 	if err != nil || marked.Allows(cp) {
 		return err
 	}
@@ -122,7 +145,7 @@ func (c *Catalog) withRetention(search slotSearch) slotSearch {
 }
 
 // MarkKeys are those of the objects that repeat a part of the checkpoint, so that an old one cannot be put back unseen. Any may be absent.
-var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey}
+var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey, lineageKey}
 
 // MendMark replaces one of them or the note of a lift, if it is corrupt, by what the stored checkpoint says.
 func (c *Catalog) MendMark(ctx context.Context, key string) error {
