@@ -2,11 +2,17 @@ package main
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/lab/known"
 )
 
 func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
@@ -39,4 +45,39 @@ func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
 	}
 	assert.Equal(t, []float64{1}, s.valuesAt(target, "stuck / queue_depth", 15*time.Minute))
 	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "count by (prometheus_replica) (up)", time.Minute))
+}
+
+func TestAnImportKeepsASendersIDThatARuleHasRecorded(t *testing.T) {
+	s := newSite(t)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	var write prompb.WriteRequest
+	for i, id := range []string{"a", "b"} {
+		write.Timeseries = append(write.Timeseries, prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: "recorded"}, {Name: "otel_sender_id", Value: id}},
+			Samples: []prompb.Sample{{Timestamp: s.epoch.UnixMilli() + int64(i)*40_000, Value: 1}},
+		})
+	}
+	body, err := write.Marshal()
+	require.NoError(t, err)
+	got := s.send(source+"/api/v1/write", string(snappy.Encode(nil, body)), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	require.Equal(t, http.StatusNoContent, got.status, got.body)
+	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339))
+	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "recorded", time.Minute))
+}
+
+func TestBugAnImportKeepsTheSendersThatHadASeriesByTurns(t *testing.T) {
+	if known.Bug(t, "series-6") {
+		return
+	}
+	s := newSite(t)
+	s.epoch = s.epoch.Add(-time.Hour)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	for pid, failed := range []time.Duration{time.Minute, 20 * time.Minute} {
+		const name = `{"key":"service.name"`
+		process := fmt.Sprintf(`{"key":"process.pid","value":{"intValue":%d}},{"key":"service.instance.id","value":{"stringValue":"one"}},%s`, 1+pid, name)
+		s.store(source+"/v1/metrics", strings.Replace(s.metrics(point{"q", time.Minute, 1}, point{"q", 20 * time.Minute, 1}), name, process, 1))
+		s.store(source+"/v1/metrics", strings.NewReplacer(name, process, "queue_depth", "stuck").Replace(s.metrics(point{"q", failed, 1})))
+	}
+	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339))
+	assert.Equal(t, s.valuesAt(source, "stuck / queue_depth", time.Minute), s.valuesAt(target, "stuck / queue_depth", time.Minute))
 }

@@ -55,6 +55,9 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 		if err := w.each(ctx, slices.Concat(matchers, series.Showing(series.OTLPPlaces[:]...)), bySender.hold); err != nil {
 			return err
 		}
+		if err := w.dropRecorded(ctx, matchers, bySender.groups); err != nil {
+			return err
+		}
 	}
 	for _, key := range plain.order {
 		group, senders := plain.groups[key], bySender.groups[key]
@@ -70,6 +73,22 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 			if err := f(one.labels, one.add); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// dropRecorded takes out the groups in which a sender's id is stored as an ordinary label, as a rule records it.
+func (w window) dropRecorded(ctx context.Context, matchers []*labels.Matcher, groups map[string][]held) error {
+	id := series.HiddenLabels[series.Sender]
+	for _, group := range groups {
+		if slices.ContainsFunc(group, func(h held) bool { return h.labels.Has(id) }) { // so the source is a Pail
+			return w.each(ctx, append(slices.Clip(matchers), series.NotFromOTLP), func(set labels.Labels, _ func(*sender) error) error {
+				if set.Has(id) {
+					delete(groups, asStored(set).String())
+				}
+				return nil
+			})
 		}
 	}
 	return nil

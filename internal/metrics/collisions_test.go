@@ -13,6 +13,8 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"pail/internal/base/keys"
+	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
 
@@ -490,4 +492,16 @@ func TestAWorkerThatComesBackCountsForAWholeLookback(t *testing.T) {
 	for at, f := range b.graph("sum(heat)", begin, lost+5*minute-1, 7*second) {
 		require.EqualValues(t, 3, f, at-lost)
 	}
+}
+
+func TestAReadCanLeaveOutTheSeriesOfOTLP(t *testing.T) {
+	b := benchOf(t, process{"a", "app"}.counting(t, long, begin, epoch))
+	b.write(sourceless(long, begin, epoch, "otel_sender_id", "recorded"))
+	b.everywhere(func() {
+		matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "jobs_total"), series.NotFromOTLP}
+		matrix, err := clientOf(b.Store, tenant).Samples(t.Context(), query.Match{Selectors: [][]*labels.Matcher{matchers}, MaxTime: epoch})
+		require.NoError(t, err)
+		require.Len(t, matrix, 1)
+		require.Equal(t, "recorded", matrix[0].Metric.Get("otel_sender_id"))
+	})
 }

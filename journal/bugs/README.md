@@ -41,6 +41,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
@@ -526,6 +527,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [series-3](series-3-a-keeper-that-returns-is-stale.md): a keeper that gets the count back gives the same places again
 - [series-4](series-4-the-replicas-account-splits-a-histogram.md): the limit on replicas stores part of a histogram
 - [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
+- [series-7](series-7-an-import-hides-a-recorded-label.md): an import from another Pail hides a sender's id that a rule has recorded
+- [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty

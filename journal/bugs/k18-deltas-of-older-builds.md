@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** Those builds stored neither. Deltas of 100 and a counter that stands at 100 are the same rows, and the rate of the second is 0.
 
-**Why no fix is possible.** A sender of deltas of 100 every 10 s needs a rate of 10. A sender of a cumulative counter that stands at 100 needs a rate of 0. Those builds stored the same samples for both.
+**Fix.** None was tried. The samples cannot tell, but the stored metadata has the type `unknown` for deltas, and `counter` for totals. Untyped metrics from remote write have that type too.
 `sum_over_time` is right for the deltas, and any that are sent again take their place.
 
 **Test.** `TestBugDeltasThatWereStoredAsPlainSamplesHaveTheirRate`.

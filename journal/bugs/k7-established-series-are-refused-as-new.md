@@ -14,8 +14,8 @@ The next keeper also asks the shards before it refuses any, as for [record-1](re
 **What is left.** If the bucket has not taken the places within 2 s, the write goes on without. A crash just then leaves only the shards' answer, and so does a new limit. A flood can then take the tenant past its limit.
 After 10 to 20 minutes without a write, as in a long outage, all places are free, as P274 says.
 
-**Why no fix is possible.** For a new limit of 1,000, a tenant has 100 series with recent samples, and 1,000 new ones come. If the 100 are written again, only 900 may get places.
-If they have ended, or were recorded by rules, which take no places, all 1,000 fit. Only later writes tell, and passing the limit loses no rows.
+**Not tried.** Under a new limit, the keeper could keep places for the series that have recent samples, less those that rules record. A write whose places are not saved could be refused, at a cost in availability.
+Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
 
 **Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`. internal/access/quota: `TestSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode` and `TestTheLimitIsExactThroughCrashAfterCrash`.
 The rest is `TestBugANewLimitIsNotPassedByAFloodThatComesFirst`.

@@ -8,11 +8,11 @@ Status: open
 
 **Cause.** If both servers mark a series stale, it is absent for as long as it is at the server in use.
 
-**Why no fix is possible.** Server b marks a series at 0 s and has it again at 15 s. Server a marks it at 7 s and has it again at 22 s.
+**Why the series' own points cannot tell.** Server b marks a series at 0 s and has it again at 15 s. Server a marks it at 7 s and has it again at 22 s.
 
 1. Each server lost one scrape to a fault of its own. P116 wants the series from 15 s on, since b has scraped it.
 2. Both servers are healthy, and for 15 s the target had another value of one label. Its other series is then at a until 22 s. If this one shows from 15 s on, `count` is 2 and joins fail, also against P116.
 
-The series' points are the same. Only other series, such as `up`, could differ, and a sender may drop those. The shorter hole was given up, since there is a hole in the first history either way.
+The series' points are the same. The target's `up` differs, unless a sender drops it. Reading that beside each series was not tried. The shorter hole was given up, since there is a hole in the first history either way.
 
 **Test.** `TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain`.

@@ -12,12 +12,8 @@ Status: partly fixed
 
 **What is left.** When a server catches up after a longer lag, the counter can still go back once.
 
-**Why no fix is possible.** Server a's last sample is overdue, and b has a newer one.
-
-1. a is dead. P116 wants b's sample shown, or there is a gap.
-2. a is only late, and its next sample is older and lower than b's. Once it has come, the store is that of a pair that missed nothing, which must answer as one server, with a's sample. So b's should never have been shown.
-
-Showing b's from then on would take a record of what was once answered. The rows are the same whether a was late or not.
+**Not tried.** While server a is overdue, nothing says whether it is dead or late, so b's newer sample must be shown. When a's older one comes, the rows are those of a pair that missed nothing.
+Always showing the newest sample of either server would keep the counter from going back. The cost is the first of the five rules: a healthy pair would no longer answer as one server.
 
 **Test.** `TestAPairsCounterDoesNotGoBackWhenALateSampleArrives`. The rest is `TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives`.
 

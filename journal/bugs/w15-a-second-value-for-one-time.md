@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A series has one sample for each time, and a fixed order chooses it.
 
-**Why no fix is possible.** A query with both tokens must see both writes (P2), and PromQL has one value for a series and time (P47). So one write would have to be refused.
-But ingester x, which takes the 4, sees the same whether or not ingester y is committing the 9 on its own lane just then. To know, it would have to agree with every other writer of that series before each acknowledgement, and any writer may commit to any shard without that.
+**Fix.** None was tried. PromQL has one value for a series and time, so one write would have to be refused.
+For that, all writers of a series would have to agree before each acknowledgement. That is possible, but gives up lanes that never contend.
 
 **Test.** `TestBugASecondValueForOneTimeIsShownOrRefused` in cmd/pail.

@@ -12,8 +12,8 @@ Status: partly fixed
 
 **What is left.** Any other subquery of deltas still has the wrong rate, and the warning.
 
-**Why no fix is possible.** For `max(m)` or `m > 5`, P47 and P117 conflict. P47 makes a subquery the values of its expression at its steps, and for deltas those are no counter's totals.
-They also repeat some points and skip others, so no function of them counts each point once. Other linear expressions, such as `m * 8`, could be rewritten like a sum. That was not built.
+**Not tried.** Other linear expressions, such as `m * 8`, could be rewritten like a sum.
+For `max(m)` or `m > 5` there is no such rewriting: P47 makes a subquery the values of its expression at its steps, and for deltas those are no counter's totals.
 
 **Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, and `TestASubqueryOfDeltasHasTheRateOfItsSelector`. The rest is `TestBugTheRateOfDeltasIsRightOnAnySubquery`.
 

@@ -61,6 +61,9 @@ func Showing(places ...int) (matchers []*labels.Matcher) {
 	return matchers
 }
 
+// NotFromOTLP selects the stored series whose Source has no sender.
+var NotFromOTLP = labels.MustNewMatcher(labels.MatchNotRegexp, "", ".*"+HiddenLabels[Sender]+"=.*")
+
 // ReplicaPlace returns the place of a label that tells the servers of a pair apart, or -1.
 func ReplicaPlace(name []byte) int {
 	switch string(name) {

@@ -175,3 +175,25 @@ func TestManyShortLivedSendersAreComparedOnlyWithTheirNeighbours(t *testing.T) {
 	require.NoError(t, new(collisions).add(t.Context(), stints))
 	require.False(t, slices.ContainsFunc(stints, func(s *stint) bool { return s.company != 0 }))
 }
+
+func TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(39, seed))
+		replicas := make([][]int64, 2)
+		up, left := true, 10
+		for k := range int64(160) {
+			if left--; left == 0 {
+				up, left = !up, 1+random.IntN(5)
+			}
+			if up {
+				replicas[0] = append(replicas[0], k*scrapeInterval+random.Int64N(10))
+			}
+			replicas[1] = append(replicas[1], k*scrapeInterval+scrapeInterval/2+random.Int64N(10))
+		}
+		all := joined(t, replicas, -1, 160*scrapeInterval)
+		for at := int64(20 * scrapeInterval); at < 150*scrapeInterval; at += 47_000 {
+			want := slices.DeleteFunc(slices.Clone(all), func(t int64) bool { return t <= at-8*scrapeInterval || t > at })
+			require.Equal(t, want, joined(t, replicas, at-8*scrapeInterval, at), "seed %d", seed)
+		}
+	}
+}
