@@ -1,9 +1,11 @@
 package logs
 
 import (
+	"context"
 	"sync/atomic"
 
 	"pail/internal/logs/group"
+	"pail/internal/logs/logql"
 )
 
 // choices names the copies that count, where copies differ. A scan lets through the first copy that it meets, and
@@ -56,6 +58,18 @@ func (s *source) settle(read func() error) error {
 			return err
 		}
 	}
+}
+
+// chooseCopies settles the choices for the next scan, which cannot be made again.
+func (s *source) chooseCopies(ctx context.Context, sel *logql.Selection) error {
+	var settled *choices
+	discard := func(context.Context, *logql.Batch) error { return nil }
+	err := s.settle(func() error {
+		settled = s.choices
+		return s.masking(s).Scan(ctx, sel, func() logql.Consumer { return discard })
+	})
+	s.choices = settled
+	return err
 }
 
 // takeChoices gives those of settle to one scan, since ranks depend on the selection.

@@ -69,6 +69,11 @@ func (t *tail) Cover(ctx context.Context, v signal.View, d signal.Deletion, foun
 	loan := &signal.Loan{From: &v}
 	defer loan.Repay()
 	all := &source{tail: t, view: v}
+	if mayHaveCopies := t.Bytes() > 0 || len(all.blocksOf(erasers[0].Selection)) > 1; mayHaveCopies {
+		if err := all.chooseCopies(ctx, erasers[0].Selection); err != nil {
+			return err
+		}
+	}
 	return all.masking(all).Scan(ctx, erasers[0].Selection, withErasers([]signal.Deletion{d}, erasers, loan, func(own logql.Erasers) logql.Consumer {
 		return func(ctx context.Context, b *logql.Batch) error {
 			covered, _, err := own[0].Divide(ctx, b)

@@ -92,3 +92,22 @@ func TestALineThatIsDeletedByAKeptAttributeLeavesItsOlderCopyToo(t *testing.T) {
 		requireLines(t, []line{was[2], was[4]}, rows)
 	}
 }
+
+func TestAPreviewCountsTheBestCopy(t *testing.T) {
+	old := []line{{service("s"), nil, epoch, "opened"}}
+	kept := []line{{service("s"), map[string]string{"flags_2": "O_RDONLY"}, epoch, "opened"}}
+	s := newQueried(t)
+	for _, stored := range [][]line{old, kept, old} {
+		s.pushVariant("a key", old, stored)
+		s.flush()
+	}
+	free := func(int64) error { return nil }
+	view := signal.View{Tenant: "t", Keys: keys.All, Charge: free, Borrow: free, Blocks: func(int64, int64) []signal.Block { return s.Blocks() }}
+	deletion := signal.Deletion{Tenant: "t", Kind: signal.Logs, End: math.MaxInt64, Selectors: []string{ofS + ` | flags_2=~"O_.*"`}}
+	var rows int64
+	require.NoError(t, new(tail).Cover(t.Context(), view, deletion, func(c signal.Covered) error {
+		rows += c.Rows
+		return nil
+	}))
+	require.EqualValues(t, 1, rows)
+}

@@ -1,7 +1,9 @@
 package logs
 
 import (
+	"context"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +17,8 @@ import (
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
+	"pail/internal/signal"
+	"pail/internal/signal/signaltest"
 	"pail/lab/known"
 )
 
@@ -138,4 +142,50 @@ func TestBugAStackTraceWithEqualFramesKeepsItsOrderWhenItIsSentAgain(t *testing.
 		s.push("", batch...)
 	}
 	require.Equal(t, texts, s.search(ofS))
+}
+
+// purging is a signal whose merge purges its first input, as a node would.
+type purging struct {
+	logs
+	selector string
+}
+
+func (p purging) Merge(ctx context.Context, inputs []signal.Block, _ func(string) int64, out signal.BlockSink) error {
+	deletion := signal.Deletion{Tenant: "t", Kind: signal.Logs, End: math.MaxInt64, Selectors: []string{p.selector}}
+	rewritten, err := p.PurgeWithCopies(ctx, inputs[0], inputs[1:], []signal.Deletion{deletion}, out)
+	for i, b := range inputs[1:] {
+		if sink := out.(*signaltest.Sink); !slices.Contains(rewritten, i) {
+			sink.Blocks = append(sink.Blocks, b)
+		}
+	}
+	return err
+}
+
+// withTwoCopies has a line with some metadata in a block, and its copy without that in the tail. Its merge deletes by that metadata.
+func withTwoCopies(t *testing.T, name string) *queried {
+	s, poorer := newQueried(t), []line{{service("s"), nil, epoch, "private"}}
+	s.Store = signaltest.New(purging{selector: ofS + " | " + name + `="error"`}, nil)
+	s.pushVariant("a key", poorer, []line{{service("s"), map[string]string{name: "error"}, epoch, "private"}})
+	s.flush()
+	s.pushVariant("a key", poorer, poorer)
+	return s
+}
+
+func TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet(t *testing.T) {
+	if known.Bug(t, "copies-3") {
+		return
+	}
+	s := withTwoCopies(t, "flags_2")
+	s.merge()
+	require.Empty(t, s.search(ofS))
+}
+
+func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {
+	if known.Bug(t, "copies-4") {
+		return
+	}
+	s := withTwoCopies(t, "detected_level")
+	s.flush()
+	s.merge()
+	require.Empty(t, s.search(ofS))
 }

@@ -1,9 +1,12 @@
 package traces
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -36,30 +39,40 @@ type pieces struct {
 	request scanRequest
 }
 
+// ask calls read with each reply, and then gives back what they cost, since a query may ask hundreds of times.
+func (p *pieces) ask(ctx context.Context, request scanRequest, read func(*wire.Reader) error) error {
+	replies, err := p.sc.Scan(ctx, keys.All, request.encode())
+	for _, reply := range replies {
+		if r := wire.NewReader(reply); err == nil {
+			err = cmp.Or(read(r), r.Done(), sched.Yield(ctx))
+		}
+		_ = p.sc.Charge(-signal.ReplyCost * int64(len(reply))) // giving back cannot fail
+	}
+	return err
+}
+
 // sweepAcross asks for ever more candidates, until the rest can be of no use. A limit of zero asks for all.
 func (t *traceSweep) sweepAcross(ctx context.Context) error {
-	request, limits := t.across.request, []int{0}
+	request := t.across.request
 	request.Verb = candidatesVerb
+	request.Limit = 0
 	if t.best != nil {
-		limits = slices.Compact([]int{t.best.limit, MaxTraces, 0})
+		request.Limit = t.best.limit
 	}
-	for _, request.Limit = range limits {
+	for ; ; request.Limit = max(2*request.Limit, MaxTraces) {
 		var lasts []hit // of the pieces that may have more
-		var count int
-		err := request.ask(ctx, t.across.sc, keys.All, func(r *wire.Reader) {
-			hits := wire.ReadList(r, readFound)
+		err := t.across.ask(ctx, request, func(r *wire.Reader) error {
+			hits, before := wire.ReadList(r, readFound), len(t.waiting)
 			for _, h := range hits {
 				if _, done := t.done[h.id]; !done {
 					t.waiting[h.id] = max(t.waiting[h.id], h.start)
 				}
 			}
-			if count += len(hits); len(hits) == request.Limit && len(hits) > 0 {
+			if len(hits) == request.Limit && len(hits) > 0 {
 				lasts = append(lasts, hits[len(hits)-1].hit)
 			}
+			return t.tab.Add((len(t.waiting) - before) * metTraceBytes)
 		})
-		if err == nil {
-			err = t.tab.Add(count * metTraceBytes)
-		}
 		if err == nil {
 			err = t.evaluateWaiting(ctx, 0)
 		}
@@ -67,36 +80,33 @@ func (t *traceSweep) sweepAcross(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
 }
 
 // candidateTraces is a piece's part of sweepAcross. They are in order, if there is a limit.
 func (s *scan) candidateTraces(ctx context.Context, q *traceql.Query, w Window, limit int) (all []found, err error) {
 	var best *ranking
 	if limit > 0 {
-		best = &ranking{limit: min(limit, MaxTraces)}
+		best = &ranking{limit: limit}
 	}
 	t := s.newTraceSweep(q, w, best)
 	t.settle = func(context.Context, int64) error {
 		if best != nil {
-			for _, h := range t.takeWaiting() {
-				best.offer(h)
+			hits := t.takeWaiting()
+			best.hits = hits[:min(len(hits), limit)]
+			for _, h := range best.hits {
+				t.waiting[h.id] = h.start
 			}
 		}
 		return nil
 	}
 	err = t.run(ctx)
-	hits := t.takeWaiting()
-	if best != nil {
-		hits = best.hits
-	}
-	for _, h := range hits {
+	for _, h := range t.takeWaiting() {
 		all = append(all, found{hit: h})
 	}
 	return all, err
 }
 
-// loadAcross is load. It gives back what the replies cost, since a query may have hundreds of batches.
+// loadAcross is load. Spans that look alike count as often as in the tenant that has most, so one that was sent to several counts once.
 func (t *traceSweep) loadAcross(ctx context.Context, hits []hit, memory *loan) ([][]traceql.Span, error) {
 	request := t.across.request
 	request.Verb = partsVerb
@@ -105,35 +115,29 @@ func (t *traceSweep) loadAcross(ctx context.Context, hits []hit, memory *loan) (
 	for _, h := range hits {
 		request.IDs = append(request.IDs, h.id)
 	}
-	replies, err := t.across.sc.Scan(ctx, keys.All, request.encode())
-	if err != nil {
-		return nil, err
-	}
-	var replied int64
-	for _, reply := range replies {
-		replied += int64(len(reply))
-	}
-	defer func() { _ = t.view.Charge(-signal.ReplyCost * replied) }() // giving back cannot fail
 	traces := make([][]traceql.Span, len(hits))
-	for _, reply := range replies {
-		r := wire.NewReader(reply)
+	kept := map[uint64]int{}
+	return traces, t.across.ask(ctx, request, func(r *wire.Reader) error {
 		if isTooLarge := r.Bool(); isTooLarge {
-			return nil, errBatchTooLarge
+			return errBatchTooLarge
 		}
-		for len(r.B) > 0 {
+		inReply := map[uint64]int{}
+		for rest := r.B; len(rest) > 0; rest = r.B {
 			place, span := r.Uint(), traceql.ReadSpan(r)
 			if r.Err() != nil || place >= uint64(len(hits)) || len(span.Values) != len(t.query.Fields) {
-				return nil, wire.ErrMalformed
+				return wire.ErrMalformed
 			}
+			look := xxh3.Hash(rest[:len(rest)-len(r.B)])
+			if inReply[look]++; inReply[look] <= kept[look] {
+				continue
+			}
+			kept[look]++
 			if err := t.keep(traces, int(place), span, memory); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		if err := sched.Yield(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return traces, nil
+		return nil
+	})
 }
 
 // parts is a piece's part of loadAcross.

@@ -10,6 +10,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
+- [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
+- [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
+- [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
@@ -249,6 +252,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
+- [copies-1](copies-1-a-search-lists-every-trace.md): a search across tenants lists every trace, and gets 422
+- [copies-2](copies-2-a-span-is-its-own-sibling.md): across tenants, a span that two of them have is its own sibling
+- [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
+- [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
 - [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try
 - [core-2, recovery-2](core-2-the-backlogs-hour-is-minutes.md): the backlog's hour can be five minutes
 - [core-3](core-3-any-reads-fail-after-a-lane-retired.md): in an outage, `any` reads fail if a lane has lately retired

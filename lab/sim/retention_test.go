@@ -17,6 +17,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/check"
+	"pail/lab/known"
 )
 
 // The nodes' own clocks are right throughout.
@@ -329,5 +330,22 @@ func TestALiveTailDoesNotSkipExpiredLinesInSilence(t *testing.T) {
 		present.catchUp(h)
 		require.Equal(t, []string{"0", "1"}, present.lines)
 		require.ErrorContains(t, away.poll(h, signal.Strong), "older than the retention")
+	})
+}
+
+func TestBugALiveTailDoesNotSkipLinesThatExpiredUnderAnEarlierRetention(t *testing.T) {
+	if known.Bug(t, "copies-5") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		away := s.openTail(h)
+		s.sendTailed(h, 0, time.Now())
+		for _, keep := range []time.Duration{time.Minute, writeDay} {
+			_, err := inspect.SetRetention(s.life, bucket.NewClient(newLink(h), bucket.ClientOptions{NoHedging: true}), "", keep, rand.Uint64)
+			require.NoError(t, err)
+			time.Sleep(200 * time.Second)
+		}
+		require.ErrorContains(t, away.poll(h, signal.Strong), "without a gap")
 	})
 }

@@ -354,3 +354,21 @@ pageTest('a busier metric without a status does not hide the errors of another',
     .filter({ hasText: /Errors\s*50%/ })
     .waitFor();
 });
+
+pageTest('a service with a slash keeps its own errors when all of many are ranked', async (page, open) => {
+  const [headers, params] = of('slashes');
+  const names = ['@shop/cart', 'cart', ...Array.from({ length: 101 }, (_, i) => `other-${i}`)];
+  const resourceMetrics = names.map((name, i) => counter(name, 'http_requests_total', 10, { code: i ? '200' : '500' }));
+  await send('/v1/metrics', { resourceMetrics }, { headers });
+  await writeLogs('@shop/cart', [{ line: 'added', at: end - 10_000 }], headers);
+  await open('services', params);
+  await page.getByRole('button', { name: /rank all/i }).click();
+  await page.getByRole('searchbox').last().fill('other-99');
+  await list(page)
+    .locator('tbody tr', { hasText: /other-99.*0%/ })
+    .waitFor();
+  await page.getByRole('searchbox').last().fill('cart');
+  await list(page)
+    .locator('tbody tr', { hasText: /@shop\/cart.*100%/ })
+    .waitFor();
+});

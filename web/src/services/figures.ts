@@ -69,7 +69,7 @@ export async function measure(services: Service[], crowded: boolean, range: Rang
   const recent = { from: range.to - secondsOf('metrics', crowded) * 1000, to: range.to };
   const counting = countInstances(services, scopeOf(services), range, signal).catch(without('up'));
   const figures = new Map<string, Figures>();
-  for (const source of await sourcesOf(scopeOf(services), recent, signal)) {
+  for (const source of await sourcesOf(scopeOf(services), recent, signal, services)) {
     const left = services.filter((service) => source.has(service) && !figures.has(service.name));
     if (!left.length) continue;
     const asking = fromSource(source, scopeOf(left), range, secondsOf(source.view, crowded), signal);
