@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -30,8 +31,10 @@ func answerAcross(ctx context.Context, sc signal.Scanner, request scanRequest) (
 	return s.answerTraceQL(ctx, &request)
 }
 
-// isOfOlderNode reports whether a failure may be that of a node which lacks those verbs. Each piece then answers for its own parts.
-func isOfOlderNode(err error) bool { return err != nil && refusal.Of(err) == refusal.Invalid }
+// isOfOlderNode reports whether a failure is that of a node which lacks those verbs. Each piece then answers for its own parts.
+func isOfOlderNode(err error) bool {
+	return refusal.Of(err) == refusal.Invalid && strings.Contains(err.Error(), unknownVerb)
+}
 
 // pieces reads for a traceSweep that has no view.
 type pieces struct {

@@ -131,6 +131,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Fixed
 
+- [across-1](across-1-a-search-lists-every-trace.md): a search across tenants lists every trace, and gets 422
+- [across-2](across-2-a-span-is-its-own-sibling.md): across tenants, a span that two of them have is its own sibling
 - [again-1](again-1-deleting-one-operand.md): deleting a metric that a rule also reads lost its true alerts
 - [again-2](again-2-a-moved-and-relabelled-rule.md): a recording rule that got a label as it moved left a hole in its metric
 - [again-3](again-3-a-late-upload-on-an-idle-lane.md): an upload that lands late on an idle lane holds up every wait
@@ -252,8 +254,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
-- [copies-1](copies-1-a-search-lists-every-trace.md): a search across tenants lists every trace, and gets 422
-- [copies-2](copies-2-a-span-is-its-own-sibling.md): across tenants, a span that two of them have is its own sibling
 - [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
 - [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
 - [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try

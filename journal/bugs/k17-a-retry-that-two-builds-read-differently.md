@@ -9,12 +9,13 @@ From 6aee70d, so do those of [LOG-9](log-9-names-cleaned-alike.md), [LOG-10](log
 
 **Cause.** A write's id is a hash of its decoded rows, and the builds decode these requests to different rows.
 
-**Why no fix is possible.** A request with `pail.labels` arrives after the upgrades, in one of two histories:
+**Fix.** None was tried. No choice of id would do. A request with `pail.labels` arrives after the upgrades, in one of two histories:
 
 1. b2bf69e has stored it under one id, and its reply was lost.
 2. 872a33df has stored it under another id, and its reply was lost.
 
-The ingester gets the same bytes, reads no stored rows, and can give the write only one id. Pail gives it that of 872a33df. The older copy also has other labels or times, so no query that selects one copy is sure to meet the other.
+The ingester gets the same bytes, and reads no stored rows. Pail gives the write the id of 872a33df.
+A write could carry the older ids too. That takes a new format, the older builds' decoders, and scans that look for the older copy under its other labels and times.
 Let senders empty their queues before an upgrade from the older builds.
 
 From 872a33df on, what a decoder adds is kept out of the id, and `TestARequestThatAnOlderBuildStoredCountsOnceWhenItIsSentAgain` in cmd/pail guards that.

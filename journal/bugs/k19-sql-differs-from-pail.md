@@ -16,13 +16,15 @@ The view of spans keeps all that one row group has under the same ids, name and 
 
 **Cost.** The view of logs has four windows in place of one, and that of spans two and a join.
 
-**Why no fix is possible** for spans in different row groups. These two histories give SQL the same columns:
+**Why no fix is possible** for spans of different row groups that differ only in their resource. These two histories give SQL the same columns:
 
 1. A span is sent, flushed, and sent again.
 2. A span is sent and flushed, and another process of its service sends one that differs only in its resource.
 
-The first has one span and the second two. A hash of each span in a new column would tell them apart, but only in new blocks. `TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute` in interop shows the like case of an attribute.
+The first has one span and the second two. A hash of each span in a new column would tell them apart, but only in new blocks.
 Nor can a view know of the part of a write that is not yet in a block.
 
-**What is left besides.** No fix was tried for these. A line that was sent again shows twice if its metadata has a column in only one of two blocks.
+**What is left besides.** No fix was tried for these.
+Spans of two row groups that differ in an attribute count as one, though SQL could compare that where both blocks give it a column. `TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute` in interop shows it.
+A line that was sent again shows twice if its metadata has a column in only one of two blocks.
 The view of samples keeps both servers of a pair, and one of several deltas of a millisecond. All views see deleted rows until they are purged.

@@ -17,7 +17,7 @@ Two blocks may choose different spellings, and an engine that joins blocks by na
 
 **Tried against the fix.** 150 random histories of log flushes and merges, with four spellings of one name and two of another. No block had columns that differed only in case, and every line kept its metadata. Spans and DuckDB were not tried again.
 
-**Why no fix is possible** for the rest. Two blocks may give a column to different spellings of a name, which DuckDB then shows as one column. Two promises conflict.
+**What is left.** Two blocks may give a column to different spellings of a name, which DuckDB then shows as one column. Other names for the columns cannot mend that.
 The manual says that metadata `userId` is in the column `meta_userId`, and users' SQL relies on that. An engine that ignores case can tell two spellings apart only if at most one gets such a column in the whole store.
-Blocks are written independently and never change, and those of 872a33df may have both already. `parquet_schema` tells which spelling each file has.
+Blocks are written independently and never change, and those of 872a33df may have both already. A view could tell them apart, since `parquet_schema` gives each file's spelling. That was not tried.
 `TestBugSQLCanTellTheColumnsOfTwoBlocksApart` in internal/logs shows it.

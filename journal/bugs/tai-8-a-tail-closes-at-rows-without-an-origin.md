@@ -17,11 +17,11 @@ A rebuilt catalog knows a hole's commit but not its epoch, and a cursor holds th
 
 **Fix for older builds.** They no longer run beside newer ones, since a store has a [format version](../format-version.md). Every release that has cursors also flushes lines with their commits.
 
-**Why no fix is possible** for the rest. A tail's cursor holds the epochs up to 5, and names no commit of a lane that has retired. A commit of that lane is a hole, and comes back after the catalog was lost with every copy of it. Two histories then leave the same cursor and the same objects:
+**Why no fix is possible** once every copy of the catalog is lost. A tail's cursor holds the epochs up to 5, and names no commit of a lane that has retired. A commit of that lane is a hole, and comes back after the catalog was lost with every copy of it. Two histories then leave the same cursor and the same objects:
 
 1. The commit was in epoch 5, and the tail sent its lines before the segment was damaged.
 2. It was in epoch 6, and the tail has not sent them.
 
 To send them repeats lines in the first, and to leave them out skips lines in the second. So the tail closes, as P114 asks. [TAI-2](tai-2-a-tail-that-is-away-closes.md) has what could be mended.
 
-**Test of what is left.** `TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog` in lab/sim fails with that error. It loses only the checkpoint, so a repair might take the hole's epoch from the witness. That was not tried.
+**What is left besides.** The tail also closes if only the checkpoint is lost, as `TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog` in lab/sim shows. The two histories do not cover that, since a repair might take the hole's epoch from the witness. That was not tried.

@@ -1,4 +1,4 @@
-# copies-2: across tenants, a span that two of them have is its own sibling
+# across-2: across tenants, a span that two of them have is its own sibling
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# copies-1: a search across tenants lists every trace, and gets 422
+# across-1: a search across tenants lists every trace, and gets 422
 
 Status: fixed
 
