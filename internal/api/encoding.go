@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,6 +44,18 @@ var zstdReaders = sync.Pool{New: func() any {
 	return d
 }}
 
+var decompressors = map[string]func(*buffer, []byte) error{
+	"gzip":    (*buffer).gunzip,
+	"deflate": (*buffer).inflate,
+	"zlib":    (*buffer).inflate,
+	"zstd":    (*buffer).unzstd,
+	"snappy":  (*buffer).unsnappy,
+	"lz4":     (*buffer).unlz4,
+}
+
+// Encodings lists the ways in which a write may be compressed.
+func Encodings() []string { return slices.Sorted(maps.Keys(decompressors)) }
+
 // encodingsOf returns how a body was compressed, the innermost first. That is snappy if its protocol says so.
 func encodingsOf(h http.Header, snappy bool) (encodings []string, err error) {
 	for name := range strings.SplitSeq(strings.Join(h.Values("Content-Encoding"), ","), ",") {
@@ -68,20 +81,11 @@ func (b *buffer) decompress(encoding string) (out *buffer, err error) {
 	defer round.Catch(&err) // so that the caller gives back the buffer
 	defer b.release()
 	out = newBuffer(b.account)
-	switch encoding {
-	case "gzip":
-		err = out.gunzip(*b.data)
-	case "deflate", "zlib":
-		err = out.inflate(*b.data)
-	case "zstd":
-		err = out.unzstd(*b.data)
-	case "snappy":
-		err = out.unsnappy(*b.data)
-	case "lz4":
-		err = out.unlz4(*b.data)
-	default:
+	decompressor, known := decompressors[encoding]
+	if !known {
 		return out, refusal.Invalid.Errorf("Content-Encoding %.50q: use gzip, zstd, snappy, deflate or lz4: %w", encoding, errors.ErrUnsupported)
 	}
+	err = decompressor(out, *b.data)
 	if err != nil && refusal.Of(err) == refusal.Unavailable {
 		err = refusal.Invalid.Errorf("the body is not valid %s: %w", encoding, err)
 	}
