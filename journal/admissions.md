@@ -75,7 +75,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W66 | A tenant's admin sees all tenants | [K34](bugs/k34-a-tenants-admin-sees-all-tenants.md) |
 | W67 | The scraper's secret can delete | [K34](bugs/k34-a-tenants-admin-sees-all-tenants.md) |
 | W68 | A node that is cut off honours a revoked secret for 5 minutes | [RES-3](bugs/res-3-a-node-that-stays-open.md) |
-| W69 | Restoring both `access` and `guarded` while no node runs brings back revoked credentials, or opens the store | [BUC-23](bugs/buc-23-a-restore-took-the-credentials-unseen.md) |
+| W69 | Restoring the whole bucket while no node runs brings back revoked credentials, or opens the store | [BUC-23](bugs/buc-23-a-restore-took-the-credentials-unseen.md) |
 | W70 | A deletion leaves its selector, what rules made of its rows, and unfinished uploads | [K32](bugs/k32-a-deletion-keeps-its-selector.md), [operator-16](bugs/operator-16-drafts-keep-deleted-rows.md) |
 | W71 | SQL sees every tenant, and rows that are deleted or expired | [K19](bugs/k19-sql-differs-from-pail.md) |
 | W72 | Expired rows are returned until they are removed, and a late row keeps its block | No promise breaks. P62 makes the retention the least time, and P64 sets no deadline |

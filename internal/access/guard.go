@@ -91,7 +91,10 @@ func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Lo
 		return nil, err
 	}
 	v := g.view.Load()
-	_ = putMark(ctx, client, v.Policy) // in case an earlier build stored the policy, or a command that was killed
+	if v.Authentication { // in case an earlier build stored the policy, or a command that was killed
+		_ = putMark(ctx, client, v.Version)
+		_ = v.revoked.put(ctx, client)
+	}
 	return g, v.refusal
 }
 
@@ -149,21 +152,26 @@ func (g *Guard) read(ctx context.Context) error {
 	case err != nil:
 		return err
 	case old.Authentication && !p.Authentication && p.Version <= old.Version: // a restore may have taken the mark too, without which no other would know
-		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Policy))
+		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Version))
 	case etag == "" || etag != old.etag || old.refusal == errStale:
 		if err := g.keepRevoked(ctx, &p, old.Policy); err != nil {
 			return err
 		}
 		g.adopt(p, etag)
+	case p.revoked.latest() > p.Version: // it is an old copy, and the restore may not have ended
+		_ = p.revoked.put(ctx, g.client) // this node knows without it
 	}
 	return nil
 }
 
-// keepRevoked holds a newly read policy against the mark and the last one. If a restore has taken the mark back too, it tells the other nodes.
+// keepRevoked holds a newly read policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
 func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
 	if known := p.revoked.join(last.revoked); !maps.Equal(known, p.revoked) {
 		p.revoked = known
-		_ = putMark(ctx, g.client, last) // this node knows without it
+		_ = known.put(ctx, g.client) // this node knows without it
+	}
+	if len(p.Credentials) == 0 {
+		return nil
 	}
 	return p.dropRevoked(ctx, g.client)
 }

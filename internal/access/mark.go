@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
@@ -12,7 +11,6 @@ import (
 
 // markKey is put once authentication is on, and stays. It tells a lost policy
 // from none, and one that was opened from one that is older than authentication.
-// It also lists what was revoked, so that an old copy of the policy does not bring that back.
 const markKey = "guarded"
 
 var markFormat = wire.Format{Magic: "PailGuarded", Version: 2}
@@ -21,7 +19,6 @@ var markFormat = wire.Format{Magic: "PailGuarded", Version: 2}
 type mark struct {
 	// version is that of the last policy that asked for credentials. It is 0 if the mark is corrupt, or an earlier build's.
 	version uint64
-	revoked revocations
 	etag    string
 }
 
@@ -33,24 +30,10 @@ func readMark(ctx context.Context, client *bucket.Client) (mark, error) {
 		return mark{}, fmt.Errorf("see whether the store ever asked for credentials: %w", err)
 	}
 	m := mark{etag: object.ETag}
-	if corrupt := markFormat.Open(object.Data, m.decode); corrupt != nil {
-		return mark{etag: object.ETag}, nil
+	if corrupt := markFormat.Open(object.Data, func(r *wire.Reader) { m.version = r.Uint() }); corrupt != nil {
+		m.version = 0
 	}
 	return m, nil
-}
-
-func (m *mark) decode(r *wire.Reader) {
-	m.version = r.Uint()
-	if len(r.B) > 0 {
-		m.revoked = decodeRevocations(r)
-	}
-}
-
-func (m mark) encode(w *wire.Writer) {
-	w.Uint(m.version)
-	if len(m.revoked) > 0 {
-		m.revoked.encode(w)
-	}
 }
 
 // outdates reports whether authentication was on at some time after a policy that has it off. One that was never stored has version 0.
@@ -58,19 +41,13 @@ func (m mark) outdates(p Policy) bool {
 	return m.etag != "" && !p.Authentication && p.Version <= m.version
 }
 
-// putMark adds to the mark what a policy has revoked, and its version if it asks for credentials.
-func putMark(ctx context.Context, client *bucket.Client, p Policy) error {
-	if !p.Authentication {
-		if len(p.revoked) == 0 {
-			return nil
-		}
-		p.Version = 0
-	}
+// putMark notes that a version of the policy asks for credentials.
+func putMark(ctx context.Context, client *bucket.Client, version uint64) error {
 	for {
 		m, err := readMark(ctx, client)
-		next := mark{version: max(m.version, p.Version), revoked: m.revoked.join(p.revoked)}
-		if err == nil && (next.version != m.version || !maps.Equal(next.revoked, m.revoked)) {
-			_, err = client.Put(ctx, markKey, markFormat.Seal(next.encode), bucket.Condition{IfAbsent: m.etag == "", IfMatch: m.etag})
+		if err == nil && m.version < version {
+			object := markFormat.Seal(func(w *wire.Writer) { w.Uint(version) })
+			_, err = client.Put(ctx, markKey, object, bucket.Condition{IfAbsent: m.etag == "", IfMatch: m.etag})
 		}
 		if !errors.Is(err, bucket.ErrConflict) {
 			return err

@@ -240,7 +240,7 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 	if lost && err == nil {
 		err = commit.Damage(Key, errLost)
 	}
-	if err == nil {
+	if len(p.Credentials) > 0 && err == nil {
 		err = p.dropRevoked(ctx, client)
 	}
 	return p, err
@@ -256,7 +256,7 @@ func readForChange(ctx context.Context, client *bucket.Client) (p Policy, etag s
 		return p, "", err
 	}
 	m, err := readMark(ctx, client)
-	p.Version = max(p.Version, m.version) + 1
+	p.Version = max(p.Version, m.version, p.revoked.latest()) + 1
 	return p, etag, err
 }
 
@@ -284,7 +284,13 @@ func Change(ctx context.Context, client *bucket.Client, change func(*Policy) err
 		if err != nil {
 			return p, err
 		}
-		if err := putMark(ctx, client, p); err != nil {
+		if err := p.revoked.put(ctx, client); err != nil {
+			return p, fmt.Errorf("the change is stored, but not the copy of what it has revoked: %w", err)
+		}
+		if !p.Authentication {
+			return p, nil
+		}
+		if err := putMark(ctx, client, p.Version); err != nil {
 			return p, fmt.Errorf("the change is stored, but not the mark that the store asks for credentials: %w", err)
 		}
 		return p, nil

@@ -26,7 +26,7 @@ func Reset(ctx context.Context, client *bucket.Client) error {
 		return err
 	}
 	p := Policy{Version: m.version + 1, Authentication: true, Salt: make([]byte, saltBytes), Credentials: []Credential{}}
-	if err := putMark(ctx, client, p); err != nil {
+	if err := putMark(ctx, client, p.Version); err != nil {
 		return err
 	}
 	_, _ = rand.Read(p.Salt) // it never fails

@@ -3,12 +3,19 @@ package access
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 )
+
+// revokedKey has a copy of the policy's revocations, which stays when an old policy is put back.
+const revokedKey = "revoked"
+
+var revokedFormat = wire.Format{Magic: "PailRevoked", Version: 1}
 
 // revocations gives the version of the policy that last removed each credential, by the start of its hash.
 // They only grow. A secret that is added again holds in the policies from then on.
@@ -26,6 +33,14 @@ func (r revocations) join(other revocations) revocations {
 		both[credential] = max(both[credential], version)
 	}
 	return both
+}
+
+// latest returns the last version that has revoked anything, or 0.
+func (r revocations) latest() (latest uint64) {
+	for _, version := range r {
+		latest = max(latest, version)
+	}
+	return latest
 }
 
 func (r revocations) encode(w *wire.Writer) {
@@ -58,11 +73,38 @@ func (p *Policy) noteRevoked(before []Credential) {
 
 // dropRevoked takes out the credentials that a later version has removed, in case this one is an old copy that was put back.
 func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) error {
-	if len(p.Credentials) == 0 {
-		return nil
-	}
-	m, err := readMark(ctx, client)
-	p.revoked = m.revoked.join(p.revoked)
+	stored, _, err := readRevoked(ctx, client)
+	p.revoked = stored.join(p.revoked)
 	p.Credentials = slices.DeleteFunc(slices.Clone(p.Credentials), func(c Credential) bool { return p.revoked[c.fingerprint()] > p.Version })
 	return err
+}
+
+// readRevoked takes a corrupt object for an empty one. The policy has the same list, from which it is stored again.
+func readRevoked(ctx context.Context, client *bucket.Client) (revoked revocations, etag string, err error) {
+	object, err := client.Get(ctx, revokedKey, bucket.GetOptions{})
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, "", nil
+	} else if err != nil {
+		return nil, "", fmt.Errorf("read which credentials were revoked: %w", err)
+	}
+	if corrupt := revokedFormat.Open(object.Data, func(r *wire.Reader) { revoked = decodeRevocations(r) }); corrupt != nil {
+		revoked = nil
+	}
+	return revoked, object.ETag, nil
+}
+
+// put adds them to those at revokedKey.
+func (r revocations) put(ctx context.Context, client *bucket.Client) error {
+	if len(r) == 0 {
+		return nil
+	}
+	for {
+		stored, etag, err := readRevoked(ctx, client)
+		if all := stored.join(r); err == nil && !maps.Equal(all, stored) {
+			_, err = client.Put(ctx, revokedKey, revokedFormat.Seal(all.encode), bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
+		}
+		if !errors.Is(err, bucket.ErrConflict) {
+			return err
+		}
+	}
 }

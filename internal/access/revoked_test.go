@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 )
 
@@ -84,7 +85,7 @@ func TestWhatTurningAuthenticationOffHasRevokedStaysSoUntilItIsAddedAgain(t *tes
 	})
 }
 
-func TestARunningNodeKeepsASecretRevokedThoughTheMarkIsPutBackToo(t *testing.T) {
+func TestARunningNodeKeepsASecretRevokedThroughAWholeRestore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newClient(t)
 		change(t, client, addAgent)
@@ -97,10 +98,35 @@ func TestARunningNodeKeepsASecretRevokedThoughTheMarkIsPutBackToo(t *testing.T) 
 		putBack(t, client, old)
 		_, err = client.Put(t.Context(), markKey, oldMark.Data, bucket.Condition{})
 		require.NoError(t, err)
+		require.NoError(t, client.Delete(t.Context(), []string{revokedKey}))
 
 		assert.False(t, honours(g, secret))
 		assert.False(t, honours(running(t, client), secret))
 		change(t, client, addAgent)
 		assert.True(t, honours(g, secret))
+	})
+}
+
+func TestARevocationLeavesTheMarkAsEarlierBuildsReadIt(t *testing.T) {
+	client := newClient(t)
+	change(t, client, addAgent)
+	change(t, client, removeAgent)
+	object, err := client.Get(t.Context(), markKey, bucket.GetOptions{})
+	require.NoError(t, err)
+	assert.Equal(t, wire.Format{Magic: "PailGuarded", Version: 2}.Seal(func(w *wire.Writer) { w.Uint(2) }), object.Data)
+}
+
+func TestARunningNodeKeepsASecretRevokedThroughASlowRestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t)
+		change(t, client, addAgent)
+		old := stored(t, client)
+		change(t, client, removeAgent)
+		running(t, client)
+		putBack(t, client, old)
+		time.Sleep(time.Minute + time.Second)
+		require.NoError(t, client.Delete(t.Context(), []string{revokedKey}))
+		time.Sleep(Lease)
+		assert.False(t, honours(running(t, client), secret))
 	})
 }

@@ -270,6 +270,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [DOC-3](doc-3-runbook-names-no-pod.md): the runbook named a pod that does not exist
 - [DOC-4](doc-4-journal-admits-a-gone-bug.md): the journal admitted a bug that was gone
 - [DOC-6](doc-6-examples-name-no-demo-service.md): the guides' queries found nothing in the demo
+- [doors-1](doors-1-a-longer-mark.md): 872a33df took the mark for corrupt once it listed revocations
+- [doors-2](doors-2-a-restore-in-key-order.md): a slow restore under running nodes brought revoked credentials back
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere

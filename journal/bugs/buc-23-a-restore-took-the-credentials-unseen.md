@@ -18,4 +18,4 @@ Status: partly fixed
 
 **Why no fix is possible.** In one history a store is backed up, its nodes stop, and one starts again. In the other a credential is added, or revoked, after the backup, the nodes stop, the backup is restored, and one starts again.
 The bucket is the only durable state, and has the same bytes in both. The first node must go by the backup's policy, and the second would have to refuse it.
-A third object would only help if that one were left out of the restore.
+One more object would only help if that one were left out of the restore.

@@ -18,10 +18,10 @@ Real commands and nodes also turned authentication off and on, and recovered fro
 **Cost.** `guarded` has a new format, which earlier builds do not look into. A node reads it every 10 s while authentication is off.
 
 **An old copy that had authentication on** brought back the credentials that were revoked since. It was taken as it was, since that is how a lost policy is restored.
-Now the policy and `guarded` both list each revoked credential, by 8 bytes of its hash, with the version that revoked it. Whoever reads an older version leaves those out, and the rest of the copy holds.
-A running node also remembers the list, and stores it again if a restore has taken `guarded` back too.
+Now the policy and a new object, `revoked`, both list each revoked credential, by 8 bytes of its hash, with the version that revoked it. Whoever reads an older version leaves those out, and the rest of the copy holds.
+A running node also remembers the list, and stores it again if a restore has taken `revoked` back too.
 
 The tests are in internal/access/revoked_test.go. `TestAnOldCopyOfThePolicyBringsBackNoRevokedSecret` was marked, and passes unchanged.
 It costs each node one more get for each change of the policy, and about 40 bytes for each credential that was ever revoked.
-A node of 872a33df that starts, or its `pail access`, takes the list in `guarded` for damage and replaces it. What that build revoked is not listed.
+What the commands of 872a33df revoke is not listed. A first form kept the list in `guarded`, which that build would have taken for damage.
 If both objects are put back while no node runs, nothing remembers: that is [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md).
