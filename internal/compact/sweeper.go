@@ -91,7 +91,7 @@ type Sweeper struct {
 	deleted     *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
-	// noted means that the lifts from before this node first swept have a note.
+	// noted means that the lifts from before this node began have a note.
 	noted bool
 }
 
@@ -147,6 +147,9 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 		return err
 	}
 	cp := s.catalog.Current()
+	if !s.noted && s.catalog.Damage() == nil {
+		s.noted = catalog.NoteEarlierLifts(ctx, s.client, cp) == nil
+	}
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)
 	if lost := s.losers.take(); mine || len(lost) > 0 {
 		cp, err = s.begin(ctx, lost)
@@ -195,9 +198,6 @@ func (s *Sweeper) begin(ctx context.Context, lost []string) (cp *catalog.Checkpo
 		return nil, err
 	}
 	s.newest = cp
-	if !s.noted {
-		s.noted = catalog.NoteEarlierLifts(ctx, s.client, cp) == nil
-	}
 	_, err = s.delete(ctx, lost)
 	return cp, err
 }

@@ -118,7 +118,7 @@ func (v *inventory) chooseDeletions() {
 		if v.mayHaveBeenLifted(d) {
 			what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(d))
 			v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
-			v.advise("To end %s, run pail delete --tenant %s --lift %d.", describeDeletion(d), d.Tenant, d.ID)
+			v.advise("Only if %s had been lifted, run pail delete --tenant %s --lift %d.", describeDeletion(d), d.Tenant, d.ID)
 		}
 	}
 	if v.remains.Stored == nil {

@@ -350,27 +350,35 @@ func TestALiftOutlastsARestoreAndNoDeletedRowComesBack(t *testing.T) {
 			withNode(t, func(t *testing.T, n *compacttest.Node) {
 				other := compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}
 				ahead := compacttest.Row{Tenant: "default", Key: 1, Time: time.Now().Add(2 * time.Hour).UnixMilli()}
-				n.Write(other, row(1), ahead)
+				selected := compacttest.Row{Tenant: "other", Key: 4, Time: other.Time - 1}
+				n.Write(other, row(1), ahead, selected)
 				if flushed {
 					n.Compact()
 				}
 				deleteTenant(t, n, "default")
+				n.Checkpoint(func(c *catalog.Checkpoint) {
+					c.Deletions.Add(signal.Deletion{Tenant: "other", Kind: compacttest.Kind, Selectors: []string{"s"}, End: selected.Time * 1e6, Keys: keys.All})
+				})
 				before := snapshot{}.take(n, "")
 				n.Compact()
-				n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, []compacttest.Row{other})
+				n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 2}, []compacttest.Row{other})
 				require.Empty(t, n.Checkpoint())
-				n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
-				lift := catalog.Lift{Deletion: catalog.Deletion{ID: 1}, By: n.Refresh()}
+				n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) }, func(c *catalog.Checkpoint) { c.Deletions.Lift(2) })
+				lifted := n.Refresh()
 
 				before.putBack(t, n)
 				if shownBy == "a node" {
 					testify(t, n)
 				} else {
-					require.NoError(t, lift.Note(t.Context(), n.Client))
+					for id := range uint64(2) {
+						require.NoError(t, catalog.Lift{Deletion: catalog.Deletion{ID: id + 1}, By: lifted}.Note(t.Context(), n.Client))
+					}
 				}
 				later := row(3)
 				n.Write(later)
-				assert.Contains(t, textOf(t, repair(t, n)), "has lifted deletion 1")
+				plan := textOf(t, repair(t, n))
+				assert.Equal(t, 2, strings.Count(plan, "has lifted deletion"))
+				assert.NotContains(t, plan, "rows that deletion")
 				assert.Empty(t, n.Refresh().Deletions.Standing)
 				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
 

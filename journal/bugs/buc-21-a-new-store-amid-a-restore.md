@@ -17,4 +17,4 @@ A bucket that is still wholly empty cannot be told from a new one.
 
 **What is left.** A node that starts on the empty target makes a new store, as it must on any empty bucket. `TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite` is marked.
 
-**Why no fix is possible.** In one history the bucket is new, and in the other a restore into it begins a moment later. Both are empty. The node must make a store and take writes in the first. In the second, the restore then replaces its secret and may delete all that it has stored.
+**Why no fix is possible** while a node makes a store unasked. To demand a command for that would mend it, and break every documented first start. It was not tried. In one history the bucket is new, and in the other a restore into it begins a moment later. Both are empty. The node must make a store and take writes in the first. In the second, the restore then replaces its secret and may delete all that it has stored.

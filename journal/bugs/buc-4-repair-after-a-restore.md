@@ -19,4 +19,4 @@ With that alone the test still failed now and then: a sweep that had begun befor
 
 **Test of what is left.** `TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast` is marked. A restored object looks just like a late copy of its put, which must be swept. A deletion that is on its way during a restore also still lands.
 
-**Why no fix is possible.** In one history a paused node's put of a replaced block lands late, and in the other a restore puts the same bytes under that key. P162 has the first swept, and until the checkpoint comes back nothing tells the second from it. Nor can a deletion be called back once it is sent. `TestRestoresAndRepairsLoseOnlyWhatTheySay` lets those land, and demands that the repair owns up to what they took.
+**Why no fix is possible.** In one history a paused node's put of a replaced block lands late, and in the other a restore puts the same bytes under that key. P162 has the first swept, and until the checkpoint comes back nothing tells the second from it. Nor can a deletion be called back once it is sent. `TestRestoresAndRepairsLoseOnlyWhatTheySay` lets those land. If one was on its way, it excuses a lost row even of an exact snapshot, but only if the repair names such a loss or says that it cannot name them all.

@@ -14,4 +14,4 @@ Status: partly fixed
 
 **Cost.** None.
 
-**Why no fix is possible.** In one history the block expires and is swept, and in the other something else deletes it. Once both checkpoints are lost the two buckets are the same, and only the second has a loss to name. A third list could be lost likewise.
+**What is left.** The bucket is then just what it would be had the block expired, so no repair can name it. A third list of the blocks would mend this case, though not the loss of all three. That was not tried.

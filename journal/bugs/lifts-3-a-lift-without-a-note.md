@@ -8,12 +8,12 @@ Status: partly fixed
 
 **Cause.** 872a33df puts no note, and heeds none.
 
-**Fix.** When a node first sweeps, it puts one note for all earlier lifts. If an old node has gone on from the restored checkpoint, the plan names what the deletion may have taken meanwhile.
+**Fix.** When a node starts, it puts one note for all earlier lifts. If an old node has gone on from the restored checkpoint, the plan names what the deletion may have taken meanwhile.
 
 **Test.** `TestALiftThatAnEarlierReleaseServedOutlastsABackup`. `TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup` is marked.
 
-**Cost.** One put for each new leader of a store that has had a lift.
+**Cost.** One get for each node that starts on a store that has had a lift.
 
-**What is left.** The same loss, if the backup is copied with the nodes stopped, and no node of this release has begun to lead since the lift.
+**What is left.** The same loss, if the backup is copied with the nodes stopped, and no node of this release has started since the lift.
 
 **Why no fix is possible.** In one history the deletion was lifted and a row then came. In the other it stood, and the row is one that it must hide (P160). The backup has overwritten every object in which they differ.

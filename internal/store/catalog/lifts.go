@@ -46,6 +46,9 @@ func NoteEarlierLifts(ctx context.Context, client *bucket.Client, cp *Checkpoint
 	if cp.Deletions.LastLift() == 0 {
 		return nil
 	}
+	if _, err := client.Get(ctx, liftKey(cp.Deletions.LastLift()), bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
 	return Lift{Deletion{ID: cp.Deletions.LastLift()}, cp}.Note(ctx, client)
 }
 
