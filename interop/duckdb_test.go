@@ -174,7 +174,6 @@ func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
 	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, spans).Spans)
 }
 
-
 func TestDuckDBKeepsTheSpansOfOneWriteThatDifferOnlyInAnAttribute(t *testing.T) {
 	second := `},{"traceId":"` + strings.Repeat("1", 32) + `","spanId":"1111111111111111","startTimeUnixNano":"NOW000000000","attributes":[{"key":"try","value":{"intValue":2}}]`
 	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, []string{second}).Spans)
