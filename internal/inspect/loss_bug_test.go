@@ -57,3 +57,18 @@ func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
 		require.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
 	})
 }
+
+func TestBugACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.T) {
+	if known.Bug(t, "copies-1") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
+		backup.take(n, catalog.DeletionsKey).putBack(t, n)
+		repair(t, n)
+		if n = compacttest.Start(t, n.Bucket, 2); len(n.Refresh().Deletions.Standing) == 0 {
+			require.Equal(t, kept[:1], n.Rows())
+		}
+	})
+}

@@ -1,6 +1,6 @@
 # copies-1: a copy that was made across a lift brings deleted rows back
 
-Status: fixed
+Status: partly fixed
 
 **Found by** `TestRestoresAndRepairsLoseOnlyWhatTheySay`, with the seeds 3042 and 3254.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestACopyThatWasMadeAcrossALiftBringsNoDeletedRowBack`.
 
 **Cost.** Such a rebuild saves fewer rows from a copy that is not whole.
+
+**What is left.** The same happens if `deletions` was copied after the lift, and the checkpoint, the witness and `lifts/` before it. Seed 5098 showed that. Nothing in such a copy says which objects are from before the lift. No fix was tried. `TestBugACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack` is marked.
