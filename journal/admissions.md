@@ -1,7 +1,7 @@
 # What the project admits
 
 The manual and the journal admit many limits in passing. This page lists those that were found by reading both against [the promises](../docs/promise-list.md), and says what became of each.
-Where two pages disagree, the stronger promise stands.
+Where two pages disagree, the stronger promise stands. A second reader checked each row that was said to break no promise, and disputed 20, which are now open.
 
 The ids with W come from the manual. The others come from the journal, and are here only if they have no page of their own, or are what is left of a bug that is otherwise fixed.
 
@@ -9,20 +9,20 @@ The ids with W come from the manual. The others come from the journal, and are h
 |---|---|---|
 | W1 | A real repeat of a line in another Loki push counts once | [W1](bugs/w1-a-real-repeat-counts-once.md) |
 | W2 | Two real log writes that are equal, and have no keys, count once | [W1](bugs/w1-a-real-repeat-counts-once.md) |
-| W3 | A deletion also takes the matching rows that arrive later | No promise breaks. P161 promises that, and whoever deletes asks for it |
-| W4 | A deletion of logs cannot be lifted until the other lines of its time have expired | No promise breaks. P164 says what a lift does, and the refusal loses nothing |
+| W3 | A deletion also takes the matching rows that arrive later | **Open, no test yet.** P161 promises it, but P1 is the stronger, and the sender is not told |
+| W4 | A deletion of logs cannot be lifted until the other lines of its time have expired | **Open, no test yet.** Matching rows are dropped until the lift ends, against P129 |
 | W5 | Anyone who reaches an open store can delete | [W5](bugs/w5-strangers-can-delete.md) |
 | W6 | Without versioning, a dead ingester's last commits can be deleted unseen | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
 | W7 | A block that is lost with the catalog and the witness is not named | [K1](bugs/k1-a-block-that-is-lost-with-the-catalog.md) |
-| W8 | A repair gives up a damaged block whole, and the nodes then delete it | No promise breaks. P203 says so, and the repair names the loss before it is applied |
+| W8 | A repair gives up a damaged block whole, and the nodes then delete it | **Open, no test yet.** P203 says so, but the block's intact rows are lost, against P183 |
 | W9 | A repair drops damaged rule files or credentials, and can bring deleted files back | [K30](bugs/k30-a-repair-brings-rule-files-back.md) |
 | W10 | A store that has lost both copies of its identity cannot be mended | [K49](bugs/k49-both-copies-of-the-identity.md) |
 | W11 | A damaged commit record of an older build cannot be made again | [WRI-21](bugs/wri-21-a-record-that-cannot-be-recalled.md) |
 | W12 | A shorter retention deletes at once, with no preview | [W12](bugs/w12-a-retention-deletes-at-once.md) |
 | W13 | A new store keeps rows for 30 days | No promise breaks. That is the stated retention, which P62 and P225 count from arrival |
-| W14 | An import leaves out exemplars, metadata and downsampled blocks | No promise breaks. P143 is about samples, and P229 names the blocks that are left out |
+| W14 | An import leaves out exemplars, metadata and downsampled blocks | **Open, no test yet.** A downsampled block may be the only copy, and P143 is stronger than P229 |
 | W15 | Of two values for one series and time, one is acknowledged and never shown | [W15](bugs/w15-a-second-value-for-one-time.md) |
-| W16 | Logs lose types and empty values, metrics lose start times, and bytes that are not UTF-8 are replaced | No promise breaks. Only spans are promised every field, and OTLP's strings must be UTF-8 |
+| W16 | Logs lose types and empty values, metrics lose start times, and bytes that are not UTF-8 are replaced | **Open, no test yet.** A replaced byte or a dropped value is a changed row, against P43 |
 | W17 | SIGTERM loses buffered writes if uploads are slow | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |
 | W18 | Prometheus drops the samples that get 429 at a rate limit | No promise breaks. They were refused, and sending them again is safe |
 | W19 | A retried log write with neither times nor a key counts twice | [K10](bugs/k10-a-retry-without-times.md) |
@@ -37,12 +37,12 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W28 | `pail usage` counts a retry again, and a retry uses up the rate | No promise breaks. P4 is about rows in answers, and these measure what was sent |
 | W29 | A valid time is rejected if it would be recent in another unit | [W29](bugs/w29-a-valid-time-is-rejected.md) |
 | W30 | A pair's answers are inexact at a failover | [K14](bugs/k14-a-pair-at-a-failover.md) |
-| W31 | Series that differ only in a replica label are shown as one | No promise breaks. P116 promises that, and a query that names the label sees each |
+| W31 | Series that differ only in a replica label are shown as one | **Open, no test yet.** P116 promises it, but alerts with that label started anew at the upgrade that brought it, against P78 |
 | W32 | `rate` is wrong on deltas that were stored before format 3 | [K18](bugs/k18-deltas-of-older-builds.md) |
 | W33 | `rate` of deltas is wrong on a subquery, and senders with equal resources look like one | [W33](bugs/w33-deltas-on-a-subquery.md), [MET-4](bugs/met-4-two-pods-one-series.md) |
 | W34 | Two series with one 64-bit id are taken for one | [K9](bugs/k9-two-series-with-one-id.md) |
 | W35 | Rare answers differ from Prometheus's, or depend on where the data is | [ALE-22](bugs/ale-22-a-comparison-tipped-on-the-last-bits.md) |
-| W36 | `metadata` lists only the last hour's | No promise breaks. P332 promises that, and Prometheus lists only that of its present targets |
+| W36 | `metadata` lists only the last hour's | **Open, no test yet.** A read with an older token lacks its write's metadata, which may break P2 |
 | W37 | Listings name things that have no row in their range | [K20](bugs/k20-listings-outside-their-range.md) |
 | W38 | A trace that is asked for with times lacks the spans outside them | No promise breaks. P43 demands that |
 | W39 | Across tenants, TraceQL sees each part of a trace alone | [K22](bugs/k22-traceql-across-tenants.md) |
@@ -78,7 +78,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W69 | Restoring the whole bucket while no node runs brings back revoked credentials, or opens the store | [BUC-23](bugs/buc-23-a-restore-took-the-credentials-unseen.md) |
 | W70 | A deletion leaves its selector, what rules made of its rows, and unfinished uploads | [K32](bugs/k32-a-deletion-keeps-its-selector.md), [operator-16](bugs/operator-16-drafts-keep-deleted-rows.md) |
 | W71 | SQL sees every tenant, and rows that are deleted or expired | [K19](bugs/k19-sql-differs-from-pail.md) |
-| W72 | Expired rows are returned until they are removed, and a late row keeps its block | No promise breaks. P62 makes the retention the least time, and P64 sets no deadline |
+| W72 | Expired rows are returned until they are removed, and a late row keeps its block | **Open, no test yet.** A late row can keep its block for longer than P248 says |
 | W73 | A slow query's text is logged | No promise breaks. P90 is about reads, and the log is the operator's |
 | W74 | A partition or a restart allows a tenant more than its limit | [CHK-11](bugs/chk-11-each-side-of-a-partition-allows-the-rate.md), [CHK-8](bugs/chk-8-a-second-burst-after-a-restart.md) |
 | W75 | A tenant can store past its limits | [K38](bugs/k38-rules-escape-the-limits.md) |
@@ -92,17 +92,17 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W83 | The upgrade from b2bf69e needs every node stopped | No promise breaks. P109 is about nodes of one release, and P212 gives this step |
 | W84 | A frozen node of 6aee70d that wakes after the upgrade goes on taking writes | **Open, no test yet.** It may break P1, and a released program cannot be changed |
 | W85 | The commands of b2bf69e call an upgraded store damaged | **Open, no test yet.** It breaks P124, and a released program cannot be changed |
-| W86 | From 6aee70d, active series are counted anew, and tails' cursors stop working | No promise breaks. No stored row is lost, and P219 says that such a tail closes |
+| W86 | From 6aee70d, active series are counted anew, and tails' cursors stop working | **Open, no test yet.** Series lose their places under a limit, against P97 |
 | W87 | Each release refuses some input that the last took | No promise breaks. P174 allows what the changelog gives a step for |
 | W88 | A slow leader stays while many lanes are silent | **Open, no test yet.** P140 excepts it now, and once did not. It costs only time |
 | W89 | There is no command for a backup | No promise breaks. None is promised. P189 and P190 say which copies are whole |
 | W90 | Pail has never run on a real cloud's store, in a pod, or with Grafana | **Open, no test yet.** No failure has been seen |
 | W91 | P22 and P27 were weakened, though no promise may be | [W1](bugs/w1-a-real-repeat-counts-once.md), [W29](bugs/w29-a-valid-time-is-rejected.md) |
-| W92 | The known issues lacked many cases that the manual admits | No promise breaks. They are held to the marked tests, and this page has the rest |
+| W92 | The known issues lacked many cases that the manual admits | **Open, no test yet.** P188 wants each open row of this table on that page, with a test |
 | W93 | Deletions are not the only way in which an acknowledged row goes unseen | [W1](bugs/w1-a-real-repeat-counts-once.md), [W15](bugs/w15-a-second-value-for-one-time.md) |
 | W94 | The pages disagreed on who may delete in an open store | [W5](bugs/w5-strangers-can-delete.md) |
 | W95 | SIGTERM may end a node with an error | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |
-| W96 | P50 promised a live tail less than P114 | No promise breaks. P50 now says the same |
+| W96 | P50 promised a live tail less than P114 | Mended. P50 now says the same |
 | W97 | The pages seemed to disagree on whose clock the retention goes by | No promise breaks. Rows are kept until both clocks agree, and so at least as long as P62 says |
 | W98 | A write may wait 12 s at the door, where 3 are promised | [K52](bugs/k52-a-write-waits-at-the-door.md) |
 | W99 | api.md says without conditions that a shipper's lines count once | [K11](bugs/k11-lines-that-may-be-real-repeats.md) |
@@ -113,19 +113,19 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W104 | operating.md said that every build stops at a later format | **Open, no test yet.** It is W85, and the page now names both sides in one place |
 | W105 | sending.md named a release that does not exist | No promise breaks. It now names the last one that ignores `pail.labels` |
 | W106 | `--apply`, and the flags that choose what to delete, are not variables | **Open, no test yet.** It breaks P293 on purpose, so that no environment deletes rows |
-| W107 | PromQL gives 400 past 11,000 steps, and LogQL 422 | No promise breaks. P332 asks for Prometheus's errors, and this one names the limit |
+| W107 | PromQL gives 400 past 11,000 steps, and LogQL 422 | **Open, no test yet.** P45 demands 422 and P332 Prometheus's 400, so one of them must yield |
 | W108 | The SQL view showed both copies of lines that were sent again | [K19](bugs/k19-sql-differs-from-pail.md) |
 | W109 | An alert did not always outlast a move of its rule | [rules-2](bugs/rules-2-a-move-in-two-steps-resolved-an-alert.md), [K29](bugs/k29-two-episodes-sent-as-one.md) |
 | W110 | In one case nothing shows that a late row has lost its alert | [RUL-9](bugs/rul-9-lines-acknowledged-late.md) |
 | W111 | Versioning helps only on S3 | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
-| W112 | Doctor called `--flush-interval 100ms` the default, though setting it costs more | No promise breaks. It now says to leave the flag unset |
+| W112 | Doctor called `--flush-interval 100ms` the default, though setting it costs more | Mended. It now says to leave the flag unset |
 | W113 | The headline figures come from runs shorter than benchmark.md asks for | **Open, no test yet.** It takes new runs |
-| W114 | An archive lacked the pages that the manual links to | No promise breaks. It now has the journal, the model and the lab's pages. Links to source files need the repository |
+| W114 | An archive lacked the pages that the manual links to | Mended. It now has the journal, the model and the lab's pages. Links to source files need the repository |
 | K4 | Google's real store may word its errors otherwise than its emulator | **Open, no test yet.** It has never been run there |
-| K6 | A node that is frozen through an upgrade loses its buffered writes | No promise breaks. P6 allows that |
-| K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | No promise breaks. OTLP gives both statuses one meaning, and every span has the right resource |
+| K6 | A node that is frozen through an upgrade loses its buffered writes | **Open, no test yet.** P6 allows only the unflushed window, and such a node acknowledges more |
+| K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | **Open, no test yet.** It falls short of P32, though OTLP gives both statuses one meaning |
 | K28 | An alert's end is never sent after a day's outage | [W62](bugs/w62-an-end-after-a-day.md) |
-| K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | No promise breaks. P259 leaves rule files alone, and the preview counts the same lines |
+| K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | **Open, no test yet.** The rules' writes may break P165 |
 | K35 | Without authentication, a client can delete, and escape limits by naming another tenant | [W5](bugs/w5-strangers-can-delete.md) |
 | K39 | An error shows a tenant the bucket's URL | No promise breaks. It shows no row and no secret |
 | K40 | Some shards of the whole fleet never catch up after a loss of nodes | **Open, no test yet.** It is W79 |
@@ -134,12 +134,12 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K43 | At four times the load, refusing takes half of the CPU | **Open, no test yet.** It breaks P91, and takes starved cores |
 | K44 | A flood on small nodes gets other tenants' writes refused | **Open, no test yet.** It is W77 |
 | K45 | Shards never join, and tiny blocks with far times seldom merge | **Open, no test yet.** The blocks may break P14. The shards cost only time |
-| K46 | One tenant can make a node shed everyone's cached metrics | No promise breaks. Queries get slower, and none is refused |
+| K46 | One tenant can make a node shed everyone's cached metrics | **Open, no test yet.** It may break P91, though no query is refused |
 | K50 | A panic in the loops that commit, checkpoint or sweep would end the process | No promise breaks. No such panic is known |
 | K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | **Open, no test yet.** P39 forbids that and P172 demands it, so one of them must yield |
-| K54 | A slow query node keeps its clients and its rule groups | No promise breaks. P140 names neither |
-| K56 | Fences, old `quota/` objects and late puts stay in the bucket | No promise breaks. P61 names none of them |
-| K57 | Rows can outlive their retention, and alerts' state goes by the store's | No promise breaks. P62 makes the retention the least time |
+| K54 | A slow query node keeps its clients and its rule groups | **Open, no test yet.** It may break P140 |
+| K56 | Fences, old `quota/` objects and late puts stay in the bucket | **Open, no test yet.** A late put that holds rows and stays breaks P61 |
+| K57 | Rows can outlive their retention, and alerts' state goes by the store's | **Open, no test yet.** It falls short of P248, and of P62 if the tenant's retention is the longer |
 | K58 | fsck does not compare a digest with its blocks, or report a missing second registration | **Open, no test yet.** It falls short of P197. No wrong digest is known |
 | K59 | Programs of 6aee70d go on writing after an upgrade | **Open, no test yet.** It is W84 |
 | K60 | The targets of speed and cost are missed | [TES-15](bugs/tes-15-two-scenarios-miss-their-targets.md) |
@@ -169,8 +169,8 @@ The ids with W come from the manual. The others come from the journal, and are h
 | SEC-17 | A rule group with another tenant's id, if loaded under 6aee70d, may read that one's last state | [SEC-17](bugs/sec-17-one-tenant-passed-for-another.md) |
 | TAI-3 | A live tail repeats a line that has unflushed copies on over 4,096 lanes at once | No promise breaks. No cluster within P15 has so many |
 | TAI-7 | Hundreds of tails that are behind on a small node hardly get on | **Open, no test yet.** It depends on the machine's speed |
-| TAI-14 | `Follow` waits in silence while its cluster is gone | No promise breaks. P50 asks it to wait |
-| WRI-5 | A repair would take a segment of another version for damage | No promise breaks. There is only one version |
+| TAI-14 | `Follow` waits in silence while its cluster is gone | **Open, no test yet.** P315 promises an error after five connections without progress |
+| WRI-5 | A repair would take a segment of another version for damage | **Open, no test yet.** It would break P209 once there is a second version |
 | WRI-8 | A dead writer's last record can be deleted unseen | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
 | WRI-9 | After a repair, a write that has lost some of its sections is half visible | [WRI-9](bugs/wri-9-damaged-record-stops-all.md) |
 | WRI-18 | SIGTERM loses buffered writes if a lane's registration is never answered | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |
