@@ -20,7 +20,8 @@ lab/sim keeps ten of them (TestWhatANodeWithoutALaneDrainsIsFoundAndCountsOnce),
 
 **Cost.** One more lane and segment for such a drain. If that lane's registration never lands, its segment of at most 512 KiB is never swept.
 
-**Why no fix is complete.** The bucket is the only durable state, a buffered write is acknowledged before any put, and the node must exit within 25 s. The bucket may stop taking puts just after the acknowledgement, for longer than that.
+**Why no fix is possible.** P101 and P102 conflict. The bucket is the only durable state, a buffered write is acknowledged before any put, and the node must exit within 25 s. The bucket may stop taking puts just after the acknowledgement, for longer than that.
+Until the acknowledgement, that history looks just like one in which the bucket stays well.
 A live peer gets a copy, but may be stopping too. A record that held its rows would save one more put and only move the limit.
 From 7.5 s a put, the store acknowledges no strict write either.
 

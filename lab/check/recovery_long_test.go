@@ -19,6 +19,7 @@ import (
 	"pail/internal/inspect"
 	"pail/lab/bench"
 	"pail/lab/fleet"
+	"pail/lab/known"
 	"pail/lab/launch"
 )
 
@@ -31,10 +32,22 @@ var (
 // The benchmark's load, with one hot service, goes on throughout. After each loss, every node must serve within a minute.
 // Nodes that are lost while others could do their work stay away until then.
 func TestLongServiceReturnsUnderLoadWithinAMinuteOfEachLoss(t *testing.T) {
+	loseUnderLoad(t, *losses)
+}
+
+// It outlasts the bound of a marked test, so run it with PAIL_KNOWN_BUGS=fail.
+func TestLongBugReadsReturnWithinAMinuteOfALongLossOfEveryQueryNode(t *testing.T) {
+	if known.Bug(t, "recovery-3") {
+		return
+	}
+	loseUnderLoad(t, "queriers")
+}
+
+func loseUnderLoad(t *testing.T, losses string) {
 	c := startCrowd(t, *crowdSize)
 	stopLoad := c.load(*loadScale)
 	defer stopLoad()
-	for name := range strings.SplitSeq(*losses, ",") {
+	for name := range strings.SplitSeq(losses, ",") {
 		sleep(t.Context(), faultLasts)
 		c.visitAll("a calm")
 		switch name {
