@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
+- [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy can revive revoked credentials
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
