@@ -91,8 +91,8 @@ type Sweeper struct {
 	deleted     *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
-	// noted means that the lifts from before this node began have a note.
-	noted bool
+	// noted is the last lift that is known to have a note.
+	noted uint64
 }
 
 // reading is a checkpoint, and when this node had it by its monotonic clock.
@@ -147,8 +147,10 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 		return err
 	}
 	cp := s.catalog.Current()
-	if !s.noted && s.catalog.Damage() == nil {
-		s.noted = catalog.NoteEarlierLifts(ctx, s.client, cp) == nil
+	if cp.Deletions.LastLift() != s.noted {
+		if stored, err := s.catalog.Refresh(ctx); err == nil && catalog.NoteEarlierLifts(ctx, s.client, stored) == nil {
+			s.noted = stored.Deletions.LastLift()
+		}
 	}
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)
 	if lost := s.losers.take(); mine || len(lost) > 0 {

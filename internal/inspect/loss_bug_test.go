@@ -72,3 +72,16 @@ func TestBugACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testi
 		}
 	})
 }
+
+func TestBugANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade(t *testing.T) {
+	if known.Bug(t, "doors-4") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		early := snapshot{}.take(n, "")
+		liftAndWrite(t, n)
+		n.Sweep()
+		early.take(n, catalog.LiftsFolder).putBack(t, n)
+		require.NoError(t, compacttest.Connect(t, n.Bucket, 2).Join())
+	})
+}

@@ -14,6 +14,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
+	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/signal"
@@ -549,5 +550,17 @@ func TestTheMarkOfTheRetentionHoldsOnlyItsVersion(t *testing.T) {
 		keepFor(t, n, day)
 		want := wire.Format{Magic: "PailRetention", Version: 1}.Seal(func(w *wire.Writer) { w.Uint(1) })
 		assert.Equal(t, want, n.Object(catalog.RetentionKey))
+	})
+}
+
+func TestARunningNodeNotesALiftThatAnEarlierReleaseServes(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		sweeper := compact.NewSweeper(n.Client, n.Catalog, compact.SweeperOptions{})
+		require.NoError(t, sweeper.Pass(t.Context()))
+		backup, _ := liftAndWrite(t, n)
+		require.NoError(t, sweeper.Pass(t.Context()))
+		backup.copyOver(n)
+		repair(t, n)
+		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }

@@ -14,6 +14,6 @@ Status: partly fixed
 
 **Cost.** One get for each node that starts on a store that has had a lift.
 
-**What is left.** The same loss, if the backup is copied with the nodes stopped, and no node of this release has started since the lift.
+**What is left.** The same loss, if the backup is copied with the nodes stopped, and no node of this release has seen the lift.
 
 **Why no fix is possible.** In one history the deletion was lifted and a row then came. In the other it stood, and the row is one that it must hide (P160). The backup has overwritten every object in which they differ.
