@@ -16,3 +16,4 @@ Some ingesters were stopped for 70 to 95% of the time. Two runs also slowed quer
 All 66 came from runs without that flag. The ten runs with it left none undecided and finished their audits, and each doubted answer lacked only writes that it was not yet owed. The 877 were not kept, so they cannot be judged now.
 
 **The 184.** They did not come again, so we cannot say whether Pail or the checker was wrong. We read the checker's bounds, its doubts and its merge for a way to blame a right answer, and found none.
+One run of another test has since shown such a way outside the checker. The benchmark believes whoever answers at a node's address, and [counted 2,343 wrong answers](recovery-3-a-long-backlog-keeps-reads-out.md) while none of its query nodes was running. Whether a second cluster answered in the run of the 184 cannot be told now.
