@@ -65,7 +65,7 @@ func (o *outbox) withoutCrossing(to int, alerts []Alert, now time.Time) (_ []Ale
 	wait = idle
 	alerts = slices.DeleteFunc(alerts, func(a Alert) bool {
 		left := max(forEvaluation, forRival)
-		if o.isUnannounced(to, a) || o.mayHaveRevived(to, a) {
+		if o.isUnannounced(to, a) || o.mayHaveRevived(to, a) && (forRival > 0 || !o.sentBeforeEnd(to, a)) {
 			left = min(forEvaluation, forRival)
 		}
 		if left > 0 {
@@ -109,4 +109,10 @@ func (o *outbox) unchanged(alerts []Alert) []Alert {
 		now, there := present[a.episode()]
 		return !there || now.EndInDoubt != a.EndInDoubt || a.ResolvedAt != 0 && now.outlasts(a)
 	})
+}
+
+// sentBeforeEnd reports whether the node's last word on an alert, which has a receipt, was accepted before that ended.
+func (o *outbox) sentBeforeEnd(to int, a Alert) bool {
+	r := o.receipts[to][a.episode()]
+	return !r.lost && r.last.Add(maxAhead).UnixMilli() < a.ResolvedAt
 }

@@ -18,6 +18,7 @@ Status: partly fixed
 
 The end of such an alert at first waited for the rival, too. `TestANodeThatWasCutOffDoesNotLeaveAnAlertFiring` then failed 41 of 200 runs, and now none of 500.
 In seed 10000038 a node went on holding an alert whose end its rival had sent. It no longer does.
+In seed 3, a node took itself to have revived an alert that it had last sent before its end, and so did not wait. That failed 11 of 300 runs. Such an end now waits for an evaluation that is due. To have it wait for the rival too failed other seeds.
 
 **What is left.** The waits are bounded, or a node that cannot put would send nothing. A later sweep of seeds 0 to 1,499 had 16 failures, and most had no failing put. At 872a33df, 13 of those fail in each of 20 runs, and the marked test plays five of them. Alertmanager fences no sender, so no wait closes this altogether.
 
