@@ -41,6 +41,7 @@ func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64
 	if err != nil {
 		return nil, err
 	}
+	shortenAll(found)
 	slices.SortFunc(found, func(a, b promql.Sample) int {
 		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 	})

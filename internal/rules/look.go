@@ -234,7 +234,9 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	if obstacle != "" {
 		return nil, 0, nil
 	}
-	f.survey = result.Survey
+	if len(g.ancestors(r.key))+len(g.divisions[r.key]) == 0 { // a survey may not have reached their times
+		f.survey = result.Survey
+	}
 	floor := f.due - horizon.Milliseconds()
 	own := stint{
 		placement: placement{group: g, text: g, rule: r}, floor: max(floor, result.Followers.Floor), last: result.Last,

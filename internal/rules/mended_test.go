@@ -3,6 +3,7 @@ package rules
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,5 +94,19 @@ func TestANewRuleWithItsNameDoesNotHurryARemovedRule(t *testing.T) {
 		r.edit(ruleFile(groupWith("h", 10, 0, "{alert: Down, expr: up == 0, labels: {team: shop}}")))
 		until(t0, 300)
 		assert.Empty(r.t, r.story())
+	})
+}
+
+func TestAFloodResolvesNoAlertWhoseValuesWereCut(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: heat > 5, annotations: {says: '" + strings.Repeat("{{ $labels.oven }}", 10) + strings.Repeat("x", 10_000) + "'}")
+		for oven := range 500 {
+			r.write(plus(t0, 10*min(oven/150, 1)), 9, "heat", "oven", fmt.Sprint(oven, strings.Repeat("x", 2000)))
+		}
+		r.start()
+		until(t0, 100)
+		got := r.take()
+		assert.NotEmpty(r.t, got)
+		assert.Zero(r.t, len(slices.DeleteFunc(got, sent.firing)))
 	})
 }

@@ -140,7 +140,7 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 			left = old.estate(from.move())
 		}
 		owesEnds := r.removed && slices.ContainsFunc(theirs.state.Resolved, from.rule.owesEnd) // it will not ask again
-		undivided := p.rerun == nil && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
+		undivided := p.rerun == nil && !theirs.state.isOfEarlierBuild() && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
 		if !handedOver && (owesEnds || undivided) {
 			return sourceIn(from.group, from.text, from.rule, 0).errWaiting()
 		}

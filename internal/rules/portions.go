@@ -47,7 +47,7 @@ func (s share) portionOf(ctx context.Context, c cession, self placement, at int6
 	}
 	due.estates = append(theirs.estatesLeft(c.move()), theirs.state.Rules[c.rule.key].estate(c.move()))
 	hadAlerts := slices.ContainsFunc(due.estates, func(e estate) bool { return len(e.alerts) > 0 })
-	if s.rerun == nil && self.rule.Alerting && (hadAlerts || c.mayHaveMore()) {
+	if s.rerun == nil && self.rule.Alerting && !theirs.state.isOfEarlierBuild() && (hadAlerts || c.mayHaveMore()) {
 		due.estates, err = s.cededBy(ctx, c.keeper)
 		return due, err
 	}
@@ -77,7 +77,7 @@ func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, er
 			return nil, err
 		}
 	}
-	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
+	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && !theirs.state.isOfEarlierBuild() && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
 		return nil, sourceIn(keeper.group, keeper.text, keeper.rule, 0).errWaiting()
 	}
 	left = theirs.estatesLeft(s.share(keeper.id()))

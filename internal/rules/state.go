@@ -146,3 +146,6 @@ func labelsOf(alerts []Alert) map[uint64]bool {
 	}
 	return hashes
 }
+
+// isOfEarlierBuild reports whether its node plays no part in divisions.
+func (s *state) isOfEarlierBuild() bool { return s.Seq > 0 && s.Edition.Unseen == 0 }

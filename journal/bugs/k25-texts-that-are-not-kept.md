@@ -8,7 +8,7 @@ Status: open
 
 **Cause.** A shelf keeps 32 earlier texts of a group, in 8 MiB.
 
-**Why no fix is possible.** Edits need no running node, so any number may come before the next evaluation, and each node holds a tenant's texts in bounded memory. Past any bound, either a text is dropped or the edit is refused. To refuse it breaks the promise that a change is followed, also for the edit that would mend the group.
+**Why it stays.** This is a choice, and no proof that it cannot be fixed. Edits need no running node, so any number may come before the next evaluation, and each node holds a tenant's texts in bounded memory. Past any bound, either a text is dropped or the edit is refused. To refuse it breaks the promise that a change is followed, also for the edit that would mend the group.
 
 **Test.** `TestBugManyEditsDuringAnOutageLoseNoAlert`.
 

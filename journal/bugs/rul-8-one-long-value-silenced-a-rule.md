@@ -4,7 +4,7 @@ Status: partly fixed
 
 **What is left.** A rule that gives too many alerts still fails, but no longer in silence. It goes on with those that it has, and sends the shortest of the others, up to 64 KiB (`TestManyValuesSilenceNoOtherAlert`). That costs it a second query. The rest are not sent (`TestBugManyShortValuesSilenceNoOtherAlert`).
 
-**Why no fix is possible.** A group's alerts must be bounded, since they are in every record. Of 30,000 users with one line each, nothing tells which is the real one.
+**Why it stays.** This is a choice, and no proof that it cannot be fixed. A group's alerts must be bounded, since they are in every record. Of 30,000 users with one line each, nothing tells which is the real one.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

@@ -16,6 +16,6 @@ Status: partly fixed
 
 **Aggregates.** Their labels do not show which series they are about. So a gap is replayed once after the deletion, 10 minutes of it at each evaluation (`surveys.go`). Where that finds nothing, a later find needs late rows, and pages with `pail_doubt` (`TestADeletionDropsNoLateAlertOfAnAggregate`).
 
-**What is left.** If late rows come before that replay, their alert is dropped and counted, and so are the rule's later finds for earlier times of the gap (`TestBugALateRowJustBeforeADeletionFiresAnAggregate`). A rule that moves after the deletion loses that replay.
+**What is left.** If late rows come before that replay, their alert is dropped and counted, and so are the rule's later finds for earlier times of the gap (`TestBugALateRowJustBeforeADeletionFiresAnAggregate`). A rule that has been moved, renamed, split or joined loses that replay.
 
-**Why no fix is possible.** In one history a high sample is on time, and a low one that keeps the mean down is then deleted. In the other the high one is alone, and comes just before the deletion. No evaluation has fired in either, the same rows are left, and only the second must page.
+No fix for that was tried. The time of a row's commit could tell, and so could the deleted rows until they are purged.

@@ -21,3 +21,10 @@ func TestBugABacklogAfterAnImportCountsTwice(t *testing.T) {
 		script(t, "import-13-a-backlog-after-an-import-counts-twice.py")
 	}
 }
+
+func TestBugAnUpgradePagesForNoEarlierEdit(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "pages-2") {
+		script(t, "pages-2-the-upgrade-pages-for-an-earlier-edit.py")
+	}
+}

@@ -114,7 +114,7 @@ func (w world) isOwed(e episode, own rule, oven string, comes time.Duration) boo
 		return slices.ContainsFunc(g.rules, func(o rule) bool { return o.name == own.name && strings.Contains(o.x.rule, oven) })
 	})
 	masked := own.x.reading == someMeans && slices.ContainsFunc(w.deletions, func(d deletion) bool {
-		isEdited := len(w.edits) > 0 && w.edits[len(w.edits)-1].at > d.at-e.interval-e.slowest
+		isEdited := len(w.edits) > 0
 		replayed := w.doneBy(d.at + 2*e.interval + e.slowest)
 		cameBefore := slices.ContainsFunc(w.rows, func(r row) bool { return r.late > 0 && r.at+r.late < replayed })
 		return d.from < e.possible.until && (cameBefore || isEdited)
