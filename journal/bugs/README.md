@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
@@ -412,6 +413,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [page-7](page-7-smaller-faults.md): a restart loses the reader's place, and smaller faults of the page
 - [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
 - [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
+- [pages-1](pages-1-a-flood-resolved-cut-alerts.md): a growing flood resolved the alerts whose values had been cut
+- [pages-3](pages-3-a-split-stalled-in-a-mixed-cluster.md): a split stalled its rule in a cluster that still had 872a33df
+- [pages-4](pages-4-an-edit-after-a-deletion-paged.md): an edit just after a deletion paged for the deleted time
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
