@@ -79,3 +79,17 @@ Each is `-run 'TestSeedsAgree|TenMinutes' -seeds 5000`, on four cores.
 | 10000000 | 8dd51c08 | None of 5,000 differed. Of 840 sieges, 2 did: [ALE-60](bugs/ale-60-a-short-removal-that-no-node-saw.md) and [ALE-61](bugs/ale-61-a-past-writer-closes-a-cycle.md) |
 
 The mends of ALE-56 were once taken back, because siege 12 then paged twice in every run. That was [a crossing of two nodes' requests](bugs/ale-58-two-seeds-that-page-again.md).
+
+## A plain reference
+
+A comparison with a calm run cannot see an edit that breaks both runs alike. So a second check evaluates each rule on the complete rows, with none of the engine's code, and holds the pages against those episodes:
+`go test ./internal/rules/oracle -run AgreeWithTheReference -from N -seeds M`.
+
+The seeds 0 to 1999 served to mend the engine, and two of them still fail and are marked. Of the next thousand, 997 agreed, and the other three were then mended. No run of 2,000 new seeds has agreed yet.
+
+While those failures were sorted, the draws were narrowed and the judge was widened. An outage of dead nodes has one node, and a deletion ends 10 s before it is made. A second reader found that the judge allows more than the manual:
+
+- With late rows, any late end passes, and the page's delay is not checked. Only the first page is checked for being early, and any may be 15 s short.
+- Pages that are marked as lengthened may double the count, without the manual's conditions.
+- After any deletion, any alert may be marked as in doubt for it.
+- Any edit after a deletion, or any earlier late row, excuses the loss of an aggregate's alert.
