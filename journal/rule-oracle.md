@@ -92,4 +92,4 @@ While those failures were sorted, the draws were narrowed and the judge was wide
 - With late rows, any late end passes, and the page's delay is not checked. Only the first page is checked for being early, and any may be 15 s short.
 - Pages that are marked as lengthened may double the count, without the manual's conditions.
 - After any deletion, any alert may be marked as in doubt for it.
-- Any edit after a deletion, or any earlier late row, excuses the loss of an aggregate's alert.
+- After a deletion, any edit or any earlier late row excuses the loss of an aggregate's alert.
