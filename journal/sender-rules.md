@@ -27,7 +27,7 @@ That replaced the rules that looked at the range's ends, the search for a server
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently.
 - If servers scrape half an interval apart and fail over every few scrapes, jitter can leave no sample to drop without a gap. A window then has two too many.
-- With 1,500 seeds for each test, three histories fail. Seed 862 miscounts a shared counter's bursts. Seed 1445 has 124 samples for 120 of a target that sets its own timestamps.
+- With 1,500 seeds for each test, [three histories fail](bugs/met-21-three-rare-histories.md). Seed 862 miscounts a shared counter's bursts. Seed 1445 has 124 samples for 120 of a target that sets its own timestamps.
   In seed 857 an `increase` of deltas is a fifth above the test's upper bound.
 
 ## Costs

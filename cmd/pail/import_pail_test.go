@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -47,20 +48,60 @@ func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
 	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "count by (prometheus_replica) (up)", time.Minute))
 }
 
-func TestAnImportKeepsASendersIDThatARuleHasRecorded(t *testing.T) {
-	s := newSite(t)
-	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+// recordSenderIDs writes two series that have a sender's id as an ordinary label.
+func recordSenderIDs(t *testing.T, s *site, node string, others ...prompb.Label) {
 	var write prompb.WriteRequest
 	for i, id := range []string{"a", "b"} {
 		write.Timeseries = append(write.Timeseries, prompb.TimeSeries{
-			Labels:  []prompb.Label{{Name: "__name__", Value: "recorded"}, {Name: "otel_sender_id", Value: id}},
+			Labels:  append(slices.Clip(others), prompb.Label{Name: "otel_sender_id", Value: id}),
 			Samples: []prompb.Sample{{Timestamp: s.epoch.UnixMilli() + int64(i)*40_000, Value: 1}},
 		})
 	}
 	body, err := write.Marshal()
 	require.NoError(t, err)
-	got := s.send(source+"/api/v1/write", string(snappy.Encode(nil, body)), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	got := s.send(node+"/api/v1/write", string(snappy.Encode(nil, body)), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	require.Equal(t, http.StatusNoContent, got.status, got.body)
+}
+
+func TestAnImportCountsSendersOnceBesideRecordedIDs(t *testing.T) {
+	var steady []int
+	for minute := 20; minute <= 62; minute++ {
+		steady = append(steady, minute)
+	}
+	importAcrossAnEdge(t, steady)
+}
+
+func TestBugAnImportCountsASenderOnceThatResumesAtAWindowsEdge(t *testing.T) {
+	if !known.Bug(t, "MET-22") {
+		importAcrossAnEdge(t, []int{20, 21, 22, 59, 61})
+	}
+}
+
+// importAcrossAnEdge takes the minutes at which the longer-lived of two senders reports.
+func importAcrossAnEdge(t *testing.T, reports []int) {
+	s := newSite(t)
+	s.epoch = s.epoch.Add(-2 * time.Hour).Truncate(time.Hour)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	recordSenderIDs(t, s, source, prompb.Label{Name: "__name__", Value: "h"}, prompb.Label{Name: "instance", Value: "one"})
+	// The two collide only in the first window.
+	for pid, minutes := range [][]int{reports, {20, 21, 22}} {
+		for _, minute := range minutes {
+			s.store(source+"/v1/metrics", fmt.Sprintf(`{"resourceMetrics":[{"resource":{"attributes":[
+				{"key":"process.pid","value":{"intValue":%d}},{"key":"service.instance.id","value":{"stringValue":"one"}}]},
+				"scopeMetrics":[{"metrics":[{"name":"h","gauge":{"dataPoints":[{"timeUnixNano":"%d","asDouble":1}]}}]}]}]}`,
+				1+pid, s.epoch.Add(time.Duration(minute)*time.Minute).UnixNano()))
+		}
+	}
+	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339), "--window", "1h")
+	for after, want := range map[time.Duration]float64{time.Minute: 2, 21 * time.Minute: 2, 62 * time.Minute: 1} {
+		assert.Equal(t, []float64{want}, s.valuesAt(target, "sum(h)", after), after)
+	}
+}
+
+func TestAnImportKeepsASendersIDThatARuleHasRecorded(t *testing.T) {
+	s := newSite(t)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	recordSenderIDs(t, s, source, prompb.Label{Name: "__name__", Value: "recorded"})
 	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339))
 	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "recorded", time.Minute))
 }

@@ -51,11 +51,12 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 			collides[group[0].instance()] = true
 		}
 	}
+	recorded := map[string]bool{}
 	if len(collides) > 0 {
 		if err := w.each(ctx, slices.Concat(matchers, series.Showing(series.OTLPPlaces[:]...)), bySender.hold); err != nil {
 			return err
 		}
-		if err := w.dropRecorded(ctx, matchers, bySender.groups); err != nil {
+		if err := w.findRecorded(ctx, matchers, bySender.groups, recorded); err != nil {
 			return err
 		}
 	}
@@ -65,8 +66,10 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 		lone := len(senders) == 1 && collides[group[0].instance()] && group[0].labels.String() == key
 		if lone || len(group) > 1 && len(senders) > 0 {
 			group = senders
-			for i := range group {
-				group[i].labels = withSent(group[i].labels)
+			for i, one := range group {
+				if !recorded[one.labels.String()] {
+					group[i].labels = withSent(one.labels)
+				}
 			}
 		}
 		for _, one := range group {
@@ -78,14 +81,14 @@ func (w window) eachAsSent(ctx context.Context, matchers []*labels.Matcher, f fo
 	return nil
 }
 
-// dropRecorded takes out the groups in which a sender's id is stored as an ordinary label, as a rule records it.
-func (w window) dropRecorded(ctx context.Context, matchers []*labels.Matcher, groups map[string][]held) error {
+// findRecorded notes the series in which a sender's id is stored as an ordinary label, as a rule records it.
+func (w window) findRecorded(ctx context.Context, matchers []*labels.Matcher, groups map[string][]held, recorded map[string]bool) error {
 	id := series.HiddenLabels[series.Sender]
 	for _, group := range groups {
 		if slices.ContainsFunc(group, func(h held) bool { return h.labels.Has(id) }) { // so the source is a Pail
 			return w.each(ctx, append(slices.Clip(matchers), series.NotFromOTLP), func(set labels.Labels, _ func(*sender) error) error {
 				if set.Has(id) {
-					delete(groups, asStored(set).String())
+					recorded[set.String()] = true
 				}
 				return nil
 			})

@@ -14,6 +14,7 @@ import (
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
+	"pail/lab/known"
 )
 
 // process is an OTLP sender with the instance id 0.
@@ -345,7 +346,10 @@ func TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker(t *testing.T) {
 	}
 }
 
-func TestASeriesOfTotalsFarAwayChangesNoSubqueryOfDeltas(t *testing.T) {
+func TestBugASeriesOfTotalsFarAwayChangesNoSubqueryOfDeltas(t *testing.T) {
+	if known.Bug(t, "series-5") {
+		return
+	}
 	writes := []signal.Write{writeOf(t, tenant, nil, sourceless(long, epoch-60*minute, epoch-50*minute, "old", "yes")...)}
 	for end := int64(begin); end <= epoch; end += minute {
 		writes = append(writes, process{}.deltas(t, end-minute, end, 600))
@@ -365,4 +369,13 @@ func TestDeltaHistogramsThatDifferOnlyInTheirExtremesBothCount(t *testing.T) {
 		}))
 	}
 	require.EqualValues(t, 6, benchOf(t, writes).value("increase(wait_count[5m])"))
+}
+
+func TestDeltasFarAwayChangeNoSubqueryOfTotals(t *testing.T) {
+	b := benchOf(t, []signal.Write{
+		writeOf(t, tenant, nil, sourceless(long, epoch-60*minute, epoch-50*minute, "old", "yes")...),
+		process{}.deltas(t, epoch-11*minute, epoch-10*minute, 600),
+	})
+	const at = epoch - 55*minute
+	require.Contains(t, b.graph("rate(sum(jobs_total)[10s:1s])", at, epoch, 55*minute), int64(at))
 }

@@ -14,15 +14,19 @@ import (
 
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
+	"pail/lab/known"
 )
 
 // These tests hold random histories to the five rules of docs/metric-senders.md. Each graph is checked by bench.graph for the last of them.
 
-var historySeeds = flag.Uint64("history.seeds", 30, "how many random histories each test of senders gets")
+var (
+	historySeeds = flag.Uint64("history.seeds", 30, "how many random histories each test of senders gets")
+	historyFrom  = flag.Uint64("history.from", 0, "the seed of the first of those")
+)
 
 func eachHistory(t *testing.T, test func(*bench, *rand.Rand)) {
 	t.Parallel()
-	for seed := range *historySeeds {
+	for seed := *historyFrom; seed < *historyFrom+*historySeeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			test(newBench(t, cutsWithin(seed%3+1, "api")), rand.New(rand.NewPCG(33, seed)))
 		})
@@ -324,4 +328,19 @@ func TestABurstThatBothServersSawCountsOnceBesideAResetAndAFailover(t *testing.T
 			require.InEpsilon(b, 500*9, b.value(text), 0.03, text)
 		}
 	})
+}
+
+func TestBugThreeRareHistoriesKeepToTheRules(t *testing.T) {
+	if known.Bug(t, "MET-21") {
+		return
+	}
+	from, seeds := *historyFrom, *historySeeds
+	defer func() { *historyFrom, *historySeeds = from, seeds }()
+	only := func(seed uint64, test func(*testing.T)) {
+		*historyFrom, *historySeeds = seed, 1
+		t.Run("alone", func(t *testing.T) { t.Run("test", test) }) // the outer one waits for the parallel one
+	}
+	only(857, TestTheIncreaseOfDeltasHasAllThatLieInItsWindow)
+	only(862, TestEachBurstOfACounterThatAPairSharesCountsOnce)
+	only(1445, TestAPairCountsATargetThatSetsItsOwnTimestampsOnce)
 }

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker`.
 
-**Cost.** What is left of MET-19.
+**Cost.** What is left of MET-19. With very different intervals, `irate` is still wrong: [mends-2](mends-2-irate-by-the-shortest-interval.md).

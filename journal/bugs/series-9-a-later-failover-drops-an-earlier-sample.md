@@ -1,15 +1,13 @@
 # series-9: a pair's count differs between a graph and an instant query
 
-Status: fixed
+Status: open
 
-**Found by** a model that tested the fixes to metrics. No release had it.
+**Found by** a model that tested the fixes to metrics.
 
-**How it showed.** With frequent failovers, 65 of 28,650 steps were off by one.
+**How it showed.** With frequent failovers, 65 of 28,650 steps were off by one. In 872a33df, 11,391 differed.
 
-**Cause.** The fix of [MET-15](met-15-rare-failovers-pass-their-bounds.md) carried a surplus of samples on until it found one to drop, so that depended on where the query began.
+**Cause.** The fix of [MET-15](met-15-rare-failovers-pass-their-bounds.md) carries a surplus of samples on until it finds one to drop, so that depends on where the query begins.
 
-**Fix.** A surplus that cannot be dropped at once is forgotten.
+**Attempt.** Forgetting a surplus that cannot be dropped at once [put counts off by up to three](mends-1-a-pairs-count-drifts.md), and was undone.
 
-**Test.** `TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing`.
-
-**Cost.** None.
+**Test.** `TestBugAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing`.

@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Cause.** A subquery gives plain values at its steps, so the function takes them for a counter's totals.
 
-**Fix.** If the subquery is a selector or a `sum` of one, and its series have deltas, the query is evaluated again with the function on the selector: `rate(sum(m)[5m:1m])` as `sum(rate(m[5m]))`.
+**Fix.** If the subquery is a selector or a `sum` of one, and all its series have deltas, the query is evaluated again with the function on the selector: `rate(sum(m)[5m:1m])` as `sum(rate(m[5m]))`.
 
 **What is left.** Any other subquery of deltas still has the wrong rate, and the warning.
 

@@ -84,8 +84,7 @@ func (t *term) noteDeltas(found []*selected) {
 		return
 	}
 	name := found[0].labels.Get(model.MetricNameLabel) // series that differ only in it would become equal
-	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return s.labels.Get(model.MetricNameLabel) != name }) {
-		t.alsoTotals = t.alsoTotals || slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) == 0 })
+	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return len(s.lengths) == 0 || s.labels.Get(model.MetricNameLabel) != name }) {
 		t.ofDeltas = append(t.ofDeltas, t.counterOf.PosRange)
 	}
 	if t.counterOf.Args[0] != t.window {

@@ -56,9 +56,8 @@ type forecast struct {
 	// annotations are those of what Pail computes in the engine's place.
 	annotations annotations.Annotations
 	// maySkip is the calls that skipSubqueries could rewrite, and ofDeltas those for which it must.
-	maySkip    map[*parser.Call]bool
-	ofDeltas   []posrange.PositionRange
-	alsoTotals bool // one of those has series without deltas too
+	maySkip  map[*parser.Call]bool
+	ofDeltas []posrange.PositionRange
 }
 
 // term mirrors an expression, since the engine rewrites those as it goes.

@@ -305,7 +305,7 @@ type manner struct {
 	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
 	paid  float64
 	apart []*labels.Matcher // see toldApart
-	// ofDeltas is the calls whose subqueries have deltas. See skipSubqueries.
+	// ofDeltas is the calls whose subqueries have only deltas. See skipSubqueries.
 	ofDeltas []posrange.PositionRange
 }
 
@@ -328,10 +328,7 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	if e.forecast != nil && len(e.forecast.ofDeltas) > 0 {
 		m.ofDeltas = append(m.ofDeltas, e.forecast.ofDeltas...)
 		m.shortcuts = false // pieces are sent the text as it was written
-		if result, err = evaluateAs(ctx, q, from, m); e.forecast.alsoTotals {
-			result.add(Notes{Warnings: []string{mixedSubquery}})
-		}
-		return result, err
+		return evaluateAs(ctx, q, from, m)
 	}
 	apart := m.apart
 	if apart == nil {

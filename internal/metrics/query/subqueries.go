@@ -7,10 +7,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 )
 
-// The steps of a subquery repeat some deltas and skip others. So once any series below one is known to have
+// The steps of a subquery repeat some deltas and skip others. So once all the series below one are known to have
 // deltas, the query is evaluated again without it: rate(sum(m)[5m:1m]) as sum(rate(m[5m])).
-
-const mixedSubquery = "A subquery has series of delta points and others, so the function on it goes by the samples of them all, and not by its steps"
 
 // summed returns the place of the selector whose series an expression adds up, or leaves as they are. Otherwise it returns nil.
 func summed(expr *parser.Expr) *parser.Expr {

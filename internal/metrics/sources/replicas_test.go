@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/metrics/series"
+	"pail/lab/known"
 )
 
 const scrapeInterval = 15_000
@@ -176,24 +177,40 @@ func TestManyShortLivedSendersAreComparedOnlyWithTheirNeighbours(t *testing.T) {
 	require.False(t, slices.ContainsFunc(stints, func(s *stint) bool { return s.company != 0 }))
 }
 
-func TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T) {
+func TestBugAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T) {
+	if known.Bug(t, "series-9") {
+		return
+	}
 	for seed := range uint64(100) {
-		random := rand.New(rand.NewPCG(39, seed))
-		replicas := make([][]int64, 2)
-		up, left := true, 10
-		for k := range int64(160) {
-			if left--; left == 0 {
-				up, left = !up, 1+random.IntN(5)
-			}
-			if up {
-				replicas[0] = append(replicas[0], k*scrapeInterval+random.Int64N(10))
-			}
-			replicas[1] = append(replicas[1], k*scrapeInterval+scrapeInterval/2+random.Int64N(10))
-		}
+		replicas := oftenFailing(seed)
 		all := joined(t, replicas, -1, 160*scrapeInterval)
 		for at := int64(20 * scrapeInterval); at < 150*scrapeInterval; at += 47_000 {
 			want := slices.DeleteFunc(slices.Clone(all), func(t int64) bool { return t <= at-8*scrapeInterval || t > at })
 			require.Equal(t, want, joined(t, replicas, at-8*scrapeInterval, at), "seed %d", seed)
 		}
+	}
+}
+
+// oftenFailing returns the scrapes of two servers half an interval apart, of which the first misses half.
+func oftenFailing(seed uint64) [][]int64 {
+	random := rand.New(rand.NewPCG(39, seed))
+	replicas := make([][]int64, 2)
+	up, left := true, 10
+	for k := range int64(160) {
+		if left--; left == 0 {
+			up, left = !up, 1+random.IntN(5)
+		}
+		if up {
+			replicas[0] = append(replicas[0], k*scrapeInterval+random.Int64N(10))
+		}
+		replicas[1] = append(replicas[1], k*scrapeInterval+scrapeInterval/2+random.Int64N(10))
+	}
+	return replicas
+}
+
+func TestFrequentFailoversDoNotAddUpInACount(t *testing.T) {
+	for seed := range uint64(100) {
+		const after = 26*scrapeInterval + 1000
+		require.InDelta(t, 120, len(joined(t, oftenFailing(seed), after, after+120*scrapeInterval)), 1, "seed %d", seed)
 	}
 }

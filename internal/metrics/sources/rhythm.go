@@ -40,11 +40,8 @@ func (r *reading) thin() {
 		for j := len(kept) - 2; j > max(len(kept)-2*evenReach, 0) && 10*surplus > 12*interval; j-- {
 			if a, b, c := kept[j-1], kept[j], kept[j+1]; (a.replica != b.replica || b.replica != c.replica) && spans(a, c) {
 				kept = slices.Delete(kept, j, j+1)
-				break
+				surplus -= interval
 			}
-		}
-		if 10*surplus > 12*interval { // a debt that is carried on would depend on where the query begins
-			surplus -= interval
 		}
 	}
 	r.chosen = kept
