@@ -69,3 +69,6 @@ In the two calm pairs the latency is the same, and the fixes take 4% and 15% mor
 One such pair cannot tell a fault from chance, so that is unexplained. No run had a wrong answer or gave up a request. No aged run was made.
 
 With `--uneven --seconds 45`, the p99 of 872a33df was 604, 334 and 322 ms, and that of 28139e30 was 329, 324 and 304. They took 4.4, 3.9 and 3.5 cores, against 3.8, 4.0 and 3.1.
+
+68a8c541 was measured in the same way, but not with `--uneven`. Its p99 was 258, 264 and 267 ms, and that of 872a33df 269, 252 and 267. Their runs took 442, 458 and 430 s of CPU, against 483, 452 and 449.
+Both made 158 to 159 puts a second, and neither had a wrong answer or gave up a request.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** If that build wrote the other group's state, the rule decides for itself, as before.
 
-**Test.** None yet. The case on real processes has not been run again.
+**Test.** None yet. In one more run of the case on real processes, no rule waited, and every lasting or later cause paged. But of its 921 alerts, 59 paged twice and 25 lost their timers, and 13 short causes between two offsets were lost. The known issues have that.
 
 **Cost.** None.
