@@ -147,6 +147,24 @@ func TestTheHelmChartsNodesServePrometheusOnMinIO(t *testing.T) {
 	assert.NotContains(t, fmt.Sprint(k.admit("plain-ingest")), "tls")
 }
 
+func TestAnUpgradeOfTheHelmChartStopsNoPodThatAnAutoscalerIsToManage(t *testing.T) {
+	t.Parallel()
+	k := startKubernetes(t)
+	upgrade := func(values string) int {
+		k.helm("upgrade", "--install", "pail", chart, "--set", "bucket=s3://a,image.repository=pail,image.tag=1,query.replicas=5,"+values)
+		var deployment struct{ Spec struct{ Replicas int } }
+		k.get("apis/apps", "deployments/pail-query", &deployment)
+		return deployment.Spec.Replicas
+	}
+	require.Equal(t, 5, upgrade("query.maxReplicas=0"))
+	assert.Equal(t, 5, upgrade("query.maxReplicas=24"), "as the autoscaler is turned on")
+	assert.Equal(t, 5, upgrade("query.maxReplicas=30"), "before it has acted")
+	status, reply := k.call(http.MethodPut, "/apis/apps/v1/namespaces/pail/deployments/pail-query/scale",
+		`{"kind": "Scale", "apiVersion": "autoscaling/v1", "metadata": {"name": "pail-query"}, "spec": {"replicas": 9}}`)
+	require.Equal(t, http.StatusOK, status, "%s", reply)
+	assert.Equal(t, 9, upgrade("query.maxReplicas=24"), "after it has acted")
+}
+
 func TestTheHelmChartRefusesValuesThatCannotWork(t *testing.T) {
 	t.Parallel()
 	for value, want := range map[string]string{
@@ -169,6 +187,7 @@ func TestTheHelmChartTakesValuesAsPeopleWriteThem(t *testing.T) {
 		"env:":                    `{name: "PAIL_LOG_FORMAT", value: "json"}`,
 		"query:\n  nodeSelector:": "--roles=query",
 		"podAnnotations: {scrape: true, port: 9400}":         `"port": "9400", "scrape": "true"`,
+		"podLabels: {azure.workload.identity/use: true}":     `"azure.workload.identity/use": "true"`,
 		"serviceAccount: {annotations: {lifetime: 8640000}}": `"lifetime": "8640000"`,
 	} {
 		file := writeFile(t, "values.yaml", values)

@@ -55,5 +55,7 @@ query:
 # More for every pod. Each flag of `pail serve` is a variable, as in {PAIL_FLUSH_INTERVAL: 200ms}.
 env: {}
 podAnnotations: {}
+# Azure's workload identity needs {azure.workload.identity/use: true}.
+podLabels: {}
 volumes: []
 volumeMounts: []

@@ -17,6 +17,11 @@ metadata:
 spec:
   {{- if not $autoscaled }}
   replicas: {{ $least }}
+  {{- else }}
+  {{- with lookup "apps/v1" "Deployment" $.Release.Namespace $name }}
+  # Kubernetes would go down to 1 if this field went away.
+  replicas: {{ .spec.replicas }}
+  {{- end }}
   {{- end }}
   # Lets shards settle on a new pod before an old one goes.
   minReadySeconds: 10
@@ -27,6 +32,9 @@ spec:
   template:
     metadata:
       labels: {{- include "pail.selector" $pods | nindent 8 }}
+        {{- range $label, $value := $.Values.podLabels }}
+        {{ quote $label }}: {{ include "pail.text" $value }}
+        {{- end }}
       {{- with $.Values.podAnnotations }}
       annotations: {{ include "pail.texts" . }}
       {{- end }}
