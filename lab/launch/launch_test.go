@@ -141,3 +141,15 @@ func TestChildrenDieWithTheLauncher(t *testing.T) {
 	require.True(t, strings.HasPrefix(string(url), "http://"))
 	require.Eventually(t, func() bool { return !Ready(t.Context(), string(url)) }, 5*time.Second, time.Millisecond)
 }
+
+func TestNoOtherProgramTakesADeadNodesAddress(t *testing.T) {
+	p := start(t, Config{Queriers: 1}).Nodes()[0]
+	p.Kill()
+	host, port, err := net.SplitHostPort(strings.TrimPrefix(p.URL, "http://"))
+	require.NoError(t, err)
+	assert.NotEqual(t, "127.0.0.1", host, "where other programs listen")
+	_, err = net.Listen("tcp", ":"+port)
+	require.ErrorIs(t, err, syscall.EADDRINUSE)
+	assert.False(t, Ready(t.Context(), p.URL))
+	require.NoError(t, p.Restart(t.Context()))
+}

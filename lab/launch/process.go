@@ -60,7 +60,7 @@ func (c *Cluster) newProcess(name string, role Role, binary string, args, env []
 	if err != nil {
 		return nil, err
 	}
-	address, reservation, err := ReserveAddress()
+	address, reservation, err := reserveOwnAddress()
 	if err != nil {
 		return nil, err
 	}
