@@ -47,7 +47,7 @@ type Config struct {
 	RetryFor time.Duration
 	// HTTP may be nil. One that speaks HTTP/2 should set SendPingTimeout, or behind a balancer every retry goes to a node that hangs.
 	HTTP *http.Client
-	// Warn gets each warning of an answer or a write, before the call returns. If it is nil, they go to slog's default logger.
+	// Warn gets each warning of an answer or a write, before the call returns, and hears when Follow reaches no node. If it is nil, they go to slog's default logger.
 	Warn func(ctx context.Context, warning string)
 }
 

@@ -103,6 +103,7 @@ func (c *Client) Follow(ctx context.Context, query string, start time.Time, limi
 			err = f.receive(ctx, conn)
 			c.node.CompareAndSwap(node, node+1)
 		} else if _, again := retryable(err); again && f.cursor != noCursor {
+			c.config.Warn(ctx, "the tail reaches no node, and goes on trying: "+err.Error())
 			err = nil // only this call has the cursor, so it outlasts any outage
 		}
 		if err != nil {

@@ -115,10 +115,13 @@ func TestFollowThatHasACursorOutlastsAnyOutage(t *testing.T) {
 				_ = conn.CloseNow()
 			}
 		})
+		var warned string
+		c.config.Warn = func(_ context.Context, warning string) { warned = warning }
 		follow := func() error {
 			return c.Follow(t.Context(), "{}", time.Now(), 10, func(l Line) error { return errors.New(l.Text) })
 		}
 		require.EqualError(t, follow(), "after one")
+		require.Contains(t, warned, "reaches no node")
 		require.ErrorContains(t, follow(), "gave up", "one that has not begun has nothing to lose")
 	})
 }

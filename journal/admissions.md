@@ -169,7 +169,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | SEC-17 | A rule group with another tenant's id, if loaded under 6aee70d, may read that one's last state | [SEC-17](bugs/sec-17-one-tenant-passed-for-another.md) |
 | TAI-3 | A live tail repeats a line that has unflushed copies on over 4,096 lanes at once | No promise breaks. No cluster within P15 has so many |
 | TAI-7 | Hundreds of tails that are behind on a small node hardly get on | **Open, no test yet.** It depends on the machine's speed |
-| TAI-14 | `Follow` waits in silence while its cluster is gone | **Open, no test yet.** P315 promises an error after five connections without progress |
+| TAI-14 | `Follow` waits in silence while its cluster is gone | Mended: it now warns. P315 is about connections that were made, and to end would lose the cursor that P167 promises to go on from |
 | WRI-5 | A repair would take a segment of another version for damage | **Open, no test yet.** It would break P209 once there is a second version |
 | WRI-8 | A dead writer's last record can be deleted unseen | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
 | WRI-9 | After a repair, a write that has lost some of its sections is half visible | [WRI-9](bugs/wri-9-damaged-record-stops-all.md) |

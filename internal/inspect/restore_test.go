@@ -252,6 +252,7 @@ func TestRepairMendsTheSmallObjectsThatNothingNames(t *testing.T) {
 	for _, key := range append(slices.Clone(catalog.MarkKeys), stamp.Folder) {
 		withNode(t, func(t *testing.T, n *compacttest.Node) {
 			keepFor(t, n, day)
+			keepFor(t, n, 2*day)
 			deleteTenant(t, n, "gone")
 			fix := func() error {
 				w := signal.Write{Chunks: []signal.Chunk{{}}, Stamp: &signal.Stamp{Move: func(int64) {}}}

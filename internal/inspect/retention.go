@@ -131,6 +131,9 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 			if err := catalog.ReserveRetention(ctx, client, next); err != nil {
 				return Rules{}, err
 			}
+			if err := catalog.NoteHorizons(ctx, client, base, next); err != nil {
+				return Rules{}, err
+			}
 			own = r.Version
 		}
 		if base, err = cat.Replace(ctx, base, next); err != nil {

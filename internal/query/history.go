@@ -103,8 +103,8 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 	if since, err = s.recount(since); err != nil {
 		return step, err
 	}
-	if s.isPastRetention(since) {
-		return step, errExpiredCursor
+	if err := s.checkRetention(since); err != nil {
+		return step, err
 	}
 	var until cursor
 	switch low := s.cp.LowWatermark(); {
@@ -141,20 +141,30 @@ func (s *session) recount(c cursor) (cursor, error) {
 	return c, nil
 }
 
-// isPastRetention reports whether lines that came on time after c may have expired.
+// checkRetention fails if lines that came on time after c may have expired.
 // A cursor that is catching up keeps its old time, so the blocks that it has passed date it too.
-func (s *session) isPastRetention(c cursor) bool {
+func (s *session) checkRetention(c cursor) error {
 	kind := s.request.Kind
+	if _, high := s.cp.Watermarks(kind, s.request.Keys); c.time == 0 || s.cp.Inside(high, c.Snapshot) {
+		return nil
+	}
 	horizon := s.cp.Passed().Add(-s.cp.Retention.Of(s.request.Tenant, kind)).Unix()
-	if _, high := s.cp.Watermarks(kind, s.request.Keys); c.time == 0 || c.time >= horizon || s.cp.Inside(high, c.Snapshot) {
-		return false
+	if c.time < s.cp.Retention.Changed {
+		past, err := s.pastHorizon()
+		if err != nil {
+			return err
+		}
+		horizon = max(horizon, past)
+	}
+	if c.time >= horizon {
+		return nil
 	}
 	for b := range s.cp.Blocks() {
 		if b.Kind == kind && b.Arrived >= horizon && signal.ReadArrivals(b.Note).Last <= c.Epoch {
-			return false
+			return nil
 		}
 	}
-	return true
+	return errExpiredCursor
 }
 
 // lacksPartOf reports whether c has commits that the snapshot has not. The shards might then take their retries for new rows.

@@ -12,7 +12,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
-- [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy can revive revoked credentials
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
@@ -231,6 +230,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
 - [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
+- [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
 - [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
@@ -267,6 +267,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
 - [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
 - [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestALiveTailDoesNotSkipExpiredLinesInSilence` in lab/sim.
 
-**Cost.** Such a cursor is refused even if no line of its query had come, since nothing remembers what has expired. For the same reason it goes by today's retention, and not by a shorter one that has been lifted.
+**Cost.** Such a cursor is refused even if no line of its query had come, since nothing remembers what has expired. [copies-5](copies-5-a-cursor-after-a-raised-retention.md) adds the retentions of the past.

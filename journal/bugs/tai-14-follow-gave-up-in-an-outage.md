@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** client `TestFollowThatHasACursorOutlastsAnyOutage`, seen to fail without the fix. The tester's script passed afterwards.
 
-**Cost.** A `Follow` whose cluster is gone for good waits until it is stopped, and says nothing.
+**Cost.** A `Follow` whose cluster is gone for good waits until it is stopped. It tells `Config.Warn` each time that it has tried for `RetryFor`.

@@ -13,7 +13,7 @@ That takes a tail which has yet to read some lines when one of these happens:
 It also closes when an older checkpoint or the whole bucket has been put back: see [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md).
 
 **Cause.** A cursor is a set of commits. An older build's block does not say which commit brought a row, and its commits are swept 20 s later.
-A rebuilt catalog knows a hole's commit but not its epoch, and a cursor holds the commits of retired lanes by their epochs alone.
+A catalog that is rebuilt from the bucket alone knows a hole's commit but not its epoch, and a cursor holds the commits of retired lanes by their epochs alone.
 
 **Fix for older builds.** They no longer run beside newer ones, since a store has a [format version](../format-version.md). Every release that has cursors also flushes lines with their commits.
 
@@ -24,4 +24,7 @@ A rebuilt catalog knows a hole's commit but not its epoch, and a cursor holds th
 
 To send them repeats lines in the first, and to leave them out skips lines in the second. So the tail closes, as P114 asks. [TAI-2](tai-2-a-tail-that-is-away-closes.md) has what could be mended.
 
-**What is left besides.** The tail also closes if only the checkpoint is lost, as `TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog` in lab/sim shows. The two histories do not cover that, since a repair might take the hole's epoch from the witness. That was not tried.
+`TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsWitnessToo` in lab/sim shows that.
+
+**Fix for a lost checkpoint.** If the witness is left, and no other history has been put back, a rebuild keeps the two epochs that show when each hole's commit came, as every checkpoint does.
+`TestALiveTailGoesOnAcrossAHoleThatOutlivesItsCheckpoint` was marked, and now passes. It costs two frontiers for each such epoch, until the hole is mended.

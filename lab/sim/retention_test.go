@@ -17,7 +17,6 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/check"
-	"pail/lab/known"
 )
 
 // The nodes' own clocks are right throughout.
@@ -333,10 +332,27 @@ func TestALiveTailDoesNotSkipExpiredLinesInSilence(t *testing.T) {
 	})
 }
 
-func TestBugALiveTailDoesNotSkipLinesThatExpiredUnderAnEarlierRetention(t *testing.T) {
-	if known.Bug(t, "copies-5") {
-		return
-	}
+func TestALiveTailGoesOnAcrossARaiseOfARetentionThatTookNoneOfItsLines(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		set := func(tenant string, keep time.Duration) {
+			_, err := inspect.SetRetention(s.life, bucket.NewClient(newLink(h), bucket.ClientOptions{NoHedging: true}), tenant, keep, rand.Uint64)
+			require.NoError(t, err)
+		}
+		set("", time.Hour)
+		set("another", time.Minute)
+		away := s.openTail(h)
+		s.sendTailed(h, 0, time.Now())
+		time.Sleep(200 * time.Second)
+		set("another", writeDay)
+		set("", writeDay)
+		time.Sleep(10 * time.Second)
+		away.catchUp(h)
+		require.Equal(t, []string{"0"}, away.lines)
+	})
+}
+
+func TestALiveTailDoesNotSkipLinesThatExpiredUnderAnEarlierRetention(t *testing.T) {
 	play(t, func(s *stage) {
 		h := s.start(both)
 		away := s.openTail(h)

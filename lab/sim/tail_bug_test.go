@@ -11,10 +11,18 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog(t *testing.T) {
+func TestALiveTailGoesOnAcrossAHoleThatOutlivesItsCheckpoint(t *testing.T) {
+	tailAcrossARebuild(t, catalog.CheckpointKey)
+}
+
+func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsWitnessToo(t *testing.T) {
 	if known.Bug(t, "TAI-8") {
 		return
 	}
+	tailAcrossARebuild(t, catalog.CheckpointKey, catalog.WitnessKey)
+}
+
+func tailAcrossARebuild(t *testing.T, lost ...string) {
 	playDamaged(t, func(s *stage) {
 		writer, reader := s.start(ingester), s.start(querier)
 		tail := s.openTail(reader)
@@ -28,7 +36,9 @@ func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsCatalog(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.killAll()
 		restore()
-		s.erase(catalog.CheckpointKey)
+		for _, key := range lost {
+			s.erase(key)
+		}
 		s.repair()
 
 		h := s.start(both)

@@ -3,6 +3,7 @@ package catalog
 import (
 	"pail/internal/signal"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 )
 
 const (
@@ -68,10 +69,10 @@ func (c *Checkpoint) Origin(id commit.ID) *signal.Origin {
 	return nil
 }
 
-// forgetEpochsBefore keeps the two epochs that show the Origin of each hole in the logs.
-func (c *Checkpoint) forgetEpochsBefore(end uint64) {
+// epochsOfOrigins returns the two epochs that show the Origin of each hole in the logs.
+func (c *Checkpoint) epochsOfOrigins(holes segment.Holes) map[uint64]bool {
 	needed := map[uint64]bool{}
-	for _, h := range c.Holes {
+	for _, h := range holes {
 		if h.Kind != signal.Logs {
 			continue
 		}
@@ -80,6 +81,11 @@ func (c *Checkpoint) forgetEpochsBefore(end uint64) {
 			needed[origin.Epoch] = true
 		}
 	}
+	return needed
+}
+
+func (c *Checkpoint) forgetEpochsBefore(end uint64) {
+	needed := c.epochsOfOrigins(c.Holes)
 	var unneeded []sortKey
 	for e := range c.epochs.all() {
 		if e.number < end && !needed[e.number] {

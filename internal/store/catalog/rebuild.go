@@ -69,6 +69,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.Retention.Version = start
 	c.terms = []term{{start, c.nonce}}
 	c.setLanes(slices.SortedFunc(slices.Values(found.Lanes), func(a, b FoundLane) int { return cmp.Compare(a.Lane.Lane, b.Lane.Lane) }))
+	r.keepOrigins(c)
 	c.blocks.inline = slices.SortedFunc(slices.Values(found.Blocks), func(a, b Block) int { return a.sortKey().compare(b.sortKey()) })
 	c.Deletions = found.Deletions
 	if c.Deletions.Version > 0 {
@@ -79,6 +80,23 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	}
 	c.repage(random)
 	return c
+}
+
+// keepOrigins gives c the epochs that show when its holes' commits came, so that live tails can tell whether they have sent those lines.
+// Where two histories meet, one number may stand for two epochs.
+func (r *Remains) keepOrigins(c *Checkpoint) {
+	all := r.All()
+	if len(all) == 0 || !all[0].Whole || r.PutBack() {
+		return
+	}
+	needed := all[0].epochsOfOrigins(c.Holes)
+	var kept []epoch
+	for e := range all[0].epochs.all() {
+		if needed[e.number] {
+			kept = append(kept, *e)
+		}
+	}
+	c.epochs.inline = append(kept, c.epochs.inline...)
 }
 
 // highest returns the highest generation or epoch of which a trace is left. Each earlier

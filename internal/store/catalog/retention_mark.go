@@ -144,8 +144,8 @@ func (c *Catalog) withRetention(search slotSearch) slotSearch {
 	}
 }
 
-// MarkKeys are those of the objects that repeat a part of the checkpoint, so that an old one cannot be put back unseen. Any may be absent.
-var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey, lineageKey}
+// MarkKeys are those of the objects that repeat a part of some checkpoint, above all so that an old one cannot be put back unseen. Any may be absent.
+var MarkKeys = []string{DeletionsKey, RetentionKey, reservedKey, lineageKey, pastKey}
 
 // MendMark replaces one of them or the note of a lift, if it is corrupt, by what the stored checkpoint says.
 func (c *Catalog) MendMark(ctx context.Context, key string) error {
@@ -160,6 +160,8 @@ func (c *Catalog) MendMark(ctx context.Context, key string) error {
 	mark := RetentionMark{Version: cp.Retention.Version}.encode()
 	if key == DeletionsKey {
 		mark = deletionsFormat.Seal(cp.Deletions.encode)
+	} else if key == pastKey {
+		mark = horizons{}.encode()
 	} else if id, ok := ParseLiftKey(key); ok {
 		mark = Lift{Deletion{ID: id}, cp}.encode()
 	}
