@@ -22,7 +22,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W13 | A new store keeps rows for 30 days | No promise breaks. That is the stated retention, which P62 and P225 count from arrival |
 | W14 | An import leaves out exemplars, metadata and downsampled blocks | **Open, no test yet.** A downsampled block may be the only copy, and P143 is stronger than P229 |
 | W15 | Of two values for one series and time, one is acknowledged and never shown | [W15](bugs/w15-a-second-value-for-one-time.md) |
-| W16 | Logs lose types and empty values, metrics lose start times, and bytes that are not UTF-8 are replaced | **Open, no test yet.** A replaced byte or a dropped value is a changed row, against P43 |
+| W16 | Logs lose types and empty values, metrics lose start times, and bytes that are not UTF-8 are replaced | [W16](bugs/w16-text-that-is-not-unicode.md) |
 | W17 | SIGTERM loses buffered writes if uploads are slow | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |
 | W18 | Prometheus drops the samples that get 429 at a rate limit | No promise breaks. They were refused, and sending them again is safe |
 | W19 | A retried log write with neither times nor a key counts twice | [K10](bugs/k10-a-retry-without-times.md) |
@@ -123,7 +123,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W114 | An archive lacked the pages that the manual links to | Mended. It now has the journal, the model and the lab's pages. Links to source files need the repository |
 | K4 | Google's real store may word its errors otherwise than its emulator | **Open, no test yet.** It has never been run there |
 | K6 | A node that is frozen through an upgrade loses its buffered writes | **Open, no test yet.** P6 allows only the unflushed window, and such a node acknowledges more |
-| K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | **Open, no test yet.** It falls short of P32, though OTLP gives both statuses one meaning |
+| K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | [K23](bugs/k23-a-span-gains-an-empty-status.md) |
 | K28 | An alert's end is never sent after a day's outage | [W62](bugs/w62-an-end-after-a-day.md) |
 | K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | **Open, no test yet.** The rules' writes may break P165 |
 | K35 | Without authentication, a client can delete, and escape limits by naming another tenant | [W5](bugs/w5-strangers-can-delete.md) |

@@ -1,9 +1,11 @@
 package traces
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/keys"
 	"pail/lab/known"
@@ -24,4 +26,19 @@ func TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive(t *testing.T) {
 	commitSpans(t, s, repeated(1, 30_000, func(i int) []byte { return numbered(1, 2*i, nest(spanName, []byte("late"))) }))
 	_, err = spansOfSurvey(t, s, surveys[0])
 	require.NoError(t, err)
+}
+
+func TestBugASpanWithoutAStatusComesBackWithoutOne(t *testing.T) {
+	if known.Bug(t, "K23") {
+		return
+	}
+	s := newStore()
+	commitSpans(t, s, numbered(1, 1))
+	spans := findSpans(t, s, 1)
+	require.Len(t, spans, 1)
+	found := Trace{Spans: spans}.OTLP()
+	for _, field := range []protowire.Number{1, 2, 2} { // down to the span
+		found = slices.Collect(each(found, field))[0]
+	}
+	require.Empty(t, slices.Collect(each(found, spanStatus)))
 }

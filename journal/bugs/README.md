@@ -23,6 +23,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
+- [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
 - [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
@@ -65,6 +66,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
+- [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows

@@ -9,5 +9,6 @@ Status: open
 **Cause.** The fix of [lines-4](lines-4-a-deleted-line-comes-back.md) looks for copies only in blocks.
 
 **Fix.** None was tried. Such a purge could wait until the commits from before the deletion are flushed.
+That would not reach a retry that comes to the old ingester after the purge. It stores the same bytes for that as for a write that never had the attribute, and one must go while the other stays.
 
 **Test.** `TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet` in internal/logs.
