@@ -36,7 +36,7 @@ func TestBugASpanWithoutAStatusComesBackWithoutOne(t *testing.T) {
 	commitSpans(t, s, numbered(1, 1))
 	spans := findSpans(t, s, 1)
 	require.Len(t, spans, 1)
-	found := Trace{Spans: spans}.OTLP()
+	found := (&Trace{Spans: spans}).OTLP()
 	for _, field := range []protowire.Number{1, 2, 2} { // down to the span
 		found = slices.Collect(each(found, field))[0]
 	}
