@@ -54,8 +54,10 @@ type SweeperOptions struct {
 	Mine func(*catalog.Checkpoint) bool
 	// LongestScan, which may be nil, returns the age of the oldest scan that is running anywhere.
 	LongestScan func() time.Duration
-	Log         *slog.Logger
-	Registerer  prometheus.Registerer
+	// Random, unless it is nil, lets each pass begin with catalog.Catalog.CountUndone.
+	Random     func() uint64
+	Log        *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // blockGrace spares the blocks that a running scan may have planned on. Half of
@@ -91,8 +93,8 @@ type Sweeper struct {
 	deleted     *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
-	// noted is the last lift that is known to have a note.
-	noted uint64
+	// noted is the last lift that is known to have a note, or nil.
+	noted *uint64
 }
 
 // reading is a checkpoint, and when this node had it by its monotonic clock.
@@ -146,10 +148,15 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	if err := s.catalog.Testify(ctx); err != nil {
 		return err
 	}
+	if s.opt.Random != nil {
+		if err := s.catalog.CountUndone(ctx, s.opt.Random); err != nil {
+			return errors.Join(err, s.catalog.Testify(ctx))
+		}
+	}
 	cp := s.catalog.Current()
-	if cp.Deletions.LastLift() != s.noted {
+	if cp.Deletions.Version > 0 && (s.noted == nil || *s.noted != cp.Deletions.LastLift()) {
 		if stored, err := s.catalog.Refresh(ctx); err == nil && catalog.NoteEarlierLifts(ctx, s.client, stored) == nil {
-			s.noted = stored.Deletions.LastLift()
+			s.noted = new(stored.Deletions.LastLift())
 		}
 	}
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)

@@ -220,8 +220,9 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 		return false, storedBy, err
 	}
 	lift := catalog.Lift{Deletion: catalog.Deletion{ID: id}}
+	note := catalog.Lift.Note
 	if d := s.Catalog.Current().Deletions.Find(id); d != nil {
-		lift.Deletion = *d
+		lift.Deletion, note = *d, catalog.Lift.NoteAnew
 	}
 	lift.By, err = s.change(ctx, 0, func(next *catalog.Deletions) error {
 		if next.Find(id) != nil {
@@ -230,7 +231,7 @@ func (s *Deleter) Lift(ctx context.Context, tenant string, id uint64, storedBy i
 		return nil
 	})
 	if err == nil {
-		err = lift.Note(bucket.WithLimit(ctx, bucket.JobLimit), s.Client)
+		err = note(lift, bucket.WithLimit(ctx, bucket.JobLimit), s.Client)
 	}
 	// A read with an older proof could still leave out a row that is written next.
 	if err == nil && !round.Sleep(ctx, query.Staleness) {

@@ -83,7 +83,11 @@ func (v *inventory) take(ctx context.Context) error {
 	if err := v.takeBlocks(ctx); err != nil {
 		return err
 	}
-	v.chooseDeletions()
+	again, err := v.standAgain(ctx)
+	if err != nil {
+		return err
+	}
+	v.chooseDeletions(again)
 	v.takeMissingBlocks()
 	v.step.UnknownLosses = v.base == nil || v.remains.Undone()
 	source := "the bucket alone"

@@ -13,6 +13,7 @@ import (
 
 	"pail/internal/compact"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -103,9 +104,9 @@ func describeRetention(r catalog.Retention) string {
 }
 
 // chooseDeletions names each deletion on which the stored checkpoint or the witness differs from the new catalog.
-func (v *inventory) chooseDeletions() {
+func (v *inventory) chooseDeletions(again []catalog.Deletion) {
 	v.lifts = v.remains.Lifts()
-	kept := v.remains.Deletions()
+	kept := v.remains.Deletions(again)
 	v.found.Deletions = kept
 	for _, lift := range v.lifts {
 		v.advise("The tenant %s has lifted %s. Its rows are taken out of the restored objects, and those that were sent since are kept.", lift.Tenant, describeDeletion(lift.Deletion))
@@ -115,7 +116,7 @@ func (v *inventory) chooseDeletions() {
 		}
 	}
 	for _, d := range kept.Standing {
-		if v.mayHaveBeenLifted(d) {
+		if v.mayHaveBeenLifted(d) || (&catalog.Deletions{Standing: again}).FindEqual(d.Deletion) != nil {
 			what := fmt.Sprintf("the rows that %s covers, since it stands though it may have been lifted", describeDeletion(d))
 			v.step.Losses = append(v.step.Losses, Loss{What: what, Tenants: []string{d.Tenant}})
 			v.advise("Only if %s had been lifted, run pail delete --tenant %s --lift %d.", describeDeletion(d), d.Tenant, d.ID)
@@ -141,6 +142,29 @@ func (v *inventory) chooseDeletions() {
 	}
 }
 
+// standAgain returns the deletions whose lift shows only in the copy of the deletions, if the bucket may have their rows from before it.
+// That is a copy of a live bucket, and nothing says which of its objects came after the lift. If 872a33df has made the lift, and only the catalog was put back, all did.
+func (v *inventory) standAgain(ctx context.Context) (again []catalog.Deletion, err error) {
+	for _, d := range v.remains.Unexplained() {
+		torn := v.remains.NotesLifts
+		for b := range v.remains.Stored.Blocks() {
+			if torn || !v.has(b) || !d.MayBeIn(b) {
+				continue
+			}
+			torn, err = agreed(func() (bool, error) {
+				return signal.Covers(ctx, v.signals[b.Kind], block.OpenUncached(v.client, b.Dated()), []signal.Deletion{d.Deletion})
+			})
+			if !isVerdict(err) {
+				return nil, err
+			}
+		}
+		if torn {
+			again = append(again, d)
+		}
+	}
+	return again, nil
+}
+
 func (v *inventory) hasLaterLift() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(v.remains.Noted)), func(id uint64) bool { return id > v.remains.Stored.Deletions.Version })
 }
@@ -151,15 +175,7 @@ func (v *inventory) mayHaveBeenLifted(d catalog.Deletion) bool {
 	if stored == nil {
 		return false
 	}
-	if v.remains.PutBack() && v.remains.Witness.Deletions.FindEqual(d.Deletion) == nil {
-		return true
-	}
-	for _, note := range v.remains.Noted {
-		if note == nil || note.Deletions.Find(d.ID) == nil && note.Deletions.Version > stored.Deletions.Version {
-			return true
-		}
-	}
-	return v.base == nil && slices.ContainsFunc(v.found.Blocks, func(b catalog.Block) bool {
+	return v.remains.ShowsEndOf(d) || v.base == nil && slices.ContainsFunc(v.found.Blocks, func(b catalog.Block) bool {
 		return stored.Block(b.ID) == nil && !compact.Garbage(stored.Checkpoint, b.ID.Key()) && d.MayCover(b.Kind, &b.Contents)
 	})
 }

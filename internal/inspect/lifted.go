@@ -2,6 +2,8 @@ package inspect
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +36,11 @@ func (r *repairer) repurge(ctx context.Context, inv *inventory) error {
 		return nil
 	}
 	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: inv.lifts[0].By}, inv: inv, ownLane: ownLane{signals: inv.signals, lane: commit.LaneID(r.Random())}}
+	p.checker.sound = r.sound
 	p.findTenants(ctx)
+	if err := p.dropDamaged(ctx); err != nil {
+		return err
+	}
 	if r.Apply {
 		for _, lift := range inv.lifts {
 			if err := lift.Note(ctx, r.client); err != nil {
@@ -70,22 +76,46 @@ func (p *repurger) liftedAfter(swept func(by *catalog.Checkpoint) bool) (lifted 
 	return lifted
 }
 
+// liftedOf returns the lifted deletions whose rows a block may have.
+func (p *repurger) liftedOf(b *catalog.Block) []signal.Deletion {
+	lifted := p.liftedAfter(func(by *catalog.Checkpoint) bool { return compact.Garbage(by, b.ID.Key()) })
+	return slices.DeleteFunc(lifted, func(d signal.Deletion) bool { return !d.MayCover(b.Kind, &b.Contents) })
+}
+
+// dropDamaged gives up the blocks that would have to be purged, and that two checks in a row cannot read.
+// The next pass must not judge those: if they could be read by then, they would show the deleted rows.
+func (p *repurger) dropDamaged(ctx context.Context) error {
+	blocks := p.inv.found.Blocks
+	p.inv.found.Blocks = nil
+	for _, b := range blocks {
+		var err error
+		if len(p.liftedOf(&b)) > 0 && !p.sound[b.ID.Key()] {
+			if err = p.checker.checkBlock(ctx, b.Meta); err != nil {
+				err = p.checker.checkBlock(ctx, b.Meta)
+			}
+		}
+		_, miscounted := p.checker.miscounted[b.ID.Key()]
+		switch {
+		case !isVerdict(err):
+			return err
+		case err == nil || miscounted || errors.Is(err, signal.ErrDoubled):
+			p.inv.found.Blocks = append(p.inv.found.Blocks, b)
+		default:
+			p.inv.step.Losses = append(p.inv.step.Losses, p.lossOf(&b))
+		}
+	}
+	return nil
+}
+
 func (p *repurger) purgeBlocks(ctx context.Context) error {
 	blocks := p.inv.found.Blocks
 	p.inv.found.Blocks = nil
 	for _, b := range blocks {
-		lifted := p.liftedAfter(func(by *catalog.Checkpoint) bool { return compact.Garbage(by, b.ID.Key()) })
-		lifted = slices.DeleteFunc(lifted, func(d signal.Deletion) bool { return !d.MayCover(b.Kind, &b.Contents) })
-		replaced, err := p.purgeBlock(ctx, b, lifted)
-		if err != nil && isVerdict(err) { // on one reply
-			replaced, err = p.purgeBlock(ctx, b, lifted)
+		replaced, err := p.purgeBlock(ctx, b, p.liftedOf(&b))
+		if err != nil {
+			return fmt.Errorf("%s has been read soundly, so nothing is given up: check the link to the bucket, and repair again: %w", b.ID.Key(), err)
 		}
-		switch {
-		case !isVerdict(err):
-			return err
-		case err != nil: // if it could be read later, it would show the deleted rows
-			p.inv.step.Losses = append(p.inv.step.Losses, p.lossOf(&b))
-		case !replaced:
+		if !replaced {
 			p.inv.found.Blocks = append(p.inv.found.Blocks, b)
 		}
 	}

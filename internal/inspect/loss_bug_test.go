@@ -57,31 +57,3 @@ func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
 		require.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
 	})
 }
-
-func TestBugACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.T) {
-	if known.Bug(t, "copies-1") {
-		return
-	}
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		backup, kept := liftAndWrite(t, n)
-		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
-		backup.take(n, catalog.DeletionsKey).putBack(t, n)
-		repair(t, n)
-		if n = compacttest.Start(t, n.Bucket, 2); len(n.Refresh().Deletions.Standing) == 0 {
-			require.Equal(t, kept[:1], n.Rows())
-		}
-	})
-}
-
-func TestBugANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade(t *testing.T) {
-	if known.Bug(t, "doors-4") {
-		return
-	}
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		early := snapshot{}.take(n, "")
-		liftAndWrite(t, n)
-		n.Sweep()
-		early.take(n, catalog.LiftsFolder).putBack(t, n)
-		require.NoError(t, compacttest.Connect(t, n.Bucket, 2).Join())
-	})
-}

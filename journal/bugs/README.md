@@ -9,10 +9,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
-- [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
-- [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy can revive revoked credentials
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
@@ -90,7 +88,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
-- [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
@@ -103,7 +100,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
-- [ledger-1](ledger-1-a-deletion-refuses-a-token-in-an-outage.md): in an outage, an `any` read with a token is refused if its tenant has a deletion
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
@@ -269,6 +265,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
+- [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
 - [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
@@ -289,6 +287,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-1](doors-1-a-longer-mark.md): 872a33df took the mark for corrupt once it listed revocations
 - [doors-2](doors-2-a-restore-in-key-order.md): a slow restore under running nodes brought revoked credentials back
 - [doors-3](doors-3-a-lift-beside-new-nodes.md): a lift that 872a33df serves beside running new nodes gets no note
+- [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
@@ -326,10 +325,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards
+- [ledger-1](ledger-1-a-deletion-refuses-a-token-in-an-outage.md): in an outage, an `any` read with a token is refused if its tenant has a deletion
 - [ledger-2](ledger-2-one-damaged-reply-fails-the-probe.md): one damaged reply makes a starting node call a sound store unfit
 - [lifts-1](lifts-1-a-second-repair-purges-newer-rows.md): a repair that is killed and run again purges the rows since a lift
 - [lifts-2](lifts-2-an-unread-block-keeps-deleted-rows.md): a restored block that repair cannot read for a moment keeps its deleted rows
 - [lifts-4](lifts-4-an-old-node-cannot-read-the-mark.md): 872a33df takes the retention's longer mark for an absent one
+- [lifts-5](lifts-5-a-note-of-a-note.md): a second repair purges the rows since a lift that 872a33df served
 - [lines-1](lines-1-an-annex-changes-the-stamp.md): a push without times counts twice across the upgrade if some of its labels clash
 - [lines-2](lines-2-long-hidden-attributes.md): a write with long attributes of a field's name counts twice across the upgrade
 - [lines-3](lines-3-outlines-between-two-releases.md): a search that is read in pages fails while nodes of two releases run

@@ -1,6 +1,6 @@
 # copies-1: a copy that was made across a lift brings deleted rows back
 
-Status: partly fixed
+Status: fixed
 
 **Found by** `TestRestoresAndRepairsLoseOnlyWhatTheySay`, with the seeds 3042 and 3254.
 
@@ -14,4 +14,6 @@ Status: partly fixed
 
 **Cost.** Such a rebuild saves fewer rows from a copy that is not whole.
 
-**What is left.** The same happens if `deletions` was copied after the lift, and the checkpoint, the witness and `lifts/` before it. Seed 5098 showed that. Nothing in such a copy says which objects are from before the lift. No fix was tried. `TestBugACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack` is marked.
+**If only `deletions` shows the lift,** as with the seed 5098, nothing says which objects are from before it. The deletion then stands again, and the plan names the rows that it covers as a loss.
+That would be wrong where 872a33df has made the lift and only the catalog was put back. So it needs a sign that the bucket is a torn copy: a stored block that has such rows, or `lifts/` without this lift's note. The first deletion puts an empty note there.
+The tests are `TestACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack`, which was marked, `TestACopyAcrossALiftHidesTheDeletedRowsOfBlocksThatNoCheckpointNames` and `TestALiftOfAnEarlierReleaseOutlastsACatalogThatIsPutBack`. It costs one get for each change of the deletions.

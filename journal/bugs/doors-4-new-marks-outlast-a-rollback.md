@@ -1,15 +1,17 @@
 # doors-4: marks that outlast a rollback to 872a33df stop the next upgrade
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fixes to restores and lifts.
 
 **How it showed.** The upgraded nodes refused a store that 872a33df had been serving.
 
-**Cause.** The fixes of again-5 and BUC-16. `lifts/` and `retention-lineage` outlast a backup that is copied over the bucket. 872a33df neither heeds nor renews them.
+**Cause.** The fixes of again-5 and BUC-16. `lifts/` and `retention-lineage` outlast a backup that is copied over the bucket. 872a33df then gave out the same numbers again, and both were matched by number alone.
 
-**Fix.** None was tried. Remove both when you go back. Otherwise `pail repair --apply` lets the nodes start, and may set the retention to 100 years.
+**Fix.** A note counts only against a deletion that was made before it, or against its own ancestors. A new lift replaces a namesake's note. The lineage counts only if the bucket stored it no earlier than the mark.
 
-**Test.** `TestBugANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade` is marked.
+**Tests.** `TestANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade`, which was marked, `TestANoteIsHeldOnlyAgainstTheDeletionThatWasLifted` and `TestTheLineageOfAnUndoneRetentionStopsNoUpgrade`.
 
-**Cost.** None.
+**Cost.** A starting node reads the notes that an undone history has left. A copy of the bucket that brings the mark after its lineage has no lineage until the next change.
+
+**Limit.** If the very deletion that was lifted stands again after going back, new nodes still ask for a repair, which names it.

@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** That fix left such a block in the catalog, for the next pass to give up. The next pass could read it.
 
-**Fix.** It is given up at once, and named as a loss.
+**A try that fell short.** The purge gave the block up at once. That cost a sound block, and the plan without `--apply` did not show it.
 
-**Test.** `TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp`.
+**Fix.** Before anything is written, the plan checks each block that needs a purge, and gives up those that fail twice, as it does any other. If a block has passed and its purge then fails, the repair fails and can be run again.
 
-**Cost.** None.
+**Tests.** `TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp`, `TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge` and `TestAPlanAndItsRepairGiveUpTheSameRestoredBlock`.
+
+**Cost.** Those blocks are read once more.

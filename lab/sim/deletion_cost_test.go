@@ -333,3 +333,7 @@ func readWithATokenInAnOutage(t *testing.T, deleted string) {
 		require.Contains(t, string(body), "written", e.Text)
 	})
 }
+
+func TestInAnOutageAReadWithATokenIsAnsweredBesideADeletionOfItsService(t *testing.T) {
+	readWithATokenInAnOutage(t, `{service_name="shop"} |= "secret"`)
+}

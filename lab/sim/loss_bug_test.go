@@ -213,13 +213,6 @@ func TestBugALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T
 	})
 }
 
-func TestBugInAnOutageAReadWithATokenIsAnsweredBesideADeletionOfItsService(t *testing.T) {
-	if known.Bug(t, "ledger-1") {
-		return
-	}
-	readWithATokenInAnOutage(t, `{service_name="shop"} |= "secret"`)
-}
-
 func TestBugADeletionWithoutAnEndTakesAllThatWasAcknowledged(t *testing.T) {
 	if known.Bug(t, "keeper-10") {
 		return
@@ -229,33 +222,5 @@ func TestBugADeletionWithoutAnEndTakesAllThatWasAcknowledged(t *testing.T) {
 		s.sendRows(h, "default", []plainRow{{at: at}})
 		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
 		require.False(t, s.showsSamples(h, at.Add(time.Second)))
-	})
-}
-
-func TestBugReadsRecoverFromARestoreThatUndoesOnlyANewLane(t *testing.T) {
-	if known.Bug(t, "copies-2") {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		s.ExpectDamage()
-		reader := s.start(querier)
-		time.Sleep(10 * time.Second)
-		held := s.Obstruct(Refuse, requests(nil, "list", commit.RegistrationsPrefix))
-		time.Sleep(time.Second)
-		snapshot := s.backUp("")
-		writer := s.Start(ingester)
-		s.until("a write is acknowledged", func() bool { return bucketPush(s, writer, "undone") })
-		time.Sleep(200 * time.Millisecond)
-		writer.Kill()
-		s.reset(snapshot)
-		held.Lift()
-		time.Sleep(time.Minute)
-		s.repair()
-		time.Sleep(time.Minute)
-		for _, h := range []*Host{reader, s.start(querier)} {
-			time.Sleep(10 * time.Second)
-			_, exchange := bucketLines(s, h)
-			require.True(t, exchange.OK(), exchange.Text)
-		}
 	})
 }

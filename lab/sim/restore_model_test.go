@@ -23,6 +23,7 @@ import (
 	"pail/internal/node"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/internal/store/commit"
 	"pail/lab/check"
 	"pail/lab/faults"
 )
@@ -404,4 +405,29 @@ func (o *operator) check(harmed bool) {
 		require.True(o.t, stand[d] || !must, "a deletion is lost: %v", d)
 	}
 	o.standing = stand
+}
+
+func TestReadsRecoverFromARestoreThatUndoesOnlyANewLane(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		reader := s.start(querier)
+		time.Sleep(10 * time.Second)
+		held := s.Obstruct(Refuse, requests(nil, "list", commit.RegistrationsPrefix))
+		time.Sleep(time.Second)
+		snapshot := s.backUp("")
+		writer := s.Start(ingester)
+		s.until("a write is acknowledged", func() bool { return bucketPush(s, writer, "undone") })
+		time.Sleep(200 * time.Millisecond)
+		writer.Kill()
+		s.reset(snapshot)
+		held.Lift()
+		time.Sleep(time.Minute)
+		s.repair()
+		time.Sleep(time.Minute)
+		for _, h := range []*Host{reader, s.start(querier)} {
+			time.Sleep(10 * time.Second)
+			_, exchange := bucketLines(s, h)
+			require.True(t, exchange.OK(), exchange.Text)
+		}
+	})
 }

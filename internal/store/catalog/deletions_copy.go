@@ -48,20 +48,18 @@ func (c *Catalog) CopyDeletions(ctx context.Context, cp *Checkpoint) error {
 
 // checkDeletions fails if the stored checkpoint has older deletions than the copy, or is from before a lift that has a note.
 func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
-	var lifted []uint64
+	var notes Notes
 	var listing round.Group
 	listing.Go(func() (err error) {
-		lifted, err = listLifts(ctx, c.client)
+		notes, _, err = readNotes(ctx, c.client, cp.Deletions.precedesLift)
 		return err
 	})
 	copied, _, err := readDeletionsCopy(ctx, c.client)
 	isOld := func() error {
 		if copied.Version > cp.Deletions.Version {
 			return stale(CheckpointKey, "it is an old one: it has version %d of the deletions, and the store has had %d", cp.Deletions.Version, copied.Version)
-		} else if i := slices.IndexFunc(lifted, cp.Deletions.precedesLift); i >= 0 {
-			return stale(CheckpointKey, "it is an old one: deletion %d has been lifted since", lifted[i])
 		}
-		return nil
+		return notes.objectTo(cp)
 	}
 	if err = cmp.Or(listing.Wait(), err); err != nil || isOld() == nil {
 		return err
@@ -72,11 +70,11 @@ func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
 	return isOld()
 }
 
-// Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer, without the Lifts.
+// Deletions returns those of a rebuilt catalog: the stored checkpoint's, or the copy's if they are newer, without the Lifts, and with some that must stand again.
 //
 // A deletion is copied before it is acknowledged. So one that the witness alone has is of a history that a restore has undone,
 // and a node that remembered it has put it there.
-func (r *Remains) Deletions() Deletions {
+func (r *Remains) Deletions(again []Deletion) Deletions {
 	kept := r.copiedDeletions
 	if own := cmp.Or(r.Stored, r.Witness); own != nil && own.Deletions.Version > kept.Version {
 		kept = own.Deletions
@@ -91,7 +89,7 @@ func (r *Remains) Deletions() Deletions {
 			highest, differs = max(highest, id+1, cmp.Or(note, new(Checkpoint)).Deletions.Version), true
 		}
 	}
-	if highest == kept.Version && !differs {
+	if highest == kept.Version && !differs && len(again) == 0 {
 		return kept
 	}
 	// To the nodes that know the other history, the change must look like a lift.
@@ -111,7 +109,7 @@ func (r *Remains) Deletions() Deletions {
 			next.Standing = append(next.Standing, d)
 		}
 	}
-	for _, d := range namesakes {
+	for _, d := range slices.Concat(namesakes, again) {
 		next.Add(d.Deletion)
 	}
 	return next

@@ -19,9 +19,12 @@ func (c *Catalog) CheckOpen(ctx context.Context, tenant string) error {
 	return cmp.Or(c.HeedLifts(ctx), c.Current().Deletions.CheckOpen(tenant))
 }
 
-// HeedLifts returns nil once Current has every lift that had returned before the call. A lift waits for watchGap, so as a rule it costs nothing.
+// KnowsLifts reports whether Current surely has every lift that has returned. A lift waits for watchGap, so as a rule it does.
+func (c *Catalog) KnowsLifts() bool { return !c.watch.away() }
+
+// HeedLifts returns nil once Current has every lift that had returned before the call.
 func (c *Catalog) HeedLifts(ctx context.Context) error {
-	if !c.watch.away() {
+	if c.KnowsLifts() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)

@@ -10,13 +10,14 @@ import (
 	"strconv"
 	"strings"
 
+	"pail/internal/base/wire"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 )
 
 // LiftsFolder holds a note for each deletion that was lifted. No backup from before the lift has that key, so copying
 // one over the bucket leaves it. A note is the lift's checkpoint, cut down to what shows which objects were garbage then.
-// Those may have the deletion's rows from before the lift, and no others do. It has no selector.
+// Those may have the deletion's rows from before the lift, and no others do. It has no selector, and its surveyed is when that checkpoint was stored.
 const LiftsFolder = "lifts/"
 
 // Lift is a deletion that was lifted.
@@ -40,11 +41,20 @@ func (l Lift) Note(ctx context.Context, client *bucket.Client) error {
 	return err
 }
 
+// NoteAnew is Note for a lift that has just been made. It replaces any note that an undone history has left for the same ID.
+func (l Lift) NoteAnew(ctx context.Context, client *bucket.Client) error {
+	_, err := client.Put(ctx, liftKey(l.ID), l.encode(), bucket.Condition{})
+	return err
+}
+
 // NoteEarlierLifts puts one note for all the lifts before a stored checkpoint, since 872a33df put none.
-// Its number is the version of the last of them, which is no deletion's ID.
+// Its number is the version of the last of them, which is no deletion's ID. The note 0 shows only that lifts get notes.
 func NoteEarlierLifts(ctx context.Context, client *bucket.Client, cp *Checkpoint) error {
-	if cp.Deletions.LastLift() == 0 {
+	if cp.Deletions.Version == 0 {
 		return nil
+	}
+	if cp.Deletions.LastLift() == 0 {
+		cp = First(0)
 	}
 	if _, err := client.Get(ctx, liftKey(cp.Deletions.LastLift()), bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
 		return err
@@ -57,6 +67,9 @@ func (ds *Deletions) LastLift() uint64 { return slices.Max(ds.Lifted[:]) }
 
 func (l Lift) encode() []byte {
 	note := *l.By
+	if !l.By.Stored.IsZero() {
+		note.surveyed = max(l.By.Stored.Unix(), 0)
+	}
 	note.Deletions.Standing = nil
 	for _, d := range l.By.Deletions.Standing {
 		note.Deletions.Standing = append(note.Deletions.Standing, Deletion{ID: d.ID})
@@ -65,7 +78,7 @@ func (l Lift) encode() []byte {
 	note.retired = list[retiredLane]{inline: copies(l.By.retired.all())}
 	note.blocks = list[Block]{}
 	for _, b := range copies(l.By.Blocks()) {
-		if l.Tenant == "" || l.MayCover(b.Kind, &b.Contents) {
+		if cutDown := b.Size == 0; cutDown || l.Tenant == "" || l.MayCover(b.Kind, &b.Contents) {
 			note.blocks.inline = append(note.blocks.inline, Block{Meta: block.Meta{ID: b.ID}})
 		}
 	}
@@ -81,41 +94,58 @@ func copies[T interface{ sortKey() sortKey }](items iter.Seq[*T]) (all []T) {
 	return all
 }
 
-// listLifts returns the IDs of the deletions whose lifts have a note.
-func listLifts(ctx context.Context, client *bucket.Client) (ids []uint64, err error) {
-	notes, err := client.ListAll(ctx, LiftsFolder, "")
-	if err != nil {
-		return nil, fmt.Errorf("list the lifts: %w", err)
-	}
-	for _, e := range notes {
-		if id, ok := ParseLiftKey(e.Key); ok {
-			ids = append(ids, id)
-		}
-	}
-	return ids, nil
-}
-
-// precedesLift reports whether ds is from before the lift of a deletion.
+// precedesLift reports whether ds may be from before the lift of a deletion.
 func (ds *Deletions) precedesLift(id uint64) bool { return id > ds.Version || ds.Find(id) != nil }
 
-// readLifts reads the notes of the lifts that came after any of the remains.
-func (r *Remains) readLifts(ctx context.Context, client *bucket.Client) error {
-	ids, err := listLifts(ctx, client)
+// Notes has some notes of lifts, by their numbers. One that is corrupt is nil.
+type Notes map[uint64]*Checkpoint
+
+// readNotes reads the notes whose numbers are wanted, and reports whether there are any at all.
+func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64) bool) (notes Notes, found bool, err error) {
+	entries, err := client.ListAll(ctx, LiftsFolder, "")
 	if err != nil {
-		return err
+		return nil, false, fmt.Errorf("list the lifts: %w", err)
 	}
-	r.Noted = map[uint64]*Checkpoint{}
-	for _, id := range ids {
-		if !r.copiedDeletions.precedesLift(id) && !slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.precedesLift(id) }) {
+	notes = Notes{}
+	for _, e := range entries {
+		id, ok := ParseLiftKey(e.Key)
+		if found = found || ok; !ok || !wanted(id) {
 			continue
 		}
-		object, err := client.Get(ctx, liftKey(id), bucket.GetOptions{})
+		object, err := client.GetSound(ctx, e.Key, bucket.GetOptions{}, wire.Sealed)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return fmt.Errorf("read the note of a lift: %w", err)
+			return nil, false, fmt.Errorf("read the note of a lift: %w", err)
 		}
-		r.Noted[id] = nil
+		notes[id] = nil
 		if note, corrupt := decodeCheckpoint(object.Data); corrupt == nil && note.validate() == nil {
-			r.Noted[id] = note
+			notes[id] = note
+		}
+	}
+	return notes, found, nil
+}
+
+// readLifts reads the notes of the lifts that came after any of the remains.
+func (r *Remains) readLifts(ctx context.Context, client *bucket.Client) (err error) {
+	r.Noted, r.NotesLifts, err = readNotes(ctx, client, func(id uint64) bool {
+		return r.copiedDeletions.precedesLift(id) || slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.precedesLift(id) })
+	})
+	return err
+}
+
+// objectTo returns why cp is taken to be from before a lift, or nil. A number alone shows nothing: a store
+// may go on from a backup, and give the numbers of the undone history to other deletions.
+func (notes Notes) objectTo(cp *Checkpoint) error {
+	for _, d := range cp.Deletions.Standing {
+		own := notes[d.ID]
+		if notes.of(d, cp) != nil || own != nil && 0 < d.Since && d.Since < own.surveyed {
+			return stale(CheckpointKey, "it is an old one: deletion %d has been lifted since", d.ID)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(notes)) {
+		// If the store went on from here, the note would pass for a successor of what it came to hold.
+		note := notes[id]
+		if cp.Deletions.precedesLift(id) && (note == nil || note.Descends(cp.Version()) && !note.SurelyDescends(cp.Version())) {
+			return stale(CheckpointKey, "it is an old one: a deletion has been lifted since")
 		}
 	}
 	return nil
@@ -130,7 +160,7 @@ func (r *Remains) Lifts() (lifts []Lift) {
 	}
 	for _, c := range r.All() {
 		for _, d := range c.Deletions.Standing {
-			if note := r.noteOf(d, c); note != nil {
+			if note := r.Noted.of(d, c.Checkpoint); note != nil {
 				add(d, note)
 			} else if w := r.Witness; r.PutBack() && w.Whole && w.SurelyDescends(c.Version()) && w.Deletions.Find(d.ID) == nil {
 				add(d, w.Checkpoint)
@@ -146,10 +176,31 @@ func (r *Remains) Lifts() (lifts []Lift) {
 	return lifts
 }
 
-// noteOf returns the note which shows that a deletion of c was lifted, or nil.
-func (r *Remains) noteOf(d Deletion, c *Remnant) *Checkpoint {
-	for _, id := range slices.Sorted(maps.Keys(r.Noted)) {
-		note := r.Noted[id]
+// Unexplained returns the deletions of the stored checkpoint that the newer copy lacks, though nothing else shows a lift.
+func (r *Remains) Unexplained() []Deletion {
+	if r.Stored == nil || r.copiedDeletions.Version <= r.Stored.Deletions.Version {
+		return nil
+	}
+	return slices.DeleteFunc(r.Stored.Deletions.Without(r.copiedDeletions), r.ShowsEndOf)
+}
+
+// ShowsEndOf reports whether the witness or a note may be from after the end of a deletion.
+func (r *Remains) ShowsEndOf(d Deletion) bool {
+	if r.PutBack() && r.Witness.Deletions.FindEqual(d.Deletion) == nil {
+		return true
+	}
+	for _, note := range r.Noted {
+		if note == nil || note.Deletions.Find(d.ID) == nil && note.Deletions.Version > r.Stored.Deletions.Version {
+			return true
+		}
+	}
+	return false
+}
+
+// of returns the note which shows that a deletion of c was lifted, or nil.
+func (notes Notes) of(d Deletion, c *Checkpoint) *Checkpoint {
+	for _, id := range slices.Sorted(maps.Keys(notes)) {
+		note := notes[id]
 		if note == nil || !note.Descends(c.Version()) {
 			continue
 		}

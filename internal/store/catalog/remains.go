@@ -51,8 +51,10 @@ type Remains struct {
 	Retention RetentionMark
 	// ReservedVersion is the highest that any command has meant to store.
 	ReservedVersion uint64
-	// Noted has, by the deletion's ID, the note of each lift that came after any of these. One that is corrupt is nil.
-	Noted           map[uint64]*Checkpoint
+	// Noted has the note of each lift that may have come after any of these.
+	Noted Notes
+	// NotesLifts means that a build which puts such notes has seen the store with a deletion.
+	NotesLifts      bool
 	copiedDeletions Deletions
 	etag            string
 }

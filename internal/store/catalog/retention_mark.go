@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
@@ -26,7 +27,8 @@ var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
 type RetentionMark struct {
 	Version uint64
 	// by is a checkpoint with that version, since two histories may each come to one number. Only lineageKey has it.
-	by Version
+	by     Version
+	stored time.Time
 }
 
 // Allows reports whether cp has the marked retention, or a later one.
@@ -60,17 +62,19 @@ func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (
 	if corrupt != nil {
 		m = RetentionMark{}
 	}
+	m.stored = object.Modified
 	return m, object.ETag, nil
 }
 
-// readMarkAndLineage returns the mark, with its checkpoint if that is known.
+// readMarkAndLineage returns the mark, with its checkpoint if that is known. A lineage follows its mark,
+// so an earlier one is of a history that was undone before 872a33df came to the same version.
 func readMarkAndLineage(ctx context.Context, client *bucket.Client) (RetentionMark, error) {
 	marked, _, err := readRetentionMark(ctx, client, RetentionKey)
 	if err != nil || marked.Version == 0 {
 		return marked, err
 	}
 	lineage, _, err := readRetentionMark(ctx, client, lineageKey)
-	if lineage.Version == marked.Version {
+	if lineage.Version == marked.Version && !lineage.stored.Before(marked.stored) {
 		marked = lineage
 	}
 	return marked, err
@@ -94,7 +98,7 @@ func (c *Catalog) MarkRetention(ctx context.Context, cp *Checkpoint) error {
 	if err := raiseRetentionMark(ctx, c.client, RetentionKey, RetentionMark{Version: cp.Retention.Version}); err != nil {
 		return err
 	}
-	m := RetentionMark{cp.Retention.Version, cp.Version()}
+	m := RetentionMark{Version: cp.Retention.Version, by: cp.Version()}
 	known, _, err := readRetentionMark(ctx, c.client, lineageKey)
 	if err == nil && (known.Version != m.Version || !known.Allows(cp)) { // a restore may have left one of another history
 		_, err = c.client.Put(ctx, lineageKey, m.encode(), bucket.Condition{})

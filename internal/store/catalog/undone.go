@@ -37,16 +37,9 @@ func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, 
 		if p.Next == 0 || proposing.Lists(p.Lane) || listed && (cp.Lanes[i].Closed || cp.Lanes[i].Next >= p.Next) {
 			continue
 		}
-		last := commit.ID{Lane: p.Lane, Seq: p.Next - 1}
-		_, err := c.client.Get(ctx, last.Key(), bucket.GetOptions{Length: 1})
-		if err == nil {
-			continue
-		} else if !errors.Is(err, bucket.ErrNotFound) {
-			return nil, fmt.Errorf("read slot %s: %w", last, err)
-		}
-		if later, err := c.slotsAfter(ctx, last); err != nil {
+		if undone, err := c.endsBefore(ctx, p); err != nil {
 			return nil, err
-		} else if len(later) > 0 {
+		} else if !undone {
 			continue
 		}
 		cp = new(*cp)
@@ -57,6 +50,55 @@ func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, 
 		cp.Lanes[i].Position = p
 	}
 	return cp, nil
+}
+
+// endsBefore reports whether a lane has neither the last commit before a position, nor any later slot.
+func (c *Catalog) endsBefore(ctx context.Context, p commit.Position) (bool, error) {
+	last := commit.ID{Lane: p.Lane, Seq: p.Next - 1}
+	if _, err := c.client.Get(ctx, last.Key(), bucket.GetOptions{Length: 1}); err == nil {
+		return false, nil
+	} else if !errors.Is(err, bucket.ErrNotFound) {
+		return false, fmt.Errorf("read slot %s: %w", last, err)
+	}
+	later, err := c.slotsAfter(ctx, last)
+	return len(later) == 0, err
+}
+
+// CountUndone has the checkpoint count the commits that this node remembers of other nodes' lanes, if neither it nor the bucket has a trace of them.
+// A restore does that unseen if it puts back the newest checkpoint. Reads then fail for a lost record, and a repair must be able to find which.
+func (c *Catalog) CountUndone(ctx context.Context, random func() uint64) error {
+	var own commit.Frontier
+	if lanes := c.tended.Load(); lanes != nil {
+		own = lanes.Positions(commit.Ingest, commit.Compaction)
+	}
+	for _, p := range c.recall() {
+		if _, known := c.Current().Lane(p.Lane); known || p.Next == 0 || own.Lists(p.Lane) || c.Damage() != nil {
+			continue
+		}
+		undone, err := c.endsBefore(ctx, p)
+		if err == nil && undone {
+			err = c.count(ctx, p, random)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// count returns once the stored checkpoint knows an ingest lane.
+func (c *Catalog) count(ctx context.Context, p commit.Position, random func() uint64) error {
+	lane := Sighting{Registration: commit.Registration{Lane: p.Lane, Kind: commit.Ingest}, Position: p}
+	base, err := c.Refresh(ctx)
+	for err == nil {
+		if _, known := base.Lane(p.Lane); known {
+			return nil
+		}
+		if err = commit.Register(ctx, c.client, lane.Registration); err == nil {
+			base, err = c.Replace(ctx, base, Amend(base, base.Leader, random, lane))
+		}
+	}
+	return err
 }
 
 // checkRebuilt ousts a node that saw no trouble before a rebuilt catalog, if the store has lost commits that it remembers.

@@ -1,0 +1,158 @@
+package inspect_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/compact/compacttest"
+	"pail/internal/inspect"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+)
+
+func TestACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
+		backup.take(n, catalog.DeletionsKey).putBack(t, n)
+		repair(t, n)
+		if n = compacttest.Start(t, n.Bucket, 2); len(n.Refresh().Deletions.Standing) == 0 {
+			require.Equal(t, kept[:1], n.Rows())
+		}
+	})
+}
+
+func TestANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		early := snapshot{}.take(n, "")
+		liftAndWrite(t, n)
+		n.Sweep()
+		early.take(n, catalog.LiftsFolder).putBack(t, n)
+		require.NoError(t, compacttest.Connect(t, n.Bucket, 2).Join())
+	})
+}
+
+func TestACopyAcrossALiftHidesTheDeletedRowsOfBlocksThatNoCheckpointNames(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		deleteTenant(t, n, "default")
+		n.Sweep()
+		copied := snapshot{}.take(n, "")
+		n.Compact()
+		copied.take(n, block.Folder)
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
+		copied.take(n, catalog.DeletionsKey).putBack(t, n)
+		assert.Contains(t, textOf(t, repair(t, n)), "stands though it may have been lifted")
+		assert.Len(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing, 1)
+	})
+}
+
+func TestALiftOfAnEarlierReleaseOutlastsACatalogThatIsPutBack(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, _ := liftAndWrite(t, n)
+		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
+		n.Sweep()
+		erase(t, n, n.Keys(catalog.LiftsFolder)...)
+		for _, key := range []string{catalog.CheckpointKey, catalog.WitnessKey} {
+			n.Plant(key, backup[key])
+		}
+		repair(t, n)
+		assert.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
+	})
+}
+
+func TestANoteIsHeldOnlyAgainstTheDeletionThatWasLifted(t *testing.T) {
+	for _, namesake := range []bool{true, false} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Checkpoint()
+			backup := snapshot{}.take(n, "")
+			deleteTenant(t, n, "default")
+			n.Checkpoint()
+			if !namesake {
+				backup.take(n, "")
+			}
+			time.Sleep(time.Minute)
+			n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+			lift := catalog.Lift{Deletion: catalog.Deletion{ID: 1}, By: n.Refresh()}
+
+			backup.putBack(t, n)
+			old := compacttest.Start(t, n.Bucket, 2)
+			if namesake {
+				deleteTenant(t, old, "default")
+			}
+			old.Checkpoint()
+			require.NoError(t, lift.Note(t.Context(), n.Client))
+			assert.Equal(t, namesake, compacttest.Connect(t, n.Bucket, 3).Join() == nil)
+		})
+	}
+}
+
+func TestTheLineageOfAnUndoneRetentionStopsNoUpgrade(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		keepFor(t, n, 90*day)
+		backup := snapshot{}.take(n, "")
+		keepFor(t, n, 400*day)
+		undone := snapshot{}.take(n, catalog.RetentionKey+"-lineage")
+		backup.putBack(t, n)
+		old := compacttest.Start(t, n.Bucket, 2)
+		keepFor(t, old, 400*day)
+		undone.copyOver(n) // as if 872a33df had made that change
+		time.Sleep(time.Minute)
+		snapshot{catalog.RetentionKey: n.Object(catalog.RetentionKey)}.copyOver(n)
+		require.NoError(t, compacttest.Connect(t, n.Bucket, 3).Join())
+	})
+}
+
+// lateSpoiler spoils all blocks alike, once anything has been put under lifts/.
+type lateSpoiler struct {
+	bucket.Bucket
+	begun atomic.Bool
+}
+
+func (b *lateSpoiler) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	b.begun.CompareAndSwap(false, strings.HasPrefix(key, catalog.LiftsFolder))
+	return b.Bucket.Put(ctx, key, data, cond)
+}
+
+func (b *lateSpoiler) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := b.Bucket.Get(ctx, key, opt)
+	if err == nil && b.begun.Load() && strings.HasPrefix(key, block.Folder) {
+		object.Data = make([]byte, len(object.Data))
+	}
+	return object, err
+}
+
+func TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, kept := liftAndWrite(t, n)
+		n.Sweep()
+		backup.copyOver(n)
+		operator := compacttest.Connect(t, &lateSpoiler{Bucket: n.Bucket}, 2)
+		_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		require.ErrorContains(t, err, "nothing is given up")
+		assert.NotContains(t, textOf(t, repair(t, n)), "LOSES: the block")
+		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}
+
+func TestAPlanAndItsRepairGiveUpTheSameRestoredBlock(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, _ := liftAndWrite(t, n)
+		n.Sweep()
+		backup.copyOver(n)
+		flip(n, n.Keys(block.Folder)[0])
+		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Signals: signals, Random: n.Random})
+		require.NoError(t, err)
+		require.Contains(t, textOf(t, plan), "LOSES: the block")
+		assert.Equal(t, plan.Losses(), repair(t, n).Losses())
+	})
+}
