@@ -65,7 +65,7 @@ func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []stri
 	second := strconv.FormatInt(time.Now().Unix(), 10)
 	send := func(path, form string, parts ...string) {
 		for i, part := range parts {
-			if i > 0 && path == "/v1/traces" {
+			if i > 0 && (path == "/v1/traces" || strings.Contains(part, "later")) {
 				time.Sleep(5 * time.Second) // so that it is in another block
 			}
 			body := strings.ReplaceAll(fmt.Sprintf(form, part), "NOW", second)
@@ -103,6 +103,16 @@ func TestDuckDBCountsLinesThatAShipperSendsAgainOnce(t *testing.T) {
 	const fine, coarse = `["NOW000000001","x"]`, `["NOW000000000","x"]`
 	pushes := []string{fine + "," + fine + "," + coarse, fine + "," + coarse + `,["NOW000000001","x",{"user":"u"}],["NOW000000002","x"]`}
 	require.Equal(t, 6, countInSQL(t, 7, 1, pushes, []string{""}).Logs)
+}
+
+func TestDuckDBCountsALineOnceThoughOnlyOneBlockHasAColumnForItsMetadata(t *testing.T) {
+	const line = `["NOW000000009","x",{"user":"u"}]`
+	var names []string
+	for i := range 70 {
+		names = append(names, fmt.Sprintf(`"name%d":"v"`, i))
+	}
+	pushes := []string{`["NOW000000001","wide",{` + strings.Join(names, ",") + `}],` + line, line + `,["NOW000000009","later"],["NOW000000009","x",{"owner":"u"}]`}
+	require.Equal(t, 4, countInSQL(t, 5, 1, pushes, []string{""}).Logs)
 }
 
 func post(t *testing.T, node string, workload *fleet.Fleet, w fleet.Write) (rows int) {
