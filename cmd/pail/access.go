@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -78,10 +79,23 @@ func (c *accessAddCommand) Run(ctx context.Context) error {
 		}
 		secret, added.Secret = strings.TrimSpace(string(given)), ""
 	}
-	return c.changeCredentials(ctx, needNothing, func(ctx context.Context, client *bucket.Client) (printable, error) {
+	err := c.changeCredentials(ctx, needNothing, func(ctx context.Context, client *bucket.Client) (printable, error) {
 		_, err := access.Change(ctx, client, func(p *access.Policy) error { return p.Add(c.Name, tenants, c.Rights, secret) })
 		return added, err
 	})
+	if err != nil || !c.Stdin {
+		return err
+	}
+	return c.open(ctx, needNothing, c.confirm)
+}
+
+// confirm fails if the credential does not hold after all. Just after a restore, only running nodes know that its secret was revoked.
+func (c *accessAddCommand) confirm(ctx context.Context, client *bucket.Client) error {
+	p, err := access.Load(ctx, client)
+	if err == nil && !slices.ContainsFunc(p.Credentials, func(held access.Credential) bool { return held.Name == c.Name }) {
+		err = fmt.Errorf("the credential %s counts as revoked, by another command or from before a restore: add it again", c.Name)
+	}
+	return err
 }
 
 // changeCredentials is showWith, but returns only once every node must obey the change.

@@ -58,6 +58,7 @@ type Guard struct {
 	log     *slog.Logger
 	view    atomic.Pointer[view]
 	nudge   chan struct{}
+	opened  time.Time
 	// confirmed is when the last successful read of the policy began.
 	confirmed atomic.Pointer[time.Time]
 	// failed is when a read last failed or passed readTime, or nil if one has succeeded since.
@@ -85,7 +86,7 @@ type view struct {
 // Open reads the policy. A node that is exposed to the network serves nothing
 // while authentication is off.
 func Open(ctx context.Context, client *bucket.Client, exposed bool, log *slog.Logger) (*Guard, error) {
-	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1)}
+	g := &Guard{client: client, exposed: exposed, log: log, nudge: make(chan struct{}, 1), opened: time.Now()}
 	g.view.Store(&view{})
 	if err := g.Refresh(ctx); err != nil {
 		return nil, err
@@ -153,27 +154,32 @@ func (g *Guard) read(ctx context.Context) error {
 		return err
 	case old.Authentication && !p.Authentication && p.Version <= old.Version: // a restore may have taken the mark too, without which no other would know
 		return errors.Join(commit.Damage(Key, errLost), putMark(ctx, g.client, old.Version))
-	case etag == "" || etag != old.etag || old.refusal == errStale:
+	case etag == "" || etag != old.etag || old.refusal == errStale || g.mayBeRestored(p):
 		if err := g.keepRevoked(ctx, &p, old.Policy); err != nil {
 			return err
 		}
 		g.adopt(p, etag)
-	case p.revoked.latest() > p.Version: // it is an old copy, and the restore may not have ended
-		_ = p.revoked.put(ctx, g.client) // this node knows without it
 	}
 	return nil
 }
 
-// keepRevoked holds a newly read policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
+// mayBeRestored reports whether the stored revocations can change though the policy does not. If it is an old copy, the restore may not have ended.
+// And a node that started just after a restore learns of them only once another has stored them again, which takes that one a Lease.
+func (g *Guard) mayBeRestored(p Policy) bool {
+	return !maps.Equal(p.revoked, p.listed) || len(p.Credentials) > 0 && g.confirmed.Load().Sub(g.opened) <= Lease
+}
+
+// keepRevoked holds a policy against the stored revocations and the last one's. If a restore has taken those back too, it stores them again.
 func (g *Guard) keepRevoked(ctx context.Context, p *Policy, last Policy) error {
-	if known := p.revoked.join(last.revoked); !maps.Equal(known, p.revoked) {
-		p.revoked = known
-		_ = known.put(ctx, g.client) // this node knows without it
-	}
-	if len(p.Credentials) == 0 {
+	p.revoked = p.revoked.join(last.revoked)
+	if len(p.Credentials) == 0 && maps.Equal(p.revoked, p.listed) {
 		return nil
 	}
-	return p.dropRevoked(ctx, g.client)
+	lacks, err := p.dropRevoked(ctx, g.client)
+	if lacks && err == nil {
+		_ = p.revoked.put(ctx, g.client) // this node knows without it
+	}
+	return err
 }
 
 // confirmOpen holds a policy that asks for no credentials against the mark. One that does may have come and gone since the last read.

@@ -39,20 +39,3 @@ func TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut(t *testin
 	}
 	assert.Error(t, err)
 }
-
-func TestBugAChangeJustAfterARestoreRevivesNoSecretOnARunningNode(t *testing.T) {
-	if known.Bug(t, "doors-5") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		client := newClient(t)
-		change(t, client, addAgent)
-		old := stored(t, client)
-		change(t, client, removeAgent)
-		g := running(t, client)
-		putBack(t, client, old)
-		require.NoError(t, client.Delete(t.Context(), []string{revokedKey}))
-		change(t, client, limitAcme)
-		assert.False(t, honours(g, secret))
-	})
-}

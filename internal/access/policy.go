@@ -55,7 +55,8 @@ type Policy struct {
 	Credentials    []Credential      `json:"credentials"`
 	Limits         map[string]Limits `json:"limits"`
 
-	revoked revocations
+	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
+	revoked, listed revocations
 }
 
 // Credential lets whoever knows a secret act as one tenant, or as any of several.
@@ -166,12 +167,12 @@ func (p *Policy) check() (err error) {
 // does not know such a name passes over that list, and would take it for damage in the other.
 type storedPolicy struct {
 	Policy
-	More    []Credential `json:"more_credentials,omitempty"`
-	Revoked revocations  `json:"revoked,omitempty"`
+	More []Credential `json:"more_credentials,omitempty"`
 }
 
 func (p *Policy) encode() []byte {
-	stored := storedPolicy{Policy: *p, Revoked: p.revoked}
+	stored := storedPolicy{Policy: *p}
+	stored.Limits = p.revoked.among(p.Limits)
 	stored.Credentials = []Credential{}
 	for _, c := range p.Credentials {
 		if c.Rights == Admin || Rules.Allow(c.Rights) {
@@ -190,7 +191,8 @@ func decode(object []byte) (p Policy, err error) {
 		var stored storedPolicy
 		err = json.Unmarshal(body, &stored)
 		p = stored.Policy
-		p.revoked = stored.Revoked
+		p.listed = takeRevocations(p.Limits)
+		p.revoked = p.listed
 		p.Credentials = append(p.Credentials, stored.More...)
 	}
 	if err == nil {
@@ -241,7 +243,7 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 		err = commit.Damage(Key, errLost)
 	}
 	if len(p.Credentials) > 0 && err == nil {
-		err = p.dropRevoked(ctx, client)
+		_, err = p.dropRevoked(ctx, client)
 	}
 	return p, err
 }
@@ -250,7 +252,7 @@ func Load(ctx context.Context, client *bucket.Client) (Policy, error) {
 func readForChange(ctx context.Context, client *bucket.Client) (p Policy, etag string, err error) {
 	p, etag, _, err = readMarked(ctx, client)
 	if err == nil {
-		err = p.dropRevoked(ctx, client)
+		_, err = p.dropRevoked(ctx, client)
 	}
 	if err != nil {
 		return p, "", err

@@ -18,7 +18,7 @@ const revokedKey = "revoked"
 var revokedFormat = wire.Format{Magic: "PailRevoked", Version: 1}
 
 // revocations gives the version of the policy that last removed each credential, by the start of its hash.
-// They only grow. A secret that is added again holds in the policies from then on.
+// They only grow. A policy that lists a revocation and has that credential has added it again.
 type revocations map[uint64]uint64
 
 func (c Credential) fingerprint() uint64 { return binary.BigEndian.Uint64(c.Hash) }
@@ -60,6 +60,33 @@ func decodeRevocations(r *wire.Reader) revocations {
 	return revoked
 }
 
+// revokedTenant is how a policy stores a revocation: as a tenant without limits, which no command makes.
+// The commands of 872a33df keep those when they change the policy, and would drop a list of its own.
+const revokedTenant = "revoked.%016x.%d"
+
+// among returns a copy of limits that also has the revocations.
+func (r revocations) among(limits map[string]Limits) map[string]Limits {
+	all := map[string]Limits{}
+	for credential, version := range r {
+		all[fmt.Sprintf(revokedTenant, credential, version)] = Limits{}
+	}
+	maps.Copy(all, limits)
+	return all
+}
+
+// takeRevocations undoes among.
+func takeRevocations(limits map[string]Limits) revocations {
+	revoked := revocations{}
+	for tenant, l := range limits {
+		var credential, version uint64
+		if _, err := fmt.Sscanf(tenant, revokedTenant, &credential, &version); err == nil && l == (Limits{}) {
+			revoked[credential] = max(revoked[credential], version)
+			delete(limits, tenant)
+		}
+	}
+	return revoked
+}
+
 // noteRevoked lists those of the last version's credentials that this one lacks, or has with other rights or tenants.
 func (p *Policy) noteRevoked(before []Credential) {
 	gone := revocations{}
@@ -71,12 +98,15 @@ func (p *Policy) noteRevoked(before []Credential) {
 	p.revoked = gone.join(p.revoked)
 }
 
-// dropRevoked takes out the credentials that a later version has removed, in case this one is an old copy that was put back.
-func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) error {
+// dropRevoked takes out the credentials of whose last revocation the stored policy did not know, since it stems from an old copy.
+// It reports whether the object at revokedKey lacks any revocation.
+func (p *Policy) dropRevoked(ctx context.Context, client *bucket.Client) (lacks bool, err error) {
 	stored, _, err := readRevoked(ctx, client)
 	p.revoked = stored.join(p.revoked)
-	p.Credentials = slices.DeleteFunc(slices.Clone(p.Credentials), func(c Credential) bool { return p.revoked[c.fingerprint()] > p.Version })
-	return err
+	p.Credentials = slices.DeleteFunc(slices.Clone(p.Credentials), func(c Credential) bool {
+		return p.revoked[c.fingerprint()] > p.listed[c.fingerprint()]
+	})
+	return !maps.Equal(stored, p.revoked), err
 }
 
 // readRevoked takes a corrupt object for an empty one. The policy has the same list, from which it is stored again.

@@ -11,7 +11,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
-- [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy can revive revoked credentials
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
@@ -288,6 +287,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-2](doors-2-a-restore-in-key-order.md): a slow restore under running nodes brought revoked credentials back
 - [doors-3](doors-3-a-lift-beside-new-nodes.md): a lift that 872a33df serves beside running new nodes gets no note
 - [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
+- [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy revived revoked credentials
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere

@@ -25,4 +25,4 @@ The tests are in internal/access/revoked_test.go. `TestAnOldCopyOfThePolicyBring
 It costs each node one more get for each change of the policy, and about 40 bytes for each credential that was ever revoked.
 What the commands of 872a33df revoke is not listed. A first form kept the list in `guarded`, which that build would have taken for damage.
 If both objects are put back while no node runs, nothing remembers: that is [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md).
-A change to the restored copy can still revive them: [doors-5](doors-5-a-change-to-a-restored-policy.md).
+A change to the restored copy once revived them: [doors-5](doors-5-a-change-to-a-restored-policy.md).

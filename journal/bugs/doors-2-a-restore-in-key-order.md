@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** internal/access: `TestARunningNodeKeepsASecretRevokedThroughASlowRestore`.
 
-**Cost.** One more get every 10 s until the policy is next changed. A node or command that starts within those 10 s finds only the restored bucket, as in [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md).
+**Cost.** One more get every 10 s until the policy is next changed. What starts within those 10 s is in [doors-5](doors-5-a-change-to-a-restored-policy.md).
