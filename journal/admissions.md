@@ -108,7 +108,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W99 | api.md says without conditions that a shipper's lines count once | [K11](bugs/k11-lines-that-may-be-real-repeats.md) |
 | W100 | An `any` read is refused in more cases than P39 lists | [CHK-5](bugs/chk-5-any-read-of-an-uncached-block.md) |
 | W101 | A change of credentials does not reach a node that is cut off | [RES-3](bugs/res-3-a-node-that-stays-open.md) |
-| W102 | The series limit is not exact in a partition | [CHK-11](bugs/chk-11-each-side-of-a-partition-allows-the-rate.md) |
+| W102 | The series limit is not exact in a partition | [K7](bugs/k7-established-series-are-refused-as-new.md) |
 | W103 | The pages disagreed on putting back `catalog/` | [BUC-4](bugs/buc-4-repair-after-a-restore.md) |
 | W104 | operating.md said that every build stops at a later format | **Open, no test yet.** It is W85, and the page now names both sides in one place |
 | W105 | sending.md named a release that does not exist | No promise breaks. It now names the last one that ignores `pail.labels` |

@@ -300,6 +300,9 @@ func (g *Guard) Limits(tenant string) Limits {
 	return g.view.Load().Limits[tenant]
 }
 
+// LimitedSince returns a number that changes when a tenant's series limit is removed and set again. The tenant must have one.
+func (g *Guard) LimitedSince(tenant string) uint64 { return g.view.Load().since(tenant) }
+
 // Identify returns who sent an Authorization header. It returns neither a caller
 // nor an error only if authentication is off.
 func (g *Guard) Identify(authorization string) (*Caller, error) {

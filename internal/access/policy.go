@@ -2,6 +2,7 @@ package access
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -57,6 +58,8 @@ type Policy struct {
 
 	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
 	revoked, listed revocations
+	// limitedSince has the version that gave each tenant its series limit. The commands of 872a33df drop it.
+	limitedSince map[string]uint64
 }
 
 // Credential lets whoever knows a secret act as one tenant, or as any of several.
@@ -141,6 +144,9 @@ func (p *Policy) SetLimits(tenant string, l Limits) {
 	}
 }
 
+// since returns a version since which a tenant has always had a series limit.
+func (p *Policy) since(tenant string) uint64 { return cmp.Or(p.limitedSince[tenant], p.Version) }
+
 func (p *Policy) check() (err error) {
 	if len(p.Salt) != saltBytes {
 		return errors.New("it has no salt")
@@ -167,11 +173,17 @@ func (p *Policy) check() (err error) {
 // does not know such a name passes over that list, and would take it for damage in the other.
 type storedPolicy struct {
 	Policy
-	More []Credential `json:"more_credentials,omitempty"`
+	More         []Credential      `json:"more_credentials,omitempty"`
+	LimitedSince map[string]uint64 `json:"limited_since,omitempty"`
 }
 
 func (p *Policy) encode() []byte {
-	stored := storedPolicy{Policy: *p}
+	stored := storedPolicy{Policy: *p, LimitedSince: map[string]uint64{}}
+	for tenant, l := range p.Limits {
+		if l.Series > 0 {
+			stored.LimitedSince[tenant] = p.since(tenant)
+		}
+	}
 	stored.Limits = p.revoked.among(p.Limits)
 	stored.Credentials = []Credential{}
 	for _, c := range p.Credentials {
@@ -191,6 +203,7 @@ func decode(object []byte) (p Policy, err error) {
 		var stored storedPolicy
 		err = json.Unmarshal(body, &stored)
 		p = stored.Policy
+		p.limitedSince = stored.LimitedSince
 		p.listed = takeRevocations(p.Limits)
 		p.revoked = p.listed
 		p.Credentials = append(p.Credentials, stored.More...)

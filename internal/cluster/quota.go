@@ -21,7 +21,7 @@ func (k keepers) Living() []commit.Writer {
 }
 
 func (k keepers) Ask(ctx context.Context, to commit.Writer, req quota.Request, ahead time.Duration) (keeper.Verdict, error) {
-	in := &calls.Quota{Tenant: req.Tenant, MaxRate: req.MaxRate, MaxSeries: req.MaxSeries, Rows: req.Rows, Series: req.Series, Runs: req.Runs, AheadNanoseconds: int64(ahead)}
+	in := &calls.Quota{Tenant: req.Tenant, MaxRate: req.MaxRate, MaxSeries: req.MaxSeries, Rows: req.Rows, Series: req.Series, Runs: req.Runs, LimitedSince: req.LimitedSince, AheadNanoseconds: int64(ahead)}
 	var out calls.Verdict
 	_, err := k.invoke(ctx, to, methodQuota, in, nil, &out)
 	return keeper.Verdict{Refused: out.RefusedSeries, Ahead: time.Duration(out.AheadNanoseconds)}, err
@@ -32,7 +32,7 @@ func (c *Cluster) serveQuota(ctx context.Context, r *wire.Reader, reply func([]b
 	if _, err := readFrame(r, &in); err != nil {
 		return err
 	}
-	req := quota.Request{Tenant: in.Tenant, MaxRate: in.MaxRate, MaxSeries: in.MaxSeries, Rows: in.Rows, Series: in.Series, Runs: in.Runs}
+	req := quota.Request{Tenant: in.Tenant, MaxRate: in.MaxRate, MaxSeries: in.MaxSeries, Rows: in.Rows, Series: in.Series, Runs: in.Runs, LimitedSince: in.LimitedSince}
 	v, err := c.Keeper.Answer(ctx, req, time.Duration(in.AheadNanoseconds))
 	if err != nil {
 		return err

@@ -36,6 +36,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	limits := n.guard.Limits(src.Tenant)
 	req := quota.Request{Tenant: src.Tenant, MaxRate: limits.RowsPerSecond, MaxSeries: limits.Series, Rows: int64(w.Rows)}
 	if limits.Series > 0 && w.Kind == signal.Metrics {
+		req.LimitedSince = n.guard.LimitedSince(src.Tenant)
 		req.Series, req.Runs, err = chunk.Wholes(w.Chunks)
 	}
 	if err != nil || len(w.Chunks) == 0 || req.MaxRate == 0 && len(req.Series) == 0 {
@@ -97,6 +98,6 @@ func (n *Node) refusedReplicas(ctx context.Context, req quota.Request, w signal.
 		return nil, err
 	}
 	limit := replicasPerPlace * min(req.MaxSeries, math.MaxInt64/replicasPerPlace)
-	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + replicasSuffix, MaxSeries: limit, Series: ids, Runs: runs})
+	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + replicasSuffix, MaxSeries: limit, Series: ids, Runs: runs, LimitedSince: req.LimitedSince})
 	return verdict.Refused, err
 }

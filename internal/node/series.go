@@ -18,8 +18,26 @@ import (
 	"pail/internal/signal"
 )
 
-// storedSeries is quota.Ledger.Stored. If one listing cannot hold them all, it lists each metric alone, so that a flood hides no other.
-func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) (ids []uint64, err error) {
+// storedSeries is quota.Ledger.Stored.
+func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
+	return n.listSeries(ctx, tenant, since, func(labels.Labels) bool { return false })
+}
+
+// doubtfulSeries is quota.Ledger.Doubtful: those that rules may have recorded, and those with a label that the listing may have added.
+func (n *Node) doubtfulSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
+	shelf, err := n.ruler.Library.Shelf(ctx, strings.TrimSuffix(tenant, replicasSuffix))
+	if err != nil {
+		return nil, err
+	}
+	recorded := shelf.Recorded()
+	return n.listSeries(ctx, tenant, since, func(set labels.Labels) bool {
+		added := slices.ContainsFunc(series.OTLPPlaces[:], func(place int) bool { return set.Has(series.HiddenLabels[place]) })
+		return !added && !recorded[set.Get(model.MetricNameLabel)]
+	})
+}
+
+// listSeries leaves out those that omit is true of. If one listing cannot hold them all, it lists each metric alone, so that a flood hides no other.
+func (n *Node) listSeries(ctx context.Context, tenant string, since time.Time, omit func(labels.Labels) bool) (ids []uint64, err error) {
 	m := query.Match{MinTime: since.UnixMilli(), MaxTime: time.Now().Add(time.Minute).UnixMilli()}
 	identities := chunk.Identities
 	var showing []*labels.Matcher
@@ -42,7 +60,7 @@ func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time)
 	list := func(ctx context.Context, c query.Client) error {
 		sets, err := c.Series(ctx, m)
 		if err == nil {
-			ids, err = n.appendIdentities(ids, tenant, sets, identities)
+			ids, err = n.appendIdentities(ids, tenant, slices.DeleteFunc(sets, omit), identities)
 		}
 		return err
 	}

@@ -90,6 +90,19 @@ func (s *Shelf) Groups() (groups []*Group) {
 	return groups
 }
 
+// Recorded returns the names of the metrics that its rules may write.
+func (s *Shelf) Recorded() map[string]bool {
+	names := map[string]bool{alertsMetric: true, forStateMetric: true}
+	for _, g := range s.Groups() {
+		for _, r := range g.Rules {
+			if !r.Alerting {
+				names[r.Name] = true
+			}
+		}
+	}
+	return names
+}
+
 // NewLibrary returns a Library that works until life ends.
 func NewLibrary(life context.Context, client *bucket.Client, random func() uint64) *Library {
 	l := &Library{client: client, random: random, shelves: map[string]*Shelf{}}

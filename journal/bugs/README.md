@@ -81,7 +81,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
-- [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
@@ -212,16 +211,19 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [alerts-6](alerts-6-an-outage-reset-a-timer.md): after an outage a pending alert lost its timer, and a second restart paged falsely
 - [alerts-7](alerts-7-a-late-row-just-after-an-edit.md): a late row fired nothing if its only evaluation came just after an edit
 - [alerts-8](alerts-8-a-late-row-on-a-bridge.md): a late row fired nothing in the time that a move to a shorter offset had skipped
+- [audit-1](audit-1-a-limit-that-is-set-again.md): a series limit that was removed and set again refused established series
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
 - [BUC-16](buc-16-a-repair-left-no-retention-mark.md): a repaired checkpoint that was put back brought back a shorter retention
+- [BUC-17](buc-17-puts-that-fail-for-good-take-the-probes.md): puts that fail for good keep a sound one from noticing that the bucket is back
 - [BUC-19](buc-19-a-node-on-a-copy-joined-the-original.md): a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-20](buc-20-a-repair-came-before-the-nodes-objected.md): a repair straight after a restore under running nodes found no damage, and the cluster stayed down
 - [BUC-22](buc-22-a-killed-repair-named-no-loss.md): a repair that was killed never said what it had given up
 - [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [BUC-25](buc-25-a-spoilt-reply-taken-for-damage.md): a reply that was damaged on its way was taken for a damaged object
+- [BUC-26](buc-26-throttling-by-kms-was-final.md): throttling by KMS was taken for a final refusal
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload

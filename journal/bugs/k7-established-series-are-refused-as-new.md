@@ -8,16 +8,20 @@ Status: partly fixed
 
 **Cause.** The next keeper knew only what the last had saved.
 
-**Fix.** A write that gets new places waits until they are in the bucket. They go to a second, small object under `quota/`, so that a large tenant does not put all its series each time.
-The next keeper also asks the shards before it refuses any, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md). That alone let a flood take the tenant past its limit after a crash.
+**Fix.** A place is given by a conditional put, to a second, small object under `quota/`, so that a large tenant does not put all its series each time. A ledger whose put is refused reads what the other has given, and judges again.
+So the limit is exact through crashes, on a slow bucket and in a partition. A first form gave the place in memory, and went on if two gets and a put took over 2 s together. It also took a read that had failed for done.
 
-**What is left.** If the bucket has not taken the places within 2 s, the write goes on without. A crash just then leaves only the shards' answer, and so does a new limit. A flood can then take the tenant past its limit.
-After 10 to 20 minutes without a write, as in a long outage, all places are free, as P274 says.
+Before a keeper first refuses a series it asks the shards, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md). That alone let a flood that came first take the tenant past a new limit.
+So a keeper that finds no active series asks them at once, and keeps places free for 10 minutes for those that they list. It leaves out the metrics that the tenant's rules record, and series with `otel_scope_name` or `otel_sender_id`, which a listing may have added.
 
-**Not tried.** Under a new limit, the keeper could keep places for the series that have recent samples, less those that rules record. A write whose places are not saved could be refused, at a cost in availability.
-Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
+**What is left.** A flood can still take a tenant past a new limit by its established series, if the shards take over 2 s to list them, or if they are among those left out.
+So it can if the keeper changes before they are next written, or if the limit was last set within 20 minutes. None of these loses a row. Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
 
-**Test.** lab/sim: `TestTheSeriesLimitIsExactThroughACrashJustAfterItWasReached`. internal/access/quota: `TestSeriesThatBeganJustBeforeACrashKeepTheirPlacesWithoutAQueryNode` and `TestTheLimitIsExactThroughCrashAfterCrash`.
-The rest is `TestBugANewLimitIsNotPassedByAFloodThatComesFirst`.
+**Why no fix is possible** while the shards do not answer. A tenant gets a limit of 1,000, and a write brings 1,000 new series. If it has no others, P97 wants them stored, and P35 wants no refusal. If it has 100 others, P274 wants 100 refused. Only the shards can tell which.
+The other cases need the listing to be stored, or to show a series as it was sent, and neither was tried.
 
-**Cost.** Under a series limit, a write with a new series takes one more put, which writes at the same time share. It waits 2 s at most, buffered or not, and twice that if it has replica labels.
+**Test.** internal/access/quota: `TestANewLimitIsNotPassedByAFloodThatComesFirst`, which was marked, `TestPlacesOutlastACrashOnASlowBucket`, `TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce` and `TestTheLimitIsExactThroughCrashAfterCrash`.
+lab/sim: `TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes`. The rest is `TestBugANewLimitIsNotPassedWhileTheShardsAreSlowToList`.
+
+**Cost.** Under a series limit, a write with a new series waits for one more put, which writes at the same time share. A write with replica labels waits for two. Such a write is refused while the bucket takes no puts, even if it is buffered.
+A tenant's first writes under a new limit, or after 20 idle minutes, wait up to 2 s for two listings.

@@ -168,11 +168,15 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, func(s *stage) {
+				refused := 202
+				if name == "its senders collide" { // no places are kept free for those, which is K7
+					refused = 200
+				}
 				h := forget(s, s.start(both))
-				s.export(h, gauges(300, 1), 200)
+				s.export(h, gauges(300, 1), refused)
 				s.export(h, established(), 0)
 				time.Sleep(15 * time.Minute)
-				s.export(h, gauges(300, 1), 200)
+				s.export(h, gauges(300, 1), refused)
 				s.export(h, established(), 0)
 			})
 		})
@@ -239,5 +243,31 @@ func TestTheLimitOnReplicasDoesNotSplitAHistogram(t *testing.T) {
 			replica := fmt.Sprintf(`"attributes":[{"key":"prometheus_replica","value":{"intValue":%d}},`, i+1)
 			s.export(h, strings.NewReplacer(`"attributes":[`, replica, "depth", "wait_bucket", `"n"`, `"le"`).Replace(gauges(3, 1)), refused)
 		}
+	})
+}
+
+func TestALimitThatIsRemovedAndSetAgainRefusesNoSeriesThatBeganMeanwhile(t *testing.T) {
+	onStage(t, func(s *stage) {
+		hosts := []*Host{s.start(both), s.start(both)}
+		s.limitSeries(10)
+		s.export(hosts[0], gauges(20, 1), 10)
+		s.limitSeries(0)
+		s.export(hosts[0], gauges(20, 1), 0)
+		s.limitSeries(10)
+		for _, h := range hosts {
+			s.export(h, gauges(25, 1), 5)
+		}
+	})
+}
+
+func TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		s.export(h, gauges(1030, 1001), 0)
+		s.callAsFew(h, http.MethodPut, "/api/v1/rules/files/f", `groups: [{name: g, interval: 10s, rules: [{record: twice, expr: depth * 2}]}]`)
+		time.Sleep(time.Minute)
+		s.limitSeries(100)
+		s.export(h, gauges(300, 1), 230)
+		s.export(h, gauges(1030, 1001), 0)
 	})
 }

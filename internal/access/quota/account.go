@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -25,52 +24,51 @@ type account struct {
 	tenant string
 	used   bool // lately; guarded by Ledger.mu
 
-	loaded   chan struct{} // closed once loadErr is set
-	loadErr  error
-	added    chan struct{} // says that new series wait to be saved
-	progress round.Broadcast
+	loaded  chan struct{} // closed once loadErr and census are set
+	loadErr error
+	census  *census       // nil unless the account was empty when it was read
+	crowded chan struct{} // says that the newer series have become many
 
-	syncing        chan struct{} // a lock that is held for a whole sync, and guards the objects
 	all, additions object
-	loads          atomic.Int64 // that have begun
+	// behind says that another ledger has given places which this one has yet to read. The lock of additions guards it.
+	behind bool
 
-	mu     sync.Mutex
-	active activeSeries
-	stored *storedSeries // or nil
+	mu      sync.Mutex
+	active  activeSeries
+	stored  *storedSeries // or nil
+	waiting []*Request    // for places
 	// changes counts the series that were added or renewed here, and saved how many of those the object of all series has.
-	// A save of either object has been tried for so many.
-	changes, saved, tried int
-	newer                 map[uint64]int // the series that are newer than that object, each with its change
+	changes, saved int
+	newer          map[uint64]int // the series that are newer than that object, each with its change
 }
 
-// account returns a tenant's account, once it holds what the bucket does, and how many loads had begun before the call.
-func (l *Ledger) account(ctx context.Context, tenant string) (*account, int64, error) {
-	a, loads := l.use(tenant)
+// account returns a tenant's account, once it holds what the bucket does.
+func (l *Ledger) account(ctx context.Context, tenant string) (*account, error) {
+	a := l.use(tenant)
 	if a == nil {
-		return nil, 0, errors.New("this node is stopping: try another")
+		return nil, errors.New("this node is stopping: try another")
 	}
 	round.Wait(ctx, a.loaded, loadWait)
 	select {
 	case <-a.loaded:
-		return a, loads, a.loadErr
+		return a, a.loadErr
 	default:
-		return nil, 0, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", tenant)
+		return nil, fmt.Errorf("the active series of tenant %s are still being read from the bucket: try again", tenant)
 	}
 }
 
 // use returns a tenant's account, or nil after Wait.
-func (l *Ledger) use(tenant string) (a *account, loads int64) {
+func (l *Ledger) use(tenant string) *account {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.accounts == nil {
-		return nil, 0
+		return nil
 	}
-	if a = l.accounts[tenant]; a != nil {
-		loads = a.loads.Load()
-	} else {
-		a = &account{tenant: tenant, loaded: make(chan struct{}), added: make(chan struct{}, 1), syncing: make(chan struct{}, 1), newer: map[uint64]int{}}
-		a.all.key = a.key()
-		a.additions.key = a.key() + ".new"
+	a := l.accounts[tenant]
+	if a == nil {
+		a = &account{tenant: tenant, loaded: make(chan struct{}), crowded: make(chan struct{}, 1), newer: map[uint64]int{}}
+		a.all = newObject(a.key())
+		a.additions = newObject(a.key() + ".new")
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)
@@ -78,52 +76,40 @@ func (l *Ledger) use(tenant string) (a *account, loads int64) {
 		})
 	}
 	a.used = true
-	return a, loads
+	return a
 }
 
-// place returns the series of a request that get no place. Before it gives any, it learns which another keeper has given, and afterwards it saves them.
-// If the bucket fails or is slow it goes on without, since the write would otherwise go to another judge, which would allow the whole limit.
-func (l *Ledger) place(ctx context.Context, a *account, loads int64, req Request) (refused []uint64, err error) {
-	briefly, cancel := context.WithTimeout(ctx, askWait)
-	defer cancel()
-	if a.mayAdd(req) {
-		round.Pause(ctx)
-		_ = l.load(briefly, a, loads) // the save logs what is wrong with the bucket
+// place returns the series of a request that get no place.
+func (l *Ledger) place(ctx context.Context, a *account, req Request) (refused []uint64, err error) {
+	l.awaitCensus(ctx, a, req.MaxSeries)
+	if refused, err = l.admit(ctx, a, req); err != nil {
+		return nil, err
 	}
-	if refused, err = l.spare(ctx, a, req.MaxSeries, a.admit(req)); err == nil {
-		a.awaitSave(briefly, req.Series)
-	}
-	return refused, err
+	return l.spare(ctx, a, seriesLimit{req.MaxSeries, req.LimitedSince}, refused)
 }
 
-func (a *account) mayAdd(req Request) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.active.advance(time.Now())
-	room := req.MaxSeries - int64(a.active.len())
-	for run := range req.runs() {
-		if _, distinct := a.active.unplaced(run); len(distinct) > 0 && int64(len(distinct)) <= room {
-			return true
+// admit renews the series of a request that have a place, gives places to those that fit, and returns the others.
+func (l *Ledger) admit(ctx context.Context, a *account, req Request) (refused []uint64, err error) {
+	for {
+		refused, fits := a.renew(&req)
+		if !fits {
+			return refused, nil
+		}
+		if err := l.give(ctx, a, &req); err != nil {
+			return nil, fmt.Errorf("the bucket has not taken the new series of tenant %s: %w", a.tenant, err)
 		}
 	}
-	return false
 }
 
-// admit judges the series of a request.
-func (a *account) admit(req Request) (refused []uint64) {
+// renew returns the series of a request that have no place, and whether any of them would fit.
+func (a *account) renew(req *Request) (unplaced []uint64, fits bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.active.advance(time.Now())
 	recent := len(a.active.recent)
-	added, refused := a.active.admit(req)
+	unplaced = a.active.renewAll(req.Series)
 	a.changes += len(a.active.recent) - recent
-	for _, id := range added {
-		a.newer[id] = a.changes
-	}
-	if len(added) > 0 && len(a.added) == 0 {
-		a.added <- struct{}{}
-	}
-	return refused
+	return unplaced, len(unplaced) > 0 && len(a.active.choose(req)) > 0
 }
 
 func (a *account) unsaved() bool {
@@ -134,7 +120,12 @@ func (a *account) unsaved() bool {
 
 // keep loads an account, and keeps it and the bucket in step for as long as it is used.
 func (l *Ledger) keep(a *account) {
-	a.loadErr = l.load(l.life, a, 0)
+	a.loadErr = a.additions.alone(l.life, func() error { return l.load(l.life, a) })
+	a.mu.Lock()
+	if a.active.len() == 0 && l.Stored != nil {
+		a.census = &census{taken: make(chan struct{})}
+	}
+	a.mu.Unlock()
 	if a.loadErr != nil {
 		l.mu.Lock()
 		delete(l.accounts, a.tenant)
@@ -147,14 +138,13 @@ func (l *Ledger) keep(a *account) {
 		select {
 		case <-l.life.Done():
 			return
-		case <-a.added:
-			l.save(l.life, a, &a.additions)
+		case <-a.crowded:
 		case <-ticker.C:
 			if l.retire(a) {
 				return
 			}
-			l.save(l.life, a, &a.all)
 		}
+		l.save(l.life, a)
 	}
 }
 
@@ -181,7 +171,7 @@ func (l *Ledger) Save(ctx context.Context) {
 	for _, a := range accounts {
 		if a.unsaved() {
 			saving.Go(func() error {
-				l.save(ctx, a, &a.all)
+				l.save(ctx, a)
 				return nil
 			})
 		}

@@ -17,12 +17,18 @@ func periodAt(t time.Time) int64 { return t.UnixNano() / int64(period) }
 type activeSeries struct {
 	period        int64
 	recent, older map[uint64]struct{} // last written in that period, and in the one before
+	// kept is other series, which were written before the limit was set. Their places are kept free until some time.
+	kept      map[uint64]struct{}
+	keptUntil time.Time
 }
 
 func (s *activeSeries) len() int { return len(s.recent) + len(s.older) }
 
 // advance forgets the series that are no longer active at a time.
 func (s *activeSeries) advance(now time.Time) {
+	if now.After(s.keptUntil) {
+		s.kept = nil
+	}
 	current := periodAt(now)
 	if s.recent != nil && current <= s.period {
 		return
@@ -35,23 +41,60 @@ func (s *activeSeries) advance(now time.Time) {
 	s.period = current
 }
 
-// admit renews the series that have a place, and gives places to the others, in order, to all of a run or none.
-func (s *activeSeries) admit(req Request) (added, refused []uint64) {
-	for run := range req.runs() {
-		fresh, distinct := s.unplaced(run)
-		fits := int64(s.len()+len(distinct)) <= req.MaxSeries
-		if fits {
-			added = append(added, distinct...)
-		} else {
-			refused = append(refused, fresh...)
+// renewAll renews the series that have a place, and returns the others.
+func (s *activeSeries) renewAll(ids []uint64) (unplaced []uint64) {
+	for _, id := range ids {
+		if _, renewed := s.recent[id]; renewed {
+			continue
 		}
-		for _, id := range run {
-			if _, renewed := s.recent[id]; !renewed && (fits || s.has(id)) {
-				s.renew(id)
-			}
+		if _, placed := s.older[id]; placed {
+			s.renew(id)
+		} else {
+			unplaced = append(unplaced, id)
 		}
 	}
-	return added, refused
+	return unplaced
+}
+
+// choose returns the new series of some requests that fit: in order, and all of a run or none.
+func (s *activeSeries) choose(requests ...*Request) (chosen []uint64) {
+	taken := s.len() + len(s.kept)
+	seen := map[uint64]struct{}{}
+	for _, req := range requests {
+		for run := range req.runs() {
+			before, needed := len(chosen), 0
+			for _, id := range run {
+				if _, repeated := seen[id]; repeated || s.has(id) {
+					continue
+				}
+				seen[id] = struct{}{}
+				chosen = append(chosen, id)
+				if _, kept := s.kept[id]; !kept {
+					needed++
+				}
+			}
+			if needed == 0 || int64(taken+needed) <= req.MaxSeries {
+				taken += needed
+				continue
+			}
+			for _, id := range chosen[before:] {
+				delete(seen, id)
+			}
+			chosen = chosen[:before]
+		}
+	}
+	return chosen
+}
+
+// keepFree keeps up to so many places for those of some series that have none.
+func (s *activeSeries) keepFree(ids []uint64, most int64, until time.Time) {
+	s.kept = map[uint64]struct{}{}
+	s.keptUntil = until
+	for _, id := range ids {
+		if !s.has(id) && int64(len(s.kept)) < most {
+			s.kept[id] = struct{}{}
+		}
+	}
 }
 
 func (s *activeSeries) has(id uint64) bool {
@@ -60,19 +103,6 @@ func (s *activeSeries) has(id uint64) bool {
 		_, has = s.older[id]
 	}
 	return has
-}
-
-// unplaced returns the series that have no place, with and without repeats.
-func (s *activeSeries) unplaced(ids []uint64) (all, distinct []uint64) {
-	for _, id := range ids {
-		if !s.has(id) {
-			all = append(all, id)
-		}
-	}
-	if len(all) < 2 {
-		return all, all
-	}
-	return all, slices.Compact(slices.Sorted(slices.Values(all)))
 }
 
 func (s *activeSeries) renew(id uint64) {
@@ -91,6 +121,7 @@ func (s *activeSeries) add(ids []uint64, written int64) {
 		return
 	}
 	for _, id := range ids {
+		delete(s.kept, id)
 		if written >= s.period {
 			s.renew(id)
 		} else if _, renewed := s.recent[id]; !renewed {

@@ -5,9 +5,8 @@
 // nodes. A write past the rate is refused whole, and uses up nothing. A write
 // past the series limit loses only the new series that do not fit.
 //
-// A series that is being written keeps its place. Every ledger that judges a
-// tenant shares the tenant's active series through the bucket, so the next keeper
-// knows them before it takes any new one. A write waits until its new places are saved.
+// A series that is being written keeps its place. A new place is given by a conditional
+// put to the bucket, so no two ledgers give the same one, and the next keeper knows them all.
 package quota
 
 import (
@@ -34,6 +33,8 @@ type Request struct {
 	Series []uint64
 	// Runs divides the first of Series into runs of these lengths. The new series of one get places together or not at all.
 	Runs []uint32
+	// LimitedSince changes when the series limit is removed and set again. No ledger has heard of the series that began meanwhile.
+	LimitedSince uint64
 }
 
 func (r Request) runs() iter.Seq[[]uint64] {
@@ -55,6 +56,8 @@ func (r Request) runs() iter.Seq[[]uint64] {
 type Ledger struct {
 	// Stored, which may be nil, returns a tenant's series that have samples since some time. With an error it returns some of them.
 	Stored func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
+	// Doubtful, which may be nil, returns those of Stored that no client may ever write.
+	Doubtful func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
 
 	life   context.Context
 	client *bucket.Client
@@ -85,9 +88,8 @@ func (l *Ledger) Wait() {
 // less. Only the caller knows how many more they have, and may GiveBack those.
 func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err error) {
 	var a *account
-	var loads int64
 	if req.MaxSeries > 0 && len(req.Series) > 0 {
-		a, loads, err = l.account(ctx, req.Tenant)
+		a, err = l.account(ctx, req.Tenant)
 		if err != nil {
 			return nil, err
 		}
@@ -97,7 +99,7 @@ func (l *Ledger) Grant(ctx context.Context, req Request) (refused []uint64, err 
 		return nil, refusal.OverRate.Errorf("tenant %s is over its write rate limit of %d rows a second: try again", req.Tenant, req.MaxRate)
 	}
 	if a != nil {
-		if refused, err = l.place(ctx, a, loads, req); err != nil {
+		if refused, err = l.place(ctx, a, req); err != nil {
 			r.giveBack(req.Rows)
 			return nil, err
 		}

@@ -3,6 +3,8 @@ package quota
 import (
 	"context"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 )
 
@@ -137,7 +140,7 @@ func TestAFloodCostsNoRequestsAndAnIdleTenantNoMemory(t *testing.T) {
 			j.refuses(100, append(numbers(0, 100), 100+i)...)
 			time.Sleep(time.Second)
 		}
-		assert.EqualValues(t, time.Hour/period, j.client.Requests().Put)
+		assert.EqualValues(t, 1+time.Hour/period, j.client.Requests().Put, "one gives the places, and one in each period renews them")
 		assert.InDelta(t, int(time.Hour/syncEvery), j.client.Requests().Get, 3)
 		time.Sleep(3 * syncEvery)
 		j.mu.Lock()
@@ -203,7 +206,7 @@ func FuzzRequest(f *testing.F) {
 	f.Add(savedSeries{1, []uint64{2}, []uint64{3}}.encode(), int64(1), int64(2), int64(3), uint64(4))
 	f.Fuzz(func(t *testing.T, data []byte, maxRate, maxSeries, rows int64, series uint64) {
 		_, _ = decodeSeries(data)
-		_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), Request{"a", maxRate, maxSeries, rows, []uint64{series}, []uint32{uint32(rows)}})
+		_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), Request{"a", maxRate, maxSeries, rows, []uint64{series}, []uint32{uint32(rows)}, series})
 	})
 }
 
@@ -309,4 +312,81 @@ func TestAKeeperThatGetsTheCountBackKnowsThePlacesGivenMeanwhile(t *testing.T) {
 			assert.Equal(t, numbers(5000, given), first.refuses(1000, append(numbers(5000, given), numbers(2000, given)...)...))
 		})
 	}
+}
+
+func TestANewLimitIsNotPassedByAFloodThatComesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(0, 100), nil }
+		assert.Len(t, j.refuses(1000, numbers(5000, 1000)...), 100)
+		assert.Empty(t, j.refuses(1000, numbers(0, 100)...))
+	})
+}
+
+func TestPlacesAreKeptOnlyForEstablishedSeriesThatClientsMayStillWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(0, 6), nil }
+		j.Doubtful = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(4, 2), nil }
+		assert.Empty(t, j.refuses(10, 0, 1))
+		assert.Equal(t, numbers(106, 4), j.refuses(10, numbers(100, 10)...))
+		for range period / time.Second {
+			time.Sleep(time.Second + time.Millisecond)
+			require.Empty(t, j.refuses(10, append(numbers(100, 6), 0, 1)...))
+		}
+		assert.Equal(t, numbers(108, 2), j.refuses(10, numbers(100, 10)...))
+	})
+}
+
+// slow is a bucket whose gets and puts take some time.
+type slow struct {
+	bucket.Bucket
+	delay time.Duration
+}
+
+func (s slow) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	if !round.Sleep(ctx, s.delay) {
+		return bucket.Object{}, ctx.Err()
+	}
+	return s.Bucket.Get(ctx, key, opt)
+}
+
+func (s slow) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if !round.Sleep(ctx, s.delay) {
+		return "", ctx.Err()
+	}
+	return s.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestPlacesOutlastACrashOnASlowBucket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := bucket.NewMemory()
+		first := newJudge(t, slow{b, 3 * time.Second})
+		require.Empty(t, first.refuses(100, numbers(0, 90)...))
+		require.Empty(t, first.refuses(100, numbers(90, 10)...))
+		first.kill()
+		assert.Len(t, newJudge(t, b).refuses(100, numbers(5000, 100)...), 100)
+	})
+}
+
+func TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, writes, size = 20_000, 100, 50
+		b := bucket.NewMemory()
+		var judges []judge
+		for i := range 3 {
+			judges = append(judges, newJudge(t, slow{b, time.Duration(20+7*i) * time.Millisecond}))
+		}
+		var refused atomic.Int64
+		var senders sync.WaitGroup
+		for sender := range uint64(6) {
+			senders.Go(func() {
+				for i := range uint64(writes) {
+					refused.Add(int64(len(judges[sender%3].refuses(limit, numbers((sender*writes+i)*size, size)...))))
+				}
+			})
+		}
+		senders.Wait()
+		assert.EqualValues(t, 6*writes*size-limit, refused.Load())
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,23 +19,29 @@ const (
 )
 
 // storedSeries is those that had samples lately, as of an account's first refusal under some limit. The account does not know them all
-// if the limit is new, if the last keeper crashed before it had saved them, or if its object was lost.
+// if the limit is new, if the last keeper ran 872a33df and crashed, or if its object was lost.
 // They take no places until they are written, since rules may have recorded them.
 type storedSeries struct {
-	limit  int64
+	limit  seriesLimit
 	asked  time.Time
 	known  chan struct{} // closed once the rest is set
 	ids    []uint64      // in order
 	failed atomic.Bool
 }
 
+// seriesLimit tells one setting of a tenant's limit from another.
+type seriesLimit struct {
+	most  int64
+	since uint64
+}
+
 // isOutdated reports whether the shards should be asked again. For some seconds after a change, nodes bring two limits by turns.
-func (s *storedSeries) isOutdated(limit int64) bool {
+func (s *storedSeries) isOutdated(limit seriesLimit) bool {
 	return s == nil || limit != s.limit && time.Since(s.asked) > 2*askWait || s.failed.Load() && time.Since(s.asked) > period/2
 }
 
 // spare gives places, whatever the limit, to those of some refused series that are not new. It returns the others.
-func (l *Ledger) spare(ctx context.Context, a *account, limit int64, refused []uint64) ([]uint64, error) {
+func (l *Ledger) spare(ctx context.Context, a *account, limit seriesLimit, refused []uint64) ([]uint64, error) {
 	if len(refused) == 0 || l.Stored == nil {
 		return refused, nil
 	}
@@ -61,11 +68,11 @@ func (l *Ledger) spare(ctx context.Context, a *account, limit int64, refused []u
 		}
 		return stored
 	})
-	a.admit(Request{Series: spared, MaxSeries: math.MaxInt64})
-	return refused, nil
+	_, err := l.admit(ctx, a, Request{Series: spared, MaxSeries: math.MaxInt64})
+	return refused, err
 }
 
-func (l *Ledger) askForStored(tenant string, limit int64) *storedSeries {
+func (l *Ledger) askForStored(tenant string, limit seriesLimit) *storedSeries {
 	s := &storedSeries{limit: limit, asked: time.Now(), known: make(chan struct{})}
 	round.Go(func() (err error) {
 		ctx, cancel := context.WithTimeout(l.life, askTimeout)
@@ -81,4 +88,53 @@ func (l *Ledger) askForStored(tenant string, limit int64) *storedSeries {
 		close(s.known)
 	})
 	return s
+}
+
+// census keeps places for a tenant's established series when its account is empty, as under a new limit. A flood that comes first would take them.
+type census struct {
+	begin sync.Once
+	asked time.Time
+	taken chan struct{} // closed when it has ended
+}
+
+// awaitCensus begins an account's census, if it needs one. Writes wait only for its first askWait, since the tenant may be far below its limit.
+func (l *Ledger) awaitCensus(ctx context.Context, a *account, limit int64) {
+	c := a.census
+	if c == nil {
+		return
+	}
+	c.begin.Do(func() {
+		c.asked = time.Now()
+		round.Go(func() error { return l.takeCensus(a, limit, c.asked) }, func(err error) {
+			if err != nil && l.life.Err() == nil {
+				l.log.Warn("cannot count a tenant's established series, so it may pass its limit by them", "tenant", a.tenant, "err", err)
+			}
+			close(c.taken)
+		})
+	})
+	if left := askWait - time.Since(c.asked); left > 0 {
+		round.Wait(ctx, c.taken, left)
+	}
+}
+
+func (l *Ledger) takeCensus(a *account, limit int64, asked time.Time) error {
+	ctx, cancel := context.WithTimeout(l.life, askTimeout)
+	defer cancel()
+	ids, err := l.Stored(ctx, a.tenant, asked.Add(-period))
+	if err == nil && len(ids) > 0 && l.Doubtful != nil {
+		var doubtful []uint64
+		doubtful, err = l.Doubtful(ctx, a.tenant, asked.Add(-period))
+		slices.Sort(doubtful)
+		ids = slices.DeleteFunc(ids, func(id uint64) bool {
+			_, found := slices.BinarySearch(doubtful, id)
+			return found
+		})
+	}
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.active.keepFree(ids, limit, asked.Add(period))
+	return nil
 }

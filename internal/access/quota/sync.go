@@ -15,12 +15,13 @@ import (
 )
 
 // An account has two objects. One has all its series. The other has only those that are newer than that, and so is quick to put.
+// Every place is given by a put to the second, so a ledger that has seen its last version, and then the first, knows them all.
 
 // folder holds those of each tenant that has had a series limit. Losing one loses no rows.
 const folder = "quota/"
 
-// If more than one in newShare of an account's series are new, all of them are saved.
-const newShare = 16
+// All of an account's series are saved early if more than one in newShare are new, and more than fewNew.
+const newShare, fewNew = 16, 4096
 
 // key ends in the version of the series' identities. Those of another version would take places for the same series.
 func (a *account) key() string {
@@ -28,74 +29,122 @@ func (a *account) key() string {
 }
 
 // object is one of an account's, as it was last seen.
-type object struct{ key, etag string }
-
-func (l *Ledger) save(ctx context.Context, a *account, o *object) {
-	a.mu.Lock()
-	changes := a.changes
-	if len(a.newer)*newShare > a.active.len() {
-		o = &a.all
-	}
-	a.mu.Unlock()
-	if err := a.alone(ctx, func() error { return l.sync(ctx, a, o) }); err != nil && l.life.Err() == nil {
-		l.log.Warn("cannot save a tenant's active series", "tenant", a.tenant, "err", err)
-	}
-	a.mu.Lock()
-	a.tried = max(a.tried, changes)
-	a.mu.Unlock()
-	a.progress.Notify()
+type object struct {
+	key, etag string
+	lock      chan struct{}
 }
 
-// awaitSave returns once the next keeper would know the places of some series, or saving them has failed.
-func (a *account) awaitSave(ctx context.Context, ids []uint64) {
-	for {
-		progress := a.progress.Next()
-		a.mu.Lock()
-		waits := len(a.newer) > 0 && slices.ContainsFunc(ids, func(id uint64) bool { return a.newer[id] > a.tried })
-		a.mu.Unlock()
-		if !waits || ctx.Err() != nil {
-			return
-		}
-		round.Wait(ctx, progress, askWait)
-	}
-}
+func newObject(key string) object { return object{key: key, lock: make(chan struct{}, 1)} }
 
-// load reads both objects, unless another load has begun since the account had so many.
-// It reads the newer series first, since they leave their object only once the other has them.
-func (l *Ledger) load(ctx context.Context, a *account, loads int64) error {
-	return a.alone(ctx, func() error {
-		if !a.loads.CompareAndSwap(loads, loads+1) {
-			return nil
-		}
-		if err := l.read(ctx, a, &a.additions); err != nil {
-			return err
-		}
-		return l.read(ctx, a, &a.all)
-	})
-}
-
-func (a *account) alone(ctx context.Context, useObjects func() error) (err error) {
+func (o *object) alone(ctx context.Context, use func() error) (err error) {
 	defer round.Catch(&err)
+	round.Pause(ctx)
 	select {
-	case a.syncing <- struct{}{}:
-		defer func() { <-a.syncing }()
-		return useObjects()
+	case o.lock <- struct{}{}:
+		defer func() { <-o.lock }()
+		return use()
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 }
 
-// sync leaves both the account and one of its objects with all that either knew.
-func (l *Ledger) sync(ctx context.Context, a *account, o *object) error {
-	for unread := o == &a.all; ; unread = true {
-		if unread {
-			if err := l.read(ctx, a, o); err != nil {
+func (l *Ledger) put(ctx context.Context, o *object, series savedSeries) error {
+	etag, err := l.client.Put(ctx, o.key, series.encode(), bucket.Condition{IfAbsent: o.etag == "", IfMatch: o.etag})
+	if err == nil {
+		o.etag = etag
+	}
+	return err
+}
+
+// give gives places to those of a request's series that fit. All the requests that wait share one put.
+func (l *Ledger) give(ctx context.Context, a *account, req *Request) error {
+	a.mu.Lock()
+	a.waiting = append(a.waiting, req)
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.waiting = slices.DeleteFunc(a.waiting, func(other *Request) bool { return other == req })
+	}()
+	return a.additions.alone(ctx, func() error {
+		for {
+			if a.behind {
+				if err := l.load(ctx, a); err != nil {
+					return err
+				}
+			}
+			if _, fits := a.renew(req); !fits {
+				return nil
+			}
+			series, chosen := a.propose()
+			err := l.put(ctx, &a.additions, series)
+			if err == nil {
+				a.noteGiven(chosen)
+			}
+			if a.behind = errors.Is(err, bucket.ErrConflict); !a.behind {
 				return err
 			}
 		}
-		if err := l.write(ctx, a, o); !errors.Is(err, bucket.ErrConflict) {
-			return err
+	})
+}
+
+// propose chooses among the waiting series, and returns the next version of the additions.
+func (a *account) propose() (series savedSeries, chosen []uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	chosen = a.active.choose(a.waiting...)
+	series = savedSeries{period: a.active.period, recent: slices.Clone(chosen)}
+	for id := range a.newer {
+		if _, recent := a.active.recent[id]; recent {
+			series.recent = append(series.recent, id)
+		} else if _, older := a.active.older[id]; older {
+			series.older = append(series.older, id)
 		}
+	}
+	return series, chosen
+}
+
+func (a *account) noteGiven(ids []uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.active.add(ids, a.active.period)
+	a.noteNewer(ids)
+	if len(a.newer) > max(a.active.len()/newShare, fewNew) && len(a.crowded) == 0 {
+		a.crowded <- struct{}{}
+	}
+}
+
+func (a *account) noteNewer(ids []uint64) {
+	a.changes++
+	for _, id := range ids {
+		a.newer[id] = a.changes
+	}
+}
+
+// load reads both objects, and needs the lock of additions. It reads those first, since series leave them only once the other has them.
+func (l *Ledger) load(ctx context.Context, a *account) error {
+	err := l.read(ctx, a, &a.additions)
+	if err == nil {
+		err = a.all.alone(ctx, func() error { return l.read(ctx, a, &a.all) })
+	}
+	a.behind = err != nil
+	return err
+}
+
+// save leaves both the account and the object of all series with all that either knew.
+func (l *Ledger) save(ctx context.Context, a *account) {
+	err := a.all.alone(ctx, func() error {
+		for {
+			if err := l.read(ctx, a, &a.all); err != nil {
+				return err
+			}
+			if err := l.writeAll(ctx, a); !errors.Is(err, bucket.ErrConflict) {
+				return err
+			}
+		}
+	})
+	if err != nil && l.life.Err() == nil {
+		l.log.Warn("cannot save a tenant's active series", "tenant", a.tenant, "err", err)
 	}
 }
 
@@ -119,48 +168,26 @@ func (l *Ledger) read(ctx context.Context, a *account, o *object) error {
 	defer a.mu.Unlock()
 	a.active.advance(time.Now())
 	if o == &a.additions && other.period >= a.active.period-1 {
-		a.changes++
-		for _, id := range other.recent {
-			a.newer[id] = 0
-		}
+		a.noteNewer(slices.Concat(other.recent, other.older))
 	}
 	a.active.merge(other)
 	return nil
 }
 
-func (a *account) beginSave(o *object) (series savedSeries, changes int) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if o == &a.all {
-		return a.active.copy(), a.changes
-	}
-	series.period = a.active.period
-	for id := range a.newer {
-		if _, recent := a.active.recent[id]; recent {
-			series.recent = append(series.recent, id)
-		} else if _, older := a.active.older[id]; older {
-			series.older = append(series.older, id)
-		}
-	}
-	return series, a.changes
-}
-
-func (l *Ledger) write(ctx context.Context, a *account, o *object) error {
+func (l *Ledger) writeAll(ctx context.Context, a *account) error {
 	if !a.unsaved() {
 		return nil
 	}
-	series, changes := a.beginSave(o)
-	etag, err := l.client.Put(ctx, o.key, series.encode(), bucket.Condition{IfAbsent: o.etag == "", IfMatch: o.etag})
-	if err != nil {
+	a.mu.Lock()
+	series, changes := a.active.copy(), a.changes
+	a.mu.Unlock()
+	if err := l.put(ctx, &a.all, series); err != nil {
 		return err
 	}
-	o.etag = etag
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if o == &a.all {
-		a.saved = changes
-		maps.DeleteFunc(a.newer, func(_ uint64, change int) bool { return change <= changes })
-		a.newer = maps.Collect(maps.All(a.newer)) // a map keeps the memory that it once needed
-	}
+	a.saved = changes
+	maps.DeleteFunc(a.newer, func(_ uint64, change int) bool { return change <= changes })
+	a.newer = maps.Collect(maps.All(a.newer)) // a map keeps the memory that it once needed
 	return nil
 }

@@ -404,6 +404,7 @@ type Quota struct {
 	// How far the tenant is ahead of its rate, by the grants of another judge.
 	AheadNanoseconds int64    `protobuf:"varint,6,opt,name=ahead_nanoseconds,json=aheadNanoseconds,proto3" json:"ahead_nanoseconds,omitempty"`
 	Runs             []uint32 `protobuf:"varint,7,rep,packed,name=runs,proto3" json:"runs,omitempty"`
+	LimitedSince     uint64   `protobuf:"varint,8,opt,name=limited_since,json=limitedSince,proto3" json:"limited_since,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -485,6 +486,13 @@ func (x *Quota) GetRuns() []uint32 {
 		return x.Runs
 	}
 	return nil
+}
+
+func (x *Quota) GetLimitedSince() uint64 {
+	if x != nil {
+		return x.LimitedSince
+	}
+	return 0
 }
 
 type Verdict struct {
@@ -2383,7 +2391,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x02lo\x18\x02 \x01(\x06R\x02lo\x12\x0e\n" +
 	"\x02hi\x18\x03 \x01(\x06R\x02hi\"#\n" +
 	"\x05Write\x12\x1a\n" +
-	"\bbuffered\x18\x02 \x01(\bR\bbuffered\"\xc6\x01\n" +
+	"\bbuffered\x18\x02 \x01(\bR\bbuffered\"\xeb\x01\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x19\n" +
 	"\bmax_rate\x18\x02 \x01(\x03R\amaxRate\x12\x1d\n" +
@@ -2392,7 +2400,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x01(\x03R\x04rows\x12\x16\n" +
 	"\x06series\x18\x05 \x03(\x06R\x06series\x12+\n" +
 	"\x11ahead_nanoseconds\x18\x06 \x01(\x03R\x10aheadNanoseconds\x12\x12\n" +
-	"\x04runs\x18\a \x03(\rR\x04runs\"]\n" +
+	"\x04runs\x18\a \x03(\rR\x04runs\x12#\n" +
+	"\rlimited_since\x18\b \x01(\x04R\flimitedSince\"]\n" +
 	"\aVerdict\x12%\n" +
 	"\x0erefused_series\x18\x01 \x03(\x06R\rrefusedSeries\x12+\n" +
 	"\x11ahead_nanoseconds\x18\x02 \x01(\x03R\x10aheadNanoseconds\"\x18\n" +

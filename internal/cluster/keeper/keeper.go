@@ -1,5 +1,5 @@
 // Package keeper has one node judge all of a tenant's writes against its limits, so that they hold for the whole cluster.
-// While nodes cannot reach each other, each side has a keeper of its own, and the tenant gets more than its limits.
+// While nodes cannot reach each other, each side has a keeper of its own, and the tenant gets more than its rate.
 package keeper
 
 import (

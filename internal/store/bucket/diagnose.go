@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
 )
 
@@ -75,8 +76,10 @@ func diagnoseReply(status int, code string) Diagnosis {
 	switch {
 	case status == http.StatusUnauthorized, status == http.StatusForbidden:
 		return accessDenied
-	case status == http.StatusServiceUnavailable, status == http.StatusTooManyRequests:
+	case throttles(status, code):
 		return Diagnosis{Problem: "the store is overloaded or unavailable", Advice: "check its health, and its limits on requests"}
+	case strings.HasPrefix(code, kmsPrefix):
+		return Diagnosis{Problem: "the bucket's encryption key cannot be used", Advice: "check in KMS that it is enabled, and that these credentials may use it"}
 	case status >= http.StatusInternalServerError && status != http.StatusNotImplemented:
 		return Diagnosis{Problem: "the store answers with errors of its own", Advice: "check its health and its log, and those of any proxy before it"}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/bucket"
 )
@@ -152,4 +153,50 @@ func TestKnocksThatAreAnsweredLateReleaseThePutsOnce(t *testing.T) {
 		return puts
 	}
 	assert.Less(t, putsWithKnocksOf(20*time.Second), putsWithKnocksOf(0)*5/4)
+}
+
+func TestASoundPutNoticesTheReturnOfAStoreThatAnsweredKnocksAllAlong(t *testing.T) {
+	for range 10 { // it may be lucky
+		synctest.Test(t, returnBesideDoomedPuts)
+	}
+}
+
+func returnBesideDoomedPuts(t *testing.T) {
+	back := time.Now().Add(20 * time.Second)
+	c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, cond bucket.Condition) (string, error) {
+		if cond.IfMatch != "" {
+			return "", bucket.ErrConflict
+		}
+		if key == "broken" || time.Now().Before(back) {
+			return "", errors.New("refused")
+		}
+		return "etag", nil
+	}}, bucket.ClientOptions{})
+	for range 32 {
+		go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+	}
+	put(t, c, "sound", "", always)
+	require.Less(t, time.Since(back), 2*time.Second)
+}
+
+func TestASoundPutNoticesTheEndOfAnOutageThatBeganLongAfterOthersWereDoomed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		down := time.Now().Add(time.Minute)
+		back := down.Add(20 * time.Second)
+		c := newClient(t, putFunc{put: func(_ context.Context, key string, _ []byte, cond bucket.Condition) (string, error) {
+			switch {
+			case key == "broken" || !time.Now().Before(down) && time.Now().Before(back):
+				return "", errors.New("refused")
+			case cond.IfMatch != "":
+				return "", bucket.ErrConflict
+			}
+			return "etag", nil
+		}}, bucket.ClientOptions{})
+		for range 32 {
+			go func() { _, _ = c.Put(t.Context(), "broken", nil, always) }()
+		}
+		time.Sleep(time.Until(down))
+		put(t, c, "sound", "", always)
+		assert.Less(t, time.Since(back), 2*time.Second)
+	})
 }

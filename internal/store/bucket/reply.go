@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/smithy-go"
 	smithytime "github.com/aws/smithy-go/time"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
@@ -19,6 +21,9 @@ const (
 	codeBusyKey        = "BusyKey" // it was written a moment ago, and may not be written again yet
 	codeBadCredentials = "BadCredentials"
 )
+
+// kmsPrefix begins the codes that S3 passes on from KMS.
+const kmsPrefix = "KMS."
 
 // serviceError is a refusal by Google or Azure.
 type serviceError struct {
@@ -57,16 +62,23 @@ func classify(err error) error {
 	case "RequestTimeout", "IncompleteBody", codeBusyKey:
 		return err // another attempt may not meet it, and other calls need not slow down
 	}
+	if throttles(status, code) {
+		return fmt.Errorf("%w: %w", ErrSlowDown, err)
+	}
 	switch status {
 	case http.StatusNotModified:
 		return ErrNotModified
-	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
-		return fmt.Errorf("%w: %w", ErrSlowDown, err)
 	case http.StatusMovedPermanently, http.StatusBadRequest, http.StatusUnauthorized, http.StatusForbidden,
 		http.StatusMethodNotAllowed, http.StatusNotImplemented:
 		return fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	return err
+}
+
+// throttles reports whether a refusal asks for fewer requests. Those of KMS, which holds an encrypted bucket's key, have the status 400.
+func throttles(status int, code string) bool {
+	_, named := retry.DefaultThrottleErrorCodes[strings.TrimPrefix(code, kmsPrefix)]
+	return named || status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
 }
 
 // setRange asks for the part that o names.

@@ -63,6 +63,9 @@ func TestS3RepliesAreClassified(t *testing.T) {
 		{403, "AccessDenied", bucket.ErrDenied, bucket.ErrDenied},
 		{400, "RequestTimeout", nil, nil},
 		{409, "ConditionalRequestConflict", nil, bucket.ErrConflict},
+		{400, "ThrottlingException", bucket.ErrSlowDown, bucket.ErrSlowDown},
+		{400, "KMS.ThrottlingException", bucket.ErrSlowDown, bucket.ErrSlowDown},
+		{400, "KMS.DisabledException", bucket.ErrDenied, bucket.ErrDenied},
 		{500, "InternalError", nil, nil},
 		{503, "SlowDown", bucket.ErrSlowDown, bucket.ErrSlowDown},
 	} {
