@@ -300,6 +300,10 @@ func TestNegativeDeltasAreNotGivenToAnotherProgramAsACounter(t *testing.T) {
 }
 
 func TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce(t *testing.T) {
+	checkWorkers(t, 0)
+}
+
+func TestTheRatesOfWorkersWithFineClocksHaveEachOnce(t *testing.T) {
 	checkWorkers(t, time.Nanosecond)
 }
 
@@ -378,4 +382,45 @@ func TestDeltasFarAwayChangeNoSubqueryOfTotals(t *testing.T) {
 	})
 	const at = epoch - 55*minute
 	require.Contains(t, b.graph("rate(sum(jobs_total)[10s:1s])", at, epoch, 55*minute), int64(at))
+}
+
+func TestEachDeltaOfAMillisecondHasItsOwnInterval(t *testing.T) {
+	var writes []signal.Write
+	for every, count := range map[int64]int64{minute: 600, 10 * second: 10} {
+		for end := int64(begin); end <= epoch; end += every {
+			writes = append(writes, process{}.deltas(t, end-every, end, count))
+		}
+	}
+	b := benchOf(t, writes)
+	b.everywhere(func() {
+		for _, text := range []string{"irate(jobs_total[5m])", "rate(jobs_total[95s])", "histogram_count(irate(native[5m]))", "histogram_count(rate(native[95s]))"} {
+			b.requireSteady(text, 11, 1e-9, begin+2*minute, epoch, 7*second)
+		}
+	})
+}
+
+func TestAShortFirstDeltaTakesNoOtherWorkersPlace(t *testing.T) {
+	const joins = begin + 5*minute
+	writes := []signal.Write{process{}.deltas(t, joins-second, joins, 1)}
+	for end := int64(begin); end < epoch; end += minute {
+		writes = append(writes, process{}.deltas(t, end+5, end+minute+5, 600), process{}.deltas(t, end+10, end+minute+10, 1200))
+	}
+	benchOf(t, writes).requireSteady("rate(jobs_total[2m])", 30, 0.01, joins-minute, joins+3*minute, 7*second)
+}
+
+func TestAnExponentialDeltaCountsOnceForEachOfItsExtremes(t *testing.T) {
+	var writes []signal.Write
+	for _, most := range []float64{0.75, 0.875, 0.75} {
+		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+			m := metrics.AppendEmpty()
+			m.SetName("native")
+			m.SetEmptyExponentialHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityDelta)
+			point := spanning(m.ExponentialHistogram().DataPoints().AppendEmpty(), epoch-minute, epoch)
+			point.SetCount(2)
+			point.SetMax(most)
+			point.Positive().BucketCounts().Append(2)
+		}))
+	}
+	b := benchOf(t, writes)
+	b.everywhere(func() { require.EqualValues(t, 4, b.value("histogram_count(increase(native[5m]))")) })
 }

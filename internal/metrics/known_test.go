@@ -230,9 +230,3 @@ func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
 	b.graph("sum(heat / heat offset 30m)", epoch-30*minute, epoch, minute)
 }
 
-func TestBugWorkersWithWholeMillisecondsEachCountOnce(t *testing.T) {
-	if known.Bug(t, "MET-19") {
-		return
-	}
-	checkWorkers(t, 0)
-}

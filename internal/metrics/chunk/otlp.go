@@ -234,32 +234,44 @@ func (d *otlpDecoder) prepareHistogram(p pmetric.HistogramDataPoint) {
 	}
 }
 
-// hashHistogram covers the numbers of a point, and is never zero. If it ever changed, a retry would count twice.
-func hashHistogram(p pmetric.HistogramDataPoint) uint32 {
-	var hash uint64
-	add := func(bits uint64) {
-		hash = xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), bits), hash)
-	}
-	addFloat := func(f float64) {
+// pointHash is the hash of some numbers of a point. If it ever changed, a retry would count twice.
+type pointHash uint64
+
+func (h *pointHash) add(bits uint64) {
+	*h = pointHash(xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), bits), uint64(*h)))
+}
+
+func (h *pointHash) addFloats(all ...float64) {
+	for _, f := range all {
 		if f == 0 || math.IsNaN(f) { // whose bits JSON may not carry
 			f = 0
 		}
-		add(math.Float64bits(f))
+		h.add(math.Float64bits(f))
 	}
-	add(p.Count())
-	addFloat(p.Sum())
-	addFloat(p.Min())
-	addFloat(p.Max())
+}
+
+// sum is never zero.
+func (h *pointHash) sum() uint32 { return max(uint32(*h), 1) }
+
+func hashHistogram(p pmetric.HistogramDataPoint) uint32 {
+	var hash pointHash
+	hash.add(p.Count())
+	hash.addFloats(p.Sum(), p.Min(), p.Max())
 	for i := range min(p.ExplicitBounds().Len(), p.BucketCounts().Len()) {
-		addFloat(p.ExplicitBounds().At(i))
-		add(p.BucketCounts().At(i))
+		hash.addFloats(p.ExplicitBounds().At(i))
+		hash.add(p.BucketCounts().At(i))
 	}
-	return max(uint32(hash), 1)
+	return hash.sum()
 }
 
 func (d *otlpDecoder) prepareExponential(p pmetric.ExponentialHistogramDataPoint) {
 	d.mend(p.Exemplars())
 	d.point.zeroThreshold = p.ZeroThreshold()
+	if isDelta(d.single.metric) && (p.HasMin() || p.HasMax()) { // all else is stored
+		var hash pointHash
+		hash.addFloats(p.Min(), p.Max())
+		d.point.whole = hash.sum()
+	}
 }
 
 // mend removes the exemplars for which the translator would give up on their point.

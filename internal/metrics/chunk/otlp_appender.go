@@ -43,7 +43,7 @@ type appender struct {
 type skipped struct {
 	exemplars     []exemplar.Exemplar
 	zeroThreshold float64
-	whole         uint32 // the hash of a classic histogram's delta, or zero
+	whole         uint32 // the hash of a histogram's delta, or zero
 }
 
 type sampleKey struct {
@@ -104,8 +104,8 @@ func (a *appender) addSample(t int64, f float64, h *histogram.Histogram) {
 		return
 	}
 	a.noteSample(t, xxh3.HashSeed(a.values[start:], uint64(a.point.whole)))
-	if a.point.whole != 0 && f != 0 && !math.IsNaN(f) {
-		a.fingerprint(t, a.point.whole)
+	if a.point.whole != 0 && adds(f, h) {
+		a.fingerprint(t, a.point.whole, h)
 	}
 	a.valid.identities = append(a.valid.identities, a.identity())
 	a.besides += 12
@@ -113,6 +113,14 @@ func (a *appender) addSample(t int64, f float64, h *histogram.Histogram) {
 		a.times = append(a.times, t)
 		a.besides += 8
 	}
+}
+
+// adds reports whether a delta would change a sum if it counted once more.
+func adds(f float64, h *histogram.Histogram) bool {
+	if h != nil {
+		return h.Count > 0 && !math.IsNaN(h.Sum)
+	}
+	return f != 0 && !math.IsNaN(f)
 }
 
 // endPoint ends the samples of a data point, which counts unless it was rejected or made up.

@@ -49,10 +49,14 @@ func (b *Builder) wrapDelta(start int) {
 	b.values = series.AppendBlob(b.values[:start], b.blob)
 }
 
-// fingerprint says which point the delta that was added last is part of.
-func (b *Builder) fingerprint(t int64, point uint32) {
+// fingerprint says which point the delta that was added last is part of. It takes that delta's histogram, or nil.
+func (b *Builder) fingerprint(t int64, point uint32, h *histogram.Histogram) {
+	var zero series.Value
+	if h != nil {
+		zero.Histogram = series.AppendHistogram(nil, &histogram.FloatHistogram{CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold})
+	}
 	start := len(b.values)
-	b.blob = series.AppendFingerprint(b.blob[:0], *b.delta, b.blob, point)
+	b.blob = series.AppendFingerprint(b.blob[:0], *b.delta, b.blob, point, zero)
 	b.values = series.AppendBlob(b.values, b.blob)
 	b.add(series.Samples, t, start)
 }

@@ -34,7 +34,7 @@ type histogramRates struct {
 func (r *histogramRates) read(w *worker, one *series.Series) error {
 	hasFloats := slices.ContainsFunc(one.Floats, func(f series.Float) bool { return present(f.F) }) ||
 		one.Columns != nil && slices.ContainsFunc(one.Columns.Values(), present)
-	if hasFloats || len(one.Lengths) > 0 || slices.ContainsFunc(one.Pairs, isKind) {
+	if hasFloats || len(one.Deltas) > 0 || slices.ContainsFunc(one.Pairs, isKind) {
 		return ErrIrregular
 	}
 	if len(one.Blobs) == 0 {

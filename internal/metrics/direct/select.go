@@ -44,7 +44,7 @@ func (p *Plan) selector(n *parser.VectorSelector, g Grid, width int64, counter, 
 			if len(one.Blobs) > 0 {
 				return ErrHistograms
 			}
-			if len(one.Lengths) > 0 && refusesDeltas || slices.ContainsFunc(one.Pairs, isKind) {
+			if len(one.Deltas) > 0 && refusesDeltas || slices.ContainsFunc(one.Pairs, isKind) {
 				return ErrIrregular
 			}
 			t.sameness.series.Add(1)

@@ -116,9 +116,9 @@ func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
 	memory := signal.Tab{Charge: c.charge}
 	for i := 0; i < len(matrix) && err == nil; i++ {
 		switch {
-		case len(all[i].lengths) == 0:
+		case len(all[i].deltas) == 0:
 		case direct.ReadsCounter(m.Function):
-			matrix[i], err = asTotals(ctx, matrix[i], all[i].lengths, m.MinTime, &memory)
+			matrix[i], err = asTotals(ctx, matrix[i], all[i].deltas, m.MinTime, &memory)
 		case m.NoteDeltas != nil:
 			m.NoteDeltas(all[i].labels.Get(model.MetricNameLabel))
 		}

@@ -20,9 +20,9 @@ import (
 type selected struct {
 	labels labels.Labels
 	points []byte // as series.Codec wrote them
-	// These are those of series.Series, and lengths is encoded as the points are.
-	doubt   series.Doubt
-	lengths []byte
+	// These are those of series.Series, and deltas is as Codec.WriteDeltas wrote them.
+	doubt  series.Doubt
+	deltas []byte
 	// computed says that the points are a query's results, not stored samples.
 	computed bool
 	// If the engine is to read it, these are the selector that found it and the engine's context.
@@ -50,29 +50,34 @@ func (w *seriesWriter) add(set labels.Labels, p series.Points) {
 func (w *seriesWriter) addRead(set labels.Labels, s *series.Series) {
 	series.WriteLabels(&w.Writer, set)
 	w.addPoints(s.Points)
-	w.addPoints(series.Points{Floats: s.Lengths})
+	w.codec.WriteDeltas(&w.points, s.Deltas)
+	w.endPoints()
 	w.Byte(byte(s.Doubt))
 }
 
 func (w *seriesWriter) addSelected(s *selected) {
 	series.WriteLabels(&w.Writer, s.labels)
 	w.Bytes(s.points)
-	w.Bytes(s.lengths)
+	w.Bytes(s.deltas)
 	w.Byte(byte(s.doubt))
 }
 
 func (w *seriesWriter) addPoints(p series.Points) {
-	w.points.B = w.points.B[:0]
 	w.codec.Write(&w.points, p)
+	w.endPoints()
+}
+
+func (w *seriesWriter) endPoints() {
 	w.Grow(binary.MaxVarintLen32 + len(w.points.B))
 	w.Bytes(w.points.B)
+	w.points.B = w.points.B[:0]
 }
 
 func readSeries(dst []*selected, list []byte) ([]*selected, error) {
 	var builder labels.ScratchBuilder
 	r := wire.NewReader(list)
 	for len(r.B) > 0 {
-		dst = append(dst, &selected{labels: series.ReadLabels(r, &builder), points: r.Bytes(), lengths: r.Bytes(), doubt: series.Doubt(r.Byte())})
+		dst = append(dst, &selected{labels: series.ReadLabels(r, &builder), points: r.Bytes(), deltas: r.Bytes(), doubt: series.Doubt(r.Byte())})
 	}
 	return dst, malformed(r.Err())
 }
@@ -109,7 +114,7 @@ type iterator struct {
 	computed     bool
 	term         *term
 	ctx          context.Context
-	refused      error // memory
+	refused      error // memory, or a malformed histogram
 
 	kind      chunkenc.ValueType
 	current   series.Float
@@ -140,19 +145,22 @@ func (it *iterator) Next() chunkenc.ValueType {
 
 func (it *iterator) stop() { it.kind, it.left, it.rest.B = chunkenc.ValNone, series.Points{}, nil }
 
-func (it *iterator) nextHistogram() {
-	h, err := it.left.Blobs[0].Histogram()
+// histogramOf decodes one that a selector has found, and pays for it.
+func (t *term) histogramOf(data []byte) (*histogram.FloatHistogram, error) {
+	h, err := series.Blob{Data: data}.Histogram()
 	if err != nil {
-		it.rest.Fail()
-		it.stop()
-		return
+		return nil, malformed(err)
 	}
 	series.MendHistogram(h)
-	if it.term.added {
+	if t.added {
 		countInnerAsZero(h)
 	}
-	it.refused = it.term.readHistogram(h)
-	if it.refused != nil {
+	return h, t.readHistogram(h)
+}
+
+func (it *iterator) nextHistogram() {
+	h, err := it.term.histogramOf(it.left.Blobs[0].Data)
+	if it.refused = err; err != nil {
 		it.stop()
 		return
 	}

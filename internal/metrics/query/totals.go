@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
@@ -19,18 +18,17 @@ import (
 
 // asTotals turns a series' deltas into a counter, for another program's PromQL. After a
 // pause, the counter also has a sample at the start of the next delta, unless that is before minTime.
-func asTotals(ctx context.Context, s promql.Series, encodedLengths []byte, minTime int64, memory *signal.Tab) (promql.Series, error) {
+func asTotals(ctx context.Context, s promql.Series, encodedDeltas []byte, minTime int64, memory *signal.Tab) (promql.Series, error) {
 	const mostBuckets = 40_000 // adding may move every one
-	var lengths series.Points
-	if err := cmp.Or(malformed(new(series.Codec).Read(encodedLengths, &lengths)), memory.Add(2*floatBytes*len(s.Floats))); err != nil {
+	deltas, err := new(series.Codec).ReadDeltas(nil, encodedDeltas)
+	if err := cmp.Or(malformed(err), memory.Add(2*floatBytes*len(s.Floats))); err != nil {
 		return s, err
 	}
 	startOf := func(t int64) (start int64, isDelta bool) {
-		i, isDelta := slices.BinarySearchFunc(lengths.Floats, t, byTime)
-		if isDelta {
-			t -= int64(lengths.Floats[i].F)
+		if i := series.FirstDelta(deltas, t); i < len(deltas) && deltas[i].T == t {
+			return t - int64(deltas[i].Length), true
 		}
-		return t, isDelta
+		return t, false
 	}
 	totals := promql.Series{Metric: s.Metric}
 	previous, total := minTime-1, 0.0

@@ -8,17 +8,18 @@ import (
 
 // A point of a classic histogram is stored as a series for each of its parts. Two different points of one
 // interval may agree in some parts, and equal deltas are taken for a retry. So beside each part lies
-// a fingerprint of its whole point, and the part counts once for each distinct one.
+// a fingerprint of its whole point, and the part counts once for each distinct one. An exponential
+// histogram is one part, which lacks the point's minimum and maximum.
 //
-// A fingerprint is a delta of zero, which adds nothing for a build that does not know it. In place
+// A fingerprint is a delta of zero, or an empty histogram, which adds nothing for a build that does not know it. In place
 // of its nanoseconds it has the top bit, 31 bits of the hash of its part, and 32 of that of its point.
 
 const fingerprintBit = 1 << 63
 
 // AppendFingerprint appends the data of the blob that says which point a delta's blob is part of.
-func AppendFingerprint(dst []byte, i Interval, part []byte, point uint32) []byte {
+func AppendFingerprint(dst []byte, i Interval, part []byte, point uint32, zero Value) []byte {
 	i.Nanos = fingerprintBit | uint64(hashOfPart(part))<<32 | uint64(point)
-	return AppendFloat(AppendDelta(dst, i, nil), 0)
+	return zero.appendTo(AppendDelta(dst, i, nil))
 }
 
 func hashOfPart(data []byte) uint32 { return uint32(xxh3.Hash(data)) >> 1 }

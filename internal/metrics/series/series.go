@@ -94,10 +94,10 @@ type Series struct {
 	// Siblings, in a scan of what is stored, says that it may be one of several strands of a series.
 	Siblings bool
 
-	// Once package sources has read a series, Doubt says what is amiss with it, and Lengths
-	// has a point for each delta, whose value is the milliseconds of its interval, or zero.
-	Doubt   Doubt
-	Lengths []Float
+	// Once package sources has read a series, Doubt says what is amiss with it, and Deltas
+	// has each of its deltas in order, also those just outside the selector's span.
+	Doubt  Doubt
+	Deltas []Delta
 	// AsStored says that it has no source, and that nothing was made of its points.
 	AsStored bool
 	// ToldApart says that it was given a label that the query does not name.

@@ -86,7 +86,8 @@ func sameHistogram(a, b []byte) bool {
 	if a[0] != histogramBlob || b[0] != histogramBlob {
 		return false
 	}
-	a, b = withOneNaN(compacted(a)), withOneNaN(compacted(b))
+	a, _ = withOneNaN(compacted(a))
+	b, _ = withOneNaN(compacted(b))
 	return bytes.Equal(a[min(kindAndHint, len(a)):], b[min(kindAndHint, len(b)):])
 }
 
@@ -100,14 +101,14 @@ func compacted(histogram []byte) []byte {
 }
 
 // withOneNaN gives a histogram's sum, if that is NaN, the same bits as all others. JSON does not carry them, so a retry may have other ones.
-func withOneNaN(histogram []byte) []byte {
+func withOneNaN(histogram []byte) (_ []byte, hasNaN bool) {
 	r := wire.Reader{B: histogram}
 	_, _, _, _ = r.Byte(), r.Byte(), r.Int(), ReadFloat(&r) // its kind, hint, schema and count
 	before := histogram[:len(histogram)-len(r.B)]
 	if !math.IsNaN(ReadFloat(&r)) {
-		return histogram
+		return histogram, false
 	}
-	return append(AppendFloat(slices.Clone(before), math.NaN()), r.B...)
+	return append(AppendFloat(slices.Clone(before), math.NaN()), r.B...), true
 }
 
 // Distinct leaves out those deltas of one millisecond that differ from another only in the bits of a NaN.
@@ -118,10 +119,11 @@ func Distinct(deltas []Wrapped) []Wrapped {
 	}
 	seen := map[content]bool{}
 	return slices.DeleteFunc(deltas, func(d Wrapped) bool {
-		if d.Histogram == nil && !math.IsNaN(d.F) {
+		histogram, hasNaN := withOneNaN(d.Histogram)
+		if !hasNaN && !math.IsNaN(d.F) {
 			return false
 		}
-		c := content{d.Interval, string(withOneNaN(d.Histogram))}
+		c := content{d.Interval, string(histogram)}
 		repeats := seen[c]
 		seen[c] = true
 		return repeats
@@ -143,8 +145,13 @@ func dispute(a, b Value) []byte {
 	if order := bytes.Compare(b.Histogram, a.Histogram); order > 0 || order == 0 && beats(b.F, a.F) {
 		a = b
 	}
-	if a.Histogram != nil {
-		return AppendBlob([]byte{disputedBlob}, a.Histogram)
+	return a.appendTo([]byte{disputedBlob})
+}
+
+// appendTo appends v as a value on its own.
+func (v Value) appendTo(dst []byte) []byte {
+	if v.Histogram != nil {
+		return AppendBlob(dst, v.Histogram)
 	}
-	return AppendFloat([]byte{disputedBlob}, a.F)
+	return AppendFloat(dst, v.F)
 }

@@ -23,7 +23,7 @@ type joiner struct {
 
 func damaged(err error) error { return refusal.Damaged.Errorf("the points of a metric: %w", err) }
 
-// join gives r.out the points of some strands, and adds to its doubts and lengths.
+// join gives r.out the points of some strands, and adds to its doubts and deltas.
 func (r *reading) join(strands []strand) error {
 	all := &r.joined
 	all.Reset()
@@ -97,7 +97,7 @@ func (r *reading) unwrap(p series.Points) error {
 	out := &r.out
 	out.Reset()
 	out.Floats = append(out.Floats, p.Floats...)
-	lengths, deltas := len(out.Lengths), 0
+	earlier, deltas := len(out.Deltas), 0
 	for blobs := p.Blobs; len(blobs) > 0; {
 		t := blobs[0].T
 		if !blobs[0].Wraps() {
@@ -125,7 +125,7 @@ func (r *reading) unwrap(p series.Points) error {
 		}
 	}
 	out.Normalize()
-	forgetFixedStarts(out.Lengths[lengths:])
+	forgetFixedStarts(out.Deltas[earlier:])
 	all := out.Between(r.MinTime, r.MaxTime)
 	if r.Counter && 0 < deltas && deltas < all.Len()-markers(all.Floats) {
 		out.Doubt |= series.TwoKinds
@@ -134,29 +134,29 @@ func (r *reading) unwrap(p series.Points) error {
 }
 
 // forgetFixedStarts takes the lengths from deltas that all claim to begin at one time, as if they were cumulative.
-func forgetFixedStarts(lengths []series.Float) {
-	start := func(f series.Float) float64 { return float64(f.T) - f.F }
-	near := func(f series.Float, t float64) int { return int(math.Trunc(start(f) - t)) } // within a millisecond
-	ends := series.Points{Floats: slices.Clone(lengths)}
-	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Compare(start(a), start(b)) })
-	for first, end := 0, 1; first < len(lengths); first, end = end, end+1 {
-		for end < len(lengths) && near(lengths[end], start(lengths[first])) == 0 {
+func forgetFixedStarts(deltas []series.Delta) {
+	start := func(d series.Delta) float64 { return float64(d.T) - d.Length }
+	near := func(d series.Delta, t float64) int { return int(math.Trunc(start(d) - t)) } // within a millisecond
+	byEnd := slices.Clone(deltas)
+	slices.SortStableFunc(deltas, func(a, b series.Delta) int { return cmp.Compare(start(a), start(b)) })
+	for first, end := 0, 1; first < len(deltas); first, end = end, end+1 {
+		for end < len(deltas) && near(deltas[end], start(deltas[first])) == 0 {
 			end++
 		}
 		fixed := end-first > 2
 		if end-first == 2 { // they are those of two processes, if another goes on from the shorter
-			_, followed := slices.BinarySearchFunc(lengths[end:], float64(min(lengths[first].T, lengths[first+1].T)), near)
+			_, followed := slices.BinarySearchFunc(deltas[end:], float64(min(deltas[first].T, deltas[first+1].T)), near)
 			fixed = !followed
 		}
-		if at := int64(start(lengths[first])); fixed { // they are those of several processes if as many ended there, or all end together
-			before := ends.Between(at-1, at+2)
-			fixed = before.Len() < end-first && slices.ContainsFunc(lengths[first:end], func(f series.Float) bool { return f.T != lengths[first].T })
+		if at := int64(start(deltas[first])); fixed { // they are those of several processes if as many ended there, or all end together
+			ended := series.FirstDelta(byEnd, at+3) - series.FirstDelta(byEnd, at-1)
+			fixed = ended < end-first && slices.ContainsFunc(deltas[first:end], func(d series.Delta) bool { return d.T != deltas[first].T })
 		}
 		for i := first; i < end && fixed; i++ {
-			lengths[i].F = 0
+			deltas[i].Length = 0
 		}
 	}
-	slices.SortFunc(lengths, func(a, b series.Float) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.F, b.F)) })
+	series.SortDeltas(deltas)
 }
 
 func markers(floats []series.Float) (count int) {
@@ -176,6 +176,10 @@ func (r *reading) addDeltas(t int64) error {
 	var sum series.Value
 	var histograms [][]byte
 	for i, d := range r.deltas {
+		r.out.Deltas = append(r.out.Deltas, series.Delta{T: t, Length: float64(d.Length) / float64(time.Millisecond)})
+		if len(r.deltas) > 1 {
+			r.out.Deltas[len(r.out.Deltas)-1].Part = new(d.Value)
+		}
 		sum.F += d.F
 		if d.Histogram != nil {
 			histograms = append(histograms, d.Histogram)
@@ -194,20 +198,7 @@ func (r *reading) addDeltas(t int64) error {
 		}
 	}
 	r.out.AddValue(t, sum)
-	r.addLengths(t)
 	return nil
-}
-
-// addLengths adds that of each of r.deltas' distinct intervals. They share one sample, so if they are not all about as long, it adds only the shortest.
-func (r *reading) addLengths(t int64) {
-	deltas := slices.CompactFunc(r.deltas, func(a, b series.Wrapped) bool { return a.Interval == b.Interval })
-	slices.SortFunc(deltas, func(a, b series.Wrapped) int { return cmp.Compare(a.Length, b.Length) })
-	if shortest := deltas[0].Length; deltas[len(deltas)-1].Length-shortest >= shortest/10 {
-		deltas = deltas[:1]
-	}
-	for _, d := range deltas {
-		r.out.Lengths = append(r.out.Lengths, series.Float{T: t, F: float64(d.Length) / float64(time.Millisecond)})
-	}
 }
 
 func (r *reading) addHistograms(blobs [][]byte) ([]byte, error) {

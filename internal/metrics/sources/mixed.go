@@ -18,7 +18,7 @@ const maxTooth = 4
 
 // noteMixed looks at what one replica, or a sender that is none, has sent.
 func (r *reading) noteMixed(s *series.Series) {
-	if r.Stream == series.Samples && len(s.Lengths) == 0 && r.looksMixed(s) {
+	if r.Stream == series.Samples && len(s.Deltas) == 0 && r.looksMixed(s) {
 		s.Doubt |= series.TwoSenders
 	}
 }

@@ -107,7 +107,7 @@ func (r *reading) choose() error {
 			return err
 		}
 	}
-	if len(r.out.Lengths) == 0 {
+	if len(r.out.Deltas) == 0 {
 		r.thin()
 		if err := r.steady(); err != nil {
 			return err
@@ -124,7 +124,7 @@ func (r *reading) choose() error {
 			return err
 		}
 	}
-	if len(r.out.Lengths) == 0 && r.Counter && !r.Unmoved {
+	if len(r.out.Deltas) == 0 && r.Counter && !r.Unmoved {
 		r.evenOut()
 	}
 	for _, s := range r.chosen {

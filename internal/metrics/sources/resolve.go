@@ -147,7 +147,7 @@ func (r *reading) label(s *strand) {
 
 // combine gives r.out the points of some strands that are one series.
 func (r *reading) combine(strands []strand) error {
-	r.out.Name, r.out.Doubt, r.out.Lengths = r.name, 0, r.out.Lengths[:0]
+	r.out.Name, r.out.Doubt, r.out.Deltas = r.name, 0, r.out.Deltas[:0]
 	unscraped := func(s strand) bool { return first(s.Points) < longBefore.t/2 || last(s.Points) > longAfter.t/2 } // at times that PromQL cannot reach
 	if r.Stream != series.Samples || slices.ContainsFunc(strands, unscraped) || compareReplicas(strands[0], strands[len(strands)-1]) == 0 {
 		return r.join(strands)
@@ -162,7 +162,21 @@ func (r *reading) combine(strands []strand) error {
 		}
 		r.addReplica(r.out.Points)
 	}
-	slices.SortStableFunc(r.out.Lengths, func(a, b series.Float) int { return cmp.Compare(a.T, b.T) })
-	r.out.Lengths = slices.CompactFunc(r.out.Lengths, func(a, b series.Float) bool { return a.T == b.T })
-	return r.choose()
+	if err := r.choose(); err != nil {
+		return err
+	}
+	r.keepChosenDeltas()
+	return nil
+}
+
+// keepChosenDeltas leaves one delta for each sample that has been chosen among those of several replicas.
+func (r *reading) keepChosenDeltas() {
+	series.SortDeltas(r.out.Deltas)
+	all := slices.CompactFunc(r.out.Deltas, func(a, b series.Delta) bool { return a.T == b.T })
+	r.out.Deltas = all[:0]
+	for _, d := range all {
+		if chosen := r.out.Between(d.T, d.T); chosen.Len() > 0 {
+			r.out.Deltas = append(r.out.Deltas, series.Delta{T: d.T, Length: d.Length})
+		}
+	}
 }
