@@ -12,8 +12,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"pail/lab/known"
 )
 
 func TestAnImportFromAnotherPailKeepsItsSendersApart(t *testing.T) {
@@ -71,10 +69,8 @@ func TestAnImportCountsSendersOnceBesideRecordedIDs(t *testing.T) {
 	importAcrossAnEdge(t, steady)
 }
 
-func TestBugAnImportCountsASenderOnceThatResumesAtAWindowsEdge(t *testing.T) {
-	if !known.Bug(t, "MET-22") {
-		importAcrossAnEdge(t, []int{20, 21, 22, 59, 61})
-	}
+func TestAnImportCountsASenderOnceThatResumesAtAWindowsEdge(t *testing.T) {
+	importAcrossAnEdge(t, []int{20, 21, 22, 59, 61})
 }
 
 // importAcrossAnEdge takes the minutes at which the longer-lived of two senders reports.
@@ -106,10 +102,7 @@ func TestAnImportKeepsASendersIDThatARuleHasRecorded(t *testing.T) {
 	assert.Equal(t, []float64{1, 1}, s.valuesAt(target, "recorded", time.Minute))
 }
 
-func TestBugAnImportKeepsTheSendersThatHadASeriesByTurns(t *testing.T) {
-	if known.Bug(t, "series-6") {
-		return
-	}
+func TestAnImportKeepsTheSendersThatHadASeriesByTurns(t *testing.T) {
 	s := newSite(t)
 	s.epoch = s.epoch.Add(-time.Hour)
 	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
@@ -121,4 +114,16 @@ func TestBugAnImportKeepsTheSendersThatHadASeriesByTurns(t *testing.T) {
 	}
 	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339))
 	assert.Equal(t, s.valuesAt(source, "stuck / queue_depth", time.Minute), s.valuesAt(target, "stuck / queue_depth", time.Minute))
+}
+
+func TestAnImportFromAnotherPailSelectsByAScope(t *testing.T) {
+	s := newSite(t)
+	source, target := s.serve("--bucket", "file://"+t.TempDir()), s.serve()
+	for i, scope := range []string{"wanted", "other"} {
+		s.store(source+"/v1/metrics", fmt.Sprintf(`{"resourceMetrics":[{"scopeMetrics":[{"scope":{"name":%q},
+			"metrics":[{"name":"h","gauge":{"dataPoints":[{"timeUnixNano":"%d","asDouble":%d}]}}]}]}]}`, scope, s.epoch.UnixNano(), 1+i))
+	}
+	s.pail("import", source+"/api/v1/read", "--url", target, "--from", s.epoch.Format(time.RFC3339), "--match", `{otel_scope_name="wanted"}`)
+	assert.Equal(t, []float64{1}, s.valuesAt(target, "h", time.Second))
+	assert.Equal(t, []float64{1}, s.valuesAt(target, `h{otel_scope_name="wanted"}`, time.Second))
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"pail/internal/base/wire"
+	"pail/internal/metrics/series"
 )
 
 // maxMessage bounds one message of a reply. A server that does not stream sends only one.
@@ -83,6 +84,9 @@ func (w window) ask(ctx context.Context, matchers []*labels.Matcher) (*http.Resp
 	return send(w.transport, request)
 }
 
+// asSent asks another Pail for what each sender has sent, so that the target decides as the source does. That of 872a33df shows only replicas.
+var asSent = append(series.Showing(series.Replica, series.OperatorReplica), series.AsSent)
+
 // found gets a series of a reply. Calling add sends its samples on.
 type found func(series labels.Labels, add func(*sender) error) error
 
@@ -105,7 +109,7 @@ func (w window) read(ctx context.Context, to *sender, done func(float64)) error 
 				added = append(added, name)
 			}
 		}
-		err := w.eachAsSent(ctx, matchers, func(series labels.Labels, add func(*sender) error) error {
+		err := w.each(ctx, append(matchers, asSent...), func(series labels.Labels, add func(*sender) error) error {
 			done(0)
 			if selected, err := to.begin(labels.NewBuilder(series).Del(added...).Labels(), external); !selected || err != nil {
 				return err
@@ -146,11 +150,6 @@ func (w window) external(ctx context.Context, names []string) (map[string]string
 type pastLimit struct{ error }
 
 func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) error {
-	return w.eachEither(ctx, matchers, f, f)
-}
-
-// eachEither calls one function for a reply that is streamed, and the other for one that is in memory as a whole, as Pail's is.
-func (w window) eachEither(ctx context.Context, matchers []*labels.Matcher, streamed, whole found) error {
 	reply, err := w.ask(ctx, matchers)
 	if err != nil {
 		return err
@@ -158,9 +157,9 @@ func (w window) eachEither(ctx context.Context, matchers []*labels.Matcher, stre
 	defer func() { _ = reply.Body.Close() }()
 	switch kind := reply.Header.Get("Content-Type"); {
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-streamed-protobuf"):
-		return w.readStream(bufio.NewReader(reply.Body), streamed)
+		return w.readStream(bufio.NewReader(reply.Body), f)
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-protobuf"):
-		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), whole))
+		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), f))
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
 	err = fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))

@@ -1,11 +1,14 @@
 package history
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/metrics/series"
 )
 
 // replicaLabel is the one by which Pail counts a pair of servers once.
@@ -34,7 +37,7 @@ func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels
 			b.Set(name, value)
 		}
 	}
-	if slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool { return !m.Matches(b.Get(m.Name)) }) {
+	if slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool { return !m.Matches(shownValue(b, m.Name)) }) {
 		return labels.EmptyLabels(), false
 	}
 	kept := own.Get(s.ReplicaLabel)
@@ -46,6 +49,14 @@ func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels
 		b.Set(s.ReplicaLabel, kept).Set(replicaLabel, replica)
 	}
 	return b.Labels(), true
+}
+
+// shownValue returns that of a label in another Pail's answers, where a series may have it from its sender.
+func shownValue(b *labels.Builder, name string) string {
+	if place := slices.Index(series.HiddenLabels[:], name); place >= 0 {
+		return cmp.Or(b.Get(name), b.Get(series.SentLabels[place]))
+	}
+	return b.Get(name)
 }
 
 // named returns the labels that it selects by or changes.

@@ -73,7 +73,7 @@ func (s *sender) begin(own labels.Labels, external map[string]string) (selected 
 		return false, nil
 	}
 	s.endSeries()
-	s.series.Labels = prompb.FromLabels(asSent(series), nil)
+	s.series.Labels = prompb.FromLabels(series, nil)
 	s.ended = math.MinInt64
 	s.twinTimes, err = s.finder.of(s.ctx, series)
 	return true, err

@@ -494,14 +494,34 @@ func TestAWorkerThatComesBackCountsForAWholeLookback(t *testing.T) {
 	}
 }
 
-func TestAReadCanLeaveOutTheSeriesOfOTLP(t *testing.T) {
-	b := benchOf(t, process{"a", "app"}.counting(t, long, begin, epoch))
-	b.write(sourceless(long, begin, epoch, "otel_sender_id", "recorded"))
-	b.everywhere(func() {
-		matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "jobs_total"), series.NotFromOTLP}
-		matrix, err := clientOf(b.Store, tenant).Samples(t.Context(), query.Match{Selectors: [][]*labels.Matcher{matchers}, MaxTime: epoch})
-		require.NoError(t, err)
-		require.Len(t, matrix, 1)
-		require.Equal(t, "recorded", matrix[0].Metric.Get("otel_sender_id"))
+func TestACopyOfWhatWasSentHasTheSameAnswers(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		var writes []signal.Write
+		for i := range 2 + random.IntN(5) {
+			p := process{fmt.Sprint(i), anyOf(random, "app", "app", "other")}
+			first := epoch - random.Int64N(30*minute)
+			last := first + random.Int64N(10*minute)
+			writes = slices.Concat(writes, p.gauging(t, first, last), p.counting(t, first-anyOf[int64](random, 0, 5*second, 9*minute), first, last))
+		}
+		b.deliver(random, writes)
+		b.write(sourceless(long, begin, epoch, "otel_sender_id", "recorded"))
+		b.write(slices.Concat(scrapes("a", begin, epoch-minute, interval, 0), scrapes("b", begin+second, epoch, interval, 0)))
+		copied := newBench(t, nil)
+		window := anyOf[int64](random, 3*minute, 60*minute)
+		for from := int64(epoch - 40*minute); from < epoch+10*minute; from += window {
+			selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "job", "api"), series.AsSent}
+			matrix, err := clientOf(b.Store, tenant).Samples(b.Context(), query.Match{Selectors: [][]*labels.Matcher{selector}, MinTime: from, MaxTime: from + window - 1})
+			require.NoError(b, err)
+			var rows []row
+			for _, s := range matrix {
+				for _, p := range s.Floats {
+					rows = append(rows, row{labels: s.Metric, t: p.T, f: p.F})
+				}
+			}
+			copied.write(rows)
+		}
+		for _, text := range []string{"heat", "increase(jobs_total[5m])", "jobs_total / heat", `heat{otel_scope_name="app"}`, `jobs_total{prometheus_replica="b"}`} {
+			require.Equal(b, fmt.Sprint(b.ask(text, epoch-30*minute, epoch, 47*second)), fmt.Sprint(copied.ask(text, epoch-30*minute, epoch, 47*second)), text)
+		}
 	})
 }

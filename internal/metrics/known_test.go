@@ -229,4 +229,3 @@ func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
 	b := benchOf(t, process{"a", "app"}.gauging(t, epoch-60*minute, epoch-20*minute), process{"b", "app"}.gauging(t, epoch-20*minute-second, epoch))
 	b.graph("sum(heat / heat offset 30m)", epoch-30*minute, epoch, minute)
 }
-

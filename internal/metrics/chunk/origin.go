@@ -59,7 +59,7 @@ func (b *Builder) withReplica(source, label uint32) uint32 {
 		if source != absent {
 			s = series.Pair(b.bytes(b.all[source].pair)).Source()
 		}
-		s.Labels[series.SentPlace(b.bytes(b.all[label].name))] = string(b.valueOf(label))
+		s.SetSent(series.SentPlace(b.bytes(b.all[label].name)), string(b.valueOf(label)))
 		n = b.sourceSymbol(s)
 		if b.replicas == nil {
 			b.replicas = map[[2]uint32]uint32{}

@@ -23,12 +23,29 @@ type Source struct {
 // HiddenLabels are the labels of a Source, in order. An answer has them only if the query names them, or senders collide.
 var HiddenLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
 
-// SentLabels are those by which a write gives its Source, in the same order. Only an import uses those of OTLP's senders.
-var SentLabels = [len(HiddenLabels)]string{HiddenLabels[Replica], "__otel_scope_name__", "__otel_sender_id__", HiddenLabels[OperatorReplica]}
+// SentLabels are those by which a write gives its Source: its Labels in the same order, and then its Start. Only an import uses those of OTLP.
+var SentLabels = [...]string{HiddenLabels[Replica], "__otel_scope_name__", "__otel_sender_id__", HiddenLabels[OperatorReplica], "__otel_start__"}
 
 // SentPlace returns the place of one of SentLabels, or -1.
 func SentPlace(name []byte) int {
 	return slices.IndexFunc(SentLabels[:], func(label string) bool { return label == string(name) })
+}
+
+// Sent returns a value, or none, for each of SentLabels.
+func (s Source) Sent() (values [len(SentLabels)]string) {
+	if copy(values[:], s.Labels[:]); s.Start != 0 {
+		values[len(s.Labels)] = strconv.FormatInt(s.Start, 10)
+	}
+	return values
+}
+
+// SetSent takes the value of one of SentLabels. A start that is no number stands for nothing.
+func (s *Source) SetSent(place int, value string) {
+	if place < len(s.Labels) {
+		s.Labels[place] = value
+	} else {
+		s.Start, _ = strconv.ParseInt(value, 10, 64)
+	}
 }
 
 // The places in HiddenLabels.
@@ -61,8 +78,8 @@ func Showing(places ...int) (matchers []*labels.Matcher) {
 	return matchers
 }
 
-// NotFromOTLP selects the stored series whose Source has no sender.
-var NotFromOTLP = labels.MustNewMatcher(labels.MatchNotRegexp, "", ".*"+HiddenLabels[Sender]+"=.*")
+// AsSent is a matcher that every series passes. It makes a read give each strand as it is stored, with SentLabels.
+var AsSent = labels.MustNewMatcher(labels.MatchRegexp, "__as_sent__", ".*")
 
 // ReplicaPlace returns the place of a label that tells the servers of a pair apart, or -1.
 func ReplicaPlace(name []byte) int {

@@ -19,6 +19,9 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 	r.pairs = series.SplitSet(r.pairs[:0], r.set)
 	r.margin = h.margin
 	strands := h.strands
+	if r.asSent {
+		return r.visitAsSent(strands)
+	}
 	if r.Stream == series.Samples && len(strands) > 1 {
 		strands = withoutRetried(strands)
 	}
@@ -135,14 +138,48 @@ func findPair(pairs []series.Pair, name string) (int, bool) {
 
 // label gives r.out the labels of a strand's series.
 func (r *reading) label(s *strand) {
-	pairs := append(r.out.Pairs[:0], r.pairs...)
-	for place, text := range s.shown {
-		if name := series.HiddenLabels[place]; text != "" {
-			at, _ := findPair(pairs, name)
-			pairs = slices.Insert(pairs, at, series.AppendPair(nil, []byte(name), []byte(text)))
+	r.out.Name, r.out.Job = r.name, r.job
+	r.out.Pairs = withLabels(append(r.out.Pairs[:0], r.pairs...), series.HiddenLabels[:], s.shown[:])
+}
+
+// withLabels inserts those labels that have a value.
+func withLabels(pairs []series.Pair, names, values []string) []series.Pair {
+	for place, text := range values {
+		if text != "" {
+			at, _ := findPair(pairs, names[place])
+			pairs = slices.Insert(pairs, at, series.AppendPair(nil, []byte(names[place]), []byte(text)))
 		}
 	}
-	r.out.Name, r.out.Job, r.out.Pairs = r.name, r.job, pairs
+	return pairs
+}
+
+// visitAsSent visits the points of each source, so that another Pail can store what this one has.
+func (r *reading) visitAsSent(strands []strand) error {
+	order := func(a, b strand) int {
+		return cmp.Or(slices.Compare(a.Labels[:], b.Labels[:]), slices.Compare(a.written[:], b.written[:]), cmp.Compare(a.Start, b.Start))
+	}
+	slices.SortFunc(strands, order)
+	for alike := range runsOf(strands, func(a, b strand) bool { return order(a, b) == 0 }) {
+		one := &alike[0]
+		r.show(one, r.Shown)
+		r.label(one)
+		matches, err := r.matchesHidden(r.out.Pairs)
+		if matches {
+			err = r.combine(alike)
+		}
+		if matches && err == nil && r.out.Len() > 0 {
+			sent := one.Sent()
+			one.shown = one.written
+			r.label(one)
+			r.lone = r.out
+			r.lone.Pairs = withLabels(r.out.Pairs, series.SentLabels[:], sent[:])
+			err = r.visit(&r.lone)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // combine gives r.out the points of some strands that are one series.

@@ -102,6 +102,7 @@ type reading struct {
 	visit           series.Visit
 	sources         map[string]*source // by their pairs
 	apart           map[string]bool    // see Apart
+	asSent          bool               // see series.AsSent
 
 	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
@@ -152,6 +153,12 @@ var noSource = new(source)
 func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit) (_ *reading, err error) {
 	read := &reading{Reader: r, ctx: ctx, visit: visit}
 	s.Matchers, read.apart = withoutApart(s.Matchers)
+	isAsSent := func(m *labels.Matcher) bool {
+		return m.Name == series.AsSent.Name && m.Value == series.AsSent.Value && m.Type == series.AsSent.Type
+	}
+	if read.asSent = slices.ContainsFunc(s.Matchers, isAsSent); read.asSent {
+		s.Matchers = slices.DeleteFunc(slices.Clone(s.Matchers), isAsSent)
+	}
 	read.Selector = s
 	onHidden := func(m *labels.Matcher) bool { return series.ShownBy(m.Name) != 0 }
 	if slices.ContainsFunc(s.Matchers, onHidden) {
@@ -228,7 +235,7 @@ func (r *reading) pointsOf(s *series.Series) series.Points {
 
 // needsNoWork reports whether queries see a series as it is stored, but for its source.
 func (r *reading) needsNoWork(s *series.Series) bool {
-	if r.only.margins != nil || r.apart != nil || s.Siblings || slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
+	if r.only.margins != nil || r.apart != nil || r.asSent || s.Siblings || slices.ContainsFunc(s.Blobs, series.Blob.Wraps) {
 		return false
 	}
 	if series.HasSource(s.Pairs) {
@@ -349,10 +356,15 @@ func (r *reading) endFamily() error {
 
 // emit visits a series whose points are final.
 func (r *reading) emit(s *series.Series) error {
-	if r.hidden != nil {
-		if matches, err := r.hidden.MatchesPairs(r.ctx, s.Pairs); !matches {
-			return err
-		}
+	if matches, err := r.matchesHidden(s.Pairs); !matches {
+		return err
 	}
 	return r.visit(s)
+}
+
+func (r *reading) matchesHidden(pairs []series.Pair) (bool, error) {
+	if r.hidden == nil {
+		return true, nil
+	}
+	return r.hidden.MatchesPairs(r.ctx, pairs)
 }
