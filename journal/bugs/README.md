@@ -39,12 +39,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
-- [mends-2](mends-2-irate-by-the-shortest-interval.md): `irate` goes by the shortest of the intervals that end together
-- [mends-4](mends-4-exponential-histograms-and-their-extremes.md): exponential delta histograms that differ only in their extremes count once
-- [mends-6](mends-6-a-short-first-delta.md): a third worker's short first delta inflates the others' rate
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
-- [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
@@ -52,7 +48,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [SEC-30](sec-30-scans-compile-deletions-again.md): beside deletions with large regular expressions, a preview takes tens of seconds of CPU
 - [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
-- [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
@@ -104,7 +99,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [mends-1](mends-1-a-pairs-count-drifts.md): a pair's count drifts by more than one
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
-- [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
@@ -266,6 +260,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-5](col-5-searches-through-many-nodes.md): searches that came through many nodes were not refused in an overload, and most timed out
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
+- [connect-1](connect-1-an-import-takes-a-restart-for-an-overlap.md): an import from another Pail took a clean restart for an overlap
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
@@ -364,8 +359,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [logs-9](logs-9-a-call-that-never-was.md): the dependency graph shows a call that never was
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
 - [MEM-9](mem-9-a-stuck-shard-held-up-other-signals.md): on a tiny node, a shard of logs that could not flush got other signals' writes and reads refused
+- [mends-2](mends-2-irate-by-the-shortest-interval.md): `irate` goes by the shortest of the intervals that end together
 - [mends-3](mends-3-far-deltas-empty-a-subquery.md): deltas far away emptied a graph's subquery of totals
+- [mends-4](mends-4-exponential-histograms-and-their-extremes.md): exponential delta histograms that differ only in their extremes count once
 - [mends-5](mends-5-an-import-doubles-senders.md): an import doubled senders that shared a window with recorded ids
+- [mends-6](mends-6-a-short-first-delta.md): a third worker's short first delta inflates the others' rate
 - [MET-1](met-1-histogram-sums-in-wrong-buckets.md): a sum of native histograms moved counts into the wrong bucket, or got 500
 - [MET-11](met-11-typed-series-clash-depended-on-shards.md): series that differ only in `__type__` gave an error on one shard and a number on many
 - [MET-12](met-12-odd-inputs-panicked.md): two odd inputs made a query panic, and get 500
@@ -373,8 +371,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-15](met-15-rare-failovers-pass-their-bounds.md): two failovers in a thousand histories pass the bounds of hazard 37
 - [MET-17](met-17-a-warning-that-depends-on-the-evaluator.md): a subquery's warnings depended on the evaluator
 - [MET-18](met-18-negative-deltas-through-remote-read.md): through remote read, a negative delta looked like a reset
+- [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
 - [MET-20](met-20-lost-exports-end-a-worker.md): a worker whose exports were lost for over five minutes stopped counting at once
+- [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
@@ -560,6 +560,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [series-1, series-2](series-1-deltas-of-one-millisecond.md): a second delta in one millisecond was taken for a steady worker
 - [series-3](series-3-a-keeper-that-returns-is-stale.md): a keeper that gets the count back gives the same places again
 - [series-4](series-4-the-replicas-account-splits-a-histogram.md): the limit on replicas stores part of a histogram
+- [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [series-7](series-7-an-import-hides-a-recorded-label.md): an import from another Pail hides a sender's id that a rule has recorded
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy

@@ -1,13 +1,15 @@
 # mends-2: `irate` goes by the shortest of the intervals that end together
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fixes to metrics.
 
 **How it showed.** Two workers with equal resources exported deltas on the clock, every 60 s and every 10 s. `irate` was 61 and then 1, for a steady 11, with no warning. 872a33df does the same.
 
-**Cause.** Deltas of one millisecond are one sample, and `addLengths` keeps only the shortest of their intervals.
+**Cause.** Deltas of one millisecond are one sample, and only the shortest of their intervals was kept.
 
-**Fix.** There was no time to try one.
+**Fix.** The shard sends each delta's own value and interval beside their sum, and each is weighed by itself. A node of 872a33df skips those, and answers as it did.
 
-**Test.** `TestBugIrateGoesByTheShortestInterval` in lab/bugs.
+**Test.** `TestEachDeltaOfAMillisecondHasItsOwnInterval`.
+
+**Cost.** Deltas that share a millisecond are sent between nodes twice.

@@ -1,6 +1,6 @@
 # mends-4: exponential delta histograms that differ only in their extremes count once
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fixes to metrics.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The extremes are not stored, so the second point looks like a retry. The fingerprint of [senders-3](senders-3-delta-histograms-lose-their-equal-parts.md) covers only classic histograms.
 
-**Fix.** There was no time to try one. It needs a change to the decoder.
+**Fix.** A point with extremes gets a fingerprint of those. It is an empty histogram, which adds nothing on a node of 872a33df.
 
-**Test.** `TestBugExponentialHistogramsThatDifferOnlyInTheirExtremesCountOnce` in lab/bugs.
+**Test.** `TestAnExponentialDeltaCountsOnceForEachOfItsExtremes`.
+
+**Cost.** Such a point is stored with a second, small one.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The fix of [series-7](series-7-an-import-hides-a-recorded-label.md) took all the series of such a group for recorded ones.
 
-**Fix.** Only the recorded ones are left as they are.
+**Fix.** The source now [says which labels are a sender's](shippers-1-an-import-from-another-pail.md).
 
 **Test.** `TestAnImportCountsSendersOnceBesideRecordedIDs` in cmd/pail.
 

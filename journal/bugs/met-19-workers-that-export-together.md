@@ -1,6 +1,6 @@
 # MET-19: `irate` missed or doubled workers that export deltas at nearly the same time
 
-Status: partly fixed
+Status: fixed
 
 **Found by** random histories of two to six workers with equal resources.
 
@@ -9,12 +9,10 @@ Status: partly fixed
 **Cause.** Deltas that end in one millisecond kept only one interval, so the other workers seemed to have stopped. Three that began in one millisecond were taken for a sender whose start never moves.
 And a worker counted as ended the moment that it was due.
 
-**Fix.** Deltas of one millisecond keep their intervals if those differ, and are about as long. A start is not taken for fixed if as many deltas ended there. A worker may be a tenth of its interval late, as for `rate`.
+**Fix.** Each delta keeps its own value and interval, and goes on from one that ended at its start and that no other has taken. A start is not taken for fixed if as many deltas ended there.
+A worker that had been reporting may be a tenth of its interval late, as for `rate`.
+A first fix kept the intervals without the values, and [inflated bursts](series-1-deltas-of-one-millisecond.md).
 
-**What is left.** Workers whose clocks count whole milliseconds, and whose intervals are only sometimes equal, can still be missed or doubled then.
-
-**Attempt.** Keeping an interval for every delta mended that too, but [inflated bursts](series-1-deltas-of-one-millisecond.md).
-
-**Test.** `TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce`. The rest is `TestBugWorkersWithWholeMillisecondsEachCountOnce`.
+**Test.** `TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce` and `TestTheRatesOfWorkersWithFineClocksHaveEachOnce`.
 
 **Cost.** A worker that has ended counts in `irate` for a tenth of an interval longer.

@@ -1,6 +1,6 @@
 # MET-22: an import doubles a sender that resumes at a window's edge
 
-Status: open
+Status: fixed
 
 **Found by** the first test of [mends-5](mends-5-an-import-doubles-senders.md). It shows before that fix too, and without recorded ids.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The import names the sender only in the window with the collision. The target shows the later sample as a second series, though it joins the two if the sender never paused.
 
-**Fix.** There was no time to try one.
+**Fix.** The import [copies what each sender sent](shippers-1-an-import-from-another-pail.md), in every window.
 
-**Test.** `TestBugAnImportCountsASenderOnceThatResumesAtAWindowsEdge` in cmd/pail.
+**Test.** `TestAnImportCountsASenderOnceThatResumesAtAWindowsEdge` in cmd/pail.
+
+**Cost.** See that page.

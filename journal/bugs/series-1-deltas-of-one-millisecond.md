@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The first fix of [MET-19](met-19-workers-that-export-together.md) kept an interval for every delta. But equal deltas are one, so the second worker existed only in the burst.
 
-**Fix.** Equal intervals are kept once, and of very different ones only the shortest. Lateness is judged by the query's time.
+**Fix.** Each delta has its own weight. Only one of two can go on from the delta before them, so the other is neither scaled up nor waited for.
 
 **Test.** `TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker`.
 
-**Cost.** What is left of MET-19. With very different intervals, `irate` is still wrong: [mends-2](mends-2-irate-by-the-shortest-interval.md).
+**Cost.** None.

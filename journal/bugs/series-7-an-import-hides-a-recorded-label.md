@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The fix of [shippers-1](shippers-1-an-import-from-another-pail.md) could not tell a stored label from one that is only shown.
 
-**Fix.** It asks the source for the series that did not come by OTLP, and leaves those as they are.
+**Fix.** The source gives a sender under reserved labels, and leaves stored labels as they are.
 
-**Test.** `TestAnImportKeepsASendersIDThatARuleHasRecorded` in cmd/pail, and `TestAReadCanLeaveOutTheSeriesOfOTLP`.
+**Test.** `TestAnImportKeepsASendersIDThatARuleHasRecorded` in cmd/pail.
 
-**Cost.** A window in which senders collide is read a third time.
+**Cost.** None.

@@ -35,24 +35,3 @@ func TestBugAPairsCountDriftsWhenScrapesAreLate(t *testing.T) {
 		script(t, "mends-1-a-pairs-count-drifts.py")
 	}
 }
-
-func TestBugIrateGoesByTheShortestInterval(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "mends-2") {
-		script(t, "mends-2-irate-by-the-shortest-interval.py")
-	}
-}
-
-func TestBugExponentialHistogramsThatDifferOnlyInTheirExtremesCountOnce(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "mends-4") {
-		script(t, "mends-4-exponential-histograms-min-and-max.py")
-	}
-}
-
-func TestBugAShortFirstDeltaInflatesOtherWorkersRate(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "mends-6") {
-		script(t, "mends-6-a-short-first-delta-inflates-a-rate.py")
-	}
-}
