@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/model/rulefmt"
 	"github.com/prometheus/prometheus/model/textparse"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -167,4 +168,19 @@ func TestRunbookHasAnEntryForEachAlertAndNoOther(t *testing.T) {
 		}
 	}
 	assert.Equal(t, names, entries)
+}
+
+func TestTheBucketsAlertHoldsWhenRequestsGetNoAnswer(t *testing.T) {
+	rules := alerts(t)
+	expr := rules[slices.IndexFunc(rules, func(r rulefmt.Rule) bool { return r.Alert == "PailBucketFailing" })].Expr
+	for answered, want := range map[string]string{"0": "{} 1", "50": ""} {
+		promqltest.RunTest(t, `
+load 30s
+  pail_bucket_requests_total{job="pail"} 0+100x10
+  pail_bucket_failures_total{job="pail"} 0+3x10
+  pail_bucket_request_seconds_count{job="pail"} 0+`+answered+`x10
+
+eval instant at 5m `+strings.ReplaceAll(expr, "\n", " ")+`
+  `+want, promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery))
+	}
 }

@@ -66,10 +66,12 @@ groups:
         expr: |
           sum(rate(pail_bucket_failures_total{job="pail"}[2m]))
             / sum(rate(pail_bucket_requests_total{job="pail"}[2m])) > 0.05
+          or 1 - sum(rate(pail_bucket_request_seconds_count{job="pail"}[2m]))
+            / sum(rate(pail_bucket_requests_total{job="pail"}[2m])) > 0.75
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests to the bucket fail."
+          summary: "{{ $value | humanizePercentage }} of requests to the bucket fail, or get no answer."
       - alert: PailDeletionsFailing
         expr: sum(increase(pail_bucket_undeleted_objects_total{job="pail"}[10m])) > 0
         for: 30m

@@ -32,21 +32,3 @@ func TestBugARateHoldsWhileNodesCannotReachEachOther(t *testing.T) {
 		require.LessOrEqual(t, granted, 100*(60+5)+50)
 	})
 }
-
-// Each write is a minute of the rate. The keeper is out of reach for the second.
-func TestBugTheNextKeeperKnowsOfAWriteThatWasLargerThanTheBurst(t *testing.T) {
-	if known.Bug(t, "CHK-8") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		j := newJudges(t, 2)
-		sender := j.others()[0]
-		req := quota.Request{Tenant: "a", MaxRate: 100, Rows: 6000}
-		_, err := sender.Keeper.Check(t.Context(), req)
-		require.NoError(t, err)
-		j.hinder = cutEveryLink
-		time.Sleep(time.Second)
-		_, err = sender.Keeper.Check(t.Context(), req)
-		require.ErrorContains(t, err, "over its write rate limit")
-	})
-}

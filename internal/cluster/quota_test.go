@@ -16,6 +16,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
+	"pail/internal/cluster/keeper"
 	"pail/internal/cluster/peer"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -166,4 +167,39 @@ func TestSeriesThatAnotherJudgeRefusesDoNotUseUpTheRate(t *testing.T) {
 func (j *judges) others() []*Cluster {
 	keeper := j.nodes[0].Keeper.Line("a")[0]
 	return slices.DeleteFunc(slices.Clone(j.nodes), func(c *Cluster) bool { return c.Self.Node == keeper.Node })
+}
+
+// Each write is a minute of the rate. The keeper is out of reach for the second.
+func TestTheNextKeeperKnowsOfAWriteThatWasLargerThanTheBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 2)
+		sender := j.others()[0]
+		req := quota.Request{Tenant: "a", MaxRate: 100, Rows: 6000}
+		_, err := sender.Keeper.Check(t.Context(), req)
+		require.NoError(t, err)
+		j.hinder = cutEveryLink
+		time.Sleep(time.Second)
+		_, err = sender.Keeper.Check(t.Context(), req)
+		require.ErrorContains(t, err, "over its write rate limit")
+	})
+}
+
+func TestTheNextKeeperHoldsNoDebtThatTheLastHadForgiven(t *testing.T) {
+	for name, forgive := range map[string]func(*Cluster, keeper.Verdict, *quota.Request){
+		"given back": func(c *Cluster, v keeper.Verdict, _ *quota.Request) { c.Keeper.GiveBack(c.life, v, "a", 5900) },
+		"raised":     func(_ *Cluster, _ keeper.Verdict, req *quota.Request) { req.MaxRate = 6000 },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			j := newJudges(t, 2)
+			sender := j.others()[0]
+			req := quota.Request{Tenant: "a", MaxRate: 100, Rows: 6000}
+			v, err := sender.Keeper.Check(t.Context(), req)
+			require.NoError(t, err)
+			forgive(sender, v, &req)
+			j.hinder = cutEveryLink
+			time.Sleep(time.Second)
+			_, err = sender.Keeper.Check(t.Context(), req)
+			require.NoError(t, err, name)
+		})
+	}
 }

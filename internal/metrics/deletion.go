@@ -96,23 +96,46 @@ func (m *metrics) Purge(ctx context.Context, b signal.Block, deletions []signal.
 // Cover implements signal.Tail. Samples and exemplars count as rows, and metadata does not.
 func (s *shard) Cover(ctx context.Context, v signal.View, d signal.Deletion, found func(signal.Covered) error) error {
 	deleted, err := compile(ctx, d)
-	for i, f := range deleted {
-		for stream := series.Samples; stream < series.Streams && err == nil && f.MinTime <= f.MaxTime; stream++ {
-			selector := f.Selector
-			selector.Stream = stream
-			selector.Workers = 1
-			uncounted := mask{s.stored(v), deleted[:i]}
-			err = uncounted.spread(ctx, selector, func(ctx context.Context, _ int, batch series.Batch) error {
-				return batch(func(one *series.Series) error {
-					if passes, err := f.PassesScope(ctx, one); !passes {
-						return err
-					}
-					return found(covered(stream, *one))
-				})
-			})
-		}
+	for stream := series.Samples; stream < series.Streams && err == nil; stream++ {
+		err = s.coverStream(ctx, v, stream, deleted, found)
 	}
 	return err
+}
+
+// coverStream compiles the deletions that stand once, for all the selectors of another, which have one span.
+func (s *shard) coverStream(ctx context.Context, v signal.View, stream series.Stream, deleted series.Deleted, found func(signal.Covered) error) error {
+	if len(deleted) == 0 || deleted[0].MinTime > deleted[0].MaxTime {
+		return nil
+	}
+	hull := deleted[0].Selector
+	hull.Stream = stream
+	if len(deleted) > 1 {
+		hull.Matchers = nil
+	}
+	loan := &signal.Loan{From: &v}
+	defer loan.Repay()
+	standing, err := s.deletedFrom(ctx, v, hull, loan)
+	if err != nil {
+		return err
+	}
+	for i, f := range deleted {
+		selector := f.Selector
+		selector.Stream = stream
+		selector.Workers = 1
+		uncounted := mask{mask{s.all(v), standing}.spread, deleted[:i]}
+		err := uncounted.spread(ctx, selector, func(ctx context.Context, _ int, batch series.Batch) error {
+			return batch(func(one *series.Series) error {
+				if passes, err := f.PassesScope(ctx, one); !passes {
+					return err
+				}
+				return found(covered(stream, *one))
+			})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func covered(stream series.Stream, s series.Series) signal.Covered {
@@ -127,19 +150,29 @@ func covered(stream series.Stream, s series.Series) signal.Covered {
 	return c
 }
 
-// stored is the only way from a query to the series of a view. It leaves out the points that are deleted.
-func (s *shard) stored(v signal.View) series.Spread {
-	all := func(ctx context.Context, selector series.Selector, work series.Work) error {
+// all scans a view with its deleted points, and so is only for a mask.
+func (s *shard) all(v signal.View) series.Spread {
+	return func(ctx context.Context, selector series.Selector, work series.Work) error {
 		f, err := selector.Filter(ctx)
 		if err != nil {
 			return err
 		}
 		return s.scan(ctx, v, f, work)
 	}
+}
+
+// stored is the only way from a query to the series of a view. It leaves out the points that are deleted.
+func (s *shard) stored(v signal.View) series.Spread {
+	all := s.all(v)
 	if len(v.Deleted) == 0 {
 		return all
 	}
 	return func(ctx context.Context, selector series.Selector, work series.Work) error {
+		f, err := selector.Filter(ctx)
+		if err != nil {
+			return err
+		}
+		selector = f.Selector
 		loan := &signal.Loan{From: &v}
 		defer loan.Repay()
 		deleted, err := s.deletedFrom(ctx, v, selector, loan)
@@ -147,26 +180,12 @@ func (s *shard) stored(v signal.View) series.Spread {
 		case err != nil:
 			return err
 		case len(deleted) == 0:
-			return all(ctx, selector, work)
+			return s.scan(ctx, v, f, work)
 		case selector.LabelsOnly:
-			return mask{all, deleted}.list(ctx, plain(selector), work)
+			return mask{all, deleted}.list(ctx, selector.Plain(), work)
 		}
-		return mask{all, deleted}.spread(ctx, plain(selector), work)
+		return mask{all, deleted}.spread(ctx, selector.Plain(), work)
 	}
-}
-
-// plain returns a selector of the same points, with all their labels, that allows no shortcut.
-func plain(s series.Selector) series.Selector {
-	return series.Selector{Stream: s.Stream, MinTime: s.MinTime, MaxTime: s.MaxTime, Matchers: s.Matchers, Workers: s.Workers}
-}
-
-// narrowed returns the plain selector of the points that s has in a span, of the series that f matches too.
-func narrowed(s series.Selector, f *series.Filter, minTime, maxTime int64) series.Selector {
-	s = plain(s)
-	s.Matchers = slices.Concat(s.Matchers, f.Matchers)
-	s.MinTime = max(s.MinTime, minTime)
-	s.MaxTime = min(s.MaxTime, maxTime)
-	return s
 }
 
 // deletedFrom returns the deletions whose points a scan may meet. So one costs next to nothing once its points are gone.
@@ -184,7 +203,7 @@ func (s *shard) deletedFrom(ctx context.Context, v signal.View, selector series.
 		for _, f := range deleted {
 			mayMeet := d.InBlocks || !s.warmth.done() // the warming may be reading older blocks
 			if !mayMeet && err == nil {
-				mayMeet, err = s.inTail(ctx, v, narrowed(selector, f, minTime, maxTime))
+				mayMeet, err = s.inTail(ctx, v, selector.Narrowed(f, minTime, maxTime))
 			}
 			if mayMeet {
 				met = append(met, f)
@@ -274,10 +293,10 @@ func (m mask) list(ctx context.Context, selector series.Selector, work series.Wo
 			continue
 		}
 		if err == nil && selector.MinTime < f.MinTime {
-			err = m.spread(ctx, narrowed(selector, f, selector.MinTime, f.MinTime-1), work)
+			err = m.spread(ctx, selector.Narrowed(f, selector.MinTime, f.MinTime-1), work)
 		}
 		if err == nil && f.MaxTime < selector.MaxTime {
-			err = m.spread(ctx, narrowed(selector, f, f.MaxTime+1, selector.MaxTime), work)
+			err = m.spread(ctx, selector.Narrowed(f, f.MaxTime+1, selector.MaxTime), work)
 		}
 	}
 	return err

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
@@ -27,27 +26,9 @@ const timeCap = 20 * time.Second
 // Each family has a real node of its own, which gets one request at a time. It may refuse them, but must not
 // end, panic, answer 500, or pass a cap.
 func TestLongEveryRouteBearsItsLargestWidestAndDeepestInput(t *testing.T) {
-	sendExtremes(t, func(patterns []string) bool { return !previewsDeletions(patterns) })
-}
-
-func TestLongBugPreviewsBearTheirExtremesBesideLargeDeletions(t *testing.T) {
-	if known.Bug(t, "SEC-30") {
-		return
-	}
-	sendExtremes(t, previewsDeletions)
-}
-
-func previewsDeletions(patterns []string) bool {
-	return slices.Contains(patterns, "POST /api/v1/deletions/preview")
-}
-
-func sendExtremes(t *testing.T, chosen func(patterns []string) bool) {
 	patterns := patternsByFamily(t)
 	for i, f := range routeFamilies {
 		require.NotEmpty(t, patterns[i], f.routes)
-		if !chosen(patterns[i]) {
-			continue
-		}
 		slices.Sort(patterns[i])
 		t.Run(strings.ReplaceAll(patterns[i][0], "/", " "), func(t *testing.T) {
 			t.Parallel()

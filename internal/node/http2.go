@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +20,11 @@ const (
 	// takes many times its size on the wire. So the block is limited, and paid for.
 	http2HeaderBytes = 64 << 10
 	http2Bytes       = http2HeaderBytes * 3 / 2
-	// http2Window is how much of its bodies a connection may send before they are read.
-	http2Window = 256 << 10
-	http2Frame  = 16 << 10
+	// http2Window is how much of its bodies a connection may send before they are read. It lets the largest body come in time from 0.9 s away.
+	http2Window = 1 << 20
+	// A connection that has requests pays for one windowPart of that, and for each further one only while it is filled.
+	windowPart = 256 << 10
+	http2Frame = 16 << 10
 	// strayBytes is the most that a stream can hold of which no handler knows.
 	strayBytes = 6 * http2HeaderBytes
 	// handlerTimeout is how long a stream has to reach its handler before it counts as a stray.
@@ -30,6 +33,7 @@ const (
 	answersInBatch, maxAnswers = 256, 10_000
 	answerBatchBytes           = answersInBatch * 128
 	frameHeaderSize            = 9
+	windowUpdateSize           = frameHeaderSize + 4
 	// A connection takes a turn to have headers decoded once it has sent headersInTurn bytes of them since its last.
 	headersInTurn = 4 << 10
 )
@@ -90,7 +94,7 @@ func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Con
 // serveStream charges a request until its stream is closed, which is when the client has taken the reply.
 func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.Request) {
 	request, known := s.requestOf(r)
-	request.Shared = http2Window
+	request.Shared = windowPart
 	if r.Trailer != nil {
 		request.Bytes += strayBytes // a second block of headers
 	}
@@ -99,7 +103,7 @@ func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.R
 	case !known && !conn.Known():
 		bytes := request.Bytes
 		if r.ContentLength != 0 {
-			bytes += http2Window
+			bytes += windowPart
 		}
 		conn.Grow(bytes)
 		end = func() { conn.Grow(-bytes) }
@@ -135,8 +139,12 @@ type http2Conn struct {
 	goAway  func()
 	turns   headerTurns
 
+	unreadMu sync.Mutex
+	unread   int64 // of its window
+
 	// These belong to the writer.
-	sentHeader  []byte // of the next frame, so far
+	windowOpen  bool   // the server has said how large that is
+	sentHeader  []byte // of the next frame, so far, with its payload if it is a window's update
 	sentPayload int    // how much is left of this frame
 
 	// The rest belongs to the reader.
@@ -165,28 +173,53 @@ func (c *http2Conn) NetConn() net.Conn { return c.Conn }
 func (c *http2Conn) Write(p []byte) (int, error) {
 	c.writing.Store(true)
 	defer c.writing.Store(false)
-	c.watchForGoAway(p)
+	c.watchSent(p)
 	return c.Conn.Write(p)
 }
 
-// watchForGoAway follows the frames that the server sends.
-func (c *http2Conn) watchForGoAway(sent []byte) {
+// watchSent follows the frames that the server sends.
+func (c *http2Conn) watchSent(sent []byte) {
 	for len(sent) > c.sentPayload {
-		sent = sent[c.sentPayload:]
+		c.sentHeader = append(c.sentHeader, sent[c.sentPayload])
+		sent = sent[c.sentPayload+1:]
 		c.sentPayload = 0
-		n := min(len(sent), frameHeaderSize-len(c.sentHeader))
-		c.sentHeader = append(c.sentHeader, sent[:n]...)
-		sent = sent[n:]
 		if len(c.sentHeader) < frameHeaderSize {
-			return
+			continue
 		}
-		if http2.FrameType(c.sentHeader[3]) == http2.FrameGoAway && !c.ending.Swap(true) {
+		switch kind := http2.FrameType(c.sentHeader[3]); {
+		case kind == http2.FrameWindowUpdate && len(c.sentHeader) < windowUpdateSize:
+			continue
+		case kind == http2.FrameWindowUpdate:
+			c.noteWindowUpdate(binary.BigEndian.Uint32(c.sentHeader[5:]), binary.BigEndian.Uint32(c.sentHeader[frameHeaderSize:]))
+		case kind == http2.FrameGoAway && !c.ending.Swap(true):
 			c.handled() // in case the reader waits for a stream that is ignored
 		}
-		c.sentPayload = int(binary.BigEndian.Uint32(c.sentHeader) >> 8)
+		c.sentPayload = int(binary.BigEndian.Uint32(c.sentHeader)>>8) + frameHeaderSize - len(c.sentHeader)
 		c.sentHeader = c.sentHeader[:0]
 	}
 	c.sentPayload -= len(sent)
+}
+
+func (c *http2Conn) noteWindowUpdate(stream, bytes uint32) {
+	switch {
+	case stream != 0:
+	case c.windowOpen:
+		c.addUnread(-int64(bytes))
+	default:
+		c.windowOpen = true
+	}
+}
+
+// addUnread charges for the parts of the window that are filled, but for the first.
+func (c *http2Conn) addUnread(bytes int64) {
+	c.unreadMu.Lock()
+	defer c.unreadMu.Unlock()
+	further := func() int64 { return min(max(c.unread-1, 0), http2Window) / windowPart }
+	before := further()
+	c.unread += bytes
+	if parts := further() - before; parts != 0 {
+		c.meter.Grow(parts * windowPart)
+	}
 }
 
 // Read never passes the end of a frame or of its header.
@@ -239,6 +272,9 @@ func (c *http2Conn) beginFrame() {
 	if c.opening && flags.Has(http2.FlagHeadersEndHeaders) { // only continuations may come between, with the same flag
 		c.opening = false
 		c.opened = true
+	}
+	if kind == http2.FrameData {
+		c.addUnread(int64(c.payload))
 	}
 	c.countAnswer()
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -136,5 +137,51 @@ func TestALargeRequestIsSentToAFewTenantsAtATime(t *testing.T) {
 		})
 		require.NoError(t, scanAcross(t.Context(), r, 1, make([]byte, size)))
 		require.EqualValues(t, 100, shards.waiting.Load())
+	})
+}
+
+// laggingForAll keeps every tenant's scans waiting.
+type laggingForAll struct{ *lagging }
+
+func (l laggingForAll) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
+	req.Sched.Payer = "a"
+	return l.lagging.Scan(ctx, req)
+}
+
+func TestTheScansOfManyTenantsFitInANodesMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, shards := newLaggingReader(t)
+		r.Shards = laggingForAll{shards}
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		defer close(shards.caughtUp)
+		for i := range 400 {
+			reads.Go(func() { _ = scanAll(t.Context(), r, signal.Query{Tenant: fmt.Sprint(i % 50)}) })
+		}
+		synctest.Wait()
+		memory := 8 * r.Sched.TaskBytes()
+		assert.Less(t, shards.waiting.Load()*scanBytes, memory)
+	})
+}
+
+func TestTheWaitingScansOfManyTenantsLeaveRoomForTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, shards := newLaggingReader(t)
+		r.Shards = laggingForAll{shards}
+		var reads sync.WaitGroup
+		read := func(tenant string) {
+			reads.Go(func() { assert.NoError(t, scanAll(t.Context(), r, signal.Query{Tenant: tenant})) })
+			synctest.Wait()
+		}
+		for i := range 200 {
+			read(fmt.Sprint(i % 8))
+		}
+		before := shards.waiting.Load()
+		assert.Less(t, before*scanBytes, r.Sched.TaskBytes())
+		read("quiet")
+		assert.EqualValues(t, manyShards, shards.waiting.Load()-before)
+		close(shards.caughtUp)
+		reads.Wait()
+		assert.Zero(t, r.fanOut.held)
 	})
 }

@@ -8,7 +8,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
-- [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
@@ -26,7 +25,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
 - [K30](k30-a-repair-brings-rule-files-back.md): a repair of the rules' index can bring deleted files back
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
-- [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants can take a node past its memory
 - [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
 - [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
@@ -46,7 +44,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [SEC-30](sec-30-scans-compile-deletions-again.md): beside deletions with large regular expressions, a preview takes tens of seconds of CPU
 - [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
 - [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
@@ -80,6 +77,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
+- [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
@@ -311,6 +309,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
+- [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants took a node past its memory
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
@@ -519,6 +518,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-6, rules-13](rules-6-an-upgrade-paged-for-a-pair.md): the upgrade from b2bf69e paged for a pair's past
 - [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
 - [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
+- [runbook-1](runbook-1-a-silent-bucket-fired-no-alert.md): PailBucketFailing never fired when the bucket went silent
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
 - [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
 - [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first
@@ -548,6 +548,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-28](sec-28-a-frozen-caller-held-memory.md): a frozen node stalled a tenant's queries on another for 70 s
 - [SEC-29](sec-29-reads-keep-merges-waiting.md): a flood of reads keeps a small node's merges waiting for memory
 - [SEC-3, SEC-6, SEC-7, LOG-3, MET-5](sec-3-a-cancelled-query-went-on.md): a cancelled query went on, and stopped other tenants' reads
+- [SEC-30](sec-30-scans-compile-deletions-again.md): beside deletions with large regular expressions, a preview took tens of seconds of CPU
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
@@ -624,6 +625,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [WRI-19](wri-19-late-rows-and-a-slow-bucket-clock.md): rows older than the retention went early if nodes started while the bucket's clock was behind
 - [WRI-2](wri-2-turns-that-never-come.md): an ingester waited for turns that never came
 - [WRI-22](wri-22-part-of-an-unacknowledged-write.md): a repair could make part of an unacknowledged write visible
+- [WRI-23](wri-23-a-distant-senders-body-came-too-slowly.md): over HTTP/2, a distant sender's large body could not arrive in time
 - [WRI-5](wri-5-repair-other-version.md): repair threw away intact spans that another version wrote
 - [WRI-6](wri-6-resent-lines-dropped.md): lines that were sent again after the retention removed them were dropped by a merge
 - [WRI-7](wri-7-rows-that-arrive-expired.md): rows older than the retention got a token, and vanished an hour later

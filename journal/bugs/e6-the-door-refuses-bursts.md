@@ -15,6 +15,10 @@ With the bound, three of those four were run again: two have about 300 ms, and o
 **What is left.** The burst is 10 s of work for the node. While it arrives it cannot be told from a lasting overload, which must be refused within 3 s.
 The second overload is 5 s of work, so no read of it waits for 3 s. Keeping the limit for a second after a lull mended that at thirty doors but not at one, and was undone.
 
+**Attempt.** For the burst, a read was let in after its 3 s, and not refused, if its tenant had sent nothing for a second. All 2,000 were then answered.
+But clients that wait for their replies send nothing either. On cores that other processes want too, thirty doors then answered 51 long reads in time, where `TestLongReadsEndInTimeOnCoresThatOtherProcessesWantToo` wants over 100.
+For the lull, the limit was kept until 3 s after the last refusal. That too mended it at thirty doors and not at one. Neither was kept.
+
 **Test.** internal/sched: `TestLongAndShortReadsThatComeByTurnsAreBothAnswered`. For the rest, `TestBugABurstOfShortReadsThatLastsTwoSecondsIsLetInWhole` and `TestBugALullInAnOverloadOfLongReadsStartsNoBurst`.
 
 **Cost.** The requests that are answered in an overload have waited up to 20 ms longer.

@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** Only clients' samples are judged by the keeper.
 
-**Fix.** None was tried. Refusing what rules record would let a flood silence their alerts.
+**Why no fix is possible** for what rules record. P274 calls the limit exact, and P347 says that what rules write is not charged to it. With 10 series, a limit of 10 and a rule that records 10 more, one of them must yield.
+P347 stands, since refusing those series would let a flood silence the alerts that read them, against P7.
+Lone metadata and further OTLP senders are not series of their own in any answer but where senders collide. Only `--rate` bounds them, and no attempt was made to count them.
 
 **Test.** lab/sim: `TestBugWhatRulesRecordCountsAgainstTheSeriesLimit`.

@@ -24,3 +24,7 @@ A trial that fails wastes 20 ms of CPU, so trials are earned by reads that were 
 | A tenant with an empty queue is no longer held | Trials empty the queue, and 112 of 3,000 reads took over 15 s | A failed trial counts as waiting |
 
 **What is left.** A read is refused if its tenant has no trials left, which takes more than eight long reads for each quick one, or while the tenant's short reads are an overload themselves. `TestBugAFewQuickReadsGoOnBesideTheirTenantsFloodOfLongOnes` shows it.
+
+**Attempt.** With a trial for every read, that test passed. But the trials of a flood then took the cores: 1 long read was answered where over 1,000 must be, and starved nodes had a queue of 52 s. Eight other tests of the door failed.
+With 32 trials for each quick read, in place of 8, it passed at one door, and 15 of 75 quick reads were still refused at thirty. Neither was kept.
+No rate of trials can do for every flood. A quick read and a long one look alike until they have run for 10 ms, so beyond 100 reads a second for each core, the node cannot look at them all.

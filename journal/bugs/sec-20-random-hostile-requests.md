@@ -3,6 +3,11 @@
 Status: open
 
 With [the door](../the-door.md), the marked test passed in the one run that was made, with a peak of 433 MiB. The hour was not run, and nothing under "What is left" was mended.
+So that test shows the bug only by chance. sched `TestBugAMergeOfTwoLargeBlocksBesideFullTailsStaysWithinTheBudget` always shows the last cause that was found: the accounts of a node of 512 MiB come to 411, of a budget of 384.
+
+**Attempt.** A merge that had taken memory without room waited until the node was within its budget again. That test then passed, and so did the scheduler's other tests of merges.
+But cached metrics fill their part of the tails for good. Beside them, a merge that needs 93 MiB had not begun after an hour on nodes of 192 and 256 MiB, nor one of 192 MiB on 512. Blocks would pile up for ever, so it was undone.
+To have the tails drop cached rows for a merge was not tried. It would not help where they are full of unflushed lines, as in the run that failed.
 
 **Found by** the generator of hostile requests, in its first run.
 
@@ -93,6 +98,7 @@ The refusal of new groups was tried after a restart, with 220 deleted groups of 
 
 - The reservations are estimates. A merge of two blocks of 4 MiB spans that do not compress peaked at 101 MiB, by a measure that includes some garbage, and reserves 93.
   Under about 300 MiB of `--memory`, two large blocks need more than the half of the budget that a job may take.
+- Some memory is outside the budget: the scans that a node has sent ([K36](k36-many-tenants-scans-pass-memory.md) bounds them, but counts a read of hundreds of shards for less), a part of what the longest regular expressions take under 640 MiB, and HTTP/2 replies without a body.
 - Of random hostile rule files, a few take up to 2.2 times what they are charged once parsed: those with very many selectors or JSON paths. Charging all rules more would make stored files fail that work today.
 - A node of 512 MiB on two cores ended about 40 deleted groups a second, mostly reading their states. So it can still be busy for over a minute after thousands are deleted at once.
   An account of their own would let them end during a flood. It was not tried: their short reads would then go before other tenants' long ones.

@@ -22,4 +22,8 @@ Eight writes of 2.5 MB a second between small ones, on links of 500 MB/s, then g
 as many large ones as it asks bytes for, and one at least. A turn likewise starts a segment of small writes and a large write together.
 `TestASenderPassesOnWritesOfSomeMegabytesAsFastAsTheyCome` fails without that.
 
-**What is left.** A write that its link cannot carry in 15 s gets 503 at every try. The upload would have to outlive its request, and a retry at the same node would have to find it. That was not tried. `TestBugAWriteThatItsLinkCarriesInTwentySecondsIsStoredAtSomeTry` shows it.
+**What is left.** A write that its link cannot carry in 15 s gets 503 at every try. `TestBugAWriteThatItsLinkCarriesInTwentySecondsIsStoredAtSomeTry` shows it.
+
+**Attempt.** A large write outlived its request, for as long as its bytes take at 250 kB/s, and a retry with the same chunks waited for it or got its commit. The marked test passed, and so did the others of links.
+But a log write's chunks hold the time of its arrival, so its retry never has the same ones. With such retries, none was acknowledged in 3 minutes, though each upload now ran to its end. The tenant's own small writes fared worse: 120 of 180 were refused, against 92.
+A retry could be known by its body instead. But a node would then acknowledge a write from its memory of another, which is wrong if that one's rows have been deleted or undone meanwhile. That was not built, and the attempt was undone.

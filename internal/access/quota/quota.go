@@ -126,13 +126,13 @@ func (l *Ledger) Ahead(tenant string) time.Duration {
 	return time.Duration(min(r.seconds, burst.Seconds()) * float64(time.Second))
 }
 
-// Inherit records that the tenant of a request has used so much of its burst under another keeper.
+// Inherit records that the tenant of a request has got so far ahead of its rate under another keeper.
 func (l *Ledger) Inherit(req Request, ahead time.Duration) {
 	r := l.rate(req.Tenant)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.earn()
-	if seconds := min(ahead, burst).Seconds(); seconds > r.seconds && req.MaxRate > 0 {
+	if seconds := ahead.Seconds(); seconds > r.seconds && req.MaxRate > 0 {
 		r.seconds = seconds
 		r.rows = seconds * float64(req.MaxRate)
 	}

@@ -59,6 +59,9 @@ type Verdict struct {
 type lastGrant struct {
 	judge  commit.NodeID
 	earned time.Time // when all that was granted will have been
+	// The write itself may be more than the burst, of which a judge does not tell. It was judged at some time, under some rate.
+	rows, rate int64
+	judged     time.Time
 }
 
 // Check asks a tenant's keeper whether a write is within the tenant's limits, and which of its series are not.
@@ -95,7 +98,7 @@ func (k *Keeper) askInLine(ctx, asking context.Context, line []commit.Writer, re
 	if ctx.Err() != nil {
 		return Verdict{}, context.Cause(ctx)
 	}
-	v, err := k.judge(ctx, req, k.untold(req.Tenant, k.Self.Node))
+	v, err := k.judge(ctx, req, k.untold(req, k.Self.Node))
 	if err == nil {
 		k.noteGrant(req, v, time.Now())
 	}
@@ -136,7 +139,7 @@ func (k *Keeper) Line(tenant string) (line []commit.Writer) {
 func (k *Keeper) askKeeper(ctx context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {
 	round.Pause(ctx)
 	asked := time.Now()
-	told := k.untold(req.Tenant, keeper.Node)
+	told := k.untold(req, keeper.Node)
 	v, err := k.Peers.Ask(ctx, keeper, req, told)
 	if err != nil {
 		return Verdict{}, err
@@ -159,22 +162,32 @@ func (k *Keeper) judge(ctx context.Context, req quota.Request, ahead time.Durati
 
 func (k *Keeper) noteGrant(req quota.Request, v Verdict, judged time.Time) {
 	if req.MaxRate > 0 {
-		k.lastGrants.Store(req.Tenant, lastGrant{judge: v.judge.Node, earned: judged.Add(v.Ahead)})
+		rows := req.Rows - int64(len(v.Refused))
+		k.lastGrants.Store(req.Tenant, lastGrant{judge: v.judge.Node, earned: judged.Add(v.Ahead), rows: rows, rate: req.MaxRate, judged: judged})
 	}
 }
 
 // untold returns how far a tenant is ahead of its rate by the grants of another judge than the given one.
-func (k *Keeper) untold(tenant string, judge commit.NodeID) time.Duration {
-	held, _ := k.lastGrants.Load(tenant)
+func (k *Keeper) untold(req quota.Request, judge commit.NodeID) time.Duration {
+	held, _ := k.lastGrants.Load(req.Tenant)
 	last, known := held.(lastGrant)
 	if !known || last.judge == judge {
 		return 0
 	}
-	return max(time.Until(last.earned), 0)
+	takes := time.Duration(float64(last.rows) / float64(max(last.rate, req.MaxRate)) * float64(time.Second))
+	return max(time.Until(last.earned), takes-time.Since(last.judged), 0)
 }
 
 // GiveBack tells a verdict's judge of rows that it has granted and that will not be stored.
 func (k *Keeper) GiveBack(ctx context.Context, v Verdict, tenant string, rows int64) {
+	for {
+		held, _ := k.lastGrants.Load(tenant)
+		last, known := held.(lastGrant)
+		last.rows -= rows
+		if !known || k.lastGrants.CompareAndSwap(tenant, held, last) {
+			break
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, giveBackTimeout)
 	defer cancel()
 	_ = k.Peers.GiveBack(ctx, v.judge, tenant, rows) // if it fails, they count

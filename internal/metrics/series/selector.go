@@ -3,6 +3,7 @@ package series
 import (
 	"bytes"
 	"context"
+	"maps"
 	"regexp/syntax"
 	"slices"
 
@@ -38,6 +39,26 @@ type Selector struct {
 	Counter bool
 	// Unmoved, beside Counter, says that every sample must keep its time.
 	Unmoved bool
+
+	// ready has, for some of Matchers, what an earlier Filter has compiled.
+	ready map[*labels.Matcher]*regex.Matcher
+}
+
+// Plain returns a selector of the same points, with all their labels, that allows no shortcut.
+func (s Selector) Plain() Selector {
+	return Selector{Stream: s.Stream, MinTime: s.MinTime, MaxTime: s.MaxTime, Matchers: s.Matchers, Workers: s.Workers, ready: s.ready}
+}
+
+// Narrowed returns the plain selector of the points that s has in a span, of the series that f matches too.
+func (s Selector) Narrowed(f *Filter, minTime, maxTime int64) Selector {
+	s = s.Plain()
+	s.Matchers = slices.Concat(s.Matchers, f.Matchers)
+	s.MinTime = max(s.MinTime, minTime)
+	s.MaxTime = min(s.MaxTime, maxTime)
+	ready := maps.Collect(maps.All(s.ready))
+	maps.Copy(ready, f.ready)
+	s.ready = ready
+	return s
 }
 
 // Filter is a Selector made ready for a scan.
@@ -62,17 +83,23 @@ type Condition struct {
 	Beginning []byte
 }
 
-// Filter prepares s for a scan.
+// Filter prepares s for a scan. A selector that is made from the filter's compiles none of its matchers again.
 func (s Selector) Filter(ctx context.Context) (*Filter, error) {
 	f := &Filter{Selector: s}
+	f.ready = make(map[*labels.Matcher]*regex.Matcher, len(s.Matchers))
 	for _, given := range s.Matchers {
-		m, err := regex.From(given)
+		m := s.ready[given]
+		var err error
+		if m == nil {
+			m, err = regex.From(given)
+		}
 		if err == nil {
 			err = f.condition(m.Name).add(ctx, m)
 		}
 		if err != nil {
 			return nil, err
 		}
+		f.ready[given] = m
 	}
 	for _, c := range f.others {
 		if c.required {
