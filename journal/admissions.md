@@ -37,7 +37,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W28 | `pail usage` counts a retry again, and a retry uses up the rate | No promise breaks. P4 is about rows in answers, and these measure what was sent |
 | W29 | A valid time is rejected if it would be recent in another unit | [W29](bugs/w29-a-valid-time-is-rejected.md) |
 | W30 | A pair's answers are inexact at a failover | [K14](bugs/k14-a-pair-at-a-failover.md) |
-| W31 | Series that differ only in a replica label are shown as one | **Open, no test yet.** P116 promises it, but alerts with that label started anew at the upgrade that brought it, against P78 |
+| W31 | Series that differ only in a replica label are shown as one | [W31](bugs/w31-an-alert-of-a-pair-starts-anew.md) |
 | W32 | `rate` is wrong on deltas that were stored before format 3 | [K18](bugs/k18-deltas-of-older-builds.md) |
 | W33 | `rate` of deltas is wrong on a subquery, and senders with equal resources look like one | [W33](bugs/w33-deltas-on-a-subquery.md), [MET-4](bugs/met-4-two-pods-one-series.md) |
 | W34 | Two series with one 64-bit id are taken for one | [K9](bugs/k9-two-series-with-one-id.md) |
@@ -137,9 +137,9 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K46 | One tenant can make a node shed everyone's cached metrics | **Open, no test yet.** It may break P91, though no query is refused |
 | K50 | A panic in the loops that commit, checkpoint or sweep would end the process | No promise breaks. No such panic is known |
 | K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | **Open, no test yet.** P39 forbids that and P172 demands it, so one of them must yield |
-| K54 | A slow query node keeps its clients and its rule groups | **Open, no test yet.** It may break P140 |
+| K54 | A slow query node keeps its clients and its rule groups | [K54](bugs/k54-a-slow-node-kept-its-rule-groups.md). Which node a client asks is for the load balancer, and no promise covers that |
 | K56 | Fences, old `quota/` objects and late puts stay in the bucket | **Open, no test yet.** A late put that holds rows and stays breaks P61 |
-| K57 | Rows can outlive their retention, and alerts' state goes by the store's | **Open, no test yet.** It falls short of P248, and of P62 if the tenant's retention is the longer |
+| K57 | Rows can outlive their retention, and alerts' state goes by the store's | [K57](bugs/k57-a-state-expired-between-evaluations.md) for the state. **Open, no test yet** for rows that outlive their retention, which falls short of P248 |
 | K58 | fsck does not compare a digest with its blocks, or report a missing second registration | **Open, no test yet.** It falls short of P197. No wrong digest is known |
 | K59 | Programs of 6aee70d go on writing after an upgrade | **Open, no test yet.** It is W84 |
 | K60 | The targets of speed and cost are missed | [TES-15](bugs/tes-15-two-scenarios-miss-their-targets.md) |

@@ -86,6 +86,6 @@ of 1 GiB and three cores at 6aee70d, another tenant's rule was at most 1.24 s ol
 - While over 2,400 of a tenant's deleted groups for each GiB of a node's `--memory`, or 5,000, have yet to make their last evaluation there, that node refuses a file with a new group (429).
   A node that starts counts all those of the last day, until it has read their states.
   That is with one Alertmanager, and each further one lowers it a little. Groups can still be edited and deleted.
-- A deleted group's alerts are resolved by any node that runs within a day. After that they end by expiring.
+- A deleted group's alerts are resolved by the next node that runs, however late.
 - What rules write is not charged to the tenant's limits. But while a tenant writes faster than its rows can be compacted, its recording rules owe their evaluations.
 - State lines, with their alerts' labels, are kept for the store's retention, not the tenant's. A deleted group's record is deleted a day after its last alert has ended.

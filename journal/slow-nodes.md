@@ -42,7 +42,7 @@ These are single runs of `--uneven` for 30 or 40 s, still with turns, on twelve 
 
 ## What is left
 
-A slow query node does not send its clients elsewhere, and keeps its rule groups. In the last run a ninth of the reads came through one, and that is probably its p99.
+A slow query node does not send its clients elsewhere. In the last run a ninth of the reads came through one, and that is probably its p99.
 Collectors try again after a 503, but a dashboard shows an error, so a late answer seemed the lesser harm.
 
 ## The rule in full, as of 8170ebf0

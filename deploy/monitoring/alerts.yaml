@@ -124,6 +124,7 @@ groups:
       - alert: PailRulesFailing
         expr: |
           sum(rate(pail_rules_failed_evaluations_total{job="pail"}[5m])) > 0
+            or sum(pail_rules_failing{job="pail"}) > 0
             or sum(rate(pail_rules_failed_polls_total{job="pail"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A deleted group stays on its shelf for this long, so that any node can end its alerts.
+	// A deleted group stays on its shelf for this long, and until some node has ended its alerts.
 	keepDeletedFor  = 24 * time.Hour
 	maxDeleted      = 10_000
 	deletedInterval = 10 * time.Second

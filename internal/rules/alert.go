@@ -21,7 +21,7 @@ type Alert struct {
 	Rule string `json:"rule,omitempty"`
 	// Row is the row time of the evaluation that fired it.
 	Row int64 `json:"row,omitempty"`
-	// Reached is the row time up to which a namesake had evaluated it, if its rule was behind that.
+	// Reached is the row time up to which it has been evaluated, if its rule was behind that: by a namesake, or while the rule waited for senders.
 	Reached int64 `json:"reached,omitempty"`
 	// AbsentAt is since when only keep_firing_for has kept it firing.
 	AbsentAt   int64 `json:"absent_at,omitempty"`

@@ -32,8 +32,8 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	return err
 }
 
-// findFewAlerts is findAlerts for a rule that gives too many. It returns those that the rule has, and the
-// shortest of the others within fewAlertBytes, so that somebody is paged and the group's other rules keep their room.
+// findFewAlerts is findAlerts for a rule that gives too many. It cuts their annotations, and returns those that the rule has
+// and the shortest of the others. They take up to half of the group's room, so that its other rules always have some.
 func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64) ([]Alert, error) {
 	held := loan{from: p.memory}
 	defer held.giveBack()
@@ -45,8 +45,11 @@ func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64
 	slices.SortFunc(found, func(a, b promql.Sample) int {
 		return cmp.Or(cmp.Compare(a.Metric.ByteSize(), b.Metric.ByteSize()), labels.Compare(a.Metric, b.Metric))
 	})
-	own := pass{group: p.group, memory: p.memory, templates: p.newExpander()}
-	kept, room := found[:0], fewAlertBytes-alertBytes(has)
+	own := pass{group: p.group, memory: p.memory, templates: p.newExpander(), brief: true}
+	kept, room := found[:0], (maxAlertBytes-p.state.alertBytes()+alertBytes(has))/2
+	for _, a := range has {
+		room -= alertBytes([]Alert{a.brief()})
+	}
 	for _, s := range found {
 		asked := r
 		if room <= 0 {
@@ -66,13 +69,13 @@ func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64
 }
 
 // keepAlerts takes a rule's alerts forward by what it has found, if there is room for them. It changes nothing if it fails.
-func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) (err error) {
+func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) error {
 	found = p.withoutGaps(r, result, found, at)
-	var active, resolved []Alert
-	if !p.isUnsure(at) {
-		active, resolved = p.advance(r, result, found, at)
-	} else if active, err = p.advanceUnsure(ctx, r, result, found, at); err != nil {
-		return err
+	active, resolved := p.advance(r, result, found, at)
+	if p.isUnsure(at) {
+		if err := p.awaitSenders(ctx, r, result, found, active, at); err != nil {
+			return err
+		}
 	}
 	size, before := alertBytes(active), alertBytes(result.Alerts)
 	if size > before && p.state.alertBytes()+size-before > maxAlertBytes {
@@ -120,7 +123,7 @@ func (s *state) alertBytes() (size int) {
 
 var (
 	errAlertBytes = refusal.OverLimit.Errorf("with its alerts, the group passes the limit of %d MiB of alerts: aggregate them", maxAlertBytes>>20)
-	errFewAlerts  = errors.New("until then, only a few are sent")
+	errFewAlerts  = errors.New("until then, their annotations are cut, and only those that fit are sent")
 	errEndBytes   = deferred{refusal.Busy.Errorf("it waits for room among the resolved alerts that are yet to be sent: see that Alertmanager takes them")}
 )
 
@@ -210,6 +213,9 @@ func (p *pass) newAlert(ctx context.Context, r *Rule, s promql.Sample, at int64)
 	annotations, err := p.templates.expand(ctx, r.Annotations, false, s, at)
 	set := storable(b.Set(model.AlertNameLabel, r.Name).Labels(), r.Labels, len(addedToAlerts))
 	a := Alert{Labels: set, Annotations: annotations, Value: strconv.FormatFloat(s.F, 'e', -1, 64)}
+	if p.brief {
+		a = a.brief()
+	}
 	if p.expanded != nil && err == nil {
 		p.expanded[s.Metric.Hash()] = a
 		err = p.memory.hold(int64(alertBytes([]Alert{a})))

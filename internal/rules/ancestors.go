@@ -25,29 +25,48 @@ func findRenamed(groups []*Group, moves [][2]placement) (pairs [][2]placement) {
 	likenesses := func(r *Rule, edit int64) []likeness {
 		return []likeness{{r.Name, r.Expr, edit}, {identity: r.Name, edit: edit}, {expr: r.Expr, edit: edit}}
 	}
-	arrivals := map[likeness]placement{}
+	arrivals := map[likeness][]placement{}
 	for _, g := range groups {
 		texts := g.textsSince(0)
 		for i, text := range texts {
 			for _, r := range text.Rules {
 				if r.Alerting && (i == 0 || texts[i-1].rule(r.key) == nil) {
 					for _, like := range likenesses(r, text.began()) {
-						arrivals[like] = placement{group: g, text: text, rule: r}
+						if len(arrivals[like]) < maxHeirs {
+							arrivals[like] = append(arrivals[like], placement{group: g, text: text, rule: r})
+						}
 					}
 				}
 			}
 		}
 	}
 	for _, from := range gone {
-		for _, like := range likenesses(from.rule, from.text.until) {
-			if to, there := arrivals[like]; there && !moved[from.rule] && to.rule.identity() != from.rule.identity() {
-				from.arrived = from.text.until
-				pairs = append(pairs, [2]placement{from, to})
+		var alike []placement
+		for i, like := range likenesses(from.rule, from.text.until) {
+			alike = slices.DeleteFunc(append(alike, arrivals[like]...), func(to placement) bool { return to.rule.identity() == from.rule.identity() })
+			if i == 0 && len(alike) > 0 {
 				break
 			}
 		}
+		if len(alike) > 0 && !moved[from.rule] {
+			from.arrived = from.text.until
+			pairs = append(pairs, [2]placement{from, from.furthest(alike)})
+		}
 	}
 	return pairs
+}
+
+// furthest returns, of the rules that one may have become, the one that would leave the most rows between them. So none are left for any.
+func (w placement) furthest(alike []placement) placement {
+	reached := w.lastRow()
+	rows := func(to placement) []int64 {
+		_, resumes := to.beginning(w.text.until)
+		if resumes < reached || to.rule.Expr != w.rule.Expr { // it gets no bridge
+			resumes = reached
+		}
+		return []int64{resumes, to.text.tickBy(resumes)}
+	}
+	return slices.MaxFunc(alike, func(a, b placement) int { return slices.Compare(rows(a), rows(b)) })
 }
 
 func noteRenamed(from, to placement) {
@@ -62,6 +81,14 @@ func (g *Group) ancestors(key string) []placement {
 	whole := func(g *Group, key string) []placement { return slices.Concat(g.movedIn[key], g.renamed[key]) }
 	alike := func(g *Group, key string) []placement { return slices.Concat(g.movedIn[key], g.donors(key)) }
 	return traceBack(append(traceBack(whole(g, key), whole), g.donors(key)...), alike)
+}
+
+// lastAncestry returns the last edit that has given a rule an ancestor, or 0.
+func (g *Group) lastAncestry(key string) (edit int64) {
+	for _, a := range g.ancestors(key) {
+		edit = max(edit, a.text.until)
+	}
+	return edit
 }
 
 func traceBack(all []placement, before func(*Group, string) []placement) []placement {
@@ -101,7 +128,7 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 			_, row := later.beginning(later.text.until)
 			return later.id() == a.id() && later.text.until > a.text.until && row == began
 		})
-		if !goesOn && max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
+		if !goesOn && !f.state.predates(a.text.until) && max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
 			stints = append(stints, s)
 		}
 	}
@@ -120,6 +147,9 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 	for _, s := range stints {
 		theirs := f.others[s.group]
 		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
+		if f.suspectUntil != nil && s.group.nextOf(s.rule.key, s.last) <= min(w.to, s.lastRow()) { // a survey would take the rest for quiet
+			return nil, 0, errWaiting
+		}
 		s.ledger, s.gaps, s.upgradedAt = ledger{theirs.ledger.since, spans}, gaps, theirs.state.UpgradedAt
 		more, missed, err := f.lookAt(ctx, s, w, recent)
 		if errors.Is(err, errUnsure) {
@@ -128,7 +158,7 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 			return nil, 0, err
 		}
 		for _, e := range more {
-			e.ongoing, e.inherited = false, true
+			e.cut, e.ongoing, e.inherited = e.ongoing, false, true
 			found = append(found, e)
 		}
 		failed += missed
@@ -191,7 +221,7 @@ func (f follower) addForerunners(ctx context.Context, p *plan, s *stint, w windo
 		}
 		since := min(from.lastRow(), w.from) - (margin + s.rule.remembers()).Milliseconds()
 		since = max(since, f.due-horizon.Milliseconds(), f.state.RepairedAt, theirs.state.RepairedAt, theirs.state.LostAt, theirs.ledger.since)
-		if own := from.group.planFor(from.rule, since); since > w.from || own.obstacle != "" || p.visits+own.visits > maxTracks {
+		if own := from.group.planFor(from.rule, since); since > w.from || f.state.predates(from.arrived) || own.obstacle != "" || p.visits+own.visits > maxTracks {
 			continue
 		}
 		p.visit(from.group, from.rule.key, w.from, time.Duration(w.from-since)*time.Millisecond).shareLead()

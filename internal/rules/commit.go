@@ -102,6 +102,12 @@ func (r *runner) publish(ctx context.Context, g *Group, c *record) error {
 	return nil
 }
 
+// isExpiring reports whether a group's state line must be renewed, because the store would drop it before the next evaluation.
+func (r *runner) isExpiring(g *Group) bool {
+	keep := r.Members.Current().Retention.Of(stateTenant, signal.Logs)
+	return keep > 0 && !g.deleted && r.state.Stamp != 0 && r.untilDue(g) > 0 && r.now().Sub(time.UnixMilli(r.state.Stamp)) > max(keep/2, time.Minute)
+}
+
 // refresh catches up. If the next evaluation is later than is tolerated, it also takes in what other nodes have done.
 func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration) (err error) {
 	defer round.Catch(&err)
@@ -110,6 +116,9 @@ func (r *runner) refresh(ctx context.Context, g *Group, tolerated time.Duration)
 	r.noteStall(began, err)
 	if err != nil || r.state != nil && r.untilDue(g) >= -tolerated {
 		return err
+	}
+	if r.state == nil {
+		r.askQuickest(ctx)
 	}
 	found, err := r.restore(ctx, g)
 	if err != nil {
@@ -231,7 +240,7 @@ func (r *runner) adopt(g *Group, found record) {
 	r.record = found
 	r.fenced = false
 	if isFirst {
-		r.noteRestored(g)
+		s.Respite = r.noteRestored(g, s)
 	}
 	r.expectNext(g, r.latestNow(), byRival)
 }

@@ -167,7 +167,9 @@ func (r *runner) yieldToSuccessors(ctx context.Context, p *parcel, g *Group) err
 			return a.Removed || a.ResolvedAt != 0 && !a.EndInDoubt || a.FiredAt < to.arrived
 		}))
 		r.outbox.mu.Lock()
-		p.alerts = r.outbox.drop(*p, func(a Alert) bool { return a.ResolvedAt != 0 && a.FiredAt < to.arrived && shown[a.Labels.Hash()] })
+		p.alerts = r.outbox.drop(*p, func(a Alert) bool {
+			return a.ResolvedAt != 0 && (a.FiredAt < to.arrived || to.arrived == 0) && shown[a.Labels.Hash()]
+		})
 		r.outbox.mu.Unlock()
 	}
 	return nil

@@ -1,9 +1,12 @@
 package rules
 
 import (
+	"context"
 	"slices"
+	"sync"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/round"
 )
 
 // endingPart says that a tenant may add no group while its deleted ones need one part in so many of the node's room for groups.
@@ -59,4 +62,39 @@ func (s *Shelf) addsGroups(files []File) bool {
 	}
 	isNew := func(g *Group) bool { return !present[g.key] }
 	return slices.ContainsFunc(files, func(f File) bool { return slices.ContainsFunc(f.Groups, isNew) })
+}
+
+// namesakesAmong returns the successors of a group that has left no trace on its shelf, as after a restore.
+// Nothing says when they came, so any of their alerts may be the group's.
+func (g *Group) namesakesAmong(present map[groupKey]*Group) (all []placement) {
+	own := map[string]bool{}
+	for _, r := range g.Rules {
+		own[r.identity()] = r.Alerting
+	}
+	for _, other := range present {
+		for _, r := range other.Rules {
+			if other.Tenant == g.Tenant && own[r.identity()] {
+				all = append(all, placement{group: other, text: other, rule: r})
+			}
+		}
+	}
+	return all
+}
+
+// unended returns the deleted groups that an edit would forget for their age, though no node has ended their alerts.
+func (l *Library) unended(ctx context.Context, old, next *Shelf) []*Group {
+	kept := map[groupKey]bool{}
+	for _, g := range slices.Concat(next.deleted, next.Groups()) {
+		kept[g.key] = true
+	}
+	due := slices.DeleteFunc(slices.Clone(old.deleted), func(g *Group) bool { return kept[g.key] })
+	due = due[:min(len(due), maxDeleted-len(next.deleted))]
+	var ended sync.Map
+	_ = round.Each(ctx, due[max(len(due)-maxAsked, 0):], lookupsAtOnce, func(ctx context.Context, g *Group) error {
+		if found, err := (records{client: l.client}).contentsOf(ctx, g); err == nil && found.state.empty() {
+			ended.Store(g, true)
+		}
+		return nil // the others wait for the next edit
+	})
+	return slices.DeleteFunc(due, func(g *Group) bool { _, is := ended.Load(g); return is })
 }

@@ -96,8 +96,9 @@ func (p *pass) noteDeletions(deletions []catalog.Deletion) {
 			continue
 		}
 		chosen, seen := chosenBy(d.Deletion), map[string]bool{}
+		isOfIt := func(g gap) bool { return g.First <= d.ID && d.ID <= g.Last }
 		for _, r := range slices.Backward(p.latest.rulesSince(p.state.lastOfAll())) {
-			if r.Alerting && !seen[r.key] && !p.latest.growsWithRows(r) {
+			if r.Alerting && !seen[r.key] && !slices.ContainsFunc(p.state.Gaps[r.key], isOfIt) && !p.latest.growsWithRows(r) {
 				if g := p.gapOf(r, d, chosen, oldest); g.From <= g.To {
 					gaps[r.key] = with(gaps[r.key], g)
 				}
@@ -126,11 +127,24 @@ func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []choice, oldest int64)
 	if !remakes {
 		g.To = min(g.To, last)
 	}
-	g.To += (r.remembers() + p.latest.Interval).Milliseconds()
+	interval := p.latest.intervalUpTo(r, g.To+r.remembers().Milliseconds())
+	g.To += (r.remembers() + interval).Milliseconds()
 	if r.KeepFiringFor > 0 { // which is rounded up to an evaluation
-		g.To += p.latest.Interval.Milliseconds()
+		g.To += interval.Milliseconds()
 	}
 	return g
+}
+
+// intervalUpTo returns the longest with which a rule or its ancestors may have been evaluated up to some row time.
+func (g *Group) intervalUpTo(r *Rule, row int64) (longest time.Duration) {
+	for _, w := range append(g.ancestors(r.key), placement{group: g, rule: r}) {
+		for _, text := range w.group.textsSince(0) {
+			if text.rule(w.rule.key) != nil && text.began()-text.offset() <= row {
+				longest = max(longest, text.Interval)
+			}
+		}
+	}
+	return longest
 }
 
 // choice is one selector of a deletion. With no matchers it may choose any row of its signal.

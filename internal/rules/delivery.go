@@ -92,12 +92,7 @@ func (r *runner) sendBatch(ctx context.Context, to int, batch []Alert) error {
 		}
 		return worse(err, r.sendBatch(ctx, to, batch[half:]))
 	case errors.Is(err, errTooLarge):
-		short := batch[0]
-		short.Annotations = map[string]string{}
-		for name, text := range batch[0].Annotations {
-			short.Annotations[name] = fmt.Sprintf("%.*s", shortTextBytes, text)
-		}
-		return r.offer(ctx, to, []Alert{short})
+		return r.offer(ctx, to, []Alert{batch[0].brief()})
 	}
 	return err
 }
@@ -120,6 +115,16 @@ func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 	}
 	r.outbox.accepted(to, batch, r.latestNow())
 	return nil
+}
+
+// brief returns the alert with its annotations cut.
+func (a Alert) brief() Alert {
+	whole := a.Annotations
+	a.Annotations = make(map[string]string, len(whole))
+	for name, text := range whole {
+		a.Annotations[name] = fmt.Sprintf("%.*s", shortTextBytes, text)
+	}
+	return a
 }
 
 func (a Alert) name() string { return a.Labels.Get(model.AlertNameLabel) }

@@ -2,7 +2,9 @@ package rules
 
 import (
 	"fmt"
+	"io"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -158,16 +160,6 @@ func TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL(t *testing.T) {
 	})
 }
 
-// The quick sender's samples have been stored since 195 s, and have served the rule's for.
-func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
-	if known.Bug(t, "rules-5") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, for: 20s, expr: heat > 5"), isOfQuick))
-	})
-}
-
 // Oven 2 had kept the mean down.
 func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
 	if known.Bug(t, "alerts-1") {
@@ -218,40 +210,6 @@ func TestBugALateRowCorrectsARecordedSeries(t *testing.T) {
 	})
 }
 
-// No node runs from before the deletion until after an edit, a day later.
-func TestBugAGroupThatWasDeletedADayAgoResolvesItsAlert(t *testing.T) {
-	if known.Bug(t, "W62") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Hot, expr: vector(1)")
-		kill := r.start()
-		until(t0, 15)
-		kill()
-		require.NoError(r.t, change(r, r.library, "f", ""))
-		time.Sleep(keepDeletedFor + time.Hour)
-		loadFile(r, ruleFile(groupWith("h", 10, 0, bystander)))
-		r.start()
-		time.Sleep(10 * time.Minute)
-		assert.Contains(r.t, r.story(), "Hot false")
-	})
-}
-
-func TestBugAGroupWithAnotherTenantsIDReadsNoStateOfTheFirstVersion(t *testing.T) {
-	if known.Bug(t, "SEC-17") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		twin := namedGroup("evil", "f", twinName)
-		twin.Interval, twin.created = time.Minute, time.Now().UnixMilli()
-		r.storeAsFirstVersion("acme", "alerts.yaml", "groups: [{name: api, interval: 10s, rules: [{alert: Down, expr: vector(1)}]}]")
-		r.reveal()
-		found, err := store{r}.latest(r.t.Context(), twin, new(state))
-		require.NoError(r.t, err)
-		assert.Empty(r.t, found.firing())
-	})
-}
-
 // The file is loaded 30 s after the cause has ended, by a clock that is 50 s behind.
 func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
 	if known.Bug(t, "keeper-4") {
@@ -270,18 +228,74 @@ func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
 	})
 }
 
-func TestBugManyShortValuesSilenceNoOtherAlert(t *testing.T) {
+// The slow sender has not retried, and has no part in the quick one's mean.
+func TestBugAnOutageHoldsUpNoAggregateWhoseRowsHaveCome(t *testing.T) {
+	if known.Bug(t, "rules-5") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, expr: avg by (by) (heat) > 5"), isOfQuick))
+	})
+}
+
+func TestBugAFloodOfShortValuesSilencesNoOtherAlert(t *testing.T) {
 	if known.Bug(t, "RUL-8") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Hot, expr: heat > 5, annotations: {says: " + strings.Repeat("x", 10_000) + "}")
-		for oven := range 500 {
-			r.write(t0, 9, "heat", "oven", fmt.Sprint(oven))
+		t0 := r.load(`alert: Denied, expr: 'sum by (by) (count_over_time({service_name="shop"} | logfmt [1m]))'`)
+		for i := range maxAlertBytes / alertOverhead {
+			r.log(plus(t0, 1), fmt.Sprint("by=", i))
 		}
-		r.write(t0, 9, "heat", "by", "quick", "oven", "main")
+		r.log(plus(t0, 1), "by=quick")
 		r.start()
-		until(t0, 5)
+		until(t0, 16)
 		assert.True(r.t, slices.ContainsFunc(r.take(), isOfQuick))
+	})
+}
+
+func TestBugAnAlertOfAPairOutlastsTheUpgrade(t *testing.T) {
+	if known.Bug(t, "W31") {
+		return
+	}
+	withRig(t, func(r *rig) { assert.Equal(r.t, 1, episodesIn(playUpgradedPair(r))) })
+}
+
+// lingering is a way to Alertmanager that takes 9 s for what is sent after some time.
+type lingering struct {
+	*rig
+	after time.Time
+}
+
+func (l lingering) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Method == http.MethodGet {
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"uptime": "1999-01-01T00:00:00Z"}`))}, nil
+	}
+	if time.Now().After(l.after) {
+		time.Sleep(9 * time.Second)
+	}
+	return l.rig.RoundTrip(request)
+}
+
+// The first node reads the record at 20 s, and sends the end. Before that arrives, its rival has sent it too, and then the next episode.
+func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
+	if known.Bug(t, "ALE-58") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 2, 0, "{"+hotOnce+"}")))
+		r.heat("1", plus(t0, 5), plus(t0, 19))
+		r.heat("1", plus(t0, 25), plus(t0, 200))
+		first, second := r.newRuler(), r.newRuler()
+		second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
+		first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
+		kill := r.run(first)
+		until(t0, 21)
+		kill()
+		r.run(second)
+		until(t0, 28)
+		require.Equal(r.t, []string{"Hot true", "Hot false", "Hot true"}, slices.Compact(r.story()))
+		until(t0, 40)
+		assert.NotContains(r.t, r.story(), "Hot false")
 	})
 }

@@ -122,9 +122,9 @@ type finding struct {
 	// inAlerts says that it is older than the ledger, and that ALERTS has it. firedSince says that
 	// ALERTS has a later episode, which is how a state of the first version showed a late one.
 	inAlerts, firedSince bool
-	// inherited says that it is of an ancestor, and seen is what the ledgers that the follower read had of it.
-	inherited bool
-	seen      span
+	// inherited says that it is of an ancestor, and cut that it lasts until that left. seen is what the ledgers that the follower read had of it.
+	inherited, cut bool
+	seen           span
 	// results are those of the sources that it was found with, until its look is over.
 	results *query.Overlay
 	// longestHold is how long an alert must fire for every route to have looked at it.
@@ -207,6 +207,8 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 			p.owe(r, f, c.doubt())
 			if f.ongoing {
 				c.awaitLooks(&p.state.Resolved[ends[hash]])
+			} else if f.inherited && f.to > c.last && r.mayHaveFired(f.alert) { // the rule has yet to reach the rows in which it may go on
+				p.state.Resolved[ends[hash]].HeldUntil = p.nextLooks(r) + f.to - c.last
 			}
 		}
 		p.enter(entry)
@@ -256,7 +258,11 @@ func (c claim) settle() verdict {
 	held := c.end != nil && c.isHeld(*c.end)
 	age := followers[0].age.Milliseconds()
 	goesOn := c.recent && c.to > c.known.told+age && c.to > c.last-age
-	seesItSoon := len(c.pass.latest.sources[c.rule]) == 0 && c.pass.latest.Interval <= c.rule.looksEvery() // the rule itself, if rows have just come
+	pends := c.active != nil && !fires && c.ongoing
+	if pends {
+		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
+	}
+	seesItSoon := (pends || c.active == nil && len(c.pass.latest.sources[c.rule]) == 0) && c.pass.latest.Interval <= c.rule.looksEvery() // the rule itself, if rows have just come
 	outlasted := c.known.shown >= c.longestHold.Milliseconds()
 	switch {
 	case fires && c.to >= c.active.Row:
@@ -266,10 +272,7 @@ func (c claim) settle() verdict {
 		if c.recent && c.to > c.known.told && !c.pass.ended[c.end.episode()] {
 			c.awaitLooks(c.end)
 		}
-	case c.active != nil && !fires && c.ongoing:
-		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
-		return stillPending
-	case c.active == nil && c.ongoing && seesItSoon:
+	case c.ongoing && seesItSoon:
 		return stillPending
 	case c.inAlerts, isKnown && !goesOn && (outlasted || c.length() <= c.known.shown+c.interval):
 		return heardOf

@@ -17,6 +17,7 @@ import (
 	"pail/internal/base/refusal"
 	"pail/internal/logs"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/signal"
 )
@@ -105,6 +106,9 @@ func (s store) lastSince(ctx context.Context, g *Group, since int64) (*state, er
 			found, err = s.stateAt(ctx, g, time.Unix(0, at).UnixMilli())
 		} else {
 			found, err = decodeStates(g, at, entries[:1])
+		}
+		if err == nil && found != nil && !slices.ContainsFunc(entries[0].Labels, func(l pipeline.Label) bool { return l.Name == ownerLabel }) {
+			err = s.keepOwn(ctx, g, found)
 		}
 		if err != nil || found != nil {
 			return found, err

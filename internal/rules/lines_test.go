@@ -13,6 +13,7 @@ import (
 
 	"pail/internal/base/wire"
 	"pail/internal/logs"
+	"pail/internal/metrics/chunk"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 )
@@ -21,7 +22,7 @@ import (
 const twinName = "xzwptzxxqcxjjaxxjxcqqzxxdekkjaxxwvppqzxxjtzlkaxxqgaopzxxsybccaxxhbyxxzxxmzzobaxxnaalyzxxqimbaaxxjrnyzzxxbrpkaaxxyikpzzxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxx"
 
 // storeAsFirstVersion stores a file of one group, and a state in which its alert fires, as the first version did.
-func (r *rig) storeAsFirstVersion(tenant, file, text string) (firedAt time.Time) {
+func (r *rig) storeAsFirstVersion(tenant, file, text string, pairs ...string) (firedAt time.Time) {
 	groups, err := Parse(tenant, file, []byte(text))
 	require.NoError(r.t, err)
 	g, created := groups[0], time.Now().UnixMilli()
@@ -40,13 +41,18 @@ func (r *rig) storeAsFirstVersion(tenant, file, text string) (firedAt time.Time)
 	}
 	at := g.after(created)
 	time.Sleep(time.Until(time.UnixMilli(at)))
-	alert := Alert{Labels: labels.FromStrings("alertname", g.Rules[0].Name), ActiveAt: at - 3_600_000, FiredAt: at, ToldAt: at}
+	alert := Alert{Labels: labels.FromStrings(append(pairs, "alertname", g.Rules[0].Name)...), ActiveAt: at - 3_600_000, FiredAt: at, ToldAt: at}
 	line, err := json.Marshal(map[string]any{"version": 1, "at": at, "listened_at": at, "rules": map[string]Result{g.Rules[0].key: {Alerts: []Alert{alert}}}})
 	require.NoError(r.t, err)
 	push := fmt.Sprintf(`{"streams": [{"stream": {"service_name": "%x"}, "values": [["%s", %q]]}]}`, g.id, nanos(at), fmt.Sprintf(lineHeader, 1, 0)+string(line))
 	w, err := logs.DecodeLokiJSON(store{r}.source(stateTenant, signal.Logs), []byte(push))
 	require.NoError(r.t, err)
-	r.accept(w)
+	shown := chunk.NewBuilder(store{r}.source(tenant, signal.Metrics))
+	shown.Series(alert.series())
+	shown.Float(at, 1)
+	samples, err := shown.Finish()
+	require.NoError(r.t, err)
+	r.accept(w, samples)
 	return time.UnixMilli(at).UTC()
 }
 

@@ -213,6 +213,8 @@ type follower struct {
 	records       records
 	others        map[*Group]contents // the records that it has read
 	survey        survey              // of the rule that it is looking at
+	// unsureAt is the time, if an outage may be holding rows up.
+	unsureAt int64
 	// suspectUntil, unless it is nil, gets the end of the last finding that a gap has cut.
 	suspectUntil *int64
 }
@@ -234,7 +236,7 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	if obstacle != "" {
 		return nil, 0, nil
 	}
-	if len(g.ancestors(r.key))+len(g.divisions[r.key]) == 0 { // a survey may not have reached their times
+	if result.Survey.Edit == g.lastAncestry(r.key) {
 		f.survey = result.Survey
 	}
 	floor := f.due - horizon.Milliseconds()
@@ -247,6 +249,10 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	}
 	earlier, missed, err := f.lookAtAncestors(ctx, r, w, floor, recent)
 	earlier = slices.DeleteFunc(earlier, func(e finding) bool { return slices.ContainsFunc(found, e.isPartOf) })
+	if slices.ContainsFunc(earlier, func(e finding) bool { return e.cut }) && err == nil && w.to == w.done && w.to < result.Last {
+		w.to = min(w.to+(defaultHold+g.Interval).Milliseconds(), result.Last) // or the next look would find its rest, and page again
+		return f.look(ctx, r, w, recent)
+	}
 	line := append([]placement{own.placement}, g.ancestors(r.key)...)
 	found = slices.DeleteFunc(append(found, earlier...), func(e finding) (gone bool) {
 		if err == nil {
@@ -254,6 +260,10 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 		}
 		return gone
 	})
+	if f.unsureAt != 0 && len(found) > 0 {
+		proved := (&pass{store: f.store, latest: g, group: g, memory: f.memory, now: f.unsureAt}).proofsOf(ctx, r)
+		found = slices.DeleteFunc(found, func(e finding) bool { return !proved.prove(e.alert, max(e.from, e.to-e.interval)) })
+	}
 	for i := range found {
 		found[i].results = nil
 	}
@@ -279,7 +289,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 		return nil, 0, err
 	}
 	run, err := f.run(ctx, rough, early, true)
-	if err != nil || len(run.episodes) == 0 {
+	if err != nil {
 		return nil, run.failed, err
 	}
 	index := s.ledger.byLabels(s.active)
@@ -310,7 +320,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	all := len(found)
 	for i, e := range found { // a gap, or the stint's end, may cut it off from what is known of it
 		if s.text != g && e.to > s.last {
-			e.to += s.text.Interval.Milliseconds()
+			e.to += max(s.text.Interval, f.group.Interval).Milliseconds()
 		}
 		found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
 	}

@@ -136,11 +136,16 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 			return err
 		}
 		left, handedOver := theirs.estateOf(from.move(), false)
+		if closed, err := p.closeBridge(ctx, from, theirs); err != nil {
+			return err
+		} else if closed {
+			continue
+		}
 		if old := theirs.state.Rules[from.rule.key]; !handedOver && old.Text <= from.text.began() {
 			left = old.estate(from.move())
 		}
 		owesEnds := r.removed && slices.ContainsFunc(theirs.state.Resolved, from.rule.owesEnd) // it will not ask again
-		undivided := p.rerun == nil && !theirs.state.isOfEarlierBuild() && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
+		undivided := p.rerun == nil && !theirs.state.predates(from.lastDivision()) && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
 		if !handedOver && (owesEnds || undivided) {
 			return sourceIn(from.group, from.text, from.rule, 0).errWaiting()
 		}
@@ -219,6 +224,9 @@ func (p *pass) takeEstate(key string, result *Result, e estate) {
 		case !has && end == 0:
 			result.Alerts = append(result.Alerts, a.shifted(result.Offset))
 		case !has || result.Alerts[i].FiredAt != 0 || end > a.ActiveAt:
+			if e.at != 0 && (!has || result.Alerts[i].State() != a.State()) {
+				_ = p.write(nil, []labels.Labels{a.series()}, max(e.at, result.Last)+1) // it could be written before
+			}
 		case a.FiredAt == 0:
 			result.Alerts[i].ActiveAt = min(result.Alerts[i].ActiveAt, a.shifted(result.Offset).ActiveAt)
 		default:

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	SendersRetry = 50 * time.Second
 	// Trouble that is over within minOutage is no outage.
 	minOutage = 5 * time.Second
+	// A state names maxWitnesses ingesters.
+	maxWitnesses = 3
 )
 
 var errOutage = deferred{errors.New("the store could take no writes, so it waits up to a minute for senders to retry")}
@@ -34,6 +37,12 @@ type outage struct {
 	from, until                time.Time
 	// over says that the node has published since the outage began.
 	over bool
+	// heard is what the quickest group showed when the node started. asking guards asked.
+	heard  respite
+	asking lock
+	asked  bool
+	// checkpoint is the time of the last one, and checkpointSeen when a poll first saw it. Only polls use them.
+	checkpoint, checkpointSeen time.Time
 }
 
 func (o *outage) deadline(most time.Duration) time.Time {
@@ -62,6 +71,16 @@ func (r *Ruler) noteTrouble(began time.Time, failed bool) {
 	}
 }
 
+// watchCheckpoints notes trouble while none is stored. The bucket may refuse puts and serve reads, while none of the node's groups is due.
+func (r *Ruler) watchCheckpoints() {
+	o, last := &r.outage, r.Members.Current().Surveyed()
+	if !last.Equal(o.checkpoint) {
+		o.checkpoint, o.checkpointSeen = last, time.Now()
+	} else if !last.IsZero() && time.Since(o.checkpointSeen) >= followWithin {
+		r.noteTrouble(o.checkpointSeen, false)
+	}
+}
+
 // notePublished takes in that the store has just taken a write.
 func (o *outage) notePublished() {
 	o.mu.Lock()
@@ -69,17 +88,47 @@ func (o *outage) notePublished() {
 	o.worked, o.over = time.Now(), true
 }
 
-// noteRestored takes in a group's state from before the node had it. If the group was overdue when the node
-// started, or no other node takes writes, then none may have been running.
-func (r *runner) noteRestored(g *Group) {
-	due := time.Now().Add(r.untilDue(g))
-	wasOverdue := !g.deleted && r.started.Sub(due) >= minOutage
-	o, stamp := &r.outage, time.UnixMilli(r.state.Stamp)
-	if left := r.state.Respite.Until - r.state.Stamp; left > 0 { // senders may not have had that time
-		r.state.Respite.Until = time.Now().UnixMilli() + min(left, r.RetryWait.Milliseconds())
+// askQuickest has a node that has just started go by the state of the group that is evaluated most often, whichever node has that.
+// Its own groups may be slow or new, and so show nothing of an outage.
+func (r *runner) askQuickest(ctx context.Context) {
+	release, err := r.outage.asking.take(ctx)
+	if err != nil {
+		return
 	}
-	if wasOverdue || r.state.Stamp != 0 && stamp.Before(r.started) && !r.hasIngester(r.Node) {
+	defer release()
+	if r.outage.asked || time.Since(r.started) >= r.RetryWait {
+		return
+	}
+	groups := slices.DeleteFunc(r.allGroups(), func(g *Group) bool { return g.deleted || len(g.Rules) == 0 })
+	if len(groups) == 0 {
+		return
+	}
+	g := slices.MinFunc(groups, func(a, b *Group) int {
+		return cmp.Or(cmp.Compare(a.Interval, b.Interval), cmp.Compare(a.created, b.created), cmp.Compare(a.Name, b.Name))
+	})
+	r.outage.asked = true
+	if s, err := r.store.latest(ctx, g, new(state)); err == nil && s.Stamp != 0 {
+		left := r.noteRestored(g, s)
+		r.outage.mu.Lock()
+		defer r.outage.mu.Unlock()
+		r.outage.heard = left
+	}
+}
+
+// noteRestored takes in a group's state from before the node had it, and returns what senders still have by that. If the group
+// was overdue when the node started, or no other node takes writes, then none may have been running.
+func (r *Ruler) noteRestored(g *Group, s *state) respite {
+	due := time.Now().Add(r.untilDueAfter(g, s))
+	wasOverdue := !g.deleted && r.started.Sub(due) >= minOutage
+	o, stamp, own := &r.outage, time.UnixMilli(s.Stamp), s.Respite
+	if left := own.Until - s.Stamp; left > 0 { // senders may not have had that time
+		own.Until = time.Now().UnixMilli() + min(left, r.RetryWait.Milliseconds())
+	}
+	switch gap := r.started.Sub(stamp); {
+	case wasOverdue || s.Stamp != 0 && gap > 0 && !r.hasIngester(r.Node):
 		r.noteTrouble(stamp, false)
+	case gap >= minOutage && len(s.Ingesters) > 0 && !slices.ContainsFunc(s.Ingesters, r.isMember):
+		own = own.with(respite{s.Stamp, r.started.Add(min(gap, r.RetryWait)).UnixMilli()})
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -89,6 +138,21 @@ func (r *runner) noteRestored(g *Group) {
 	if stamp.After(o.worked) && stamp.Before(r.started) {
 		o.worked = stamp
 	}
+	return own
+}
+
+func (r *Ruler) isMember(node commit.NodeID) bool {
+	return slices.ContainsFunc(r.Members.Roster().Members, func(m catalog.Member) bool { return m.Node == node })
+}
+
+// someIngesters returns a few of the members that take writes. While any of them runs, the store has not been stopped.
+func (r *Ruler) someIngesters() (nodes []commit.NodeID) {
+	for _, m := range r.Members.Roster().Members {
+		if m.Ingest && len(nodes) < maxWitnesses {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
 }
 
 // hasIngester reports whether any member but one takes writes.
@@ -102,54 +166,33 @@ type respite struct {
 	Until int64 `json:"until"`
 }
 
+func (a respite) with(b respite) respite {
+	return respite{earlier(a.After, b.After), max(a.Until, b.Until)}
+}
+
 // respite returns what is left of the node's and of the group's own, which is zero if both are over.
 func (r *runner) respite() (left respite) {
 	o, now := &r.outage, time.Now()
-	if r.state.Respite.Until > now.UnixMilli() {
-		left = r.state.Respite
-		left.Until = min(left.Until, now.Add(r.RetryWait).UnixMilli()) // the clock may have been set back
-	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if now.Sub(r.started) > 2*r.RetryWait {
+		o.heard = respite{}
+	}
+	for _, known := range []respite{r.state.Respite, o.heard} {
+		if known.Until > now.UnixMilli() {
+			known.Until = min(known.Until, now.Add(r.RetryWait).UnixMilli()) // the clock may have been set back
+			left = left.with(known)
+		}
+	}
 	if deadline := o.deadline(r.RetryWait); now.Before(deadline) {
 		from := r.now().Add(o.from.Sub(now))
-		left = respite{earlier(left.After, max(from.UnixMilli(), 1)), max(left.Until, now.Add(deadline.Sub(now)).UnixMilli())}
+		left = left.with(respite{max(from.UnixMilli(), 1), now.Add(deadline.Sub(now)).UnixMilli()})
 	}
 	return left
 }
 
 func (p *pass) isUnsure(at int64) bool {
 	return p.state.Respite.After != 0 && at > p.state.Respite.After
-}
-
-// advanceUnsure is advance while an outage may be holding rows up. It returns errOutage if the rule must wait for them.
-// An alert that stored rows prove does not wait. Those that are no longer found then stay as they are until the next evaluation.
-func (p *pass) advanceUnsure(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) ([]Alert, error) {
-	var missing []Alert
-	for _, a := range result.Alerts {
-		if !hasAlert(found, a) {
-			missing = append(missing, a.shifted(p.group.offset()-result.Offset))
-		}
-	}
-	active, _ := p.advance(r, result, found, at)
-	active = slices.DeleteFunc(active, func(a Alert) bool { return !hasAlert(found, a) })
-	fires := slices.ContainsFunc(active, func(a Alert) bool { return a.Row == at })
-	pends := slices.ContainsFunc(active, func(a Alert) bool { return a.FiredAt == 0 })
-	if (len(missing) > 0 || fires || pends) && !p.latest.isProvedByRows(r) || len(missing) > 0 && !fires && !p.wouldFire(ctx, r, active, missing) {
-		return nil, errOutage
-	}
-	return slices.SortedFunc(slices.Values(append(active, missing...)), byLabels), nil
-}
-
-// wouldFire reports whether a rule's latest evaluation that is due gives a new alert, besides those whose rows are missing.
-func (p *pass) wouldFire(ctx context.Context, r *Rule, active, missing []Alert) bool {
-	if slices.ContainsFunc(missing, func(a Alert) bool { return a.FiredAt == 0 }) { // only its rows can tell whether its timer runs on
-		return false
-	}
-	found, _ := p.findAlerts(ctx, r, p.group.tickBy(p.lastTime(r))) // it waits in any case
-	delete(p.ahead, r.key)
-	known := labelsOf(slices.Concat(missing, slices.DeleteFunc(slices.Clone(active), func(a Alert) bool { return a.FiredAt == 0 })))
-	return slices.ContainsFunc(found, func(a Alert) bool { return !known[a.Labels.Hash()] })
 }
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.

@@ -2,12 +2,15 @@ package rules
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 // ingesting is the view of a node that is the only one to take writes.
@@ -130,4 +133,92 @@ func TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule(t *testing.T) {
 		assert.True(r.t, slices.ContainsFunc(got, isOfQuick))
 		assert.Empty(r.t, slices.DeleteFunc(got, sent.firing))
 	})
+}
+
+// No row is late. Oven 2 is cool for just the evaluation at which oven 1 fires.
+func TestACatchUpKeepsNoTimerThroughAFalseEvaluation(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, for: 40s, expr: 'max_over_time(heat[5s]) > 5'")
+		for s := 20; s < 200; s += 10 {
+			r.write(plus(t0, s), 9, "heat", "oven", "1")
+			if s > 20 && s != 60 && s < 100 {
+				r.write(plus(t0, s), 9, "heat", "oven", "2")
+			}
+		}
+		kill := r.startWaitingForSenders(faulty{})
+		until(t0, 11)
+		kill()
+		until(t0, 111)
+		r.startWaitingForSenders(faulty{})
+		until(t0, 115)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+		until(t0, 300)
+		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Labels.Get("oven") == "2" }))
+	})
+}
+
+// The slow sender's cause ends at 100 s, which cannot be told until senders have had their time.
+func TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger(t *testing.T) {
+	withRig(t, func(r *rig) {
+		playQuickSender(r, "alert: Hot, expr: 'max_over_time(heat[20s]) > 5'")
+		time.Sleep(2 * time.Minute)
+		got := slices.DeleteFunc(r.take(), func(s sent) bool { return s.firing() || isOfQuick(s) })
+		require.NotEmpty(r.t, got)
+		assert.Equal(r.t, 120*time.Second, got[0].EndsAt.Sub(got[0].StartsAt))
+	})
+}
+
+// The bucket takes no puts from 12 s to 57 s, and the sender retries at 65 s. The node has nothing to put meanwhile.
+func TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
+		node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
+		checkpoint.Store(new(catalog.Checkpoint))
+		node.Members, node.RetryWait = ingesting{repaired{node.Members, checkpoint}}, SendersRetry
+		r.write(plus(t0, -1), 1, "orders")
+		r.run(node)
+		for s := 1; s < 200; s += 2 {
+			if until(t0, s); s < 12 || s >= 57 {
+				checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
+			}
+			if s == 65 {
+				r.write(plus(t0, 55), 1, "orders")
+			}
+			if s < 12 || s >= 65 {
+				r.write(plus(t0, s), 1, "orders")
+			}
+		}
+		assert.Empty(r.t, r.story())
+	})
+}
+
+// No group was due between 11 s and 56 s, while both nodes were stopped. The sender retries at 65 s.
+func TestNodesThatStartTogetherWaitThoughNoGroupIsOverdue(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
+		start := func() (kill func()) {
+			node := r.newRuler()
+			node.Members, node.RetryWait = besideIngester{node.Members, node.Node + 1}, SendersRetry
+			return r.run(node)
+		}
+		r.write(plus(t0, -1), 1, "orders")
+		kill := start()
+		until(t0, 11)
+		kill()
+		until(t0, 56)
+		start()
+		until(t0, 65)
+		r.write(plus(t0, 55), 1, "orders")
+		until(t0, 115)
+		assert.Empty(r.t, r.story())
+	})
+}
+
+type besideIngester struct {
+	Members
+	ingester commit.NodeID
+}
+
+func (m besideIngester) Roster() *catalog.Roster {
+	return &catalog.Roster{Members: append(m.Members.Roster().Members, catalog.Member{Writer: commit.Writer{Node: m.ingester}, Ingest: true})}
 }

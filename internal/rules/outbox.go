@@ -193,7 +193,7 @@ func (o *outbox) noteTold(a *Alert) {
 		if r.hasHad() {
 			a.ToldAt = cmp.Or(a.ToldAt, r.first.UnixMilli())
 		}
-		if r.hasHad() && !r.resolved {
+		if r.hasHad() && !r.resolved && (a.ToldBy == 0 || a.ResolvedAt == 0 || r.last.After(r.first)) { // one last repeat says nothing of a restart before it
 			a.ToldBy = o.node
 		}
 		switch {
@@ -365,9 +365,9 @@ func held(a Alert, r *receipt, hold time.Duration, now time.Time) (Alert, time.T
 	} else if r != nil {
 		repeat = r.last.Add(resendEvery)
 	}
-	if last := end.Add(-resendEvery / 2); repeat.Before(last) && now.Before(last) {
+	if repeat.Before(end) && end.Sub(now) > doubtAfter/2 { // the last comes early, so that it crosses no rival's end
 		a.ResolvedAt = 0
-		return a, repeat
+		return a, slices.MinFunc([]time.Time{repeat, end.Add(-resendEvery / 2)}, time.Time.Compare)
 	}
 	return a, end
 }

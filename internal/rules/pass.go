@@ -24,8 +24,6 @@ const (
 const (
 	// maxAlertBytes bounds the labels and annotations of a group's alerts, which are in every state.
 	maxAlertBytes = 4 << 20
-	// fewAlertBytes is what a rule may still have whose alerts pass that.
-	fewAlertBytes = maxAlertBytes / 64
 	// maxEndBytes bounds those of the resolved alerts that wait for an Alertmanager.
 	maxEndBytes    = 16 << 20
 	alertOverhead  = 200
@@ -58,6 +56,7 @@ type pass struct {
 	rerun    *rerun
 	// lenient makes a query that is refused its rule's failure, and not the pass's.
 	lenient   bool
+	brief     bool      // it cuts the annotations of the alerts that it finds
 	templates *expander // of the evaluation under way
 	barriers  map[ruleIn]barrier
 	paces     map[string]*pace // the runner's, by rule
@@ -131,7 +130,7 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 	p.admitNewcomers()
 	p.admitLeavers()
 	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool {
-		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at)
+		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at) || !r.removed && p.isEarlierSeam(at)
 	})
 	mustWait := func(r *Rule) bool { return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0 }
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, mustWait) {

@@ -42,12 +42,12 @@ func (s share) portionOf(ctx context.Context, c cession, self placement, at int6
 		return due, err
 	}
 	theirs, err := s.contentsAfter(ctx, c.placement)
-	if err != nil {
-		return due, err
+	if err != nil || theirs.state.predates(s.edit) {
+		return portion{}, err
 	}
 	due.estates = append(theirs.estatesLeft(c.move()), theirs.state.Rules[c.rule.key].estate(c.move()))
 	hadAlerts := slices.ContainsFunc(due.estates, func(e estate) bool { return len(e.alerts) > 0 })
-	if s.rerun == nil && self.rule.Alerting && !theirs.state.isOfEarlierBuild() && (hadAlerts || c.mayHaveMore()) {
+	if s.rerun == nil && self.rule.Alerting && (hadAlerts || c.mayHaveMore()) {
 		due.estates, err = s.cededBy(ctx, c.keeper)
 		return due, err
 	}
@@ -77,7 +77,7 @@ func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, er
 			return nil, err
 		}
 	}
-	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && !theirs.state.isOfEarlierBuild() && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
+	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && !theirs.state.predates(s.edit) && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
 		return nil, sourceIn(keeper.group, keeper.text, keeper.rule, 0).errWaiting()
 	}
 	left = theirs.estatesLeft(s.share(keeper.id()))
@@ -174,7 +174,7 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 	}
 	for _, d := range p.latest.divisions[r.key] {
 		s := share{pass: p, division: d, id: trackID{p.latest.key, r.key}, answers: map[answerOf]map[uint64]bool{}}
-		if at > d.edit || d.edit >= p.evaluatedAt(at) || !d.hasChanged(d.find(s.id)) {
+		if at > d.edit || p.state.predates(d.edit) || d.edit >= p.evaluatedAt(at) || !d.hasChanged(d.find(s.id)) {
 			continue
 		}
 		for _, c := range d.earlier {
@@ -208,17 +208,24 @@ func (g *Group) donors(key string) (all []placement) {
 // That one's followers find it too, and only it can end the alert without cutting its own episodes short.
 func (f follower) hasGoneElsewhere(ctx context.Context, line []placement, e finding) (bool, error) {
 	asking := &pass{store: f.store, latest: f.group, group: f.group, memory: f.memory, results: e.results}
+	isInLine := func(id trackID, from int64) bool {
+		return slices.ContainsFunc(line, func(w placement) bool { return w.id() == id && (w.text.until == 0 || w.text.until >= from) })
+	}
+	asked := map[*division]bool{}
 	for _, holder := range line {
 		for _, d := range holder.group.divisions[holder.rule.key] {
-			i := slices.IndexFunc(d.earlier, func(c cession) bool { return c.id() == holder.id() })
-			if i < 0 || len(d.earlier) > maxDonors || e.alert.Row > d.earlier[i].reached || holder.text.until != 0 && holder.text.until < d.edit {
+			if asked[d] || f.state.predates(d.edit) || len(d.earlier) > maxDonors {
 				continue
 			}
+			asked[d] = true
 			s := share{pass: asking, division: d, answers: map[answerOf]map[uint64]bool{}}
-			to, err := s.recipient(ctx, d.earlier[i], e.alert)
-			stays := slices.ContainsFunc(line, func(w placement) bool { return w.id() == to && (w.text.until == 0 || w.text.until > d.edit) })
-			if err != nil || to != (trackID{}) && !stays {
-				return true, err
+			for _, c := range d.earlier {
+				if !isInLine(c.id(), d.edit) || e.alert.Row > c.reached {
+					continue
+				}
+				if to, err := s.recipient(ctx, c, e.alert); err != nil || to != (trackID{}) && !isInLine(to, d.edit+1) {
+					return true, err
+				}
 			}
 		}
 	}

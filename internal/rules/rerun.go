@@ -50,6 +50,9 @@ func (f follower) run(ctx context.Context, p *plan, w window, rough bool) (*reru
 	for run.judged.next <= w.to {
 		stuck := true
 		for _, t := range p.order {
+			if t == run.judged && !stuck { // the others may have more to hand over
+				break
+			}
 			for limit := run.limit(t); t.next <= limit; limit = run.limit(t) {
 				if err := run.step(ctx, t, limit); errors.Is(err, errWaiting) {
 					break
@@ -78,7 +81,7 @@ func (run *rerun) begin(f follower, t *track) {
 	t.start = max(t.start, g.keptAfter())
 	t.next = g.nextOf(t.key, t.start)
 	t.pass = &pass{
-		store: f.store, latest: g, rerun: run, memory: f.memory, contents: contents{state: new(state).clone()},
+		store: f.store, latest: g, rerun: run, memory: f.memory, contents: contents{state: (&state{Followed: f.state.Followed}).clone()},
 		ahead: map[string]*stretch{}, reach: map[string]int64{t.key: maxStretch.Milliseconds()},
 	}
 	for _, from := range g.movedIn[t.key] {

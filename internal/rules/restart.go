@@ -19,7 +19,7 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	to, alerts, m := p.to, p.alerts, r.Alertmanagers[p.to]
 	ends := r.outbox.youngEnds(to, alerts, r.latestNow())
 	lost, sure := r.findRestart(ctx, to, ends)
-	if lost || !sure && m.hidesStart.Load() && r.outbox.doubtInherited(to, r.orphans(ends)) {
+	if lost || !sure && m.hidesStart.Load() && r.outbox.doubtInherited(to, r.orphans(ends), r.latestNow()) {
 		return nil
 	}
 	if again := r.outbox.announcedAgain(to, alerts); len(again) > 0 && m.startedAt(ctx, r.group.Load().Tenant).IsZero() && m.hidesStart.Load() {
@@ -57,12 +57,13 @@ func (r *runner) orphans(alerts []Alert) []Alert {
 }
 
 // doubtInherited has an Alertmanager that hides its start given again, marked, the alerts among some ends that only
-// another node has sent it, and whose end lacks a receipt. It reports whether there are any.
-func (o *outbox) doubtInherited(to int, ends []Alert) (found bool) {
+// another node has sent it until just now, and whose end lacks a receipt. It reports whether there are any.
+func (o *outbox) doubtInherited(to int, ends []Alert, now time.Time) (found bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, a := range ends {
-		if r := o.receipts[to][a.episode()]; r != nil && !r.hasHad() && a.EndInDoubt && !o.hasSent(a) {
+		r := o.receipts[to][a.episode()]
+		if r != nil && (!r.hasHad() || r.again.IsZero() && now.Sub(r.first) < resendEvery/2) && a.EndInDoubt && !o.hasSent(a) {
 			r.lost = true
 			found = true
 		}

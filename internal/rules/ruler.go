@@ -142,6 +142,7 @@ func NewRuler(cfg Config) *Ruler {
 		runners: newBudget("groups", roomForRunners(cfg.Memory), cfg.Account).withFloor(),
 		ends:    newBudget("resolved alerts", max(cfg.Memory/16, 2*maxAlertBytes), cfg.Account).withFloor(),
 	}
+	r.outage.asking = newLock(1)
 	cfg.Library.admitGroups = r.admitGroups
 	return r
 }
@@ -209,6 +210,7 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 	if refused(err) || time.Since(began) > minOutage || !r.hasIngester(0) {
 		r.noteTrouble(began, false)
 	}
+	r.watchCheckpoints()
 	if err != nil {
 		for _, loaded := range r.shelves {
 			loaded.notePoll(began, err)
@@ -347,7 +349,7 @@ func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) b
 	if g == nil {
 		if !old.deleted {
 			left := old.remains(r.now().UnixMilli())
-			left.local = old.local
+			left.local, left.successors = old.local, old.namesakesAmong(present)
 			r.edit(left)
 		}
 		return true
@@ -363,6 +365,7 @@ func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) b
 }
 
 type meters struct {
+	failing                                         prometheus.Gauge
 	groups, overdue, lastMissed, notReplayed        prometheus.Gauge
 	evaluations, failures, missed, unreadable       prometheus.Counter
 	notifications, notificationFailures, unreplayed prometheus.Counter
@@ -379,6 +382,7 @@ func newMeters(registerer prometheus.Registerer) meters {
 		overdue:              with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_overdue_seconds", Help: "How long the latest of this node's groups has been due without a commit."}),
 		lastMissed:           with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_last_missed_timestamp_seconds", Help: "When this node last left an evaluation out, or 0."}),
 		notReplayed:          with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_not_replayed", Help: "Alerting rules on this node that are never evaluated again for late rows."}),
+		failing:              with.NewGauge(prometheus.GaugeOpts{Name: "pail_rules_failing", Help: "Rules on this node whose last evaluation failed."}),
 		evaluations:          counter("evaluations", "Committed evaluations of a rule, failed ones included."),
 		failures:             counter("failed_evaluations", "Committed evaluations of a rule that failed."),
 		missed:               counter("missed_evaluations", "Evaluations of a rule that were left out, and will never be made."),
@@ -411,12 +415,14 @@ func (m meters) watch(runners map[groupKey]*runner, now, crowdedSince time.Time)
 	if !crowdedSince.IsZero() {
 		overdue = time.Since(crowdedSince)
 	}
-	var notReplayed int64
+	var notReplayed, failing int64
 	for _, n := range runners {
 		notReplayed += n.notReplayed.Load()
+		failing += n.failing.Load()
 		overdue = max(overdue, now.Sub(time.UnixMilli(n.dueAt.Load())))
 	}
 	m.groups.Set(float64(len(runners)))
+	m.failing.Set(float64(failing))
 	m.notReplayed.Set(float64(notReplayed))
 	m.overdue.Set(overdue.Seconds())
 }

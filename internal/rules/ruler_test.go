@@ -283,13 +283,18 @@ func TestALargeStateIsRestoredAndAnOversizeOneFails(t *testing.T) {
 			r.write(plus(t0, 10*(i/100)), 9, "heat", "oven", fmt.Sprint(i))
 		}
 		r.start()
-		until(t0, 15)
-		result := r.results()[0]
-		assert.Contains(r.t, result.Error, "passes the limit of 4 MiB")
-		require.Len(r.t, result.Alerts, 100)
-		for _, a := range result.Alerts {
-			require.True(r.t, a.Annotations["says"] == strings.Repeat("€", 10_000))
+		demand := func(alerts, length int) Result {
+			result := r.results()[0]
+			require.Equal(r.t, alerts, len(result.Alerts))
+			for _, a := range result.Alerts {
+				require.True(r.t, a.Annotations["says"] == strings.Repeat("€", length))
+			}
+			return result
 		}
+		until(t0, 5)
+		demand(100, 10_000)
+		until(t0, 15)
+		assert.Contains(r.t, demand(200, shortTextBytes).Error, "passes the limit of 4 MiB")
 	})
 }
 

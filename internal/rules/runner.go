@@ -46,12 +46,12 @@ type runner struct {
 	moved    atomic.Bool          // the group is another node's
 	finished atomic.Bool
 	dueAt    atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
-	// notReplayed counts its alerting rules that have no followers.
-	notReplayed atomic.Int64
-	outbox      outbox
-	lastWords   []lastWords // for each Alertmanager
-	following   following
-	stopWork    atomic.Pointer[context.CancelFunc] // of its latest pass, or nil
+	// notReplayed counts its alerting rules that have no followers, and failing all whose last evaluation failed.
+	notReplayed, failing atomic.Int64
+	outbox               outbox
+	lastWords            []lastWords // for each Alertmanager
+	following            following
+	stopWork             atomic.Pointer[context.CancelFunc] // of its latest pass, or nil
 
 	// Only run uses these.
 	record                 // the last one that is known to be published; its state is nil until it has been read
@@ -215,7 +215,11 @@ func (r *runner) untilDue(g *Group) time.Duration {
 	if r.state == nil {
 		return 0
 	}
-	return time.UnixMilli(g.timeOf(g.next(r.state.At))).Sub(r.now()) + g.delay()
+	return r.untilDueAfter(g, r.state)
+}
+
+func (r *Ruler) untilDueAfter(g *Group, s *state) time.Duration {
+	return time.UnixMilli(g.timeOf(g.next(s.At))).Sub(r.now()) + g.delay()
 }
 
 // owes reports whether a pass has work though no evaluation is due: owed ones, receipts, late alerts, or what an edit asks for.
@@ -226,7 +230,7 @@ func (r *runner) owes(g *Group) bool {
 			return true
 		}
 	}
-	if len(g.newcomers) > 0 && r.state.Text < g.began() || len(r.leavers(g)) > 0 {
+	if len(g.newcomers) > 0 && r.state.Text < g.began() || len(r.leavers(g)) > 0 || r.state.isOfEarlierBuild() || r.isExpiring(g) {
 		return true
 	}
 	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || r.inheritsEarly(g) || len(g.endedInPause(r.state, r.due(g))) > 0
@@ -324,6 +328,7 @@ func (r *runner) trustedUntil(g *Group, known time.Time) time.Time {
 func (r *runner) announce(g *Group, sureUntil time.Time) {
 	g.local.progress.Store(progressOf(r.state))
 	r.notReplayed.Store(r.state.unfollowed())
+	r.failing.Store(r.state.failing())
 	r.announced, r.sureUntil = g.local, sureUntil
 	episodes := slices.DeleteFunc(r.state.episodes(), func(a Alert) bool {
 		return a.ResolvedAt != 0 && !a.EndInDoubt && g.mayHaveMoved(a) // a repeat would end the heir's alert
@@ -370,13 +375,20 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 		p.results = new(query.Overlay)
 	}
 	p.state.Generation = g.local.shelf.generation.Load()
-	p.noteOverruns()
-	edition := r.edition(g)
-	if edition.Version >= p.state.Edition.Version {
-		p.noteDeletions(r.deletions.between(g.Tenant, p.state.Edition, edition))
-		p.noteEdition(edition)
+	if p.state.isOfEarlierBuild() {
+		p.takeOverFromEarlierBuild()
 	}
-	p.state.Respite = r.respite()
+	p.changed = p.changed || r.isExpiring(g)
+	p.noteOverruns()
+	if now := r.edition(g); now.Version >= p.state.Edition.Version {
+		deletions := r.deletions.between(g.Tenant, p.state.Edition, now)
+		if r.state.Text != g.began() { // its new rules have no gaps yet
+			deletions = append(r.deletions.between(g.Tenant, edition{}, p.state.Edition), deletions...)
+		}
+		p.noteDeletions(deletions)
+		p.noteEdition(now)
+	}
+	p.state.Respite, p.state.Ingesters = r.respite(), r.someIngesters()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil

@@ -119,3 +119,20 @@ func (w placement) addSeamFor(to placement) {
 		w.group.addSeam(reached, w.rule)
 	}
 }
+
+// addSeamIfUnevaluated has a rule evaluated as it leaves its group, if that is before its first time. Followers find
+// the rows that it has taken over from a namesake only by way of an evaluation.
+func (w placement) addSeamIfUnevaluated() {
+	texts := w.group.textsSince(0)
+	begins := w.group.dueBy(w.text.began())
+	first := w.group.nextOf(w.rule.key, begins)
+	for i := slices.Index(texts, w.text); i+1 < len(texts); i++ {
+		if texts[i+1].rule(w.rule.key) != nil {
+			continue
+		}
+		if w.text = texts[i]; w.lastRow() < first && w.lastRow() > begins {
+			w.group.addSeam(w.lastRow(), w.rule)
+		}
+		return
+	}
+}

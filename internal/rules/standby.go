@@ -20,9 +20,12 @@ const (
 	maxLookShift = 6
 )
 
-// score is a member's claim to a group, and to the others of its bundle. Any that can send alerts comes before all that cannot.
+// score is a member's claim to a group, and to the others of its bundle. Any that can send alerts comes before all that cannot, and then any fit one before the slow.
 func score(id groupID, m catalog.Member) uint64 {
-	claim := xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), id.bundle()), uint64(m.Node)) >> 1
+	claim := xxh3.HashSeed(binary.LittleEndian.AppendUint64(make([]byte, 0, 8), id.bundle()), uint64(m.Node)) >> 2
+	if !m.Slow() {
+		claim |= 1 << 62
+	}
 	if !m.Silent {
 		claim |= 1 << 63
 	}

@@ -38,8 +38,12 @@ type state struct {
 	// Gaps are by rule, and outlast it. UpgradedAt is the row time up to which a build that counted both servers of a pair evaluated the group.
 	Gaps       map[string][]gap `json:"gaps,omitempty"`
 	UpgradedAt int64            `json:"upgraded_at,omitempty"`
+	// Followed is the time up to which 872a33df had the group.
+	Followed int64 `json:"followed,omitempty"`
 	// Respite is what senders still had after an outage.
 	Respite respite `json:"respite,omitzero"`
+	// Ingesters are some of the nodes that took writes then.
+	Ingesters []commit.NodeID `json:"ingesters,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.
 	LostAt int64 `json:"lost_at,omitempty"`
 }
@@ -107,6 +111,16 @@ func (s *state) hasSameAlerts(o *state) bool {
 		maps.EqualFunc(s.Rules, o.Rules, func(a, b Result) bool { return slices.EqualFunc(a.Alerts, b.Alerts, same) })
 }
 
+// failing counts the rules whose last evaluation has failed.
+func (s *state) failing() (count int64) {
+	for _, result := range s.Rules {
+		if result.Error != "" {
+			count++
+		}
+	}
+	return count
+}
+
 // firing returns the alerts of all rules that fire.
 func (s *state) firing() (alerts []Alert) {
 	for _, result := range s.Rules {
@@ -146,6 +160,3 @@ func labelsOf(alerts []Alert) map[uint64]bool {
 	}
 	return hashes
 }
-
-// isOfEarlierBuild reports whether its node plays no part in divisions.
-func (s *state) isOfEarlierBuild() bool { return s.Seq > 0 && s.Edition.Unseen == 0 }

@@ -13,6 +13,8 @@ type survey struct {
 	Unseen uint64 `json:"unseen"`
 	From   int64  `json:"from"`
 	To     int64  `json:"to"`
+	// Edit is the last that had given its rule an ancestor. It says nothing of later ones.
+	Edit int64 `json:"edit,omitempty"`
 	// Stopped says that it has met such an alert.
 	Stopped bool `json:"stopped,omitempty"`
 }
@@ -23,12 +25,12 @@ func (s survey) clears(g gap, f finding) bool {
 }
 
 // next returns the survey to go on with, and its next window between two row times. That is empty if there is nothing to do.
-func (s survey) next(gaps []gap, unseen uint64, oldest, last int64) (survey, window) {
+func (s survey) next(gaps []gap, unseen uint64, edit, oldest, last int64) (survey, window) {
 	from, to := last, oldest
 	for _, g := range gaps {
 		from, to = min(from, g.From-1), max(to, g.To)
-		if g.Last >= s.Unseen {
-			s = survey{Unseen: unseen}
+		if g.Last >= s.Unseen || edit != s.Edit {
+			s = survey{Unseen: unseen, Edit: edit}
 		}
 	}
 	if to = min(to, last); s.To == 0 {
@@ -43,14 +45,20 @@ func (s survey) next(gaps []gap, unseen uint64, oldest, last int64) (survey, win
 // surveyOn takes a rule's survey one look further.
 func (r *runner) surveyOn(ctx context.Context, f follower, rule *Rule, t *report) {
 	result, gaps := f.state.Rules[rule.key], f.state.Gaps[rule.key]
-	s, w := result.Survey.next(gaps, f.state.Edition.Unseen, f.due-(MaxLateness+time.Hour).Milliseconds(), result.Last)
-	if len(gaps) == 0 || s.Stopped || w.from >= w.to {
+	if len(gaps) == 0 {
+		return
+	}
+	s, w := result.Survey.next(gaps, f.state.Edition.Unseen, f.group.lastAncestry(rule.key), f.due-(MaxLateness+time.Hour).Milliseconds(), result.Last)
+	if s.Stopped || w.from >= w.to {
 		return
 	}
 	f.suspectUntil = new(int64)
-	_, _, err := r.lookInTurn(ctx, f, rule, w, false)
+	_, failed, err := r.lookInTurn(ctx, f, rule, w, false)
 	if mayPass(err) {
 		return
+	}
+	if failed > 0 && *f.suspectUntil == 0 {
+		err = errUnsure
 	}
 	if s.Stopped = err != nil || *f.suspectUntil != 0; !s.Stopped {
 		s.To = max(s.To, w.to)

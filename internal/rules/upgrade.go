@@ -51,6 +51,7 @@ func (s *state) upgrade(g *Group, text []byte) error {
 				result.Alerts[i].Row = a.FiredAt - result.Offset
 			}
 		}
+		result.Alerts = withMergedPairs(result.Alerts)
 		if replay := first.Rules[key].Replay; replay.From != 0 {
 			result.Followers.Floor = g.rowOf(replay.From) - 1
 			for i, round := range [...]int{0, 1, 3, 4} {
@@ -64,6 +65,19 @@ func (s *state) upgrade(g *Group, text []byte) error {
 		s.Rules[key] = result
 	}
 	return nil
+}
+
+// withMergedPairs adds, for the alerts that have a replica label, a pending one without it that has their timer. Only one of the two will be found again.
+func withMergedPairs(alerts []Alert) []Alert {
+	for _, a := range alerts {
+		if merged := labels.NewBuilder(a.Labels).Del(replicaLabels...).Labels(); merged.Len() < a.Labels.Len() {
+			alerts = append(alerts, Alert{Labels: merged, Annotations: a.Annotations, Value: a.Value, ActiveAt: a.ActiveAt})
+		}
+	}
+	slices.SortStableFunc(alerts, func(a, b Alert) int {
+		return cmp.Or(byLabels(a, b), cmp.Compare(a.State(), b.State()), cmp.Compare(a.ActiveAt, b.ActiveAt))
+	})
+	return slices.CompactFunc(alerts, func(a, b Alert) bool { return byLabels(a, b) == 0 })
 }
 
 // rowOf returns the row time of an evaluation, by the offset that was in force at its time.
@@ -111,4 +125,35 @@ func (f follower) gapOfUpgrade(ctx context.Context, s stint, p *plan, since int6
 		}
 	}
 	return nil, nil
+}
+
+// keepOwn takes from a state that has no owner all that may be of another tenant's group with the same id. Its alerts are
+// the tenant's if ALERTS has shown them, since that was committed together with the state.
+func (s store) keepOwn(ctx context.Context, g *Group, found *state) error {
+	since := found.Evaluated - lookback.Milliseconds()
+	for _, a := range found.Resolved {
+		since = min(since, a.ResolvedAt-(lookback+g.Interval).Milliseconds())
+	}
+	for _, result := range found.Rules {
+		if result.Error != "" { // it has shown nothing since it began to fail
+			since = min(since, found.Evaluated-keepDeletedFor.Milliseconds())
+		}
+	}
+	text := fmt.Sprintf("last_over_time(%s{%s}[%dms])", alertsMetric, eachReplica, found.Evaluated-since+g.offset())
+	shown, err := s.promQL(ctx, g.Tenant, text, time.UnixMilli(found.Evaluated), nil)
+	if mayPass(err) {
+		return err
+	}
+	own := map[uint64]bool{}
+	for _, sample := range shown {
+		own[alertOf(sample.Metric).Hash()] = true
+		own[labels.NewBuilder(alertOf(sample.Metric)).Del(replicaLabels...).Labels().Hash()] = true
+	}
+	isForeign := func(a Alert) bool { return !own[a.Labels.Hash()] }
+	found.Resolved = slices.DeleteFunc(found.Resolved, isForeign)
+	for key, result := range found.Rules {
+		result.Alerts, result.Error = slices.DeleteFunc(result.Alerts, isForeign), ""
+		found.Rules[key] = result
+	}
+	return nil
 }

@@ -40,7 +40,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
@@ -101,13 +100,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
-- [reference-2](reference-2-late-rows-across-edits.md): late rows from before an edit were lost, or cut another page
+- [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
-- [SEC-17](sec-17-one-tenant-passed-for-another.md): one tenant could see and silence another's alerts
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
@@ -116,8 +114,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
+- [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
-- [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
@@ -310,6 +308,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants took a node past its memory
+- [K54](k54-a-slow-node-kept-its-rule-groups.md): a slow query node kept its rule groups
+- [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
@@ -429,8 +429,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
 - [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
 - [pages-1](pages-1-a-flood-resolved-cut-alerts.md): a growing flood resolved the alerts whose values had been cut
+- [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [pages-3](pages-3-a-split-stalled-in-a-mixed-cluster.md): a split stalled its rule in a cluster that still had 872a33df
 - [pages-4](pages-4-an-edit-after-a-deletion-paged.md): an edit just after a deletion paged for the deleted time
+- [pages-5](pages-5-a-renamed-rule-beside-others-with-its-expression.md): a renamed rule lost rows beside others with its expression
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
@@ -462,7 +464,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [record-6](record-6-sigterm-cuts-the-scans-of-peers.md): SIGTERM cuts the scans that a node runs for its peers
 - [recovery-1](recovery-1-the-window-stays-shut.md): after both owners are lost, an idle node loads a shard one commit at a time
 - [reference-1](reference-1-a-split-lost-alerts.md): splitting or joining rules could skip rows, end an alert or leave it to expire
+- [reference-2](reference-2-late-rows-across-edits.md): late rows from before an edit were lost, or cut another page
 - [reference-3](reference-3-smaller-faults-at-edits.md): a moved alert was not repeated, and two false late alerts
+- [reference-4](reference-4-late-rows-across-edits-paged-twice.md): late rows across an edit paged twice, or not at all
+- [reference-5](reference-5-a-repeat-was-left-out.md): the last repeat before a delayed end was left out
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape
@@ -519,6 +524,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
 - [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
 - [runbook-1](runbook-1-a-silent-bucket-fired-no-alert.md): PailBucketFailing never fired when the bucket went silent
+- [runbook-2](runbook-2-a-slow-groups-failure-fired-no-alert.md): PailRulesFailing never fired for a slow group
+- [runbook-3](runbook-3-a-restore-resolved-an-alert-that-fired.md): a restore that undid a rename resolved an alert that still fired
+- [runbook-5](runbook-5-a-catch-up-kept-a-timer-running.md): after an outage, a pending alert kept its timer through a false evaluation
+- [runbook-6](runbook-6-an-outage-of-puts-went-unnoticed.md): an outage of puts between two evaluations paged for the rows that it held up
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
 - [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
 - [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first
@@ -535,6 +544,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-12](sec-12-small-otlp-write-ended-a-node.md): an OTLP write of 31 KB ended a node
 - [SEC-13](sec-13-refused-series-lifted-the-rate.md): refused series lifted a tenant's rate limit
 - [SEC-15, RUL-13, RES-5](sec-15-stored-rules-and-memory.md): rules that had been accepted took every query node past its memory
+- [SEC-17](sec-17-one-tenant-passed-for-another.md): one tenant could see and silence another's alerts
 - [SEC-18](sec-18-the-limits-came-to-more-than-the-memory.md): requests within their limits together took a small node past its memory
 - [SEC-19](sec-19-one-tenants-lists-of-alerts.md): one tenant's lists of alerts got another's refused
 - [SEC-2, SEC-16](sec-2-regexp-groups-ended-nodes.md): one regular expression ended every replica, and as a rule each new node
@@ -613,6 +623,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
+- [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows

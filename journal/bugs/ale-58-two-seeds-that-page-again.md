@@ -29,4 +29,4 @@ In seed 3, a node took itself to have revived an alert that it had last sent bef
 - In 7000037 new nodes could make no strong read for 200 s, and sent only alerts that still fired. They now also send the ends that the record owes.
 - In 6000133 and 9000404 every node was dead, paused or without the bucket for about 150 s, and the judge allowed only 120 s. It now also allows a page whose predecessor the restart cut, if nodes have had at most a minute to send since.
 
-**Test.** `TestNoOldEndCutsTheNextEpisode`, and `TestBugNoNotificationsOfRivalsCross` for the rest.
+**Test.** `TestNoOldEndCutsTheNextEpisode`, and for the rest `TestBugAnEndOnItsWayCutsNoLaterPageOfARival`, which sets the order of the requests, and `TestBugNoNotificationsOfRivalsCross`, which plays those seeds.

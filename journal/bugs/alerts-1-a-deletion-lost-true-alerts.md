@@ -14,4 +14,6 @@ Status: partly fixed
 
 **Cost.** A group that is behind can page, marked, for an aggregate that a deletion has changed (`TestBugADeletionPagesNoGroupThatIsBehind`).
 
-**Why it stays.** This is a choice, and no proof that it cannot be fixed. Take `avg(heat) > 5`, a series at 9, and a deleted one that was at 0 or at 9. If the deletion comes before the evaluation, the rows that may be read are the same, and only the second must page.
+**Attempt.** Such an alert was dropped. The marked test passed, but `TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind` and `TestADeletionOfOneOperandLosesNoAlertOfAnother` lost their true alerts.
+
+**Why no fix is possible.** Take `avg(heat) > 5`, a series at 9, and a deleted one that was at 0 or at 9. If the deletion comes before the evaluation, the rows that may be read are the same, and only the second must page. To read the deleted rows would break the promise that no read shows them.

@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** It is valid in both languages, and `service_name` chooses LogQL.
 
-**Why it stays.** This is a choice, and no proof that it cannot be fixed. Two users load this text, for a service that has samples and no logs. One means its silent logs and must be paged, and the other must not. To refuse the text would refuse the first, who follows the manual. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
+**Attempt.** Such a text was refused as ambiguous. `TestEachExpressionFindsItsLanguage` and `TestAReplayDoesNotFireForRowsThatHaveExpired` failed, since they load rules on logs as the manual says.
+
+**Why no fix is possible.** Two users load this text, for a service that has samples and no logs. One means its silent logs and must be paged, and the other must not. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
 
 **Test.** `TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL`.
 

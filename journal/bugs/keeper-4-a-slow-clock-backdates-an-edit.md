@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** An edit has the time of whoever makes it, and is only ever taken back to the bucket's.
 
-**Why it stays.** This is a choice, and no proof that it cannot be fixed. The editor and the shelf have two clocks, and cannot tell which is wrong. If the editor's is an hour behind, the edit must be dated by the bucket's. If the bucket's is an hour ahead, that would keep the new rules from being evaluated for an hour, since rules go by the nodes' clocks. The command needs no running node, so there may be no third clock. To ask one where there is was not tried.
+**Attempt.** An edit was dated by its shelf if it seemed over 10 s older. The marked test passed. But with a bucket an hour ahead of both the editor and the node, a new rule was not evaluated for that hour, and lost its alert.
+The editor and the shelf have two clocks, and cannot tell which is wrong. The command needs no running node, so there may be no third. To ask one where there is was not tried.
 
 **Test.** `TestBugASlowClockDoesNotBackdateAnEdit`.
 

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** It waited for a mark that the earlier build never writes.
 
-**Fix.** If that build wrote the other group's state, the rule decides for itself, as before.
+**Fix.** If that build has the other group, the rule takes nothing from it and does not wait. [Such an edit is now refused](pages-6-edits-during-an-upgrade.md) where that can be told.
 
-**Test.** None yet. In one more run of the case on real processes, no rule waited, and every lasting or later cause paged. But of its 921 alerts, 59 paged twice and 25 lost their timers, and 13 short causes between two offsets were lost. The known issues have that.
+**Test.** `TestANamesakeDoesNotWaitForTheEarlierBuildToDivide`.
 
 **Cost.** None.

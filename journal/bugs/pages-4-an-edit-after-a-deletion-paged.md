@@ -6,10 +6,10 @@ Status: fixed
 
 **How it showed.** The page had `pail_doubt`, and no row was late. The second fix of rules-9 caused it.
 
-**Cause.** Most likely, a survey that had not reached an ancestor's times passed for a quiet one.
+**Cause.** A survey ran before the ancestor's record showed its last evaluations, and took their times for quiet.
 
-**Fix.** Surveys no longer count for a rule that has been moved, renamed, split or joined.
+**Fix.** It waits for that record, begins again when its rule gets another ancestor, and stops at an evaluation that fails.
 
-**Test.** None yet.
+**Test.** `TestAnEditAfterADeletionPagesForNothing`.
 
-**Cost.** Such a rule's late alerts within a deletion's gap are dropped, and counted.
+**Cost.** A second survey after such an edit.

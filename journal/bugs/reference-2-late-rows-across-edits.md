@@ -1,6 +1,6 @@
 # reference-2: late rows from before an edit were lost, or cut another page
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the comparison with a plain reference, in `internal/rules/oracle`.
 
@@ -10,8 +10,8 @@ Status: partly fixed
 
 **Fix.** They are taken back afterwards. A rule is also replayed as the one that it has a part of, and a late alert belongs to the rule that gives it now.
 
-**What is left.** If a split and a second edit come within one interval, late rows from before them can be missed, or make the page too short. No fix was tried.
+**Two quick edits.** A rule that left before its first evaluation was never replayed for the rows that it had taken over, so it is now evaluated as it leaves. And a replay took a namesake's alerts before that had its own, so the judged rule now goes last.
 
-**Test.** `TestBakeriesThatOnceDisagreedAgree`, and `TestBugLateRowsOutlastTwoQuickEditsOfNamesakes` for the rest.
+**Test.** `TestBakeriesThatOnceDisagreedAgree`.
 
 **Cost.** For some hours after namesakes were rewritten together, each replays the others too. With over 4 of them, none does.

@@ -1,6 +1,6 @@
 # W62: an alert's end was never sent after a day's outage
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of what the manual and the journal admit.
 
@@ -8,10 +8,8 @@ Status: partly fixed
 
 **Cause.** Ends were given up, and so are deleted groups.
 
-**Fix.** An end is retried until some Alertmanager has it.
+**Fix.** An end is retried until some Alertmanager has it. An edit forgets a deleted group only once its record has nothing left to send.
 
-**What is left.** A group's alerts are not resolved if no node runs for a day after its deletion, and the tenant's rules are edited again before one does. No fix was tried.
+**Test.** `TestAnEndIsSentAfterAlertmanagerWasDownForADay` and `TestAGroupThatWasDeletedADayAgoResolvesItsAlert`.
 
-**Test.** `TestAnEndIsSentAfterAlertmanagerWasDownForADay`, and `TestBugAGroupThatWasDeletedADayAgoResolvesItsAlert` for the rest.
-
-**Cost.** Such ends stay in the record.
+**Cost.** Such ends stay in the record. An edit reads the records of up to 256 groups that were deleted over a day before.

@@ -22,10 +22,10 @@ func TestBugABacklogAfterAnImportCountsTwice(t *testing.T) {
 	}
 }
 
-func TestBugAnUpgradePagesForNoEarlierEdit(t *testing.T) {
+func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "pages-2") {
-		script(t, "pages-2-the-upgrade-pages-for-an-earlier-edit.py")
+	if !known.Bug(t, "pages-6") {
+		script(t, "pages-6-an-edit-through-an-old-node.py")
 	}
 }
 

@@ -158,9 +158,6 @@ func (d dice) outage(w *world) {
 	from, lasts := 30*second+d.upTo(playTime-100*second)+second/3, 20*second+d.upTo(100*second)
 	for _, kind := range pick(d, []faultKind{dead}, []faultKind{noPuts, noGets, noCommits, noReads}) {
 		w.faults = append(w.faults, fault{kind: kind, from: from, until: from + lasts, node: everyNode})
-		if kind == dead {
-			w.nodes = 1 // see TestBugNodesThatStartTogetherWaitForSenders
-		}
 	}
 	holdUp(w.rows, span{from, from + lasts + d.upTo(min(lasts, 50*second)-10*second)})
 }

@@ -31,22 +31,3 @@ func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
 	w.faults = []fault{{kind: paused, from: sent.from - time.Millisecond/2, until: 600 * second, node: sent.begunBy.slot}}
 	assert.Len(t, play(t, w).pagesOf(hotOven), 1)
 }
-
-func TestBugLateRowsOutlastTwoQuickEditsOfNamesakes(t *testing.T) {
-	if known.Bug(t, "reference-2") {
-		return
-	}
-	for _, seed := range []uint64{585, 1015} {
-		report(t, judgeByReference(t, drawBakery(seed)))
-	}
-}
-
-// The node that evaluates the rule has no group that was due during the outage.
-func TestBugNodesThatStartTogetherWaitForSenders(t *testing.T) {
-	if known.Bug(t, "rules-5") {
-		return
-	}
-	w := drawBakery(814)
-	w.nodes = 2
-	report(t, judgeByReference(t, w))
-}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/signal"
@@ -120,9 +121,35 @@ func TestAnUpgradeChangesNothingForAlertsThatFireOrArePending(t *testing.T) {
 	}
 }
 
+// 872a33df has split one rule, and relabelled another as it moved to a shorter offset. Their cause has ended since.
+func TestAnUpgradePagesForNoEarlierEdit(t *testing.T) {
+	t.Parallel()
+	const path = "testdata/872a33df/edits.gob.gz"
+	heatOf := func(name, ovens, tag string) rule {
+		return rule{name: name, alerts: true, form: above, x: input{someHeat, ovens}, tag: tag}
+	}
+	first := file{groupOf("g", 10, 0, heatOf("Split", "12", "")), groupOf("k", 10, 40, heatOf("Moved", "12", "old"))}
+	w := edited(slices.Concat(cause("1", 5, 90), cause("2", 5, 90)), first,
+		editAt(70, groupOf("g", 10, 0, heatOf("Split", "1", "")), groupOf("h", 10, 0, heatOf("Split", "2", "")), groupOf("l", 10, 0, heatOf("Moved", "12", "new"))))
+	if *save {
+		upgrade{world: w, at: 130 * second}.save(t, path)
+		return
+	}
+	saved := readStore(t, path)
+	w.begins, w.lasts = 133*second, lateTime
+	r := play(t, w, savedStore{Effects: saved.Effects}.restore, func(r *run) {
+		r.until(131 * second) // an edit is no later than its shelf
+		savedStore{Objects: saved.Objects}.restore(r)
+	})
+	require.Len(t, r.alerts, 6)
+	for name, a := range r.alerts {
+		assert.Less(t, a.pages[len(a.pages)-1].from, w.begins, "%s has %v", name, a.pages)
+	}
+}
+
 func (u upgrade) save(t *testing.T, path string) {
 	w := u.world
-	w.lasts, w.edits = u.at+second, nil
+	w.lasts, w.edits = u.at+second, slices.DeleteFunc(slices.Clone(w.edits), func(e edit) bool { return e.at > u.at })
 	w.faults = append(slices.DeleteFunc(w.faults, func(f fault) bool { return f.from > u.at }), fault{kind: dead, from: u.at, until: u.at + time.Minute, node: everyNode})
 	saved := savedStore{Objects: map[string][]byte{}}
 	play(t, w, func(r *run) {

@@ -14,7 +14,9 @@ const (
 	waitsForLines = 15 * second
 	endsRemoved   = 15 * second
 	sendersRetry  = 50 * second
-	repeatsEvery  = 90 * second // before an end that is held
+	repeatsEvery  = time.Minute
+	firstReplay   = 2 * time.Minute
+	secondReplay  = 17 * time.Minute
 )
 
 func TestPagesAgreeWithTheReference(t *testing.T) {
@@ -38,6 +40,12 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"an heir that waits for lines took over too early":     {1560, 1753},
 		"keep_firing_for outlasted a deletion's gap":           {156},
 		"an edit had a rule evaluated after it had left":       {1565},
+		"a split and a second edit came within one interval":   {585, 1015},
+		"nodes that started together did not wait for senders": {814},
+		"two parts of a split paged for one late cause":        {3267},
+		"a late timer did not follow its alert to a namesake":  {3499},
+		"a twin's pending series was never ended":              {3023},
+		"a slow heir widened a deletion's gap":                 {4281},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -107,19 +115,57 @@ func (r *run) judgeRelabelled(oven string, tenures []tenure) {
 	}
 }
 
-// isOwed reports whether an episode must page. Late rows fire no rule that has been deleted,
-// nor one whose alert may be due to a deletion, unless the rule has been replayed between that and the first late row.
+// isOwed reports whether an episode must page. Late rows fire no rule that has been deleted, nor one whose alert
+// may be due to a deletion, unless the rule has been replayed between that, or a later edit, and the first late row.
 func (w world) isOwed(e episode, own rule, oven string, comes time.Duration) bool {
 	stays := slices.ContainsFunc(w.fileAt(w.lasts), func(g group) bool {
 		return slices.ContainsFunc(g.rules, func(o rule) bool { return o.name == own.name && strings.Contains(o.x.rule, oven) })
 	})
-	masked := own.x.reading == someMeans && slices.ContainsFunc(w.deletions, func(d deletion) bool {
-		isEdited := len(w.edits) > 0
-		replayed := w.doneBy(d.at + 2*e.interval + e.slowest)
-		cameBefore := slices.ContainsFunc(w.rows, func(r row) bool { return r.late > 0 && r.at+r.late < replayed })
-		return d.from < e.possible.until && (cameBefore || isEdited)
+	return e.sure.length() > 0 && (comes == 0 || stays && !w.isMasked(e, own))
+}
+
+// doubts returns the deletions of which an episode's labels do not show whether it is about their rows.
+func (w world) doubts(e episode, own rule) []deletion {
+	return slices.DeleteFunc(slices.Clone(w.deletions), func(d deletion) bool {
+		return own.x.reading != someMeans || d.from > e.possible.until || d.at+e.interval < e.possible.from-own.wait
 	})
-	return e.sure.length() > 0 && (comes == 0 || stays && !masked)
+}
+
+func (w world) isMasked(e episode, own rule) bool {
+	return slices.ContainsFunc(w.doubts(e, own), func(d deletion) bool {
+		for _, edit := range w.edits {
+			if slices.ContainsFunc(w.fileAt(edit.at-second), func(g group) bool { return !edit.file.keeps(g, own.name) }) {
+				d.at = max(d.at, edit.at)
+			}
+		}
+		replayed := w.doneBy(d.at + 2*e.interval + e.slowest)
+		return slices.ContainsFunc(w.rows, func(r row) bool { return r.late > 0 && r.at+r.late < replayed })
+	})
+}
+
+// keeps reports whether a file has a group's rules of some name, as they were.
+func (f file) keeps(g group, name string) bool {
+	return !slices.ContainsFunc(g.rules, func(r rule) bool {
+		return r.name == name && !slices.ContainsFunc(f, func(now group) bool { return now.name == g.name && slices.Contains(now.rules, r) })
+	})
+}
+
+// foundBy returns when an evaluation or a replay must have found an alert at one of some row times, if its last rows come at some time.
+func (w world) foundBy(rows span, comes time.Duration, e episode, own rule) time.Duration {
+	if comes == 0 {
+		return w.doneBy(rows.from + e.slowest + waitsForLines)
+	}
+	interval, offset := e.interval, e.slowest // it is replayed in the group that it has by then
+	for _, g := range slices.Concat(w.files()...) {
+		if slices.ContainsFunc(g.rules, func(r rule) bool { return r.name == own.name }) {
+			interval, offset = max(interval, g.interval), max(offset, g.offset)
+		}
+	}
+	due := rows.from + secondReplay + interval
+	if recent := max(rows.from, w.doneBy(comes)-firstReplay+own.wait+window+e.interval); recent < rows.until {
+		due = min(due, max(recent, comes)+max(time.Minute, interval))
+	}
+	return w.doneBy(due + offset + waitsForLines)
 }
 
 func (r *run) judgeAlert(name, oven string, tenures []tenure) {
@@ -128,7 +174,9 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 	differ := func(kind string, about any) {
 		r.find(kind, "%s: %v. Its cause is %v, complete at %v, and it has the pages %v", name, about, cause, comes, pages)
 	}
-	allowed, earliest, latest := 0, forever, time.Duration(0)
+	var allowed []time.Duration // the earliest beginning of each page
+	var doubts []deletion
+	var latest time.Duration
 	for _, t := range tenures {
 		e, can := t.episodeFor(cause)
 		if !can && t.rule.x.reading == someHeat && t.rule.wait == 0 && len(w.faults) > 0 { // a plain threshold fires at once for the last sample that it has
@@ -138,53 +186,69 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 		if !can {
 			continue
 		}
+		doubts = append(doubts, w.doubts(e, t.rule)...)
 		cuts := 0 // a late episode may lack the times that a deletion bears on
-		if comes > 0 && t.rule.x.reading == someMeans {
-			cuts = len(w.deletions)
+		if comes > 0 && w.isMasked(e, t.rule) {
+			cuts = len(w.doubts(e, t.rule))
 		}
-		allowed += 1 + e.twins + cuts
-		earliest = min(earliest, e.possible.from)
-		ends := min(e.possible.until+e.slowest, t.loaded.until+endsRemoved) + waitsForLines
-		if comes > 0 || len(w.faults) > 0 || e.soonest != e.slowest || t.loaded.until < w.lasts { // it may be sent late, and then be held
-			ends = w.doneBy(ends) + e.interval + min(w.doneBy(ends)+e.interval-e.possible.from, fullHold)
-		}
-		if len(t.texts) > 1 { // an edit may keep it from the replay that its end waits for
-			ends += time.Minute
-		}
-		latest = max(latest, w.doneBy(ends))
+		earliest := max(min(e.possible.from+e.soonest, t.loaded.until), t.loaded.from, e.possible.from) // an edit may evaluate skipped rows at once
+		allowed = append(allowed, slices.Repeat([]time.Duration{earliest}, 1+e.twins+cuts)...)
+		latest = max(latest, w.endsBy(e, t, comes))
 		if !w.isOwed(e, t.rule, oven, comes) {
 			continue
 		}
 		i := slices.IndexFunc(pages, func(p page) bool { return p.until > e.sure.from })
-		need := min(e.sure.length(), fullHold) - waitsForLines
+		need := min(e.sure.length(), fullHold) - slack
 		if comes > 0 { // late rows that add only an interval change nothing
 			need -= e.interval
 		}
 		switch {
 		case i < 0:
 			differ("a lost page", e.sure)
-		case e.twins+cuts == 0 && longestPage(r.alerts[name], e.sure.from, w.lasts) < need:
+		case e.twins == 0 && longestPage(r.alerts[name], e.sure.from, w.lasts) < need:
 			differ("a page is too short", e.sure)
-		case comes == 0 && pages[i].from > w.doneBy(e.sure.from+e.slowest+waitsForLines):
+		case pages[i].from > w.foundBy(e.sure, comes, e, t.rule):
 			differ("a page is late", e.sure)
 		}
 	}
-	unmarked := slices.DeleteFunc(slices.Clone(pages), func(p page) bool { return comes > 0 && strings.Contains(p.mark, "longer") })
-	switch {
-	case len(pages) == 0:
-	case pages[0].from < earliest:
-		differ("a false page", pages[0])
-	case len(unmarked) > allowed || len(pages) > 2*allowed:
-		differ("a second page", allowed)
-	case slices.ContainsFunc(unmarked, func(p page) bool {
-		return p.mark != "" && (len(w.deletions) == 0 || !strings.Contains(p.mark, "deleted"))
-	}):
-		differ("a page is marked without doubt", unmarked)
-	case pages[len(pages)-1].until > latest && (comes == 0 || pages[len(pages)-1].until == forever && latest < 2*playTime+fullHold):
-		differ("an end is late", latest)
-	default:
+	// An alert that has paged before its last rows came may page once more, and says so.
+	again := slices.IndexFunc(pages, func(p page) bool { return strings.Contains(p.mark, "longer") })
+	firsts := slices.Clone(pages)
+	if again > 0 && pages[0].from < w.doneBy(comes) && pages[again].from >= comes && comes > 0 {
+		firsts = slices.Delete(firsts, again, again+1)
+	}
+	for i, p := range firsts {
+		isInDoubt := strings.Contains(p.mark, "deleted") && slices.ContainsFunc(doubts, func(d deletion) bool { return d.at < p.from })
+		switch {
+		case i > 0 && i >= len(allowed):
+			differ("a second page", len(allowed))
+		case len(allowed) == 0 || p.from < allowed[i]:
+			differ("a false page", p)
+		case p.mark != "" && !isInDoubt:
+			differ("a page is marked without doubt", p)
+		}
+	}
+	if len(pages) > 0 {
+		if min(pages[len(pages)-1].until, w.lasts) > latest {
+			differ("an end is late", latest)
+		}
 		r.checkRepeats(name)
 	}
+}
+
+// endsBy returns when an episode's page must be over.
+func (w world) endsBy(e episode, t tenure, comes time.Duration) time.Duration {
+	ends := min(e.possible.until+e.slowest, t.loaded.until+endsRemoved) + waitsForLines
+	if comes > 0 {
+		ends = max(ends, w.foundBy(span{e.possible.from, e.possible.from + second}, comes, e, t.rule))
+	}
+	if comes > 0 || len(w.faults) > 0 || e.soonest != e.slowest || t.loaded.until < w.lasts { // it may be sent late, and then be held
+		ends = w.doneBy(ends) + e.interval + min(w.doneBy(ends)+e.interval-e.possible.from, fullHold)
+	}
+	if len(t.texts) > 1 { // an edit may keep it from the replay that its end waits for
+		ends += time.Minute
+	}
+	return w.doneBy(ends)
 }
 
 // doneBy returns when what is due at some time must have been done, given the edits and the outage.
