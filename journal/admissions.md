@@ -9,12 +9,12 @@ The ids with W come from the manual. The others come from the journal, and are h
 |---|---|---|
 | W1 | A real repeat of a line in another Loki push counts once | [W1](bugs/w1-a-real-repeat-counts-once.md) |
 | W2 | Two real log writes that are equal, and have no keys, count once | [W1](bugs/w1-a-real-repeat-counts-once.md) |
-| W3 | A deletion also takes the matching rows that arrive later | **Open, no test yet.** P161 promises it, but P1 is the stronger, and the sender is not told |
-| W4 | A deletion of logs cannot be lifted until the other lines of its time have expired | **Open, no test yet.** Matching rows are dropped until the lift ends, against P129 |
+| W3 | A deletion also takes the matching rows that arrive later | [W3](bugs/w3-a-deletion-takes-later-rows.md) |
+| W4 | A deletion of logs cannot be lifted until the other lines of its time have expired | [W4](bugs/w4-a-deletion-of-lines-cannot-be-lifted.md) |
 | W5 | Anyone who reaches an open store can delete | [W5](bugs/w5-strangers-can-delete.md) |
 | W6 | Without versioning, a dead ingester's last commits can be deleted unseen | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
 | W7 | A block that is lost with the catalog and the witness is not named | [K1](bugs/k1-a-block-that-is-lost-with-the-catalog.md) |
-| W8 | A repair gives up a damaged block whole, and the nodes then delete it | **Open, no test yet.** P203 says so, but the block's intact rows are lost, against P183 |
+| W8 | A repair gives up a damaged block whole, and the nodes then delete it | [W8](bugs/w8-a-damaged-block-is-given-up-whole.md) |
 | W9 | A repair drops damaged rule files or credentials, and can bring deleted files back | [K30](bugs/k30-a-repair-brings-rule-files-back.md) |
 | W10 | A store that has lost both copies of its identity cannot be mended | [K49](bugs/k49-both-copies-of-the-identity.md) |
 | W11 | A damaged commit record of an older build cannot be made again | [WRI-21](bugs/wri-21-a-record-that-cannot-be-recalled.md) |
@@ -78,7 +78,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W69 | Restoring the whole bucket while no node runs brings back revoked credentials, or opens the store | [BUC-23](bugs/buc-23-a-restore-took-the-credentials-unseen.md) |
 | W70 | A deletion leaves its selector, what rules made of its rows, and unfinished uploads | [K32](bugs/k32-a-deletion-keeps-its-selector.md), [operator-16](bugs/operator-16-drafts-keep-deleted-rows.md) |
 | W71 | SQL sees every tenant, and rows that are deleted or expired | [K19](bugs/k19-sql-differs-from-pail.md) |
-| W72 | Expired rows are returned until they are removed, and a late row keeps its block | **Open, no test yet.** A late row can keep its block for longer than P248 says |
+| W72 | Expired rows are returned until they are removed, and a late row keeps its block | [W72](bugs/w72-a-late-row-keeps-its-neighbours.md) |
 | W73 | A slow query's text is logged | No promise breaks. P90 is about reads, and the log is the operator's |
 | W74 | A partition or a restart allows a tenant more than its limit | [CHK-11](bugs/chk-11-each-side-of-a-partition-allows-the-rate.md), [CHK-8](bugs/chk-8-a-second-burst-after-a-restart.md) |
 | W75 | A tenant can store past its limits | [K38](bugs/k38-rules-escape-the-limits.md) |
@@ -112,7 +112,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W103 | The pages disagreed on putting back `catalog/` | [BUC-4](bugs/buc-4-repair-after-a-restore.md) |
 | W104 | operating.md said that every build stops at a later format | **Open, no test yet.** It is W85, and the page now names both sides in one place |
 | W105 | sending.md named a release that does not exist | No promise breaks. It now names the last one that ignores `pail.labels` |
-| W106 | `--apply`, and the flags that choose what to delete, are not variables | **Open, no test yet.** It breaks P293 on purpose, so that no environment deletes rows |
+| W106 | `--apply`, and the flags that choose what to delete, are not variables | [W106](bugs/w106-some-flags-are-no-variables.md) |
 | W107 | PromQL gives 400 past 11,000 steps, and LogQL 422 | **Open, no test yet.** P45 demands 422 and P332 Prometheus's 400, so one of them must yield |
 | W108 | The SQL view showed both copies of lines that were sent again | [K19](bugs/k19-sql-differs-from-pail.md) |
 | W109 | An alert did not always outlast a move of its rule | [rules-2](bugs/rules-2-a-move-in-two-steps-resolved-an-alert.md), [K29](bugs/k29-two-episodes-sent-as-one.md) |
@@ -121,11 +121,11 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W112 | Doctor called `--flush-interval 100ms` the default, though setting it costs more | Mended. It now says to leave the flag unset |
 | W113 | The headline figures come from runs shorter than benchmark.md asks for | **Open, no test yet.** It takes new runs |
 | W114 | An archive lacked the pages that the manual links to | Mended. It now has the journal, the model and the lab's pages. Links to source files need the repository |
-| K4 | Google's real store may word its errors otherwise than its emulator | **Open, no test yet.** It has never been run there |
+| K4 | Google's real store may word its errors otherwise than its emulator | [K4](bugs/k4-googles-wording.md) |
 | K6 | A node that is frozen through an upgrade loses its buffered writes | **Open, no test yet.** P6 allows only the unflushed window, and such a node acknowledges more |
 | K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | [K23](bugs/k23-a-span-gains-an-empty-status.md) |
 | K28 | An alert's end is never sent after a day's outage | [W62](bugs/w62-an-end-after-a-day.md) |
-| K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | **Open, no test yet.** The rules' writes may break P165 |
+| K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | [K33](bugs/k33-a-deleted-tenants-rules-write.md) |
 | K35 | Without authentication, a client can delete, and escape limits by naming another tenant | [W5](bugs/w5-strangers-can-delete.md) |
 | K39 | An error shows a tenant the bucket's URL | No promise breaks. It shows no row and no secret |
 | K40 | Some shards of the whole fleet never catch up after a loss of nodes | **Open, no test yet.** It is W79 |
@@ -133,14 +133,14 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K42 | No run of the whole fleet has held on an hour of data | **Open, no test yet.** It is W80 |
 | K43 | At four times the load, refusing takes half of the CPU | **Open, no test yet.** It breaks P91, and takes starved cores |
 | K44 | A flood on small nodes gets other tenants' writes refused | **Open, no test yet.** It is W77 |
-| K45 | Shards never join, and tiny blocks with far times seldom merge | **Open, no test yet.** The blocks may break P14. The shards cost only time |
+| K45 | Shards never join, and tiny blocks with far times seldom merge | [K45](bugs/k45-tiny-blocks-with-far-times.md) |
 | K46 | One tenant can make a node shed everyone's cached metrics | **Open, no test yet.** It may break P91, though no query is refused |
 | K50 | A panic in the loops that commit, checkpoint or sweep would end the process | No promise breaks. No such panic is known |
 | K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | **Open, no test yet.** P39 forbids that and P172 demands it, so one of them must yield |
 | K54 | A slow query node keeps its clients and its rule groups | [K54](bugs/k54-a-slow-node-kept-its-rule-groups.md). Which node a client asks is for the load balancer, and no promise covers that |
-| K56 | Fences, old `quota/` objects and late puts stay in the bucket | **Open, no test yet.** A late put that holds rows and stays breaks P61 |
-| K57 | Rows can outlive their retention, and alerts' state goes by the store's | [K57](bugs/k57-a-state-expired-between-evaluations.md) for the state. **Open, no test yet** for rows that outlive their retention, which falls short of P248 |
-| K58 | fsck does not compare a digest with its blocks, or report a missing second registration | **Open, no test yet.** It falls short of P197. No wrong digest is known |
+| K56 | Fences, old `quota/` objects and late puts stay in the bucket | [K56](bugs/k56-fences-stay.md) |
+| K57 | Rows can outlive their retention, and alerts' state goes by the store's | [K57](bugs/k57-a-state-expired-between-evaluations.md) and [expiry-1](bugs/expiry-1-rows-outlive-a-short-retention.md) |
+| K58 | fsck does not compare a digest with its blocks, or report a missing second registration | [K58](bugs/k58-fsck-and-digests.md) |
 | K59 | Programs of 6aee70d go on writing after an upgrade | **Open, no test yet.** It is W84 |
 | K60 | The targets of speed and cost are missed | [TES-15](bugs/tes-15-two-scenarios-miss-their-targets.md) |
 | K61 | Some large tests fail now and then | [TES-17](bugs/tes-17-a-stray-block-keeps-its-neighbours-apart.md) |
@@ -170,7 +170,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | TAI-3 | A live tail repeats a line that has unflushed copies on over 4,096 lanes at once | No promise breaks. No cluster within P15 has so many |
 | TAI-7 | Hundreds of tails that are behind on a small node hardly get on | **Open, no test yet.** It depends on the machine's speed |
 | TAI-14 | `Follow` waits in silence while its cluster is gone | Mended: it now warns. P315 is about connections that were made, and to end would lose the cursor that P167 promises to go on from |
-| WRI-5 | A repair would take a segment of another version for damage | **Open, no test yet.** It would break P209 once there is a second version |
+| WRI-5 | A repair would take a segment of another version for damage | [WRI-5](bugs/wri-5-repair-other-version.md) |
 | WRI-8 | A dead writer's last record can be deleted unseen | [BUC-13](bugs/buc-13-a-last-record-that-vanishes-uncounted.md) |
 | WRI-9 | After a repair, a write that has lost some of its sections is half visible | [WRI-9](bugs/wri-9-damaged-record-stops-all.md) |
 | WRI-18 | SIGTERM loses buffered writes if a lane's registration is never answered | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |

@@ -27,9 +27,9 @@ azblob 1.8.0 has an option `StartFrom` that neither of its pagers sends. The pro
 
 The conditions, the listings and Google's consistency were checked against the vendors' pages and the SDKs' references. These rest on less:
 
-- Google has no codes for an absent bucket, a wrong checksum or a busy key, so Pail goes by the messages. If those change, an absent bucket looks empty until the first put,
-  a damaged put fails and is not sent again, and a busy key slows the node's other puts.
-- A conditional get of an absent object is taken to give 404 at Google. Its reference says only that the condition then fails. With 304, a node would miss that someone has deleted the checkpoint.
+- Google has no codes for an absent bucket, a wrong checksum or a busy key, so Pail goes by the messages. If those change, a listing tells an absent bucket from an absent object,
+  a damaged put may fail and not be sent again, and a busy key slows the node's other puts.
+- Google's reference says only that a conditional get of an absent object fails. So a 304 that names no generation is held against the object's metadata.
 - An account with a hierarchical namespace is taken to list its folders, by which the probe refuses it. Azurite has none.
 
 An ETag of these stores differs after each write, even of equal bytes, as S3's does under KMS. No caller relies on more, so the conformance tests ask for equal ETags only of the other stores.

@@ -72,4 +72,4 @@ requests and never a span. The next large merge covers whatever is bare.
   not run. Digests of digests would be the next step.
 - A search returns whole traces, so it pays this for each. Twenty ids in one shard's month took about 500 requests and 270 to 350 ms.
 - The lists of services and operations still read a directory from every block.
-- `pail fsck` checks a digest's checksums, but does not compare it with the blocks that it covers.
+- `pail fsck` holds a digest against the live blocks that it covers.

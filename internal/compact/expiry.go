@@ -94,6 +94,29 @@ func (e expiry) waits(b *catalog.Block) bool {
 	return e.due(b) != ""
 }
 
+// lateArrival numbers the quarter of the retention in which a block arrived, if that was over a quarter after its rows' times. Otherwise it returns 0.
+func (e expiry) lateArrival(b *catalog.Block) int64 {
+	quarter := max(e.longest[b.Kind]/4, time.Minute).Milliseconds()
+	if arrived := e.arrival(b) * 1000; b.MaxTime < arrived-quarter {
+		return 1 + arrived/quarter
+	}
+	return 0
+}
+
+// window is one of the equal spans into which time is cut.
+type window struct{ length, number int64 }
+
+// briefWindow returns the quarter of a shorter retention in which a block arrived, while that has yet to take its rows.
+func (e expiry) briefWindow(b *catalog.Block) window {
+	for _, r := range slices.Backward(e.rules[b.Kind][1:]) {
+		if b.Tenants&r.tenants != 0 && b.MaxTime >= b.Expired*1000-r.keep {
+			quarter := max(r.keep/4, time.Minute.Milliseconds())
+			return window{quarter, e.arrival(b) * 1000 / quarter}
+		}
+	}
+	return window{}
+}
+
 // horizon returns, for a merge planned from cp, the time before which a tenant's rows are dropped.
 func (m Merge) horizon(cp *catalog.Checkpoint) func(tenant string) int64 {
 	now := cp.Passed().Unix() * 1000

@@ -170,7 +170,27 @@ func TestASteadyTrickleDoesNotKeepOldRowsForLong(t *testing.T) {
 			}
 		}
 		t.Logf("the oldest row was %s old, and %d blocks are left", oldest, len(a.Blocks()))
-		assert.Less(t, oldest, 18*time.Hour)
+		assert.Less(t, oldest, 9*time.Hour)
+	})
+}
+
+func TestALateRowDoesNotKeepTheRowsThatCameInTime(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		retain(a, 30*day, nil)
+		timely := aged(1, 0)
+		a.Write(timely)
+		a.Compact()
+		after(a, 29*day)
+		late := timely
+		late.Key++
+		a.Write(late)
+		a.Compact()
+		for _, wait := range []time.Duration{time.Hour, time.Hour, 9 * day} {
+			after(a, wait)
+			a.Merge()
+			a.Checkpoint()
+		}
+		assert.Equal(t, []row{late}, a.Rows())
 	})
 }
 

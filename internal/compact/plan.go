@@ -100,10 +100,15 @@ type group struct {
 	first, last int // shards
 	// waiting is 1 for blocks that only their late arrival keeps from expiring. If new rows joined them, they would wait anew.
 	waiting int
+	// arrived is expiry.lateArrival. A block is kept from its last arrival, so late rows must not join those that came long before.
+	arrived int64
+	// brief is expiry.briefWindow, likewise for the rows of a tenant with a shorter retention.
+	brief window
 }
 
 func (g group) compare(o group) int {
-	return cmp.Or(cmp.Compare(g.kind, o.kind), cmp.Compare(g.first, o.first), cmp.Compare(g.last, o.last), cmp.Compare(g.waiting, o.waiting))
+	return cmp.Or(cmp.Compare(g.kind, o.kind), cmp.Compare(g.first, o.first), cmp.Compare(g.last, o.last), cmp.Compare(g.waiting, o.waiting), cmp.Compare(g.arrived, o.arrived),
+		cmp.Compare(g.brief.length, o.brief.length), cmp.Compare(g.brief.number, o.brief.number))
 }
 
 // Plan returns the merges that are due: expiries, which cost nothing, then the oldest backlog
@@ -139,6 +144,7 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 			if rules.waits(b) {
 				g.waiting = 1
 			}
+			g.arrived, g.brief = rules.lateArrival(b), rules.briefWindow(b)
 			if groups[g] == nil {
 				order = append(order, g)
 			}

@@ -95,6 +95,8 @@ type Sweeper struct {
 	refused error
 	// noted is the last lift that is known to have a note, or nil.
 	noted *uint64
+	// spared is one more than the last rebuild after which the identity was seen to have its spare copy.
+	spared uint64
 }
 
 // reading is a checkpoint, and when this node had it by its monotonic clock.
@@ -207,6 +209,9 @@ func (s *Sweeper) begin(ctx context.Context, lost []string) (cp *catalog.Checkpo
 		return nil, err
 	}
 	s.newest = cp
+	if s.spared != cp.Rebuilt+1 && s.catalog.KeepSpare(ctx) == nil {
+		s.spared = cp.Rebuilt + 1
+	}
 	_, err = s.delete(ctx, lost)
 	return cp, err
 }

@@ -215,7 +215,7 @@ func TestBucketEmptiesAfterAShortRun(t *testing.T) {
 			live(a, 2*time.Minute, func() {})
 			left, put := b.Keys(""), a.Client.Requests().Put
 			t.Logf("after a run of %s: %d of %d objects", run, len(left), put)
-			assert.Len(t, left, 11, "the store, the checkpoint, the witness, the roll, both registrations of two lanes, their last records and one block")
+			assert.Len(t, left, 12, "the store and its spare, the checkpoint, the witness, the roll, both registrations of two lanes, their last records and one block")
 			assert.Len(t, b.Rows(), written)
 		})
 	}

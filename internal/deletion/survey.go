@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/sched"
+	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -22,6 +24,7 @@ import (
 
 const (
 	blocksAtOnce  = 8
+	lanesAtOnce   = 32
 	mostQuestions = 1024
 )
 
@@ -64,6 +67,7 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 	if err != nil {
 		return report, fmt.Errorf("read the store's identity: %w", err)
 	}
+	oldestUnflushed := sync.OnceValues(func() (int64, error) { return s.oldestUnflushed(ctx, cp) })
 	for _, d := range cp.DatedDeletions() {
 		if d.Tenant != tenant || !wanted(d) {
 			continue
@@ -74,7 +78,16 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 			began := max(cp.Stored.Unix(), report.Newest) - int64(time.Since(s.began)/time.Second)
 			bound = max(bound, max(renewed, began)+int64(uploadTime/time.Second))
 		}
-		report.Deletions = append(report.Deletions, progressBy(cp, segments, d, bound))
+		p := progressBy(cp, segments, d, bound)
+		if p.Gone() {
+			unflushed, err := oldestUnflushed()
+			if err != nil {
+				return report, err
+			} else if unflushed <= bound {
+				p.Segments++
+			}
+		}
+		report.Deletions = append(report.Deletions, p)
 	}
 	if !slices.ContainsFunc(report.Deletions, Progress.Gone) {
 		return report, nil
@@ -90,6 +103,28 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		}
 	}
 	return report, err
+}
+
+// oldestUnflushed returns when the oldest commit that is not in blocks was stored, in Unix seconds, or 0 if its record is missing.
+// A segment that is missing is in no listing, and may yet be put back.
+func (s *Deleter) oldestUnflushed(ctx context.Context, cp *catalog.Checkpoint) (int64, error) {
+	oldest := int64(math.MaxInt64)
+	var mu sync.Mutex
+	err := round.Each(ctx, cp.Lanes, lanesAtOnce, func(ctx context.Context, lane catalog.Lane) error {
+		first := commit.ID{Lane: lane.Lane, Seq: compact.Spent(cp, lane.Lane).Next}
+		if first.Seq == lane.Next {
+			return nil
+		}
+		record, err := s.Client.Get(ctx, first.Key(), bucket.GetOptions{})
+		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+			return fmt.Errorf("read slot %s: %w", first, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		oldest = min(oldest, max(record.Modified.Unix(), 0))
+		return nil
+	})
+	return oldest, err
 }
 
 // question is what a caller asks of Survey again and again.
@@ -133,6 +168,11 @@ func progressBy(cp *catalog.Checkpoint, segments []bucket.Entry, d catalog.Delet
 			p.Segments++
 		}
 	}
+	for _, h := range cp.Holes {
+		if d.Concerns(h.Kind, h.Keys) && h.Tenants&signal.TenantOf(d.Tenant) != 0 {
+			p.Segments++
+		}
+	}
 	for b := range cp.Blocks() {
 		if b.Arrived <= d.Since && d.MayBeIn(b) {
 			p.Blocks++
@@ -147,6 +187,15 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 	stored, err := s.Client.ListAll(ctx, block.Folder, "")
 	if err != nil {
 		return nil, fmt.Errorf("list the blocks: %w", err)
+	}
+	listed := map[string]bool{}
+	for _, e := range stored {
+		listed[e.Key] = true
+	}
+	for b := range cp.Blocks() {
+		if !listed[b.ID.Key()] { // it may be put back
+			stored = append(stored, bucket.Entry{Key: b.ID.Key()})
+		}
 	}
 	parts, err := s.Client.ListAll(ctx, bucket.PartsFolder, "")
 	if err != nil {

@@ -57,7 +57,9 @@ func Examine(ctx context.Context, b bucket.Bucket, c *bucket.Client, prefix stri
 		return nil, err
 	}
 	r.summarize(trials)
-	r.Upload = uploadSpeed(ctx, b, prefix+"large/")
+	if r.Upload, err = uploadSpeed(ctx, b, prefix+"large/"); err != nil {
+		return nil, err
+	}
 	r.advise()
 	return r, ctx.Err()
 }

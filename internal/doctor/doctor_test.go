@@ -2,6 +2,7 @@ package doctor_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -95,5 +96,26 @@ func TestSlowStoresGetAdviceOrAreRefused(t *testing.T) {
 		r, text := examine(t, delayed{bucket.NewMemory(), func(int) time.Duration { return 8 * time.Second }}, 10*time.Second)
 		assert.ErrorIs(t, r.Err(), bucket.ErrUnfit)
 		assert.NotContains(t, text, "can run here")
+	})
+}
+
+// narrow refuses large puts, as a proxy may.
+type narrow struct{ bucket.Bucket }
+
+func (n narrow) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if len(data) > 1<<20 {
+		return "", errors.New("413 Request Entity Too Large")
+	}
+	return n.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestAStoreThatRefusesLargePutsIsUnfit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := bucket.NewMemory()
+		client := bucket.NewClient(store, bucket.ClientOptions{})
+		defer client.Close()
+		_, err := doctor.Examine(t.Context(), narrow{store}, client, "probes/doctor/", time.Second)
+		assert.ErrorIs(t, err, bucket.ErrUnfit)
+		assert.ErrorContains(t, err, "413")
 	})
 }

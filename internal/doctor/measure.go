@@ -30,6 +30,8 @@ const (
 type timing struct {
 	took   time.Duration
 	failed bool
+	// refusal is why it failed, unless that was for lack of time.
+	refusal error
 }
 
 // trial is three puts, of which the last starts later, and then a get and a listing.
@@ -43,7 +45,11 @@ func timed(ctx context.Context, request func(context.Context) error) timing {
 	defer cancel()
 	start := time.Now()
 	err := request(ctx)
-	return timing{time.Since(start), err != nil && !errors.Is(err, bucket.ErrNotFound)} // a failed put may leave nothing to get
+	t := timing{took: time.Since(start), failed: err != nil && !errors.Is(err, bucket.ErrNotFound)} // a failed put may leave nothing to get
+	if t.failed && ctx.Err() == nil {
+		t.refusal = err
+	}
+	return t
 }
 
 func timedPut(ctx context.Context, b bucket.Bucket, key string, size int) timing {
@@ -100,12 +106,18 @@ func try(ctx context.Context, b bucket.Bucket, prefix string) (t trial, err erro
 	return t, nil
 }
 
-// uploadSpeed returns the bytes a second of the quickest of a few large puts.
-func uploadSpeed(ctx context.Context, b bucket.Bucket, prefix string) (speed float64) {
+// uploadSpeed returns the bytes a second of the quickest of a few large puts. It fails if the store refuses them all.
+func uploadSpeed(ctx context.Context, b bucket.Bucket, prefix string) (speed float64, err error) {
+	var refusals []error
 	for i := range largePuts {
 		if put := timedPut(ctx, b, fmt.Sprint(prefix, i), largeObject); !put.failed {
 			speed = max(speed, largeObject/max(put.took, time.Microsecond).Seconds())
+		} else if put.refusal != nil {
+			refusals = append(refusals, put.refusal)
 		}
 	}
-	return speed
+	if len(refusals) == largePuts {
+		return 0, fmt.Errorf("%w: it refuses puts of %d MiB, so no block could be stored. Raise any proxy's limit on a request's size: %w", bucket.ErrUnfit, largeObject>>20, refusals[0])
+	}
+	return speed, nil
 }

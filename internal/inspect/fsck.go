@@ -213,7 +213,7 @@ func (c *checker) checkSettings(ctx context.Context) error {
 
 // checkSeals checks the small objects that nothing names, and that may be absent.
 func (c *checker) checkSeals(ctx context.Context) error {
-	unchecked := slices.Clone(catalog.MarkKeys)
+	unchecked := append(slices.Clone(catalog.MarkKeys), catalog.SpareStoreKey)
 	for _, folder := range []string{stamp.Folder, catalog.LiftsFolder} {
 		entries, err := c.client.ListAll(ctx, folder, "")
 		if err != nil {
@@ -311,18 +311,25 @@ func (c *checker) checkBlocks(ctx context.Context, cp *catalog.Checkpoint) error
 	// Small blocks are the next to be merged away.
 	slices.SortStableFunc(metas, func(a, b block.Meta) int { return cmp.Compare(a.Size, b.Size) })
 	metas = slices.DeleteFunc(metas, func(m block.Meta) bool { return c.sound[m.ID.Key()] })
+	var live [signal.Kinds][]signal.Block
+	for b := range cp.Blocks() {
+		if _, digests := c.signals[b.Kind].(signal.DigestVerifier); digests {
+			live[b.Kind] = append(live[b.Kind], block.OpenUncached(c.client, b.Meta))
+		}
+	}
 	g, ctx := round.NewGroup(ctx)
 	g.SetLimit(blocksAtOnce)
 	for _, m := range metas {
 		if key := m.ID.Key(); !c.seen[key] && ctx.Err() == nil {
 			c.seen[key] = true
-			g.Go(func() error { return c.blame(ctx, key, c.checkBlock(ctx, m)) })
+			g.Go(func() error { return c.blame(ctx, key, c.checkBlock(ctx, m, live[m.Kind]...)) })
 		}
 	}
 	return g.Wait()
 }
 
-func (c *checker) checkBlock(ctx context.Context, m block.Meta) error {
+// checkBlock checks a block, and any digest that it has of some others.
+func (c *checker) checkBlock(ctx context.Context, m block.Meta, others ...signal.Block) error {
 	b := block.OpenUncached(c.client, m)
 	// Decoding the rows leaves out filters and indexes.
 	if err := block.Check(ctx, b); err != nil {
@@ -335,6 +342,11 @@ func (c *checker) checkBlock(ctx context.Context, m block.Meta) error {
 	if found != m.Contents {
 		c.locked(func() { c.miscounted[m.ID.Key()] = found })
 		return refusal.Damaged.Errorf("it holds %+v, and the catalog says %+v", found, m.Contents)
+	}
+	if digester, ok := c.signals[m.Kind].(signal.DigestVerifier); ok {
+		if err := digester.VerifyDigest(ctx, b, others); err != nil {
+			return err
+		}
 	}
 	c.locked(func() {
 		c.sound[m.ID.Key()] = true

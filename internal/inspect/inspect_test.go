@@ -90,7 +90,7 @@ func TestFsckNamesEachDamagedObject(t *testing.T) {
 			// Nothing names a lane's last record until a checkpoint does.
 			lane, _ := cp.Lane(id)
 			named := !isSlot || lane.Closed || seq < lane.Next || strings.Contains(all[i+1], id.String())
-			optional := key == catalog.WitnessKey || key == catalog.RollKey || strings.HasPrefix(key, commit.SecondLanesFolder) // which an earlier build's store lacks
+			optional := key == catalog.WitnessKey || key == catalog.RollKey || key == catalog.SpareStoreKey // which an earlier build's store lacks
 			if named && !optional {
 				require.NoError(t, n.Client.Delete(t.Context(), []string{key}))
 				require.Equal(t, []string{key}, damaged(t, n), "missing")

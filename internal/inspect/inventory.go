@@ -110,7 +110,7 @@ func (v *inventory) list(ctx context.Context) error {
 	v.registered = map[commit.LaneID]bool{}
 	v.blocks = map[block.ID]bucket.Entry{}
 	for _, folder := range []string{commit.CommitsFolder, commit.LanesFolder, commit.SecondLanesFolder, segment.Folder, block.Folder, catalog.CheckpointKey, catalog.WitnessKey} {
-		entries, err := listTwice(ctx, v.client, folder)
+		entries, err := v.client.ListTwice(ctx, folder)
 		if err != nil {
 			return fmt.Errorf("list %s: %w", folder, err)
 		}

@@ -41,10 +41,10 @@ func (c *checker) checkLanes(ctx context.Context, cp *catalog.Checkpoint) error 
 		if lane.Closed {
 			ends[id] = lane.Next + 1
 		} else {
-			if failure = c.checkSecondRegistration(ctx, id); failure != nil {
+			reg, err := c.readRegistration(ctx, commit.LanesFolder, lane)
+			if failure = c.checkSecondRegistration(ctx, cp, lane, err); failure != nil {
 				break
 			}
-			reg, err := c.readRegistration(ctx, lane)
 			if failure = c.blame(ctx, id.Key(), err); failure != nil {
 				break
 			} else if kind, enrolled := c.enrolled[id]; !known && enrolled {
@@ -91,9 +91,9 @@ func (c *checker) passDeleted(ctx context.Context, cp *catalog.Checkpoint, slot 
 	}
 }
 
-// readRegistration lets the second copy do for a lane that has no record, since its writer may have died between the two puts.
-func (c *checker) readRegistration(ctx context.Context, lane catalog.Lane) (commit.Registration, error) {
-	reg, err := commit.ReadRegistration(ctx, c.client, lane.Lane)
+// readRegistration reads the copy in a folder. It lets the other do for a lane that has no record, since its writer may have died between the two puts.
+func (c *checker) readRegistration(ctx context.Context, folder string, lane catalog.Lane) (commit.Registration, error) {
+	reg, err := commit.ReadRegistrationIn(ctx, c.client, folder, lane.Lane)
 	if !errors.Is(err, bucket.ErrNotFound) || lane.Next > 0 {
 		return reg, err
 	}
@@ -101,16 +101,16 @@ func (c *checker) readRegistration(ctx context.Context, lane catalog.Lane) (comm
 	if errors.Is(err, bucket.ErrNotFound) || first.Fence {
 		return commit.ReadEitherRegistration(ctx, c.client, lane.Lane)
 	}
-	return commit.ReadRegistration(ctx, c.client, lane.Lane) // it may have landed meanwhile
+	return commit.ReadRegistrationIn(ctx, c.client, folder, lane.Lane) // it may have landed meanwhile
 }
 
-// checkSecondRegistration lets it be missing, as it is from the lanes of earlier builds.
-func (c *checker) checkSecondRegistration(ctx context.Context, id commit.LaneID) error {
-	_, err := commit.ReadRegistrationIn(ctx, c.client, commit.SecondLanesFolder, id)
-	if errors.Is(err, bucket.ErrNotFound) {
+// checkSecondRegistration lets it be missing from a store that may have lanes of 6aee70d, and where the first is missing too, since that is named.
+func (c *checker) checkSecondRegistration(ctx context.Context, cp *catalog.Checkpoint, lane catalog.Lane, firstErr error) error {
+	_, err := c.readRegistration(ctx, commit.SecondLanesFolder, lane)
+	if errors.Is(err, bucket.ErrNotFound) && (firstErr != nil || cp.Format < catalog.FormatFourth) {
 		return nil
 	}
-	return c.blame(ctx, id.KeyIn(commit.SecondLanesFolder), err)
+	return c.blame(ctx, lane.Lane.KeyIn(commit.SecondLanesFolder), err)
 }
 
 // laneEnds returns, for each lane that there is any sign of, a slot below which all were won.

@@ -63,6 +63,9 @@ func (m *mender) mend(ctx context.Context, flaw commit.Flaw) error {
 	case flaw.Key == catalog.WitnessKey:
 		step.Action = "make the stored checkpoint the witness"
 		return m.take(step, func() error { return m.catalog.Witness(ctx, m.catalog.Current()) })
+	case flaw.Key == catalog.SpareStoreKey:
+		step.Action = "copy the store's identity again"
+		return m.take(step, func() error { return m.catalog.KeepSpare(ctx) })
 	case flaw.Key == catalog.RollKey:
 		step.Action = "make it again from the slots"
 		return m.take(step, func() error { return m.catalog.MendRoll(ctx) })
@@ -122,8 +125,8 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	} else if live == nil {
 		return nil // it has just been merged away
 	}
-	if step.Why == signal.ErrDoubled.Error() {
-		step.Action = "rewrite it with each row once"
+	if step.Why == signal.ErrDoubled.Error() || step.Why == signal.ErrWrongDigest.Error() {
+		step.Action = "rewrite it with each row once, and without a digest"
 		return m.take(step, func() error { return m.mergeAlone(ctx, live) })
 	}
 	if contents, readable := m.checker.miscounted[step.Key]; readable {
@@ -190,7 +193,7 @@ func (m *mender) settleKind(ctx context.Context, id commit.LaneID) (commit.Kind,
 	for {
 		v := &inventory{client: m.client, lanes: map[commit.LaneID]*laneObjects{}, blocks: map[block.ID]bucket.Entry{}}
 		for _, folder := range []string{commit.CommitsFolder, segment.Folder, block.Folder} {
-			entries, err := listTwice(ctx, m.client, folder+id.String()+"/")
+			entries, err := m.client.ListTwice(ctx, folder+id.String()+"/")
 			if err != nil {
 				return 0, err
 			}
@@ -226,8 +229,14 @@ func (m *mender) mendRules(ctx context.Context, step Step) error {
 		step.Losses = []Loss{{What: "rule files", Tenants: mending.Lost, OtherTenants: mending.Unowned > 0}}
 		step.Advice = append(step.Advice, "Load them again with pail rules load. Until then their alerts do not fire.")
 	}
+	guessed := mending.Replaced
 	if mending.Rebuilt {
-		step.Advice = append(step.Advice, fmt.Sprintf("The tenants %v get the newest files that the bucket holds of theirs. Check them with pail rules list.", mending.Kept))
+		guessed = mending.Kept
+	} else if len(guessed) > 0 {
+		step.Losses = append(step.Losses, Loss{What: "any later edits of rule files", Tenants: guessed})
+	}
+	if len(guessed) > 0 {
+		step.Advice = append(step.Advice, fmt.Sprintf("The tenants %v get the newest files that the bucket holds of theirs. Check them with pail rules list.", guessed))
 	}
 	return m.take(step, func() error { return mending.Apply(ctx, m.client) })
 }

@@ -233,10 +233,10 @@ func (r *repairer) identity(ctx context.Context) (store catalog.Store, ok bool, 
 		return store, false, err
 	}
 	if restore == nil {
-		r.giveUp(flaws[0], "It holds the secret by which rows are found, and the witness has no copy. Put back any earlier version of this one object: the secret never changes.")
+		r.giveUp(flaws[0], "It holds the secret by which rows are found, and neither the witness nor "+catalog.SpareStoreKey+" has a copy. Put back any earlier version of this one object: the secret never changes.")
 		return store, false, nil
 	}
-	return store, true, r.take(Step{Key: catalog.StoreKey, Why: flaws[0].Why, Action: "store the copy that the witness has"}, restore)
+	return store, true, r.take(Step{Key: catalog.StoreKey, Why: flaws[0].Why, Action: "store a copy of it"}, restore)
 }
 
 // ignoreFlaws returns err unless it reports damage.

@@ -361,7 +361,7 @@ func TestRepairSaysWhatItCannotMend(t *testing.T) {
 	} {
 		withNode(t, func(t *testing.T, n *compacttest.Node) {
 			n.Write(row(1))
-			erase(t, n, catalog.WitnessKey)
+			erase(t, n, catalog.WitnessKey, catalog.SpareStoreKey)
 			n.Plant(key, object)
 			puts := n.Client.Requests().Put
 			plan := tryRepair(t, n)
@@ -421,5 +421,33 @@ func TestNoSnapshotFromBeforeARebuildHoldsItsBlocks(t *testing.T) {
 		cp := n.Refresh()
 		require.Empty(t, cp.Frontier(cp.Epoch), "the lane is retired")
 		assert.False(t, cp.Inside(cp.Epoch, before))
+	})
+}
+
+func TestRepairLeavesASegmentOfAnotherVersionAlone(t *testing.T) {
+	for _, sameLayout := range []bool{true, false} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			key := n.Keys(commit.SegmentsFolder)[0]
+			object := slices.Clone(n.Object(key))
+			object[len("PailSeg")]++
+			if !sameLayout {
+				object = slices.Insert(object, len("PailSeg")+1, 0)
+			}
+			n.Plant(key, object)
+			plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			require.NoError(t, err)
+			assert.Empty(t, plan.Losses())
+			assert.Equal(t, sameLayout, len(plan.Unmendable) == 0)
+		})
+	}
+}
+
+func TestFsckNamesAMissingSecondRegistration(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		key := n.Write(row(1)).Lane.KeyIn(commit.SecondLanesFolder)
+		erase(t, n, key)
+		assert.Equal(t, []string{key}, damaged(t, n))
+		assert.Empty(t, repair(t, n).Losses())
 	})
 }

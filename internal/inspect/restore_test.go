@@ -565,3 +565,15 @@ func TestARunningNodeNotesALiftThatAnEarlierReleaseServes(t *testing.T) {
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
+
+func TestAStoreOfAnEarlierReleaseGetsASpareIdentity(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		n.Checkpoint()
+		erase(t, n, catalog.SpareStoreKey)
+		n.Sweep()
+		erase(t, n, catalog.StoreKey, catalog.WitnessKey)
+		repair(t, n)
+		assert.Len(t, n.Rows(), 1)
+	})
+}

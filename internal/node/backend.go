@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
@@ -55,14 +56,24 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 // RoomToRecord implements rules.Throttle.
 func (n *Node) RoomToRecord(tenant string) error { return n.cluster.Room(tenant) }
 
-// Commit implements rules.Backend. What rules write is not charged to the tenant's limits.
+// Commit implements rules.Backend. What rules write is not charged to the tenant's limits, and is left out if the tenant is deleted.
 func (n *Node) Commit(ctx context.Context, writes ...signal.Write) error {
 	var slice segment.Slice
 	for _, w := range writes {
 		if err := n.catalog.Current().CheckBacklog(w.Kind, w.Chunks); err != nil {
 			return err
 		}
-		slice[w.Kind] = append(slice[w.Kind], w.Chunks...)
+		for _, c := range w.Chunks {
+			switch err := n.catalog.CheckOpen(ctx, c.Tenant); {
+			case err == nil:
+				slice[w.Kind] = append(slice[w.Kind], c)
+			case refusal.Of(err) != refusal.Invalid:
+				return err
+			}
+		}
+	}
+	if slice.EncodedSize() == 0 {
+		return nil
 	}
 	err := n.room("")
 	if err == nil {

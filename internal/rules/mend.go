@@ -8,9 +8,11 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
@@ -21,6 +23,8 @@ type Mending struct {
 	Rebuilt bool
 	// Kept are the tenants that have rules afterwards, and Lost those that are known to lose theirs.
 	Kept, Lost []string
+	// Replaced are those of Kept that get their newest shelf, since the one that the index names cannot be read.
+	Replaced []string
 	// Unowned counts the shelves whose tenant cannot be told.
 	Unowned int
 
@@ -29,62 +33,105 @@ type Mending struct {
 
 // PlanMending finds how to mend the rules. It changes nothing.
 func PlanMending(ctx context.Context, client *bucket.Client) (*Mending, error) {
-	object, err := client.Get(ctx, IndexKey, bucket.GetOptions{})
-	if errors.Is(err, bucket.ErrNotFound) {
+	object, err := getSurely(ctx, client, IndexKey)
+	if err != nil {
+		return nil, err
+	} else if object.ETag == "" {
 		object.Modified = time.Now()
-	} else if err != nil {
-		return nil, fmt.Errorf("read the rules: %w", err)
 	}
 	m := new(Mending)
+	newest := sync.OnceValues(func() (map[string]string, error) { return m.findShelves(ctx, client) })
 	if m.next, err = decodeIndex(object); err != nil {
 		m.Rebuilt = true
 		// No index has had as many generations as there have been milliseconds.
-		m.next = index{generation: uint64(object.Modified.UnixMilli()), shelves: map[string]string{}, etag: object.ETag}
-		if err := m.findShelves(ctx, client); err != nil {
+		m.next = index{generation: uint64(object.Modified.UnixMilli()), etag: object.ETag}
+		if m.next.shelves, err = newest(); err != nil {
 			return nil, err
 		}
 	}
 	m.next.generation++
 	for _, tenant := range slices.Sorted(maps.Keys(m.next.shelves)) {
-		key := m.next.shelves[tenant]
-		object, err := client.Get(ctx, key, bucket.GetOptions{})
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return nil, fmt.Errorf("read %s: %w", key, err)
+		shelf, err := shelfIfSound(ctx, client, tenant, m.next.shelves[tenant])
+		if err == nil && shelf == nil && !m.Rebuilt {
+			shelf, err = m.replaceShelf(ctx, client, tenant, newest)
 		}
-		if shelf, err := decodeShelf(tenant, key, object.Data, new(Shelf)); err != nil {
+		switch {
+		case err != nil:
+			return nil, err
+		case shelf == nil:
 			m.Lost = append(m.Lost, tenant)
 			delete(m.next.shelves, tenant)
-		} else if len(shelf.Files) > 0 {
+		case len(shelf.Files) > 0:
 			m.Kept = append(m.Kept, tenant)
 		}
+	}
+	if !m.Rebuilt {
+		m.Unowned = 0 // the index says whose they were
 	}
 	return m, nil
 }
 
-func (m *Mending) findShelves(ctx context.Context, client *bucket.Client) error {
-	entries, err := client.ListAll(ctx, shelvesFolder, "")
+// replaceShelf gives a tenant its newest shelf, if it has any. A copy of a live bucket may have that beside an earlier index.
+func (m *Mending) replaceShelf(ctx context.Context, client *bucket.Client, tenant string, newest func() (map[string]string, error)) (*Shelf, error) {
+	shelves, err := newest()
+	if err != nil || shelves[tenant] == "" {
+		return nil, err
+	}
+	shelf, err := shelfIfSound(ctx, client, tenant, shelves[tenant])
+	if shelf != nil {
+		m.next.shelves[tenant] = shelves[tenant]
+		m.Replaced = append(m.Replaced, tenant)
+	}
+	return shelf, err
+}
+
+// shelfIfSound returns nil for a shelf that is missing or corrupt.
+func shelfIfSound(ctx context.Context, client *bucket.Client, tenant, key string) (*Shelf, error) {
+	object, err := getSurely(ctx, client, key)
+	if shelf, corrupt := decodeShelf(tenant, key, object.Data, new(Shelf)); err == nil && corrupt == nil {
+		return shelf, nil
+	}
+	return nil, err
+}
+
+// getSurely returns an object, which is empty if two replies say that it is missing.
+func getSurely(ctx context.Context, client *bucket.Client, key string) (object bucket.Object, err error) {
+	for range 2 {
+		if object, err = client.GetSound(ctx, key, bucket.GetOptions{}, wire.Sealed); err == nil {
+			return object, nil
+		} else if !errors.Is(err, bucket.ErrNotFound) {
+			return bucket.Object{}, fmt.Errorf("read %s: %w", key, err)
+		}
+	}
+	return bucket.Object{}, nil
+}
+
+// findShelves returns the key of each tenant's newest shelf.
+func (m *Mending) findShelves(ctx context.Context, client *bucket.Client) (map[string]string, error) {
+	entries, err := client.ListTwice(ctx, shelvesFolder)
 	if err != nil {
-		return fmt.Errorf("list the rules: %w", err)
+		return nil, fmt.Errorf("list the rules: %w", err)
 	}
 	slices.SortStableFunc(entries, func(a, b bucket.Entry) int { return a.Modified.Compare(b.Modified) })
+	shelves := map[string]string{}
 	for _, e := range entries {
-		object, err := client.Get(ctx, e.Key, bucket.GetOptions{})
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return fmt.Errorf("read %s: %w", e.Key, err)
+		object, err := getSurely(ctx, client, e.Key)
+		if err != nil {
+			return nil, err
 		}
 		if tenant, ok := shelfTenant(object.Data); ok {
-			m.next.shelves[tenant] = e.Key
-		} else {
+			shelves[tenant] = e.Key
+		} else if object.ETag != "" {
 			m.Unowned++
 		}
 	}
-	return nil
+	return shelves, nil
 }
 
 // EnsureIndex stores an empty index if the store has neither one nor any rules. A restore can take both
 // away under running nodes, which cannot tell that from a loss, and go on with the rules that they had.
 func EnsureIndex(ctx context.Context, client *bucket.Client) error {
-	shelves, err := client.ListAll(ctx, shelvesFolder, "")
+	shelves, err := client.ListTwice(ctx, shelvesFolder)
 	if err != nil {
 		return fmt.Errorf("list the rules: %w", err)
 	}

@@ -150,6 +150,15 @@ type Digester interface {
 	MergeBeside(ctx context.Context, settled, inputs []Block, horizon func(tenant string) int64, out BlockSink) error
 }
 
+// DigestVerifier is a Digester that can hold such an index against its blocks.
+type DigestVerifier interface {
+	// VerifyDigest returns ErrWrongDigest if b has an index of other blocks that would hide rows of those. It passes over any of them that it cannot read.
+	VerifyDigest(ctx context.Context, b Block, others []Block) error
+}
+
+// ErrWrongDigest means that an intact block's index of other blocks hides some of their rows. A merge of it mends that.
+var ErrWrongDigest = refusal.Damaged.Errorf("its digest leaves out traces of another block")
+
 // Set holds the implementation of each signal.
 type Set [Kinds]Signal
 

@@ -94,3 +94,30 @@ func digestOf(ctx context.Context, blocks []*noted) *digest {
 	}
 	return d
 }
+
+// VerifyDigest implements signal.DigestVerifier.
+func (traces) VerifyDigest(ctx context.Context, b signal.Block, others []signal.Block) error {
+	n, err := readNote(b)
+	if err != nil || n.covers == 0 {
+		return err
+	}
+	roster, err := n.roster(ctx)
+	if err != nil {
+		return err
+	}
+	data, err := n.digest.fetch(ctx, b, 0, n.digest.Cards())
+	if err != nil {
+		return err
+	}
+	for _, other := range others {
+		member, err := readNote(other)
+		if err != nil || !slices.Contains(roster, member.own.Sum) {
+			continue
+		}
+		own, err := member.own.fetch(ctx, member, 0, member.own.Cards())
+		if err == nil && !n.digest.LeadsTo(data, slices.Index(roster, member.own.Sum), &member.own.Deck, own) {
+			return signal.ErrWrongDigest
+		}
+	}
+	return ctx.Err()
+}

@@ -178,3 +178,19 @@ func TestAProbeFetchesNearbyCardsTogether(t *testing.T) {
 		require.LessOrEqual(t, b.BytesRead.Load(), int64(c.bytes))
 	}
 }
+
+func TestADigestIsHeldAgainstItsBlocks(t *testing.T) {
+	h := newHistory(t, digestBlocks+1)
+	require.NoError(t, h.sig.VerifyDigest(t.Context(), h.blocks[0], h.blocks))
+
+	var members []*noted
+	for i := range 3 {
+		_, n := h.nth(i)
+		members = append(members, n)
+	}
+	wrong := digestOf(t.Context(), members[:2])
+	wrong.roster = digestOf(t.Context(), members[1:]).roster
+	var merged signaltest.Sink
+	require.NoError(t, h.sig.merge(t.Context(), h.blocks[1:2], leftOut{horizon: keepAll}, wrong, &merged))
+	require.ErrorIs(t, h.sig.VerifyDigest(t.Context(), merged.Blocks[0], h.blocks), signal.ErrWrongDigest)
+}

@@ -10,6 +10,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
+- [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
@@ -27,9 +28,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
 - [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
 - [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
+- [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
-- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
-- [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
 - [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
 - [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refuses though it need not
@@ -53,11 +53,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
+- [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
+- [W3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
+- [W4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
+- [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -79,6 +83,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
+- [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
 - [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
@@ -88,6 +93,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
+- [K56](k56-fences-stay.md): some small objects stay in the bucket for ever
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
@@ -202,6 +208,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [alerts-7](alerts-7-a-late-row-just-after-an-edit.md): a late row fired nothing if its only evaluation came just after an edit
 - [alerts-8](alerts-8-a-late-row-on-a-bridge.md): a late row fired nothing in the time that a move to a shorter offset had skipped
 - [audit-1](audit-1-a-limit-that-is-set-again.md): a series limit that was removed and set again refused established series
+- [audit-3](audit-3-a-missing-object-holds-up-no-lift.md): a missing segment held up no lift, and its deleted rows came back with it
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
@@ -306,10 +313,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone
 - [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
+- [K33](k33-a-deleted-tenants-rules-write.md): a deleted tenant's rules went on writing
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants took a node past its memory
+- [K4](k4-googles-wording.md): Pail went by how Google words its errors
+- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
+- [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
 - [K54](k54-a-slow-node-kept-its-rule-groups.md): a slow query node kept its rule groups
 - [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
+- [K58](k58-fsck-and-digests.md): fsck passed a wrong digest, and a missing second registration
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
@@ -526,8 +538,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [runbook-1](runbook-1-a-silent-bucket-fired-no-alert.md): PailBucketFailing never fired when the bucket went silent
 - [runbook-2](runbook-2-a-slow-groups-failure-fired-no-alert.md): PailRulesFailing never fired for a slow group
 - [runbook-3](runbook-3-a-restore-resolved-an-alert-that-fired.md): a restore that undid a rename resolved an alert that still fired
+- [runbook-4](runbook-4-repair-drops-sound-rule-files.md): repair dropped a tenant's rule files though they were whole
 - [runbook-5](runbook-5-a-catch-up-kept-a-timer-running.md): after an outage, a pending alert kept its timer through a false evaluation
 - [runbook-6](runbook-6-an-outage-of-puts-went-unnoticed.md): an outage of puts between two evaluations paged for the rows that it held up
+- [runbook-8](runbook-8-doctor-passes-a-store-that-refuses-large-puts.md): doctor passed a store that refuses every large put
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
 - [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
 - [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first
@@ -624,6 +638,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
+- [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows

@@ -17,7 +17,7 @@ With real binaries, a leader of 6aee70d or c82c954 beside a newer ingester, and 
 Without `lanes/`, where the older build's lanes have their only copy, reads were refused until a repair.
 
 **Cost.** A survey's listing has twice the entries, and so takes a second page from 500 lanes on. Opening a lane takes two puts at once, and leaves one more object. A GET when the sweeper meets a new lane.
-Earlier builds ignore `lanes2/`, and their lanes have no second copy, so `pail fsck` reports a corrupt one but not a missing one.
+Earlier builds ignore `lanes2/`, and their lanes have no second copy, so `pail fsck` reports a missing one only from format 4 on.
 
 **Limit.** If both copies vanish in the 2 s before a checkpoint lists the lane, a strong read without a token can lack its writes until it is registered again (BUC-14).
 

@@ -14,4 +14,7 @@ Status: partly fixed
 
 **Cost.** None.
 
-**What is left.** The bucket is then just what it would be had the block expired, so no repair can name it. A third list of the blocks would mend this case, though not the loss of all three. That was not tried.
+**What is left.** The bucket is then just what it would be had the block expired, so no repair can name it.
+
+**Attempt.** Each witness was also put under a third key, by which a repair went if the witness was lost. The marked test passed. But a catalog of over 256 blocks keeps their list in pages under `catalog/`, and with 300 blocks the lost one went unnamed again.
+To copy the pages too would double the puts of each checkpoint, and any further list can be lost in the same way. It was undone.

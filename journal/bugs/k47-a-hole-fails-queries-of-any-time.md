@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A record says which tenants and keys a segment held, but not which times.
 
-**Fix.** None was tried. Records would need their rows' times, which is a new format.
+**Why no fix is possible.** Not within format 4. In one history the lost segment has a line of today. In the other it has a late line of yesterday, of the same service and length. Their records differ only in a checksum.
+A query of yesterday needs the segment in the second, and must fail (P46). A new format could give records their rows' times, for the commits from then on. That was not built.
 
 **Test.** lab/sim: `TestBugAHoleFailsNoQueryOfAnotherTime`.

@@ -1,6 +1,6 @@
 # K48: on `file://`, a paused process blocks the key that it is replacing
 
-Status: open
+Status: fixed
 
 **Found by** a model that read the journal and the manual against the promises.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** A file system has no conditional rename, so the two steps are made under a lock.
 
-**Fix.** None was tried. Taking the lock away would let the woken process overwrite a newer object.
+**Fix.** Each change is a rename into or out of a folder that its process has claimed. After a second, another process removes that claim, and the woken one's rename fails.
+The lock is now a shared one, and keeps out only 872a33df.
 
-**Test.** internal/store/bucket: `TestBugAProcessThatIsPausedAmidAPutHoldsUpNoOther`.
+**Cost.** Six more calls to the file system for each replacement or deletion. On a disk too full for a folder, and beside a paused process of 872a33df, the lock still holds others up.
+
+**Tests.** internal/store/bucket: `TestAProcessThatIsPausedAmidAPutHoldsUpNoOther`, which was marked, `TestAProcessThatWakesAmidAChangeUndoesNoLaterOne` and `TestAHoldAndTheLockOfAnEarlierReleaseExcludeEachOther`.

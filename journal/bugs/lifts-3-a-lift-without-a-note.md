@@ -16,4 +16,4 @@ Status: partly fixed
 
 **What is left.** The same loss, if the backup is copied with the nodes stopped, and no node of this release has seen the lift.
 
-**Why no fix is possible.** In one history the deletion was lifted and a row then came. In the other it stood, and the row is one that it must hide (P160). The backup has overwritten every object in which they differ.
+**Why no fix is possible.** Take a deletion with a selector, and a row that is still in its segment. In one history the deletion was lifted and the row then came. In the other it stood, and the row is one that it must hide (P160). The backup has overwritten every object in which they differ.

@@ -8,7 +8,8 @@ Status: open
 
 **Cause.** The catalog has one bit of 64 for each of a block's tenants.
 
-**Fix.** None was tried. Exact names need a new format of the catalog.
+**Why no fix is possible.** Not within format 4. In one history the lost block has only the other tenant's rows. In the other it also has one of this tenant, whose key and time lie between theirs. The catalog says the same of both, but for a checksum.
+A read needs the block in the second, and must fail (P46). A new format could name a block's tenants, for the blocks from then on. That was not built.
 
 **Test.** `TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit` is marked.
 

@@ -17,4 +17,4 @@ Now it does say so. The same test has that case.
 
 **Cost.** None.
 
-**Limit.** No checksum covers the eight bytes that begin a segment, so another version there cannot be told from a flipped bit, and counts as damage. There has only ever been one. A new layout of segments must come with a new version of the record.
+**Segments.** No checksum covers the eight bytes that begin one. A later version there counts as a flipped bit only if its sections can be read all the same, and then nothing is lost. Otherwise repair leaves the store alone: `TestRepairLeavesASegmentOfAnotherVersionAlone`.

@@ -117,7 +117,13 @@ func (l link) List(ctx context.Context, prefix, after string) (bucket.Page, erro
 }
 
 func (l link) Delete(ctx context.Context, keys []string) error {
-	_, err := send(ctx, l, "delete", keys[0], func(ctx context.Context, b bucket.Bucket) (any, error) { return nil, b.Delete(ctx, keys) })
+	_, err := send(ctx, l, "delete", keys[0], func(ctx context.Context, b bucket.Bucket) (any, error) {
+		err := b.Delete(ctx, keys)
+		if deleting := l.world.Deleting.Load(); deleting != nil {
+			(*deleting)(l.Name, keys)
+		}
+		return nil, err
+	})
 	return err
 }
 

@@ -6,6 +6,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/compact"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/segment"
@@ -336,4 +339,57 @@ func readWithATokenInAnOutage(t *testing.T, deleted string) {
 
 func TestInAnOutageAReadWithATokenIsAnsweredBesideADeletionOfItsService(t *testing.T) {
 	readWithATokenInAnOutage(t, `{service_name="shop"} |= "secret"`)
+}
+
+func TestADeletedTenantsRulesPutNoRowsInTheBucket(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		file := check.Request{Path: "/api/v1/rules/files/f", Body: []byte(`groups: [{name: g, interval: 5s, rules: [{record: one, expr: vector(1)}]}]`)}
+		s.insist(h, "gone", http.MethodPut, file)
+		stored := func() (found bool) {
+			for range 30 {
+				time.Sleep(time.Second)
+				for _, object := range s.backUp(segment.Folder) {
+					found = found || slices.Contains(segment.Tenants(object), "gone")
+				}
+			}
+			return found
+		}
+		require.True(t, stored())
+		s.must(h, "gone", http.MethodPost, deletionsPath, "signal=whole-tenant")
+		time.Sleep(3 * time.Minute)
+		require.False(t, stored())
+	})
+}
+
+func TestAMissingObjectHoldsUpADeletionUntilItIsBack(t *testing.T) {
+	for _, folder := range []string{segment.Folder, block.Folder} {
+		t.Run(path.Dir(folder), func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				s.ExpectDamage()
+				writer := s.start(ingester)
+				s.sendRows(writer, "default", rowNow(signal.Metrics))
+				s.must(writer, "default", http.MethodPost, deletionsPath, "signal=whole-tenant")
+				time.Sleep(10 * time.Second)
+				if folder == block.Folder {
+					unread := s.Obstruct(Refuse, requests(nil, "get", block.Folder))
+					s.start(querier)
+					s.until("the rows are flushed", func() bool { return len(s.Keys(segment.Folder)) == 0 })
+					s.killAll()
+					unread.Lift()
+				}
+				missing := s.backUp(folder)
+				require.NotEmpty(t, missing)
+				s.erase(s.Keys(folder)...)
+				h := s.start(both)
+				for range 60 {
+					require.False(t, s.deletionsAreGone(h, "default"), folder)
+					time.Sleep(time.Second)
+				}
+				s.putBack(missing)
+				time.Sleep(10 * time.Minute)
+				require.True(t, s.deletionsAreGone(h, "default"), folder)
+			})
+		})
+	}
 }

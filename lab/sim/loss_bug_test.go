@@ -141,19 +141,6 @@ func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
 	})
 }
 
-func TestBugRepairMendsAStoreThatHasLostBothCopiesOfItsIdentity(t *testing.T) {
-	if known.Bug(t, "K49") {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		require.True(t, bucketPush(s, s.start(both), "kept"))
-		s.killAll()
-		s.erase(catalog.StoreKey, catalog.WitnessKey)
-		s.repair()
-		s.hasLines("kept")
-	})
-}
-
 func TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo(t *testing.T) {
 	if known.Bug(t, "K8") {
 		return

@@ -390,3 +390,13 @@ func TestNoWriteIsLostToARepair(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairMendsAStoreThatHasLostBothCopiesOfItsIdentity(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(both), "kept"))
+		s.killAll()
+		s.erase(catalog.StoreKey, catalog.WitnessKey)
+		s.repair()
+		s.hasLines("kept")
+	})
+}

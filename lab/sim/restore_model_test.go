@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -11,19 +12,23 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/inspect"
 	"pail/internal/node"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
+	"pail/internal/store/segment"
 	"pail/lab/check"
 	"pail/lab/faults"
 )
@@ -99,7 +104,7 @@ func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
 					o.check(o.backUpAndRestore())
 					o.push()
 					time.Sleep(time.Minute)
-					o.check(false)
+					o.check(harm{})
 					require.NoError(t, s.Fsck())
 				}
 			})
@@ -107,8 +112,45 @@ func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
 	}
 }
 
-// backUpAndRestore reports whether anything that is not Pail's to prevent may have cost rows.
-func (o *operator) backUpAndRestore() (harmed bool) {
+// harm is what is not Pail's to prevent, and may have cost rows.
+type harm struct {
+	// torn means that the bucket was replaced by a copy of a live one.
+	torn bool
+	// struck has the restored objects that were taken by deletions which a sweeper had asked for before the restore.
+	struck objects
+}
+
+// explains reports whether a row may be lost, given what the repairs have said. Only after a torn copy may they fail to name it.
+func (h harm) explains(r owned, admitted []inspect.Step) bool {
+	names := func(l inspect.Loss) bool {
+		inTime := l.Oldest.IsZero() || !r.at.Before(l.Oldest) && r.at.Before(l.Newest.Add(time.Millisecond))
+		return inTime && (l.Signal == "" || l.Signal == r.kind.String()) && (l.OtherTenants || slices.Contains(l.Tenants, r.tenant))
+	}
+	owned := func(s inspect.Step) bool { return h.torn && s.UnknownLosses || slices.ContainsFunc(s.Losses, names) }
+	return (h.torn || h.struckRow(r)) && slices.ContainsFunc(admitted, owned)
+}
+
+// struckRow reports whether a struck segment has a row's tenant, or a struck block its tenant, signal and time.
+func (h harm) struckRow(r owned) bool {
+	alone := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{NoHedging: true})
+	defer alone.Close()
+	for key, object := range h.struck {
+		if strings.HasPrefix(key, segment.Folder) && slices.Contains(segment.Tenants(object), r.tenant) {
+			return true
+		}
+		lane, n, isBlock := commit.ParseKey(block.Folder, key)
+		if _, err := alone.Put(context.Background(), key, object, bucket.Condition{}); err != nil || !isBlock {
+			continue
+		}
+		m, err := block.Describe(context.Background(), alone, block.ID{Lane: uint64(lane), N: n}, int64(len(object)))
+		if err == nil && m.Kind == r.kind && m.MayHold(signal.TenantOf(r.tenant), keys.All, r.at.UnixMilli(), r.at.UnixMilli()) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *operator) backUpAndRestore() harm {
 	o.doSome(o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.delete, o.liftOne)
 	then, written, ordered := o.clone(), len(o.written), len(o.ordered)
 	backup, atOnce := o.copyBucket(func() { then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)} })
@@ -136,7 +178,7 @@ func (o *operator) backUpAndRestore() (harmed bool) {
 		o.rows = either(o.rows, nil)
 		maps.Copy(o.rows, now.rows)
 	}
-	return o.restore(backup, over) || !atOnce && !over
+	return harm{torn: !atOnce && !over, struck: o.restore(backup, over)}
 }
 
 // hides reports whether a deletion covers a row that stands surely, or else perhaps.
@@ -280,8 +322,8 @@ func (o *operator) copyBucket(beforeEach func()) (copied objects, atOnce bool) {
 }
 
 // restore puts a copy in the bucket's place, or over it, under nodes that run, are stopped or are frozen. It then repairs.
-// It reports whether a sweeper's deletion was on its way, and so landed on the restored bucket.
-func (o *operator) restore(backup objects, over bool) (struck bool) {
+// It returns the restored objects that were lost to a sweeper's deletion which was on its way.
+func (o *operator) restore(backup objects, over bool) (struck objects) {
 	var stopped, awake []int
 	var frozen []func()
 	var lands [len(o.hosts)]atomic.Int64 // until when a deletion may have been asked for before the restore
@@ -300,10 +342,18 @@ func (o *operator) restore(backup objects, over bool) (struck bool) {
 		awake = append(awake, i)
 	}
 	hosts := o.hosts
-	late := o.count(func(hop Hop) bool {
-		i := slices.IndexFunc(hosts[:], func(h *Host) bool { return h.Name == hop.Caller })
-		return hop.Op == "delete" && i >= 0 && time.Now().UnixNano() < lands[i].Load()
-	})
+	var mu sync.Mutex
+	struck = objects{}
+	o.Deleting.Store(new(func(by string, keys []string) {
+		mu.Lock()
+		defer mu.Unlock()
+		i := slices.IndexFunc(hosts[:], func(h *Host) bool { return h.Name == by })
+		for _, key := range keys {
+			if i >= 0 && time.Now().UnixNano() < lands[i].Load() && backup[key] != nil {
+				struck[key] = backup[key]
+			}
+		}
+	}))
 	o.t.Log("restore, with nodes", stopped, "stopped and", len(frozen), "frozen; over the bucket:", over)
 	if over {
 		o.putBack(backup)
@@ -334,7 +384,9 @@ func (o *operator) restore(backup objects, over bool) (struck bool) {
 		}
 	}
 	time.Sleep(30 * time.Second)
-	return late.Load() > 0
+	mu.Lock()
+	defer mu.Unlock()
+	return maps.Clone(struck)
 }
 
 func (o *operator) repairPatiently() {
@@ -345,15 +397,6 @@ func (o *operator) repairPatiently() {
 	require.NoError(o.t, err)
 	require.Empty(o.t, plan.Unmendable)
 	o.admitted = append(o.admitted, plan.Steps...)
-}
-
-// ownedUpTo reports whether a repair has named a loss that takes in a row, or has said that it cannot name them all.
-func (o *operator) ownedUpTo(r owned) bool {
-	names := func(l inspect.Loss) bool {
-		inTime := l.Oldest.IsZero() || !r.at.Before(l.Oldest) && r.at.Before(l.Newest.Add(time.Millisecond))
-		return inTime && (l.Signal == "" || l.Signal == r.kind.String()) && (l.OtherTenants || slices.Contains(l.Tenants, r.tenant))
-	}
-	return slices.ContainsFunc(o.admitted, func(s inspect.Step) bool { return s.UnknownLosses || slices.ContainsFunc(s.Losses, names) })
 }
 
 // numbersAt returns those of the rows that a node shows to strong reads.
@@ -380,7 +423,7 @@ func (o *operator) numbersAt(h *Host) (numbers []int) {
 }
 
 // check holds each node against the ledger. From then on the store must have just what they show.
-func (o *operator) check(harmed bool) {
+func (o *operator) check(harmed harm) {
 	for _, h := range o.hosts {
 		shown := map[int]bool{}
 		for _, number := range o.numbersAt(h) {
@@ -390,7 +433,7 @@ func (o *operator) check(harmed bool) {
 		}
 		for number, must := range o.rows {
 			if must && !shown[number] {
-				require.True(o.t, harmed && o.ownedUpTo(o.written[number-1]), "a row is lost: %d", number)
+				require.True(o.t, harmed.explains(o.written[number-1], o.admitted), "a row is lost: %d", number)
 				o.t.Log("a repair has owned up to", number)
 			}
 		}

@@ -35,6 +35,8 @@ import (
 type World struct {
 	// Store is the bucket itself, without delays or faults.
 	Store *bucket.Memory
+	// Deleting, if it is set, is told of the keys that a host has had deleted, or has tried to.
+	Deleting atomic.Pointer[func(host string, keys []string)]
 	// Model is how the bucket behaves toward the nodes.
 	Model *faults.Model
 	// Client sends requests to the nodes, and keeps the history.

@@ -129,6 +129,7 @@ func TestGoogleIsAskedByGeneration(t *testing.T) {
 	asked := make(chan url.Values, 1)
 	b := servedAs(t, google, func(w http.ResponseWriter, r *http.Request) {
 		asked <- r.URL.Query()
+		w.Header().Set("X-Goog-Generation", "7")
 		w.WriteHeader(http.StatusNotModified)
 	})
 	_, err := b.Get(t.Context(), "key", bucket.GetOptions{IfNoneMatch: "7"})

@@ -30,7 +30,7 @@ const (
 //
 // An object is written and synced as a draft in incoming, then hard-linked into
 // place, which fails if the key is taken. Whoever replaces or deletes an object
-// holds a lock on the old file. The draft's name is removed only once the folders
+// holds the old file: see held. The draft's name is removed only once the folders
 // are synced, so a reader that finds a file with two names syncs them itself:
 // nothing is ever seen that a power cut could take back.
 type directory struct {

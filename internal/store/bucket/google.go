@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,8 @@ const (
 	// mostComposed is how many objects one request can join.
 	mostComposed = 32
 )
+
+var aboutChecksum = regexp.MustCompile(`(?i)crc32c|checksum|hash`)
 
 // googleService is a bucket of Google Cloud Storage, by its JSON API. An ETag is an object's generation.
 type googleService struct {
@@ -78,16 +81,14 @@ func googleError(err error, absent string) error {
 		return err
 	}
 	e := &serviceError{status: refused.Code, message: strings.TrimSpace(cmp.Or(refused.Message, refused.Body))}
-	// Another 404 may be a proxy's, and proves nothing.
-	isGoogles := refused.Header.Get("X-Guploader-Uploadid") != "" || strings.Contains(e.message, "No such object")
 	switch {
 	case e.status == http.StatusNotFound && strings.Contains(e.message, "bucket does not exist"):
 		e.code = "NoSuchBucket"
-	case e.status == http.StatusNotFound && isGoogles:
+	case e.status == http.StatusNotFound && (strings.Contains(e.message, "No such object") || isGoogles(err) && absent != "NoSuchKey"):
 		e.code = absent
 	case e.status == http.StatusPreconditionFailed:
 		e.code = "PreconditionFailed"
-	case e.status == http.StatusBadRequest && strings.Contains(e.message, "CRC32C"):
+	case e.status == http.StatusBadRequest && aboutChecksum.MatchString(e.message):
 		e.code = "BadDigest"
 	case e.status == http.StatusTooManyRequests && strings.Contains(e.message, "object mutation"):
 		e.code = codeBusyKey
@@ -95,11 +96,21 @@ func googleError(err error, absent string) error {
 	return e
 }
 
-// errorAbout is googleError for a request that names an object. An emulator words its 404 as a proxy does, so a listing must bear that out.
-func (g *googleService) errorAbout(ctx context.Context, name string, err error) error {
-	err = googleError(err, "NoSuchKey")
-	if e, ok := errors.AsType[*serviceError](err); ok && e.status == http.StatusNotFound && e.code == "" && e.message == "Not Found" {
+// isGoogles reports whether a refusal has Google's header. Another 404 may be a proxy's, and proves nothing.
+func isGoogles(err error) bool {
+	refused, ok := errors.AsType[*googleapi.Error](err)
+	return ok && refused.Header.Get("X-Guploader-Uploadid") != ""
+}
+
+// errorAbout is googleError for a request that names an object. A listing must bear out a 404 of Google's whose
+// wording is unknown, since that may be about the bucket, and an emulator's, which is worded as a proxy's is.
+func (g *googleService) errorAbout(ctx context.Context, name string, refusal error) error {
+	err := googleError(refusal, "NoSuchKey")
+	if e, ok := errors.AsType[*serviceError](err); ok && e.status == http.StatusNotFound && e.code == "" && (e.message == "Not Found" || isGoogles(refusal)) {
 		listed, next, failure := g.list(ctx, name, "", "", 1)
+		if why, ok := errors.AsType[*serviceError](failure); ok && why.code == "NoSuchBucket" {
+			return failure
+		}
 		if failure == nil && (len(listed) == 0 && next == "" || len(listed) > 0 && listed[0].Key != name) {
 			e.code = "NoSuchKey"
 		}
@@ -132,6 +143,11 @@ func (g *googleService) get(ctx context.Context, name string, opt GetOptions) (*
 		call.IfGenerationNotMatch(generationOf(opt.IfNoneMatch))
 	}
 	reply, err := call.Download()
+	// Google says only that the condition fails for an absent object. So a 304 shows that there is one only if it names it.
+	if refused, ok := errors.AsType[*googleapi.Error](err); ok && refused.Code == http.StatusNotModified && refused.Header.Get("X-Goog-Generation") == "" {
+		_, failure := g.objects.Get(g.bucket, name).Context(ctx).Fields("generation").Do()
+		err = cmp.Or(failure, err)
+	}
 	if err != nil {
 		return nil, "", g.errorAbout(ctx, name, err)
 	}

@@ -3,8 +3,11 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"pail/internal/base/refusal"
+	"pail/internal/base/wire"
+	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
@@ -67,3 +70,28 @@ func (w *witness) foreignTo(s Store) bool { return w.checkpoint != nil && w.stor
 
 // ForeignWitness is the damage that the witness and the identity are of two stores. Only the operator can know which is right.
 var ForeignWitness = commit.Flaw{Key: WitnessKey, Why: "it is of another store than the object " + StoreKey}
+
+// KeepSpare returns once SpareStoreKey holds this store's identity. A store that an earlier release made has no such copy.
+func (c *Catalog) KeepSpare(ctx context.Context) error {
+	spare, err := readSpare(ctx, c.client)
+	if err != nil || spare != nil && spare.ID == c.ID {
+		return err
+	}
+	found, err := c.findIdentity(ctx)
+	if err == nil && found != nil {
+		_, err = c.client.Put(ctx, SpareStoreKey, found.object(), bucket.Condition{})
+	}
+	return err
+}
+
+// readSpare returns nil if the copy of the identity is missing or corrupt.
+func readSpare(ctx context.Context, client *bucket.Client) (*Store, error) {
+	object, err := client.GetSound(ctx, SpareStoreKey, bucket.GetOptions{}, wire.Sealed)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return nil, fmt.Errorf("read the copy of the store's identity: %w", err)
+	}
+	if spare, corrupt := decodeIdentity(object.Data); corrupt == nil {
+		return &spare, nil
+	}
+	return nil, nil
+}

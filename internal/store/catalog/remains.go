@@ -150,15 +150,21 @@ func (c *Remnant) Outlived(slots []bucket.Entry, registered map[commit.LaneID]bo
 		})
 }
 
-// LostIdentity returns the store's identity as the witness has it, if it does, and a
+// LostIdentity returns the store's identity as the witness or else SpareStoreKey has it, if either does, and a
 // function that stores that in place of an identity which is missing or corrupt.
 func LostIdentity(ctx context.Context, client *bucket.Client) (store Store, restore func() error, err error) {
 	w, err := readWitness(ctx, client, new(witness))
-	if err != nil || w.checkpoint == nil {
+	if err != nil {
 		return store, nil, err
 	}
-	return w.store, func() error {
-		_, err := client.Put(ctx, StoreKey, w.store.object(), bucket.Condition{})
+	found := &w.store
+	if w.checkpoint == nil {
+		if found, err = readSpare(ctx, client); found == nil {
+			return store, nil, err
+		}
+	}
+	return *found, func() error {
+		_, err := client.Put(ctx, StoreKey, found.object(), bucket.Condition{})
 		return err
 	}, nil
 }

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
@@ -19,6 +21,9 @@ const (
 	StoreKey      = "store"
 	CheckpointKey = "catalog/current"
 )
+
+// SpareStoreKey holds a copy of the identity. It is in a folder, since whatever takes the keys at the bucket's top takes the witness too.
+const SpareStoreKey = "catalog/store"
 
 var (
 	// storeFormat begins with the store's Format, as every later version must.
@@ -151,7 +156,8 @@ func Make(ctx context.Context, c *bucket.Client, random func() uint64) (Store, e
 	for range 4 {
 		secret.Fixed(random())
 	}
-	held, err := c.Create(ctx, 1, WitnessKey, encodeWitness(Store{ID: random(), Secret: secret.B, Format: Newest()}, First(random())))
+	own := Store{ID: random(), Secret: secret.B, Format: Newest()}
+	held, err := c.Create(ctx, 1, WitnessKey, encodeWitness(own, First(random())))
 	if err != nil {
 		return Store{}, err
 	}
@@ -163,7 +169,10 @@ func Make(ctx context.Context, c *bucket.Client, random func() uint64) (Store, e
 		return requireIdentity(ctx, c)
 	}
 	first := map[string][]byte{CheckpointKey: won.checkpoint.Encode(), RollKey: encodeRoll(nil)}
-	err = round.Each(ctx, []string{CheckpointKey, RollKey}, len(first), func(ctx context.Context, key string) error {
+	if won.store.ID == own.ID { // if the winner dies, the first sweep puts it
+		first[SpareStoreKey] = own.object()
+	}
+	err = round.Each(ctx, slices.Sorted(maps.Keys(first)), len(first), func(ctx context.Context, key string) error {
 		_, err := c.Create(ctx, 1, key, first[key])
 		return err
 	})

@@ -123,6 +123,23 @@ func Combine(ctx context.Context, decks []Deck, data [][]byte, rarity int) (Deck
 	return deck, combined, nil
 }
 
+// LeadsTo reports whether d gives a place for every hash of another deck. The bytes of both must have passed Check.
+func (d *Deck) LeadsTo(data []byte, place int, other *Deck, otherData []byte) bool {
+	var hashes []uint64
+	r := deckReader{deck: other, rest: otherData}
+	for r.advance(); !r.done; r.advance() {
+		hashes = append(hashes, r.hash)
+	}
+	hashes = slices.Compact(hashes)
+	led := map[uint64]bool{}
+	d.FindEach(hashes, 0, data, func(hash uint64, at int) {
+		if at == place {
+			led[hash] = true
+		}
+	})
+	return len(led) == len(hashes) && d.hashBits <= other.hashBits
+}
+
 // builder encodes one card after another.
 type builder struct {
 	Deck

@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/inspect"
+	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/lab/check"
+	"pail/lab/known"
+)
+
+func TestBugARowThatADeletionCoversIsKeptOrRefused(t *testing.T) {
+	if known.Bug(t, "W3") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"}`, "end=4e9")
+		if bucketPush(s, h, "later") {
+			lines, _ := bucketLines(s, h)
+			require.Equal(t, []string{"later"}, lines)
+		}
+	})
+}
+
+func TestBugADeletionOfLinesIsLiftedBesideOtherLines(t *testing.T) {
+	if known.Bug(t, "W4") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		require.True(t, bucketPush(s, h, "secret") && bucketPush(s, h, "kept"))
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"} |= "secret"`)
+		s.rest()
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+	})
+}
+
+func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
+	if known.Bug(t, "W8") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		writer, chance := s.start(ingester), rand.New(rand.NewPCG(1, 1))
+		for range 100 {
+			var line []byte
+			for range 200 {
+				line = fmt.Appendf(line, "%x", chance.Uint64())
+			}
+			require.True(t, bucketPush(s, writer, string(line)))
+		}
+		s.start(querier)
+		s.rest()
+		s.killAll()
+		s.spoil(s.Keys(block.Folder), func(object []byte) []byte {
+			object[len(object)/4] ^= 0xff
+			return object
+		})
+		s.repair()
+		lines, exchange := bucketLines(s, s.start(querier))
+		require.NotEmpty(t, lines, exchange.Text)
+	})
+}
+
+// See TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines.
+func TestBugABlockInWhichAnEarlierReleaseDoubledLinesIsMendedUnasked(t *testing.T) {
+	if known.Bug(t, "doubles-1") {
+		return
+	}
+	doubled, err := os.ReadFile("testdata/doubled-block")
+	require.NoError(t, err)
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		client := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer client.Close()
+		id := block.ID{Lane: 0x7f08869b89342677, N: 6}
+		s.putBack(objects{id.Key(): doubled})
+		m, err := block.Describe(s.life, client, id, int64(len(doubled)))
+		require.NoError(t, err)
+		h.Kill()
+		remains, err := catalog.ReadRemains(s.life, client)
+		require.NoError(t, err)
+		found := catalog.Inventory{Blocks: []catalog.Block{{Meta: m, Arrived: time.Now().Unix()}}, Retention: remains.Stored.Retention, Now: time.Now()}
+		require.NoError(t, remains.Replace(s.life, client, remains.Rebuild(found, rand.New(rand.NewPCG(1, 1)).Uint64)))
+		s.start(both)
+		s.rest()
+		require.EqualValues(t, 108, slices.Collect(s.checkpoint().Blocks())[0].Rows)
+	})
+}
+
+func TestBugNodesThatHaveComeAndGoneLeaveNoObjects(t *testing.T) {
+	if known.Bug(t, "K56") {
+		return
+	}
+	play(t, func(s *stage) {
+		s.start(querier)
+		const writers = 10
+		for range writers {
+			h := s.start(ingester)
+			require.True(t, bucketPush(s, h, "line"))
+			h.Kill()
+		}
+		time.Sleep(15 * time.Minute)
+		require.Less(t, len(s.Keys(commit.CommitsFolder)), writers)
+	})
+}
+
+func TestBugAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
+	if known.Bug(t, "expiry-1") {
+		return
+	}
+	play(t, func(s *stage) {
+		h := s.start(both)
+		client := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer client.Close()
+		_, err := inspect.SetRetention(s.life, client, "default", time.Minute, rand.New(rand.NewPCG(1, 1)).Uint64)
+		require.NoError(t, err)
+		s.insist(h, "default", http.MethodPut, check.Request{Path: "/api/v1/rules/files/f", Body: []byte(`groups: [{name: g, interval: 5s, rules: [{alert: A, expr: vector(1)}]}]`)})
+		time.Sleep(time.Minute)
+		s.must(h, "default", http.MethodDelete, "/api/v1/rules/files/f")
+		time.Sleep(20 * time.Minute)
+		require.False(t, slices.ContainsFunc(slices.Collect(s.checkpoint().Blocks()), func(b *catalog.Block) bool { return b.Kind == signal.Logs }))
+	})
+}
