@@ -30,7 +30,7 @@ We thought of a rate of requests for such a node, falling with the cluster's siz
 
 **The first version was a storm.** To count the members that it reached, a node that heard nothing had three more pinged for each that was suspect. Among nodes that are only short of CPU,
 that connects every pair. 200 ingesters on four cores took 100 s to become ready, and the simulation of 1,000 nodes made 116,000 calls a second after a third fell silent.
-Now eight members stand for all. A node on a side with 30% of the members finds all eight dead about one time in 17, and then refuses though it need not.
+Now eight members stand for all. A node on a side with 30% of the members finds all eight dead about one time in 17, and then [looks further](bugs/k53-a-large-side-refuses.md).
 
 ## Hand-overs that fail while pings pass
 

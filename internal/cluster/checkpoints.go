@@ -83,7 +83,20 @@ func (c *Cluster) wouldOnlySlowOthers(ctx context.Context, roster *catalog.Roste
 		return false
 	}
 	_, err := c.Proofs.MakeUnlessDear(ctx)
-	return errors.Is(err, query.ErrDear)
+	return errors.Is(err, query.ErrDear) && c.standing.stillFor() <= time.Duration(c.ableAhead(ctx, roster))*dearTakeOverAfter
+}
+
+// ableAhead is standbysAhead without those that say that they have lost the bucket. If this node has too, it may only be slow for all.
+func (c *Cluster) ableAhead(ctx context.Context, roster *catalog.Roster) (able int) {
+	for _, node := range roster.Standbys {
+		if node.Node == c.Self.Node {
+			break
+		}
+		if c.Health.State(node.Node) != health.Dead && (c.lacksBucket() || !c.viewOf(ctx, node).LacksBucket) {
+			able++
+		}
+	}
+	return able
 }
 
 // stepIn tries to write the checkpoints that the leader has not. Only if two in a row succeed, with the leader idle

@@ -56,7 +56,7 @@ func (c *Cluster) Stranded() error {
 	if err := c.CutOffFromCrew(); err != nil || !c.lacksBucket() {
 		return err
 	}
-	sample, _ := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
+	sample, _ := sampleOf(c.Catalog.Roster().Members, c.Self.Node, reachSample)
 	reached := func(m catalog.Member) bool { return c.Health.State(m.Node) != health.Dead }
 	hadPeers := c.hadPeers.Load() // a leader that is cut off drops them all
 	onlyNode := hadPeers == nil || time.Since(*hadPeers) > c.Catalog.Unread()
@@ -76,7 +76,8 @@ func (c *Cluster) watchReach(ctx context.Context) {
 			round.Wait(ctx, changed, time.Hour)
 			continue
 		}
-		sample, others := sampleOf(c.Catalog.Roster().Members, c.Self.Node)
+		roster := c.Catalog.Roster()
+		sample, others := sampleOf(roster.Members, c.Self.Node, reachSample)
 		pings := 0
 		few := others < maxSides // and so they can afford to find their dead sooner
 		if c.Health.Unheard() && (few || !c.hearsLeader()) {
@@ -101,8 +102,22 @@ func (c *Cluster) watchReach(ctx context.Context) {
 				pings += 2
 			}
 		}
-		c.cutOff.Store(reached*maxSides < float64(others+1))
+		tooFew := func(reached float64) bool { return reached*maxSides < float64(others+1) }
+		c.cutOff.Store(tooFew(reached) && tooFew(c.searchSide(roster)))
 	}
+}
+
+// searchSide estimates how many nodes this one reaches, itself included, when all of its sample are dead. Those may
+// be on the other side by chance, and surely are once the leader has dropped this side. So it has more pinged, of those who may be on it.
+func (c *Cluster) searchSide(roster *catalog.Roster) (reached float64) {
+	sample, others := sampleOf(c.side(roster), c.Self.Node, maxSides)
+	for _, m := range sample {
+		if c.Health.State(m.Node) == health.Alive {
+			c.Health.Recheck(m.Writer)
+			reached += float64(others) / float64(len(sample))
+		}
+	}
+	return reached + 1
 }
 
 // hearsLeader reports whether another node leads, and answers the heartbeats in time.
@@ -111,15 +126,15 @@ func (c *Cluster) hearsLeader() bool {
 	return leader != c.Self.Node && c.Health.State(leader) == health.Alive && c.standing.sinceReply() < lateAfter
 }
 
-// sampleOf returns the members that follow a node, and how many there are besides it. Ids are random, so that is a fair sample.
-func sampleOf(members []catalog.Member, self commit.NodeID) (sample []catalog.Member, others int) {
+// sampleOf returns so many of the members that follow a node, and how many there are besides it. Ids are random, so that is a fair sample.
+func sampleOf(members []catalog.Member, self commit.NodeID, size int) (sample []catalog.Member, others int) {
 	next, listed := slices.BinarySearchFunc(members, self, func(m catalog.Member, id commit.NodeID) int { return cmp.Compare(m.Node, id) })
 	others = len(members)
 	if listed {
 		next++
 		others--
 	}
-	for i := range min(others, reachSample) {
+	for i := range min(others, size) {
 		sample = append(sample, members[(next+i)%len(members)])
 	}
 	return sample, others

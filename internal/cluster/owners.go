@@ -76,6 +76,11 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 		if len(others) == 0 {
 			return nil
 		}
+		if c.apart(roster) { // no leader says which of this side are out of reach, and to find that out in turn takes seconds for each
+			for _, w := range others {
+				c.Health.Recheck(w)
+			}
+		}
 		affinity := catalog.ByAffinity(replicas.Keys)
 		return []commit.Writer{slices.MinFunc(others, func(a, b commit.Writer) int { return affinity(a.Node, b.Node) })}
 	}

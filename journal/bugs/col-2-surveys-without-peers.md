@@ -18,4 +18,12 @@ The simulation serves again 20 to 30 s after the links are mended. [OVE-1](ove-1
 
 **Tries that failed.** Spacing alone brought the simulation back after 40 s, since the standbys all surveyed beside the leader. Forty real nodes on three cores were then not back after a minute.
 
-**What is left.** During a cut of every link, forty nodes answer hardly any read. Lanes that their writers have ended still pile up until the leader fences them. `TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut` shows it.
+**Under a silent cut of every link** a node tried the other query nodes in turn, and each took 3 s to be found dead, so some reads timed out at 20 s. It now has them all pinged at once.
+`TestANodeThatIsApartFindsAtOnceWhichOthersAreSilent` fails without that.
+
+**What is left.** Among more than 32 nodes, reads are refused for the first seconds of a cut of every link. In lab/sim, forty nodes refused for 6 s, and then answered all 102 reads that were sent in two minutes.
+`TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut` shows it.
+
+**Why no fix is possible.** In one history a node of forty loses all its links, and the others keep theirs. In another every link is cut. The node sees the same in both: no peer answers, and the bucket is as it was.
+P111 has it refuse in the first, and P51 has it answer in the second. They differ only once the leader has found the others silent, and has stored a roster that says so. From then on the node answers.
+To hold the read until then would keep the clients of a lone node from the others for as long, which [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md) was about.

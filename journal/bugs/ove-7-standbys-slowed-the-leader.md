@@ -1,6 +1,6 @@
 # OVE-7: after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the forty-node check.
 
@@ -19,8 +19,9 @@ While so many are silent, the first standby still steps in after 5 s, but each l
 Without the fix, none of 60 strong reads was answered from 45 to 60 s later, in three runs of three. With it 59 or 60 were.
 
 **Cost.** If 16 lanes are silent and the leader answers but has lost the bucket, strong reads are refused until a standby has taken over. Before, the standby's first surveys answered some.
-If the first standby has lost the bucket too, that takes 30 s instead of 10. No format or protocol changed.
-Each further standby that has lost it adds 30 s. In lab/sim, with 10 ingesters dead and the leader cut off from the bucket, another node led after 8 s, after 34 s with one standby cut off too, and after 92 to 94 s with three.
-Strong reads got 503 until then.
+No format changed. The reply to a request for the roster has one more field, which an older node ignores.
 
-**What is left.** With three such standbys, that wait passes a minute. `TestBugANodeLeadsWithinAMinuteThoughThreeStandbysHaveLostTheBucketToo` shows it.
+**Standbys that had lost the bucket too** each added their 30 s. In lab/sim, with 10 ingesters dead and the leader cut off from the bucket, another node led after 34 s with one such standby, and after 92 to 94 s with three.
+The wait was a guess that those ahead were still reading lanes. Now a standby asks them, and does not wait for one that has been unable to read the checkpoint for 16 s.
+If it has been unable itself, the store may be slow for all, and it waits as before. A standby of 872a33df does not say, and is waited for.
+`TestANodeLeadsWithinAMinuteThoughThreeStandbysHaveLostTheBucketToo` fails without that.

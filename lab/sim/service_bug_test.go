@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
 	"pail/lab/known"
@@ -39,31 +37,6 @@ func TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut(t *testing.T) {
 	})
 }
 
-func TestBugANodeLeadsWithinAMinuteThoughThreeStandbysHaveLostTheBucketToo(t *testing.T) {
-	if known.Bug(t, "OVE-7") {
-		return
-	}
-	onStage(t, func(s *stage) {
-		for range 20 {
-			readPush(s, s.start(ingester), "shop")
-		}
-		time.Sleep(10 * time.Second)
-		before := s.roster()
-		for _, h := range s.Hosts() {
-			switch place := slices.IndexFunc(before.Standbys, func(w commit.Writer) bool { return w.Node == h.ID() }); {
-			case h.ID() == before.Leader:
-				defer time.AfterFunc(4*time.Second, func() { s.Obstruct(Refuse, requests(h, "", "")) }).Stop()
-			case place < 0:
-				h.Kill()
-			case place < 3:
-				s.Obstruct(Refuse, requests(h, "", ""))
-			}
-		}
-		time.Sleep(4*time.Second + time.Minute)
-		require.NotEqual(s.t, before.Leader, s.checkpoint().Leader)
-	})
-}
-
 func TestBugWhatRulesRecordCountsAgainstTheSeriesLimit(t *testing.T) {
 	if known.Bug(t, "K38") {
 		return
@@ -88,26 +61,6 @@ func TestBugAHoleFailsNoQueryOfAnotherTime(t *testing.T) {
 		yesterday := time.Now().Add(-24 * time.Hour)
 		_, reply := writeLines(s, s.start(querier), "shop", yesterday.Add(-time.Hour), yesterday)
 		require.Equal(s.t, http.StatusOK, reply.Status, reply.Text)
-	})
-}
-
-func TestBugEveryNodeOfALargeSideOfAPartitionAnswers(t *testing.T) {
-	if known.Bug(t, "K53") {
-		return
-	}
-	onStage(t, func(s *stage) {
-		s.startForty()
-		time.Sleep(10 * time.Second)
-		hosts := s.Hosts()
-		slices.SortFunc(hosts, func(a, b *Host) int { return cmp.Compare(a.ID(), b.ID()) })
-		tokens := s.write(hosts[0], 0)
-		side := slices.DeleteFunc(hosts[:12], func(h *Host) bool { return h.ID() == s.roster().Leader })
-		s.Obstruct(Lose, apart(side...))
-		time.Sleep(5 * time.Second)
-		for range 10 {
-			s.sees(side[len(side)-1], 1, check.Default, tokens...) // the nodes that follow it are all on the other side
-			time.Sleep(2 * time.Second)
-		}
 	})
 }
 

@@ -1603,6 +1603,8 @@ type Lead struct {
 	Behind bool `protobuf:"varint,3,opt,name=behind,proto3" json:"behind,omitempty"`
 	// The newest version of the access policy that the leader takes to ask for credentials, or 0.
 	Authenticated uint64 `protobuf:"varint,4,opt,name=authenticated,proto3" json:"authenticated,omitempty"`
+	// In the reply to a request for the roster: the node has long been unable to read the checkpoint.
+	LacksBucket   bool `protobuf:"varint,5,opt,name=lacks_bucket,json=lacksBucket,proto3" json:"lacks_bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1665,13 @@ func (x *Lead) GetAuthenticated() uint64 {
 		return x.Authenticated
 	}
 	return 0
+}
+
+func (x *Lead) GetLacksBucket() bool {
+	if x != nil {
+		return x.LacksBucket
+	}
+	return false
 }
 
 // PositionsWanted asks a writer for its Positions.
@@ -2487,14 +2496,15 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"load_bytes\x18\x06 \x01(\x03R\tloadBytes\x12\x1c\n" +
-	"\tquantiles\x18\a \x03(\x06R\tquantiles\"|\n" +
+	"\tquantiles\x18\a \x03(\x06R\tquantiles\"\x9f\x01\n" +
 	"\x04Lead\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
 	"\x06behind\x18\x03 \x01(\bR\x06behind\x12$\n" +
-	"\rauthenticated\x18\x04 \x01(\x04R\rauthenticated\"+\n" +
+	"\rauthenticated\x18\x04 \x01(\x04R\rauthenticated\x12!\n" +
+	"\flacks_bucket\x18\x05 \x01(\bR\vlacksBucket\"+\n" +
 	"\x0fPositionsWanted\x12\x18\n" +
 	"\arebuilt\x18\x01 \x01(\x04R\arebuilt\"!\n" +
 	"\tPositions\x12\x14\n" +
