@@ -101,7 +101,12 @@ func (c *Catalog) bases(ctx context.Context, cp *Checkpoint, slots []bucket.Entr
 	})
 }
 
+// basis first looks at the registration, which a survey has read anyway. After an outage most new lanes are ingesters'.
 func (c *Catalog) basis(ctx context.Context, slot commit.ID) (Version, error) {
+	reg, err := c.registration(ctx, slot.Lane)
+	if err != nil || reg.Kind != commit.Compaction {
+		return Version{}, err
+	}
 	rec, err := commit.ReadSlot(ctx, c.client, slot)
 	if err != nil || len(rec.Entries) == 0 {
 		return Version{}, err
@@ -109,10 +114,6 @@ func (c *Catalog) basis(ctx context.Context, slot commit.ID) (Version, error) {
 	p, undecodable := DecodeProposal(rec.Entries[0])
 	if undecodable != nil {
 		return Version{}, nil
-	}
-	reg, err := commit.ReadRegistration(ctx, c.client, slot.Lane)
-	if err != nil || reg.Kind != commit.Compaction {
-		return Version{}, err
 	}
 	return p.Basis, nil
 }
