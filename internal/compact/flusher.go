@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -164,11 +165,12 @@ func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
 //
 // If they are too large for one proposal it makes several, and does not wait for verdicts
 // in between: at one part for each checkpoint, a backlog could grow faster than it shrinks.
+// But once another's flush has moved the watermark to where none of its parts begins, all the rest would be rejected.
 func (f *Flusher) flush(ctx context.Context, id shardID, from uint64) {
 	goal := f.Catalog.Current().Epoch
 	to := from
 	var err error
-	for to < goal && err == nil {
+	for starts := []uint64{from}; to < goal && err == nil && slices.Contains(starts, f.watermark(id)); starts = append(starts, to) {
 		to, err = f.propose(ctx, id, to)
 	}
 	if to == from && (errors.Is(err, errNotReady) || errors.Is(err, commit.ErrLaneOver)) {
@@ -187,9 +189,14 @@ func (f *Flusher) flush(ctx context.Context, id shardID, from uint64) {
 		}
 		round.Wait(ctx, changed, verdictWait)
 	}
-	if low, _ := f.Catalog.Current().Watermarks(id.kind, id.keys); low == from {
+	if f.watermark(id) == from {
 		round.Sleep(ctx, verdictWait)
 	}
+}
+
+func (f *Flusher) watermark(id shardID) uint64 {
+	low, _ := f.Catalog.Current().Watermarks(id.kind, id.keys)
+	return low
 }
 
 var errNotReady = errors.New("the tail has no finished epoch")

@@ -60,9 +60,13 @@ func (e *emptyTails) Finished(ctx context.Context, kind signal.Kind, r keys.Rang
 
 // flushing runs a Flusher on a node, beside which the flushes of all other signals hang.
 func flushing(t *testing.T, n *node, tails *emptyTails) *compact.Flusher {
+	return flushingFrom(t, n, tails, tails)
+}
+
+func flushingFrom(t *testing.T, n *node, tails *emptyTails, source compact.Tails) *compact.Flusher {
 	ctx, stop := context.WithCancel(tails.sched.Context(t.Context()))
 	f := &compact.Flusher{
-		Catalog: n.Catalog, Proposer: n.Proposer, Tails: tails, Interval: flushInterval, Log: slog.New(slog.DiscardHandler),
+		Catalog: n.Catalog, Proposer: n.Proposer, Tails: source, Interval: flushInterval, Log: slog.New(slog.DiscardHandler),
 		Rank: func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
 	}
 	var running sync.WaitGroup
@@ -279,5 +283,36 @@ func TestAShardIsFlushedEarlyOnceForAReplicaThatWaits(t *testing.T) {
 		hurry()
 		hurry()
 		require.EqualValues(t, 1, tails.calls.Load())
+	})
+}
+
+// slowTails gives three epochs to each proposal, and takes its time.
+type slowTails struct{ emptyTails }
+
+func (s *slowTails) Finished(ctx context.Context, kind signal.Kind, r keys.Range, from uint64, most int64,
+	write func(context.Context, []signal.Chunk) error,
+) (uint64, segment.Holes, error) {
+	_, _, err := s.emptyTails.Finished(ctx, kind, r, from, most, write)
+	round.Sleep(ctx, 3*compact.CheckpointInterval/4)
+	return from + 3, nil, err
+}
+
+func TestAFlushOfManyPartsStartsAgainWhenAnothersHasWon(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, b *node) {
+		const epochs = 61
+		writeEpochs(a, epochs)
+		b.Refresh()
+		require.NoError(t, b.Proposer.Propose(t.Context(), compacttest.Kind, func(signal.BlockSink) (catalog.Proposal, error) {
+			return catalog.Proposal{Keys: keys.All, To: 1}, nil
+		}))
+		tails := new(slowTails)
+		flushingFrom(t, a, &tails.emptyTails, tails)
+		time.Sleep(compact.CheckpointInterval / 2)
+		rejected := 0
+		for a.Refresh().Shards[compacttest.Kind][0].Watermark < epochs {
+			rejected += len(a.Checkpoint())
+			time.Sleep(compact.CheckpointInterval)
+		}
+		require.Equal(t, 1, rejected)
 	})
 }
