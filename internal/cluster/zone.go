@@ -138,9 +138,10 @@ func (c *Cluster) serveHand(ctx context.Context, r *wire.Reader, reply func([]by
 	return answer(&calls.Taken{Commit: commitMessage(outcome.ID), HeldNanoseconds: int64(outcome.Held)})
 }
 
+// AwaitRoom does not tell the detector of the call, whose silence is normal. In an outage of the
+// bucket each ingester waits for many, and to ping them all would take more CPU than the writes do.
 func (z zone) AwaitRoom(ctx context.Context, to commit.Writer) error {
-	_, err := z.invoke(ctx, to, methodRoom, new(calls.Empty), nil, new(calls.Empty))
-	return err
+	return z.send(ctx, to, appendFrame([]byte{byte(methodRoom)}, new(calls.Empty), nil), func([]byte) error { return nil })
 }
 
 func (c *Cluster) serveRoom(ctx context.Context, r *wire.Reader, reply func([]byte) error) error {

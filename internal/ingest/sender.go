@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// shunFor is the longest that a sender passes an ingester over before it tries it again.
+	// shunFor is the longest that a sender passes over an ingester that is busy or has failed, before it tries it again.
 	shunFor = health.DeadAfter
 	// checkedAtOnce is how many spares are pinged when a flusher is silent. Nodes fall silent together.
 	checkedAtOnce = 6
@@ -163,14 +163,19 @@ func (w *Writer) handTo(to commit.Writer) {
 	})
 }
 
-// shun passes an ingester over until wait returns, which it does when its context ends. w.mu must be held.
+// shun passes an ingester over until wait returns, which it does when its context ends. One that is unable to commit says
+// when that is over, so it is passed over for as long as a write may wait: all may be unable, and each try takes rows there. w.mu must be held.
 func (w *Writer) shun(p commit.Writer, why shun, wait func(context.Context, commit.Writer)) {
 	if _, shunned := w.sender.shunned[p.Node]; shunned || p.Node == w.Self {
 		return
 	}
 	w.sender.shunned[p.Node] = why
+	longest := shunFor
+	if !why.unableSince.IsZero() {
+		longest = Timeout
+	}
 	w.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(w.life, shunFor)
+		ctx, cancel := context.WithTimeout(w.life, longest)
 		defer cancel()
 		wait(ctx, p)
 		w.mu.Lock()

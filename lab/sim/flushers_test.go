@@ -245,3 +245,19 @@ func TestAWriteThatWaitsForItsStampAndThenForItsCommitIsRefusedInTime(t *testing
 		require.Less(t, exchange.End-exchange.Start, 16*time.Second)
 	})
 }
+
+// Each waits for all the others that it has tried. On real machines those calls took the CPU that the return of the store needed.
+func TestIngestersLeaveEachOtherInPeaceDuringAnOutage(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		const ingesters, seconds = 20, 15
+		z := s.zonesAt(100*time.Millisecond, 1, ingesters, 1)[0]
+		defer s.Obstruct(Lose, requests(nil, "put", "")).Lift()
+		for _, h := range z.ingesters {
+			writePush(s, h, "shop", "line", time.Now(), "X-Write-Mode", "buffered")
+		}
+		time.Sleep(15 * time.Second)
+		made := s.count(calls(nil))
+		time.Sleep(seconds * time.Second)
+		require.Less(t, made.Load()/ingesters/seconds, int64(20), "calls a second from each")
+	})
+}
