@@ -10,6 +10,8 @@ import (
 const (
 	// Excerpts may take one part in excerptsPart of the tails' memory.
 	excerptsPart = 32
+	// They may take one in leastExcerptsPart even if a large commit has taken the tails past their limit.
+	leastExcerptsPart = 8 * excerptsPart
 	// maxExcerpts bounds those of one replica, since each scan goes through them.
 	maxExcerpts = 4096
 )
@@ -102,7 +104,8 @@ func (e *excerpts) count(x *excerpt, sign int64) {
 
 // freeForExcerpts returns how many bytes of chunks a new excerpt may have.
 func (m *memory) freeForExcerpts() int64 {
-	return min(m.limit/excerptsPart-m.excerpted.Load(), m.limit-m.total()) - overhead
+	taken := m.excerpted.Load()
+	return max(min(m.limit/excerptsPart-taken, m.limit-m.total()), m.limit/leastExcerptsPart-taken) - overhead
 }
 
 // mayExcerpt reports whether the replica has room for an excerpt of a commit, and has none yet. r.mu must be held.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
+	"pail/lab/known"
 )
 
 // Each commit has a row of a modest tenant, and 20 of a flood. Some are announced, and the others are gaps.
@@ -63,5 +64,37 @@ func TestAFullTailAnswersTheTenantsThatWriteLittle(t *testing.T) {
 		}
 		sees(flood, flooded)
 		require.Zero(t, g.memory.excerpted.Load())
+	})
+}
+
+// overfill gives the tails one commit that would take twice their memory.
+func (g *rig) overfill() {
+	const room = 1000
+	g.config.TailBytes = room * rowBytes
+	g.start()
+	var rows []row
+	for range 2 * room {
+		g.rows++
+		rows = append(rows, row{Tenant: "flood", Key: 1, Time: g.rows})
+	}
+	id := g.writer.Write(rows...)
+	<-g.Announced(id, source{g.bringing(id), silence})
+}
+
+func TestOneCommitThatOverfillsTheTailsShutsOutNoOtherTenant(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		g.overfill()
+		g.write()
+		g.sees(g.rows)
+	})
+}
+
+func TestBugOneCommitDoesNotOverfillTheTails(t *testing.T) {
+	if known.Bug(t, "audit-2") {
+		return
+	}
+	play(t, func(t *testing.T, g *rig) {
+		g.overfill()
+		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes)
 	})
 }
