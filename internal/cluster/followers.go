@@ -197,7 +197,7 @@ func (fs *followers) running(roster *catalog.Roster, self catalog.Member, detect
 			detector.Recheck(f.Writer)
 		}
 		nodes = append(nodes, placement.Node{
-			Member: f.Member, State: f.state(now), Reports: f.reports, Lateness: f.lateness, Intake: f.intake, LinkSpeed: f.linkSpeed,
+			Member: f.Member, State: f.state(now), Reports: f.reports, Joined: f.joined, Lateness: f.lateness, Intake: f.intake, LinkSpeed: f.linkSpeed,
 		})
 	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Node, b.Node) })

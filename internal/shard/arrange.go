@@ -113,6 +113,8 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 	s.Log.Info("the blocks have rows that this node never held, so it starts again from them", "signal", old.kind, "keys", old.keys)
 	r := s.newReplica(cp, old.kind, old.keys)
 	r.scanned = time.Now()
+	r.waiting.Store(old.waiting.Load())
+	r.awaitedEpoch = old.awaitedEpoch
 	s.start(r, old)
 	s.remove(old)
 }

@@ -9,8 +9,11 @@ import (
 	"pail/internal/signal"
 )
 
-// awaitFlushFor is how long a new replica waits for a flush. It asks for one, which takes a few seconds.
+// awaitFlushFor is how long a new replica waits for each flush. It asks for one, which takes a few seconds.
 const awaitFlushFor = 30 * time.Second
+
+// soundBacklog is the most epochs that compaction is behind while it keeps up.
+const soundBacklog = 45
 
 // Others are the replicas on other nodes.
 type Others interface {
@@ -31,29 +34,49 @@ func (s *Server) FlushesCheaply(kind signal.Kind, span keys.Range) bool {
 // nothing. That is so while another serves, unless it is no more than one round of fetches.
 //
 // A tail that caches can warm only after the flush, and would leave a lone replica with all the reads for that much longer.
+// But a longer backlog than is sound would be flushed about as soon as it was loaded.
 func (s *Server) shouldWait(r, parent *replica) bool {
 	if s.Others == nil || parent != nil && !parent.waiting.Load() {
 		return false
 	}
-	if _, caches := r.tail.(signal.Warmer); caches && len(s.Catalog.Roster().Replicas(r.kind, r.keys).Serving) == 1 {
+	_, caches := r.tail.(signal.Warmer)
+	lone := len(s.Catalog.Roster().Replicas(r.kind, r.keys).Serving) == 1
+	if v := r.newest(); caches && lone && v.cp.Epoch-v.low <= soundBacklog {
 		return false
 	}
-	return s.Others.Served(r.kind, r.keys) && len(r.missing(s.Known().Frontier, fetchesAtOnce)) == fetchesAtOnce
+	return s.Others.Served(r.kind, r.keys) && s.lacksMuch(r)
 }
 
-// awaitFlush returns when a waiting replica should fetch what it still lacks: the shard has been flushed, or will not be soon,
+// lacksMuch reports whether a replica lacks a whole round of fetches.
+func (s *Server) lacksMuch(r *replica) bool {
+	return len(r.missing(s.Known().Frontier, fetchesAtOnce)) == fetchesAtOnce
+}
+
+// awaitFlushes returns when a waiting replica should fetch what it still lacks: flushes have left little of that, or will not come soon,
 // or a scan has come. Meanwhile the replica takes the commits that are announced.
-func (s *Server) awaitFlush(r *replica) {
+func (s *Server) awaitFlushes(r *replica) {
 	defer r.stopWaiting()
+	for r.newest().low < r.awaitedEpoch && s.lacksMuch(r) {
+		if !s.awaitFlush(r) {
+			return
+		}
+	}
+}
+
+// awaitFlush reports whether the watermark has moved while the replica waited.
+func (s *Server) awaitFlush(r *replica) bool {
 	ctx, cancel := context.WithTimeout(r.life, awaitFlushFor)
 	defer cancel()
 	for watermark := r.newest().low; ; {
 		changed := r.changed.Next()
-		if !r.waiting.Load() || r.newest().low != watermark {
-			return
+		if !r.waiting.Load() {
+			return false
+		}
+		if r.newest().low != watermark {
+			return true
 		}
 		if !s.Others.AskToFlush(ctx, r.kind, r.keys, watermark) || !round.Wait(ctx, changed, reviewEvery) {
-			return
+			return false
 		}
 	}
 }

@@ -104,3 +104,24 @@ func TestHazard42TheWaitForAFlushEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestANewReplicaWaitsForAllTheFlushesOfALongBacklog(t *testing.T) {
+	bothTails(t, func(t *testing.T, g *rig) {
+		for range 4 * fetchesAtOnce {
+			g.writer.Write()
+		}
+		g.startBeside(0)
+		last := g.Catalog.Current().Epoch
+		for from := uint64(0); from < last; from += last / 4 {
+			require.Equal(t, []State{Loading}, g.states())
+			time.Sleep(awaitFlushFor / 2)
+			require.NoError(t, g.writer.Proposer.Propose(g.life, kind, func(signal.BlockSink) (catalog.Proposal, error) {
+				return catalog.Proposal{Keys: keys.All, From: from, To: from + last/4}, nil
+			}))
+			require.Empty(t, g.writer.Checkpoint())
+			g.refresh()
+		}
+		require.Equal(t, []State{Serving}, g.states())
+		require.Zero(t, g.gets.records.Load())
+	})
+}

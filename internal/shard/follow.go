@@ -26,7 +26,7 @@ func (s *Server) follow(r *replica, inheritance []held) {
 			_ = r.add(sched.KeepUp, c.id, c.chunks) // whatever fails is fetched, and fails again there
 		}
 	}
-	s.awaitFlush(r)
+	s.awaitFlushes(r)
 	for !r.dropped() {
 		s.mu.Lock()
 		target := s.known.Frontier

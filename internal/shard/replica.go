@@ -43,6 +43,8 @@ type replica struct {
 	keys   keys.Range
 	tail   signal.Tail
 	memory *memory
+	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.
+	awaitedEpoch uint64
 
 	life context.Context // ends when it is dropped
 	stop context.CancelFunc
@@ -82,6 +84,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	}
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
+	r.awaitedEpoch = max(cp.Epoch, v.low+1)
 	r.tail = s.Signals[kind].NewTail(span, v.open(s.Blocks.Open))
 	r.begin(v)
 	return r

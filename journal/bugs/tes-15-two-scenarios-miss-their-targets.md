@@ -29,9 +29,12 @@ after 2.5 s of starting and loading, where the target gives 15. A node that is g
 **Now that flushers [hurry](../hurrying.md)** while a zone is silent, 2 of 20 seeds miss at 12 nodes, and 1 of 12 at 48. Seed 1 has 471 ms at 12 nodes. At 48 it has 596, which is still luck.
 `queriers` at 12 nodes passes with seeds 1 to 8, and is played with its 20 s again. Which change did that was not sought, and its new nodes still need all their cores for about as long as the target gives them.
 
-**`queriers` at 48 nodes takes 30 s with seed 4,** where 872a33df passed twelve seeds. It does so too with that build's door, and with its window of fetches, so neither change alone is the cause.
-The trace shows uneven placement. One of the twelve new nodes begins to warm three shards of metrics within 2 s, a quarter of all keys, while two nodes have none.
-One of the three has an eighth of the keys and no other replica yet, and takes 28.5 s where its like take 13. What moved this seed's placement since 872a33df was not traced, and placement was not changed.
+**`queriers` at 48 nodes took 30 s with seed 4,** where 872a33df passed twelve seeds. It does so too with that build's door, and with its window of fetches, so neither change alone is the cause.
+It showed at 37685c83, and not in the builds just before and after, since any change of timing draws the course anew. The trace shows uneven placement. One of the twelve new nodes begins to warm three shards of metrics within 2 s, a quarter of all keys, while two nodes have none.
+One of the three has an eighth of the keys and no other replica yet, and takes 28.5 s where its like take 13. 
+The rosters show why. A shard was taken from the node that had begun it if that had many more to load than the other owner, counting all signals. Tails of logs and traces load in 2 s.
+So a node that had finished those was given the metrics of others, which began again there, though it had more metrics to warm than they had. 872a33df has the same rule.
+Now a shard is taken away only if that evens out its own signal. `TestALoaderKeepsItsMetricsThoughAnotherHasLoadedItsOtherSignals` in internal/cluster/placement fails without that.
 
 **Tests.** lab/sim `TestLargeBugASilentZoneKeepsTheP99Within600ms` is `zone` at 48 nodes with its first seed and 600 ms, under a mark.
 CI plays it with the eased limit of 750 ms, and with every other demand: no violation, a steady p99 under 1 s, no job given up, and 600 ms without the time at dead hosts.

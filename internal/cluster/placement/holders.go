@@ -109,8 +109,7 @@ func (p *decision) lastLoader(s *placed) *node {
 	return nil
 }
 
-// chooseLoader returns the one node that should load a shard, or nil if none should yet. A node that
-// has begun goes on, unless it has a whole node's share more to load than an owner.
+// chooseLoader returns the one node that should load a shard, or nil if none should yet.
 func (p *decision) chooseLoader(s *placed, begun *node) *node {
 	var owners []*node
 	for _, id := range s.Owners {
@@ -126,7 +125,7 @@ func (p *decision) chooseLoader(s *placed, begun *node) *node {
 	}
 	loader := idlest(owners, s.kind)
 	switch {
-	case begun != nil && (loader == nil || begun.colds <= loader.colds+len(loader.owns)/replicas):
+	case begun != nil && (loader == nil || !loader.relieves(begun, s)):
 		return begun
 	case begun != nil:
 		begun.addCold(s, -1)
@@ -137,6 +136,17 @@ func (p *decision) chooseLoader(s *placed, begun *node) *node {
 		loader.addCold(s, 1)
 	}
 	return loader
+}
+
+// relieves reports whether an owner should load a shard in place of a node that has begun to, whose work is then lost.
+// That must even out the shard's own signal, since the signals differ much in what they take to load. And the other must have
+// a whole node's share more to load, unless it has the shard only because it came a moment before the owner.
+func (n *node) relieves(begun *node, s *placed) bool {
+	if begun.coldsOf[s.kind] <= n.coldsOf[s.kind]+1 {
+		return false
+	}
+	cameFirst := n.State == Joining && begun.State == Joining && !slices.Contains(s.Owners, begun.id())
+	return cameFirst || begun.colds > n.colds+len(n.owns)/replicas
 }
 
 // idlest returns the node that has least to load of a signal, and then of all, or nil.
@@ -153,5 +163,6 @@ func (n *node) available() bool { return n.State == Present || n.State == Joinin
 
 func (n *node) addCold(s *placed, sign int) {
 	n.colds += sign
+	n.coldsOf[s.kind] += sign
 	n.cold[s.kind] += float64(sign) * s.each
 }

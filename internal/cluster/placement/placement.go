@@ -25,6 +25,8 @@ const (
 	AbsentFor = 3 * time.Minute
 	// stuckAfter is how many epochs behind a shard is when it is no longer waited for.
 	stuckAfter = 150
+	// stuckFor is about how long those take. A node that came later has not had as long to flush them.
+	stuckFor = 5 * time.Minute
 )
 
 // State is how a running node stands with the leader.
@@ -47,6 +49,8 @@ type Node struct {
 	catalog.Member
 	State   State
 	Reports []shard.Report
+	// Joined is when it came, or zero if that was before this leader did.
+	Joined time.Time
 	// Lateness is that of its timers.
 	Lateness time.Duration
 	// Intake is the bytes a second that its clients write, and LinkSpeed those that it can upload, or zero if it does not know.
@@ -110,10 +114,11 @@ type node struct {
 	burden   float64
 	bySignal [signal.Kinds]float64 // of its burden
 	loading  int                   // replicas that it has been told to load, and does not serve yet, and parts of one that has been split
-	// colds counts the shards that it loads and nobody serves, and cold weighs them for each signal.
-	colds  int
-	cold   [signal.Kinds]float64
-	needed bool // it is leaving, but has the last replica of some shard
+	// colds counts the shards that it loads and nobody serves. For each signal, coldsOf counts them and cold weighs them.
+	colds   int
+	coldsOf [signal.Kinds]int
+	cold    [signal.Kinds]float64
+	needed  bool // it is leaving, but has the last replica of some shard
 }
 
 // placed is one shard of the checkpoint.
@@ -166,11 +171,12 @@ func newDecision(f Facts) *decision {
 // addShards adds a signal's shards. The parts of one that has been split start with the replicas of the whole.
 func (p *decision) addShards(kind signal.Kind) {
 	first := len(p.shards)
+	settled := slices.ContainsFunc(p.holders, func(n *node) bool { return p.Now.Sub(n.Joined) >= stuckFor })
 	for _, s := range p.Checkpoint.Shards[kind] {
 		was := p.Roster.Replicas(kind, s.Keys)
 		was.Keys = s.Keys
 		was.Owners = slices.Clone(was.Owners)
-		p.shards = append(p.shards, &placed{Replicas: was, kind: kind, stuck: p.Checkpoint.Epoch >= s.Watermark+stuckAfter})
+		p.shards = append(p.shards, &placed{Replicas: was, kind: kind, stuck: p.Checkpoint.Epoch >= s.Watermark+stuckAfter && settled})
 	}
 	cuts := p.Checkpoint.Cuts(kind)
 	for _, n := range p.nodes {

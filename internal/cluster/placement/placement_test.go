@@ -464,3 +464,45 @@ func TestCostsThatHoverAroundWhatIsNoiseMoveFewShards(t *testing.T) {
 		require.Less(t, revisions, 10, "of %d nodes", len(w.nodes))
 	}
 }
+
+// Tails of logs and traces load in seconds, while metrics go on warming.
+func TestALoaderKeepsItsMetricsThoughAnotherHasLoadedItsOtherSignals(t *testing.T) {
+	w := newWorld(2, 2)
+	for kind := range signal.Kinds {
+		for i := range uint64(2) {
+			w.cp.Split(kind, (i+1)<<62)
+		}
+	}
+	w.settle(t)
+	busy, idle := w.nodes[0].Node, w.nodes[1].Node
+	for kind := range signal.Kinds {
+		for i := range w.roster.Shards[kind] {
+			s := &w.roster.Shards[kind][i]
+			s.Serving, s.Loading = nil, []commit.NodeID{busy}
+			if kind == signal.Metrics && i == 0 {
+				s.Loading[0] = idle
+			}
+		}
+	}
+	w.nodes[0].Reports, w.nodes[1].Reports = nil, nil
+	next := Next(Facts{Roster: w.roster, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now, Phase: Recovering})
+	require.Equal(t, w.roster.Shards[signal.Metrics], next.Shards[signal.Metrics], "it has two of them to load, and the other one")
+	require.NotEqual(t, w.roster.Shards[signal.Logs], next.Shards[signal.Logs], "it has three of those, and the other none")
+}
+
+func TestABacklogFromBeforeAllQueryNodesCameIsNotTakenForStuck(t *testing.T) {
+	w := newWorld(6, 3)
+	w.settle(t)
+	w.nodes = nil
+	w.run(AbsentFor + 2*time.Second)
+	w.cp.Epoch = stuckAfter
+	w.slow = func(_ commit.NodeID, r keys.Range) bool { return r.Lo == 0 }
+	for i := range 6 {
+		w.node(w.add(fmt.Sprint(i % 3))).Joined = w.now
+	}
+	w.run(10 * time.Second)
+	facts := Facts{Roster: w.roster, Checkpoint: w.cp, Nodes: w.nodes, Now: w.now}
+	require.True(t, newDecision(facts).shortage(), "nothing moves or is split while they load")
+	facts.Now = w.now.Add(stuckFor)
+	require.False(t, newDecision(facts).shortage())
+}
