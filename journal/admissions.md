@@ -94,7 +94,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W85 | The commands of b2bf69e call an upgraded store damaged | **Open, no test yet.** It breaks P124, and a released program cannot be changed |
 | W86 | From 6aee70d, active series are counted anew, and tails' cursors stop working | **Open, no test yet.** Series lose their places under a limit, against P97 |
 | W87 | Each release refuses some input that the last took | No promise breaks. P174 allows what the changelog gives a step for |
-| W88 | A slow leader stays while many lanes are silent | **Open, no test yet.** P140 excepts it now, and once did not. It costs only time |
+| W88 | A slow leader stays while many lanes are silent | [W88](bugs/w88-a-slow-leader-stays.md) |
 | W89 | There is no command for a backup | No promise breaks. None is promised. P189 and P190 say which copies are whole |
 | W90 | Pail has never run on a real cloud's store, in a pod, or with Grafana | **Open, no test yet.** No failure has been seen |
 | W91 | P22 and P27 were weakened, though no promise may be | [W1](bugs/w1-a-real-repeat-counts-once.md), [W29](bugs/w29-a-valid-time-is-rejected.md) |
@@ -144,7 +144,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K59 | Programs of 6aee70d go on writing after an upgrade | **Open, no test yet.** It is W84 |
 | K60 | The targets of speed and cost are missed | [TES-15](bugs/tes-15-two-scenarios-miss-their-targets.md) |
 | K61 | Some large tests fail now and then | [TES-17](bugs/tes-17-a-stray-block-keeps-its-neighbours-apart.md) |
-| K62 | Once, a shard of the whole fleet was never flushed after a restart | **Open, no test yet.** It takes 90 machines |
+| K62 | Once, a shard of the whole fleet was never flushed after a restart | [K62](bugs/k62-flushes-that-were-bound-to-be-rejected.md) for its rejected flushes. The rest is W79 |
 | K63 | The gate replays one schedule of each simulated test | No promise breaks. It is a limit of the tests |
 | K64 | The test of conditional puts failed once on SeaweedFS | **Open, no test yet.** Its message was lost |
 | K65 | Some checks were eased after they had failed | No promise breaks. Each was reviewed, and those that hid a fault have pages |

@@ -32,7 +32,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
 - [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
-- [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refuses though it need not
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
@@ -62,6 +61,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
+- [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
 - [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
+- [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
@@ -104,7 +105,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
-- [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
@@ -319,9 +319,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K4](k4-googles-wording.md): Pail went by how Google words its errors
 - [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
 - [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
+- [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refused though it need not
 - [K54](k54-a-slow-node-kept-its-rule-groups.md): a slow query node kept its rule groups
 - [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
 - [K58](k58-fsck-and-digests.md): fsck passed a wrong digest, and a missing second registration
+- [K62](k62-flushes-that-were-bound-to-be-rejected.md): a flush of a backlog went on after another had won, and all its parts were rejected
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
@@ -427,6 +429,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
 - [OVE-5](ove-5-suspicion-multiplied-surveys.md): short of CPU, nodes suspected each other, and that multiplied the surveys and their requests
 - [OVE-6](ove-6-long-reads-ended-too-late.md): in an overload through many nodes, the long reads that were let in all ended after their clients had left
+- [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [page-1](page-1-live-view-leaves-lines-out.md): the live view leaves lines out in silence
 - [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
 - [page-11](page-11-graphs-that-mislead.md): some graphs mislead
@@ -475,6 +478,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [record-5](record-5-a-paused-node-answers-400.md): after a pause, a node answers a valid query with 400
 - [record-6](record-6-sigterm-cuts-the-scans-of-peers.md): SIGTERM cuts the scans that a node runs for its peers
 - [recovery-1](recovery-1-the-window-stays-shut.md): after both owners are lost, an idle node loads a shard one commit at a time
+- [recovery-4](recovery-4-waiting-ingesters-took-the-cores.md): in an outage of the bucket, ingesters that waited for each other took all the cores
 - [reference-1](reference-1-a-split-lost-alerts.md): splitting or joining rules could skip rows, end an alert or leave it to expire
 - [reference-2](reference-2-late-rows-across-edits.md): late rows from before an edit were lost, or cut another page
 - [reference-3](reference-3-smaller-faults-at-edits.md): a moved alert was not repeated, and two false late alerts

@@ -9,7 +9,8 @@ One node shows the same: write a line, wait for its flush, restart the node, sto
 
 **Cause.** The rows are in the bucket and nowhere else.
 
-**Why it cannot be fixed in full.** An answer without those rows would break P38 and P45, and no node can cache all blocks. The read is refused with the block's name, and is never wrong.
-It could be refused sooner once the node knows that the bucket is down. That was not tried.
+**Why no fix is possible.** Take two stores that differ only in one line of a block, and in each a node that has not read that block. While the bucket is down the nodes know nothing of the line, and a read of it needs different answers.
+P39 wants an answer, and P38 and P45 forbid one without the line. Only a node that held every block could tell them apart, and a store may be larger than all its nodes' memory.
+The read is refused with the block's name, and is never wrong. To refuse it sooner would be no answer either, and would fail the reads that outlast a short outage today.
 
 **Test.** lab/sim `TestBugAnAnyReadOfAnUncachedBlockIsAnsweredInAnOutage`. Meanwhile, ask for the last minutes, or repeat a query that was made before the outage.

@@ -16,6 +16,7 @@ import (
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
+	"pail/lab/known"
 )
 
 // sluggish is too little for any call to be late, or any peer suspect.
@@ -233,5 +234,24 @@ func TestAQueryNodePassesNoWriteToAnIngesterThatHasLostTheBucket(t *testing.T) {
 		s.Obstruct(Refuse, requests(near, "", ""))
 		time.Sleep(30 * time.Second)
 		pushShopLine(s, door, "hello")
+	})
+}
+
+func TestBugASlowLeaderHandsOverThoughManyLanesAreSilent(t *testing.T) {
+	if known.Bug(t, "W88") {
+		return
+	}
+	play(t, func(s *stage) {
+		startWriters(s, 20)
+		s.killAll()
+		for range 5 {
+			s.start(both)
+		}
+		leader := s.leader()
+		leader.SlowDown(sluggish)
+		time.Sleep(4 * time.Second)
+		member, _ := s.roster().Member(leader.ID())
+		require.True(s.t, member.Slow())
+		require.NotEqual(s.t, leader.ID(), s.roster().Leader)
 	})
 }
