@@ -186,9 +186,7 @@ func (p *repurger) takeCommits(lane *catalog.FoundLane) (slots []commit.ID) {
 	for seq := lane.Compacted.Next; seq < spent.Next; seq++ {
 		seqs = append(seqs, seq)
 	}
-	if lane.Compacted.Next < spent.Next {
-		lane.Compacted = lane.Compacted.Join(spent)
-	}
+	lane.Compacted = lane.Compacted.Join(spent) // its Done too, or a lost record could be made again of earlier segments
 	slices.Sort(seqs)
 	for _, seq := range slices.Compact(seqs) {
 		slots = append(slots, commit.ID{Lane: spent.Lane, Seq: seq})

@@ -21,6 +21,7 @@ import (
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
 )
@@ -392,4 +393,30 @@ func TestAMissingObjectHoldsUpADeletionUntilItIsBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALostRecordIsNotMadeAgainOfASegmentFromBeforeALift(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		h := s.start(both)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
+		s.sendRows(h, "default", rowNow(signal.Metrics))
+		early := s.backUp(segment.Folder)
+		require.True(t, bucketPush(s, h, "before the copy"))
+		time.Sleep(3 * time.Minute)
+		copied := s.backUp("")
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+		s.Obstruct(Refuse, requests(h, "put", block.Folder))
+		require.True(t, bucketPush(s, h, "undone"))
+		time.Sleep(5 * time.Second)
+
+		s.reset(copied)
+		s.putBack(early)
+		s.erase(slices.Concat(s.Keys(block.Folder), s.Keys(commit.CommitsFolder))...) // they were copied first
+		time.Sleep(time.Minute)
+		s.repair()
+		s.killAll()
+		require.False(t, s.showsSamples(s.start(both), time.Now()))
+	})
 }
