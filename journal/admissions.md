@@ -122,7 +122,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W113 | The headline figures come from runs shorter than benchmark.md asks for | **Open, no test yet.** It takes new runs |
 | W114 | An archive lacked the pages that the manual links to | Mended. It now has the journal, the model and the lab's pages. Links to source files need the repository |
 | K4 | Google's real store may word its errors otherwise than its emulator | [K4](bugs/k4-googles-wording.md) |
-| K6 | A node that is frozen through an upgrade loses its buffered writes | **Open, no test yet.** P6 allows only the unflushed window, and such a node acknowledges more |
+| K6 | A node that is frozen through an upgrade loses its buffered writes | [K6](bugs/k6-buffered-writes-across-an-upgrade.md) |
 | K23 | A span without a status comes back with an empty one, and a trace of over 65,536 resources lists one twice | [K23](bugs/k23-a-span-gains-an-empty-status.md) |
 | K28 | An alert's end is never sent after a day's outage | [W62](bugs/w62-an-end-after-a-day.md) |
 | K33 | A deleted tenant's rules go on writing, and a deletion spares the lines that its parser fails on | [K33](bugs/k33-a-deleted-tenants-rules-write.md) |

@@ -33,6 +33,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
 - [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
+- [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
@@ -269,6 +270,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
 - [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
+- [copies-8](copies-8-a-lost-record-takes-in-deleted-rows.md): a lost record was made again of a segment from before a lift
 - [core-1](core-1-a-query-of-two-rounds.md): compaction makes a query of two rounds fail at every try
 - [core-2, recovery-2](core-2-the-backlogs-hour-is-minutes.md): the backlog's hour can be five minutes
 - [core-3](core-3-any-reads-fail-after-a-lane-retired.md): in an outage, `any` reads fail if a lane has lately retired

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/wire"
 	"pail/internal/inspect"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -133,5 +134,26 @@ func TestBugAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
 		s.must(h, "default", http.MethodDelete, "/api/v1/rules/files/f")
 		time.Sleep(20 * time.Minute)
 		require.False(t, slices.ContainsFunc(slices.Collect(s.checkpoint().Blocks()), func(b *catalog.Block) bool { return b.Kind == signal.Logs }))
+	})
+}
+
+func TestBugANodeThatIsCutOffThroughAnUpgradeLosesNoBufferedWrite(t *testing.T) {
+	if known.Bug(t, "K6") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		h := s.start(ingester)
+		cut := s.Obstruct(Refuse, requests(h, "", ""))
+		pushed, _ := writePush(s, h, "shop", "buffered", time.Now(), "X-Write-Mode", "buffered")
+		identity := s.backUp(catalog.StoreKey)
+		later := wire.Format{Magic: "PailStore", Version: 4}.Seal(func(w *wire.Writer) { w.Uint(uint64(catalog.Newest() + 1)) })
+		s.putBack(objects{catalog.StoreKey: later})
+		cut.Lift()
+		s.until("the node stops", func() bool { return h.Node().Ousted() != nil })
+		s.killAll()
+		s.putBack(identity) // so that this build can look
+		if pushed.OK() {
+			s.hasLines("buffered")
+		}
 	})
 }
