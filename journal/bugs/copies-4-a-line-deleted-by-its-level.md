@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The fix of [lines-4](lines-4-a-deleted-line-comes-back.md) knows only of numbered names, and of copies under one key.
 
-**Fix.** None was tried.
+**Attempt.** The purge took a level for one more name in which copies may differ, and cut every copy that does not outrank its own. To cut the better ones too would take lines that the preview has not counted.
+That passed for two copies under one key, but the tester's script still failed. There b2bf69e's copy has the key of its write and the retry that of its stream, so it seems that a purge would have to search all of the service's blocks, its own among them.
+Every deletion by level would pay for that, so the change was undone.
 
 **Test.** `TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo` in internal/logs.
