@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/access"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
@@ -155,6 +156,7 @@ func TestGaugesShowThatNoNodeCompacts(t *testing.T) {
 
 	require.NoError(t, cluster.Store.SetProfile(t.Context(), "down"))
 	await(`pail_checkpoint_age_seconds`, func(age float64) bool { return age > 5 })
+	await(`pail_access_age_seconds`, func(age float64) bool { return age > access.Lease.Seconds() })
 }
 
 func TestRunbookHasAnEntryForEachAlertAndNoOther(t *testing.T) {

@@ -69,7 +69,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W60 | Recorded series are never corrected for late rows | [W60](bugs/w60-recorded-series-lack-late-rows.md) |
 | W61 | A moved rule's alerts start anew in a slow group | [K29](bugs/k29-two-episodes-sent-as-one.md) |
 | W62 | An alert's end is never sent if no node runs, or Alertmanager is down, for a day | [W62](bugs/w62-an-end-after-a-day.md) |
-| W63 | Clients' queries can delay rules by minutes on small nodes | **Open, no test yet.** It breaks P85, and takes starved cores |
+| W63 | Clients' queries can delay rules by minutes on small nodes | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | W64 | With the chart's defaults, rules are evaluated and nobody is told | No promise breaks. No Alertmanager has been named, and the alerts are still kept and listed |
 | W65 | Two nodes that evaluate one rule no longer promise to write the same samples | No promise breaks. Only one of the evaluations takes effect, so nothing counts twice |
 | W66 | A tenant's admin sees all tenants | [K34](bugs/k34-a-tenants-admin-sees-all-tenants.md) |
@@ -83,16 +83,16 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W74 | A partition or a restart allows a tenant more than its limit | [CHK-11](bugs/chk-11-each-side-of-a-partition-allows-the-rate.md), [CHK-8](bugs/chk-8-a-second-burst-after-a-restart.md) |
 | W75 | A tenant can store past its limits | [K38](bugs/k38-rules-escape-the-limits.md) |
 | W76 | At the series limit a classic histogram is stored in part | [W76](bugs/w76-a-histogram-is-stored-in-part.md) |
-| W77 | One tenant's load slows the others, and on small nodes gets their writes refused | **Open, no test yet.** It breaks P91, and takes starved cores |
+| W77 | One tenant's load slows the others, and on small nodes gets their writes refused | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | W78 | A flood can take a node past its memory | [SEC-20](bugs/sec-20-random-hostile-requests.md) |
 | W79 | The whole fleet does not recover from the loss of a third of its nodes | **Open, no test yet.** It takes 90 machines |
 | W80 | The whole fleet has never held on an hour of data, and misses its targets | **Open, no test yet.** It takes 90 machines |
 | W81 | Many nodes on few cores recover slowly or not at all | [OVE-1](bugs/ove-1-forty-nodes-on-three-cores.md), [FLE-1](bugs/fle-1-208-nodes-after-a-fault.md) |
 | W82 | A node can take minutes to notice that the bucket works again | [BUC-17](bugs/buc-17-puts-that-fail-for-good-take-the-probes.md) |
 | W83 | The upgrade from b2bf69e needs every node stopped | No promise breaks. P109 is about nodes of one release, and P212 gives this step |
-| W84 | A frozen node of 6aee70d that wakes after the upgrade goes on taking writes | **Open, no test yet.** It may break P1, and a released program cannot be changed |
+| W84 | A frozen node of 6aee70d that wakes after the upgrade goes on taking writes | [K6](bugs/k6-buffered-writes-across-an-upgrade.md) |
 | W85 | The commands of b2bf69e call an upgraded store damaged | **Open, no test yet.** It breaks P124, and a released program cannot be changed |
-| W86 | From 6aee70d, active series are counted anew, and tails' cursors stop working | **Open, no test yet.** Series lose their places under a limit, against P97 |
+| W86 | From 6aee70d, active series are counted anew, and tails' cursors stop working | Series keep their places as under a new limit: [K7](bugs/k7-established-series-are-refused-as-new.md). The changelog gives the step for cursors, as P174 asks |
 | W87 | Each release refuses some input that the last took | No promise breaks. P174 allows what the changelog gives a step for |
 | W88 | A slow leader stays while many lanes are silent | [W88](bugs/w88-a-slow-leader-stays.md) |
 | W89 | There is no command for a backup | No promise breaks. None is promised. P189 and P190 say which copies are whole |
@@ -113,7 +113,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W104 | operating.md said that every build stops at a later format | **Open, no test yet.** It is W85, and the page now names both sides in one place |
 | W105 | sending.md named a release that does not exist | No promise breaks. It now names the last one that ignores `pail.labels` |
 | W106 | `--apply`, and the flags that choose what to delete, are not variables | [W106](bugs/w106-some-flags-are-no-variables.md) |
-| W107 | PromQL gives 400 past 11,000 steps, and LogQL 422 | **Open, no test yet.** P45 demands 422 and P332 Prometheus's 400, so one of them must yield |
+| W107 | PromQL gives 400 past 11,000 steps, and LogQL 422 | [W107](bugs/w107-too-many-steps-get-400.md) |
 | W108 | The SQL view showed both copies of lines that were sent again | [K19](bugs/k19-sql-differs-from-pail.md) |
 | W109 | An alert did not always outlast a move of its rule | [rules-2](bugs/rules-2-a-move-in-two-steps-resolved-an-alert.md), [K29](bugs/k29-two-episodes-sent-as-one.md) |
 | W110 | In one case nothing shows that a late row has lost its alert | [RUL-9](bugs/rul-9-lines-acknowledged-late.md) |
@@ -131,22 +131,22 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K40 | Some shards of the whole fleet never catch up after a loss of nodes | **Open, no test yet.** It is W79 |
 | K41 | Reads never came back after 1,014 nodes had lost 371 | **Open, no test yet.** It is W79 |
 | K42 | No run of the whole fleet has held on an hour of data | **Open, no test yet.** It is W80 |
-| K43 | At four times the load, refusing takes half of the CPU | **Open, no test yet.** It breaks P91, and takes starved cores |
-| K44 | A flood on small nodes gets other tenants' writes refused | **Open, no test yet.** It is W77 |
+| K43 | At four times the load, refusing takes half of the CPU | [K44](bugs/k44-a-flood-gets-others-refused.md) |
+| K44 | A flood on small nodes gets other tenants' writes refused | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | K45 | Shards never join, and tiny blocks with far times seldom merge | [K45](bugs/k45-tiny-blocks-with-far-times.md) |
 | K46 | One tenant can make a node shed everyone's cached metrics | **Open, no test yet.** It may break P91, though no query is refused |
 | K50 | A panic in the loops that commit, checkpoint or sweep would end the process | No promise breaks. No such panic is known |
-| K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | **Open, no test yet.** P39 forbids that and P172 demands it, so one of them must yield |
+| K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | [K51](bugs/k51-no-reads-after-five-minutes.md) |
 | K54 | A slow query node keeps its clients and its rule groups | [K54](bugs/k54-a-slow-node-kept-its-rule-groups.md). Which node a client asks is for the load balancer, and no promise covers that |
 | K56 | Fences, old `quota/` objects and late puts stay in the bucket | [K56](bugs/k56-fences-stay.md) |
 | K57 | Rows can outlive their retention, and alerts' state goes by the store's | [K57](bugs/k57-a-state-expired-between-evaluations.md) and [expiry-1](bugs/expiry-1-rows-outlive-a-short-retention.md) |
 | K58 | fsck does not compare a digest with its blocks, or report a missing second registration | [K58](bugs/k58-fsck-and-digests.md) |
-| K59 | Programs of 6aee70d go on writing after an upgrade | **Open, no test yet.** It is W84 |
+| K59 | Programs of 6aee70d go on writing after an upgrade | [K6](bugs/k6-buffered-writes-across-an-upgrade.md) |
 | K60 | The targets of speed and cost are missed | [TES-15](bugs/tes-15-two-scenarios-miss-their-targets.md) |
 | K61 | Some large tests fail now and then | [TES-17](bugs/tes-17-a-stray-block-keeps-its-neighbours-apart.md) |
 | K62 | Once, a shard of the whole fleet was never flushed after a restart | [K62](bugs/k62-flushes-that-were-bound-to-be-rejected.md) for its rejected flushes. The rest is W79 |
 | K63 | The gate replays one schedule of each simulated test | No promise breaks. It is a limit of the tests |
-| K64 | The test of conditional puts failed once on SeaweedFS | **Open, no test yet.** Its message was lost |
+| K64 | The test of conditional puts failed once on SeaweedFS | [K64](bugs/k64-conditions-failed-once-on-seaweedfs.md) |
 | K65 | Some checks were eased after they had failed | No promise breaks. Each was reviewed, and those that hid a fault have pages |
 | K66 | 877 answers of the whole fleet's last run could not be judged | [K66](bugs/k66-wrong-and-undecided-answers-under-overload.md) |
 | K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | **Open, no test yet.** It takes dozens of machines |

@@ -72,6 +72,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests to the bucket fail, or get no answer."
+      - alert: PailAccessStale
+        expr: max(pail_access_age_seconds{job="pail"}) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A node has not read the credentials for {{ $value | humanizeDuration }}. After 5 minutes it refuses every request."
       - alert: PailDeletionsFailing
         expr: sum(increase(pail_bucket_undeleted_objects_total{job="pail"}[10m])) > 0
         for: 30m

@@ -221,7 +221,7 @@ func (g *Guard) adopt(p Policy, etag string) {
 func (g *Guard) Run(ctx context.Context) {
 	defer g.noteFailure()
 	for {
-		rest := PollInterval - g.age()
+		rest := PollInterval - g.Age()
 		if g.failing() {
 			rest = PollInterval - readTime - minPoll // so that the next failure is known before this one is forgotten
 		}
@@ -236,20 +236,21 @@ func (g *Guard) Run(ctx context.Context) {
 			continue
 		}
 		g.log.Warn("cannot read the access policy", "err", err)
-		if v := *g.view.Load(); v.Authentication && g.age() > trustFor {
+		if v := *g.view.Load(); v.Authentication && g.Age() > trustFor {
 			v.refusal = errStale
 			g.view.Store(&v)
 		}
 	}
 }
 
-func (g *Guard) age() time.Duration { return time.Since(*g.confirmed.Load()) }
+// Age returns how long ago the last successful read of the policy began.
+func (g *Guard) Age() time.Duration { return time.Since(*g.confirmed.Load()) }
 
 // leased reports whether the copy is within its Lease. If that has run out and the bucket is not known
 // to be failing, as when the node wakes from a pause, it first waits for the read that is due.
 func (g *Guard) leased() bool {
 	const step = 10 * time.Millisecond
-	for waited := time.Duration(0); g.age() > Lease; waited += step {
+	for waited := time.Duration(0); g.Age() > Lease; waited += step {
 		if waited >= readTime || g.failing() {
 			return false
 		}
@@ -286,7 +287,7 @@ func (g *Guard) PeerAuthenticated(version uint64) {
 // The bucket has the last word, since the peer's copy may be the old one.
 func (g *Guard) missed() uint64 {
 	r := g.rumour.Load()
-	if r == nil || r.at.Before(*g.confirmed.Load()) || g.age() <= Lease {
+	if r == nil || r.at.Before(*g.confirmed.Load()) || g.Age() <= Lease {
 		return 0
 	}
 	return r.version

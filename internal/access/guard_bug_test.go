@@ -39,3 +39,17 @@ func TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut(t *testin
 	}
 	assert.Error(t, err)
 }
+
+func TestBugAValidCredentialIsHonouredThroughALongOutage(t *testing.T) {
+	if known.Bug(t, "K51") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		g, way, _ := severableGuard(t, addAgent)
+		go g.Run(t.Context())
+		way.cut.Store(true)
+		time.Sleep(2 * trustFor)
+		_, err := g.Identify("Bearer " + secret)
+		assert.NoError(t, err)
+	})
+}

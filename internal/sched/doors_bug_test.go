@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,5 +68,20 @@ func TestBugAStarvedProcessKeepsNoWriteAtTheDoorForOverThreeSeconds(t *testing.T
 			return err
 		})
 		assert.Zero(t, late.Load())
+	})
+}
+
+func TestBugAStarvedProcessRefusesNoTenantThatSendsAThirtiethOfAFlood(t *testing.T) {
+	if known.Bug(t, "K44") {
+		return
+	}
+	withBench(t, 2, func(b *bench) {
+		b.waitingFor(20)
+		var light *outcomes
+		var both sync.WaitGroup
+		both.Go(func() { light = b.offer("light", 20, time.Minute, 1*time.Second) })
+		b.offer("heavy", 600, time.Minute, 1*time.Second)
+		both.Wait()
+		assert.Zero(t, light.refused)
 	})
 }

@@ -28,9 +28,11 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
 - [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
 - [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
+- [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
+- [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
 - [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
@@ -54,6 +56,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
 - [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
+- [W107](w107-too-many-steps-get-400.md): a PromQL query of over 11,000 steps gets 400, and not 422
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
@@ -131,6 +134,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Unexplained
 
+- [K64](k64-conditions-failed-once-on-seaweedfs.md): the test of conditional puts failed once on SeaweedFS
 - [K66](k66-wrong-and-undecided-answers-under-overload.md): under overload, the benchmark once counted 184 wrong answers, and leaves others undecided
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
@@ -210,6 +214,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [alerts-8](alerts-8-a-late-row-on-a-bridge.md): a late row fired nothing in the time that a move to a shorter offset had skipped
 - [audit-1](audit-1-a-limit-that-is-set-again.md): a series limit that was removed and set again refused established series
 - [audit-3](audit-3-a-missing-object-holds-up-no-lift.md): a missing segment held up no lift, and its deleted rows came back with it
+- [audit-4](audit-4-a-large-metric-lost-its-places.md): a new series limit refused the established series of a metric that was too large to list
+- [audit-5](audit-5-a-fast-keeper-freed-all-places.md): a keeper with a fast clock freed all places under a series limit
+- [audit-6](audit-6-remote-write-refused-a-content-type.md): remote write got 415 under some content types
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted
@@ -548,6 +555,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [runbook-5](runbook-5-a-catch-up-kept-a-timer-running.md): after an outage, a pending alert kept its timer through a false evaluation
 - [runbook-6](runbook-6-an-outage-of-puts-went-unnoticed.md): an outage of puts between two evaluations paged for the rows that it held up
 - [runbook-8](runbook-8-doctor-passes-a-store-that-refuses-large-puts.md): doctor passed a store that refuses every large put
+- [runbook-9](runbook-9-a-damaged-policy-fired-no-alert.md): a damaged `access` fired no alert until every request was refused
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios
 - [samples-10](samples-10-short-lived-senders-stall-a-query.md): a query over short-lived OTLP processes takes a minute
 - [samples-11](samples-11-the-second-worker-back-ends-the-first.md): after an outage, the second worker that is back ends the first

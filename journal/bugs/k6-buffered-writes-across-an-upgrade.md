@@ -11,6 +11,8 @@ Status: open
 **Why no fix is possible.** In one history the bucket answers the node's next put, and in the other not before the format has risen. When it acknowledges from memory, the two look alike.
 Afterwards it must not write to a format that it does not know (P72). To wait for it would let any dead node hold up an upgrade, since those look alike too.
 
+A frozen node of 6aee70d does not even stop when it wakes, and that release's `pail access` and `pail rules` still write. It never looks at the format, and a released program cannot be changed. In the one run of that, the new nodes read all 2,137 lines once.
+
 **Test.** `TestBugANodeThatIsCutOffThroughAnUpgradeLosesNoBufferedWrite` is marked.
 
 **Cost.** None.

@@ -15,7 +15,8 @@ Before a keeper first refuses a series it asks the shards, as for [record-1](rec
 So a keeper that finds no active series asks them at once, and keeps places free for 10 minutes for those that they list. It leaves out the metrics that the tenant's rules record, and series with `otel_scope_name` or `otel_sender_id`, which a listing may have added.
 
 **What is left.** A flood can still take a tenant past a new limit by its established series, if the shards take over 2 s to list them, or if they are among those left out.
-So it can if the keeper changes before they are next written, or if the limit was last set within 20 minutes. None of these loses a row. Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
+So it can if the keeper changes before they are next written, or if the limit was last set within 20 minutes. None of these loses a row. But if the listing fails, or does not end within 20 s, established series that it lacks are refused once a flood has taken the places.
+Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
 
 **Why no fix is possible** while the shards do not answer. A tenant gets a limit of 1,000, and a write brings 1,000 new series. If it has no others, P97 wants them stored, and P35 wants no refusal. If it has 100 others, P274 wants 100 refused. Only the shards can tell which.
 The other cases need the listing to be stored, or to show a series as it was sent, and neither was tried.

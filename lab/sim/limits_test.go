@@ -271,3 +271,40 @@ func TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes(t *testin
 		s.export(h, gauges(1030, 1001), 0)
 	})
 }
+
+func TestANewLimitRefusesNoEstablishedSeriesOfAMetricThatIsTooLargeToList(t *testing.T) {
+	onStage(t, func(s *stage) {
+		ofShop := func(write string) string {
+			return strings.Replace(write, `{"scopeMetrics"`, `{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"shop"}}]},"scopeMetrics"`, 1)
+		}
+		h := s.start(both)
+		s.export(h, gauges(5000, 1), 0)
+		s.export(h, ofShop(gauges(5000, 1)), 0)
+		client := bucket.NewClient(s.Store, bucket.ClientOptions{})
+		defer client.Close()
+		_, err := access.Change(s.life, client, func(p *access.Policy) error {
+			p.SetLimits("few", access.Limits{Series: 10, QueryBytes: 200 << 10})
+			return nil
+		})
+		require.NoError(s.t, err)
+		time.Sleep(access.Lease)
+		s.export(h, gauges(5100, 1), 100)
+		s.export(h, ofShop(gauges(5100, 1)), 100)
+	})
+}
+
+func TestAKeeperWhoseClockIsAheadRefusesNoEstablishedSeries(t *testing.T) {
+	onStage(t, func(s *stage) {
+		const ahead = 21 * time.Minute
+		s.SetBucketClock(-ahead)
+		established := func() string {
+			now := time.Now()
+			return strings.ReplaceAll(gauges(10, 1), fmt.Sprint(now.UnixNano()), fmt.Sprint(now.Add(-ahead).UnixNano()))
+		}
+		h := s.start(both)
+		s.export(h, established(), 0)
+		s.limitSeries(10) // so the keeper knows no places, as if they had expired by its clock
+		s.export(h, gauges(110, 101), 10)
+		s.export(h, established(), 0)
+	})
+}

@@ -20,21 +20,25 @@ type activeSeries struct {
 	// kept is other series, which were written before the limit was set. Their places are kept free until some time.
 	kept      map[uint64]struct{}
 	keptUntil time.Time
+	advanced  time.Time // when they were last aged
 }
 
 func (s *activeSeries) len() int { return len(s.recent) + len(s.older) }
 
-// advance forgets the series that are no longer active at a time.
+// advance forgets the series that are no longer active at a time. A jump of the clock ages them by one period at most.
 func (s *activeSeries) advance(now time.Time) {
 	if now.After(s.keptUntil) {
 		s.kept = nil
 	}
 	current := periodAt(now)
+	lately := now.Sub(s.advanced) < period // by the monotonic clock
+	s.advanced = now
 	if s.recent != nil && current <= s.period {
+		s.period = current
 		return
 	}
 	s.older = map[uint64]struct{}{}
-	if s.recent != nil && current == s.period+1 {
+	if s.recent != nil && (current == s.period+1 || lately) {
 		s.older = s.recent
 	}
 	s.recent = map[uint64]struct{}{}

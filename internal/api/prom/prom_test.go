@@ -178,3 +178,12 @@ func TestRemoteWrite2(t *testing.T) {
 		"query_exemplars", "query", "rate(latency[1m]) / latency", "start", "0", "end", "1")
 	s.expect(200, `{"latency":[{"type":"histogram","help":"How long.","unit":"seconds"}],"size":[{"type":"summary","help":"","unit":""}]}`, "metadata")
 }
+
+func TestRemoteWriteIsReadWhateverItsMediaType(t *testing.T) {
+	s := newServer(t)
+	for _, media := range []string{"text/plain", "application/x-www-form-urlencoded", api.JSON, ";"} {
+		w := s.write(media, &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{timeSeries(1, "__name__", "good")}})
+		require.Equal(t, http.StatusNoContent, w.Code, media)
+	}
+	s.expect(200, `["good"]`, "label/__name__/values")
+}

@@ -40,19 +40,18 @@ func decodeWrite(src signal.Source, h http.Header, body []byte) (signal.Write, e
 	return chunk.DecodeRemoteWrite(src, body)
 }
 
-// version returns the major version of remote write that a request's content type names, or 0.
+// version returns the major version of remote write that a request's content type names, or 0 if it names another message.
 func version(h http.Header) int {
 	contentType := h.Get("Content-Type")
 	if contentType == "" || contentType == api.Protobuf {
 		return 1
 	}
-	if _, params, err := mime.ParseMediaType(contentType); err == nil && api.MediaType(h) == api.Protobuf {
-		switch params["proto"] {
-		case "", "prometheus.WriteRequest":
-			return 1
-		case request2:
-			return 2
-		}
+	_, params, _ := mime.ParseMediaType(contentType) // one that is malformed names no message
+	switch params["proto"] {
+	case "", "prometheus.WriteRequest":
+		return 1
+	case request2:
+		return 2
 	}
 	return 0
 }

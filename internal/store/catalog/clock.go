@@ -106,6 +106,9 @@ func (c *Checkpoint) Steady() time.Time {
 	return c.Stored
 }
 
+// AgeWhenRead returns how far the node's clock was past Stored when it read the checkpoint.
+func (c *Checkpoint) AgeWhenRead() time.Duration { return c.read.Sub(c.Stored) }
+
 // Passed returns a time that had come when the checkpoint was read, by the bucket's clock, by
 // the node's, and without a recent jump. Whatever is deleted for its age goes by it.
 func (c *Checkpoint) Passed() time.Time {
