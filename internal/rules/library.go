@@ -90,10 +90,16 @@ func (s *Shelf) Groups() (groups []*Group) {
 	return groups
 }
 
-// Recorded returns the names of the metrics that its rules may write.
+// Recorded returns the names of the metrics that its rules write, or have written lately.
 func (s *Shelf) Recorded() map[string]bool {
 	names := map[string]bool{alertsMetric: true, forStateMetric: true}
-	for _, g := range s.Groups() {
+	groups := append(s.Groups(), s.deleted...)
+	for _, t := range s.past {
+		if t.group != nil {
+			groups = append(groups, t.group)
+		}
+	}
+	for _, g := range groups {
 		for _, r := range g.Rules {
 			if !r.Alerting {
 				names[r.Name] = true
