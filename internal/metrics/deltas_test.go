@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
-	"pail/lab/known"
 )
 
 // process is an OTLP sender with the instance id 0.
@@ -274,13 +274,16 @@ func TestASubqueryOfDeltasHasTheRateOfItsSelector(t *testing.T) {
 	b := benchOf(t, writes)
 	b.everywhere(func() {
 		for text, plain := range map[string]string{
-			"sum(increase(jobs_total[2m:7s]))":                                "sum(increase(jobs_total[2m]))",
-			"rate(sum(jobs_total)[2m:1m])":                                    "sum(rate(jobs_total[2m]))",
-			"irate(((sum by (job) ((jobs_total offset 7s)))[2m:] offset 1m))": "sum(irate(jobs_total[2m] offset 67s))",
-			"histogram_count(increase(sum(native)[90s:1s]))":                  "histogram_count(sum(increase(native[90s])))",
-			"rate(sum(jobs_total offset 1m)[2m:1m] @ 1800000000)":             "sum(rate(jobs_total[2m] @ 1800000000 offset 1m))",
-			"max_over_time(rate(sum(jobs_total)[1m:5s])[3m:1m])":              "max_over_time(sum(rate(jobs_total[1m]))[3m:1m])",
-			"rate(sum(jobs_total)[1m:5s]) / rate(sum(classic_count)[2m:5s])":  "sum(rate(jobs_total[1m])) / sum(rate(classic_count[2m]))",
+			"sum(increase(jobs_total[2m:7s]))":                                               "sum(increase(jobs_total[2m]))",
+			"rate(sum(jobs_total)[2m:1m])":                                                   "sum(rate(jobs_total[2m]))",
+			"irate(((sum by (job) ((jobs_total offset 7s)))[2m:] offset 1m))":                "sum(irate(jobs_total[2m] offset 67s))",
+			"histogram_count(increase(sum(native)[90s:1s]))":                                 "histogram_count(sum(increase(native[90s])))",
+			"rate(sum(jobs_total offset 1m)[2m:1m] @ 1800000000)":                            "sum(rate(jobs_total[2m] @ 1800000000 offset 1m))",
+			"max_over_time(rate(sum(jobs_total)[1m:5s])[3m:1m])":                             "max_over_time(sum(rate(jobs_total[1m]))[3m:1m])",
+			"rate((2 * avg(jobs_total) * 8 / (1 + 2))[2m:7s])":                               "avg(rate(jobs_total[2m])) * 16 / 3",
+			"increase((sum(jobs_total) - sum(classic_count offset 7s) or sum(none))[2m:7s])": "sum(increase(jobs_total[2m])) - sum(increase(classic_count[2m] offset 7s))",
+			`rate(sum by (a) (label_replace(jobs_total, "a", "$1", "job", "(.*)"))[2m:])`:    "sum(rate(jobs_total[2m]))",
+			"rate(sum(jobs_total)[1m:5s]) / rate(sum(classic_count)[2m:5s])":                 "sum(rate(jobs_total[1m])) / sum(rate(classic_count[2m]))",
 		} {
 			require.InDeltaMapValues(t, b.graph(plain, epoch-minute, epoch, 17*second), b.graph(text, epoch-minute, epoch, 17*second), 1e-9, text)
 			require.Len(t, b.values(text, epoch), 1, text)
@@ -350,10 +353,7 @@ func TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker(t *testing.T) {
 	}
 }
 
-func TestBugASeriesOfTotalsFarAwayChangesNoSubqueryOfDeltas(t *testing.T) {
-	if known.Bug(t, "series-5") {
-		return
-	}
+func TestASeriesOfTotalsFarAwayChangesNoSubqueryOfDeltas(t *testing.T) {
 	writes := []signal.Write{writeOf(t, tenant, nil, sourceless(long, epoch-60*minute, epoch-50*minute, "old", "yes")...)}
 	for end := int64(begin); end <= epoch; end += minute {
 		writes = append(writes, process{}.deltas(t, end-minute, end, 600))
@@ -423,4 +423,27 @@ func TestAnExponentialDeltaCountsOnceForEachOfItsExtremes(t *testing.T) {
 	}
 	b := benchOf(t, writes)
 	b.everywhere(func() { require.EqualValues(t, 4, b.value("histogram_count(increase(native[5m]))")) })
+}
+
+func TestASubqueryHasItsRateWhileASenderChangesToDeltasAndBack(t *testing.T) {
+	one := process{"a", "app"}
+	writes := slices.Concat(one.counting(t, long, epoch-60*minute, epoch-40*minute), one.counting(t, epoch-20*minute, epoch-20*minute, epoch))
+	for end := int64(epoch - 39*minute); end < epoch-20*minute; end += minute {
+		writes = append(writes, one.deltas(t, end-minute, end, 60))
+	}
+	b := benchOf(t, writes)
+	for _, text := range []string{"rate(sum(jobs_total)[3m:10s])", "rate(jobs_total[3m:10s])", "rate((sum(jobs_total) + sum(jobs_total offset 4m))[3m:10s]) / 2"} {
+		values := b.graph(text, epoch-50*minute, epoch, 37*second)
+		for _, step := range []int64{0, 35, 80} {
+			require.InDelta(t, 1, values[epoch-50*minute+step*37*second], 1e-6, "%s at step %d", text, step)
+		}
+	}
+}
+
+func TestTheRateOfDeltasIsRightOnASubqueryOfTheMaxOfOneSeries(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		writes = append(writes, process{}.deltas(t, end-10*second, end, 100))
+	}
+	require.InDelta(t, 10, benchOf(t, writes).value("rate(max(jobs_total)[5m:10s])"), 0.1)
 }

@@ -14,7 +14,6 @@ import (
 
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
-	"pail/lab/known"
 )
 
 // These tests hold random histories to the five rules of docs/metric-senders.md. Each graph is checked by bench.graph for the last of them.
@@ -330,10 +329,7 @@ func TestABurstThatBothServersSawCountsOnceBesideAResetAndAFailover(t *testing.T
 	})
 }
 
-func TestBugThreeRareHistoriesKeepToTheRules(t *testing.T) {
-	if known.Bug(t, "MET-21") {
-		return
-	}
+func TestRareHistoriesKeepToTheRules(t *testing.T) {
 	from, seeds := *historyFrom, *historySeeds
 	defer func() { *historyFrom, *historySeeds = from, seeds }()
 	only := func(seed uint64, test func(*testing.T)) {
@@ -341,6 +337,8 @@ func TestBugThreeRareHistoriesKeepToTheRules(t *testing.T) {
 		t.Run("alone", func(t *testing.T) { t.Run("test", test) }) // the outer one waits for the parallel one
 	}
 	only(857, TestTheIncreaseOfDeltasHasAllThatLieInItsWindow)
-	only(862, TestEachBurstOfACounterThatAPairSharesCountsOnce)
+	for _, seed := range []uint64{862, 1662, 2030} {
+		only(seed, TestEachBurstOfACounterThatAPairSharesCountsOnce)
+	}
 	only(1445, TestAPairCountsATargetThatSetsItsOwnTimestampsOnce)
 }

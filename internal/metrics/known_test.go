@@ -1,10 +1,10 @@
 package metrics
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,27 +21,6 @@ func (b *bench) value(text string) float64 {
 	f, err := evaluate(b.Context(), b.Scanner(tenant), text, epoch)
 	require.NoError(b, err)
 	return f
-}
-
-func TestBugSeriesWithEqualIDsStayApart(t *testing.T) {
-	if known.Bug(t, "K9") {
-		return
-	}
-	seen := map[uint64]string{}
-	for i := 0; ; i++ {
-		var source series.Source
-		name := fmt.Sprint(i)
-		source.Labels[series.OperatorReplica] = name
-		id := series.ID(series.AppendSet(nil, []series.Pair{source.Pair()}), hasher.Seed(tenant))
-		if other, collides := seen[id]; collides {
-			b := newBench(t, nil)
-			b.write([]row{replicaRow("up", other, epoch-second, 1)})
-			b.write([]row{replicaRow("up", name, epoch, 1)})
-			require.EqualValues(t, 2, b.value(`count(up{prometheus_replica!=""})`))
-			return
-		}
-		seen[id] = name
-	}
 }
 
 func TestBugEqualDeltasOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
@@ -182,7 +161,7 @@ func TestBugTheRateOfDeltasIsRightOnAnySubquery(t *testing.T) {
 	for end := int64(begin); end <= epoch; end += 10 * second {
 		writes = append(writes, process{}.deltas(t, end-10*second, end, 100))
 	}
-	require.InDelta(t, 10, benchOf(t, writes).value("rate(max(jobs_total)[5m:10s])"), 0.1)
+	require.InDelta(t, 10, benchOf(t, writes).value("rate((jobs_total > 5)[5m:10s])"), 0.1)
 }
 
 func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
@@ -208,24 +187,19 @@ func TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue(t *testing.T)
 	require.EqualValues(t, 1, benchOf(t, writes).value("irate(jobs_total[5m])"))
 }
 
-func TestBugAResetThatOnlyTheReturningServerSawAddsNothing(t *testing.T) {
-	if known.Bug(t, "shippers-11") {
-		return
-	}
-	const back = begin + 5*minute + 10*second
-	rows := append(scrapes("a", back, epoch, interval, 0), scrapes("b", begin, epoch, interval, 0)...)
-	for i, r := range rows {
-		rows[i].f = []float64{100, 0, 500}[1+cmp.Compare(r.t, back)]
-	}
-	b := newBench(t, nil)
-	b.write(rows)
-	require.Less(t, b.value("increase(jobs_total[10m])"), 550.0)
-}
-
 func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
 	if known.Bug(t, "shippers-5") {
 		return
 	}
 	b := benchOf(t, process{"a", "app"}.gauging(t, epoch-60*minute, epoch-20*minute), process{"b", "app"}.gauging(t, epoch-20*minute-second, epoch))
 	b.graph("sum(heat / heat offset 30m)", epoch-30*minute, epoch, minute)
+}
+
+func TestBugAnUnrelatedCounterThatIsNearAddsNothingAsItsServerReturns(t *testing.T) {
+	if known.Bug(t, "K14") {
+		return
+	}
+	b := newBench(t, nil)
+	b.write(slices.Concat(scrapes("a", begin, begin+minute, interval, 200), scrapes("a", epoch, epoch, interval, 200), scrapes("b", begin+5*second, epoch, interval, 0)))
+	require.InDelta(t, 10, b.value("irate(jobs_total[1m])"), 0.1)
 }

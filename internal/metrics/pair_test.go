@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
+	"pail/internal/metrics/series"
 	"pail/internal/signal"
 )
 
@@ -420,4 +422,81 @@ func TestAResetBetweenTheServersOfAFailoverNeitherDoublesNorErasesARise(t *testi
 		b.write(rows)
 		require.InDelta(t, 500, b.value("increase(jobs_total[10m])"), 30, values)
 	}
+}
+
+func TestAnotherProgramsInstantRateHoldsAtEachFailover(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		every := anyOf[int64](random, interval, minute)
+		near := 11 * float64(every) / second
+		totals := []float64{1e6, 1e6 + anyOf(random, -9e5, -near, 0, near, 9e5)}
+		var rows []row
+		failingPair(random, every, func(server int, replica string, at int64) {
+			rows = append(rows, scrapes(replica, at, at, every, totals[server])...)
+		})
+		b.deliverRows(random, rows)
+		matrix, err := clientOf(b.Store, tenant).Samples(b.Context(), query.Match{MaxTime: epoch, Function: "irate"})
+		require.NoError(b, err)
+		all := matrix[0].Floats
+		for i, f := range all[1 : len(all)-1] { // the last may have no sample of the other server after it, which is K14
+			require.InDelta(b, 10, (f.F-all[i].F)*second/float64(f.T-all[i].T), 1e-3, "at %d", f.T-epoch)
+		}
+	})
+}
+
+func TestAResetThatOnlyOneServerSawChangesARiseByNoMoreThanThat(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		// The counter stands at 100, is reset, and counts 500 within a scrape.
+		reset := epoch - 10*interval - random.Int64N(60*interval)
+		rise := reset + random.Int64N(interval)
+		var rows []row
+		failingPair(random, interval, func(_ int, replica string, at int64) {
+			changes, _ := slices.BinarySearch([]int64{reset, rise}, at)
+			rows = append(rows, counterRows(replica, at, []float64{100, 0, 500}[changes])...)
+		})
+		b.deliverRows(random, rows)
+		for _, text := range []string{"increase(jobs_total[1h])", "histogram_count(increase(wait[1h]))"} {
+			require.InDelta(b, 455, b.value(text), 56, text)
+		}
+		b.graph("irate(jobs_total[1m])", reset-2*minute, reset+2*minute, 7*second)
+	})
+}
+
+func TestAResetThatOnlyTheReturningServerSawAddsNothing(t *testing.T) {
+	const back = begin + 5*minute + 10*second
+	rows := append(scrapes("a", back, epoch, interval, 0), scrapes("b", begin, epoch, interval, 0)...)
+	for i, r := range rows {
+		rows[i].f = []float64{100, 0, 500}[1+cmp.Compare(r.t, back)]
+	}
+	b := newBench(t, nil)
+	b.write(rows)
+	require.Less(t, b.value("increase(jobs_total[10m])"), 550.0)
+}
+
+func TestSeriesWithEqualIDsStayApart(t *testing.T) {
+	seen := map[uint64]string{}
+	for i := 0; ; i++ {
+		var source series.Source
+		name := fmt.Sprint(i)
+		source.Labels[series.OperatorReplica] = name
+		id := series.ID(series.AppendSet(nil, []series.Pair{source.Pair()}), hasher.Seed(tenant))
+		if other, collides := seen[id]; collides {
+			b := newBench(t, nil)
+			b.write([]row{replicaRow("up", other, epoch-second, 1)})
+			b.write([]row{replicaRow("up", name, epoch, 1)})
+			b.everywhere(func() { require.EqualValues(t, 2, b.value(`count(up{prometheus_replica!=""})`)) })
+			return
+		}
+		seen[id] = name
+	}
+}
+
+func TestSeriesWhoseLabelsHaveOneHashStayApart(t *testing.T) {
+	b := newBench(t, nil)
+	ids := map[uint64]bool{}
+	for i, value := range []string{"ebohbbonddhapdoi", "mgjfadkfejmnlhbj"} {
+		ids[series.ID(fmt.Appendf(nil, `{"i":%q}`, value), hasher.Seed(tenant))] = true
+		b.write([]row{{labels: labels.FromStrings("__name__", "up", "job", "api", "i", value), t: epoch - int64(i), f: 1}})
+	}
+	require.Len(t, ids, 1)
+	b.everywhere(func() { require.EqualValues(t, 2, b.value("count(up)")) })
 }

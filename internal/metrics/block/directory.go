@@ -33,7 +33,7 @@ type familyRows struct {
 }
 
 type listedRow struct {
-	id               uint64
+	id               series.StrandID
 	minTime, maxTime int64
 	points           int32
 	end              uint32 // of its numbers
@@ -71,7 +71,7 @@ func (d *directory) appendNeeded(dst []series.Pair, row int32, known *series.Nee
 }
 
 func (d *directory) size() int64 {
-	const labelBytes, familyBytes, pairBytes, rowBytes = 96, 112, 16, 32
+	const labelBytes, familyBytes, pairBytes, rowBytes = 96, 112, 16, 40
 	size := labelBytes*len(d.labels) + pairBytes*len(d.within) + 4*cap(d.numbers) + rowBytes*cap(d.rows)
 	for i := range d.families {
 		size += familyBytes + len(d.families[i].Name) + len(d.families[i].Job)
@@ -85,6 +85,7 @@ type lister struct {
 	keyer
 	distinct columns.Interner
 	hashes   []uint64 // by pair
+	rests    []uint32
 	splitter series.Splitter
 	pairs    []series.Pair // of the last row, and their numbers
 	current  []uint32
@@ -119,8 +120,8 @@ func newDirectory(h *keys.Hasher, rows *vectors) (*directory, error) {
 	return new(l.directory), nil
 }
 
-// addSet numbers the pairs of the next row, and returns its series.ID.
-func (l *lister) addSet(set []byte) uint64 {
+// addSet numbers the pairs of the next row, and returns its id.
+func (l *lister) addSet(set []byte) series.StrandID {
 	row := int32(len(l.rows))
 	count := l.splitter.Next(set, func(place int, p series.Pair) {
 		if place == len(l.pairs) {
@@ -131,13 +132,14 @@ func (l *lister) addSet(set []byte) uint64 {
 	l.pairs, l.current = l.pairs[:count], l.current[:count]
 	l.numbers = append(l.numbers, l.current...)
 	var sum, mark uint64
+	var rest uint32
 	for i, p := range l.pairs {
 		number := l.current[i]
 		if l.within[number].end <= l.families[len(l.families)-1].first { // another family may be another tenant's, with another seed
-			l.hashes[number] = p.Hash(l.seed)
+			l.hashes[number], l.rests[number] = p.Hash(l.seed), p.Rest(l.seed)
 		}
 		l.within[number].end = row + 1
-		if p.IsSource() {
+		if rest ^= l.rests[number]; p.IsSource() {
 			mark = series.Mark(l.hashes[number])
 		} else {
 			sum += l.hashes[number]
@@ -146,7 +148,7 @@ func (l *lister) addSet(set []byte) uint64 {
 	family := &l.families[len(l.families)-1]
 	family.end = row + 1
 	family.strands = max(family.strands, series.StrandsOf(l.pairs))
-	return series.IDOfSum(sum, l.seed) ^ mark
+	return series.StrandID{ID: series.IDOfSum(sum, l.seed) ^ mark, Rest: rest}
 }
 
 func (l *lister) number(p series.Pair) uint32 {
@@ -155,7 +157,7 @@ func (l *lister) number(p series.Pair) uint32 {
 		name, _ := p.Split()
 		l.labels[string(name)] = append(l.labels[string(name)], number)
 		l.within = append(l.within, rowRange{first: int32(len(l.rows))})
-		l.hashes = append(l.hashes, 0)
+		l.hashes, l.rests = append(l.hashes, 0), append(l.rests, 0)
 	}
 	return number
 }
@@ -237,7 +239,7 @@ func (d *directory) match(ctx context.Context, view *signal.View, f *series.Filt
 		matches, err = matchesFamily(ctx, view.Tenant, f, &family.Family)
 		for row := max(family.first, v.first); matches && row < min(family.end, v.end) && err == nil; row++ {
 			r := &d.rows[row]
-			if r.maxTime >= f.MinTime && f.MaxTime >= r.minTime && v.pass(d.numbersOf(row)) && view.Keys.Contains(series.Key(family.jobKeys, r.id)) {
+			if r.maxTime >= f.MinTime && f.MaxTime >= r.minTime && v.pass(d.numbersOf(row)) && view.Keys.Contains(series.Key(family.jobKeys, r.id.ID)) {
 				err = visit(family, row)
 			}
 		}

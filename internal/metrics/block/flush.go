@@ -20,7 +20,7 @@ import (
 const (
 	familyBytes  = 256
 	sectionBytes = 64
-	seriesBytes  = 80
+	seriesBytes  = 96
 	pointBytes   = int64(series.PiledBytes)
 )
 

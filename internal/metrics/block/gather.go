@@ -24,7 +24,7 @@ type gatherer struct {
 	readyBytes int64
 
 	cursor  chunk.Cursor
-	numbers map[uint64]int // of the family's series, by id
+	numbers map[series.StrandID]int // of the family's series, by id
 	found   []gathered
 	sets    []byte
 	pile    series.Pile
@@ -39,7 +39,7 @@ type readyGroup struct {
 
 // gathered is a series: its id, its number in the pile and where its set is.
 type gathered struct {
-	id                 uint64
+	id                 series.StrandID
 	number, start, end int
 }
 
@@ -166,21 +166,21 @@ func (g *gatherer) spill(ctx context.Context, family *sections) (int, error) {
 
 // numberOf numbers the cursor's series, trying a guess first.
 func (g *gatherer) numberOf(c *chunk.Cursor, guess int) int {
-	if guess < len(g.found) && g.found[guess].id == c.ID {
+	if guess < len(g.found) && g.found[guess].id == c.StrandID() {
 		return guess
 	}
-	if number, known := g.numbers[c.ID]; known {
+	if number, known := g.numbers[c.StrandID()]; known {
 		return number
 	}
 	if g.numbers == nil {
-		g.numbers = map[uint64]int{}
+		g.numbers = map[series.StrandID]int{}
 	}
 	number := len(g.found)
 	start := len(g.sets)
-	g.numbers[c.ID] = number
+	g.numbers[c.StrandID()] = number
 	g.sets = series.AppendSet(g.sets, c.Pairs())
 	g.held += int64(seriesBytes + len(g.sets) - start)
-	g.found = append(g.found, gathered{c.ID, number, start, len(g.sets)})
+	g.found = append(g.found, gathered{c.StrandID(), number, start, len(g.sets)})
 	return number
 }
 
@@ -191,7 +191,7 @@ func (g *gatherer) makeRows(ctx context.Context, family *sections) error {
 		return err
 	}
 	for _, s := range g.found {
-		key := series.Key(family.jobKeys, s.id)
+		key := series.Key(family.jobKeys, s.id.ID)
 		set := g.sets[s.start:s.end]
 		g.points.Reset()
 		g.pile.AppendTo(&g.points, s.number)

@@ -100,7 +100,7 @@ func (m *merger) beginSeries(ctx context.Context, r *Row) (err error) {
 	m.begun = true
 	m.family = r.Family
 	m.set = append(m.set[:0], r.Set...)
-	m.key = series.Key(m.keyer.identify(&m.family, m.set))
+	m.key = m.keyer.keyOf(&m.family, m.set)
 	if m.deleted = m.deletedOf[r.Tenant]; len(m.deleted) > 0 {
 		m.deleted, err = m.deleted.Of(ctx, r.Stream, &series.Series{Name: r.Name, Job: r.Job, Pairs: series.SplitSet(nil, m.set)})
 	}

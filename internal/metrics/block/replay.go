@@ -49,7 +49,7 @@ func (r *Range) endsBy(f *series.Family) bool { return f.Compare(&r.end) >= 0 }
 // Receiver takes what Replay reads. Nothing that it is given stays valid after the call.
 type Receiver interface {
 	// Begin begins a series, and reports whether its points are wanted.
-	Begin(f *series.Family, jobKeys keys.Range, id uint64, set []byte) bool
+	Begin(f *series.Family, jobKeys keys.Range, id series.StrandID, set []byte) bool
 	// Add takes some points of the series. They come in the order of their first timestamps, and may repeat.
 	Add(p *series.Part) error
 }

@@ -97,14 +97,14 @@ type familyName struct{ name, job string }
 
 type foundFamily struct {
 	familyName
-	byID    map[uint64]int32
+	byID    map[series.StrandID]int32
 	first   int32 // of a list in about the order of the blocks' rows
 	strands series.Strands
 }
 
 type foundSeries struct {
 	family *foundFamily
-	id     uint64
+	id     series.StrandID
 	last   rowPlace // of a list that leads back to the oldest block's row
 	next   int32
 	// recent is its number in the tail, or zero.
@@ -119,7 +119,7 @@ type rowPlace struct{ group, place int32 }
 
 type foundRow struct {
 	family      *familyRows
-	id          uint64
+	id          series.StrandID
 	minTime     int64
 	row, points int32
 	previous    rowPlace
@@ -170,7 +170,7 @@ func (f *Found) choose(ctx context.Context, group int, c *content) error {
 // link joins the rows of each series. A series that is new goes behind the one before it in its block.
 // All blocks have one order, so the series of a batch then lie side by side in each, with no labels compared.
 func (f *Found) link(ctx context.Context) error {
-	const seriesBytes = 112
+	const seriesBytes = 136
 	memory := signal.Tab{Charge: f.Charge}
 	var previous int32
 	for group, rows := range f.rows {
@@ -203,7 +203,7 @@ func (f *Found) enter(name familyName, strands series.Strands, expected int) {
 		f.current = f.families[name]
 	}
 	if f.current == nil {
-		f.current = &foundFamily{familyName: name, byID: make(map[uint64]int32, expected)}
+		f.current = &foundFamily{familyName: name, byID: make(map[series.StrandID]int32, expected)}
 		f.families[name] = f.current
 		f.inOrder = append(f.inOrder, f.current)
 	}
@@ -211,7 +211,7 @@ func (f *Found) enter(name familyName, strands series.Strands, expected int) {
 }
 
 // seriesOf returns the number of a series of the current family, which is likely to follow another.
-func (f *Found) seriesOf(id uint64, previous int32) int32 {
+func (f *Found) seriesOf(id series.StrandID, previous int32) int32 {
 	family := f.current
 	link := &family.first
 	if f.series[previous].family == family {
@@ -235,7 +235,7 @@ func (f *Found) seriesOf(id uint64, previous int32) int32 {
 func (f *Found) HasFamily(name, job string) bool { return f.families[familyName{name, job}] != nil }
 
 // Attach adds a series of the tail, by the number that Recent has for it, which is not zero.
-func (f *Found) Attach(name, job string, id uint64, strands series.Strands, number int) {
+func (f *Found) Attach(name, job string, id series.StrandID, strands series.Strands, number int) {
 	const guessedPoints = 120
 	f.enter(familyName{name, job}, strands, 0)
 	at := f.seriesOf(id, 0)

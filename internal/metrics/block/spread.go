@@ -65,7 +65,7 @@ func (f *Found) batches(points int) (batches [][][]int32) {
 		if s := &f.series[number]; load >= points {
 			batch = append(batch, order[first:i])
 			first, load = i, 0
-			if before := &f.series[order[i-1]]; before.family != s.family || s.family.strands != series.Scattered && uint32(before.id) != uint32(s.id) {
+			if before := &f.series[order[i-1]]; before.family != s.family || s.family.strands != series.Scattered && uint32(before.id.ID) != uint32(s.id.ID) {
 				batches, batch = append(batches, batch), nil
 			}
 		}
@@ -83,12 +83,12 @@ func (f *Found) appendFamily(order []int32, family *foundFamily) []int32 {
 	if family.strands == series.Keyed {
 		byKey = make(map[uint32][]int32, len(family.byID))
 		for number := family.first; number != 0; number = f.series[number].next {
-			key := uint32(f.series[number].id)
+			key := uint32(f.series[number].id.ID)
 			byKey[key] = append(byKey[key], number)
 		}
 	}
 	for number := family.first; number != 0; number = f.series[number].next {
-		strands := byKey[uint32(f.series[number].id)]
+		strands := byKey[uint32(f.series[number].id.ID)]
 		f.series[number].siblings = len(strands) > 1 || family.strands == series.Scattered
 		if strands == nil {
 			order = append(order, number)

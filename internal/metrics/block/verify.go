@@ -107,6 +107,6 @@ func (v *verifier) check(r *Row, e *extent) error {
 	p.Family = r.Family
 	p.Set = append(p.Set[:0], r.Set...)
 	p.MaxTime = maxTime
-	v.add(r.Tenant, series.Key(v.identify(&r.Family, r.Set)), minTime, maxTime, count)
+	v.add(r.Tenant, v.keyOf(&r.Family, r.Set), minTime, maxTime, count)
 	return v.points.Check(r.Stream)
 }

@@ -72,6 +72,7 @@ type tablePair struct {
 	span        // of the text
 	hash uint64 // zero for a source
 	mark uint64 // zero for a label
+	rest uint32
 }
 
 // Open returns a Reader of c.
@@ -120,7 +121,8 @@ func (t *table) read(in *wire.Reader, seed uint64) {
 	t.baseSums = sums{}
 	for i := range t.pairs {
 		p := &t.pairs[i]
-		if pair := series.Pair(t.text[p.start:p.end]); pair.IsSource() {
+		pair := series.Pair(t.text[p.start:p.end])
+		if p.rest = pair.Rest(seed); pair.IsSource() {
 			p.mark = series.Mark(pair.Hash(seed))
 		} else {
 			p.hash = pair.Hash(seed)

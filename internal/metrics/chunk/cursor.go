@@ -64,6 +64,9 @@ func (c *Cursor) Next() bool {
 	return c.points.Err() == nil
 }
 
+// StrandID returns that of the current series.
+func (c *Cursor) StrandID() series.StrandID { return series.StrandID{ID: c.ID, Rest: c.labels.rest} }
+
 // unmarkedID is the same for all strands of the current series.
 func (c *Cursor) unmarkedID() uint64 { return c.ID ^ c.labels.mark }
 

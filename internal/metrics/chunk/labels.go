@@ -34,18 +34,21 @@ type labelReader struct {
 type sums struct {
 	hash  uint64
 	mark  uint64
+	rest  uint32
 	bytes int // with a separator for each
 }
 
 func (s *sums) add(p *tablePair) {
 	s.hash += p.hash
 	s.mark ^= p.mark
+	s.rest ^= p.rest
 	s.bytes += p.len() + 1
 }
 
 func (s *sums) remove(p *tablePair) {
 	s.hash -= p.hash
 	s.mark ^= p.mark
+	s.rest ^= p.rest
 	s.bytes -= p.len() + 1
 }
 

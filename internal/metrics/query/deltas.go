@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -46,25 +45,37 @@ func (t *term) countedBy(call *parser.Call) {
 }
 
 // noteDeltas takes note of what a selector has found.
-func (t *term) noteDeltas(found []*selected) {
-	if t.counterOf == nil || !slices.ContainsFunc(found, func(s *selected) bool { return len(s.deltas) > 0 }) {
-		return
+func (t *term) noteDeltas(found []*selected) error {
+	s := t.subqueries[t.counterOf]
+	if s != nil && s.role == asWritten {
+		s.note(found)
 	}
-	name := found[0].labels.Get(model.MetricNameLabel) // series that differ only in it would become equal
-	if t.maySkip[t.counterOf] && !slices.ContainsFunc(found, func(s *selected) bool { return len(s.deltas) == 0 || s.labels.Get(model.MetricNameLabel) != name }) {
-		t.ofDeltas = append(t.ofDeltas, t.counterOf.PosRange)
+	if t.counterOf == nil || !slices.ContainsFunc(found, (*selected).hasDeltas) {
+		return nil
 	}
-	if t.counterOf.Args[0] != t.window {
-		t.annotations.Add(fmt.Errorf("%w: %s of a subquery takes delta points for a counter's totals: apply it to the selector", annotations.PromQLWarning, t.counterOf.Func.Name))
-		return
+	switch {
+	case s != nil && s.role == ofTotals:
+		return t.dropDeltas(found)
+	case t.counterOf.Args[0] != t.window:
+		t.warnOfSubquery("takes delta points for a counter's totals")
+		return nil
+	case s != nil:
+		if err := s.noteEnds(t, found); err != nil {
+			return err
+		}
 	}
 	d := &deltaSeries{byLabels: map[labels.Labels]*selected{}}
 	for _, s := range found {
-		if len(s.deltas) > 0 {
+		if s.hasDeltas() {
 			d.byLabels[s.labels] = s
 		}
 	}
 	deltaCalls.Store(&t.counterOf.Args[0], d)
+	return nil
+}
+
+func (t *term) warnOfSubquery(what string) {
+	t.annotations.Add(fmt.Errorf("%w: %s of a subquery %s: apply it to the selector", annotations.PromQLWarning, t.counterOf.Func.Name, what))
 }
 
 // withDeltas returns a function over time that is right for deltas too, given sum_over_time.

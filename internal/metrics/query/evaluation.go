@@ -55,7 +55,9 @@ type evaluation struct {
 	// apart is added to each selector's matchers.
 	apart   []*labels.Matcher
 	senders toldApart
-	maySkip map[*parser.Call]bool // the forecast's
+	// These are made by skipSubqueries.
+	subqueries map[*parser.Call]*subqueryCall
+	filters    map[*parser.Call]filter
 
 	forecast *forecast
 	fetches  round.Group
@@ -109,7 +111,10 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	defer done()
 	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.aligns, e.from.charge)
 	e.forecast.paid = e.paid
-	e.forecast.maySkip = e.maySkip
+	e.forecast.subqueries = e.subqueries
+	for call, keep := range e.filters {
+		e.forecast.filter(call, keep)
+	}
 	defer func() { e.paid = e.forecast.paid }()
 	defer e.forecast.unwatch()
 	if err := e.forecast.pay(); err != nil {

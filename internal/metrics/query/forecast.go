@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"pail/internal/metrics/direct"
@@ -55,9 +54,7 @@ type forecast struct {
 	watched []*parser.Call
 	// annotations are those of what Pail computes in the engine's place.
 	annotations annotations.Annotations
-	// maySkip is the calls that skipSubqueries could rewrite, and ofDeltas those for which it must.
-	maySkip  map[*parser.Call]bool
-	ofDeltas []posrange.PositionRange
+	subqueries  map[*parser.Call]*subqueryCall
 }
 
 // term mirrors an expression, since the engine rewrites those as it goes.
@@ -372,7 +369,9 @@ func (f *forecast) selected(matchers []*labels.Matcher, found []*selected) error
 			t.changes += min(float64(changes(points)), t.steps)
 		}
 	}
-	t.noteDeltas(found)
+	if err := t.noteDeltas(found); err != nil {
+		return err
+	}
 	return f.pay()
 }
 

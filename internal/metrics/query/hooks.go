@@ -113,9 +113,14 @@ func (f *forecast) observed(expr parser.Expr, h hook) parser.Expr {
 // filtered returns an expression that has, at each step, what a filter makes of another.
 func (f *forecast) filtered(expr parser.Expr, keep filter) parser.Expr {
 	call := callOf(sift, expr)
+	f.filter(call, keep)
+	return call
+}
+
+// filter gives a call of sift its filter, until unwatch.
+func (f *forecast) filter(call *parser.Call, keep filter) {
 	f.watched = append(f.watched, call)
 	hooks.Store(&call.Args[0], keep)
-	return call
 }
 
 func callOf(name string, argument parser.Expr) *parser.Call {

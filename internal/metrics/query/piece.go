@@ -182,14 +182,14 @@ func (p Piece) aggregateNumber(ctx context.Context, q Query, number uint64) (*pa
 	if a.expr.Expr != a.selector {
 		e.kinds = map[kind]bool{}
 	}
-	e.maySkip = skipSubqueries(e.statement.Expr, nil)
+	e.subqueries = subqueryCalls(e.statement.Expr)
 	result, err := e.run(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer e.prepared.Close()
 	part := newPartial(a)
-	if len(e.kinds) > 1 || len(e.forecast.ofDeltas) > 0 {
+	if len(e.kinds) > 1 || len(e.toSkip()) > 0 {
 		return nil, errIrregular
 	}
 	for k := range e.kinds {

@@ -305,7 +305,7 @@ type manner struct {
 	// paid is what earlier tries have paid for the engine's memory, which they no longer hold.
 	paid  float64
 	apart []*labels.Matcher // see toldApart
-	// ofDeltas is the calls whose subqueries have only deltas. See skipSubqueries.
+	// ofDeltas is the calls whose subqueries have deltas. See skipSubqueries.
 	ofDeltas []posrange.PositionRange
 }
 
@@ -316,7 +316,9 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	}
 	ordered, matchesAll := setsOrder(e.statement.Expr), matchesAllLabels(e.statement.Expr)
 	ignored := ignoredBy(e.statement.Expr)
-	e.maySkip = skipSubqueries(e.statement.Expr, m.ofDeltas)
+	if err := e.skipSubqueries(m.ofDeltas); err != nil {
+		return Result{}, err
+	}
 	e.apart = m.apart
 	e.aligns = m.aligns
 	e.paid = m.paid
@@ -325,8 +327,8 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	}
 	result, err := e.run(ctx)
 	m.paid = e.paid
-	if e.forecast != nil && len(e.forecast.ofDeltas) > 0 {
-		m.ofDeltas = append(m.ofDeltas, e.forecast.ofDeltas...)
+	if more := e.toSkip(); len(more) > 0 {
+		m.ofDeltas = append(m.ofDeltas, more...)
 		m.shortcuts = false // pieces are sent the text as it was written
 		return evaluateAs(ctx, q, from, m)
 	}

@@ -30,6 +30,8 @@ type selected struct {
 	ctx  context.Context
 }
 
+func (s *selected) hasDeltas() bool { return len(s.deltas) > 0 }
+
 func (s *selected) decode(c *series.Codec) (p series.Points, err error) {
 	err = c.Read(s.points, &p)
 	return p, err

@@ -71,6 +71,27 @@ func ID(set []byte, seed uint64) uint64 {
 // Hash returns what p adds to the sum that IDOfSum takes.
 func (p Pair) Hash(seed uint64) uint64 { return xxh3.HashSeed(p, seed) }
 
+// StrandID tells a stored series from the others of its family, in memory. An ID
+// alone has too few bits for that, above all for the strands of one series.
+type StrandID struct {
+	ID uint64
+	// Rest is the exclusive or of that of each pair.
+	Rest uint32
+}
+
+// Rest returns a second hash of p, which does not follow from its Hash.
+func (p Pair) Rest(seed uint64) uint32 { return uint32(xxh3.HashSeed(p, ^seed)) }
+
+// StrandIDOf is like ID.
+func StrandIDOf(set []byte, seed uint64) StrandID {
+	id := StrandID{ID: ID(set, seed)}
+	var room [16]Pair
+	for _, p := range SplitSet(room[:0], set) {
+		id.Rest ^= p.Rest(seed)
+	}
+	return id
+}
+
 // IDOfSum returns the ID of the series whose pairs' hashes have this sum. It mixes the bits,
 // with the steps of SplitMix64, so that series which share pairs do not get related keys.
 func IDOfSum(sum, seed uint64) uint64 {

@@ -17,6 +17,7 @@ import (
 // the step from one to the other counts only as far as a server has seen it, and the new one is shifted to go on from there.
 func (r *reading) steady() error {
 	if r.Counter {
+		r.passOverResets()
 		r.keepResets()
 	}
 	var previous, anchor sample // before any shift
@@ -26,7 +27,7 @@ func (r *reading) steady() error {
 		bridged := false
 		if i > 0 && r.chosen[i].replica != previous.replica && (r.Counter || r.mayBeCounter(previous)) {
 			f := r.failoverOf(previous, r.chosen[i])
-			if r.Counter && f.breaksPace() || !r.holdWhileLagging(previous, r.chosen[i:]) && r.Counter && !f.credible() {
+			if r.Counter && f.breaksPace() || !r.holdWhileLagging(previous, r.chosen[i:]) && r.Counter && !f.credible() && !r.liesInGap(f) {
 				anchor = r.chosen[i]
 				shifted, bridged = f.bridge(r.chosen[i-1].Value)
 			}
@@ -44,6 +45,35 @@ func (r *reading) steady() error {
 		previous = s
 	}
 	return nil
+}
+
+// passOverResets moves a failover by a scrape if the servers disagree there, and one's first or last sample follows a reset that the other did not see.
+// What both have counted since would count twice, or not at all.
+func (c *chooser) passOverResets() {
+	all := c.filled[:0]
+	for i := 0; i < len(c.chosen); i++ {
+		s := c.chosen[i]
+		if len(all) > 0 && s.replica != all[len(all)-1].replica {
+			f := c.failoverOf(all[len(all)-1], s)
+			switch earlier, later := neighbour(all, len(all)-2), neighbour(c.chosen, i+1); {
+			case f.credible():
+			case f.witness[0].replica == f.from.replica && fell(f.from, s) && agree(*later, f.witness):
+				all = append(all, f.witness[f.first+1:after(f.witness, later.t-1)]...)
+				continue
+			case f.witness[0].replica == s.replica && earlier.replica == f.from.replica && fell(*earlier, f.from):
+				all = append(all[:len(all)-1], f.witness[after(f.witness, earlier.t):f.last]...)
+			}
+		}
+		all = append(all, s)
+	}
+	c.chosen, c.filled = all, c.chosen
+}
+
+// agree reports whether a replica's counter passed through the value of another's sample, between the scrapes around that.
+func agree(s sample, other []sample) bool {
+	next := after(other, s.t)
+	a, b := *neighbour(other, next-1), *neighbour(other, next)
+	return s.replica != a.replica && follows(a, b) && !fell(a, s) && !fell(s, b)
 }
 
 // keepResets takes back the samples that a failover has passed over, if their server saw a reset in that time.
@@ -134,6 +164,14 @@ func (f *failover) credible() bool {
 		return reset || !fell(first, f.from) && !fell(f.from, f.to)
 	}
 	return !fell(f.to, last) && (reset || !fell(f.from, f.to))
+}
+
+// liesInGap reports whether a replica has itself counted all of the step in a gap of its own, at whose other end the two agree.
+// The closer witness may lack the scrape that would allow for its clock.
+func (c *chooser) liesInGap(f failover) bool {
+	old, next := c.replicas[f.from.replica].samples, c.replicas[f.to.replica].samples
+	before, beyond := *neighbour(next, after(next, f.from.t)-1), *neighbour(old, after(old, f.to.t-1))
+	return !fell(f.from, f.to) && (agree(before, old) && !fell(before, f.from) || agree(beyond, next) && !fell(f.to, beyond))
 }
 
 // bridge returns a value plus what the witness counted in the time of the step.

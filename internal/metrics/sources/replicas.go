@@ -34,6 +34,7 @@ type sample struct {
 	t int64
 	series.Value
 	interval       int64 // of its server's scrapes around it
+	jitter         int64 // by how much those are uneven
 	replica, index int32 // where it is in chooser.replicas
 }
 
@@ -58,15 +59,15 @@ func (c *chooser) addReplica(p series.Points) {
 			one.markers = append(one.markers, s.t)
 			continue
 		}
-		s.interval = intervalAt(scrapes, i)
+		s.interval, s.jitter = intervalAt(scrapes, i)
 		s.replica, s.index = int32(number), int32(len(one.samples))
 		one.samples = append(one.samples, s)
 	}
 }
 
-// intervalAt returns the longest spacing around a scrape that is too short to span a missed one.
-// They are uneven if the target sets its own timestamps, and it then allows for longer ones.
-func intervalAt(scrapes []sample, i int) int64 {
+// intervalAt returns the mean of those spacings around a scrape that are too short to span a missed one, and how far they differ.
+// They are uneven if the target sets its own timestamps, and it then allows for the longest, and more.
+func intervalAt(scrapes []sample, i int) (interval, jitter int64) {
 	const around = 4
 	spacings := make([]int64, 0, 2*around)
 	for j := max(i-around, 0); j < min(i+around, len(scrapes)-1); j++ {
@@ -75,16 +76,27 @@ func intervalAt(scrapes []sample, i int) int64 {
 		}
 	}
 	if len(spacings) == 0 {
-		return unknownInterval
+		return unknownInterval, 0
 	}
 	slices.Sort(spacings)
 	// The very shortest may be odd. The median spans a missed scrape if it is a multiple of that, or far longer.
 	short, usual := spacings[len(spacings)/5], spacings[(len(spacings)-1)/2]
-	if jitter := short / 100; usual >= 3*short-jitter || distance(usual, 2*short) <= jitter {
+	offBeat := func(spacing int64) bool { return distance(spacing, (spacing+short/2)/short*short) > short/20 }
+	if slack := short / 100; usual >= 3*short-slack || distance(usual, 2*short) <= slack && !slices.ContainsFunc(spacings[len(spacings)/5:len(spacings)*3/4], offBeat) {
 		usual = short
 	}
 	at, _ := slices.BinarySearch(spacings, usual*7/4+1)
-	return spacings[at-1] + (usual-short)/2
+	if spread := spacings[at-1] - spacings[0]; 10*spread <= spacings[0] {
+		const aligned = 4 // Prometheus hides a jitter of 2 ms either way
+		for _, spacing := range spacings[:at] {
+			interval += spacing
+		}
+		if spread > aligned {
+			jitter = spread
+		}
+		return interval / int64(at), jitter
+	}
+	return spacings[at-1] + (usual-short)/2, 0
 }
 
 func orUsual(interval int64) int64 {
@@ -182,7 +194,7 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 		}
 	}
 	interval = orUsual(interval)
-	if before.t == s.t || !isGap(min(next.t, later.t)-before.t, interval) {
+	if before.t == s.t || !isGap(min(next.t, later.t)-before.t+max(before.jitter, s.jitter), interval) {
 		return false
 	}
 	// Servers scrape at different moments. So where a series ends or begins, one of them has a sample beyond the other's, which missed nothing.

@@ -177,22 +177,29 @@ func TestManyShortLivedSendersAreComparedOnlyWithTheirNeighbours(t *testing.T) {
 	require.False(t, slices.ContainsFunc(stints, func(s *stint) bool { return s.company != 0 }))
 }
 
-func TestBugAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T) {
-	if known.Bug(t, "series-9") {
-		return
-	}
+func TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T) {
 	for seed := range uint64(100) {
-		replicas := oftenFailing(seed)
-		all := joined(t, replicas, -1, 160*scrapeInterval)
-		for at := int64(20 * scrapeInterval); at < 150*scrapeInterval; at += 47_000 {
-			want := slices.DeleteFunc(slices.Clone(all), func(t int64) bool { return t <= at-8*scrapeInterval || t > at })
-			require.Equal(t, want, joined(t, replicas, at-8*scrapeInterval, at), "seed %d", seed)
-		}
+		checkWindows(t, seed, 10)
+	}
+}
+
+func TestBugAWindowHasTheSamplesOfALongerSpanThoughScrapesAreBarelyLate(t *testing.T) {
+	if !known.Bug(t, "series-9") {
+		checkWindows(t, 1469, 3)
+	}
+}
+
+func checkWindows(t *testing.T, seed uint64, late int64) {
+	replicas := oftenFailing(seed, late)
+	all := joined(t, replicas, -1, 160*scrapeInterval)
+	for at := int64(20 * scrapeInterval); at < 150*scrapeInterval; at += 47_000 {
+		want := slices.DeleteFunc(slices.Clone(all), func(t int64) bool { return t <= at-8*scrapeInterval || t > at })
+		require.Equal(t, want, joined(t, replicas, at-8*scrapeInterval, at), "seed %d", seed)
 	}
 }
 
 // oftenFailing returns the scrapes of two servers half an interval apart, of which the first misses half.
-func oftenFailing(seed uint64) [][]int64 {
+func oftenFailing(seed uint64, late int64) [][]int64 {
 	random := rand.New(rand.NewPCG(39, seed))
 	replicas := make([][]int64, 2)
 	up, left := true, 10
@@ -201,9 +208,9 @@ func oftenFailing(seed uint64) [][]int64 {
 			up, left = !up, 1+random.IntN(5)
 		}
 		if up {
-			replicas[0] = append(replicas[0], k*scrapeInterval+random.Int64N(10))
+			replicas[0] = append(replicas[0], k*scrapeInterval+random.Int64N(late))
 		}
-		replicas[1] = append(replicas[1], k*scrapeInterval+scrapeInterval/2+random.Int64N(10))
+		replicas[1] = append(replicas[1], k*scrapeInterval+scrapeInterval/2+random.Int64N(late))
 	}
 	return replicas
 }
@@ -211,6 +218,13 @@ func oftenFailing(seed uint64) [][]int64 {
 func TestFrequentFailoversDoNotAddUpInACount(t *testing.T) {
 	for seed := range uint64(100) {
 		const after = 26*scrapeInterval + 1000
-		require.InDelta(t, 120, len(joined(t, oftenFailing(seed), after, after+120*scrapeInterval)), 1, "seed %d", seed)
+		require.InDelta(t, 120, len(joined(t, oftenFailing(seed, 10), after, after+120*scrapeInterval)), 1, "seed %d", seed)
+	}
+}
+
+func TestLateScrapesDoNotAddUpInACount(t *testing.T) {
+	for seed := range uint64(100) {
+		const after = 26*scrapeInterval + 1000
+		require.InDelta(t, 120, len(joined(t, oftenFailing(seed, 300), after, after+120*scrapeInterval)), 1, "seed %d", seed)
 	}
 }

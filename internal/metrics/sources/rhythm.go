@@ -30,7 +30,7 @@ func (r *reading) thin() {
 			}
 			return interval - (b.t - a.t)
 		}
-		spans := func(a, b sample) bool { return b.t-a.t <= 3*interval/2 }
+		spans := func(a, b sample) bool { return b.t-a.t <= 3*interval/2+max(a.jitter, b.jitter) }
 		if i+1 < len(all) && spans(before, after) && 10*(surplus+lack(before, s)+lack(s, after)) > 7*interval {
 			continue
 		}

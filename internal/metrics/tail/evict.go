@@ -24,7 +24,8 @@ func (w *sweeper) evict(s *service, f *family, index int) {
 	var moved [groupSize]uint16
 	var pairs []series.Pair
 	labels := g.labels
-	for slot, id := range g.ids {
+	for slot := range g.ids {
+		id := g.idOf(slot)
 		var numbers []byte
 		f.unlist(id)
 		if numbers, labels = nextBytes(labels); !live[slot] {

@@ -12,7 +12,7 @@ const (
 	slotBits  = 9
 	groupSize = 1 << slotBits
 	// newSeriesBytes is what a series is taken to cost besides its labels, until the next Trim counts.
-	newSeriesBytes = 32
+	newSeriesBytes = 36
 	// serviceBytes is about what a service and its empty maps take.
 	serviceBytes = 640
 	// listedBytes is about what a family takes in its service's map, and among its namesakes.
@@ -52,6 +52,7 @@ type family struct {
 // group holds up to groupSize series. Bytes within its slices' lengths never change.
 type group struct {
 	ids      []uint64 // by slot
+	rests    []uint32 // of their series.StrandID
 	labels   []byte   // by slot: the length of the rest, and the numbers of its pairs as varints
 	symbols  *symbols
 	labelSet labelSet // of all its series
@@ -66,7 +67,7 @@ type group struct {
 }
 
 // create adds a series to one of s's families, and counts its memory.
-func (s *service) create(f *family, id uint64, pairs []series.Pair) place {
+func (s *service) create(f *family, id series.StrandID, pairs []series.Pair) place {
 	for f.open < len(f.groups) && len(f.groups[f.open].ids) == groupSize {
 		f.open++
 	}
@@ -83,16 +84,20 @@ func (s *service) create(f *family, id uint64, pairs []series.Pair) place {
 		f.strands = max(f.strands, series.StrandsOf(pairs))
 	}
 	s.bytes += int64(newSeriesBytes + cap(g.labels) + g.symbols.size() - before)
-	f.list(id, at)
+	f.list(id.ID, at)
 	return at
 }
 
-func (g *group) append(id uint64, pairs []series.Pair) {
+func (g *group) idOf(slot int) series.StrandID {
+	return series.StrandID{ID: g.ids[slot], Rest: g.rests[slot]}
+}
+
+func (g *group) append(id series.StrandID, pairs []series.Pair) {
 	numbers := g.symbols.appendNumbers(make([]byte, 0, 64), pairs)
 	for _, number := range g.symbols.last[:len(pairs)] {
 		g.labelSet |= 1 << g.symbols.labels[number]
 	}
-	g.ids = append(g.ids, id)
+	g.ids, g.rests = append(g.ids, id.ID), append(g.rests, id.Rest)
 	g.labels = append(binary.AppendUvarint(g.labels, uint64(len(numbers))), numbers...)
 	if len(g.ids) == groupSize {
 		g.sieve = sieveOf(g)
@@ -117,7 +122,7 @@ func nextNumber(b []byte) (n int, rest []byte) {
 func (f *family) size() (bytes int) {
 	bytes = listedBytes + int(unsafe.Sizeof(*f)-unsafe.Sizeof(f.first)) + 4*len(f.places.table)
 	for _, g := range f.groups {
-		bytes += int(unsafe.Sizeof(*g)) + 8*cap(g.ids) + cap(g.labels) + cap(g.log) + cap(g.settled) + cap(g.runs)*int(unsafe.Sizeof(run{}))
+		bytes += int(unsafe.Sizeof(*g)) + 8*cap(g.ids) + 4*cap(g.rests) + cap(g.labels) + cap(g.log) + cap(g.settled) + cap(g.runs)*int(unsafe.Sizeof(run{}))
 		if g.sieve != nil {
 			bytes += len(g.sieve)
 		}

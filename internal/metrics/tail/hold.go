@@ -27,7 +27,7 @@ type heldGroup struct {
 
 // heldSeries has the ends of its parts of its group's lists. They begin at the ends of the one before.
 type heldSeries struct {
-	id                  uint64
+	id                  series.StrandID
 	numbers             []byte
 	runs, floats, blobs int32
 	// The runs from this one on were made of its log.
@@ -41,7 +41,7 @@ const heldSlots = 2 * groupSize
 type Older interface {
 	HasFamily(name, job string) bool
 	// Attach takes the number under which a series of such a family is held.
-	Attach(name, job string, id uint64, strands series.Strands, number int)
+	Attach(name, job string, id series.StrandID, strands series.Strands, number int)
 }
 
 // Hold takes out of p the families that blocks have too, and attaches their series to those.
@@ -107,13 +107,13 @@ func (g *heldGroup) fill(ctx context.Context, p *Pinned, sc *scanner, memory *si
 		sc.pileOf(slot).AppendTo(logged, slot)
 		logged.Normalize()
 		g.keep(*logged, &sc.codec)
-		g.series = append(g.series, heldSeries{g.ids[slot], numbers, int32(len(g.runs)), int32(len(g.logged.Floats)), int32(len(g.logged.Blobs)), int32(logRuns)})
+		g.series = append(g.series, heldSeries{g.idOf(slot), numbers, int32(len(g.runs)), int32(len(g.logged.Floats)), int32(len(g.logged.Blobs)), int32(logRuns)})
 		return memory.Add(g.bytes() - before)
 	})
 }
 
 func (g *heldGroup) bytes() int {
-	const seriesBytes = 160 // with what it takes where it is attached
+	const seriesBytes = 192 // with what it takes where it is attached
 	return g.encoded + seriesBytes*len(g.series) + cap(g.runs)*int(unsafe.Sizeof(series.Encoded{})) + series.FloatBytes*(cap(g.logged.Floats)+2*cap(g.logged.Blobs))
 }
 

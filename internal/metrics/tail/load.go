@@ -46,7 +46,7 @@ type Loader struct {
 
 // loaded is a series whose set is Loader.data from start up to parts, and whose parts follow up to end.
 type loaded struct {
-	id                uint64
+	id                series.StrandID
 	at                place
 	start, parts, end int
 	span              gap
@@ -58,8 +58,8 @@ func (t *Tail) NewLoader(last int64) *Loader {
 }
 
 // Begin begins a series, and reports whether the tail wants it. It is quickest if families come whole.
-func (l *Loader) Begin(f *series.Family, jobKeys keys.Range, id uint64, set []byte) bool {
-	if !l.tail.keys.Contains(series.Key(jobKeys, id)) {
+func (l *Loader) Begin(f *series.Family, jobKeys keys.Range, id series.StrandID, set []byte) bool {
+	if !l.tail.keys.Contains(series.Key(jobKeys, id.ID)) {
 		return false
 	}
 	l.endSeries()
@@ -75,7 +75,7 @@ func (l *Loader) Begin(f *series.Family, jobKeys keys.Range, id uint64, set []by
 
 func (l *Loader) full() bool { return len(l.data.B)+loadedBytes*len(l.batch) >= maxBatchBytes }
 
-func (l *Loader) beginSeries(id uint64, set []byte) {
+func (l *Loader) beginSeries(id series.StrandID, set []byte) {
 	start := len(l.data.B)
 	l.data.B = append(l.data.B, set...)
 	l.current = loaded{id: id, start: start, parts: len(l.data.B), span: noGap}

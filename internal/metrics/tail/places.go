@@ -1,6 +1,6 @@
 package tail
 
-import "slices"
+import "pail/internal/metrics/series"
 
 // fewSeries of one group need no table. Reading their ids is quicker than a miss of the processor's cache.
 const fewSeries = 64
@@ -23,12 +23,12 @@ func (p *places) after(i int) int {
 	return i + 1
 }
 
-func (f *family) idAt(at place) uint64 { return f.groups[at.group()].ids[at.slot()] }
+func (f *family) idAt(at place) series.StrandID { return f.groups[at.group()].idOf(at.slot()) }
 
 // probe returns the entry of the table that holds an id, or the free one where it belongs.
-func (f *family) probe(id uint64) int {
+func (f *family) probe(id series.StrandID) int {
 	p := &f.places
-	i := p.home(id)
+	i := p.home(id.ID)
 	for p.table[i] != 0 && f.idAt(p.table[i]-1) != id {
 		i = p.after(i)
 	}
@@ -37,14 +37,19 @@ func (f *family) probe(id uint64) int {
 
 // find returns where a series is, or nowhere. A sender lists its series in the
 // same order each time, so the place after the last one found is tried first.
-func (f *family) find(id uint64, last place) place {
+func (f *family) find(id series.StrandID, last place) place {
 	if next := last + 1; next.group() < len(f.groups) {
-		if ids := f.groups[next.group()].ids; next.slot() < len(ids) && ids[next.slot()] == id {
+		if g := f.groups[next.group()]; next.slot() < len(g.ids) && g.idOf(next.slot()) == id {
 			return next
 		}
 	}
 	if f.places.table == nil {
-		return place(slices.Index(f.first.ids, id))
+		for slot, own := range f.first.ids {
+			if own == id.ID && f.first.idOf(slot) == id {
+				return place(slot)
+			}
+		}
+		return nowhere
 	}
 	return f.places.table[f.probe(id)] - 1
 }
@@ -63,7 +68,7 @@ func (f *family) list(id uint64, at place) {
 }
 
 // unlist removes a series that is still in its group, and closes the gap.
-func (f *family) unlist(id uint64) {
+func (f *family) unlist(id series.StrandID) {
 	p := &f.places
 	if p.count--; p.table == nil {
 		return
@@ -71,7 +76,7 @@ func (f *family) unlist(id uint64) {
 	gap := f.probe(id)
 	distance := func(from, to int) int { return (to - from + len(p.table)) % len(p.table) }
 	for i := p.after(gap); p.table[i] != 0; i = p.after(i) {
-		if distance(p.home(f.idAt(p.table[i]-1)), i) >= distance(gap, i) {
+		if distance(p.home(f.idAt(p.table[i]-1).ID), i) >= distance(gap, i) {
 			p.table[gap], gap = p.table[i], i
 		}
 	}

@@ -207,9 +207,9 @@ func (s *service) add(f *family, commit signal.Ref, c *chunk.Cursor, r keys.Rang
 		if !r.Contains(series.Key(s.keys, c.ID)) {
 			continue
 		}
-		at = f.find(c.ID, at)
+		at = f.find(c.StrandID(), at)
 		if at == nowhere {
-			at = s.create(f, c.ID, c.Pairs())
+			at = s.create(f, c.StrandID(), c.Pairs())
 		}
 		for t, value := c.Point(); value != nil; t, value = c.Point() {
 			s.bytes += log.append(f.groups[at.group()], commit, t, at.slot(), value)
