@@ -26,9 +26,8 @@ That replaced the rules that looked at the range's ends, the search for a server
 - The newest samples are judged before the other server's have come: [senders-1](bugs/senders-1-a-series-beside-its-successor.md), [senders-8](bugs/senders-8-a-recorded-counter-goes-back.md).
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently.
-- If servers scrape half an interval apart and fail over every few scrapes, jitter can leave no sample to drop without a gap. A window then has two too many.
-- With 1,500 seeds for each test, [three histories fail](bugs/met-21-three-rare-histories.md). Seed 862 miscounts a shared counter's bursts. Seed 1445 has 124 samples for 120 of a target that sets its own timestamps.
-  In seed 857 an `increase` of deltas is a fifth above the test's upper bound.
+- If servers scrape half an interval apart, a jitter of a millisecond or two can leave no sample to drop without a gap: [series-9](bugs/series-9-a-later-failover-drops-an-earlier-sample.md).
+- Of 6,000 seeds of the test of bursts, two fail. Seed 5381 has equal bursts in a row, which is K14. In seed 2924 a server misses two scrapes in four, and gets the warning of [K15](bugs/k15-a-false-warning-of-two-senders.md).
 
 ## Costs
 

@@ -505,6 +505,13 @@ func TestACopyOfWhatWasSentHasTheSameAnswers(t *testing.T) {
 		}
 		b.deliver(random, writes)
 		b.write(sourceless(long, begin, epoch, "otel_sender_id", "recorded"))
+		_, err := b.Commit(process{"0", "app"}.write(b, func(metrics pmetric.MetricSlice) {
+			for i, scope := range []string{"x", "y"} {
+				addSum(metrics, pmetric.AggregationTemporalityCumulative, long, begin, 1)
+				metrics.At(i).Sum().DataPoints().At(0).Attributes().PutStr("otel_scope_name", scope)
+			}
+		}))
+		require.NoError(b, err)
 		b.write(slices.Concat(scrapes("a", begin, epoch-minute, interval, 0), scrapes("b", begin+second, epoch, interval, 0)))
 		copied := newBench(t, nil)
 		window := anyOf[int64](random, 3*minute, 60*minute)
@@ -520,7 +527,7 @@ func TestACopyOfWhatWasSentHasTheSameAnswers(t *testing.T) {
 			}
 			copied.write(rows)
 		}
-		for _, text := range []string{"heat", "increase(jobs_total[5m])", "jobs_total / heat", `heat{otel_scope_name="app"}`, `jobs_total{prometheus_replica="b"}`} {
+		for _, text := range []string{"heat", "jobs_total", "increase(jobs_total[5m])", "jobs_total / heat", `heat{otel_scope_name="app"}`, `jobs_total{prometheus_replica="b"}`} {
 			require.Equal(b, fmt.Sprint(b.ask(text, epoch-30*minute, epoch, 47*second)), fmt.Sprint(copied.ask(text, epoch-30*minute, epoch, 47*second)), text)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"go.opentelemetry.io/collector/pdata/pmetric"
 
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
@@ -202,4 +203,28 @@ func TestBugAnUnrelatedCounterThatIsNearAddsNothingAsItsServerReturns(t *testing
 	b := newBench(t, nil)
 	b.write(slices.Concat(scrapes("a", begin, begin+minute, interval, 200), scrapes("a", epoch, epoch, interval, 200), scrapes("b", begin+5*second, epoch, interval, 0)))
 	require.InDelta(t, 10, b.value("irate(jobs_total[1m])"), 0.1)
+}
+
+func TestBugALastStepThatRepeatsItsIntervalCounts(t *testing.T) {
+	if known.Bug(t, "connect-2") {
+		return
+	}
+	b := newBench(t, nil)
+	for _, others := range []int64{50, 13} {
+		_, err := b.Commit(process{}.write(t, func(metrics pmetric.MetricSlice) {
+			addSum(metrics, pmetric.AggregationTemporalityDelta, epoch-minute, epoch, others)
+			metrics.At(0).SetName("requests")
+			addSum(metrics, pmetric.AggregationTemporalityDelta, epoch-minute, epoch, 1)
+		}))
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 2, b.value("increase(jobs_total[5m])"))
+}
+
+func TestBugInfoGivesEachCollidingSenderItsOwnAttributes(t *testing.T) {
+	if known.Bug(t, "MET-23") {
+		return
+	}
+	b := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch))
+	require.Equal(t, []float64{1, 1}, b.values("sum by (k8s_pod_name) (info(heat))", epoch))
 }

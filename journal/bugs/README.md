@@ -8,6 +8,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
+- [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
@@ -37,16 +38,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
-- [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
-- [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
+- [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
-- [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
@@ -105,7 +103,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
-- [mends-1](mends-1-a-pairs-count-drifts.md): a pair's count drifts by more than one
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
@@ -119,7 +116,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
-- [shippers-11](shippers-11-a-reset-at-a-failover.md): a reset at a pair's failover doubles or erases a rise
+- [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
@@ -272,6 +269,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [COL-6](col-6-trace-charged-twice.md): a trace of 4 MB was acknowledged, and got 422 from a node of 512 MiB
 - [COL-7, PRO-6](col-7-exit-status.md): SIGTERM ended a node with status 1 though it had lost nothing
 - [connect-1](connect-1-an-import-takes-a-restart-for-an-overlap.md): an import from another Pail took a clean restart for an overlap
+- [connect-3](connect-3-an-import-takes-an-attribute-for-a-scope.md): an import from another Pail took a point's own `otel_scope_name` for its sender's
+- [connect-4](connect-4-an-import-that-matches-a-scope.md): an import that selects by `otel_scope_name` counted OTLP series twice
+- [connect-5](connect-5-an-import-after-senders-moved.md): an import hid a live sample of colliding senders that had moved one by one
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
@@ -333,6 +333,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
 - [K58](k58-fsck-and-digests.md): fsck passed a wrong digest, and a missing second registration
 - [K62](k62-flushes-that-were-bound-to-be-rejected.md): a flush of a backlog went on after another had won, and all its parts were rejected
+- [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
@@ -381,6 +382,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [logs-9](logs-9-a-call-that-never-was.md): the dependency graph shows a call that never was
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
 - [MEM-9](mem-9-a-stuck-shard-held-up-other-signals.md): on a tiny node, a shard of logs that could not flush got other signals' writes and reads refused
+- [mends-1](mends-1-a-pairs-count-drifts.md): a pair's count drifts by more than one
 - [mends-2](mends-2-irate-by-the-shortest-interval.md): `irate` goes by the shortest of the intervals that end together
 - [mends-3](mends-3-far-deltas-empty-a-subquery.md): deltas far away emptied a graph's subquery of totals
 - [mends-4](mends-4-exponential-histograms-and-their-extremes.md): exponential delta histograms that differ only in their extremes count once
@@ -396,6 +398,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-19](met-19-workers-that-export-together.md): `irate` missed or doubled workers that export deltas at nearly the same time
 - [MET-2](met-2-nan-threshold-hung-queries.md): one histogram made `sum(h)` spin a core until the node was restarted
 - [MET-20](met-20-lost-exports-end-a-worker.md): a worker whose exports were lost for over five minutes stopped counting at once
+- [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
 - [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
@@ -599,10 +602,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [series-1, series-2](series-1-deltas-of-one-millisecond.md): a second delta in one millisecond was taken for a steady worker
 - [series-3](series-3-a-keeper-that-returns-is-stale.md): a keeper that gets the count back gives the same places again
 - [series-4](series-4-the-replicas-account-splits-a-histogram.md): the limit on replicas stores part of a histogram
+- [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
 - [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [series-7](series-7-an-import-hides-a-recorded-label.md): an import from another Pail hides a sender's id that a rule has recorded
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
+- [shippers-11](shippers-11-a-reset-at-a-failover.md): a reset at a pair's failover doubles or erases a rise
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [shippers-6](shippers-6-a-503-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes answers 503
 - [shippers-7](shippers-7-an-import-passes-over-links.md): an import passes over a broken link, and a linked folder of blocks in a subfolder

@@ -4,7 +4,7 @@ Status: open
 
 **Found by** a reading of the journal and the manual.
 
-**How it showed.** About one short window in 3,000 has it. The values are right.
+**How it showed.** About one short window in 3,000 has it. The values are right. So has a server of a pair that keeps missing two scrapes in four.
 
 **Cause.** By chance, a short and a long spacing alternate. Two remote writers of one gauge send just such samples, and must be warned of.
 

@@ -1,6 +1,6 @@
 # K9: two series with equal ids are taken for one
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal and the manual.
 
@@ -8,8 +8,9 @@ Status: open
 
 **Cause.** Tails, flushes and scans find a series by a seeded hash, and do not compare its labels.
 
-**Fix.** None was built. Every one of those places would have to compare labels, for each sample that is written.
+**Fix.** In memory a series now has a second, independent hash of 32 bits. Stored ids and keys are as they were.
+The chance is then 1 in 10^17 for a million series of one name and job, and 3 in 10^14 for a thousand senders of one series. Comparing labels for each sample was not built.
 
-**Test.** `TestBugSeriesWithEqualIDsStayApart` searches for two replica names that collide.
+**Test.** `TestSeriesWithEqualIDsStayApart` and `TestSeriesWhoseLabelsHaveOneHashStayApart`, whose labels were found by a search for a collision.
 
-**Cost.** None.
+**Cost.** 4 bytes for each series in a tail, up to 24 in a flush or a scan, and a second hash of each distinct label.

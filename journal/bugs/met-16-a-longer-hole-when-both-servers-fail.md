@@ -15,4 +15,6 @@ Status: open
 
 The series' points are the same. The target's `up` differs, unless a sender drops it. Reading that beside each series was not tried. The shorter hole was given up, since there is a hole in the first history either way.
 
+**Attempt.** The first sample after a server's own marker was always shown. The marked test passed, but 33 of 100 healthy pairs whose series come and go no longer answered as one of their servers.
+
 **Test.** `TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain`.

@@ -12,8 +12,14 @@ Status: partly fixed
 
 **What is left.** When a server catches up after a longer lag, the counter can still go back once.
 
-**Not tried.** While server a is overdue, nothing says whether it is dead or late, so b's newer sample must be shown. When a's older one comes, the rows are those of a pair that missed nothing.
-Always showing the newest sample of either server would keep the counter from going back. The cost is the first of the five rules: a healthy pair would no longer answer as one server.
+**Attempt.** The newest sample of a counter was always shown, whichever server had it. The marked test passed. But the last sample of a healthy pair's counter was then the second server's, and the random test of the first of the five rules failed.
+
+**Why no fix is possible.** Server a's last sample is at 50 s, and b's, which is higher, at 60 s.
+
+1. Both came on time. By the first rule the pair answers as a does, whose samples it has shown all along.
+2. a's came late, after a had been overdue and b's had been shown. The counter must not go back, so the answer is b's.
+
+The stored samples are the same, and an answer must not depend on when they came.
 
 **Test.** `TestAPairsCounterDoesNotGoBackWhenALateSampleArrives`. The rest is `TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives`.
 

@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** A series has one sample for each time, and a fixed order chooses it.
 
-**Fix.** None was tried. PromQL has one value for a series and time, so one write would have to be refused.
-For that, all writers of a series would have to agree before each acknowledgement. That is possible, but gives up lanes that never contend.
+**Attempt.** The ingester remembered what it had been sent, and refused a second value. The marked test passed. With two nodes, 9 sent to one and 4 to the other were both acknowledged, as before.
+And 4 and then 9 sent to one node gave 4, so a write that the fixed order would have shown was refused.
+
+**Why no fix is possible.** P2 conflicts with P25 and P47. PromQL has one value for a series and time, so both cannot be shown, and one write would have to be refused.
+But whichever comes first has been acknowledged before the other is known, and P25 promises that the same one counts in either order. So in one of the two orders, an acknowledged value is not shown.
 
 **Test.** `TestBugASecondValueForOneTimeIsShownOrRefused` in cmd/pail.

@@ -8,13 +8,18 @@ Status: partly fixed
 
 **Cause.** A subquery gives plain values at its steps, so the function takes them for a counter's totals.
 
-**Fix.** If the subquery is a selector or a `sum` of one, and all its series have deltas, the query is evaluated again with the function on the selector: `rate(sum(m)[5m:1m])` as `sum(rate(m[5m]))`.
+**Fix.** The query is evaluated again with the function on the subquery's selectors: `rate(sum(m)[5m:1m])` as `sum(rate(m[5m]))`.
+That is done through `sum`, `avg`, `+`, `-`, `or`, constant factors, `label_replace` and `label_join`. It is done through `max` and `min` too, with a warning, since it is exact there only for a group of one series.
 
-**What is left.** Any other subquery of deltas still has the wrong rate, and the warning.
+**What is left.** Any other subquery of deltas still has the wrong rate, and the warning. So has one whose selector has an `@`, or finds several metrics: rewriting those was not tried.
 
-**Not tried.** Other linear expressions, such as `m * 8`, could be rewritten like a sum.
-For `max(m)` or `m > 5` there is no such rewriting: P47 makes a subquery the values of its expression at its steps, and for deltas those are no counter's totals.
+**Why no fix is possible.** A sender reports a delta of 1 every second, and the query is `rate((m > 1000)[5m:1m])`.
 
-**Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, and `TestASubqueryOfDeltasHasTheRateOfItsSelector`. The rest is `TestBugTheRateOfDeltasIsRightOnAnySubquery`.
+1. Its total began at 0 with the first delta that Pail holds, five minutes ago. The answer is empty.
+2. It had counted a million before, in deltas that have expired or went elsewhere. The answer is 1.
 
-**Cost.** Such a query is evaluated once more, without aggregating at the shards.
+The deltas are the same. The same holds for any expression that depends on the totals, such as which of two series is the `max`.
+
+**Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, `TestASubqueryOfDeltasHasTheRateOfItsSelector` and `TestTheRateOfDeltasIsRightOnASubqueryOfTheMaxOfOneSeries`. The rest is `TestBugTheRateOfDeltasIsRightOnAnySubquery`.
+
+**Cost.** Such a query is evaluated once more, with each selector twice, and without aggregating at the shards.

@@ -28,10 +28,3 @@ func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 		script(t, "pages-6-an-edit-through-an-old-node.py")
 	}
 }
-
-func TestBugAPairsCountDriftsWhenScrapesAreLate(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "mends-1") {
-		script(t, "mends-1-a-pairs-count-drifts.py")
-	}
-}
