@@ -164,8 +164,8 @@ func TestAClockThatIsSetBackHoldsNeitherRulesNorEnds(t *testing.T) {
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 
 		waiting := r.newRuler().newRunner(g)
-		waiting.RetryWait, waiting.state = SendersRetry, &state{Respite: respite{1, left.state.SenderAt}}
-		assert.Equal(r.t, plus(t0, 150).UnixMilli(), waiting.respite().Until)
+		waiting.RetryWait, waiting.restored = SendersRetry, []respite{{1, left.state.SenderAt}}
+		assert.Equal(r.t, plus(t0, 150).UnixMilli(), waiting.respites()[0].Until)
 	})
 }
 

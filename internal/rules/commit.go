@@ -240,7 +240,7 @@ func (r *runner) adopt(g *Group, found record) {
 	r.record = found
 	r.fenced = false
 	if isFirst {
-		s.Respite = r.noteRestored(g, s)
+		r.restored = r.noteRestored(g, s)
 	}
 	r.expectNext(g, r.latestNow(), byRival)
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -127,24 +128,29 @@ func (p *pass) gapOf(r *Rule, d catalog.Deletion, chosen []choice, oldest int64)
 	if !remakes {
 		g.To = min(g.To, last)
 	}
-	interval := p.latest.intervalUpTo(r, g.To+r.remembers().Milliseconds())
-	g.To += (r.remembers() + interval).Milliseconds()
-	if r.KeepFiringFor > 0 { // which is rounded up to an evaluation
-		g.To += interval.Milliseconds()
-	}
+	g.To = p.latest.lastBorneOn(r, g.To)
 	return g
 }
 
-// intervalUpTo returns the longest with which a rule or its ancestors may have been evaluated up to some row time.
-func (g *Group) intervalUpTo(r *Rule, row int64) (longest time.Duration) {
+// lastBorneOn returns the last row time at which a rule or its ancestors may fire for their evaluations up to some other.
+func (g *Group) lastBorneOn(r *Rule, row int64) int64 {
+	var texts []*Group
 	for _, w := range append(g.ancestors(r.key), placement{group: g, rule: r}) {
-		for _, text := range w.group.textsSince(0) {
-			if text.rule(w.rule.key) != nil && text.began()-text.offset() <= row {
-				longest = max(longest, text.Interval)
-			}
+		texts = append(texts, slices.DeleteFunc(slices.Clone(w.group.textsSince(0)), func(text *Group) bool { return text.rule(w.rule.key) == nil })...)
+	}
+	slices.SortStableFunc(texts, func(a, b *Group) int { return cmp.Compare(a.began(), b.began()) })
+	row += r.remembers().Milliseconds()
+	last := row
+	for _, text := range texts {
+		lasts := text.Interval.Milliseconds()
+		if r.KeepFiringFor > 0 { // which is rounded up to an evaluation
+			lasts *= 2
+		}
+		if begins := text.began() - text.offset(); begins <= last {
+			last = max(last, min(max(row, begins)+lasts, text.lastRow()))
 		}
 	}
-	return longest
+	return last
 }
 
 // choice is one selector of a deletion. With no matchers it may choose any row of its signal.

@@ -135,7 +135,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	for _, result := range r.state.Rules {
 		took += time.Duration(result.Micros) * time.Microsecond
 	}
-	unsure := r.respite().After != 0
+	unsure := len(r.respites()) > 0
 	rules := slices.DeleteFunc(slices.Clone(g.Rules), func(rule *Rule) bool {
 		if unsure && rule.Alerting && !g.isProvedByRows(rule) && !rule.isOfSingleSeries() { // only some senders may have retried
 			return true

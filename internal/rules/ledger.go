@@ -254,15 +254,19 @@ const (
 // settle decides what becomes of a finding, and changes the alert that takes it in.
 func (c claim) settle() verdict {
 	isKnown, interval := c.known.told != 0, c.pass.latest.Interval.Milliseconds()
+	isQuick := c.pass.latest.Interval <= c.rule.looksEvery()
+	if c.active != nil && c.active.FiredAt == 0 && c.ongoing {
+		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
+		if isQuick || c.to <= c.last {
+			return stillPending
+		}
+		c.fire()
+	}
 	fires := c.active != nil && c.active.FiredAt != 0
 	held := c.end != nil && c.isHeld(*c.end)
 	age := followers[0].age.Milliseconds()
 	goesOn := c.recent && c.to > c.known.told+age && c.to > c.last-age
-	pends := c.active != nil && !fires && c.ongoing
-	if pends {
-		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
-	}
-	seesItSoon := (pends || c.active == nil && len(c.pass.latest.sources[c.rule]) == 0) && c.pass.latest.Interval <= c.rule.looksEvery() // the rule itself, if rows have just come
+	seesItSoon := len(c.pass.latest.sources[c.rule]) == 0 && isQuick // the rule itself, if rows have just come
 	outlasted := c.known.shown >= c.longestHold.Milliseconds()
 	switch {
 	case fires && c.to >= c.active.Row:
@@ -272,7 +276,7 @@ func (c claim) settle() verdict {
 		if c.recent && c.to > c.known.told && !c.pass.ended[c.end.episode()] {
 			c.awaitLooks(c.end)
 		}
-	case c.ongoing && seesItSoon:
+	case c.active == nil && c.ongoing && seesItSoon:
 		return stillPending
 	case c.inAlerts, isKnown && !goesOn && (outlasted || c.length() <= c.known.shown+c.interval):
 		return heardOf
@@ -284,6 +288,13 @@ func (c claim) settle() verdict {
 		return news
 	}
 	return lengthened
+}
+
+// fire has the alert that is pending fire as of the rule's last evaluation, since the next is far off.
+func (c claim) fire() {
+	pending := *c.active
+	c.active.FiredAt, c.active.Row, c.active.Doubt = c.last+c.pass.state.Rules[c.rule.key].Offset, c.last, cmp.Or(c.active.Doubt, c.alert.Doubt)
+	_ = c.pass.write(promql.Vector{{Metric: c.active.series(), F: 1}}, []labels.Labels{pending.series()}, c.last+1) // it could be written before
 }
 
 // keepFor has another episode with the finding's labels stand for it, since Alertmanager cannot tell the two apart.

@@ -229,6 +229,10 @@ type stint struct {
 	upgradedAt  int64
 }
 
+func (s stint) intervalAt(row int64) int64 {
+	return s.group.textAt(min(max(row, s.floor+1), s.last)).Interval.Milliseconds()
+}
+
 // look returns the episodes in a window that the ledger lacks, and counts the evaluations that failed.
 func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (found []finding, failed int64, err error) {
 	g, result := f.group, f.state.Rules[r.key]
@@ -297,7 +301,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 		if s.text != g { // it has left, and the next time of its group is none of its own
 			e.to = min(e.to, s.last+1)
 		}
-		return e.to <= e.from || e.to <= w.from && !e.inherited || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], s.text.Interval.Milliseconds())
+		return e.to <= e.from || e.to <= w.from && !e.inherited || e.from > w.to || e.isWithin(index[labels.StableHash(e.alert.Labels)], s.intervalAt(e.from))
 	}
 	if len(slices.DeleteFunc(run.episodes, isOld))+len(g.forerunners(r.key, w.from)) == 0 {
 		return nil, run.failed, nil
@@ -330,7 +334,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	found = slices.DeleteFunc(found, isOld)
 	for i, e := range found {
 		found[i].ongoing, found[i].recent, found[i].longestHold = e.to > s.last, recent, hold
-		found[i].interval = s.text.Interval.Milliseconds()
+		found[i].interval = s.intervalAt(e.from)
 		if s.text != g {
 			found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
 		}

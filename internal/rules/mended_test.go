@@ -306,3 +306,14 @@ func TestAFailingRuleIsCountedBetweenItsEvaluations(t *testing.T) {
 		assert.Zero(r.t, testutil.ToFloat64(node.meters.failing))
 	})
 }
+
+func TestALateRowFromBeforeAnUpgradeFromABuildWithoutReplaysFires(t *testing.T) {
+	withRig(t, func(r *rig) {
+		at := r.storeAsFirstVersion(tenant, "f", "groups: [{name: g, interval: 10m, rules: [{"+hot+"}]}]")
+		r.start()
+		until(at, 10)
+		r.heat("1", plus(at, -1), plus(at, 1))
+		until(at, 1500)
+		assert.True(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.Labels.Has("oven") }))
+	})
+}

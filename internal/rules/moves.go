@@ -306,7 +306,11 @@ func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
 	complete = true
 	for _, r := range g.Rules {
 		result, evaluated := p.state.Rules[r.key]
-		if !g.mayInherit(r) || result.Owed != 0 {
+		if !g.mayInherit(r) {
+			continue
+		}
+		if result.Owed != 0 {
+			complete = false
 			continue
 		}
 		if p.settleIn(ctx, r, &result, at) != nil || slices.ContainsFunc(p.openMoves(r.key, at), placement.isUnderWay) {

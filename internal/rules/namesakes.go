@@ -327,6 +327,9 @@ func (s share) letGo(ctx context.Context, c cession, at int64) error {
 		}
 		s.cede(left, at)
 	}
+	if s.isUnsure(c.reached) && slices.ContainsFunc(result.Alerts, func(a Alert) bool { return !own[a.Labels.Hash()] }) {
+		return errOutage // whose they are may show once their rows have come
+	}
 	for i, a := range result.Alerts {
 		result.Alerts[i].Removed = !own[a.Labels.Hash()]
 	}

@@ -37,12 +37,20 @@ type outage struct {
 	from, until                time.Time
 	// over says that the node has published since the outage began.
 	over bool
+	// before are the earlier ones for which senders had not had their time when it began.
+	before []pastOutage
 	// heard is what the quickest group showed when the node started. asking guards asked.
-	heard  respite
+	heard  []respite
 	asking lock
 	asked  bool
 	// checkpoint is the time of the last one, and checkpointSeen when a poll first saw it. Only polls use them.
 	checkpoint, checkpointSeen time.Time
+}
+
+// pastOutage is one that began at some time, and for how much longer the store must take writes until senders have retried.
+type pastOutage struct {
+	from time.Time
+	left time.Duration
 }
 
 func (o *outage) deadline(most time.Duration) time.Time {
@@ -62,13 +70,27 @@ func (r *Ruler) noteTrouble(began time.Time, failed bool) {
 	if min(max(now.Sub(o.troubleSince), now.Sub(began)), now.Sub(o.worked)) < minOutage {
 		return
 	}
-	switch deadline := o.deadline(r.RetryWait); {
+	deadline := o.deadline(r.RetryWait)
+	switch {
 	case o.until.IsZero() || o.over && now.After(deadline):
-		o.from = slices.MaxFunc([]time.Time{o.worked, deadline}, time.Time.Compare)
-		o.until, o.over = now, false
-	case failed || !o.over:
-		o.until, o.over = now, false
+		o.beginAnother(deadline, r.RetryWait)
+	case o.over && failed:
+		o.beginAnother(o.until, r.RetryWait)
+	case o.over:
+		return
 	}
+	o.until, o.over = now, false
+}
+
+// beginAnother begins an outage, no sooner than some time. The time since the last one counts towards the senders' wait for all before.
+func (o *outage) beginAnother(soonest time.Time, most time.Duration) {
+	up := slices.MaxFunc([]time.Time{o.worked, o.troubleSince}, time.Time.Compare).Sub(o.until)
+	o.before = append(o.before, pastOutage{o.from, o.deadline(most).Sub(o.until)})
+	for i := range o.before {
+		o.before[i].left -= max(up, 0)
+	}
+	o.before = slices.DeleteFunc(o.before, func(p pastOutage) bool { return p.left <= 0 })
+	o.from = slices.MaxFunc([]time.Time{o.worked, soonest}, time.Time.Compare)
 }
 
 // watchCheckpoints notes trouble while none is stored. The bucket may refuse puts and serve reads, while none of the node's groups is due.
@@ -117,18 +139,21 @@ func (r *runner) askQuickest(ctx context.Context) {
 
 // noteRestored takes in a group's state from before the node had it, and returns what senders still have by that. If the group
 // was overdue when the node started, or no other node takes writes, then none may have been running.
-func (r *Ruler) noteRestored(g *Group, s *state) respite {
+func (r *Ruler) noteRestored(g *Group, s *state) (own []respite) {
 	due := time.Now().Add(r.untilDueAfter(g, s))
 	wasOverdue := !g.deleted && r.started.Sub(due) >= minOutage
-	o, stamp, own := &r.outage, time.UnixMilli(s.Stamp), s.Respite
-	if left := own.Until - s.Stamp; left > 0 { // senders may not have had that time
-		own.Until = time.Now().UnixMilli() + min(left, r.RetryWait.Milliseconds())
+	o, stamp := &r.outage, time.UnixMilli(s.Stamp)
+	for _, had := range s.Respites {
+		if stamp.Before(r.started) && time.Since(r.started) < r.RetryWait { // senders may not have had that time
+			had.Until += time.Now().UnixMilli() - s.Stamp
+		}
+		own = append(own, had)
 	}
 	switch gap := r.started.Sub(stamp); {
 	case wasOverdue || s.Stamp != 0 && gap > 0 && !r.hasIngester(r.Node):
 		r.noteTrouble(stamp, false)
 	case gap >= minOutage && len(s.Ingesters) > 0 && !slices.ContainsFunc(s.Ingesters, r.isMember):
-		own = own.with(respite{s.Stamp, r.started.Add(min(gap, r.RetryWait)).UnixMilli()})
+		own = append(own, respite{s.Stamp, r.started.Add(min(gap, r.RetryWait)).UnixMilli()})
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -166,33 +191,34 @@ type respite struct {
 	Until int64 `json:"until"`
 }
 
-func (a respite) with(b respite) respite {
-	return respite{earlier(a.After, b.After), max(a.Until, b.Until)}
-}
-
-// respite returns what is left of the node's and of the group's own, which is zero if both are over.
-func (r *runner) respite() (left respite) {
+// respites returns what is left of the node's and of those that the group came with, in order. None is within another.
+func (r *runner) respites() (left []respite) {
 	o, now := &r.outage, time.Now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if now.Sub(r.started) > 2*r.RetryWait {
-		o.heard = respite{}
-	}
-	for _, known := range []respite{r.state.Respite, o.heard} {
-		if known.Until > now.UnixMilli() {
-			known.Until = min(known.Until, now.Add(r.RetryWait).UnixMilli()) // the clock may have been set back
-			left = left.with(known)
+	for _, known := range [][]respite{r.restored, o.heard} {
+		for i := range known {
+			known[i].Until = min(known[i].Until, now.Add(r.RetryWait).UnixMilli()) // the clock may have been set back
 		}
 	}
-	if deadline := o.deadline(r.RetryWait); now.Before(deadline) {
-		from := r.now().Add(o.from.Sub(now))
-		left = left.with(respite{max(from.UnixMilli(), 1), now.Add(deadline.Sub(now)).UnixMilli()})
+	all := slices.Concat(r.restored, o.heard)
+	for _, p := range append(slices.Clip(o.before), pastOutage{o.from, o.deadline(r.RetryWait).Sub(o.until)}) {
+		if until := o.until.Add(p.left); now.Before(until) {
+			all = append(all, respite{max(r.now().Add(p.from.Sub(now)).UnixMilli(), 1), now.Add(until.Sub(now)).UnixMilli()})
+		}
+	}
+	slices.SortFunc(all, func(a, b respite) int { return cmp.Compare(a.After, b.After) })
+	last := now.UnixMilli()
+	for _, one := range all {
+		if one.Until > last {
+			left, last = append(left, one), one.Until
+		}
 	}
 	return left
 }
 
 func (p *pass) isUnsure(at int64) bool {
-	return p.state.Respite.After != 0 && at > p.state.Respite.After
+	return len(p.state.Respites) > 0 && at > p.state.Respites[0].After
 }
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.

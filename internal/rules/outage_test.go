@@ -222,3 +222,19 @@ type besideIngester struct {
 func (m besideIngester) Roster() *catalog.Roster {
 	return &catalog.Roster{Members: append(m.Members.Roster().Members, catalog.Member{Writer: commit.Writer{Node: m.ingester}, Ingest: true})}
 }
+
+// The store is down for 30 s and up for 20 s, again and again.
+func TestAStoreThatFlapsHoldsNoRuleUpForGood(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Gone, expr: absent(orders)")
+		r.write(plus(t0, -290), 1, "orders")
+		r.startWaitingForSenders(faulty{})
+		for s := 1; s < 200; s += 50 {
+			until(t0, s)
+			r.noCommits.Store(true)
+			until(t0, s+30)
+			r.noCommits.Store(false)
+		}
+		assert.Contains(r.t, r.story(), "Gone true")
+	})
+}

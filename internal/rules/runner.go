@@ -70,7 +70,8 @@ type runner struct {
 	paces          map[string]*pace // by rule
 	wanted         int64            // the memory that its last pass needed
 	grace          grace
-	startCouriers  func() // most groups never have anything to send
+	restored       []respite // by the first state that it read
+	startCouriers  func()    // most groups never have anything to send
 	rooms
 }
 
@@ -388,7 +389,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 		p.noteDeletions(deletions)
 		p.noteEdition(now)
 	}
-	p.state.Respite, p.state.Ingesters = r.respite(), r.someIngesters()
+	p.state.Respites, p.state.Ingesters = r.respites(), r.someIngesters()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil

@@ -40,8 +40,8 @@ type state struct {
 	UpgradedAt int64            `json:"upgraded_at,omitempty"`
 	// Followed is the time up to which 872a33df had the group.
 	Followed int64 `json:"followed,omitempty"`
-	// Respite is what senders still had after an outage.
-	Respite respite `json:"respite,omitzero"`
+	// Respites are what senders still had after outages.
+	Respites []respite `json:"respites,omitempty"`
 	// Ingesters are some of the nodes that took writes then.
 	Ingesters []commit.NodeID `json:"ingesters,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.

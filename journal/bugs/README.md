@@ -552,11 +552,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [rules-7](rules-7-alerts-went-to-the-wrong-namesake.md): an edit gave alerts to the wrong namesake, which ended them
 - [rules-8](rules-8-an-edit-skipped-a-window.md): renaming a group or raising its offset skipped a window
 - [runbook-1](runbook-1-a-silent-bucket-fired-no-alert.md): PailBucketFailing never fired when the bucket went silent
+- [runbook-10](runbook-10-a-flapping-bucket-silenced-rules.md): while the bucket flapped, rules waited for senders for good
 - [runbook-2](runbook-2-a-slow-groups-failure-fired-no-alert.md): PailRulesFailing never fired for a slow group
 - [runbook-3](runbook-3-a-restore-resolved-an-alert-that-fired.md): a restore that undid a rename resolved an alert that still fired
 - [runbook-4](runbook-4-repair-drops-sound-rule-files.md): repair dropped a tenant's rule files though they were whole
 - [runbook-5](runbook-5-a-catch-up-kept-a-timer-running.md): after an outage, a pending alert kept its timer through a false evaluation
 - [runbook-6](runbook-6-an-outage-of-puts-went-unnoticed.md): an outage of puts between two evaluations paged for the rows that it held up
+- [runbook-7](runbook-7-late-rows-across-the-upgrade-from-6aee70d.md): late rows from before an upgrade from 6aee70d fired no alert
 - [runbook-8](runbook-8-doctor-passes-a-store-that-refuses-large-puts.md): doctor passed a store that refuses every large put
 - [runbook-9](runbook-9-a-damaged-policy-fired-no-alert.md): a damaged `access` fired no alert until every request was refused
 - [samples-1](samples-1-a-collision-parts-other-partners.md): two scopes that collide in one pod empty other pods' ratios

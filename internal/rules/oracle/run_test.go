@@ -38,6 +38,7 @@ type run struct {
 	lives        uint64
 	downUntil    []time.Duration
 	edited       time.Duration
+	refusals     []span // of reads, by nodes that had yet to follow an edit
 	commits      []signal.Write
 	sent         map[int]row // by the place of their commits
 	effects      []effect

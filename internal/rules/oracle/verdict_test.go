@@ -10,13 +10,14 @@ import (
 
 // These are the waits that docs/rules.md allows.
 const (
-	followsEdit   = 10 * second
-	waitsForLines = 15 * second
-	endsRemoved   = 15 * second
-	sendersRetry  = 50 * second
-	repeatsEvery  = time.Minute
-	firstReplay   = 2 * time.Minute
-	secondReplay  = 17 * time.Minute
+	followsEdit    = 10 * second
+	waitsForLines  = 15 * second
+	endsRemoved    = 15 * second
+	sendersRetry   = 50 * second
+	shortestOutage = 5 * time.Second
+	repeatsEvery   = time.Minute
+	firstReplay    = 2 * time.Minute
+	secondReplay   = 17 * time.Minute
 )
 
 func TestPagesAgreeWithTheReference(t *testing.T) {
@@ -45,7 +46,11 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"two parts of a split paged for one late cause":        {3267},
 		"a late timer did not follow its alert to a namesake":  {3499},
 		"a twin's pending series was never ended":              {3023},
-		"a slow heir widened a deletion's gap":                 {4281},
+		"a slow heir widened a deletion's gap":                 {4281, 5467},
+		"an earlier interval was taken for the present one":    {5058, 5083},
+		"a namesake kept what an outage had hidden":            {5514},
+		"a group that came back waited for senders again":      {5578},
+		"a late page ended before its pending alert fired":     {5387},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -77,6 +82,12 @@ func judgeByReference(t *testing.T, w world) *run {
 	if slices.ContainsFunc(w.edits, func(e edit) bool { return e.what == "move in two steps" }) { // meanwhile, two rules write one series
 		r.findings = slices.DeleteFunc(r.findings, func(f finding) bool { return strings.Contains(f.text, "committed over") })
 	}
+	for _, refused := range r.refusals { // a node cannot tell those from an outage
+		if refused.length() >= shortestOutage {
+			r.world.faults = append(slices.Clip(r.world.faults), fault{kind: noReads, from: refused.from, until: refused.until})
+		}
+	}
+	defer func() { r.world = w }()
 	r.checkAlone()
 	judged := map[string]bool{}
 	for _, g := range slices.Concat(w.files()...) {
@@ -127,7 +138,7 @@ func (w world) isOwed(e episode, own rule, oven string, comes time.Duration) boo
 // doubts returns the deletions of which an episode's labels do not show whether it is about their rows.
 func (w world) doubts(e episode, own rule) []deletion {
 	return slices.DeleteFunc(slices.Clone(w.deletions), func(d deletion) bool {
-		return own.x.reading != someMeans || d.from > e.possible.until || d.at+e.interval < e.possible.from-own.wait
+		return own.x.reading != someMeans || d.from > e.possible.until || d.at+own.wait+own.keep+2*e.interval < e.possible.from-second
 	})
 }
 
@@ -176,7 +187,7 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 	}
 	var allowed []time.Duration // the earliest beginning of each page
 	var doubts []deletion
-	var latest time.Duration
+	var latest, longest time.Duration
 	for _, t := range tenures {
 		e, can := t.episodeFor(cause)
 		if !can && t.rule.x.reading == someHeat && t.rule.wait == 0 && len(w.faults) > 0 { // a plain threshold fires at once for the last sample that it has
@@ -191,7 +202,11 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 		if comes > 0 && w.isMasked(e, t.rule) {
 			cuts = len(w.doubts(e, t.rule))
 		}
-		earliest := max(min(e.possible.from+e.soonest, t.loaded.until), t.loaded.from, e.possible.from) // an edit may evaluate skipped rows at once
+		earliest := max(e.possible.from+e.soonest, t.loaded.from)
+		if i := slices.IndexFunc(w.edits, func(edit edit) bool { return edit.at >= e.possible.from }); i >= 0 { // it may evaluate skipped rows at once
+			earliest = max(min(earliest, w.edits[i].at), t.loaded.from)
+		}
+		longest = max(longest, e.possible.length()-e.interval)
 		allowed = append(allowed, slices.Repeat([]time.Duration{earliest}, 1+e.twins+cuts)...)
 		latest = max(latest, w.endsBy(e, t, comes))
 		if !w.isOwed(e, t.rule, oven, comes) {
@@ -211,10 +226,10 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 			differ("a page is late", e.sure)
 		}
 	}
-	// An alert that has paged before its last rows came may page once more, and says so.
+	// An alert that late rows make longer may page once more, unless it had outlasted every wait and its cause has not gone on.
 	again := slices.IndexFunc(pages, func(p page) bool { return strings.Contains(p.mark, "longer") })
 	firsts := slices.Clone(pages)
-	if again > 0 && pages[0].from < w.doneBy(comes) && pages[again].from >= comes && comes > 0 {
+	if again > 0 && comes > 0 && pages[again].from >= comes && (pages[again-1].length() < min(longest, fullHold) || cause.until > pages[again-1].from+firstReplay) {
 		firsts = slices.Delete(firsts, again, again+1)
 	}
 	for i, p := range firsts {
