@@ -107,11 +107,12 @@ func (e expiry) lateArrival(b *catalog.Block) int64 {
 type window struct{ length, number int64 }
 
 // briefWindow returns the quarter of a shorter retention in which a block arrived, while that has yet to take its rows.
+// Rows that are dated ahead have none, since their own times say when they go.
 func (e expiry) briefWindow(b *catalog.Block) window {
 	for _, r := range slices.Backward(e.rules[b.Kind][1:]) {
-		if b.Tenants&r.tenants != 0 && b.MaxTime >= b.Expired*1000-r.keep {
-			quarter := max(r.keep/4, time.Minute.Milliseconds())
-			return window{quarter, e.arrival(b) * 1000 / quarter}
+		quarter, arrived := max(r.keep/4, time.Minute.Milliseconds()), e.arrival(b)*1000
+		if b.Tenants&r.tenants != 0 && b.MaxTime >= b.Expired*1000-r.keep && b.MaxTime <= arrived+quarter {
+			return window{quarter, arrived / quarter}
 		}
 	}
 	return window{}

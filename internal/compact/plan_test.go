@@ -230,3 +230,16 @@ func TestBlockBelongsToTheShardOfItsLowestKey(t *testing.T) {
 	assert.Equal(t, []keys.Range{keys.All, left}, planned(func(_ signal.Kind, s catalog.Shard) bool { return s.Keys == left }))
 	assert.Equal(t, []keys.Range{right}, planned(func(_ signal.Kind, s catalog.Shard) bool { return s.Keys == right }))
 }
+
+func TestRowsThatAreDatedAheadMergeBesideAShortRetention(t *testing.T) {
+	d := newDrawing(t)
+	d.cp.Retention = catalog.Retention{Default: time.Minute, Tenants: map[string]time.Duration{"long": 30 * day}}
+	for range 20 {
+		d.flush(d.recent(keys.All, -12*time.Hour, -12*time.Hour, 2000))
+	}
+	for range 3 {
+		d.step(time.Hour)
+		d.merge()
+	}
+	assert.Len(t, d.cp.BlocksIn(signal.Logs, keys.All), 1)
+}

@@ -156,3 +156,20 @@ func TestAPlanAndItsRepairGiveUpTheSameRestoredBlock(t *testing.T) {
 		assert.Equal(t, plan.Losses(), repair(t, n).Losses())
 	})
 }
+
+func TestARebuildDoesNotLiftADeletionByItsNamesakesNote(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Checkpoint()
+		backup := snapshot{}.take(n, "")
+		deleteTenant(t, n, "trial")
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		require.NoError(t, catalog.Lift{Deletion: catalog.Deletion{ID: 1}, By: n.Refresh()}.Note(t.Context(), n.Client))
+		backup.take(n, catalog.LiftsFolder).putBack(t, n)
+		time.Sleep(time.Minute)
+		n = compacttest.Start(t, n.Bucket, 2)
+		deleteTenant(t, n, "default")
+		erase(t, n, catalog.CheckpointKey)
+		repair(t, n)
+		assert.Len(t, n.Refresh().Deletions.Standing, 1)
+	})
+}

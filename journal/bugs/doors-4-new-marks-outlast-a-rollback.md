@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** A note counts only against a deletion that was made before it, or against its own ancestors. A new lift replaces a namesake's note. The lineage counts only if the bucket stored it no earlier than the mark.
 
-**Tests.** `TestANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade`, which was marked, `TestANoteIsHeldOnlyAgainstTheDeletionThatWasLifted` and `TestTheLineageOfAnUndoneRetentionStopsNoUpgrade`.
+**Tests.** `TestANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade`, which was marked, `TestANoteIsHeldOnlyAgainstTheDeletionThatWasLifted`, `TestARebuildDoesNotLiftADeletionByItsNamesakesNote` and `TestTheLineageOfAnUndoneRetentionStopsNoUpgrade`.
 
 **Cost.** A starting node reads the notes that an undone history has left. A copy of the bucket that brings the mark after its lineage has no lineage until the next change.
 

@@ -39,7 +39,9 @@ func (c *Catalog) CopyDeletions(ctx context.Context, cp *Checkpoint) error {
 		if err != nil || copied.Version >= cp.Deletions.Version {
 			return err
 		}
-		if _, err = c.client.Put(ctx, DeletionsKey, deletionsFormat.Seal(cp.Deletions.encode), replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
+		dated := cp.Deletions
+		dated.Standing = cp.DatedDeletions()
+		if _, err = c.client.Put(ctx, DeletionsKey, deletionsFormat.Seal(dated.encode), replacing(etag)); !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
 	}

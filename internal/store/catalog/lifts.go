@@ -169,7 +169,7 @@ func (r *Remains) Lifts() (lifts []Lift) {
 	}
 	for _, d := range r.copiedDeletions.Standing {
 		known := slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.Find(d.ID) != nil })
-		if note := r.Noted[d.ID]; note != nil && !known {
+		if note := r.Noted[d.ID]; note != nil && !known && d.Since <= note.surveyed {
 			add(d, note)
 		}
 	}
