@@ -20,7 +20,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W11 | A damaged commit record of an older build cannot be made again | [WRI-21](bugs/wri-21-a-record-that-cannot-be-recalled.md) |
 | W12 | A shorter retention deletes at once, with no preview | [W12](bugs/w12-a-retention-deletes-at-once.md) |
 | W13 | A new store keeps rows for 30 days | No promise breaks. That is the stated retention, which P62 and P225 count from arrival |
-| W14 | An import leaves out exemplars, metadata and downsampled blocks | **Open, no test yet.** A downsampled block may be the only copy, and P143 is stronger than P229 |
+| W14 | An import leaves out exemplars, metadata and downsampled blocks | [W14](bugs/w14-an-import-leaves-out-downsampled-blocks.md) |
 | W15 | Of two values for one series and time, one is acknowledged and never shown | [W15](bugs/w15-a-second-value-for-one-time.md) |
 | W16 | Logs lose types and empty values, metrics lose start times, and bytes that are not UTF-8 are replaced | [W16](bugs/w16-text-that-is-not-unicode.md) |
 | W17 | SIGTERM loses buffered writes if uploads are slow | [WRI-20](bugs/wri-20-a-drain-shorter-than-its-puts.md) |
@@ -42,7 +42,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W33 | `rate` of deltas is wrong on a subquery, and senders with equal resources look like one | [W33](bugs/w33-deltas-on-a-subquery.md), [MET-4](bugs/met-4-two-pods-one-series.md) |
 | W34 | Two series with one 64-bit id are taken for one | [K9](bugs/k9-two-series-with-one-id.md) |
 | W35 | Rare answers differ from Prometheus's, or depend on where the data is | [ALE-22](bugs/ale-22-a-comparison-tipped-on-the-last-bits.md) |
-| W36 | `metadata` lists only the last hour's | **Open, no test yet.** A read with an older token lacks its write's metadata, which may break P2 |
+| W36 | `metadata` lists only the last hour's | No promise breaks. P332 gives this read the last hour as its range, and P43 keeps a read to its range. A token does not widen one: an instant query with a token lacks a sample that is past its lookback too |
 | W37 | Listings name things that have no row in their range | [K20](bugs/k20-listings-outside-their-range.md) |
 | W38 | A trace that is asked for with times lacks the spans outside them | No promise breaks. P43 demands that |
 | W39 | Across tenants, TraceQL sees each part of a trace alone | [K22](bugs/k22-traceql-across-tenants.md) |
@@ -134,7 +134,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K43 | At four times the load, refusing takes half of the CPU | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | K44 | A flood on small nodes gets other tenants' writes refused | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | K45 | Shards never join, and tiny blocks with far times seldom merge | [K45](bugs/k45-tiny-blocks-with-far-times.md) |
-| K46 | One tenant can make a node shed everyone's cached metrics | **Open, no test yet.** It may break P91, though no query is refused |
+| K46 | One tenant can make a node shed everyone's cached metrics | No promise breaks. P91 is about refusals and requests' memory. What is shed is read from blocks, with the same answers (`TestIdleSeriesLeaveMemoryAndSheddingLosesNothing`), so it costs time. In an outage of the bucket it is [CHK-5](bugs/chk-5-any-read-of-an-uncached-block.md) |
 | K50 | A panic in the loops that commit, checkpoint or sweep would end the process | No promise breaks. No such panic is known |
 | K51 | With authentication on, `any` reads are refused after 5 minutes without the bucket | [K51](bugs/k51-no-reads-after-five-minutes.md) |
 | K54 | A slow query node keeps its clients and its rule groups | [K54](bugs/k54-a-slow-node-kept-its-rule-groups.md). Which node a client asks is for the load balancer, and no promise covers that |

@@ -70,6 +70,7 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 	if err != nil {
 		return nil, err
 	}
+	var downsampled []block
 	for _, dir := range dirs {
 		b := block{dir: dir}
 		meta, err := os.ReadFile(filepath.Join(dir, "meta.json"))
@@ -78,16 +79,33 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 		}
 		switch {
 		case b.MaxTime < s.From || b.MinTime > s.To:
-		case b.Thanos.Downsample.Resolution > 0:
-			note(dir + " is left out, since it is downsampled")
 		case holds(dir, "deletion-mark.json"):
 			note(dir + " is left out, since it is marked for deletion")
+		case b.Thanos.Downsample.Resolution > 0:
+			note(dir + " is left out, since it is downsampled")
+			downsampled = append(downsampled, b)
 		default:
-			pieces = append(pieces, Piece{dir, b.MinTime, b.MaxTime, float64(max(b.Stats.NumSamples, 1)), b.read})
+			pieces = append(pieces, Piece{name: dir, from: b.MinTime, to: b.MaxTime, weight: float64(max(b.Stats.NumSamples, 1)), read: b.read})
 		}
 	}
 	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.from, b.from) })
+	for _, b := range downsampled {
+		if !covers(pieces, max(b.MinTime, s.From), min(b.MaxTime-1, s.To)) {
+			return append(pieces, Piece{lacks: fmt.Errorf("%s is downsampled, and no raw block has all of its time, so that was not imported: "+
+				"the rest was. Give --from or --to to leave that time out", b.dir)}), nil
+		}
+	}
 	return pieces, nil
+}
+
+// covers reports whether some blocks, which are in order, have all the time from first to last.
+func covers(blocks []Piece, first, last int64) bool {
+	for _, b := range blocks {
+		if b.from <= first {
+			first = max(first, b.to)
+		}
+	}
+	return first > last
 }
 
 func blockFolders(dir string, note func(string)) (dirs []string, err error) {

@@ -23,6 +23,8 @@ type Piece struct {
 	weight float64
 	// read adds its samples, and says what part of them that has been.
 	read func(ctx context.Context, to *sender, done func(float64)) error
+	// lacks, in a last piece that has nothing else, says what the source has and cannot give.
+	lacks error
 }
 
 // Progress is how far an import has come.
@@ -50,6 +52,9 @@ func Import(ctx context.Context, pieces []Piece, s Selection, write Write, read 
 	out := &outcome{}
 	var reached time.Time
 	for _, p := range pieces {
+		if p.lacks != nil {
+			return errors.Join(p.lacks, out.err())
+		}
 		if out.err() == nil {
 			reached = timestamp.Time(max(p.from, s.From))
 		}

@@ -164,6 +164,37 @@ func TestThanossBlocksGetTheirLabels(t *testing.T) {
 	assert.Len(t, s.notes, 2)
 }
 
+func TestAnImportFailsAtItsEndIfOnlyADownsampledBlockHasSomeTime(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(writeBlock(t, dir, 0, 9, named("up")), "meta.json")
+	meta, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, append([]byte(`{"thanos": {"downsample": {"resolution": 300000}},`), meta[1:]...), 0o600))
+	writeBlock(t, dir, 3, 3, named("up"))
+	writeBlock(t, dir, 6, 3, named("up"))
+
+	s := newSink()
+	assert.ErrorContains(t, s.takeBlocks(t, dir, everything), "no raw block")
+	assert.Len(t, s.samples, 6)
+	assert.NoError(t, s.takeBlocks(t, dir, Selection{From: 3, To: math.MaxInt64}))
+	writeBlock(t, dir, 0, 3, named("up"))
+	assert.NoError(t, s.takeBlocks(t, dir, everything))
+}
+
+func TestAnImportStopsAtSendersThatAnOlderPailOnlyShows(t *testing.T) {
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		shown := &prompb.TimeSeries{Labels: prompb.FromLabels(named("up", "otel_sender_id", "1"), nil), Samples: []prompb.Sample{{Timestamp: 1}}}
+		body, err := (&prompb.ReadResponse{Results: []*prompb.QueryResult{{Timeseries: []*prompb.TimeSeries{shown}}}}).Marshal()
+		assert.NoError(t, err)
+		w.Header().Set("Content-Type", "application/x-protobuf")
+		_, _ = w.Write(snappy.Encode(nil, body))
+	}))
+	defer source.Close()
+	s, selected := newSink(), Selection{To: 10}
+	assert.ErrorIs(t, s.take(t, Remote{URL: source.URL, Window: time.Hour}.Pieces(selected), selected), errOldPail)
+	assert.Empty(t, s.samples)
+}
+
 func TestAnImportThatFailsSaysWhereToGoOn(t *testing.T) {
 	const each = 70_000 // which takes two writes
 	dir := t.TempDir()

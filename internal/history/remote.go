@@ -50,7 +50,7 @@ func (r Remote) Pieces(s Selection) (pieces []Piece) {
 	r.added = map[string]string{}
 	for from := s.From; from <= s.To; from += r.Window.Milliseconds() {
 		w := window{r, from, min(from+r.Window.Milliseconds()-1, s.To)}
-		pieces = append(pieces, Piece{"by remote read", from, w.to, float64(w.to - from + 1), w.read})
+		pieces = append(pieces, Piece{name: "by remote read", from: from, to: w.to, weight: float64(w.to - from + 1), read: w.read})
 	}
 	return pieces
 }
@@ -84,8 +84,20 @@ func (w window) ask(ctx context.Context, matchers []*labels.Matcher) (*http.Resp
 	return send(w.transport, request)
 }
 
-// asSent asks another Pail for what each sender has sent, so that the target decides as the source does. That of 872a33df shows only replicas.
-var asSent = append(series.Showing(series.Replica, series.OperatorReplica), series.AsSent)
+// asSent asks another Pail for what each sender has sent, so that the target decides as the source does. That of 872a33df shows hidden labels instead.
+var asSent = append(series.Showing(series.Replica, series.OperatorReplica, series.Sender), series.AsSent)
+
+var errOldPail = errors.New("the source is a Pail of 872a33df, which cannot give what its OTLP senders have sent: upgrade all its nodes first")
+
+// refusingShownSenders adds no series with a sender's id, unless the source says that it has stored that as a label.
+func refusingShownSenders(f found) found {
+	return func(set labels.Labels, add func(*sender) error) error {
+		if set.Has(series.HiddenLabels[series.Sender]) && !set.Has(series.AsSent.Name) {
+			add = func(*sender) error { return errOldPail }
+		}
+		return f(labels.NewBuilder(set).Del(series.AsSent.Name).Labels(), add)
+	}
+}
 
 // found gets a series of a reply. Calling add sends its samples on.
 type found func(series labels.Labels, add func(*sender) error) error
@@ -159,7 +171,7 @@ func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) e
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-streamed-protobuf"):
 		return w.readStream(bufio.NewReader(reply.Body), f)
 	case reply.StatusCode == http.StatusOK && strings.HasPrefix(kind, "application/x-protobuf"):
-		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), f))
+		return w.readSamples(reply.Body, refusingDeltas(reply.Header.Get("X-Delta-Metric"), refusingShownSenders(f)))
 	}
 	text, _ := io.ReadAll(io.LimitReader(reply.Body, 300)) // whatever there is of it
 	err = fmt.Errorf("the source gives no remote read reply, but %s: %q", reply.Status, bytes.TrimSpace(text))

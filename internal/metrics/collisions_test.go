@@ -522,7 +522,7 @@ func TestACopyOfWhatWasSentHasTheSameAnswers(t *testing.T) {
 			var rows []row
 			for _, s := range matrix {
 				for _, p := range s.Floats {
-					rows = append(rows, row{labels: s.Metric, t: p.T, f: p.F})
+					rows = append(rows, row{labels: labels.NewBuilder(s.Metric).Del(series.AsSent.Name).Labels(), t: p.T, f: p.F})
 				}
 			}
 			copied.write(rows)

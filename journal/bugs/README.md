@@ -272,6 +272,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [connect-3](connect-3-an-import-takes-an-attribute-for-a-scope.md): an import from another Pail took a point's own `otel_scope_name` for its sender's
 - [connect-4](connect-4-an-import-that-matches-a-scope.md): an import that selects by `otel_scope_name` counted OTLP series twice
 - [connect-5](connect-5-an-import-after-senders-moved.md): an import hid a live sample of colliding senders that had moved one by one
+- [connect-6](connect-6-an-import-from-an-older-pail.md): an import from a Pail of 872a33df counted colliding senders twice
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
@@ -656,6 +657,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TRA-1](tra-1-search-limit-counted-other-tenants.md): a search was refused for the spans of other tenants
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
+- [W14](w14-an-import-leaves-out-downsampled-blocks.md): an import exited 0 without the time that only downsampled blocks have
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage

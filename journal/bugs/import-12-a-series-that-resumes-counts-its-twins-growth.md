@@ -10,6 +10,10 @@ It showed in 2 of 2 runs on a72051f5, and on 872a33df. The control, with an inst
 **Cause.** `yieldsToTwin` in internal/history/sender.go lets the source's series go on after a gap of five minutes. Its counter then leaps by all that the twin has counted in between.
 
 **Attempt.** a7878d3a wrote such samples into the twin's own series, and this case passes on it. But the source does not say which pod a sample came from, so that [spoiled another pod's series](import-4-an-import-spoils-another-pods-series.md) in any rolling update.
-Leaving the gap empty gives the right `increase`, and loses its samples. Joining the two series when they are read has not been tried.
+Leaving the gap empty gives the right `increase`, and loses its samples.
+
+A join at reading was built too: a series without an instance gave its samples to a twin that has some on both sides, and yielded where the twin has the same time. This case and import-13 passed.
+But labels cannot say that two series are twins. A separate series of that name and job was joined as well, and an `increase` of 1,830 became 29 million. A graph's step was 300 where the instant query gave 211, since a gap can be longer than any margin.
+And the two lie in different shards, so no aggregation could be left to those. Marking the series at the import would confine that, but not the step, nor the rolling update, in which the source's series holds two pods.
 
 **Test.** `TestBugASeriesThatResumesCountsItsTwinsGrowth` in lab/bugs is marked.

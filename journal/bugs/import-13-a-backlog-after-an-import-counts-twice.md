@@ -12,6 +12,6 @@ It showed in 2 of 2 runs on a72051f5, and on 872a33df. The first fix of clients-
 **Attempt.** a7878d3a wrote such samples into the twin's own series, and this case passes on it. But that [spoiled another pod's series](import-4-an-import-spoils-another-pods-series.md).
 
 **Why the import cannot decide it.** It sees the same in three histories. The sender is behind, and the samples belong under its hash. Or its successor is behind, and they belong under a hash that Pail has not yet seen. Or they will never come, and must be imported.
-Only a read that joins the two series could be right in all three. That has not been tried.
+Only a read that joins the two series could be right in all three. That was built and passes this case, but [gave other wrong answers](import-12-a-series-that-resumes-counts-its-twins-growth.md).
 
 **Test.** `TestBugABacklogAfterAnImportCountsTwice` in lab/bugs is marked.

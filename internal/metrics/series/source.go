@@ -79,6 +79,7 @@ func Showing(places ...int) (matchers []*labels.Matcher) {
 }
 
 // AsSent is a matcher that every series passes. It makes a read give each strand as it is stored, with SentLabels.
+// One that has a sender's id as an ordinary label gets this matcher's label too, by which its reader knows that it was understood.
 var AsSent = labels.MustNewMatcher(labels.MatchRegexp, "__as_sent__", ".*")
 
 // ReplicaPlace returns the place of a label that tells the servers of a pair apart, or -1.

@@ -173,6 +173,9 @@ func (r *reading) visitAsSent(strands []strand) error {
 			r.label(one)
 			r.lone = r.out
 			r.lone.Pairs = withLabels(r.out.Pairs, series.SentLabels[:], sent[:])
+			if r.hasLabel(one, series.Sender) {
+				r.lone.Pairs = withLabels(r.lone.Pairs, []string{series.AsSent.Name}, []string{"true"})
+			}
 			err = r.visit(&r.lone)
 		}
 		if err != nil {
