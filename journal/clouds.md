@@ -29,7 +29,7 @@ The conditions, the listings and Google's consistency were checked against the v
 
 - Google has no codes for an absent bucket, a wrong checksum or a busy key, so Pail goes by the messages. If those change, a listing tells an absent bucket from an absent object,
   a damaged put may fail and not be sent again, and a busy key slows the node's other puts.
-- Google's reference says only that a conditional get of an absent object fails. So a 304 that names no generation is held against the object's metadata.
+- Google's reference says only that a conditional get of an absent object fails. So a 304 that names no generation is followed by a read of the object's first byte.
 - An account with a hierarchical namespace is taken to list its folders, by which the probe refuses it. Azurite has none.
 
 An ETag of these stores differs after each write, even of equal bytes, as S3's does under KMS. No caller relies on more, so the conformance tests ask for equal ETags only of the other stores.

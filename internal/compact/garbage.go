@@ -14,7 +14,9 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
+	"pail/internal/base/keys"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -65,17 +67,23 @@ func isDoneWith(lane catalog.Lane, n uint64) bool {
 	return lane.Closed || lane.Kind == commit.Compaction && n < lane.Done
 }
 
-// aged reports whether an object that no checkpoint speaks of has been kept for long enough.
-func aged(cp *catalog.Checkpoint, e bucket.Entry) bool {
-	switch {
-	case strings.HasPrefix(e.Key, bucket.PartsFolder):
-		return cp.Steady().Sub(e.Modified) > partLife
-	case strings.HasPrefix(e.Key, ProbesFolder):
-		return cp.Steady().Sub(e.Modified) > probeLife
-	case strings.HasPrefix(e.Key, stamp.Folder):
-		return stamp.Expired(e, cp.Passed(), newExpiry(cp).longest[signal.Logs])
+// aged returns a function that reports whether an object that no checkpoint speaks of has been kept for long enough.
+func aged(cp *catalog.Checkpoint) func(bucket.Entry) bool {
+	retention := newExpiry(cp).longest[signal.Logs]
+	// Only a block with expired lines can have those of an expired stamp.
+	overdue := sync.OnceValue(func() []*catalog.Block {
+		horizon := cp.Passed().Add(-retention).UnixMilli()
+		return slices.DeleteFunc(cp.BlocksIn(signal.Logs, keys.All), func(b *catalog.Block) bool { return b.MinTime > horizon })
+	})
+	return func(e bucket.Entry) bool {
+		switch {
+		case strings.HasPrefix(e.Key, bucket.PartsFolder):
+			return cp.Steady().Sub(e.Modified) > partLife
+		case strings.HasPrefix(e.Key, ProbesFolder):
+			return cp.Steady().Sub(e.Modified) > probeLife
+		}
+		return stamp.Expired(e, cp.Passed(), retention) && !slices.ContainsFunc(overdue(), func(b *catalog.Block) bool { return stamp.MayDate(e, &b.Contents) })
 	}
-	return false
 }
 
 // Spent returns the position below which a lane's records are no longer read:

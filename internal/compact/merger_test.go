@@ -2,6 +2,7 @@ package compact_test
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/stamp"
 )
 
 // flushed makes one block of each row, and lets the store go idle.
@@ -191,6 +193,27 @@ func TestALateRowDoesNotKeepTheRowsThatCameInTime(t *testing.T) {
 			a.Checkpoint()
 		}
 		assert.Equal(t, []row{late}, a.Rows())
+	})
+}
+
+func TestAStampStaysWhileABlockMayHaveItsRows(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		retain(a, day, nil)
+		key := fmt.Sprintf("%s%032x", stamp.Folder, 1)
+		a.Plant(key, []byte("a time"))
+		stamped := aged(1, 0)
+		after(a, 20*time.Hour)
+		flushed(a, stamped)
+		for _, left := range []int{1, 0} {
+			for range 15 {
+				after(a, time.Hour)
+				a.Merge()
+			}
+			a.Checkpoint()
+			a.Sweep()
+			require.Len(t, a.Rows(), left)
+			require.Len(t, a.Keys(stamp.Folder), left)
+		}
 	})
 }
 

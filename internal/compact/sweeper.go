@@ -290,8 +290,9 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 			return err
 		}
 		var batch []string
+		isAged := aged(cp)
 		for _, e := range page.Entries {
-			if Garbage(cp, e.Key) || aged(cp, e) {
+			if Garbage(cp, e.Key) || isAged(e) {
 				batch = append(batch, e.Key)
 			}
 		}

@@ -424,25 +424,6 @@ func TestNoSnapshotFromBeforeARebuildHoldsItsBlocks(t *testing.T) {
 	})
 }
 
-func TestRepairLeavesASegmentOfAnotherVersionAlone(t *testing.T) {
-	for _, sameLayout := range []bool{true, false} {
-		withNode(t, func(t *testing.T, n *compacttest.Node) {
-			n.Write(row(1))
-			key := n.Keys(commit.SegmentsFolder)[0]
-			object := slices.Clone(n.Object(key))
-			object[len("PailSeg")]++
-			if !sameLayout {
-				object = slices.Insert(object, len("PailSeg")+1, 0)
-			}
-			n.Plant(key, object)
-			plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
-			require.NoError(t, err)
-			assert.Empty(t, plan.Losses())
-			assert.Equal(t, sameLayout, len(plan.Unmendable) == 0)
-		})
-	}
-}
-
 func TestFsckNamesAMissingSecondRegistration(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		key := n.Write(row(1)).Lane.KeyIn(commit.SecondLanesFolder)
@@ -450,4 +431,23 @@ func TestFsckNamesAMissingSecondRegistration(t *testing.T) {
 		assert.Equal(t, []string{key}, damaged(t, n))
 		assert.Empty(t, repair(t, n).Losses())
 	})
+}
+
+func TestASegmentIsOfAnotherVersionOnlyIfTheStoresFormatSaysSo(t *testing.T) {
+	for _, raised := range []bool{false, true} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			key := n.Keys(commit.SegmentsFolder)[0]
+			n.Plant(key, slices.Insert(slices.Clone(n.Object(key)), len("PailSeg"), 2, 0))
+			if !raised {
+				assert.NotEmpty(t, repair(t, n).Losses())
+				return
+			}
+			n.Plant(catalog.StoreKey, wire.Format{Magic: "PailStore", Version: 4}.Seal(func(w *wire.Writer) { w.Uint(uint64(catalog.Newest() + 1)) }))
+			puts := n.Client.Requests().Put
+			_, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			assert.ErrorIs(t, err, catalog.ErrNewer)
+			assert.Equal(t, puts, n.Client.Requests().Put)
+		})
+	}
 }

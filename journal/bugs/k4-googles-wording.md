@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Any 404 with Google's header counted as an absent object, and any 304 as an unchanged one.
 
-**Fix.** A 404 with unknown wording needs a listing to bear it out. A 304 that names no generation needs the object's metadata. A refusal that speaks of a checksum or a hash in any words has the put sent again.
+**Fix.** A 404 with unknown wording needs a listing to bear it out. A 304 that names no generation is followed by a read of the object's first byte. A refusal that speaks of a checksum or a hash in any words has the put sent again.
 
 **Test.** `TestAbsenceAtGoogleDoesNotRestOnItsWording`.
 

@@ -17,4 +17,5 @@ Now it does say so. The same test has that case.
 
 **Cost.** None.
 
-**Segments.** No checksum covers the eight bytes that begin one. A later version there counts as a flipped bit only if its sections can be read all the same, and then nothing is lost. Otherwise repair leaves the store alone: `TestRepairLeavesASegmentOfAnotherVersionAlone`.
+**Segments.** No checksum covers the eight bytes that begin one, so a later version there looks just like damage. There has only ever been one. A new layout needs a new format of the store, at which repair stops: `TestASegmentIsOfAnotherVersionOnlyIfTheStoresFormatSaysSo`.
+To believe the byte itself was tried, and undone: see [windows-3](windows-3-damage-passes-for-a-later-release.md).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/signal"
@@ -103,6 +104,8 @@ func TestAKeyedRetryWithoutTimestampsCountsOnce(t *testing.T) {
 func TestAStampIsSweptOnceItsRowsHaveExpired(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		require.True(t, s.sendUntimed(s.start(writeCalm())).OK())
+		s.start(querier)
+		s.rest() // or its rows would be flushed on the 29th day, and kept from then
 		stampsAfter := func(d time.Duration) []string {
 			s.killAll()
 			time.Sleep(d)
@@ -112,5 +115,6 @@ func TestAStampIsSweptOnceItsRowsHaveExpired(t *testing.T) {
 		}
 		require.Len(t, stampsAfter(29*writeDay), 1)
 		require.Empty(t, stampsAfter(writeDay))
+		require.Empty(t, s.checkpoint().BlocksIn(signal.Logs, keys.All))
 	})
 }

@@ -144,9 +144,13 @@ func (g *googleService) get(ctx context.Context, name string, opt GetOptions) (*
 	}
 	reply, err := call.Download()
 	// Google says only that the condition fails for an absent object. So a 304 shows that there is one only if it names it.
-	if refused, ok := errors.AsType[*googleapi.Error](err); ok && refused.Code == http.StatusNotModified && refused.Header.Get("X-Goog-Generation") == "" {
-		_, failure := g.objects.Get(g.bucket, name).Context(ctx).Fields("generation").Do()
-		err = cmp.Or(failure, err)
+	if refused, ok := errors.AsType[*googleapi.Error](err); ok && opt.IfNoneMatch != "" && refused.Code == http.StatusNotModified && refused.Header.Get("X-Goog-Generation") == "" {
+		first, _, failure := g.get(ctx, name, GetOptions{Length: 1})
+		if failure == nil {
+			_ = first.Body.Close()
+		} else if e, ok := errors.AsType[*serviceError](failure); ok && e.status == http.StatusNotFound {
+			return nil, "", failure
+		}
 	}
 	if err != nil {
 		return nil, "", g.errorAbout(ctx, name, err)

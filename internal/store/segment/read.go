@@ -178,7 +178,7 @@ func (r run) withHeader() (span bucket.GetOptions, skip int) {
 func (r run) unwrap(data []byte) (sections []byte, unreadable string) {
 	span, skip := r.withHeader()
 	if len(data) < skip || string(data[:skip]) != header[:skip] {
-		return nil, r.otherHeader(data)
+		return nil, "unknown header"
 	}
 	if int64(len(data)) > span.Length {
 		if _, intact := labelAtEnd(data[span.Length:]); !intact {
@@ -186,18 +186,6 @@ func (r run) unwrap(data []byte) (sections []byte, unreadable string) {
 		}
 	}
 	return data[skip:], ""
-}
-
-// otherHeader says what is wrong with the first run of a segment. No checksum covers the header. So a later version
-// there counts as a flipped bit only if the sections can be read all the same, and a repair then gives nothing up.
-func (r run) otherHeader(data []byte) (why string) {
-	const at = len(header) - 1
-	if len(data) > at && string(data[:at]) == header[:at] && data[at] > header[at] {
-		if _, lost := Intact(data, Index{Sections: r.sections}); len(lost) > 0 {
-			return "it " + wire.OtherVersion(int(data[at]), int(header[at])).Error()
-		}
-	}
-	return "unknown header"
 }
 
 // decode adds the wanted chunks of one section, or says what is wrong with it.
