@@ -29,7 +29,7 @@ That would explain the runs on a slower machine, which we could not repeat.
 Three changes were measured together:
 
 - **A starved node keeps a backlog of writes,** since one that waits costs no CPU. At first it let each wait 12 s for its refusal, which broke the promise of 3 s, and was taken back.
-  Now it decides at 3 s. It accepts as many as it should get to in another 6, begins those first and within 12 s, and refuses the rest. For 30 s after a client has left while it waited, it accepts none: they would be begun just too late.
+  Now it decides at 3 s. It accepts as many as it should get to in another 6, begins those first and within 12 s, and refuses the rest. For 30 s after a client has left while it waited, it accepts none: they would be begun just too late. That too has [since been removed](bugs/k52-a-write-waits-at-the-door.md).
 - **A sender that is declined tries only the crew and two spares,** and then waits. It had gone on through the whole zone. Each further flusher opened two lanes, connected to every query node, and made commits of its own.
   It still passes any number that are silent, and ever more while one cannot commit. In virtual time, 40 ingesters behind one link that is a fifth too narrow had 40 flushers, and now have 3.
 - **A starved sender waits 1.5 s for a flusher that still answers.** Its median of 256 commits lags just when all become slow.

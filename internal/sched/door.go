@@ -15,10 +15,6 @@ const (
 	// admitTimeout is how long a request waits to be admitted. Collectors give up after 5 s or more. A client
 	// that waits for its refusal sends nothing meanwhile, and a refusal costs a tenth of what a small write does.
 	admitTimeout = 3 * time.Second
-	// Every refused write comes back, and to refuse a backlog again and again can take the CPU that would have cleared it. So at admitTimeout
-	// a starved process accepts as many writes as it should get to in acceptAhead more such times. It begins each within beginWithin.
-	acceptAhead = 2
-	beginWithin = (acceptAhead + 2) * admitTimeout
 	// A request moves the door's limit by one place for each gain of strain beyond 1. No strain counts for more than maxStrain.
 	gain      = 8
 	maxStrain = 12
@@ -67,18 +63,13 @@ type caller struct {
 	trials   trials
 	waiting  []*request // the oldest first
 	entries  int        // how many requests it has begun
-	// Until impatient, none is accepted to begin later, since a client has lately left while it waited.
-	impatient time.Duration
 }
 
 // request is one that comes to a door.
 type request struct {
 	mayBeQuick bool // it is a read that has not failed a trial
-	write      bool
 	pooled     bool // it is a read at the one door of a starved node
 	onTrial    bool
-	entries    int  // its caller's, when it began to wait
-	accepted   bool // it will not be refused, and goes first
 	came       time.Duration
 	admitted   chan struct{}
 }
@@ -114,7 +105,7 @@ func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string, route 
 	defer s.mu.Unlock()
 	s.forgetIdle()
 	c := s.door(doorKey{p, route}).caller(tenant)
-	r := &request{write: p == Fresh, pooled: pooled, mayBeQuick: p == ShortRead && ctx.Value(knownLongKey{}) == nil}
+	r := &request{pooled: pooled, mayBeQuick: p == ShortRead && ctx.Value(knownLongKey{}) == nil}
 	if !s.enter(ctx, c, r) {
 		s.Refused("overload")
 		return ctx, nil, errOverloaded
@@ -202,7 +193,7 @@ func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 		return true
 	}
 	s.mu.Unlock()
-	admitted := r.await(ctx, admitTimeout) || r.write && s.Starved() && s.accept(ctx, c, r)
+	admitted := r.await(ctx, admitTimeout)
 	s.Waited("admission", s.now()-began)
 	gone := (admitted || ctx.Err() != nil) && clientGone(ctx) != nil
 	s.mu.Lock()
@@ -215,9 +206,6 @@ func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 		c.enter(s.now())
 		return true
 	}
-	if gone {
-		c.impatient = s.now() + forgetAfter/2
-	}
 	d.refuses = s.now() + holdFor
 	if waiting && len(c.waiting) > 0 { // the others may be quick
 		c.trials.refused()
@@ -226,23 +214,6 @@ func (s *Scheduler) enter(ctx context.Context, c *caller, r *request) bool {
 	}
 	s.letIn(d)
 	return false
-}
-
-// accept reports whether a write that has waited for admitTimeout is kept, and if so returns when it may begin.
-func (s *Scheduler) accept(ctx context.Context, c *caller, r *request) bool {
-	s.mu.Lock()
-	place := slices.Index(c.waiting, r)
-	accepted := place < acceptAhead*(c.entries-r.entries) && s.now() >= c.impatient
-	r.accepted = accepted
-	s.mu.Unlock()
-	if accepted && !r.await(ctx, beginWithin-admitTimeout) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if c.unqueue(r) {
-			c.enter(s.now())
-		}
-	}
-	return accepted
 }
 
 // await reports whether the request is admitted within some time.
@@ -274,7 +245,6 @@ func (c *caller) queue(r *request) {
 	if len(c.waiting) == 0 {
 		c.door.queued = append(c.door.queued, c)
 	}
-	r.entries = c.entries
 	c.waiting = append(c.waiting, r)
 	c.door.waiting++
 }
@@ -305,7 +275,7 @@ func (s *Scheduler) letIn(d *door) {
 			}
 		}
 		next := c.waiting[0]
-		if now < d.refuses && !next.accepted {
+		if now < d.refuses {
 			next = c.oneOfTheNewest()
 		}
 		c.unqueue(next)

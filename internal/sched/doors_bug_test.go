@@ -2,7 +2,6 @@ package sched
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -47,27 +46,6 @@ func TestBugAFewQuickReadsGoOnBesideTheirTenantsFloodOfLongOnes(t *testing.T) {
 			_ = b.scan("a", 200*time.Millisecond, 0)
 			return nil
 		}))
-	})
-}
-
-func TestBugAStarvedProcessKeepsNoWriteAtTheDoorForOverThreeSeconds(t *testing.T) {
-	if known.Bug(t, "K52") {
-		return
-	}
-	withBench(t, 2, func(b *bench) {
-		b.waitingFor(20)
-		var late atomic.Int64
-		b.scans(2000, 10*time.Millisecond, func(uint64) error {
-			began := time.Now()
-			_, task, err := b.Admit(b.ctx, Fresh, "a", Route{})
-			if time.Since(began) > admitTimeout {
-				late.Add(1)
-			}
-			time.Sleep(2 * time.Second)
-			task.End()
-			return err
-		})
-		assert.Zero(t, late.Load())
 	})
 }
 

@@ -142,43 +142,38 @@ func TestATaskThatRunsIsNotStrainedByItsOwnGoroutines(t *testing.T) {
 	})
 }
 
-func TestAStarvedProcessKeepsABacklogOfWritesButRefusesAsSoonAsEver(t *testing.T) {
-	for name, c := range map[string]struct {
-		priority Priority
-		timeout  time.Duration
-		keeps    bool
-	}{
-		"writes":           {Fresh, time.Minute, true},
-		"impatient writes": {Fresh, 4 * time.Second, false},
-		"reads":            {ShortRead, time.Minute, false},
-	} {
+func TestAStarvedProcessRefusesABacklogAfterThreeSeconds(t *testing.T) {
+	for _, priority := range []Priority{Fresh, ShortRead} {
 		withBench(t, 2, func(b *bench) {
 			b.waitingFor(20)
-			var refused, kept atomic.Int64
-			var requests sync.WaitGroup
-			for i := range 2000 {
-				requests.Go(func() {
-					began := time.Now()
-					ctx := WithClient(b.ctx, func() bool { return time.Since(began) > c.timeout })
-					_, task, err := b.Admit(ctx, c.priority, "a", Route{})
-					switch waited := time.Since(began); {
-					case waited > c.timeout:
-						assert.Error(t, err, name)
-					case err != nil:
-						refused.Add(1)
-						assert.Equal(t, admitTimeout, waited, name)
-					case waited > admitTimeout && i > 1000:
-						kept.Add(1)
-						assert.LessOrEqual(t, waited, beginWithin, name)
-					}
-					time.Sleep(2 * time.Second)
-					task.End()
-				})
-				time.Sleep(10 * time.Millisecond)
-			}
-			requests.Wait()
-			assert.Positive(t, refused.Load(), name)
-			assert.Equal(t, c.keeps, kept.Load() > 0, name)
+			assert.Positive(t, b.scans(2000, 10*time.Millisecond, func(uint64) error {
+				began := time.Now()
+				_, task, err := b.Admit(b.ctx, priority, "a", Route{})
+				if err != nil {
+					assert.Equal(t, admitTimeout, time.Since(began), priority)
+				}
+				time.Sleep(2 * time.Second)
+				task.End()
+				return err
+			}))
 		})
 	}
+}
+
+func TestAStarvedProcessKeepsNoWriteAtTheDoorForOverThreeSeconds(t *testing.T) {
+	withBench(t, 2, func(b *bench) {
+		b.waitingFor(20)
+		var late atomic.Int64
+		b.scans(2000, 10*time.Millisecond, func(uint64) error {
+			began := time.Now()
+			_, task, err := b.Admit(b.ctx, Fresh, "a", Route{})
+			if time.Since(began) > admitTimeout {
+				late.Add(1)
+			}
+			time.Sleep(2 * time.Second)
+			task.End()
+			return err
+		})
+		assert.Zero(t, late.Load())
+	})
 }

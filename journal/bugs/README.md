@@ -34,7 +34,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
 - [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
-- [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waits up to 12 s at the door
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
@@ -329,6 +328,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K4](k4-googles-wording.md): Pail went by how Google words its errors
 - [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
 - [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
+- [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waited up to 12 s at the door
 - [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refused though it need not
 - [K54](k54-a-slow-node-kept-its-rule-groups.md): a slow query node kept its rule groups
 - [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
@@ -464,6 +464,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
+- [places-1](places-1-an-upgrade-listed-again-and-again.md): in a rolling upgrade, a tenant at its series limit was listed every 4 s
 - [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
 - [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
 - [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout

@@ -390,3 +390,21 @@ func TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce(t *testing.T) {
 		assert.EqualValues(t, 6*writes*size-limit, refused.Load())
 	})
 }
+
+func TestWritesThroughOldAndNewNodesByTurnsHaveTheShardsAskedOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory())
+		require.Empty(t, j.refuses(1, 1))
+		var asked atomic.Int64
+		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) {
+			asked.Add(1)
+			return nil, nil
+		}
+		for i := range 60 {
+			_, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 1, Series: []uint64{2}, LimitedSince: []uint64{7, 0}[i%2]})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		assert.EqualValues(t, 1, asked.Load())
+	})
+}
