@@ -175,6 +175,8 @@ type storedPolicy struct {
 	Policy
 	More         []Credential      `json:"more_credentials,omitempty"`
 	LimitedSince map[string]uint64 `json:"limited_since,omitempty"`
+	// Revoked is only read. Some builds after 872a33df stored the revocations here.
+	Revoked revocations `json:"revoked,omitempty"`
 }
 
 func (p *Policy) encode() []byte {
@@ -204,7 +206,7 @@ func decode(object []byte) (p Policy, err error) {
 		err = json.Unmarshal(body, &stored)
 		p = stored.Policy
 		p.limitedSince = stored.LimitedSince
-		p.listed = takeRevocations(p.Limits)
+		p.listed = stored.Revoked.join(takeRevocations(p.Limits))
 		p.revoked = p.listed
 		p.Credentials = append(p.Credentials, stored.More...)
 	}

@@ -195,3 +195,17 @@ func TestANodeThatStartsJustAfterAWholeRestoreLearnsWhatWasRevoked(t *testing.T)
 		assert.False(t, honours(running(t, client), secret))
 	})
 }
+
+func TestASecretHoldsThatWasAddedAgainWhenRevocationsHadAFieldOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t)
+		change(t, client, addAgent)
+		change(t, client, removeAgent)
+		p, err := Change(t.Context(), client, addAgent)
+		require.NoError(t, err)
+		body, err := json.Marshal(storedPolicy{Policy: p, Revoked: p.revoked})
+		require.NoError(t, err)
+		putBack(t, client, format.Seal(func(w *wire.Writer) { w.Bytes(body) }))
+		assert.True(t, honours(running(t, client), secret))
+	})
+}

@@ -465,6 +465,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
 - [places-1](places-1-an-upgrade-listed-again-and-again.md): in a rolling upgrade, a tenant at its series limit was listed every 4 s
+- [places-2](places-2-a-keeper-without-the-bucket-refused.md): a keeper that had lost the bucket refused its own clients' new series
+- [places-3](places-3-an-upgrade-revoked-a-secret.md): the upgrade from e9a7d868 revoked a secret that had been removed and added again
+- [places-4](places-4-one-stall-slowed-new-series-for-good.md): after one stall of the bucket, writes with new series stayed slow
 - [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
 - [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
 - [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout

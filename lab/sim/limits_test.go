@@ -315,3 +315,17 @@ func TestAKeeperWhoseClockIsAheadRefusesNoEstablishedSeries(t *testing.T) {
 		s.export(h, established(), 0)
 	})
 }
+
+func TestANodeThatHasLostOnlyTheBucketTakesNewSeriesThoughItIsTheirKeeper(t *testing.T) {
+	onStage(t, func(s *stage) {
+		hosts := []*Host{s.start(both), s.start(ingester), s.start(ingester)}
+		s.limitSeries(100)
+		s.export(hosts[0], gauges(1, 1), 0)
+		for i, h := range hosts {
+			cut := s.Obstruct(Lose, requests(h, "", "quota/"))
+			reply, took := readAsk(s, h, http.MethodPost, "/v1/metrics", gauges(i+2, 1), api.HeaderTenant, "few")
+			assert.Equal(s.t, http.StatusOK, reply.Code, "after %s: %s", took, reply.Body)
+			cut.Lift()
+		}
+	})
+}

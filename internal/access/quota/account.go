@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -32,6 +33,8 @@ type account struct {
 	all, additions object
 	// behind says that another ledger has given places which this one has yet to read. The lock of additions guards it.
 	behind bool
+	giving *round.Shared[struct{}]   // runs giveToWaiting
+	lost   atomic.Pointer[time.Time] // when a rival's put last came first
 
 	mu      sync.Mutex
 	active  activeSeries
@@ -69,6 +72,9 @@ func (l *Ledger) use(tenant string) *account {
 		a = &account{tenant: tenant, loaded: make(chan struct{}), crowded: make(chan struct{}, 1), newer: map[uint64]int{}}
 		a.all = newObject(a.key())
 		a.additions = newObject(a.key() + ".new")
+		a.giving = round.New(l.life, 0, loadWait, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, a.additions.alone(ctx, func() error { return l.giveToWaiting(ctx, a) })
+		}).AtMost(1)
 		l.accounts[tenant] = a
 		l.syncing.Go(func() error {
 			l.keep(a)

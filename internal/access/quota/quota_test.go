@@ -408,3 +408,59 @@ func TestWritesThroughOldAndNewNodesByTurnsHaveTheShardsAskedOnlyOnce(t *testing
 		assert.EqualValues(t, 1, asked.Load())
 	})
 }
+
+// churn has a judge asked for a new series every 40 ms, by writes that wait 3 s. It returns how many were refused, of the last half.
+func (j judge) churn(first uint64, span time.Duration) int64 {
+	var late atomic.Int64
+	var writes sync.WaitGroup
+	count := uint64(span / (40 * time.Millisecond))
+	for i := range count {
+		writes.Go(func() {
+			ctx, cancel := context.WithTimeout(j.life, 3*time.Second)
+			defer cancel()
+			if _, err := j.Grant(ctx, Request{Tenant: "a", MaxSeries: 1e6, Series: []uint64{first + i}}); err != nil && i > count/2 {
+				late.Add(1)
+			}
+		})
+		time.Sleep(40 * time.Millisecond)
+	}
+	writes.Wait()
+	return late.Load()
+}
+
+// stalling is a bucket whose puts take 100 ms, and stand still for 4 s from some time.
+type stalling struct {
+	slow
+	from time.Time
+}
+
+func (s stalling) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	wait := 80 * time.Millisecond
+	if time.Now().After(s.from) {
+		wait += max(4*time.Second-time.Since(s.from), 0)
+	}
+	if !round.Sleep(ctx, wait) {
+		return "", ctx.Err()
+	}
+	return s.slow.Put(ctx, key, data, cond)
+}
+
+func TestNewSeriesGetTheirPlacesInTimeAgainAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, stalling{slow{bucket.NewMemory(), 20 * time.Millisecond}, time.Now().Add(time.Second)})
+		assert.Zero(t, j.churn(0, 20*time.Second))
+	})
+}
+
+func TestOneJudgesSteadyNewSeriesDoNotKeepAnothersOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := stalling{slow{bucket.NewMemory(), 20 * time.Millisecond}, time.Now().Add(time.Hour)}
+		var judges sync.WaitGroup
+		for i := range uint64(2) {
+			j := newJudge(t, b)
+			judges.Go(func() { assert.Zero(t, j.churn(i*1000, 20*time.Second)) })
+			time.Sleep(time.Second + 7*time.Millisecond)
+		}
+		judges.Wait()
+	})
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
 )
@@ -22,6 +23,9 @@ const folder = "quota/"
 
 // All of an account's series are saved early if more than one in newShare are new, and more than fewNew.
 const newShare, fewNew = 16, 4096
+
+// A ledger's puts of places begin putsApart times as far apart as one takes, or longestGap. So a rival has time to read the last, and put its own.
+const putsApart, longestGap = 3, 500 * time.Millisecond
 
 // key ends in the version of the series' identities. Those of another version would take places for the same series.
 func (a *account) key() string {
@@ -66,33 +70,48 @@ func (l *Ledger) give(ctx context.Context, a *account, req *Request) error {
 		defer a.mu.Unlock()
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *Request) bool { return other == req })
 	}()
-	return a.additions.alone(ctx, func() error {
-		for {
-			if a.behind {
-				if err := l.load(ctx, a); err != nil {
-					return err
-				}
-			}
-			if _, fits := a.renew(req); !fits {
-				return nil
-			}
-			series, chosen := a.propose()
-			err := l.put(ctx, &a.additions, series)
-			if err == nil {
-				a.noteGiven(chosen)
-			}
-			if a.behind = errors.Is(err, bucket.ErrConflict); !a.behind {
+	began := time.Now()
+	_, err := a.giving.Join(ctx)
+	if lost := a.lost.Load(); err != nil && lost != nil && lost.After(began) {
+		// The bucket answers, so this is a verdict. A further judge would be one more rival, and they would keep each other out for good.
+		return refusal.Busy.Errorf("other nodes are giving places too: try again")
+	}
+	return err
+}
+
+// giveToWaiting goes on when the writes that wait have left. In a backlog each would else end the put that it has begun.
+func (l *Ledger) giveToWaiting(ctx context.Context, a *account) error {
+	for {
+		if a.behind {
+			if err := l.load(ctx, a); err != nil {
 				return err
 			}
 		}
-	})
+		series, chosen := a.propose()
+		if len(chosen) == 0 {
+			return nil
+		}
+		began := time.Now()
+		err := l.put(ctx, &a.additions, series)
+		if err == nil {
+			a.noteGiven(chosen)
+			a.giving.SetGap(min(putsApart*time.Since(began), longestGap))
+		}
+		if a.behind = errors.Is(err, bucket.ErrConflict); !a.behind {
+			return err
+		}
+		a.lost.Store(new(time.Now()))
+	}
 }
 
 // propose chooses among the waiting series, and returns the next version of the additions.
 func (a *account) propose() (series savedSeries, chosen []uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	chosen = a.active.choose(a.waiting...)
+	a.active.advance(time.Now())
+	if chosen = a.active.choose(a.waiting...); len(chosen) == 0 {
+		return series, nil
+	}
 	series = savedSeries{period: a.active.period, recent: slices.Clone(chosen)}
 	for id := range a.newer {
 		if _, recent := a.active.recent[id]; recent {

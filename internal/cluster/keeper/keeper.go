@@ -23,7 +23,7 @@ const (
 	// A write asks at most keeperTries other nodes, for keeperTimeout in all. That is long enough to find that the first is dead.
 	keeperTries   = 3
 	keeperTimeout = health.DeadAfter + 2*time.Second
-	// seriesTimeout is how long a keeper lets another node's write wait for the bucket, which the next keeper may reach.
+	// seriesTimeout is how long a keeper lets a write wait for the bucket, which the next keeper may reach.
 	seriesTimeout = health.DeadAfter
 )
 
@@ -73,10 +73,10 @@ func (k *Keeper) Check(ctx context.Context, req quota.Request) (Verdict, error) 
 	return k.askInLine(ctx, asking, k.Line(req.Tenant), req)
 }
 
-// askInLine asks other nodes only until asking ends.
+// askInLine goes through the line only until asking ends.
 func (k *Keeper) askInLine(ctx, asking context.Context, line []commit.Writer, req quota.Request) (Verdict, error) {
 	for i, keeper := range line {
-		if keeper.Node == k.Self.Node || asking.Err() != nil {
+		if keeper.Node == k.Self.Node && i == len(line)-1 || asking.Err() != nil {
 			break
 		}
 		v, err := k.askKeeper(asking, keeper, req)
@@ -137,10 +137,12 @@ func (k *Keeper) Line(tenant string) (line []commit.Writer) {
 }
 
 func (k *Keeper) askKeeper(ctx context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {
-	round.Pause(ctx)
+	if keeper.Node != k.Self.Node {
+		round.Pause(ctx)
+	}
 	asked := time.Now()
 	told := k.untold(req, keeper.Node)
-	v, err := k.Peers.Ask(ctx, keeper, req, told)
+	v, err := k.ask(ctx, keeper, req, told)
 	if err != nil {
 		return Verdict{}, err
 	}
@@ -151,6 +153,14 @@ func (k *Keeper) askKeeper(ctx context.Context, keeper commit.Writer, req quota.
 	}
 	k.noteGrant(req, v, judged)
 	return v, nil
+}
+
+// ask gives this node no more time than another, since it may be the one that has lost the bucket.
+func (k *Keeper) ask(ctx context.Context, keeper commit.Writer, req quota.Request, ahead time.Duration) (Verdict, error) {
+	if keeper.Node == k.Self.Node {
+		return k.Answer(ctx, req, ahead)
+	}
+	return k.Peers.Ask(ctx, keeper, req, ahead)
 }
 
 // judge asks this node's ledger. The tenant is known to be ahead of its rate by so much at least.
@@ -193,7 +203,7 @@ func (k *Keeper) GiveBack(ctx context.Context, v Verdict, tenant string, rows in
 	_ = k.Peers.GiveBack(ctx, v.judge, tenant, rows) // if it fails, they count
 }
 
-// Answer judges another node's write. The tenant is known to be ahead of its rate by so much at least.
+// Answer judges a write for which another judge may follow. The tenant is known to be ahead of its rate by so much at least.
 func (k *Keeper) Answer(ctx context.Context, req quota.Request, ahead time.Duration) (Verdict, error) {
 	ctx, cancel := context.WithTimeout(ctx, seriesTimeout)
 	defer cancel()
