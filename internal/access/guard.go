@@ -246,6 +246,9 @@ func (g *Guard) Run(ctx context.Context) {
 // Age returns how long ago the last successful read of the policy began.
 func (g *Guard) Age() time.Duration { return time.Since(*g.confirmed.Load()) }
 
+// Stale reports whether the node refuses every request, because it has long been unable to read the policy.
+func (g *Guard) Stale() bool { return g != nil && g.view.Load().refusal == errStale }
+
 // leased reports whether the copy is within its Lease. If that has run out and the bucket is not known
 // to be failing, as when the node wakes from a pause, it first waits for the read that is due.
 func (g *Guard) leased() bool {

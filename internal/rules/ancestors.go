@@ -114,6 +114,7 @@ func (p *pass) rewind(r *Rule, result *Result) {
 		for i, f := range followers {
 			c.At[i] = min(c.At[i], a.lastRow()-(f.age+f.span+a.text.Interval).Milliseconds())
 		}
+		c.Looked = min(c.Looked, c.At[0])
 	}
 }
 
@@ -147,7 +148,8 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 	for _, s := range stints {
 		theirs := f.others[s.group]
 		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
-		if f.suspectUntil != nil && s.group.nextOf(s.rule.key, s.last) <= min(w.to, s.lastRow()) { // a survey would take the rest for quiet
+		next := s.group.nextOf(s.rule.key, s.last)
+		if f.suspectUntil != nil && next <= min(w.to, s.lastRow()) { // a survey would take the rest for quiet
 			return nil, 0, errWaiting
 		}
 		s.ledger, s.gaps, s.upgradedAt = ledger{theirs.ledger.since, spans}, gaps, theirs.state.UpgradedAt
@@ -158,6 +160,9 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 			return nil, 0, err
 		}
 		for _, e := range more {
+			if e.ongoing && recent && next <= s.lastRow() { // it may yet fire where it was
+				continue
+			}
 			e.cut, e.ongoing, e.inherited = e.ongoing, false, true
 			found = append(found, e)
 		}

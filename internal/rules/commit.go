@@ -98,7 +98,9 @@ func (r *runner) publish(ctx context.Context, g *Group, c *record) error {
 		r.grace.renewals = 0
 		return err
 	}
-	r.outage.notePublished()
+	if !r.isShut() {
+		r.outage.notePublished()
+	}
 	return nil
 }
 

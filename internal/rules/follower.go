@@ -258,8 +258,8 @@ func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w windo
 }
 
 // takeReport moves the followers' cursors, and admits their findings. It also notes which rules have no followers. The report may be nil.
-func (p *pass) takeReport(t *report) {
-	atRest := t != nil // or the followers may yet report the cursors that they began with
+func (p *pass) takeReport(t *report, busy bool) {
+	atRest := t != nil || !busy // or the followers may yet report the cursors that they began with
 	t = cmp.Or(t, &report{})
 	p.unreplayed += t.missed
 	p.eachAlertingRule(func(r *Rule, result *Result) {

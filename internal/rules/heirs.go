@@ -225,6 +225,17 @@ func possibleHeirs(groups []*Group, gone []placement) map[likeness][]placement {
 	return heirs
 }
 
+// firstRow returns the row time that the group had reached just after an edit, at which the text was in force. A later lowering of the offset does not count.
+func (w placement) firstRow(edit int64) int64 {
+	row := edit - w.text.offset()
+	for _, text := range w.group.past {
+		if text.until <= edit {
+			row = max(row, text.lastRow())
+		}
+	}
+	return row
+}
+
 // lastRow returns the row time that the rule had reached when it left. If the group was paused then, that may be from an earlier text.
 func (w placement) lastRow() (last int64) {
 	for i, text := range w.group.past {

@@ -254,16 +254,16 @@ const (
 // settle decides what becomes of a finding, and changes the alert that takes it in.
 func (c claim) settle() verdict {
 	isKnown, interval := c.known.told != 0, c.pass.latest.Interval.Milliseconds()
+	held := c.end != nil && c.isHeld(*c.end)
 	isQuick := c.pass.latest.Interval <= c.rule.looksEvery()
 	if c.active != nil && c.active.FiredAt == 0 && c.ongoing {
 		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
-		if isQuick || c.to <= c.last {
+		if isQuick && !held || c.to <= c.last {
 			return stillPending
 		}
 		c.fire()
 	}
 	fires := c.active != nil && c.active.FiredAt != 0
-	held := c.end != nil && c.isHeld(*c.end)
 	age := followers[0].age.Milliseconds()
 	goesOn := c.recent && c.to > c.known.told+age && c.to > c.last-age
 	seesItSoon := len(c.pass.latest.sources[c.rule]) == 0 && isQuick // the rule itself, if rows have just come
@@ -290,7 +290,7 @@ func (c claim) settle() verdict {
 	return lengthened
 }
 
-// fire has the alert that is pending fire as of the rule's last evaluation, since the next is far off.
+// fire has the alert that is pending fire as of the rule's last evaluation, since the next is far off, or may come after the end of its late page.
 func (c claim) fire() {
 	pending := *c.active
 	c.active.FiredAt, c.active.Row, c.active.Doubt = c.last+c.pass.state.Rules[c.rule.key].Offset, c.last, cmp.Or(c.active.Doubt, c.alert.Doubt)

@@ -50,11 +50,15 @@ func (p *pass) handOver(ctx context.Context, key string, result *Result, at int6
 		if !p.latest.movedOut[r] || r == p.group.rule(key) {
 			continue
 		}
+		departure := placement{group: p.latest, text: text, rule: r}.move()
+		if left, _ := p.estateOf(departure, false); left.final {
+			continue
+		}
 		if err := p.divide(ctx, key, result, at, text.until); err != nil {
 			return err
 		}
 		if result.Text != 0 && result.Text <= text.began() {
-			left := result.estate(placement{group: p.latest, text: text, rule: r}.move())
+			left := result.estate(departure)
 			left.final = true
 			left.alerts = append(left.alerts, p.state.giveUpEnds(r)...)
 			p.keepEstate(left)
@@ -324,6 +328,7 @@ func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
 		}
 		p.state.Rules[r.key] = result
 	}
+	p.state.dropSuperseded()
 	return complete
 }
 

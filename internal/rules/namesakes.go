@@ -218,8 +218,12 @@ func (s share) settle(ctx context.Context, at int64) error {
 			return err
 		}
 	}
-	if _, played := s.estateOf(s.share(s.id), true); !played && s.rerun == nil {
+	_, played := s.estateOf(s.share(s.id), true)
+	if !played && s.rerun == nil {
 		s.keepEstate(estate{move: s.share(s.id), taken: true})
+	}
+	if (played || s.rerun != nil) && s.hasComeBack() {
+		return nil
 	}
 	var portions []portion
 	for _, c := range s.earlier {
@@ -235,6 +239,13 @@ func (s share) settle(ctx context.Context, at int64) error {
 		s.take(due, at)
 	}
 	return nil
+}
+
+// hasComeBack reports whether the rule has left its group since the division, and is there again.
+func (s share) hasComeBack() bool {
+	return s.group.rule(s.id.rule) != nil && slices.ContainsFunc(s.latest.past[:s.place()], func(text *Group) bool {
+		return text.began() > s.edit && text.rule(s.id.rule) == nil
+	})
 }
 
 // find returns one of the present namesakes, or a placement without a rule.

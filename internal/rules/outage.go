@@ -93,6 +93,8 @@ func (o *outage) beginAnother(soonest time.Time, most time.Duration) {
 	o.from = slices.MaxFunc([]time.Time{o.worked, soonest}, time.Time.Compare)
 }
 
+func (r *Ruler) isShut() bool { return r.Shut != nil && r.Shut() }
+
 // watchCheckpoints notes trouble while none is stored. The bucket may refuse puts and serve reads, while none of the node's groups is due.
 func (r *Ruler) watchCheckpoints() {
 	o, last := &r.outage, r.Members.Current().Surveyed()
@@ -141,6 +143,9 @@ func (r *runner) askQuickest(ctx context.Context) {
 // was overdue when the node started, or no other node takes writes, then none may have been running.
 func (r *Ruler) noteRestored(g *Group, s *state) (own []respite) {
 	due := time.Now().Add(r.untilDueAfter(g, s))
+	if text := g.textAt(g.next(s.At)); text.skipped { // its rows are due at the edit
+		due = time.Now().Add(time.UnixMilli(text.until).Sub(r.now()))
+	}
 	wasOverdue := !g.deleted && r.started.Sub(due) >= minOutage
 	o, stamp := &r.outage, time.UnixMilli(s.Stamp)
 	for _, had := range s.Respites {

@@ -238,3 +238,22 @@ func TestAStoreThatFlapsHoldsNoRuleUpForGood(t *testing.T) {
 		assert.Contains(r.t, r.story(), "Gone true")
 	})
 }
+
+// The node refuses all clients from 5 s to 300 s, and the sender retries at 320 s.
+func TestANodeThatRefusesAllWritesStartsNoAlertForThem(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[30s])'")
+		node := r.newRuler()
+		node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
+		node.Shut = func() bool { return time.Now().After(plus(t0, 5)) && time.Now().Before(plus(t0, 300)) }
+		r.write(t0, 1, "orders")
+		r.run(node)
+		until(t0, 320)
+		for s := 10; s < 400; s += 10 {
+			r.write(plus(t0, s), 1, "orders")
+		}
+		until(t0, 400)
+		assert.Empty(r.t, r.story())
+		assert.Empty(r.t, r.results()[0].Error)
+	})
+}

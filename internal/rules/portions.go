@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -89,7 +90,7 @@ func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, er
 
 // between answers the evaluations that would fall between an earlier rule's and a namesake's first, which is at some row time.
 func (s share) between(ctx context.Context, c cession, self placement, at int64) (all []evaluation, err error) {
-	last := max(self.group.dueBy(s.edit), c.reached, s.result.Last)
+	last := max(self.firstRow(s.edit), c.reached, s.result.Last)
 	if !s.hasChanged(self) || s.latest.nextOf(s.id.rule, last) < at {
 		return nil, nil
 	}
@@ -158,7 +159,10 @@ func (s share) take(due portion, at int64) {
 			s.rerun.observeEnded(resolved, e.row)
 		}
 	}
-	for i := range ceded.Alerts {
+	for i, a := range ceded.Alerts {
+		if s.rerun != nil && s.pass == s.rerun.judged.pass && a.FiredAt != 0 && a.Row > due.reached {
+			s.rerun.observeBegun(a, at)
+		}
 		if due.reached >= at {
 			ceded.Alerts[i].Reached = max(ceded.Alerts[i].Reached, due.reached)
 		}
@@ -172,8 +176,8 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 	if err != nil {
 		return nil, err
 	}
-	for _, d := range p.latest.divisions[r.key] {
-		s := share{pass: p, division: d, id: trackID{p.latest.key, r.key}, answers: map[answerOf]map[uint64]bool{}}
+	for s := range p.sharesOf(r) {
+		d := s.division
 		if at > d.edit || p.state.predates(d.edit) || d.edit >= p.evaluatedAt(at) || !d.hasChanged(d.find(s.id)) {
 			continue
 		}
@@ -189,6 +193,20 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 		}
 	}
 	return found, nil
+}
+
+// sharesOf yields a rule's parts in divisions, also those that it had in the groups which it has come from.
+func (p *pass) sharesOf(r *Rule) iter.Seq[share] {
+	return func(yield func(share) bool) {
+		moves := func(g *Group, key string) []placement { return g.movedIn[key] }
+		for _, w := range append(traceBack(slices.Clone(p.latest.movedIn[r.key]), moves), placement{group: p.latest, rule: r}) {
+			for _, d := range w.group.divisions[w.rule.key] {
+				if (w.text == nil || d.edit < w.text.until) && !yield(share{pass: p, division: d, id: w.id(), answers: map[answerOf]map[uint64]bool{}}) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // donors returns the other rules that an edit may have given a rule a portion of.

@@ -388,6 +388,12 @@ func (run *rerun) observeEnded(resolved []Alert, at int64) {
 	}
 }
 
+// observeBegun adds an episode that has begun before them, and that the first may end.
+func (run *rerun) observeBegun(a Alert, first int64) {
+	run.open[a.Labels.Hash()] = len(run.episodes)
+	run.observeEnded([]Alert{a}, first)
+}
+
 // sift leaves out what the plan's rules have stored of a series since their tracks began. Samples at other times are a client's.
 func (run *rerun) sift(set labels.Labels) func(at int64, stale bool) query.Fate {
 	writers := slices.DeleteFunc(slices.Clone(run.order), func(t *track) bool {

@@ -40,11 +40,13 @@ type Members interface {
 
 // Config is what a Ruler needs.
 type Config struct {
-	Node          commit.NodeID
-	Members       Members
-	Library       *Library
-	Backend       Backend
-	Throttle      Throttle // may be nil
+	Node     commit.NodeID
+	Members  Members
+	Library  *Library
+	Backend  Backend
+	Throttle Throttle // may be nil
+	// Shut, unless it is nil, reports whether the node refuses all clients, though rules can still commit.
+	Shut          func() bool
 	Alertmanagers []*Alertmanager
 	External      External
 	RetryWait     time.Duration  // the longest that rules wait for senders after an outage
@@ -211,6 +213,9 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 		r.noteTrouble(began, false)
 	}
 	r.watchCheckpoints()
+	if r.isShut() {
+		r.noteTrouble(began, true)
+	}
 	if err != nil {
 		for _, loaded := range r.shelves {
 			loaded.notePoll(began, err)

@@ -447,7 +447,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 		return cmp.Or(err, errWaiting)
 	}
 	p.lookBeforeEnding(ctx, r.report)
-	p.takeReport(r.report)
+	p.takeReport(r.report, r.following.busy)
 	p.reviewOpenEnds(r.state)
 	return nil
 }

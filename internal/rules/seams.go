@@ -124,7 +124,7 @@ func (w placement) addSeamFor(to placement) {
 // the rows that it has taken over from a namesake only by way of an evaluation.
 func (w placement) addSeamIfUnevaluated() {
 	texts := w.group.textsSince(0)
-	begins := w.group.dueBy(w.text.began())
+	begins := w.firstRow(w.text.began())
 	first := w.group.nextOf(w.rule.key, begins)
 	for i := slices.Index(texts, w.text); i+1 < len(texts); i++ {
 		if texts[i+1].rule(w.rule.key) != nil {

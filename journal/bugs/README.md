@@ -501,6 +501,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [reference-3](reference-3-smaller-faults-at-edits.md): a moved alert was not repeated, and two false late alerts
 - [reference-4](reference-4-late-rows-across-edits-paged-twice.md): late rows across an edit paged twice, or not at all
 - [reference-5](reference-5-a-repeat-was-left-out.md): the last repeat before a delayed end was left out
+- [reference-6](reference-6-more-seeds-that-disagreed.md): more worlds in which late rows or a split paged wrongly
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape

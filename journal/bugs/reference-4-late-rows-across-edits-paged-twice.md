@@ -13,6 +13,7 @@ Status: fixed
 - A rule with `for` and a long interval paged for late rows an interval later than it had to.
 - After a change of interval, late rows paged again, or did not make a page longer.
 - After an outage, a split left an alert with the wrong rule, whose repeats paged again. And a group that came back waited for senders once more.
+- A rule that left its group and came back within minutes of a split took its share again, or hid what it had handed over.
 
 **Cause.** Replays looked at one stint, or at one rule's divisions, at a time. A deletion's gap was widened by the interval of the present group.
 

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** So are 10 s without a new checkpoint, unless the node has committed meanwhile.
 
-**Test.** `TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert`.
+A node that refuses all clients, because it cannot read the credentials, is in an outage too.
+
+**Test.** `TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert` and `TestANodeThatRefusesAllWritesStartsNoAlertForThem`.
 
 **Cost.** A slow change of leader can make such rules wait once, for up to 50 s.

@@ -1,0 +1,21 @@
+# reference-6: more worlds in which late rows or a split paged wrongly
+
+Status: fixed
+
+**Found by** the comparison with a plain reference, with new seeds.
+
+**How it showed.** Each in about one of 1,000 worlds.
+
+| What went wrong | Why | Now |
+|---|---|---|
+| A late alert between two namesakes' rows was lost | A replay saw it only if it outlasted the taker's first evaluation | It is an episode by itself |
+| A slow heir paged for late rows an interval too late | Its replays were taken back only after its second evaluation | They are at its first |
+| A namesake paged for rows that its donor had evaluated | It had moved on, and forgotten the division | It asks those of its earlier groups |
+| Rows were evaluated twice after a split | A later lowering of the offset was counted at the split | Only earlier texts count |
+| A node waited for senders without an outage | Skipped rows seemed overdue | They are due at their edit |
+| A late page ended, and its alert paged again | The alert was still pending, or the end came with a move | It fires, and takes the end's place |
+| An ancestor and its heir both sent one late alert | The heir replayed before the ancestor's last evaluation | It leaves such a find until then |
+
+**Test.** `TestBakeriesThatOnceDisagreedAgree`.
+
+**Cost.** None that was measured.
