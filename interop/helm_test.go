@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/lab/known"
 	"pail/lab/launch/launchtest"
 )
 
@@ -147,22 +148,40 @@ func TestTheHelmChartsNodesServePrometheusOnMinIO(t *testing.T) {
 	assert.NotContains(t, fmt.Sprint(k.admit("plain-ingest")), "tls")
 }
 
-func TestAnUpgradeOfTheHelmChartStopsNoPodThatAnAutoscalerIsToManage(t *testing.T) {
+// upgrade installs or upgrades the chart, with five query nodes and more values.
+func (k *kubernetes) upgrade(values string) {
+	k.helm("upgrade", "--install", "pail", chart, "--set", "bucket=s3://a,image.repository=pail,image.tag=1,query.replicas=5,"+values)
+}
+
+func (k *kubernetes) queryReplicas() int {
+	var deployment struct{ Spec struct{ Replicas int } }
+	k.get("apis/apps", "deployments/pail-query", &deployment)
+	return deployment.Spec.Replicas
+}
+
+func TestBugTurningAnAutoscalerOnStopsNoPod(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "chart-1") {
+		return
+	}
+	k := startKubernetes(t)
+	k.upgrade("query.maxReplicas=0")
+	require.Equal(t, 5, k.queryReplicas())
+	k.upgrade("query.maxReplicas=24")
+	assert.Equal(t, 5, k.queryReplicas())
+}
+
+func TestAnUpgradeAndItsRollbackKeepThePodsOfAnAutoscaler(t *testing.T) {
 	t.Parallel()
 	k := startKubernetes(t)
-	upgrade := func(values string) int {
-		k.helm("upgrade", "--install", "pail", chart, "--set", "bucket=s3://a,image.repository=pail,image.tag=1,query.replicas=5,"+values)
-		var deployment struct{ Spec struct{ Replicas int } }
-		k.get("apis/apps", "deployments/pail-query", &deployment)
-		return deployment.Spec.Replicas
-	}
-	require.Equal(t, 5, upgrade("query.maxReplicas=0"))
-	assert.Equal(t, 5, upgrade("query.maxReplicas=24"), "as the autoscaler is turned on")
-	assert.Equal(t, 5, upgrade("query.maxReplicas=30"), "before it has acted")
+	k.upgrade("query.maxReplicas=24")
 	status, reply := k.call(http.MethodPut, "/apis/apps/v1/namespaces/pail/deployments/pail-query/scale",
 		`{"kind": "Scale", "apiVersion": "autoscaling/v1", "metadata": {"name": "pail-query"}, "spec": {"replicas": 9}}`)
 	require.Equal(t, http.StatusOK, status, "%s", reply)
-	assert.Equal(t, 9, upgrade("query.maxReplicas=24"), "after it has acted")
+	k.upgrade("query.maxReplicas=30")
+	assert.Equal(t, 9, k.queryReplicas())
+	k.helm("rollback", "pail")
+	assert.Equal(t, 9, k.queryReplicas())
 }
 
 func TestTheHelmChartRefusesValuesThatCannotWork(t *testing.T) {

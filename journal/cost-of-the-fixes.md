@@ -72,3 +72,6 @@ With `--uneven --seconds 45`, the p99 of 872a33df was 604, 334 and 322 ms, and t
 
 68a8c541 was measured in the same way, but not with `--uneven`. Its p99 was 258, 264 and 267 ms, and that of 872a33df 269, 252 and 267. Their runs took 442, 458 and 430 s of CPU, against 483, 452 and 449.
 Both made 158 to 159 puts a second, and neither had a wrong answer or gave up a request.
+
+985cc4c3 had a p99 of 268, 268 and 256 ms, and 872a33df 271, 259 and 260. They took 6.0, 5.9 and 5.4 cores, against 6.6, 5.7 and 5.6, and their bills were within 2% of each other.
+The p99 of strong reads was 295, 240 and 349 ms, against 245, 263 and 267. So it was worse in two runs of three, which was not traced. Neither had a wrong answer or gave up a request.

@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
+- [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
@@ -230,7 +231,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
 - [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
 - [BUC-9](buc-9-open-nodes-that-never-heard.md): an open leader that could not read the policy stayed open, and so did all nodes if it was corrupt
-- [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [CHK-1](chk-1-tail-skips-lines-stamped-ahead.md): a live tail never sends a stored line that is stamped over a minute ahead
 - [CHK-10](chk-10-an-old-node-forgets-a-series-that-moved.md): in a long upgrade, an old node refuses an established series that had moved to new nodes
 - [CHK-2](chk-2-many-blocks-left.md): one run left more blocks in the bucket than the witness allows
@@ -667,6 +667,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
+- [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
 - [windows-1](windows-1-a-stamp-goes-before-its-rows.md): a stamp was swept while its rows were still shown
 - [windows-3](windows-3-damage-passes-for-a-later-release.md): a damaged segment passed for a later release's
 - [windows-4](windows-4-a-namesakes-note-lifts-a-deletion.md): repair took an undone history's note for the lift of a new deletion

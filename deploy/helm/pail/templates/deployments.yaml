@@ -17,11 +17,6 @@ metadata:
 spec:
   {{- if not $autoscaled }}
   replicas: {{ $least }}
-  {{- else }}
-  {{- with lookup "apps/v1" "Deployment" $.Release.Namespace $name }}
-  # Kubernetes would go down to 1 if this field went away.
-  replicas: {{ .spec.replicas }}
-  {{- end }}
   {{- end }}
   # Lets shards settle on a new pod before an old one goes.
   minReadySeconds: 10
