@@ -63,6 +63,18 @@ With the merge taken out, the hazard's test and the one with a real Prometheus b
 The buckets of a classic histogram are separate series that arrive in separate writes, so one can be stored in part.
 After 10 to 20 minutes without any write, all places are free, and a flood competes with the rest on equal terms.
 
+## Giving a place by a conditional put
+
+Saving every 30 s let a crash hand the newest places to a flood, and each side of a partition gave out the whole limit.
+
+| | |
+|---|---|
+| Give the place in memory, and wait 2 s for a save | It took two gets and a put, and on a slow bucket went on without. Two judges still gave the same places |
+| Give it by the put itself, with If-Match | Chosen. It takes one put and no get, unless a rival has come first. Any node may then judge |
+
+The first form of that had the oldest waiting write make the put, and a node wait for its own ledger without end. Both were wrong: see [places-4](bugs/places-4-one-stall-slowed-new-series-for-good.md) and [places-2](bugs/places-2-a-keeper-without-the-bucket-refused.md).
+[K7](bugs/k7-established-series-are-refused-as-new.md) has the rest, and [CHK-11](bugs/chk-11-each-side-of-a-partition-allows-the-rate.md) says why the rate is not counted in the same way.
+
 ## The keeper's rules in full, as of 8170ebf0
 
 - A series keeps its place for as long as it is written, even if the limit is lowered. When a limit is first set,

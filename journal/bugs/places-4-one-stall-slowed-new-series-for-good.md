@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** a model that tested the fix of [K7](k7-established-series-are-refused-as-new.md), which caused it.
 
-**How it showed.** A tenant brought 25 new series a second, and the bucket stalled for 4 s. From then on its writes took 3 to 6 s.
+**How it showed.** A tenant brought 25 new series a second, and the bucket stalled for 4 s. From then on its writes took 3 to 6 s. On a stand-in for Google's store, which takes one write a second to an object, that needed no stall.
 
 **Cause.** The write that had waited longest made the put for all, and ended it as its own time ran out. Writes then went on to further judges, whose puts, one after another, left the keeper no time to read and put.
 
