@@ -16,7 +16,8 @@ So a keeper that finds no active series asks them at once, and keeps places free
 
 **What is left.** A flood can still take a tenant past a new limit by its established series, if the shards take over 2 s to list them, or if they are among those left out.
 So it can if the keeper changes before they are next written, or if the limit was last set within 20 minutes. None of these loses a row. But if the listing fails, or does not end within 20 s, established series that it lacks are refused once a flood has taken the places.
-Nodes of 872a33df do not read the second object, so the limit can also be passed during an upgrade.
+Nodes of 872a33df do not read the second object, and give a place before they put it. So during an upgrade a tenant can pass its limit, and a series that one judge has just taken can be refused by the next.
+A model that tested the fix saw 8 and 66 writes lose a row or two in that way, and 163 in a rolling restart of 872a33df alone. Which build refused them was not found out. With only this build, 20 faults lost none.
 
 **Why no fix is possible** while the shards do not answer. A tenant gets a limit of 1,000, and a write brings 1,000 new series. If it has no others, P97 wants them stored, and P35 wants no refusal. If it has 100 others, P274 wants 100 refused. Only the shards can tell which.
 The other cases need the listing to be stored, or to show a series as it was sent, and neither was tried.
