@@ -42,14 +42,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
-- [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
@@ -108,6 +106,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
+- [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
@@ -645,6 +644,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-21](tes-21-a-replica-fetched-before-its-sibling-was-listed.md): a replica fetched commits before its sibling was listed
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
+- [TES-7](tes-7-checks-on-crowded-cores.md): ten calm nodes on two cores refused reads
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
 - [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
 - [tools-1](tools-1-a-restore-opens-the-store-beside-running-nodes.md): a restore to before the first credential opens the store beside running nodes

@@ -54,9 +54,13 @@ For 39 nodes that is about the 150 a second that the store had. Each probe also 
 
 Now an attempt does not seem to hang until it has taken twice as long as the node's last two answers did. By itself that did not end the collapse: the query nodes took the room, reading for themselves what their readers were waiting for.
 So such a read does not count as overdue either, and a node waits as much longer for its reader. With both, the test passed in 7 runs of 8, and service returned 30 to 50 s after the outage.
-Asking only one reader meanwhile gave 11 of 12, which is no clear gain, and was not kept. **The mark stays,** since it is not always. Most of what is left is some 1,700 reads of records by the check of the checkpoint against unjudged proposals.
-The 208 real nodes were not run again. `TestAQuietNodeDoesNotProbeAStoreThatAnswersLate` in internal/store/bucket fails without the first change.
+Asking only one reader meanwhile gave 11 of 12, which is no clear gain, and was not kept. Most of what was left was some 1,700 reads of records by the check of the checkpoint against unjudged proposals.
+The 208 real nodes were not run again then. `TestAQuietNodeDoesNotProbeAStoreThatAnswersLate` in internal/store/bucket fails without the first change.
 A store that stops right after it was slow is probed later, by at most four times as long as its last answers took.
+
+**Those reads were of ingesters' first records.** The check takes the first record of each lane that the checkpoint does not list for a possible proposal, up to 32, and every survey after an outage makes it.
+It now first looks at the lane's registration, which the survey has read. In the simulator the store's queue was then gone after 40 to 50 s in three runs, where it took 60 to 70 s in four. The test passed 12 runs of 12.
+[recovery-4](recovery-4-waiting-ingesters-took-the-cores.md) is what turned ingesters into flushers on real nodes.
 
 **What broke in the fix, and was mended.**
 

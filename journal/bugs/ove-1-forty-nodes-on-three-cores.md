@@ -101,3 +101,7 @@ It would cost a node beside a greedy neighbour most of its reads in an overload.
 
 **The marked test.** `TestLargeTwentyNodesPassAShortCheckOnOneCore` is the same check with twenty nodes on one core for 60 s. It has half the nodes and a sixth of the time, to fit the bounds of a marked test.
 Its command had again not ended after 290 s, on a core that was shared. So it may fail by its bound of time, and it has still not been seen to report the `incident` violations themselves.
+At 0f996f70 it had not reached its audit after 360 s. The checker had 16% of the core, the store 13%, the 17 ingesters 42%, and the three query nodes 25%. Reads that used a few milliseconds of CPU took 15 s.
+
+**Attempt.** To see what one call for each node, and not for each shard, could gain at most, a build never split a shard, so that every scan was one call.
+It logged a third as many slow queries, in a run that was a fifth shorter, but it had not reached its audit after 280 s either. So the calls were left as they are.

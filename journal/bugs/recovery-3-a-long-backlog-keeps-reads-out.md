@@ -1,6 +1,6 @@
 # recovery-3: after ten minutes without query nodes, reads stay refused for minutes
 
-Status: open
+Status: partly fixed
 
 **Found by** the test of recovery under load, in its first run at full length.
 
@@ -18,11 +18,34 @@ Compilers shared those cores at times in the first run. The build was 37685c83, 
 
 In the last run the nodes took about 2.2 cores throughout, and read about 30 times the bytes that were being committed. That is the backlog some nine times over. After 100 s, writes began to time out too.
 
-That run's benchmark also reported 2,343 wrong answers, all within 50 s in the middle of the outage, when none of its query nodes was running. Those that it quoted came from one port. Most likely another cluster on the machine had taken the port. The run was not repeated.
+That run's benchmark also reported 2,343 wrong answers, while none of its query nodes was running. Another program had taken a dead node's port. Launched clusters now have loopback addresses of their own, and no run since has had a wrong answer.
+The next run, of d49ae16d, served after 115 s.
 
-**Cause.** It is not known. Each commit of the backlog must be fetched and flushed before its shard serves, so the time grows with the outage.
-But in a profile after the outage of 2 minutes, flushes had only a quarter of the query nodes' CPU. Replicas that load a tail beside its flush, and load again when shards move, are the first thing to look at.
+**Cause.** A shard serves once its node has read every commit of the backlog: here 11,700 of them, with 430 MB. That is finite work, and each run that was watched did end. The query nodes had two cores between them.
+In the first 45 s, about two fifths of that went to fetching commits, a quarter to flushes, a tenth to the tails and a tenth to the collector. The nodes with the hot service's parts need about 19 s of CPU each, and get a quarter of a core while the others are busy.
+And the others stayed busy, with work that nobody needed yet:
 
-**Fix.** None was tried.
+- A second replica waited for only the first flush of the backlog, and then loaded the rest itself. One of metrics did not wait at all.
+- Every shard counted as stuck, being over 150 epochs behind. So the leader saw no shortage, named second replicas on nodes that were still loading, and moved shards.
+- Both owners then flushed, and [the loser went on](k62-flushes-that-were-bound-to-be-rejected.md).
+
+**Fix.** A second replica waits for as long as flushes keep coming, also one of metrics if the backlog is over 45 epochs. No shard is stuck until some query node has been there for five minutes.
+`TestANewReplicaWaitsForAllTheFlushesOfALongBacklog` in internal/shard and `TestABacklogFromBeforeAllQueryNodesCameIsNotTakenForStuck` in internal/cluster/placement show those.
+
+**Cost.** After a long outage a shard has one replica until its backlog is flushed.
+
+**Attempt.** Those fixes did not shorten the recovery by more than runs differ. Each row is one run on three cores, from one saved backlog of ten minutes, until strong reads of all shards of metrics and logs were answered.
+
+| Build | Seconds |
+|---|---|
+| Before | 118 |
+| Second replicas wait for all flushes, but those of metrics only past 150 epochs | 105 |
+| The fixes as they are | 121 |
+| And no merge, no second replica, and no flush that memory does not need, while any shard with a backlog is unserved | 115 |
+
+Second replicas still came to load after 10 to 30 s. Their servers were so short of CPU that a shard went for 30 s and more without a flush.
+The last row was not kept. Its first 30 s shared the cores with a compiler, but its slowest node still had 2,300 commits to load after 80 s. The nodes drift thousands of commits apart, so their readers no longer have what the slow ones ask for.
+
+**What is left.** The time grows with the outage, and falls with the spare CPU. So no build keeps P105's minute for every outage: a read must not be answered before its shard's commits have been read, and an hour of them may be waiting.
 
 **Test.** `PAIL_KNOWN_BUGS=fail go test -tags long -timeout 30m ./lab/check -run LongLossOfEveryQueryNode -nodes 20 -scale 0.005`.

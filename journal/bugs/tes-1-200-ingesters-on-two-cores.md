@@ -35,4 +35,7 @@ The 200 ingesters had 175% of a core, the stand-in 8.5%, and the three query nod
 The kernel shares the cores out by process, so each gets about a hundredth of one. The leader and the stand-in work for all 200, and get little more than that. Reads of the stand-in then went unanswered for over 20 s.
 Sparing lanes, or giving the leader longer, gives neither of them more CPU. To pass, the idle ingesters must cost a fraction of what they do, so that the cores are not full before any load comes.
 
-**Not tried.** Giving a leader longer than 3 s while it is known to be slow, not fencing a lane whose writer is still a member, and proofs that need no call to every writer. The test was not run on more cores.
+**Attempt.** One build had three changes: a starved node gave a peer 30 s before it was dead, no lane of a member was fenced, and surveys were 5 ms further apart for each lane.
+The nodes took over three minutes to become ready, and the stand-in then did not answer the test's first request within 5 s. So the collapse comes before anything that those changes touch. They were not kept.
+The launcher asks each starting node 50 times a second whether it is ready. With that slowed to once a second, the unchanged build had not ended the test after 240 s either, so that was not kept.
+The test was not run on more cores.

@@ -1,4 +1,4 @@
-//go:build large
+//go:build speed
 
 package e2e
 
@@ -9,16 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
 
 // Ten nodes, the store and the checker share two cores. Nothing fails, so no ordinary tenant may be refused.
-func TestBugLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
-	if known.Bug(t, "TES-7") {
-		return
-	}
+func TestLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
 	pail, lab := launchtest.Binaries(t)
 	cores, err := launch.OwnCores()
 	require.NoError(t, err)
