@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/store/block"
@@ -172,4 +173,30 @@ func TestARebuildDoesNotLiftADeletionByItsNamesakesNote(t *testing.T) {
 		repair(t, n)
 		assert.Len(t, n.Refresh().Deletions.Standing, 1)
 	})
+}
+
+func TestAnUndatedDeletionIsLiftedOnlyByItsOwnNote(t *testing.T) {
+	for _, lifted := range []string{"default", "namesake"} {
+		withNode(t, func(t *testing.T, n *compacttest.Node) {
+			n.Write(row(1))
+			deleteTenant(t, n, "default")
+			d := n.Refresh().Deletions.Standing[0]
+			undated := wire.Format{Magic: "PailDeletions", Version: 1}.Seal(func(w *wire.Writer) {
+				for _, number := range []uint64{1, 0, 0, 0, 1} { // the version, no lifts, and one deletion
+					w.Uint(number)
+				}
+				d.Encode(w)
+				w.Uint(d.ID)
+				w.Int(0)
+			})
+			n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+			d.Tenant = lifted
+			require.NoError(t, catalog.Lift{Deletion: d, By: n.Refresh()}.Note(t.Context(), n.Client))
+			time.Sleep(time.Minute)
+			n.Plant(catalog.DeletionsKey, undated)
+			erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
+			repair(t, n)
+			assert.Equal(t, lifted == "default", len(n.Refresh().Deletions.Standing) == 0)
+		})
+	}
 }

@@ -671,6 +671,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [windows-1](windows-1-a-stamp-goes-before-its-rows.md): a stamp was swept while its rows were still shown
 - [windows-3](windows-3-damage-passes-for-a-later-release.md): a damaged segment passed for a later release's
 - [windows-4](windows-4-a-namesakes-note-lifts-a-deletion.md): repair took an undone history's note for the lift of a new deletion
+- [windows-5](windows-5-puts-fence-one-another.md): on a slow disk, puts on `file://` fenced one another again and again
+- [windows-6](windows-6-a-restored-copy-looks-newer-than-its-lift.md): a restored `deletions` looked newer than its lift
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A file system has no conditional rename, so the two steps are made under a lock.
 
-**Fix.** Each change is a rename into or out of a folder that its process has claimed. After a second, another process removes that claim, and the woken one's rename fails.
+**Fix.** Each change is a rename into or out of a folder that its process has claimed. After a second or [more](windows-5-puts-fence-one-another.md), another process removes that claim, and the woken one's rename fails.
 The lock is now a shared one, and keeps out only 872a33df.
 
 **Cost.** Six more calls to the file system for each replacement or deletion. On a disk too full for a folder, and beside a paused process of 872a33df, the lock still holds others up.

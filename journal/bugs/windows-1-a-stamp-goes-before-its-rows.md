@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A stamp went by its own date. But a block outlasts the retention by up to a quarter, and each retry is kept from its own arrival.
 
-**Fix.** It also stays while a live block of logs has lines within two hours of its date.
+**Fix.** It also stays while a live block of logs has lines within four hours of its date.
 
 **Test.** `TestAStampStaysWhileABlockMayHaveItsRows`.
 

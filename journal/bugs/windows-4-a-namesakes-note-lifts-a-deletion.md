@@ -8,8 +8,10 @@ Status: fixed
 
 **Cause.** Since the fix of [doors-4](doors-4-new-marks-outlast-a-rollback.md), numbers can be given out again. A deletion that only `deletions` had was still matched by its number.
 
-**Fix.** It must also have been made before the note. `deletions` now has each one's date, and where 872a33df has left that out, the object's own date does.
+**Fix.** It must also have been made before the note, and have the tenant, signal and times of which the note keeps a hash. `deletions` now has each one's date.
 
 **Test.** `TestARebuildDoesNotLiftADeletionByItsNamesakesNote`.
 
 **Cost.** None.
+
+**Limit.** 872a33df leaves that date out. If it gives the same number to an equal deletion, and both the catalog and the witness are then lost, that one counts as lifted. The plan says so.

@@ -38,6 +38,7 @@ type directory struct {
 	made   atomic.Bool // by the first write
 	space  func(folder string) (free, total int64, err error)
 	blocks blockSizes
+	fenced atomic.Int64 // how often
 }
 
 func openDirectory(root string) (*directory, error) {

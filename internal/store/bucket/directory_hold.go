@@ -12,8 +12,16 @@ import (
 	"time"
 )
 
-// claimPatience is how long a process waits for another's claim before it takes that away. Doing so is always safe.
-const claimPatience = time.Second
+// A process waits for another's claim for a while, and then takes it away. That is always safe.
+const (
+	leastPatience = time.Second
+	mostPatience  = 16 * time.Second
+)
+
+// patience grows when this process's own claims are taken away, since the disk may then be slow for all.
+func (d *directory) patience() time.Duration {
+	return min(leastPatience<<(2*min(d.fenced.Load(), 8)), mostPatience)
+}
 
 // held is an object that no other process replaces or deletes, unless it first makes this one's change fail.
 //
@@ -26,6 +34,7 @@ type held struct {
 	*os.File
 	// claim is empty if none could be made, as on a full disk. The lock is then exclusive.
 	claim string
+	by    *directory
 }
 
 func (d *directory) hold(ctx context.Context, name string) (h held, err error) {
@@ -34,6 +43,7 @@ func (d *directory) hold(ctx context.Context, name string) (h held, err error) {
 	} else if info.IsDir() {
 		return h, &os.PathError{Op: "hold", Path: name, Err: syscall.EISDIR}
 	}
+	h.by = d
 	if h.claim, err = d.claim(ctx, name); err == nil {
 		h.File, err = lock(ctx, name)
 	} else if ctx.Err() == nil {
@@ -67,7 +77,7 @@ func (d *directory) claim(ctx context.Context, name string) (string, error) {
 		}
 		if rivals, _ := os.ReadDir(stand); len(rivals) > 0 && rivals[0].Name() != rival {
 			rival, since = rivals[0].Name(), time.Now()
-		} else if len(rivals) > 0 && time.Since(since) > claimPatience {
+		} else if len(rivals) > 0 && time.Since(since) > d.patience() {
 			if err := os.RemoveAll(filepath.Join(stand, rival)); errors.Is(err, os.ErrPermission) {
 				return "", err
 			}
@@ -102,6 +112,7 @@ func (h held) remove() error {
 
 func (h held) unlessFenced(err error) error {
 	if h.claim != "" && errors.Is(err, os.ErrNotExist) {
+		h.by.fenced.Add(1)
 		return errTryAgain
 	}
 	return err

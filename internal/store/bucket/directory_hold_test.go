@@ -67,3 +67,18 @@ func TestAHoldAndTheLockOfAnEarlierReleaseExcludeEachOther(t *testing.T) {
 	_, err = d.Put(ctx, "key", []byte("second"), Condition{})
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }
+
+func TestAProcessThatWasFencedWaitsLongerForOthers(t *testing.T) {
+	d, err := openDirectory(t.TempDir())
+	require.NoError(t, err)
+	_, err = d.Put(t.Context(), "key", []byte("first"), Condition{})
+	require.NoError(t, err)
+	for _, want := range []time.Duration{4 * leastPatience, mostPatience, mostPatience} {
+		slow, err := d.hold(t.Context(), filepath.Join(d.root, "key"))
+		require.NoError(t, err)
+		require.NoError(t, os.RemoveAll(slow.claim))
+		require.ErrorIs(t, slow.remove(), errTryAgain)
+		slow.release()
+		require.Equal(t, want, d.patience())
+	}
+}

@@ -67,8 +67,9 @@ func (d *directory) removeAbandoned() error {
 
 func isAbandoned(name string, info fs.FileInfo) bool {
 	age := time.Since(info.ModTime())
-	if info.IsDir() { // a claim
-		return age > claimPatience
+	if info.IsDir() { // the stand of a claim, which is over if it has taken its object
+		taken, _ := fs.Glob(os.DirFS(name), "*/old")
+		return age > mostPatience || len(taken) > 0
 	}
 	if !strings.HasSuffix(name, lockedSuffix) || age < time.Second || info.Sys().(*syscall.Stat_t).Nlink > 1 {
 		return age > abandonedAfter

@@ -29,7 +29,6 @@ func readDeletionsCopy(ctx context.Context, client *bucket.Client) (ds Deletions
 	if corrupt := deletionsFormat.Open(object.Data, func(r *wire.Reader) { ds = decodeDeletions(r) }); corrupt != nil {
 		ds = Deletions{}
 	}
-	ds.Standing = (&Checkpoint{Deletions: ds, Stored: object.Modified}).DatedDeletions() // 872a33df copies the newest without its date
 	return ds, object.ETag, nil
 }
 

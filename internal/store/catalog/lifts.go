@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/base/wire"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -17,7 +19,8 @@ import (
 
 // LiftsFolder holds a note for each deletion that was lifted. No backup from before the lift has that key, so copying
 // one over the bucket leaves it. A note is the lift's checkpoint, cut down to what shows which objects were garbage then.
-// Those may have the deletion's rows from before the lift, and no others do. It has no selector, and its surveyed is when that checkpoint was stored.
+// Those may have the deletion's rows from before the lift, and no others do. It has no selector, its surveyed is when that checkpoint was stored,
+// and its nonce is the deletion's fingerprint.
 const LiftsFolder = "lifts/"
 
 // Lift is a deletion that was lifted.
@@ -67,6 +70,7 @@ func (ds *Deletions) LastLift() uint64 { return slices.Max(ds.Lifted[:]) }
 
 func (l Lift) encode() []byte {
 	note := *l.By
+	note.nonce = l.fingerprint()
 	if !l.By.Stored.IsZero() {
 		note.surveyed = max(l.By.Stored.Unix(), 0)
 	}
@@ -83,6 +87,19 @@ func (l Lift) encode() []byte {
 		}
 	}
 	return note.Encode()
+}
+
+// fingerprint tells a deletion from most that have its ID in another history, and says nothing of its selectors. It is 0 if only the ID is known.
+func (d Deletion) fingerprint() uint64 {
+	if d.Tenant == "" {
+		return 0
+	}
+	return xxh3.HashString(fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End))
+}
+
+// mayBeNoteOf reports whether the note with a deletion's ID may be about that one. 872a33df leaves the newest undated in the copy of the deletions.
+func (c *Checkpoint) mayBeNoteOf(d Deletion) bool {
+	return d.Since <= c.surveyed && (c.nonce == 0 || c.nonce == d.fingerprint())
 }
 
 // copies returns a list's items in order.
@@ -169,7 +186,7 @@ func (r *Remains) Lifts() (lifts []Lift) {
 	}
 	for _, d := range r.copiedDeletions.Standing {
 		known := slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.Find(d.ID) != nil })
-		if note := r.Noted[d.ID]; note != nil && !known && d.Since <= note.surveyed {
+		if note := r.Noted[d.ID]; note != nil && !known && note.mayBeNoteOf(d) {
 			add(d, note)
 		}
 	}
