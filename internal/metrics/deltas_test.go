@@ -447,3 +447,13 @@ func TestTheRateOfDeltasIsRightOnASubqueryOfTheMaxOfOneSeries(t *testing.T) {
 	}
 	require.InDelta(t, 10, benchOf(t, writes).value("rate(max(jobs_total)[5m:10s])"), 0.1)
 }
+
+func TestWorkersWhoseDeltasBeginTogetherHaveNoFixedStart(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		for worker := range int64(2) { // each begins at its first event
+			writes = append(writes, process{}.deltas(t, end-9900, end+2*worker, 99))
+		}
+	}
+	benchOf(t, writes).requireSteady("irate(jobs_total[1m])", 20, 0.1, begin+minute, epoch, 7*second)
+}

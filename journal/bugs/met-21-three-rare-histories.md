@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause and fix.** Each had its own.
 
-- A process had been frozen for two minutes, and its next delta was taken to be as far off. So its chain was scaled up by 44%. Now no more is made up than about the chain's shortest interval.
+- A process had been frozen for two minutes, and its next delta was taken to be as far off. So its chain was scaled up by 44%. Now no more is made up than about one of the chain's earlier intervals.
 - A server's clock was behind, and it lacked the scrape that would have shown that. So the counters seemed unrelated, and a burst was bridged away. The step now counts if the other server saw it across a gap, at whose other end the two agree.
 - By chance the median spacing was twice a short one, which was then taken for the interval. Now the other spacings must be multiples of it too.
 
@@ -16,4 +16,4 @@ Two other histories in 6,000 still fail the test of bursts. Their samples have a
 
 **Test.** `TestRareHistoriesKeepToTheRules`.
 
-**Cost.** A sender whose intervals are very uneven has the plain sum of its deltas more often.
+**Cost.** Just after its interval has grown, a sender has the plain sum of its deltas.

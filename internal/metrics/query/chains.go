@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -43,9 +44,17 @@ type delta struct {
 // chain is some deltas of a window that follow each other, as one process sends them.
 type chain struct {
 	first, last *delta
-	shortest    float64 // of their lengths
+	longest     float64 // of the lengths before the last
 	// broken says that it has a gap, as when a sender leaves out the intervals in which nothing happened.
 	broken bool
+}
+
+// interval does not go by the last delta alone, whose process may have been frozen.
+func (c *chain) interval() float64 {
+	if c.first != c.last {
+		return c.longest
+	}
+	return cmp.Or(c.last.previous, c.last).Length
 }
 
 // since returns the milliseconds from some time to the delta's start.
@@ -104,10 +113,12 @@ func (l *timeline) link() {
 			one.chain = one.previous.chain
 		}
 		if one.chain == len(l.chains) {
-			l.chains = append(l.chains, chain{first: one, shortest: one.Length})
+			l.chains = append(l.chains, chain{first: one})
+		} else {
+			l.chains[one.chain].longest = max(l.chains[one.chain].longest, l.chains[one.chain].last.Length)
 		}
 		c := &l.chains[one.chain]
-		c.last, c.shortest, c.broken = one, min(c.shortest, one.Length), c.broken || gap > leeway*one.Length
+		c.last, c.broken = one, c.broken || gap > leeway*one.Length
 		if !l.followed(one) && len(l.open) < mostGuesses {
 			l.open = append(l.open, one.chain)
 		}
@@ -156,7 +167,7 @@ func (l *timeline) runsThrough(c *chain) bool {
 
 // weighAll counts each delta once. But a chain that runs through both edges of the window has seldom covered just the window's time.
 // What it has covered too much is taken from its first delta, which began before the window. If it has covered
-// too little, by no more than any of its intervals, it is scaled up, provided that its process had been reporting before.
+// too little, by no more than an interval, it is scaled up, provided that its process had been reporting before.
 func (l *timeline) weighAll() {
 	width := float64(l.end - l.after)
 	for i := range l.window {
@@ -167,7 +178,7 @@ func (l *timeline) weighAll() {
 		case !l.runsThrough(c):
 		case covered > width && one == c.first:
 			one.weight = (one.Length - (covered - width)) / one.Length
-		case covered < width && width-covered <= (1+2*leeway)*c.shortest && l.goesOn(c.first):
+		case covered < width && width-covered <= (1+2*leeway)*c.interval() && l.goesOn(c.first):
 			one.weight = width / covered
 		}
 	}

@@ -150,7 +150,7 @@ func forgetFixedStarts(deltas []series.Delta) {
 		}
 		if at := int64(start(deltas[first])); fixed { // they are those of several processes if as many ended there, or all end together
 			ended := series.FirstDelta(byEnd, at+3) - series.FirstDelta(byEnd, at-1)
-			fixed = ended < end-first && slices.ContainsFunc(deltas[first:end], func(d series.Delta) bool { return d.T != deltas[first].T })
+			fixed = ended < end-first && slices.ContainsFunc(deltas[first:end], func(d series.Delta) bool { return distance(d.T, deltas[first].T) > startLeeway })
 		}
 		for i := first; i < end && fixed; i++ {
 			deltas[i].Length = 0
