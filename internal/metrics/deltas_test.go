@@ -457,3 +457,26 @@ func TestWorkersWhoseDeltasBeginTogetherHaveNoFixedStart(t *testing.T) {
 	}
 	benchOf(t, writes).requireSteady("irate(jobs_total[1m])", 20, 0.1, begin+minute, epoch, 7*second)
 }
+
+func TestASubqueryCountsASeriesOfDeltasThatWasQuietInItsWindow(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		writes = append(writes, process{}.write(t, func(metrics pmetric.MetricSlice) {
+			addSum(metrics, pmetric.AggregationTemporalityDelta, end-10*second, end, 100)
+			if end == epoch-4*minute {
+				addSum(metrics, pmetric.AggregationTemporalityDelta, end-10*second, end, 1)
+				metrics.At(1).Sum().DataPoints().At(0).Attributes().PutStr("failed", "yes")
+			}
+		}))
+	}
+	b := benchOf(t, writes)
+	for text, want := range map[string]float64{
+		`rate((sum(jobs_total{failed=""}) + sum(jobs_total{failed="yes"}))[2m:10s])`: 10,
+		"rate(avg(jobs_total)[2m:10s])":                                              5,
+		"rate(avg(jobs_total)[2m:10s] offset 20s)":                                   5,
+		"rate(avg(jobs_total)[2m:10s] @ 1800000000)":                                 5,
+	} {
+		b.graph(text, epoch-5*minute, epoch, 30*second)
+		b.requireSteady(text, want, 1e-9, epoch-minute, epoch, 7*second)
+	}
+}

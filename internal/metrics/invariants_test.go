@@ -340,5 +340,6 @@ func TestRareHistoriesKeepToTheRules(t *testing.T) {
 	for _, seed := range []uint64{862, 1662, 2030} {
 		only(seed, TestEachBurstOfACounterThatAPairSharesCountsOnce)
 	}
+	only(100616, TestAResetThatOnlyOneServerSawChangesARiseByNoMoreThanThat)
 	only(1445, TestAPairCountsATargetThatSetsItsOwnTimestampsOnce)
 }

@@ -314,11 +314,11 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	ordered, matchesAll := setsOrder(e.statement.Expr), matchesAllLabels(e.statement.Expr)
-	ignored := ignoredBy(e.statement.Expr)
 	if err := e.skipSubqueries(m.ofDeltas); err != nil {
 		return Result{}, err
 	}
+	ordered, matchesAll := setsOrder(e.statement.Expr), matchesAllLabels(e.statement.Expr)
+	ignored := ignoredBy(e.statement.Expr)
 	e.apart = m.apart
 	e.aligns = m.aligns
 	e.paid = m.paid

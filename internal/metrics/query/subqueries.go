@@ -22,6 +22,8 @@ type subqueryCall struct {
 	at posrange.PositionRange
 	// roughly says that it takes a max or a min, which would depend on totals that deltas do not give.
 	roughly bool
+	// countsQuiet says that a series without a delta in the window changes it, as in an average.
+	countsQuiet bool
 	// met says that deltas were found below it, and clashes that a selector found several metrics.
 	met, clashes bool
 	// Once it is rewritten, each of its copies has a role.
@@ -49,7 +51,7 @@ func (s *subqueryCall) selectorsOf(expr *parser.Expr, places *[]*parser.Expr) bo
 		return s.selectorsOf(&n.Expr, places)
 	case *parser.AggregateExpr:
 		ranks := n.Op == parser.MAX || n.Op == parser.MIN
-		s.roughly = s.roughly || ranks
+		s.roughly, s.countsQuiet = s.roughly || ranks, s.countsQuiet || n.Op != parser.SUM
 		return (ranks || n.Op == parser.SUM || n.Op == parser.AVG) && s.selectorsOf(&n.Expr, places)
 	case *parser.Call:
 		namesMetric := func(arg parser.Expr) bool { return textOf(arg) == model.MetricNameLabel } // which a rate drops
@@ -57,7 +59,9 @@ func (s *subqueryCall) selectorsOf(expr *parser.Expr, places *[]*parser.Expr) bo
 		return relabels && !slices.ContainsFunc(n.Args[1:], namesMetric) && s.selectorsOf(&n.Args[0], places)
 	case *parser.BinaryExpr:
 		switch {
+		case n.VectorMatching != nil && slices.Contains(n.VectorMatching.MatchingLabels, model.MetricNameLabel):
 		case n.Op == parser.ADD || n.Op == parser.SUB || n.Op == parser.LOR:
+			s.countsQuiet = true
 			return s.selectorsOf(&n.LHS, places) && s.selectorsOf(&n.RHS, places)
 		case n.Op == parser.MUL && isConstant(n.LHS):
 			return s.selectorsOf(&n.RHS, places)
@@ -116,7 +120,7 @@ func (e *evaluation) skipSubqueries(positions []posrange.PositionRange) error {
 		totals := new(*call)
 		e.subqueries[totals] = &subqueryCall{role: ofTotals}
 		windows := e.applyToSelectors(copied, s)
-		*call = *callOf(observe, &parser.BinaryExpr{Op: parser.LOR, LHS: windows, RHS: totals, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}})
+		*call = *callOf(observe, either(windows, totals))
 		delete(e.subqueries, call)
 	}
 	return nil
@@ -128,6 +132,18 @@ func (s *subqueryCall) note(found []*selected) {
 		s.met = s.met || one.hasDeltas()
 		s.clashes = s.clashes || one.labels.Get(model.MetricNameLabel) != found[0].labels.Get(model.MetricNameLabel)
 	}
+}
+
+// either returns a or b.
+func either(a, b parser.Expr) parser.Expr {
+	return &parser.BinaryExpr{Op: parser.LOR, LHS: a, RHS: b, VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany}}
+}
+
+// zeroed returns a selector times zero.
+func zeroed(selector parser.VectorSelector) parser.Expr {
+	selector.LabelMatchers = slices.Clone(selector.LabelMatchers)
+	selector.LabelMatchers[0] = new(*selector.LabelMatchers[0]) // by which the forecast knows it
+	return &parser.BinaryExpr{Op: parser.MUL, LHS: &selector, RHS: new(parser.NumberLiteral)}
 }
 
 // toSkip returns the positions of the calls that must be rewritten.
@@ -152,7 +168,9 @@ func (e *evaluation) applyToSelectors(call *parser.Call, s *subqueryCall) parser
 		selector.Timestamp = subquery.Timestamp
 		window := &parser.MatrixSelector{VectorSelector: selector, Range: subquery.Range, EndPos: subquery.EndPos}
 		own := &parser.Call{Func: call.Func, Args: parser.Expressions{window}, PosRange: call.PosRange}
-		*place, e.subqueries[own] = own, s
+		if *place, e.subqueries[own] = own, s; s.countsQuiet {
+			*place = either(own, zeroed(*selector))
+		}
 	}
 	gate := callOf(sift, subquery.Expr)
 	if e.filters == nil {

@@ -57,7 +57,7 @@ func (c *chooser) passOverResets() {
 			f := c.failoverOf(all[len(all)-1], s)
 			switch earlier, later := neighbour(all, len(all)-2), neighbour(c.chosen, i+1); {
 			case f.credible():
-			case f.witness[0].replica == f.from.replica && fell(f.from, s) && agree(*later, f.witness):
+			case f.witness[0].replica == f.from.replica && fell(f.from, s) && follows(s, *later) && !fell(f.witness[f.last], *later):
 				all = append(all, f.witness[f.first+1:after(f.witness, later.t-1)]...)
 				continue
 			case f.witness[0].replica == s.replica && earlier.replica == f.from.replica && fell(*earlier, f.from):
