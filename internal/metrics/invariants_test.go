@@ -337,7 +337,7 @@ func TestRareHistoriesKeepToTheRules(t *testing.T) {
 		t.Run("alone", func(t *testing.T) { t.Run("test", test) }) // the outer one waits for the parallel one
 	}
 	only(857, TestTheIncreaseOfDeltasHasAllThatLieInItsWindow)
-	for _, seed := range []uint64{862, 1662, 2030} {
+	for _, seed := range []uint64{862, 1662, 2030, 201256} {
 		only(seed, TestEachBurstOfACounterThatAPairSharesCountsOnce)
 	}
 	only(100616, TestAResetThatOnlyOneServerSawChangesARiseByNoMoreThanThat)

@@ -72,8 +72,23 @@ func (c *chooser) passOverResets() {
 // agree reports whether a replica's counter passed through the value of another's sample, between the scrapes around that.
 func agree(s sample, other []sample) bool {
 	next := after(other, s.t)
-	a, b := *neighbour(other, next-1), *neighbour(other, next)
-	return s.replica != a.replica && follows(a, b) && !fell(a, s) && !fell(s, b)
+	if !follows(*neighbour(other, next-1), *neighbour(other, next)) {
+		return false
+	}
+	a, b := withLeeway(other, next-1, next)
+	return !fell(a, s) && !fell(s, b)
+}
+
+// withLeeway returns two of a replica's samples or, since clocks may differ by a scrape, those just beyond them.
+func withLeeway(samples []sample, first, last int) (a, b sample) {
+	a, b = samples[first], samples[last]
+	if earlier := neighbour(samples, first-1); follows(*earlier, a) {
+		a = *earlier
+	}
+	if later := neighbour(samples, last+1); follows(b, *later) {
+		b = *later
+	}
+	return a, b
 }
 
 // keepResets takes back the samples that a failover has passed over, if their server saw a reset in that time.
@@ -147,19 +162,13 @@ func (f *failover) breaksPace() bool {
 }
 
 // credible reports whether the witness passed through the other replica's value, or was reset as that was.
-// Their clocks may differ by a scrape. Without a witness, nothing speaks against the step.
+// Without a witness, nothing speaks against the step.
 func (f *failover) credible() bool {
 	if f.witness == nil {
 		return true
 	}
-	first, last := f.witness[f.first], f.witness[f.last]
-	reset := fell(first, last)
-	if earlier := neighbour(f.witness, f.first-1); follows(*earlier, first) {
-		first = *earlier
-	}
-	if later := neighbour(f.witness, f.last+1); follows(last, *later) {
-		last = *later
-	}
+	reset := fell(f.witness[f.first], f.witness[f.last])
+	first, last := withLeeway(f.witness, f.first, f.last)
 	if first.replica == f.to.replica {
 		return reset || !fell(first, f.from) && !fell(f.from, f.to)
 	}
