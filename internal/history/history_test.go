@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -183,16 +184,44 @@ func TestAnImportFailsAtItsEndIfOnlyADownsampledBlockHasSomeTime(t *testing.T) {
 
 func TestAnImportStopsAtSendersThatAnOlderPailOnlyShows(t *testing.T) {
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		shown := &prompb.TimeSeries{Labels: prompb.FromLabels(named("up", "otel_sender_id", "1"), nil), Samples: []prompb.Sample{{Timestamp: 1}}}
-		body, err := (&prompb.ReadResponse{Results: []*prompb.QueryResult{{Timeseries: []*prompb.TimeSeries{shown}}}}).Marshal()
-		assert.NoError(t, err)
-		w.Header().Set("Content-Type", "application/x-protobuf")
-		_, _ = w.Write(snappy.Encode(nil, body))
+		answer(t, w, &prompb.TimeSeries{Labels: prompb.FromLabels(named("up", "otel_sender_id", "1"), nil), Samples: []prompb.Sample{{Timestamp: 1}}})
 	}))
 	defer source.Close()
 	s, selected := newSink(), Selection{To: 10}
 	assert.ErrorIs(t, s.take(t, Remote{URL: source.URL, Window: time.Hour}.Pieces(selected), selected), errOldPail)
 	assert.Empty(t, s.samples)
+}
+
+func TestAnImportHalvesAWindowThatItsSourceRefuses(t *testing.T) {
+	const minute = 60_000
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request prompb.ReadRequest
+		body, err := io.ReadAll(r.Body)
+		plain, other := snappy.Decode(nil, body)
+		assert.NoError(t, cmp.Or(err, other, request.Unmarshal(plain)))
+		if q := request.Queries[0]; q.EndTimestampMs-q.StartTimestampMs > 10*minute {
+			w.WriteHeader(http.StatusUnprocessableEntity)
+			return
+		}
+		all := &prompb.TimeSeries{Labels: prompb.FromLabels(named("up"), nil)}
+		for at := range int64(120) {
+			all.Samples = append(all.Samples, prompb.Sample{Timestamp: at * minute / 2})
+		}
+		answer(t, w, all)
+	}))
+	defer source.Close()
+	s, selected := newSink(), Selection{To: 60 * minute}
+	assert.NoError(t, s.take(t, Remote{URL: source.URL, Window: time.Hour}.Pieces(selected), selected))
+	assert.Len(t, s.samples, 120)
+	assert.EqualValues(t, 120, s.last.Samples)
+}
+
+// answer gives a reply of remote read that is not streamed.
+func answer(t *testing.T, w http.ResponseWriter, all ...*prompb.TimeSeries) {
+	body, err := (&prompb.ReadResponse{Results: []*prompb.QueryResult{{Timeseries: all}}}).Marshal()
+	assert.NoError(t, err)
+	w.Header().Set("Content-Type", "application/x-protobuf")
+	_, _ = w.Write(snappy.Encode(nil, body))
 }
 
 func TestAnImportThatFailsSaysWhereToGoOn(t *testing.T) {

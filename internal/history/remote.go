@@ -121,7 +121,7 @@ func (w window) read(ctx context.Context, to *sender, done func(float64)) error 
 				added = append(added, name)
 			}
 		}
-		err := w.each(ctx, append(matchers, asSent...), func(series labels.Labels, add func(*sender) error) error {
+		err := w.eachInParts(ctx, append(matchers, asSent...), func(series labels.Labels, add func(*sender) error) error {
 			done(0)
 			if selected, err := to.begin(labels.NewBuilder(series).Del(added...).Labels(), external); !selected || err != nil {
 				return err
@@ -160,6 +160,21 @@ func (w window) external(ctx context.Context, names []string) (map[string]string
 
 // pastLimit is a refusal with a status that sources give at their limits.
 type pastLimit struct{ error }
+
+// eachInParts is each, but halves a window that is too large for the source, down to a minute.
+func (w window) eachInParts(ctx context.Context, matchers []*labels.Matcher, f found) error {
+	err := w.each(ctx, matchers, f)
+	if _, tooLarge := errors.AsType[pastLimit](err); !tooLarge || w.to-w.from < time.Minute.Milliseconds() {
+		return err
+	}
+	early, late := w, w
+	early.to = w.from + (w.to-w.from)/2
+	late.from = early.to + 1
+	if err := early.eachInParts(ctx, matchers, f); err != nil {
+		return err
+	}
+	return late.eachInParts(ctx, matchers, f)
+}
 
 func (w window) each(ctx context.Context, matchers []*labels.Matcher, f found) error {
 	reply, err := w.ask(ctx, matchers)
@@ -244,7 +259,7 @@ func (w window) readSamples(body io.Reader, f found) error {
 		return err
 	}
 	if size, _ := snappy.DecodedLen(compressed); size > maxMessage { // Decode reports the error
-		return pastLimit{errors.New("the reply has over 1 GiB: use a shorter --window")}
+		return pastLimit{errors.New("the reply has over 1 GiB: choose a part with --match")}
 	}
 	plain, err := snappy.Decode(nil, compressed)
 	var message prompb.ReadResponse

@@ -1,6 +1,7 @@
 package metrics
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/pmetric"
 
+	"pail/internal/base/keys"
 	"pail/internal/metrics/chunk"
 	"pail/internal/metrics/query"
 	"pail/internal/signal"
@@ -479,4 +481,29 @@ func TestASubqueryCountsASeriesOfDeltasThatWasQuietInItsWindow(t *testing.T) {
 		b.graph(text, epoch-5*minute, epoch, 30*second)
 		b.requireSteady(text, want, 1e-9, epoch-minute, epoch, 7*second)
 	}
+}
+
+func TestTheDeltasOfWorkersOnOneClockAreSentAsTheirSum(t *testing.T) {
+	var writes []signal.Write
+	for worker := range int64(40) {
+		writes = append(writes, process{}.deltas(t, epoch-minute, epoch, 2+2*worker))
+	}
+	b := benchOf(t, writes)
+	replied := 0
+	b.byTime(measuring{b.Scanner(tenant), &replied}, query.Query{Text: `rate({__name__="native"}[5m])`, Start: epoch, End: epoch})
+	require.Less(t, replied, 400)
+}
+
+// measuring counts the bytes of replies, and has the query's own node evaluate.
+type measuring struct {
+	signal.Scanner
+	replied *int
+}
+
+func (m measuring) Pieces(keys.Range) []keys.Range { return nil }
+
+func (m measuring) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
+	replies, err := m.Scanner.Scan(ctx, r, request)
+	*m.replied += len(slices.Concat(replies...))
+	return replies, err
 }

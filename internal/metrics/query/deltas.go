@@ -170,7 +170,7 @@ func (d *deltaSeries) decode() error {
 	d.begin(all)
 	for i, one := range all {
 		switch {
-		case one.Part == nil:
+		case one.Part == nil || i+1 < len(all) && one.Shares(all[i+1]):
 		case one.Part.Histogram == nil:
 			d.all[i].f = one.Part.F
 		default:
@@ -182,16 +182,25 @@ func (d *deltaSeries) decode() error {
 	return nil
 }
 
+// addWeighed gives the deltas that share a value their mean weight. The last of them has that value.
 func (d *deltaSeries) addWeighed() {
+	var weights, count float64
 	for i := range d.window {
-		switch one := &d.window[i]; {
-		case one.hidden || one.weight <= 0:
+		one := &d.window[i]
+		weights += one.weight
+		count++
+		if i+1 < len(d.window) && one.Shares(d.window[i+1].Delta) {
+			continue
+		}
+		switch weight := weights / count; {
+		case one.hidden || weight <= 0:
 		case one.h == nil:
-			d.weighed.Floats = append(d.weighed.Floats, promql.FPoint{T: one.T, F: one.f * one.weight})
-		case one.weight == 1:
+			d.weighed.Floats = append(d.weighed.Floats, promql.FPoint{T: one.T, F: one.f * weight})
+		case weight == 1:
 			d.weighed.Histograms = append(d.weighed.Histograms, promql.HPoint{T: one.T, H: one.h})
 		default:
-			d.weighed.Histograms = append(d.weighed.Histograms, promql.HPoint{T: one.T, H: one.h.Copy().Mul(one.weight)})
+			d.weighed.Histograms = append(d.weighed.Histograms, promql.HPoint{T: one.T, H: one.h.Copy().Mul(weight)})
 		}
+		weights, count = 0, 0
 	}
 }

@@ -12,9 +12,12 @@ type Delta struct {
 	T int64
 	// Length is that of its interval in milliseconds, or zero.
 	Length float64
-	// Part is its own value, or nil if it has the sample's.
+	// Part is the sum of those of its millisecond that are as long, and which share it. It is nil if that is the whole sample.
 	Part *Value
 }
+
+// Shares reports whether two deltas have one value, their sum.
+func (d Delta) Shares(o Delta) bool { return d.T == o.T && d.Part == o.Part }
 
 // SortDeltas orders them by their ends, and then by their lengths.
 func SortDeltas(deltas []Delta) {
@@ -27,15 +30,20 @@ func FirstDelta(deltas []Delta, t int64) int {
 	return at
 }
 
-// WriteDeltas appends ordered deltas as points: a float for each length, and a blob for each part.
+// WriteDeltas appends ordered deltas as points: a float for each length, and a blob for each part, whose interval counts its deltas.
 // 872a33df writes and reads only the first float of each millisecond.
 func (c *Codec) WriteDeltas(w *wire.Writer, deltas []Delta) {
 	p := Points{Floats: make([]Float, len(deltas))}
+	first := 0
 	for i, d := range deltas {
 		p.Floats[i] = Float{T: d.T, F: d.Length}
-		if d.Part != nil {
-			p.Blobs = append(p.Blobs, Blob{d.T, d.Part.appendTo(AppendDelta(nil, Interval{}, nil))})
+		if i+1 < len(deltas) && d.Shares(deltas[i+1]) {
+			continue
 		}
+		if d.Part != nil {
+			p.Blobs = append(p.Blobs, Blob{d.T, d.Part.appendTo(AppendDelta(nil, Interval{Length: uint64(i + 1 - first)}, nil))})
+		}
+		first = i + 1
 	}
 	c.Write(w, p)
 }
@@ -46,14 +54,19 @@ func (c *Codec) ReadDeltas(dst []Delta, written []byte) ([]Delta, error) {
 	if err := c.Read(written, &p); err != nil {
 		return nil, err
 	}
+	part := new(Wrapped)
 	for _, f := range p.Floats {
-		d := Delta{T: f.T, Length: f.F}
-		if len(p.Blobs) > 0 && p.Blobs[0].T == f.T {
-			part, err := p.Blobs[0].Unwrap()
+		if part.Length == 0 && len(p.Blobs) > 0 && p.Blobs[0].T == f.T {
+			next, err := p.Blobs[0].Unwrap()
 			if err != nil {
 				return nil, err
 			}
-			d.Part, p.Blobs = &part.Value, p.Blobs[1:]
+			part, p.Blobs = &next, p.Blobs[1:]
+		}
+		d := Delta{T: f.T, Length: f.F}
+		if part.Length > 0 {
+			d.Part = &part.Value
+			part.Length--
 		}
 		dst = append(dst, d)
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"pail/internal/base/wire"
 )
 
 var stale = math.Float64frombits(value.StaleNaN)
@@ -157,4 +159,17 @@ func FuzzDecode(f *testing.F) {
 			pair.Split()
 		}
 	})
+}
+
+func TestDeltasThatAreAsLongAreSentWithOneValue(t *testing.T) {
+	shared := &Value{F: 3}
+	deltas := []Delta{{1, 5, nil}, {1, 5, nil}, {2, 0, &Value{F: 1}}, {2, 0, shared}, {2, 0, shared}, {2, 7, &Value{F: 4}}, {3, 5, nil}}
+	var w wire.Writer
+	var codec Codec
+	codec.WriteDeltas(&w, deltas)
+	read, err := codec.ReadDeltas(nil, w.B)
+	require.NoError(t, err)
+	require.Equal(t, deltas, read)
+	require.True(t, read[3].Shares(read[4]))
+	require.False(t, read[2].Shares(read[3]))
 }

@@ -173,32 +173,52 @@ func (r *reading) addDeltas(t int64) error {
 	if len(r.deltas) > 1 {
 		r.deltas = series.Distinct(r.deltas)
 	}
-	var sum series.Value
-	var histograms [][]byte
+	histograms := 0
 	for i, d := range r.deltas {
-		r.out.Deltas = append(r.out.Deltas, series.Delta{T: t, Length: float64(d.Length) / float64(time.Millisecond)})
-		if len(r.deltas) > 1 {
-			r.out.Deltas[len(r.out.Deltas)-1].Part = new(d.Value)
-		}
-		sum.F += d.F
 		if d.Histogram != nil {
-			histograms = append(histograms, d.Histogram)
+			histograms++
 		}
 		if i > 0 && d.Interval == r.deltas[i-1].Interval { // a retry of either could not be told from a third sender's
 			r.doubt(t, series.TwoSenders)
 		}
 	}
-	if len(histograms) > 0 {
-		var err error
-		if sum.Histogram, err = r.addHistograms(histograms); err != nil {
-			return err
-		}
-		if len(histograms) < len(r.deltas) {
-			r.doubt(t, series.TwoValues)
-		}
+	if 0 < histograms && histograms < len(r.deltas) {
+		r.doubt(t, series.TwoValues)
+	}
+	sum, err := r.sumOf(r.deltas)
+	if err != nil {
+		return err
 	}
 	r.out.AddValue(t, sum)
+	slices.SortStableFunc(r.deltas, func(a, b series.Wrapped) int { return cmp.Compare(a.Length, b.Length) })
+	for alike := range runsOf(r.deltas, func(a, b series.Wrapped) bool { return a.Length == b.Length }) {
+		d := series.Delta{T: t, Length: float64(alike[0].Length) / float64(time.Millisecond)}
+		if len(alike) < len(r.deltas) {
+			part, err := r.sumOf(alike)
+			if err != nil {
+				return err
+			}
+			d.Part = &part
+		}
+		for range alike {
+			r.out.Deltas = append(r.out.Deltas, d)
+		}
+	}
 	return nil
+}
+
+func (r *reading) sumOf(deltas []series.Wrapped) (sum series.Value, err error) {
+	var histograms [][]byte
+	for _, d := range deltas {
+		sum.F += d.F
+		if d.Histogram != nil {
+			histograms = append(histograms, d.Histogram)
+		}
+	}
+	if len(histograms) > 0 {
+		sum.Histogram, err = r.addHistograms(histograms)
+	}
+	return sum, err
 }
 
 func (r *reading) addHistograms(blobs [][]byte) ([]byte, error) {

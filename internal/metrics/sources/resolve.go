@@ -78,18 +78,18 @@ func (r *reading) unpack(strands []strand) error {
 	return nil
 }
 
-// runsOf yields each run of strands that are like its first.
-func runsOf(strands []strand, like func(a, b strand) bool) iter.Seq[[]strand] {
-	return func(yield func([]strand) bool) {
-		for len(strands) > 0 {
+// runsOf yields each run of items that are like its first.
+func runsOf[T any](items []T, like func(a, b T) bool) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for len(items) > 0 {
 			n := 1
-			for n < len(strands) && like(strands[0], strands[n]) {
+			for n < len(items) && like(items[0], items[n]) {
 				n++
 			}
-			if !yield(strands[:n]) {
+			if !yield(items[:n]) {
 				return
 			}
-			strands = strands[n:]
+			items = items[n:]
 		}
 	}
 }
