@@ -341,5 +341,6 @@ func TestRareHistoriesKeepToTheRules(t *testing.T) {
 		only(seed, TestEachBurstOfACounterThatAPairSharesCountsOnce)
 	}
 	only(100616, TestAResetThatOnlyOneServerSawChangesARiseByNoMoreThanThat)
+	only(101286, TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce)
 	only(1445, TestAPairCountsATargetThatSetsItsOwnTimestampsOnce)
 }

@@ -400,6 +400,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-20](met-20-lost-exports-end-a-worker.md): a worker whose exports were lost for over five minutes stopped counting at once
 - [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
 - [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
+- [MET-24](met-24-workers-that-begin-together.md): `irate` was hundreds of times too high for workers whose deltas began together
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
@@ -668,6 +669,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
 - [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
+- [weights-2](weights-2-a-subquery-loses-a-quiet-series.md): a subquery with `+` or `avg` lost a series of deltas that was quiet
+- [weights-3](weights-3-a-rate-of-many-workers-is-refused.md): a graph of many workers' delta histograms got 422
+- [weights-4](weights-4-an-import-of-moving-starts-is-refused.md): an import from another Pail stopped with 422 if start times moved
+- [weights-5](weights-5-an-import-into-an-older-pail.md): an import into a Pail of 872a33df doubled every OTLP sender
 - [windows-1](windows-1-a-stamp-goes-before-its-rows.md): a stamp was swept while its rows were still shown
 - [windows-3](windows-3-damage-passes-for-a-later-release.md): a damaged segment passed for a later release's
 - [windows-4](windows-4-a-namesakes-note-lifts-a-deletion.md): repair took an undone history's note for the lift of a new deletion

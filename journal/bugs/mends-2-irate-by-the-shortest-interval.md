@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Deltas of one millisecond are one sample, and only the shortest of their intervals was kept.
 
-**Fix.** The shard sends each delta's own value and interval beside their sum, and each is weighed by itself. A node of 872a33df skips those, and answers as it did.
+**Fix.** The shard sends each delta's interval, and the sum of those that are as long, and each such sum is weighed by itself. A node of 872a33df skips those, and answers as it did.
 
 **Test.** `TestEachDeltaOfAMillisecondHasItsOwnInterval`.
 
-**Cost.** Deltas that share a millisecond are sent between nodes twice.
+**Cost.** Deltas of different lengths that share a millisecond are sent between nodes twice.

@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** Deltas that end in one millisecond kept only one interval, so the other workers seemed to have stopped. Three that began in one millisecond were taken for a sender whose start never moves.
 And a worker counted as ended the moment that it was due.
 
-**Fix.** Each delta keeps its own value and interval, and goes on from one that ended at its start and that no other has taken. A start is not taken for fixed if as many deltas ended there.
+**Fix.** Each delta keeps its own interval, and goes on from one that ended at its start and that no other has taken. A start is not taken for fixed if as many deltas ended there.
 A worker that had been reporting may be a tenth of its interval late, as for `rate`.
-A first fix kept the intervals without the values, and [inflated bursts](series-1-deltas-of-one-millisecond.md).
+A first fix let any number go on from one, and [inflated bursts](series-1-deltas-of-one-millisecond.md).
 
 **Test.** `TestTheRatesOfWorkersWithEqualResourcesHaveEachOnce` and `TestTheRatesOfWorkersWithFineClocksHaveEachOnce`.
 

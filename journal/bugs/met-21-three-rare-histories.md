@@ -12,6 +12,8 @@ Status: fixed
 - A server's clock was behind, and it lacked the scrape that would have shown that. So the counters seemed unrelated, and a burst was bridged away. The step now counts if the other server saw it across a gap, at whose other end the two agree.
 - By chance the median spacing was twice a short one, which was then taken for the interval. Now the other spacings must be multiples of it too.
 
+More seeds found three more cases, which are mended too. One server's clock lagged where the two were compared. A server had a gap just after a reset that only the other saw. And a delta that was due in just a window's last millisecond was taken for left out, though it had come since.
+
 Two other histories in 6,000 still fail the test of bursts. Their samples have a second reading, and they are [K14](k14-a-pair-at-a-failover.md) and [K15](k15-a-false-warning-of-two-senders.md).
 
 **Test.** `TestRareHistoriesKeepToTheRules`.

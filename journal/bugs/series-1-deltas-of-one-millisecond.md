@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The first fix of [MET-19](met-19-workers-that-export-together.md) kept an interval for every delta. But equal deltas are one, so the second worker existed only in the burst.
 
-**Fix.** Each delta has its own weight. Only one of two can go on from the delta before them, so the other is neither scaled up nor waited for.
+**Fix.** Deltas of different lengths have their own weights. Only one of two can go on from the delta before them, so the other is neither scaled up nor waited for.
 
 **Test.** `TestASecondDeltaOfOneMillisecondIsNoSecondSteadyWorker`.
 

@@ -11,7 +11,7 @@ Status: fixed
 
 **Cause.** Remote read joins a pair, and labels OTLP senders only where they collide. The import stored those labels as ordinary ones.
 
-**Fix.** The import adds a matcher that every series passes, `__as_sent__=~".*"`. Pail then gives each sender's points as they are stored, with the labels `__otel_sender_id__`, `__otel_scope_name__` and `__otel_start__`.
+**Fix.** The import adds a matcher that every series passes, `__as_sent__=~".*"`. Pail then gives each sender's points as they are stored, with reserved labels for its id, its scope and its start.
 The decoder takes those for the series' source, as it does a replica label. So the target holds what the source does.
 
 A first fix worked out from ordinary replies which senders needed their ids. That went wrong in four ways: [series-6](series-6-an-import-joins-senders-that-take-turns.md), [series-7](series-7-an-import-hides-a-recorded-label.md),
@@ -19,5 +19,5 @@ A first fix worked out from ordinary replies which senders needed their ids. Tha
 
 **Test.** `TestACopyOfWhatWasSentHasTheSameAnswers`, and `TestAnImportFromAnotherPailKeepsItsSendersApart` in cmd/pail.
 
-**Cost.** A pair has twice the samples, and a sender whose start moves has a series in the reply for each point. Both stores must be upgraded first: a source of 872a33df gives each server of a pair, but its OTLP senders as a query shows them.
+**Cost.** A pair has twice the samples, and a sender whose start moves has a series in the reply for each point. Both stores must be upgraded first, or an import of OTLP series fails.
 What earlier imports stored stays as it is.

@@ -96,7 +96,7 @@ func (s *symbols) intern(name, value []byte, seed uint64) uint32 {
 
 func roleOf(name, value []byte) role {
 	switch {
-	case len(name) == 0 || len(name)+len(value) > maxLabelBytes || !utf8.Valid(name) || !utf8.Valid(value):
+	case len(name) == 0 || len(name)+len(value) > maxLabelBytes || !utf8.Valid(name) && series.SentPlace(name) < 0 || !utf8.Valid(value):
 		return invalidLabel
 	case len(value) == 0:
 		return emptyLabel

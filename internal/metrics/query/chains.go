@@ -162,7 +162,9 @@ func (l *timeline) overdue(c *chain) float64 { return float64(l.end-c.last.T) - 
 // A little lateness is excused, since a point takes time to arrive.
 func (l *timeline) runsThrough(c *chain) bool {
 	overdue := l.overdue(c)
-	return !c.broken && c.first.since(l.after) <= leeway*c.first.Length && overdue != 0 && overdue < leeway*c.last.Length
+	// One that was due in just the window's last millisecond has been left out, unless it has come since.
+	leftOut := overdue == 0 && (c.last.next == nil || float64(c.last.next.T-l.end) >= leeway*c.last.Length)
+	return !c.broken && c.first.since(l.after) <= leeway*c.first.Length && !leftOut && overdue < leeway*c.last.Length
 }
 
 // weighAll counts each delta once. But a chain that runs through both edges of the window has seldom covered just the window's time.

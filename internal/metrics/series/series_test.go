@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
@@ -172,4 +173,10 @@ func TestDeltasThatAreAsLongAreSentWithOneValue(t *testing.T) {
 	require.Equal(t, deltas, read)
 	require.True(t, read[3].Shares(read[4]))
 	require.False(t, read[2].Shares(read[3]))
+}
+
+func TestTheLabelsOfASenderAreNoneThatAnOlderBuildWouldStore(t *testing.T) {
+	for _, name := range SentLabels {
+		require.Equal(t, ReplicaPlace([]byte(name)) >= 0, utf8.ValidString(name), name)
+	}
 }

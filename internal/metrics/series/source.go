@@ -24,7 +24,8 @@ type Source struct {
 var HiddenLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
 
 // SentLabels are those by which a write gives its Source: its Labels in the same order, and then its Start. Only an import uses those of OTLP.
-var SentLabels = [...]string{HiddenLabels[Replica], "__otel_scope_name__", "__otel_sender_id__", HiddenLabels[OperatorReplica], "__otel_start__"}
+// They are not UTF-8, so that no stored label has such a name, and 872a33df refuses their series.
+var SentLabels = [...]string{HiddenLabels[Replica], "\xffscope", "\xffsender", HiddenLabels[OperatorReplica], "\xffstart"}
 
 // SentPlace returns the place of one of SentLabels, or -1.
 func SentPlace(name []byte) int {
