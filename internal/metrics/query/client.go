@@ -16,6 +16,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/metrics/direct"
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/sources"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -108,6 +109,12 @@ func (c Client) selectAny(ctx context.Context, m Match, stream series.Stream) ([
 // Samples returns the samples and staleness markers of the series that any selector of m chooses.
 // For a function that reads counters, deltas are added up to totals.
 func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
+	m.Selectors = slices.Clone(m.Selectors)
+	for i, matchers := range m.Selectors {
+		if slices.ContainsFunc(matchers, func(one *labels.Matcher) bool { return one.Name == series.AsSent.Name }) {
+			m.Selectors[i] = append(slices.Clip(matchers), sources.AsSent)
+		}
+	}
 	all, err := c.selectAny(ctx, m, series.Samples)
 	if err != nil {
 		return nil, err

@@ -79,7 +79,7 @@ func Showing(places ...int) (matchers []*labels.Matcher) {
 	return matchers
 }
 
-// AsSent is a matcher that every series passes. It makes a read give each strand as it is stored, with SentLabels.
+// AsSent is a matcher that every series passes. It makes remote read give each strand as it is stored, with SentLabels.
 // One that has a sender's id as an ordinary label gets this matcher's label too, by which its reader knows that it was understood.
 var AsSent = labels.MustNewMatcher(labels.MatchRegexp, "__as_sent__", ".*")
 

@@ -29,6 +29,9 @@ import (
 // ErrScattered means that another piece may have strands of a series, because a hidden label was stored as an ordinary one.
 var ErrScattered = errors.New("the replicas of a series may be in several pieces")
 
+// AsSent is series.AsSent, in a form that only remote read gives a selector. Every series passes it.
+var AsSent = labels.MustNewMatcher(labels.MatchNotEqual, series.AsSent.Name, "\xff")
+
 // Reader reads the series of one piece.
 type Reader struct {
 	// Stored scans them as they are stored, and Whole reports whether that finds all of a job's.
@@ -102,7 +105,7 @@ type reading struct {
 	visit           series.Visit
 	sources         map[string]*source // by their pairs
 	apart           map[string]bool    // see Apart
-	asSent          bool               // see series.AsSent
+	asSent          bool               // see AsSent
 
 	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
@@ -153,9 +156,7 @@ var noSource = new(source)
 func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit) (_ *reading, err error) {
 	read := &reading{Reader: r, ctx: ctx, visit: visit}
 	s.Matchers, read.apart = withoutApart(s.Matchers)
-	isAsSent := func(m *labels.Matcher) bool {
-		return m.Name == series.AsSent.Name && m.Value == series.AsSent.Value && m.Type == series.AsSent.Type
-	}
+	isAsSent := func(m *labels.Matcher) bool { return m.Name == AsSent.Name && m.Value == AsSent.Value }
 	if read.asSent = slices.ContainsFunc(s.Matchers, isAsSent); read.asSent {
 		s.Matchers = slices.DeleteFunc(slices.Clone(s.Matchers), isAsSent)
 	}
