@@ -83,6 +83,11 @@ func (g *Group) ancestors(key string) []placement {
 	return traceBack(append(traceBack(whole(g, key), whole), g.donors(key)...), alike)
 }
 
+// cameFrom returns the ancestors that a rule has moved from, with its name and labels.
+func (g *Group) cameFrom(key string) []placement {
+	return traceBack(slices.Clone(g.movedIn[key]), func(g *Group, key string) []placement { return g.movedIn[key] })
+}
+
 // lastAncestry returns the last edit that has given a rule an ancestor, or 0.
 func (g *Group) lastAncestry(key string) (edit int64) {
 	for _, a := range g.ancestors(key) {
@@ -231,7 +236,16 @@ func (f follower) addForerunners(ctx context.Context, p *plan, s *stint, w windo
 		}
 		p.visit(from.group, from.rule.key, w.from, time.Duration(w.from-since)*time.Millisecond).shareLead()
 		s.ledger.spans = slices.Concat(s.ledger.spans, theirs.ledger.spans, theirs.spansLeftBy(from))
-		s.gaps = slices.Concat(s.gaps, theirs.state.Gaps[from.rule.key], p.gaps)
+		s.gaps = slices.Concat(s.gaps, p.gaps)
+		left, taken := from.lastRow(), s.group.dueBy(from.arrived)
+		handedOver := &window{from: min(left, taken), to: max(left, taken)}
+		if s.rule.For > 0 || from.rule.For > 0 {
+			handedOver.to += (min(s.rule.For, maxReach) + 2*s.text.Interval).Milliseconds()
+		}
+		for _, g := range theirs.state.Gaps[from.rule.key] {
+			g.handedOver = handedOver
+			s.gaps = append(s.gaps, g)
+		}
 		for _, earlier := range from.group.forerunners(from.rule.key, since) {
 			if earlier.precedes(from) && !slices.Contains(all, earlier) {
 				all = append(all, earlier)

@@ -14,6 +14,8 @@ type gap struct {
 	// First and Last bound the ids of the deletions that have made it, if any have.
 	First uint64 `json:"first,omitempty"`
 	Last  uint64 `json:"last,omitempty"`
+	// handedOver has, for a gap of a forerunner, the row times within which the alerts that it has left fire. It bears on no others.
+	handedOver *window
 }
 
 // bearing is what a gap has to do with an alert.
@@ -40,7 +42,8 @@ func (f follower) outside(g gap, p *plan, found []finding) (parts []finding) {
 	bears := f.deletions.bearingOf(g, p)
 	for _, e := range found {
 		how := bears(e.alert.Labels, max(e.from, g.From))
-		if e.to <= g.From || e.from > g.To || how == unrelated {
+		isOwn := g.handedOver != nil && (e.to <= g.handedOver.from || e.from > g.handedOver.to)
+		if e.to <= g.From || e.from > g.To || how == unrelated || isOwn {
 			parts = append(parts, e)
 			continue
 		}

@@ -325,6 +325,9 @@ func (s share) letGo(ctx context.Context, c cession, at int64) error {
 		if kept := result.estate(move{}).among(own); len(kept.series)+len(kept.alerts) == len(result.series)+len(result.Alerts) {
 			break
 		}
+		if s.hasJoined(w.id(), c.keeper) {
+			continue
+		}
 		theirs, err := s.gives(ctx, w.rule, c.reached)
 		if err != nil {
 			return err

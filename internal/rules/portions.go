@@ -72,6 +72,9 @@ func (c cession) mayHaveMore() bool {
 
 // cededBy returns the alerts that a keeper has let go of for the rule. Only one can decide that, since rows may come between two answers.
 func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, err error) {
+	if s.hasJoined(s.id, keeper) {
+		return nil, nil // the keeper waits for this rule, and gets all that it has
+	}
 	theirs := s.contents
 	if keeper.group != s.latest {
 		if theirs, err = s.records.contentsOf(ctx, keeper.group); err != nil {
@@ -86,6 +89,11 @@ func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, er
 		left[i].alerts = slices.DeleteFunc(slices.Clone(e.alerts), func(a Alert) bool { return a.Rule != s.id.address() })
 	}
 	return left, nil
+}
+
+// hasJoined reports whether a namesake has moved to a keeper since the division.
+func (d *division) hasJoined(id trackID, keeper placement) bool {
+	return slices.ContainsFunc(keeper.group.cameFrom(keeper.rule.key), func(w placement) bool { return w.id() == id && w.text.until > d.edit })
 }
 
 // between answers the evaluations that would fall between an earlier rule's and a namesake's first, which is at some row time.
@@ -198,8 +206,7 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 // sharesOf yields a rule's parts in divisions, also those that it had in the groups which it has come from.
 func (p *pass) sharesOf(r *Rule) iter.Seq[share] {
 	return func(yield func(share) bool) {
-		moves := func(g *Group, key string) []placement { return g.movedIn[key] }
-		for _, w := range append(traceBack(slices.Clone(p.latest.movedIn[r.key]), moves), placement{group: p.latest, rule: r}) {
+		for _, w := range append(p.latest.cameFrom(r.key), placement{group: p.latest, rule: r}) {
 			for _, d := range w.group.divisions[w.rule.key] {
 				if (w.text == nil || d.edit < w.text.until) && !yield(share{pass: p, division: d, id: w.id(), answers: map[answerOf]map[uint64]bool{}}) {
 					return

@@ -26,7 +26,7 @@ func (s survey) clears(g gap, f finding) bool {
 
 // next returns the survey to go on with, and its next window between two row times. That is empty if there is nothing to do.
 func (s survey) next(gaps []gap, unseen uint64, edit, oldest, last int64) (survey, window) {
-	from, to := last, oldest
+	from, to := last, max(oldest, edit+2*maxStretch.Milliseconds()) // its ancestors' gaps bear on it too
 	for _, g := range gaps {
 		from, to = min(from, g.From-1), max(to, g.To)
 		if g.Last >= s.Unseen || edit != s.Edit {

@@ -15,6 +15,8 @@ Status: fixed
 | A node waited for senders without an outage | Skipped rows seemed overdue | They are due at their edit |
 | A late page ended, and its alert paged again | The alert was still pending, or the end came with a move | It fires, and takes the end's place |
 | An ancestor and its heir both sent one late alert | The heir replayed before the ancestor's last evaluation | It leaves such a find until then |
+| A late alert was dropped long after a deletion | A donor's gap bore on it, and was never surveyed | It bears only on alerts that span the edit, and a survey goes on for 20 minutes past that |
+| An alert was not repeated for 5 minutes, and never ended | A namesake waited for a keeper that was its own heir | It does not wait for that one |
 
 **Test.** `TestBakeriesThatOnceDisagreedAgree`.
 

@@ -16,6 +16,7 @@ const (
 	sendersRetry   = 50 * second
 	shortestOutage = 5 * time.Second
 	repeatsEvery   = time.Minute
+	lookback       = 5 * time.Minute
 	firstReplay    = 2 * time.Minute
 	secondReplay   = 17 * time.Minute
 )
@@ -60,6 +61,8 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"a late end cut the alert that had taken its place":     {7390, 7687},
 		"a later offset had rows evaluated twice after a split": {7561},
 		"an ancestor and its heir both sent one late alert":     {8426},
+		"a donor's gap was never surveyed":                      {9406},
+		"a namesake and its heir waited for each other":         {9479},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
@@ -147,12 +150,15 @@ func (w world) isOwed(e episode, own rule, oven string, comes time.Duration) boo
 // doubts returns the deletions of which an episode's labels do not show whether it is about their rows.
 func (w world) doubts(e episode, own rule) []deletion {
 	return slices.DeleteFunc(slices.Clone(w.deletions), func(d deletion) bool {
-		return own.x.reading != someMeans || d.from > e.possible.until || d.at+own.wait+own.keep+2*e.interval < e.possible.from-second
+		return own.x.reading != someMeans || d.from > e.possible.until || d.until+lookback+own.keep+2*e.interval < e.possible.from-own.wait
 	})
 }
 
 func (w world) isMasked(e episode, own rule) bool {
 	return slices.ContainsFunc(w.doubts(e, own), func(d deletion) bool {
+		if d.at+own.wait+own.keep+2*e.interval < e.possible.from-second { // its evaluations had lacked those rows too
+			return false
+		}
 		for _, edit := range w.edits {
 			if slices.ContainsFunc(w.fileAt(edit.at-second), func(g group) bool { return !edit.file.keeps(g, own.name) }) {
 				d.at = max(d.at, edit.at)
