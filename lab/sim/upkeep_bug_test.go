@@ -157,3 +157,22 @@ func TestBugANodeThatIsCutOffThroughAnUpgradeLosesNoBufferedWrite(t *testing.T) 
 		}
 	})
 }
+
+func TestBugASampleThatARepairHasGivenUpShowsOnAllNodesOrOnNone(t *testing.T) {
+	if known.Bug(t, "copies-9") {
+		return
+	}
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		holder := s.start(both)
+		s.Obstruct(Refuse, requests(holder, "put", block.Folder))
+		s.sendRows(holder, "default", rowNow(signal.Metrics))
+		time.Sleep(5 * time.Second)
+		s.erase(s.Keys(commit.SegmentsFolder)...)
+		require.NotEmpty(t, s.repair().Losses())
+		time.Sleep(time.Minute)
+		remembered := s.showsSamples(holder, time.Now())
+		s.killAll()
+		require.Equal(t, remembered, s.showsSamples(s.start(both), time.Now()))
+	})
+}
