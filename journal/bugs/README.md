@@ -644,6 +644,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-2](tes-2-dropped-scenarios.md): scenarios of recovery had been dropped from the tests
 - [TES-20](tes-20-a-fair-draw-failed-the-test-of-shares.md): a fair draw failed the test of each node's share of the rule groups
 - [TES-21](tes-21-a-replica-fetched-before-its-sibling-was-listed.md): a replica fetched commits before its sibling was listed
+- [TES-22](tes-22-the-witness-rounds-a-tie-otherwise.md): the witness took a right `rate` for a wrong one
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
 - [TES-7](tes-7-checks-on-crowded-cores.md): ten calm nodes on two cores refused reads

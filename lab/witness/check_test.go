@@ -69,3 +69,14 @@ func breaksTailing(h *History) bool {
 	c.tails()
 	return c.broken["P50"] > 0
 }
+
+// Prometheus takes 1.1 gaps of 270/11 s for a little over 27 s, and so extrapolates to the window's start.
+func TestARateRoundsATieAsPrometheusDoes(t *testing.T) {
+	times, values := []int64{27_000}, []float64{1000}
+	for at := int64(147_000); at < 300_000; at += 15_000 {
+		times, values = append(times, at), append(values, 1000+float64(at-27_000)/1000)
+	}
+	if rate, _ := rateOf(times, values, 300_000, 300_000); rate < 0.999 || rate > 1.001 {
+		t.Errorf("the rate is %v, and not 1", rate)
+	}
+}
