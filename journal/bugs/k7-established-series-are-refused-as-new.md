@@ -27,3 +27,4 @@ lab/sim: `TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes`. Th
 
 **Cost.** Under a series limit, a write with a new series waits for one more put, which writes at the same time share. A write with replica labels waits for two. Such a write is refused while the bucket takes no puts, even if it is buffered.
 A tenant's first writes under a new limit, or after 20 idle minutes, wait up to 2 s for two listings.
+While every put takes over 3 s, several judges compete, and most such writes get 503. With puts of 3.2 s, 7 of 69 got through, against 31 of 48 before this fix, and 37 of 65 without a limit.
