@@ -294,7 +294,7 @@ func (c claim) settle() verdict {
 func (c claim) fire() {
 	pending := *c.active
 	c.active.FiredAt, c.active.Row, c.active.Doubt = c.last+c.pass.state.Rules[c.rule.key].Offset, c.last, cmp.Or(c.active.Doubt, c.alert.Doubt)
-	_ = c.pass.write(promql.Vector{{Metric: c.active.series(), F: 1}}, []labels.Labels{pending.series()}, c.last+1) // it could be written before
+	_ = c.pass.write(promql.Vector{{Metric: c.active.series(), F: 1}}, []labels.Labels{pending.series()}, max(c.last, pending.Reached)+1) // it could be written before
 }
 
 // keepFor has another episode with the finding's labels stand for it, since Alertmanager cannot tell the two apart.

@@ -180,7 +180,7 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 			taken = append(taken, estate{move: from.move(), at: known.at, taken: true, final: known.final})
 		}
 		for _, earlier := range from.group.movedIn[from.rule.key] { // it may have moved on before it had taken those over
-			open := passedOn[earlier.move()].at == 0 || theirs.hasPending(earlier) || p.hasPending(earlier)
+			open := passedOn[earlier.move()].at == 0 || !passedOn[earlier.move()].final || theirs.hasPending(earlier) || p.hasPending(earlier)
 			if earlier.precedes(from) && open && !earlier.isOld(at+p.group.offset()) && !slices.Contains(moves, earlier) {
 				moves = append(moves, earlier)
 			}
@@ -313,10 +313,11 @@ func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
 		if !g.mayInherit(r) {
 			continue
 		}
-		if result.Owed != 0 {
+		if g.isOwedBy(r.key, result.Owed, p.dueBy) {
 			complete = false
 			continue
 		}
+		at := cmp.Or(result.Owed, at) // a newcomer's first evaluation may be far off, too
 		if p.settleIn(ctx, r, &result, at) != nil || slices.ContainsFunc(p.openMoves(r.key, at), placement.isUnderWay) {
 			complete = false
 		}

@@ -17,6 +17,8 @@ Status: fixed
 | An ancestor and its heir both sent one late alert | The heir replayed before the ancestor's last evaluation | It leaves such a find until then |
 | A late alert was dropped long after a deletion | A donor's gap bore on it, and was never surveyed | It bears only on alerts that span the edit, and a survey goes on for 20 minutes past that |
 | An alert was not repeated for 5 minutes, and never ended | A namesake waited for a keeper that was its own heir | It does not wait for that one |
+| An end was lost over two moves and a bridge | The heir did not ask the first group, since the bridge had | It asks until that has handed over |
+| A namesake in a paused group did not repeat its alerts | It took them only at its first evaluation | It takes them at once |
 
 **Test.** `TestBakeriesThatOnceDisagreedAgree`.
 

@@ -63,6 +63,9 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"an ancestor and its heir both sent one late alert":     {8426},
 		"a donor's gap was never surveyed":                      {9406},
 		"a namesake and its heir waited for each other":         {9479},
+		"an end was lost over two moves and a bridge":           {10404},
+		"a newcomer took its alerts over late":                  {10155},
+		"a pending series outlasted its late firing":            {10618},
 	} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
