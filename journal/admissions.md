@@ -158,7 +158,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K73 | The oracle, the simulation and the model each leave cases out | No promise breaks. It is a limit of the tests |
 | K74 | The review of security left some areas out | No promise breaks. It is a limit of the review |
 | K75 | No test of a route reaches a digest, or the largest limits | No promise breaks. It is a limit of the tests |
-| ALE-4 | In one run of an earlier engine, a webhook never heard of an alert | **Open, no test yet.** It has not been repeated |
+| ALE-4 | In one run of an earlier engine, a webhook never heard of an alert | [ALE-4](bugs/ale-4-long-group-interval.md). The case paged in four more runs of four on today's engine, which has replaced that one |
 | ALE-9 | An Alertmanager that restarts pages again | No promise breaks. Pail sends it nothing different |
 | ALE-25 | A short alert is lost if Alertmanager is often unreachable | [ALE-20](bugs/ale-20-a-node-killed-just-after-an-alert-ended.md) |
 | ALE-26 | Late rows that lengthen an ended alert page again | [ALE-42](bugs/ale-42-a-cause-whose-end-came-late-paged-twice.md) |

@@ -137,7 +137,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	}
 	unsure := len(r.respites()) > 0
 	rules := slices.DeleteFunc(slices.Clone(g.Rules), func(rule *Rule) bool {
-		if unsure && rule.Alerting && !g.isProvedByRows(rule) && !rule.isOfSingleSeries() { // only some senders may have retried
+		if unsure && rule.Alerting && !g.isProvedByRows(rule) { // only some senders may have retried
 			return true
 		}
 		result := r.state.Rules[rule.key]
@@ -148,9 +148,6 @@ func (r *runner) followLate(g *Group, due int64) {
 	}
 	r.following.busy = true
 	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
-	if unsure {
-		f.unsureAt = r.latestNow().UnixMilli()
-	}
 	f.deletions, f.records, f.others = &r.deletions, r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
 		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}, surveys: map[string]survey{}}
@@ -183,7 +180,7 @@ func (r *runner) lookAtAll(ctx context.Context, f follower, rules []*Rule, t *re
 		}
 	}
 	for _, rule := range rules {
-		if !t.hasNews() && f.unsureAt == 0 && time.Since(began) < f.group.Interval/2 {
+		if !t.hasNews() && time.Since(began) < f.group.Interval/2 {
 			r.surveyOn(ctx, f, rule, t)
 		}
 	}
@@ -195,8 +192,7 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 	last, interval := f.state.Rules[rule.key].Last, g.Interval.Milliseconds()
 	w, ripe := c.window(i, rule, last, f.due, max(max(maxStretch.Milliseconds(), 2*interval)>>b.shift, interval))
 	waiting := f.state.awaitingLook(rule)
-	unsure := f.unsureAt != 0 && !g.isProvedByRows(rule)
-	if !ripe && (i > 0 || len(waiting) == 0 || unsure) || unsure && i > 0 || time.Now().Before(b.after) {
+	if !ripe && (i > 0 || len(waiting) == 0) || time.Now().Before(b.after) {
 		return false
 	}
 	if oldest := f.due - (followers[i].age + maxFollowerLag).Milliseconds(); w.from < oldest && i > 0 {
@@ -216,11 +212,6 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 	t.missed += failed
 	if len(found) > 0 {
 		t.findings[rule.key] = append(t.findings[rule.key], found...)
-	}
-	if unsure { // it has left out the alerts whose senders have yet to retry, so it comes again after the next evaluation
-		c.Looked = max(c.Looked, w.to-rule.looksEvery().Milliseconds()+1)
-		t.cursors[rule.key] = c
-		return false
 	}
 	c.At[i] = w.done
 	if i == 0 {

@@ -228,13 +228,13 @@ func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
 	})
 }
 
-// The slow sender has not retried, and has no part in the quick one's mean.
-func TestBugAnOutageHoldsUpNoAggregateWhoseRowsHaveCome(t *testing.T) {
+// The quick sender's samples have been stored since 195 s, and have served the rule's for.
+func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
 	if known.Bug(t, "rules-5") {
 		return
 	}
 	withRig(t, func(r *rig) {
-		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, expr: avg by (by) (heat) > 5"), isOfQuick))
+		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, for: 20s, expr: heat > 5"), isOfQuick))
 	})
 }
 

@@ -213,8 +213,6 @@ type follower struct {
 	records       records
 	others        map[*Group]contents // the records that it has read
 	survey        survey              // of the rule that it is looking at
-	// unsureAt is the time, if an outage may be holding rows up.
-	unsureAt int64
 	// suspectUntil, unless it is nil, gets the end of the last finding that a gap has cut.
 	suspectUntil *int64
 }
@@ -264,10 +262,6 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 		}
 		return gone
 	})
-	if f.unsureAt != 0 && len(found) > 0 {
-		proved := (&pass{store: f.store, latest: g, group: g, memory: f.memory, now: f.unsureAt}).proofsOf(ctx, r)
-		found = slices.DeleteFunc(found, func(e finding) bool { return !proved.prove(e.alert, max(e.from, e.to-e.interval)) })
-	}
 	for i := range found {
 		found[i].results = nil
 	}

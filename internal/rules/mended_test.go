@@ -207,13 +207,6 @@ func TestARestoreThatUndoesARenameEndsNoAlertThatStillFires(t *testing.T) {
 	})
 }
 
-// The quick sender's samples have been stored since 195 s, and have served the rule's for.
-func TestAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
-	withRig(t, func(r *rig) {
-		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, for: 20s, expr: heat > 5"), isOfQuick))
-	})
-}
-
 // No node runs from before the deletion until after an edit, a day later.
 func TestAGroupThatWasDeletedADayAgoResolvesItsAlert(t *testing.T) {
 	withRig(t, func(r *rig) {

@@ -257,3 +257,25 @@ func TestANodeThatRefusesAllWritesStartsNoAlertForThem(t *testing.T) {
 		assert.Empty(r.t, r.results()[0].Error)
 	})
 }
+
+// The store is down from 11 s to 71 s. The sender's newest sample comes at once, and those that it had held come 20 s later.
+func TestASampleAfterAnOutageProvesNothingOfEarlierOnes(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, for: 20s, expr: heat > 5", "alert: Few, expr: 'count_over_time(heat[30s]) < 2'")
+		for s := -30; s <= 10; s += 5 {
+			r.write(plus(t0, s), float64(s), "heat")
+		}
+		kill := r.startWaitingForSenders(faulty{})
+		until(t0, 11)
+		kill()
+		until(t0, 71)
+		r.write(plus(t0, 70), 0, "heat")
+		r.startWaitingForSenders(faulty{})
+		until(t0, 91)
+		for s := 15; s < 200; s += 5 {
+			r.write(plus(t0, s), 0, "heat")
+		}
+		until(t0, 200)
+		assert.Empty(r.t, r.story())
+	})
+}

@@ -670,6 +670,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
+- [waits-1](waits-1-a-later-sample-proved-nothing.md): after an outage, a Collector's newest sample was taken as proof of its held ones
 - [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
 - [weights-2](weights-2-a-subquery-loses-a-quiet-series.md): a subquery with `+` or `avg` lost a series of deltas that was quiet
 - [weights-3](weights-3-a-rate-of-many-workers-is-refused.md): a graph of many workers' delta histograms got 422

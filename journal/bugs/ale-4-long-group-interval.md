@@ -19,7 +19,7 @@ long as it really fired, up to a day.
 **On real processes.** With Alertmanager 0.25 and a `group_interval` of 7 minutes, an alert of 430 s fell within an outage. Before the fix the webhook heard only of its end.
 With the fix it was announced in two runs of three. In the other the webhook heard nothing at all of it, and the node's log had not been kept. The run was repeated 12 times up to just after the restart.
 Alertmanager had the alert in all 10 in which the node could start. In the other two another program had taken the node's port and answered `/ready` in its place.
-That fits the failed run, but was not shown for it. Four more whole runs, on a loopback address that nothing else used, each announced the alert.
+That fits the failed run, but was not shown for it. Four more whole runs, on a loopback address that nothing else used, each announced the alert. So did four runs of the engine that has since replaced that one.
 
 **Cost.** One slow route makes the ends of all late alerts come later, though never by more than they fired for. Behind a proxy that hides the status, they all do.
 

@@ -12,15 +12,17 @@ Status: partly fixed
 Meanwhile a rule owes each evaluation that would record a sample, end an alert, or start one that missing rows could explain. An alert that stored rows prove fires at once.
 Lateness alone was rejected as the sign, since a slow group is always late. A sender that waits over 50 s to retry is late as any other.
 
-**Alerts that need not wait.** A rule waits as a whole, but an alert that stored rows prove goes on alone, and fires (`proofs.go`). If a rule neither joins nor aggregates series, a later sample of the alert's own series is that proof.
+**Alerts that need not wait.** A rule waits as a whole, but an alert that stored rows prove goes on alone, and fires (`foreruns.go`).
 At first the whole rule went on, and kept the alerts whose rows were missing. That made them longer, and [kept timers running](runbook-5-a-catch-up-kept-a-timer-running.md).
 
 **Nodes that start together.** A new node also goes by the state of the quickest group, whichever node has that. And a state names three ingesters: if none of them is left, its group waits.
 
-**Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert`, `TestAnOutageHoldsUpNoAlertWhoseRowsHaveCome`, `TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger`, `TestNodesThatStartTogetherWaitThoughNoGroupIsOverdue` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
+**Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert`, `TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule`, `TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger`, `TestNodesThatStartTogetherWaitThoughNoGroupIsOverdue` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
 
-**Cost.** After an outage, recording rules, their readers and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off, and in a group within whose interval all ingesters were replaced.
+**Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off, and in a group within whose interval all ingesters were replaced.
 
-**What is left.** A mean, a ratio of sums, a sum with `for`, or a reader of recorded series waits even if its own senders have retried (`TestBugAnOutageHoldsUpNoAggregateWhoseRowsHaveCome`). A sender that backs off for longer is late as any other.
+**What is left.** A gauge with `for`, a ratio or a reader of recorded series waits even if its own sender has retried (`TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome`). A sender that backs off for longer is late as any other.
 
-**Why no fix is possible.** Take `avg(heat) > 5`, and a stored sample of 9. In one history that is the only sender, and the page is due. In the other a second one, which began during the outage, is about to retry with 0. The stored rows are the same until it has. A recorded sample cannot be corrected, so its readers wait for the same reason.
+**Attempt.** A later sample of an alert's own series was taken as proof that the earlier ones had come. The marked test passed. But [the Collector retries out of order](waits-1-a-later-sample-proved-nothing.md), and false alerts paged.
+
+**Why no fix is possible.** Take a gauge with a high sample before the outage and another after it. In one history the sender took none between, or only high ones, and the page is due. In the other it holds low ones, and is about to retry them. The stored rows are the same until it has.
