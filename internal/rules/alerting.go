@@ -24,10 +24,18 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if err == nil {
 		err = p.keepAlerts(ctx, r, result, found, at)
 	}
-	if errors.Is(err, errAlertBytes) {
-		if few, failure := p.findFewAlerts(ctx, r, result.Alerts, at); failure == nil && p.keepAlerts(ctx, r, result, few, at) == nil {
-			return fmt.Errorf("%w; %w", err, errFewAlerts)
-		}
+	if !errors.Is(err, errAlertBytes) {
+		return err
+	}
+	few, failure := p.findFewAlerts(ctx, r, result.Alerts, at)
+	if failure == nil {
+		failure = p.keepAlerts(ctx, r, result, few, at)
+	}
+	switch {
+	case failure == nil:
+		return fmt.Errorf("%w; %w", err, errFewAlerts)
+	case mayPass(failure):
+		return failure
 	}
 	return err
 }

@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -277,5 +279,25 @@ func TestASampleAfterAnOutageProvesNothingOfEarlierOnes(t *testing.T) {
 		}
 		until(t0, 200)
 		assert.Empty(r.t, r.story())
+	})
+}
+
+// The rule has too many alerts throughout. One of them ends as the store is back, and a short one comes while the rule waits.
+func TestARuleWithTooManyAlertsOwesWhatItWaitsFor(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: heat > 5, annotations: {says: " + strings.Repeat("x", 15_000) + "}")
+		for oven := range 300 {
+			r.write(t0, 9, "heat", "oven", fmt.Sprint(oven))
+		}
+		r.write(plus(t0, 15), 0, "heat", "oven", "0")
+		r.write(plus(t0, 25), 9, "heat", "by", "quick")
+		r.write(plus(t0, 35), 0, "heat", "by", "quick")
+		kill := r.startWaitingForSenders(faulty{})
+		until(t0, 11)
+		kill()
+		until(t0, 41)
+		r.startWaitingForSenders(faulty{})
+		until(t0, 100)
+		assert.True(r.t, slices.ContainsFunc(r.take(), isOfQuick))
 	})
 }

@@ -43,6 +43,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
+- [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
@@ -671,6 +672,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
 - [waits-1](waits-1-a-later-sample-proved-nothing.md): after an outage, a Collector's newest sample was taken as proof of its held ones
+- [waits-2](waits-2-a-flooded-rule-did-not-wait.md): a rule with too many alerts left out the evaluations of an outage
 - [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
 - [weights-2](weights-2-a-subquery-loses-a-quiet-series.md): a subquery with `+` or `avg` lost a series of deltas that was quiet
 - [weights-3](weights-3-a-rate-of-many-workers-is-refused.md): a graph of many workers' delta histograms got 422

@@ -31,3 +31,12 @@ func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
 	w.faults = []fault{{kind: paused, from: sent.from - time.Millisecond/2, until: 600 * second, node: sent.begunBy.slot}}
 	assert.Len(t, play(t, w).pagesOf(hotOven), 1)
 }
+
+func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
+	if known.Bug(t, "reference-7") {
+		return
+	}
+	for _, seed := range []uint64{9642, 11018, 11088, 11345, 11698} {
+		report(t, judgeByReference(t, drawBakery(seed)))
+	}
+}
