@@ -57,6 +57,8 @@ type Config struct {
 	NodeArgs, NodeEnv, StoreArgs []string
 	// FirstEnv is added to each node's environment until Renew.
 	FirstEnv []string
+	// Localhost has every process listen on 127.0.0.1, as a certificate may demand. Another program can then take a dead node's port.
+	Localhost bool
 }
 
 func (c Config) roles() []Role {

@@ -60,7 +60,11 @@ func (c *Cluster) newProcess(name string, role Role, binary string, args, env []
 	if err != nil {
 		return nil, err
 	}
-	address, reservation, err := reserveOwnAddress()
+	reserve := reserveOwnAddress
+	if c.config.Localhost {
+		reserve = ReserveAddress
+	}
+	address, reservation, err := reserve()
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,7 @@ func Binaries(t testing.TB) (pail, lab string) {
 func Start(t testing.TB, config launch.Config) *launch.Cluster {
 	t.Helper()
 	config.Pail, config.Lab = Binaries(t)
+	config.Localhost = true
 	c, err := launch.Start(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() {
