@@ -85,11 +85,33 @@ The mends of ALE-56 were once taken back, because siege 12 then paged twice in e
 A comparison with a calm run cannot see an edit that breaks both runs alike. So a second check evaluates each rule on the complete rows, with none of the engine's code, and holds the pages against those episodes:
 `go test ./internal/rules/oracle -run AgreeWithTheReference -from N -seeds M`.
 
-The seeds 0 to 1999 served to mend the engine, and two of them still fail and are marked. Of the next thousand, 997 agreed, and the other three were then mended. No run of 2,000 new seeds has agreed yet.
+A second reader found that its judge allowed more than the manual. It was narrowed:
 
-While those failures were sorted, the draws were narrowed and the judge was widened. An outage of dead nodes has one node, and a deletion ends 10 s before it is made. A second reader found that the judge allows more than the manual:
+| It allowed | It now demands |
+|---|---|
+| Any delay and any end, if rows were late | The page within a minute or an interval of rows that are under 2 minutes late, or else by the second replay. The end within the page's hold of that |
+| Any page but the first to be early, and any to be 15 s short | Each no earlier than its own rule's offset allows, and at most a second short |
+| Twice the pages, if they were marked as lengthened | One such page, after the late rows, if the one before had not outlasted every wait or its cause went on |
+| Any alert to be in doubt after any deletion | Only an aggregate that reads the deleted time |
+| An aggregate's late alert to be lost after a deletion and any edit | Only if late rows came before the replay that follows the deletion, or an edit of that rule ([rules-9](bugs/rules-9-a-deletion-stopped-replays.md)) |
+| 90 s between two repeats | A minute |
+| Outages of dead nodes with one node | Any number |
 
-- With late rows, any late end passes, and the page's delay is not checked. Only the first page is checked for being early, and any may be 15 s short.
-- Pages that are marked as lengthened may double the count, without the manual's conditions.
-- After any deletion, any alert may be marked as in doubt for it.
-- After a deletion, any edit or any earlier late row excuses the loss of an aggregate's alert.
+It was widened in one place. The rig refuses a node's reads until that follows an edit, and 5 s of that now count as an outage, as they do for the engine.
+It is still wider than the manual in two: it counts intervals and waits at their longest, and a deletion ends 10 s before it is made.
+
+The seeds below 12,000 served to mend the engine. With the narrower judge, these disagreed when they were first played:
+
+| From | Seeds | Disagreed |
+|---|---|---|
+| 4000 | 400 | 2 |
+| 5000 | 600 | 10 |
+| 6000 | 600 | 2 |
+| 7000 | 700 | 7 |
+| 8000 | 700 | 2 |
+| 9000 | 1,000 | 3 |
+| 10000 | 700 | 3 |
+| 11000 | 800 | 4 |
+
+Most were faults of the engine ([reference-4](bugs/reference-4-late-rows-across-edits-paged-twice.md), [reference-6](bugs/reference-6-more-seeds-that-disagreed.md)), a few were the judge's, and [five are open](bugs/reference-7-rare-worlds-that-disagree.md). No run of 2,000 new seeds has agreed.
+A seed repeats only but for the order of goroutines. Seed 8038 failed in one run, and in none of ten more.

@@ -39,7 +39,7 @@ func (r *runner) commit(ctx context.Context, p *pass, t ticket) (err error) {
 		r.outbox.expectOwn(r.latestNow())
 		next, err = records{r.Library.client, t}.replace(ctx, p.latest, next)
 	}
-	r.noteStall(began, err)
+	r.countStall(began, err) // one object may fail alone, and checkpoints show whether all do
 	if err != nil {
 		return err
 	}

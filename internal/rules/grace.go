@@ -84,10 +84,18 @@ func (r *runner) use(deleted bool, took time.Duration) {
 	}
 }
 
-// noteStall counts a call to the store if it has failed or was slow. Every group may have waited for that.
-func (r *Ruler) noteStall(began time.Time, err error) {
-	if err != nil || time.Since(began) > stallAfter {
+// countStall counts a call to the store if it has failed or was slow, and reports whether it has. Every group may have waited for that.
+func (r *Ruler) countStall(began time.Time, err error) bool {
+	stalled := err != nil || time.Since(began) > stallAfter
+	if stalled {
 		r.stalls.Add(1)
+	}
+	return stalled
+}
+
+// noteStall also takes such a call for a sign of an outage.
+func (r *Ruler) noteStall(began time.Time, err error) {
+	if r.countStall(began, err) {
 		r.noteTrouble(began, err != nil)
 	}
 }

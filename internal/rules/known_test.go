@@ -299,3 +299,33 @@ func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
 		assert.NotContains(r.t, r.story(), "Hot false")
 	})
 }
+
+func TestBugOneGroupThatCannotCommitIsNoOutage(t *testing.T) {
+	if known.Bug(t, "waits-4") {
+		return
+	}
+	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, false).Error) })
+}
+
+// The snapshot is from 15 s, and so lacks the sample that ended the cause.
+func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
+	if known.Bug(t, "waits-3") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heat("1", t0, plus(t0, 20))
+		kill := r.start()
+		until(t0, 15)
+		putBack := r.snapshot()
+		until(t0, 100)
+		kill()
+		require.Contains(r.t, r.story(), "Hot false")
+		putBack()
+		r.forget(signal.Metrics)
+		r.write(t0, 9, "heat", "oven", "1")
+		r.start()
+		until(t0, 120)
+		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[doubtAnnotation] == "" }))
+	})
+}

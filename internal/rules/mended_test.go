@@ -178,28 +178,35 @@ func TestAnEditAfterADeletionPagesForNothing(t *testing.T) {
 	}
 }
 
+// snapshot returns a function that puts the present rules and records back, and drops all state lines.
+func (r *rig) snapshot() (putBack func()) {
+	ctx, objects := r.t.Context(), map[string][]byte{}
+	entries, err := r.client.ListAll(ctx, "rules/", "")
+	require.NoError(r.t, err)
+	for _, e := range entries {
+		object, err := r.client.Get(ctx, e.Key, bucket.GetOptions{})
+		require.NoError(r.t, err)
+		objects[e.Key] = object.Data
+	}
+	return func() {
+		r.forget(signal.Logs)
+		for key, data := range objects {
+			_, err := r.client.Put(ctx, key, data, bucket.Condition{})
+			require.NoError(r.t, err)
+		}
+	}
+}
+
 func TestARestoreThatUndoesARenameEndsNoAlertThatStillFires(t *testing.T) {
 	withRig(t, func(r *rig) {
-		ctx := r.t.Context()
 		t0 := r.load(hot)
 		r.heat("1", t0, plus(t0, 280))
 		r.start()
 		until(t0, 15)
-		entries, err := r.client.ListAll(ctx, "rules/", "")
-		require.NoError(r.t, err)
-		snapshot := map[string][]byte{}
-		for _, e := range entries {
-			object, err := r.client.Get(ctx, e.Key, bucket.GetOptions{})
-			require.NoError(r.t, err)
-			snapshot[e.Key] = object.Data
-		}
+		putBack := r.snapshot()
 		r.edit(ruleFile(groupWith("h", 10, 0, "{"+hot+"}")))
 		until(t0, 51)
-		r.forget(signal.Logs)
-		for key, data := range snapshot {
-			_, err := r.client.Put(ctx, key, data, bucket.Condition{})
-			require.NoError(r.t, err)
-		}
+		putBack()
 		until(t0, 270)
 		assert.Equal(r.t, []string{"Hot true"}, slices.Compact(r.story()))
 		until(t0, 400)

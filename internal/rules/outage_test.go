@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
@@ -300,4 +303,45 @@ func TestARuleWithTooManyAlertsOwesWhatItWaitsFor(t *testing.T) {
 		until(t0, 100)
 		assert.True(r.t, slices.ContainsFunc(r.take(), isOfQuick))
 	})
+}
+
+// unlucky refuses the puts of one object, or else the commits of samples that one group records.
+type unlucky struct {
+	bucket.Bucket
+	Backend
+	key string
+}
+
+func (u unlucky) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if key == u.key {
+		return "", bucket.ErrDenied
+	}
+	return u.Bucket.Put(ctx, key, data, cond)
+}
+
+func (u unlucky) Commit(ctx context.Context, writes ...signal.Write) error {
+	if u.key == "" && len(writes) > 1 {
+		return errDown
+	}
+	return u.Backend.Commit(ctx, writes...)
+}
+
+// playUnluckyGroup returns how the rule of another group stands, once the store has taken writes for 10 minutes.
+func playUnluckyGroup(r *rig, puts bool) Result {
+	t0 := loadFile(r, ruleFile(groupWith("g", 30, 0, "{record: seen, expr: heat}"), groupWith("h", 30, 0, bystander)))
+	u, node := unlucky{Bucket: r.bucket, Backend: r}, r.newRuler()
+	if puts {
+		u.key = bundleKey(r.group("h"))
+	}
+	client := bucket.NewClient(u, bucket.ClientOptions{})
+	r.t.Cleanup(client.Close)
+	node.Library = NewLibrary(r.t.Context(), client, nil)
+	node.Members, node.RetryWait, node.store = ingesting{node.Members}, SendersRetry, store{u}
+	r.run(node)
+	until(t0, 610)
+	return r.statuses()[0].Results[0]
+}
+
+func TestOneRecordThatCannotBePutIsNoOutage(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, true).Error) })
 }

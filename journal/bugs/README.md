@@ -64,6 +64,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
+- [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -125,6 +126,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
+- [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
