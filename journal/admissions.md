@@ -85,7 +85,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W76 | At the series limit a classic histogram is stored in part | [W76](bugs/w76-a-histogram-is-stored-in-part.md) |
 | W77 | One tenant's load slows the others, and on small nodes gets their writes refused | [K44](bugs/k44-a-flood-gets-others-refused.md) |
 | W78 | A flood can take a node past its memory | [SEC-20](bugs/sec-20-random-hostile-requests.md) |
-| W79 | The whole fleet does not recover from the loss of a third of its nodes | **Open, no test yet.** It takes 90 machines |
+| W79 | The whole fleet does not recover from the loss of a third of its nodes | **Open, no test yet.** It takes 90 machines. On one, 208 nodes now [get over that loss](recovery-under-load.md) at 1.5% of the fleet |
 | W80 | The whole fleet has never held on an hour of data, and misses its targets | **Open, no test yet.** It takes 90 machines |
 | W81 | Many nodes on few cores recover slowly or not at all | [OVE-1](bugs/ove-1-forty-nodes-on-three-cores.md), [FLE-1](bugs/fle-1-208-nodes-after-a-fault.md) |
 | W82 | A node can take minutes to notice that the bucket works again | [BUC-17](bugs/buc-17-puts-that-fail-for-good-take-the-probes.md) |
@@ -149,7 +149,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K64 | The test of conditional puts failed once on SeaweedFS | [K64](bugs/k64-conditions-failed-once-on-seaweedfs.md) |
 | K65 | Some checks were eased after they had failed | No promise breaks. Each was reviewed, and those that hid a fault have pages |
 | K66 | 877 answers of the whole fleet's last run could not be judged | [K66](bugs/k66-wrong-and-undecided-answers-under-overload.md) |
-| K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | **Open, no test yet.** It takes dozens of machines |
+| K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | [recovery-3](bugs/recovery-3-a-long-backlog-keeps-reads-out.md) shows the same on one machine |
 | K68 | Once each, a node passed its memory by 7%, searches got 503 for 422, and ingesters stayed down for 85 s | **Open, no test yet.** None has been repeated |
 | K69 | A trickle of small puts may overrate a link, and a growing family of series holds a lock | **Open, no test yet.** No failure has been seen |
 | K70 | Many senders, clouds and systems have never been run | **Open, no test yet.** It is W90 |

@@ -60,7 +60,8 @@ A store that stops right after it was slow is probed later, by at most four time
 
 **Those reads were of ingesters' first records.** The check takes the first record of each lane that the checkpoint does not list for a possible proposal, up to 32, and every survey after an outage makes it.
 It now first looks at the lane's registration, which the survey has read. In the simulator the store's queue was then gone after 40 to 50 s in three runs, where it took 60 to 70 s in four. The test passed 12 runs of 12.
-[recovery-4](recovery-4-waiting-ingesters-took-the-cores.md) is what turned ingesters into flushers on real nodes.
+[recovery-4](recovery-4-waiting-ingesters-took-the-cores.md) is one thing that turned ingesters into flushers on real nodes. With its fix, 208 of them under load served 29 s after an outage of the store, in one run.
+The marked test no longer shows what is left, which is that [a thousand nodes collapse on eight cores](../recovery-under-load.md#1000-processes-on-eight-cores). The test of a crowd was not run again.
 
 **What broke in the fix, and was mended.**
 

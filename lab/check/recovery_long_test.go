@@ -43,6 +43,14 @@ func TestLongBugReadsReturnWithinAMinuteOfALongLossOfEveryQueryNode(t *testing.T
 	loseUnderLoad(t, "queriers")
 }
 
+// It takes more memory than a marked test may, so run it with PAIL_KNOWN_BUGS=fail.
+func TestLongBugServiceReturnsWithinAMinuteOfARestartOfAllNodes(t *testing.T) {
+	if known.Bug(t, "recovery-5") {
+		return
+	}
+	loseUnderLoad(t, "all")
+}
+
 func loseUnderLoad(t *testing.T, losses string) {
 	c := startCrowd(t, *crowdSize)
 	stopLoad := c.load(*loadScale)
