@@ -113,5 +113,5 @@ The seeds below 12,000 served to mend the engine. With the narrower judge, these
 | 10000 | 700 | 3 |
 | 11000 | 800 | 4 |
 
-Most were faults of the engine ([reference-4](bugs/reference-4-late-rows-across-edits-paged-twice.md), [reference-6](bugs/reference-6-more-seeds-that-disagreed.md)), a few were the judge's, and [five are open](bugs/reference-7-rare-worlds-that-disagree.md). No run of 2,000 new seeds has agreed.
+Most were faults of the engine ([reference-4](bugs/reference-4-late-rows-across-edits-paged-twice.md), [reference-6](bugs/reference-6-more-seeds-that-disagreed.md)), a few were the judge's, and [five are open](bugs/reference-7-rare-worlds-that-disagree.md). Of 2,000 new seeds from 20000 on, 1,996 then agreed. The other four are open too.
 A seed repeats only but for the order of goroutines. Seed 8038 failed in one run, and in none of ten more.

@@ -329,3 +329,11 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[doubtAnnotation] == "" }))
 	})
 }
+
+// The other ingester refuses all clients too.
+func TestBugNodesThatAllRefuseWritesStartNoAlertForThem(t *testing.T) {
+	if known.Bug(t, "waits-5") {
+		return
+	}
+	withRig(t, func(r *rig) { assert.Empty(r.t, playShutNode(r, false)) })
+}

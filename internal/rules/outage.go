@@ -93,7 +93,8 @@ func (o *outage) beginAnother(soonest time.Time, most time.Duration) {
 	o.from = slices.MaxFunc([]time.Time{o.worked, soonest}, time.Time.Compare)
 }
 
-func (r *Ruler) isShut() bool { return r.Shut != nil && r.Shut() }
+// isShut reports whether the node refuses all clients, and no other takes writes.
+func (r *Ruler) isShut() bool { return r.Shut != nil && r.Shut() && !r.hasIngester(r.Node) }
 
 // watchCheckpoints notes trouble while none is stored. The bucket may refuse puts and serve reads, while none of the node's groups is due.
 func (r *Ruler) watchCheckpoints() {

@@ -244,22 +244,40 @@ func TestAStoreThatFlapsHoldsNoRuleUpForGood(t *testing.T) {
 	})
 }
 
-// The node refuses all clients from 5 s to 300 s, and the sender retries at 320 s.
+// playShutNode has the node refuse all clients from 5 s to 300 s. The sender retries at 320 s.
+func playShutNode(r *rig, alone bool) []string {
+	t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[30s])'")
+	node := r.newRuler()
+	node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
+	if !alone {
+		node.Members = besideIngester{node.Members, node.Node + 1}
+	}
+	node.Shut = func() bool { return time.Now().After(plus(t0, 5)) && time.Now().Before(plus(t0, 300)) }
+	r.write(t0, 1, "orders")
+	r.run(node)
+	until(t0, 320)
+	for s := 10; s < 400; s += 10 {
+		r.write(plus(t0, s), 1, "orders")
+	}
+	until(t0, 400)
+	assert.Empty(r.t, r.results()[0].Error)
+	return r.story()
+}
+
 func TestANodeThatRefusesAllWritesStartsNoAlertForThem(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Empty(r.t, playShutNode(r, true)) })
+}
+
+func TestANodeThatAloneRefusesClientsHoldsNoAlertUp(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[30s])'")
+		t0 := r.load("alert: Gone, expr: absent(orders)")
 		node := r.newRuler()
-		node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
-		node.Shut = func() bool { return time.Now().After(plus(t0, 5)) && time.Now().Before(plus(t0, 300)) }
-		r.write(t0, 1, "orders")
+		node.Members, node.RetryWait, node.Shut = besideIngester{node.Members, node.Node + 1}, SendersRetry, func() bool { return true }
+		until(t0, 1)
+		r.write(plus(t0, -200), 1, "orders")
 		r.run(node)
-		until(t0, 320)
-		for s := 10; s < 400; s += 10 {
-			r.write(plus(t0, s), 1, "orders")
-		}
-		until(t0, 400)
-		assert.Empty(r.t, r.story())
-		assert.Empty(r.t, r.results()[0].Error)
+		until(t0, 200)
+		assert.Contains(r.t, r.story(), "Gone true")
 	})
 }
 

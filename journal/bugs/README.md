@@ -128,6 +128,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders
+- [waits-5](waits-5-nodes-that-refuse-all-clients.md): rules cannot tell whether all nodes refuse their clients, or only theirs
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end

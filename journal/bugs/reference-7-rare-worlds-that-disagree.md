@@ -4,7 +4,7 @@ Status: open
 
 **Found by** the comparison with a plain reference, with new seeds.
 
-**How it showed.** In about one of 250 worlds:
+**How it showed.** In about one of 500 worlds:
 
 | Seed | What happens | Cause |
 |---|---|---|
@@ -12,6 +12,7 @@ Status: open
 | 9642, 11018 | A page is too short, or pages again with `pail_doubt` | Late rows lengthen an alert of a rule that is relabelled within the wait after an outage |
 | 11698 | An alert pages twice | Rules are split and relabelled during an outage, and a replay sends the alert before its group does |
 | 11088 | A pending alert's series get no staleness marker | A group with an interval of 10 minutes is split during an outage |
+| 20096, 20164, 21591, 21882 | Two lack a staleness marker, one pages with a mark that is not due, and one is not repeated for 10 minutes | Not looked into |
 
 The causes are read from the smallest world that still fails, and only the first was traced.
 
