@@ -606,6 +606,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-30](sec-30-scans-compile-deletions-again.md): beside deletions with large regular expressions, a preview took tens of seconds of CPU
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
+- [seconds-1](seconds-1-a-put-of-places-ended-too-soon.md): on `file://`, new series could be refused for good after a keeper was killed
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
 - [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
 - [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty

@@ -18,6 +18,8 @@ const (
 	syncEvery = 30 * time.Second
 	// loadWait is how long a write waits for an account to be read. The reading goes on.
 	loadWait = 10 * time.Second
+	// giveTimeout bounds a put of places. It must outlast a directory's wait for the claim of a dead keeper.
+	giveTimeout = 10 * time.Minute
 )
 
 // account is a ledger's copy of one tenant's active series.
@@ -72,7 +74,7 @@ func (l *Ledger) use(tenant string) *account {
 		a = &account{tenant: tenant, loaded: make(chan struct{}), crowded: make(chan struct{}, 1), newer: map[uint64]int{}}
 		a.all = newObject(a.key())
 		a.additions = newObject(a.key() + ".new")
-		a.giving = round.New(l.life, 0, loadWait, func(ctx context.Context) (struct{}, error) {
+		a.giving = round.New(l.life, 0, giveTimeout, func(ctx context.Context) (struct{}, error) {
 			return struct{}{}, a.additions.alone(ctx, func() error { return l.giveToWaiting(ctx, a) })
 		}).AtMost(1)
 		l.accounts[tenant] = a

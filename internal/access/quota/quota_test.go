@@ -464,3 +464,16 @@ func TestOneJudgesSteadyNewSeriesDoNotKeepAnothersOut(t *testing.T) {
 		judges.Wait()
 	})
 }
+
+func TestAPutOfPlacesThatTakesLongerThanAnyWriteWaitsIsFinished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, slowPuts{bucket.NewMemory()})
+		assert.Empty(t, j.refuses(1, 1))
+	})
+}
+
+type slowPuts struct{ bucket.Bucket }
+
+func (s slowPuts) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	return slow{s.Bucket, 16 * time.Second}.Put(ctx, key, data, cond)
+}
