@@ -66,6 +66,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 - [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
+- [waits-6](waits-6-a-quick-flap-silences-a-slow-group.md): a bucket that flaps quickly keeps a slow group waiting for senders
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
