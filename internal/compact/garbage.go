@@ -70,9 +70,9 @@ func isDoneWith(lane catalog.Lane, n uint64) bool {
 // aged returns a function that reports whether an object that no checkpoint speaks of has been kept for long enough.
 func aged(cp *catalog.Checkpoint) func(bucket.Entry) bool {
 	retention := newExpiry(cp).longest[signal.Logs]
-	// Only a block with expired lines can have those of an expired stamp.
+	// Only a block with lines that have expired, or nearly so, can have those of an expired stamp.
 	overdue := sync.OnceValue(func() []*catalog.Block {
-		horizon := cp.Passed().Add(-retention).UnixMilli()
+		horizon := cp.Passed().Add(stamp.Skew - retention).UnixMilli()
 		return slices.DeleteFunc(cp.BlocksIn(signal.Logs, keys.All), func(b *catalog.Block) bool { return b.MinTime > horizon })
 	})
 	return func(e bucket.Entry) bool {

@@ -217,6 +217,20 @@ func TestAStampStaysWhileABlockMayHaveItsRows(t *testing.T) {
 	})
 }
 
+func TestAStampStaysBesideRowsThatAFastClockHasDated(t *testing.T) {
+	twoNodes(t, func(t *testing.T, a, _ *node) {
+		retain(a, day, nil)
+		a.Plant(fmt.Sprintf("%s%032x", stamp.Folder, 1), []byte("a time"))
+		flushed(a, aged(1, -210*time.Minute))
+		for range 27 {
+			after(a, time.Hour)
+		}
+		a.Sweep()
+		require.Len(t, a.Rows(), 1)
+		require.Len(t, a.Keys(stamp.Folder), 1)
+	})
+}
+
 func TestChangedRetentionApplies(t *testing.T) {
 	twoNodes(t, func(t *testing.T, a, b *node) {
 		now := time.Now().UnixMilli()

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +40,7 @@ type directory struct {
 	space  func(folder string) (free, total int64, err error)
 	blocks blockSizes
 	fenced atomic.Int64 // how often
+	rivals sync.Map     // of rival, by stand
 }
 
 func openDirectory(root string) (*directory, error) {

@@ -60,8 +60,7 @@ func (d *directory) claim(ctx context.Context, name string) (string, error) {
 	folder, own := filepath.Join(d.root, incoming), rand.Text()
 	key, _ := filepath.Rel(d.root, name) // name was joined to the root
 	stand := filepath.Join(folder, fmt.Sprintf("%x", sha256.Sum256([]byte(key))))
-	var rival string
-	for since := time.Now(); ; {
+	for {
 		// An empty stand would be anyone's, so it arrives with its claim. The rename fails while the stand has another.
 		made := filepath.Join(folder, rand.Text())
 		err := errors.Join(os.Mkdir(made, 0o777), os.Mkdir(filepath.Join(made, own), 0o777))
@@ -69,16 +68,15 @@ func (d *directory) claim(ctx context.Context, name string) (string, error) {
 			err = syscall.Rename(made, stand)
 		}
 		if err == nil {
+			d.rivals.Delete(stand)
 			return filepath.Join(stand, own), nil
 		}
 		_ = os.RemoveAll(made)
 		if !errors.Is(err, os.ErrExist) {
 			return "", err
 		}
-		if rivals, _ := os.ReadDir(stand); len(rivals) > 0 && rivals[0].Name() != rival {
-			rival, since = rivals[0].Name(), time.Now()
-		} else if len(rivals) > 0 && time.Since(since) > d.patience() {
-			if err := os.RemoveAll(filepath.Join(stand, rival)); errors.Is(err, os.ErrPermission) {
+		if rivals, _ := os.ReadDir(stand); len(rivals) > 0 && d.waitedFor(stand, rivals[0].Name()) > d.patience() {
+			if err := os.RemoveAll(filepath.Join(stand, rivals[0].Name())); errors.Is(err, os.ErrPermission) {
 				return "", err
 			}
 		}
@@ -86,6 +84,22 @@ func (d *directory) claim(ctx context.Context, name string) (string, error) {
 			return "", err
 		}
 	}
+}
+
+// rival is another's claim, and when this process first saw it.
+type rival struct {
+	name string
+	seen time.Time
+}
+
+// waitedFor counts across calls, since each may give up sooner than the patience ends.
+func (d *directory) waitedFor(stand, claim string) time.Duration {
+	stored, _ := d.rivals.Load(stand)
+	if r, _ := stored.(rival); r.name == claim {
+		return time.Since(r.seen)
+	}
+	d.rivals.Store(stand, rival{claim, time.Now()})
+	return 0
 }
 
 // replaceBy gives a draft the object's name.

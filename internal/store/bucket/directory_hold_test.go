@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -81,4 +82,24 @@ func TestAProcessThatWasFencedWaitsLongerForOthers(t *testing.T) {
 		slow.release()
 		require.Equal(t, want, d.patience())
 	}
+}
+
+func TestCallsThatEachGiveUpSoonTakeADeadClaimAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, err := openDirectory(t.TempDir())
+		require.NoError(t, err)
+		_, err = d.Put(t.Context(), "key", []byte("first"), Condition{})
+		require.NoError(t, err)
+		name := filepath.Join(d.root, "key")
+		_, err = d.claim(t.Context(), name)
+		require.NoError(t, err)
+		try := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), leastPatience*2/3)
+			defer cancel()
+			_, err := d.claim(ctx, name)
+			return err
+		}
+		require.ErrorIs(t, try(), context.DeadlineExceeded)
+		require.NoError(t, try())
+	})
 }

@@ -89,17 +89,20 @@ func (l Lift) encode() []byte {
 	return note.Encode()
 }
 
+// fingerprintMark begins each fingerprint. The first notes have a random nonce instead.
+const fingerprintMark = 0x4c696674
+
 // fingerprint tells a deletion from most that have its ID in another history, and says nothing of its selectors. It is 0 if only the ID is known.
 func (d Deletion) fingerprint() uint64 {
 	if d.Tenant == "" {
 		return 0
 	}
-	return xxh3.HashString(fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End))
+	return fingerprintMark<<32 | xxh3.HashString(fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End))>>32
 }
 
 // mayBeNoteOf reports whether the note with a deletion's ID may be about that one. 872a33df leaves the newest undated in the copy of the deletions.
 func (c *Checkpoint) mayBeNoteOf(d Deletion) bool {
-	return d.Since <= c.surveyed && (c.nonce == 0 || c.nonce == d.fingerprint())
+	return d.Since <= c.surveyed && (c.nonce>>32 != fingerprintMark || c.nonce == d.fingerprint())
 }
 
 // copies returns a list's items in order.

@@ -46,9 +46,12 @@ func Expired(e bucket.Entry, reached time.Time, retention time.Duration) bool {
 	return IsKey(e.Key) && reached.Sub(e.Modified.Add(grace)) > retention
 }
 
-// MayDate reports whether the stamp of an entry may have given its time to some rows of a block. It allows for a node's clock that was hours off.
+// Skew is how far from its date a stamp's time may lie, if its node's clock was wrong.
+const Skew = 2 * grace
+
+// MayDate reports whether the stamp of an entry may have given its time to some rows of a block.
 func MayDate(e bucket.Entry, c *signal.Contents) bool {
-	return c.MinTime <= e.Modified.Add(2*grace).UnixMilli() && e.Modified.Add(-2*grace).UnixMilli() <= c.MaxTime
+	return c.MinTime <= e.Modified.Add(Skew).UnixMilli() && e.Modified.Add(-Skew).UnixMilli() <= c.MaxTime
 }
 
 func encode(nanos int64) []byte { return format.Seal(func(w *wire.Writer) { w.Int(nanos) }) }
