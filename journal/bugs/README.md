@@ -34,6 +34,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
+- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
 - [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
 - [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
@@ -47,10 +48,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
+- [seconds-3](seconds-3-two-selectors-with-one-fingerprint.md): a repair can take the note of one deletion for the lift of another
+- [seconds-5](seconds-5-promql-gets-senders-as-stored.md): PromQL can ask for senders as they are stored
+- [seconds-6](seconds-6-three-workers-that-begin-together.md): three workers that begin together are taken for a sender whose start is fixed
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
+- [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
@@ -332,7 +337,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants took a node past its memory
 - [K4](k4-googles-wording.md): Pail went by how Google words its errors
-- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
 - [K49](k49-both-copies-of-the-identity.md): a store that has lost both `store` and `witness` cannot be mended
 - [K52](k52-a-write-waits-at-the-door.md): on a starved ingester a write waited up to 12 s at the door
 - [K53](k53-a-large-side-refuses.md): a node on a large side of a partition refused though it need not
@@ -608,6 +612,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-4, SEC-5](sec-4-strangers-took-the-memory.md): a client without a credential ran a node out of memory, or got everyone refused
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [seconds-1](seconds-1-a-put-of-places-ended-too-soon.md): on `file://`, new series could be refused for good after a keeper was killed
+- [seconds-2](seconds-2-a-stamp-of-a-fast-clock-was-swept.md): the stamp of a node whose clock was ahead was swept before its rows
+- [seconds-4](seconds-4-a-note-without-a-fingerprint-was-ignored.md): a repair ignored the notes of lifts that e9a7d868 had written
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
 - [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
 - [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty
@@ -654,7 +660,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-22](tes-22-the-witness-rounds-a-tie-otherwise.md): the witness took a right `rate` for a wrong one
 - [TES-4](tes-4-long-check-got-lighter.md): the long check got lighter after 12 minutes
 - [TES-5](tes-5-four-changed-tests.md): four tests were changed along with a failure
-- [TES-7](tes-7-checks-on-crowded-cores.md): ten calm nodes on two cores refused reads
 - [TES-8](tes-8-what-the-model-leaves-out.md): the documents did not say what the model leaves out
 - [TES-9](tes-9-a-cut-off-sender-asks-too-many.md): an ingester that was cut off took about 2 s to flush by itself, and its test failed now and then
 - [tools-1](tools-1-a-restore-opens-the-store-beside-running-nodes.md): a restore to before the first credential opens the store beside running nodes

@@ -1,6 +1,6 @@
 # K48: on `file://`, a paused process blocks the key that it is replacing
 
-Status: fixed
+Status: open
 
 **Found by** a model that read the journal and the manual against the promises.
 
@@ -8,9 +8,7 @@ Status: fixed
 
 **Cause.** A file system has no conditional rename, so the two steps are made under a lock.
 
-**Fix.** Each change is a rename into or out of a folder that its process has claimed. After a second or [more](windows-5-puts-fence-one-another.md), another process removes that claim, and the woken one's rename fails.
-The lock is now a shared one, and keeps out only 872a33df.
+**Attempt.** Taking the lock away would let the woken process overwrite a newer object. So each change became a rename into or out of a folder that its process had claimed, and another removed that claim after a second.
+That passed the marked test, and lost nothing in 139 pauses of real processes. But no wait suits both a paused process and a slow disk: see [windows-5](windows-5-puts-fence-one-another.md) and [seconds-1](seconds-1-a-put-of-places-ended-too-soon.md). It was undone.
 
-**Cost.** Six more calls to the file system for each replacement or deletion. On a disk too full for a folder, and beside a paused process of 872a33df, the lock still holds others up.
-
-**Tests.** internal/store/bucket: `TestAProcessThatIsPausedAmidAPutHoldsUpNoOther`, which was marked, `TestAProcessThatWakesAmidAChangeUndoesNoLaterOne` and `TestAHoldAndTheLockOfAnEarlierReleaseExcludeEachOther`.
+**Test.** internal/store/bucket: `TestBugAProcessThatIsPausedAmidAPutHoldsUpNoOther`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A node that had been fenced twice waited 16 s for the dead keeper's claim on the key. A put of places ended after 10 s, and the next began the wait anew.
 
-**Fix.** Such a put may take 10 minutes.
+**Fix.** Such a put may take 10 minutes. The claims have since been undone too.
 
 **Test.** internal/access/quota: `TestAPutOfPlacesThatTakesLongerThanAnyWriteWaitsIsFinished`.
 

@@ -1,9 +1,8 @@
-# TES-7: ten calm nodes on two cores refused reads
+# TES-7: short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 
-Status: fixed
+Status: open
 
-**Fix.** [The door](../the-door.md) and cheaper scans. With them the test's command passed in two runs of two, where b2bf69e had 215 `unavailable` on the same machine. It has since passed in five of five, with the machine's load average over 100.
-The cores are still nearly full, so slower ones would refuse reads, as an overloaded cluster may. So the test has the tag `speed`, and gates no merge. Slow returns after faults are [OVE-1](ove-1-forty-nodes-on-three-cores.md).
+**With [the door](../the-door.md) and cheaper scans, the marked test's command passed in both runs that were made.** b2bf69e had 215 `unavailable` on the same machine. The cores are still nearly full, so it depends on the machine's speed.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -23,7 +22,7 @@ which is how a node sheds load. No profile was taken, so it is not shown that th
 The second did not come back with its seed. Two other runs on saturated cores did fail in that way: the witness's seed 11, and a check of 16 minutes.
 [docs/promises.md](../earlier-checks.md#after-the-fixes) has both. Seed 11 passed when it had its cores to itself. None of these lost a write or gave a wrong answer.
 
-`TestLargeACalmCheckPassesOnCrowdedCores` is the first 100 s of the calm check, on two cores. It failed with 220 `unavailable` at 4d756ab.
+`TestBugLargeACalmCheckPassesOnCrowdedCores` is the first 100 s of the calm check, on two cores. It failed with 220 `unavailable` at 4d756ab.
 
 **What the calm check lacks is speed.** It was run with the first forms of [OVE-3](ove-3-cores-that-other-processes-have.md) and [OVE-4](ove-4-short-reads-through-many-nodes.md), and the CPU of each process was sampled.
 
@@ -35,3 +34,5 @@ The second did not come back with its seed. Two other runs on saturated cores di
 One more violation was a read that failed in the instant that it was sent, with "context deadline exceeded". That is probably another request's error on a connection of the checker's, and was not traced.
 
 **After faults** there were states that kept themselves going: OVE-3, OVE-4 and [OVE-5](ove-5-suspicion-multiplied-surveys.md). What is left of that is [OVE-1](ove-1-forty-nodes-on-three-cores.md). The witness's seed 11 was not run again on saturated cores.
+
+The marked test has since passed five runs of five, on a crowded machine. No change was made for it, and it depends on the speed of the cores, so it stays marked.

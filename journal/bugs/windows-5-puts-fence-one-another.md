@@ -6,10 +6,10 @@ Status: fixed
 
 **How it showed.** Each link and rename took 1.2 s. Of four commands that changed the retention at once, one or none ended in 90 s.
 
-**Cause.** The fix of [K48](k48-a-paused-process-holds-a-key.md) took any claim away after a second.
+**Cause.** The attempt on [K48](k48-a-paused-process-holds-a-key.md) took any claim away after a second. No release had it.
 
-**Fix.** A process that has been fenced itself waits four times as long from then on, up to 16 s.
+**Fix.** The attempt was undone. A wait that grew to 16 s let two of the four commands end, and none once it was counted across calls.
 
-**Test.** `TestAProcessThatWasFencedWaitsLongerForOthers`.
+**Test.** The tester's script, which needs `strace` and is not in the project.
 
-**Cost.** Such a process waits as long for a paused one.
+**Cost.** K48 is open again.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,7 +30,7 @@ const (
 //
 // An object is written and synced as a draft in incoming, then hard-linked into
 // place, which fails if the key is taken. Whoever replaces or deletes an object
-// holds the old file: see held. The draft's name is removed only once the folders
+// holds a lock on the old file. The draft's name is removed only once the folders
 // are synced, so a reader that finds a file with two names syncs them itself:
 // nothing is ever seen that a power cut could take back.
 type directory struct {
@@ -39,8 +38,6 @@ type directory struct {
 	made   atomic.Bool // by the first write
 	space  func(folder string) (free, total int64, err error)
 	blocks blockSizes
-	fenced atomic.Int64 // how often
-	rivals sync.Map     // of rival, by stand
 }
 
 func openDirectory(root string) (*directory, error) {

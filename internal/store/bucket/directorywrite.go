@@ -59,7 +59,7 @@ func (d *directory) removeAbandoned() error {
 	for _, entry := range drafts {
 		name := filepath.Join(d.root, incoming, entry.Name())
 		if info, err := entry.Info(); err == nil && isAbandoned(name, info) {
-			_ = os.RemoveAll(name) // another process may be at it too
+			_ = os.Remove(name) // another process may be at it too
 		}
 	}
 	return err
@@ -67,10 +67,6 @@ func (d *directory) removeAbandoned() error {
 
 func isAbandoned(name string, info fs.FileInfo) bool {
 	age := time.Since(info.ModTime())
-	if info.IsDir() { // the stand of a claim, which is over if it has taken its object
-		taken, _ := fs.Glob(os.DirFS(name), "*/old")
-		return age > mostPatience || len(taken) > 0
-	}
 	if !strings.HasSuffix(name, lockedSuffix) || age < time.Second || info.Sys().(*syscall.Stat_t).Nlink > 1 {
 		return age > abandonedAfter
 	}
@@ -112,7 +108,7 @@ func (d *directory) store(ctx context.Context, key string, cond Condition, write
 	draft := f.Name()
 	// The lock must not pass to the object, where it would hold up others.
 	for err = cmp.Or(f.Close(), errTryAgain); errors.Is(err, errTryAgain); {
-		err = d.place(ctx, draft, name, cond)
+		err = place(ctx, draft, name, cond)
 	}
 	if err == nil {
 		if err := d.syncFolders(key); err != nil {
@@ -127,7 +123,7 @@ func (d *directory) store(ctx context.Context, key string, cond Condition, write
 var errTryAgain = errors.New("the key changed meanwhile")
 
 // place gives a draft the second name `name`, if cond holds.
-func (d *directory) place(ctx context.Context, draft, name string, cond Condition) error {
+func place(ctx context.Context, draft, name string, cond Condition) error {
 	if cond.IfMatch == "" {
 		switch err := create(draft, name); {
 		case !errors.Is(err, fs.ErrExist):
@@ -136,7 +132,7 @@ func (d *directory) place(ctx context.Context, draft, name string, cond Conditio
 			return ErrConflict
 		}
 	}
-	old, err := d.hold(ctx, name)
+	old, err := lock(ctx, name)
 	switch {
 	case absent(err) && cond.IfMatch != "":
 		return ErrConflict
@@ -145,7 +141,7 @@ func (d *directory) place(ctx context.Context, draft, name string, cond Conditio
 	case err != nil:
 		return err
 	}
-	defer old.release()
+	defer func() { _ = old.Close() }()
 	if cond.IfMatch != "" {
 		data, err := io.ReadAll(old)
 		if err != nil {
@@ -154,7 +150,11 @@ func (d *directory) place(ctx context.Context, draft, name string, cond Conditio
 			return ErrConflict
 		}
 	}
-	return old.replaceBy(draft)
+	moving := draft + ".moving"
+	if err := os.Link(draft, moving); err != nil {
+		return err
+	}
+	return os.Rename(moving, name)
 }
 
 // create links draft as name, or fails with fs.ErrExist.
@@ -172,6 +172,36 @@ func create(draft, name string) error {
 		return err
 	}
 	return errTryAgain
+}
+
+// lock opens the file at name, which nobody else will replace or delete until it is closed.
+func lock(ctx context.Context, name string) (*os.File, error) {
+	for {
+		f, err := os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		// It polls, so as to give up with ctx on a holder that is paused.
+		err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil && stillNamed(f, name) {
+			return f, nil
+		}
+		_ = f.Close()
+		if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("lock %s: %w", name, err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Millisecond):
+		}
+	}
+}
+
+func stillNamed(f *os.File, name string) bool {
+	held, heldErr := f.Stat()
+	named, namedErr := os.Stat(name)
+	return heldErr == nil && namedErr == nil && os.SameFile(held, named)
 }
 
 func (d *directory) Delete(ctx context.Context, keys []string) error {
@@ -203,18 +233,13 @@ func (d *directory) remove(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	for {
-		old, err := d.hold(ctx, name)
-		if absent(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		err = old.remove()
-		if old.release(); !errors.Is(err, errTryAgain) {
-			return err
-		}
+	old, err := lock(ctx, name)
+	if absent(err) {
+		return nil
+	} else if err != nil {
+		return err
 	}
+	return errors.Join(syscall.Unlink(name), old.Close())
 }
 
 func (d *directory) StartUpload(ctx context.Context, key string) (Upload, error) {

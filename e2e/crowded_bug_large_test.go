@@ -1,4 +1,4 @@
-//go:build speed
+//go:build large
 
 package e2e
 
@@ -9,12 +9,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
 
 // Ten nodes, the store and the checker share two cores. Nothing fails, so no ordinary tenant may be refused.
-func TestLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
+func TestBugLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
+	if known.Bug(t, "TES-7") {
+		return
+	}
 	pail, lab := launchtest.Binaries(t)
 	cores, err := launch.OwnCores()
 	require.NoError(t, err)
