@@ -23,9 +23,18 @@ Each tester was a model that had written none of the code, and that showed its f
 | pages | The fixes of rules that the plain reference led to | 28 | 4 | 4 |
 | doors | The fixes of access and readiness, in a rolling upgrade | 20 | 5 | 2 |
 | mends | The fixes of series and copies | 25 | 5 | 3 |
+| audit | A record of clients' requests against the promises, with splits, purges, retention and limits under faults | 57 | 6 | |
+| runbook | The runbook and its alerts, doctor, an upgrade through all formats, and outages with a real Alertmanager | 57 | 10 | 2 |
+| connect | The SDKs for Java and Python, Micrometer, Loki4j, SQL, `Follow`, and the import from another Pail | 55 | 6 | 2 |
+| weights | The fixes of deltas, the import, live tails and the chart | 21 | 5 | 5 |
+| windows | The fixes of repair, expiry and `file://` | 26 | 5 | 4 |
+| places | The fixes of the series limit, access and the cluster | 28 | 5 | 4 |
+| waits | The fixes of outages, edits and upgrades of rules | 33 | 6 | 4 |
+| seconds | The fixes of what weights, windows and places had found | 18 | 6 | 5 |
 
-Of the 93 finds by testers of fixes, 64 came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
-Others showed only beside a node of 872a33df. The fixes of pages, mends and doors-3 have had no tester of their own yet.
+Of the 120 finds by testers of fixes, 86 came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
+Others showed only beside a node of 872a33df. The fixes of what waits and seconds found have had no tester of their own, and nor have partitions of over 32 real nodes or the window of HTTP/2. places-5 is on [the page of K7](bugs/k7-established-series-are-refused-as-new.md).
 
-Neither record checked every promise. The first checked 76, and the second left out most from P122 on.
-The testers of fixes also read the changes to their parts' tests, and found three that were looser, which were put back. They disputed about twenty of the arguments that no fix is possible.
+No record checked every promise. None has checked P33, P73, P77, P84, P85, P99, P111, P112, or most from P122 on.
+The testers of fixes also read the changes to their parts' tests, and found four that were looser. Three were put back. The fourth is the rules' judge, which lets a page that never ends pass if its end was due only after the run: 77 of 1,151 alerts, of which the earlier judge would have caught 18.
+They disputed about twenty-five of the arguments that no fix is possible. Those of K7, K38, K47, MET-23, pages-6 and review-3 each leave a way untried.
