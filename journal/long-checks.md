@@ -5,6 +5,7 @@ All ran on one machine of 32 cores that had other work, at a load average of 70 
 | Check | Commit | Result |
 |---|---|---|
 | The hour of kills and clocks, seed 2758604456 | e9a7d868 | 1,001 kills and no violation. Its audit took about 25 minutes, and got more cores after 18 |
+| The hour of alerts, seed 2732841968 | 985cc4c3 | 300 kills, 8,930 alerts that had to fire, and no violation. Its audit had more cores |
 | The 134 scripts of the reported bugs | e9a7d868 | 123 pass. Nine show known issues: K10, W1 with W15, BUC-13, WRI-20, CHK-5, WRI-21, WRI-3, CHK-11 and review-3. Two lacked a program, and passed with it at a8a6bc96 |
 | Default settings, and a store of 872a33df | a8a6bc96 | pass |
 | The property tests of 18 packages, with new seeds and 300 cases each | a8a6bc96 | pass |

@@ -54,8 +54,11 @@ var (
 		"lint":    {command: []string{"make", "lint"}, cores: 4},
 		"spec":    {command: []string{"make", "spec"}, cores: 1},
 	}
-	// parts divides the quick tests of a package that would otherwise end long after the rest. They run with -replay.
-	parts = map[string][]string{"lab/sim": {"-test.skip=^Test[A-R]", "-test.run=^TestA", "-test.run=^Test[B-R]"}}
+	// parts divides the quick tests of a package that would otherwise end long after the rest. Those of lab/sim run with -replay.
+	parts = map[string][]string{
+		"lab/sim":        {"-test.skip=^Test[A-R]", "-test.run=^TestA", "-test.run=^Test[B-R]"},
+		"internal/rules": {"-test.skip=^TestA[A-Z]", "-test.run=^TestA[A-M]", "-test.run=^TestA[N-Z]"},
+	}
 	// wide are the jobs that run eight clusters at once, or lay out nodes on cores of their own.
 	wide = regexp.MustCompile(`^quick e2e$|TestLargeOverload`)
 	// patient are the long jobs that keep about one core busy, and have minutes for each step.
@@ -188,7 +191,11 @@ func (s suite) jobs(name, dir, binary string) (jobs []job, err error) {
 		}
 	case parts[dir] != nil:
 		for _, flag := range parts[dir] {
-			add(flag, flag, "-replay")
+			if dir == "lab/sim" {
+				add(flag, flag, "-replay")
+			} else {
+				add(flag, flag)
+			}
 		}
 	default:
 		add("")
