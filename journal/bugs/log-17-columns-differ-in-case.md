@@ -19,5 +19,8 @@ Two blocks may choose different spellings, and an engine that joins blocks by na
 
 **What is left.** Two blocks may give a column to different spellings of a name, which DuckDB then shows as one column. Other names for the columns cannot mend that.
 The manual says that metadata `userId` is in the column `meta_userId`, and users' SQL relies on that. An engine that ignores case can tell two spellings apart only if at most one gets such a column in the whole store.
-Blocks are written independently and never change, and those of 872a33df may have both already. A view could tell them apart, since `parquet_schema` gives each file's spelling. That was not tried.
+Blocks are written independently and never change, and those of 872a33df may have both already. 
+**Attempt.** A view joined `parquet_schema`, which gives each file's spelling, and made a column of each. It parted the values of two files correctly.
+But DuckDB 2.0.0 renamed the second column to `meta_userID_1`, and `SELECT "meta_userID"` gave the values of `userId`. So the documented name still gives a wrong answer, and the view was not taken.
+
 `TestBugSQLCanTellTheColumnsOfTwoBlocksApart` in internal/logs shows it.
