@@ -532,3 +532,10 @@ func TestACopyOfWhatWasSentHasTheSameAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestNoMatcherOfPromQLGetsSendersAsTheyAreStored(t *testing.T) {
+	b := benchOf(t, process{"a", "app"}.counting(t, long, begin, epoch))
+	for _, matcher := range []string{`__as_sent__!="\xff"`, `__as_sent__=~".*"`} {
+		require.Equal(t, b.ask("jobs_total", epoch), b.ask("jobs_total{"+matcher+"}", epoch), matcher)
+	}
+}

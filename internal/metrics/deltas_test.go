@@ -507,3 +507,50 @@ func (m measuring) Scan(ctx context.Context, r keys.Range, request []byte) ([][]
 	*m.replied += len(slices.Concat(replies...))
 	return replies, err
 }
+
+func TestThreeWorkersThatBeginTogetherHaveNoFixedStart(t *testing.T) {
+	for _, intervals := range [][]int64{{minute, minute, 2 * minute}, {minute, 2 * minute, 2 * minute}, {minute, 90 * second, 2 * minute}} {
+		var writes []signal.Write
+		for worker, every := range intervals {
+			for start := int64(begin); start < epoch; start += every {
+				writes = append(writes, process{}.deltas(t, start, start+every, int64(worker+1)*every/second))
+			}
+		}
+		b := benchOf(t, writes)
+		rates := b.graph("irate(jobs_total[5m])", begin+minute, epoch, 10*second)
+		require.Contains(t, rates, int64(begin+70*second), intervals)
+		for at := int64(begin + 2*minute); at <= epoch; at += 10 * second {
+			require.InDelta(t, 6, rates[at], 1e-9, "%v at %d", intervals, at-begin)
+		}
+	}
+}
+
+func TestASenderWhoseStartIsFixedIsNoticedBesideAWorkerOnItsClock(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += 10 * second {
+		writes = append(writes, process{}.deltas(t, long, end, 100), process{}.deltas(t, end-10*second, end, 50))
+	}
+	benchOf(t, writes).requireSteady("irate(jobs_total[1m])", 15, 1e-9, begin+minute, epoch, 7*second)
+}
+
+func TestAPairThatRelaysDeltasAnswersAsTheServerInUse(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		var writes []signal.Write
+		for _, replica := range []string{"a", "b"} {
+			for worker := range 1 + random.Int64N(3) {
+				every := int64(10*second) << (worker * random.Int64N(2))
+				writes = append(writes, process{}.write(b, func(metrics pmetric.MetricSlice) {
+					for end := int64(begin); end <= epoch; end += every {
+						addSum(metrics, pmetric.AggregationTemporalityDelta, end-every, end, 100+worker)
+						metrics.At(metrics.Len()-1).Sum().DataPoints().At(0).Attributes().PutStr("prometheus_replica", replica)
+					}
+				}))
+			}
+		}
+		b.deliver(random, writes)
+		for _, text := range []string{"sum(irate(jobs_total%s[1m]))", "sum(increase(jobs_total%s[45s]))"} {
+			want := b.graph(fmt.Sprintf(text, `{prometheus_replica="a"}`), begin+minute, epoch, 37*second)
+			require.Equal(b, want, b.graph(fmt.Sprintf(text, ""), begin+minute, epoch, 37*second), text)
+		}
+	})
+}

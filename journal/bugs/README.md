@@ -49,8 +49,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [seconds-3](seconds-3-two-selectors-with-one-fingerprint.md): a repair can take the note of one deletion for the lift of another
-- [seconds-5](seconds-5-promql-gets-senders-as-stored.md): PromQL can ask for senders as they are stored
-- [seconds-6](seconds-6-three-workers-that-begin-together.md): three workers that begin together are taken for a sender whose start is fixed
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
@@ -412,6 +410,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-21](met-21-three-rare-histories.md): three rare histories break the rules for several senders
 - [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
 - [MET-24](met-24-workers-that-begin-together.md): `irate` was hundreds of times too high for workers whose deltas began together
+- [MET-25](met-25-a-pairs-deltas-get-the-wrong-intervals.md): the deltas of a pair get the other server's intervals
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
@@ -614,6 +613,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [seconds-1](seconds-1-a-put-of-places-ended-too-soon.md): on `file://`, new series could be refused for good after a keeper was killed
 - [seconds-2](seconds-2-a-stamp-of-a-fast-clock-was-swept.md): the stamp of a node whose clock was ahead was swept before its rows
 - [seconds-4](seconds-4-a-note-without-a-fingerprint-was-ignored.md): a repair ignored the notes of lifts that e9a7d868 had written
+- [seconds-5](seconds-5-promql-gets-senders-as-stored.md): PromQL can ask for senders as they are stored
+- [seconds-6](seconds-6-three-workers-that-begin-together.md): three workers that begin together are taken for a sender whose start is fixed
 - [senders-10](senders-10-an-import-passes-over-a-subfolder.md): an import passes over a subfolder of blocks
 - [senders-12](senders-12-a-negative-histogram.md): one negative histogram kept a rule's other series from being recorded
 - [senders-2](senders-2-a-ratio-of-colliding-senders-is-empty.md): a ratio of two metrics of colliding senders is empty

@@ -1,6 +1,6 @@
 # seconds-5: PromQL can ask for senders as they are stored
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the second fixes of metrics.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The matcher by which remote read asks for that can be written with an escape. 872a33df had no such matcher.
 
-**Fix.** None was tried.
+**Fix.** Remote read asks by a bit of the selector that belongs to no label, so no query can spell it. A node of 872a33df ignores that bit, as it did the matcher.
 
-**Test.** `TestBugPromQLGetsNoSenderAsItIsStored` in lab/bugs.
+**Test.** `TestNoMatcherOfPromQLGetsSendersAsTheyAreStored`.
+
+**Cost.** None.

@@ -35,17 +35,3 @@ func TestBugAStoreThatFlapsQuicklyHoldsNoRuleUpForLong(t *testing.T) {
 		script(t, "waits-6-a-quick-flap.py")
 	}
 }
-
-func TestBugPromQLGetsNoSenderAsItIsStored(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "seconds-5") {
-		script(t, "seconds-5-promql-still-gets-senders-as-stored.py")
-	}
-}
-
-func TestBugThreeWorkersThatBeginTogetherHaveARate(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "seconds-6") {
-		script(t, "seconds-6-workers-of-two-intervals-look-fixed.py")
-	}
-}

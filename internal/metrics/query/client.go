@@ -95,9 +95,9 @@ func (c Client) aggregate(ctx context.Context, a *aggregation) (*partial, error)
 	return whole, err
 }
 
-// selectAny returns, in order, the series that any selector of m chooses.
-func (c Client) selectAny(ctx context.Context, m Match, stream series.Stream) ([]*selected, error) {
-	found, err := round.Map(ctx, m.selectors(stream, 0), c.selectSeries)
+// selectAny returns, in order, the series that any of some selectors chooses.
+func (c Client) selectAny(ctx context.Context, selectors []series.Selector) ([]*selected, error) {
+	found, err := round.Map(ctx, selectors, c.selectSeries)
 	if err != nil {
 		return nil, err
 	}
@@ -109,13 +109,13 @@ func (c Client) selectAny(ctx context.Context, m Match, stream series.Stream) ([
 // Samples returns the samples and staleness markers of the series that any selector of m chooses.
 // For a function that reads counters, deltas are added up to totals.
 func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
-	m.Selectors = slices.Clone(m.Selectors)
-	for i, matchers := range m.Selectors {
-		if slices.ContainsFunc(matchers, func(one *labels.Matcher) bool { return one.Name == series.AsSent.Name }) {
-			m.Selectors[i] = append(slices.Clip(matchers), sources.AsSent)
+	selectors := m.selectors(series.Samples, 0)
+	for i, s := range selectors {
+		if slices.ContainsFunc(s.Matchers, func(one *labels.Matcher) bool { return one.Name == series.AsSent.Name }) {
+			selectors[i].Shown |= sources.AsSent
 		}
 	}
-	all, err := c.selectAny(ctx, m, series.Samples)
+	all, err := c.selectAny(ctx, selectors)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (c Client) Samples(ctx context.Context, m Match) (promql.Matrix, error) {
 
 // Exemplars returns the exemplars of the series that any selector of m chooses.
 func (c Client) Exemplars(ctx context.Context, m Match) ([]exemplar.QueryResult, error) {
-	all, err := c.selectAny(ctx, m, series.Exemplars)
+	all, err := c.selectAny(ctx, m.selectors(series.Exemplars, 0))
 	if err != nil {
 		return nil, err
 	}

@@ -143,10 +143,13 @@ func forgetFixedStarts(deltas []series.Delta) {
 		for end < len(deltas) && near(deltas[end], start(deltas[first])) == 0 {
 			end++
 		}
-		fixed := end-first > 2
-		if end-first == 2 { // they are those of two processes, if another goes on from the shorter
-			_, followed := slices.BinarySearchFunc(deltas[end:], float64(min(deltas[first].T, deltas[first+1].T)), near)
-			fixed = !followed
+		fixed := end-first > 1
+		if fixed { // they are those of several processes if others go on from the shortest, one for each that ends there
+			soonest := slices.MinFunc(deltas[first:end], func(a, b series.Delta) int { return cmp.Compare(a.T, b.T) }).T
+			ending := series.FirstDelta(byEnd, soonest+1) - series.FirstDelta(byEnd, soonest)
+			next, _ := slices.BinarySearchFunc(deltas[end:], float64(soonest), near)
+			last := end + next + min(ending, end-first-1) - 1
+			fixed = last >= len(deltas) || near(deltas[last], float64(soonest)) != 0
 		}
 		if at := int64(start(deltas[first])); fixed { // they are those of several processes if as many ended there, or all end together
 			ended := series.FirstDelta(byEnd, at+3) - series.FirstDelta(byEnd, at-1)

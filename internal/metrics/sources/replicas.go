@@ -28,6 +28,8 @@ type chooser struct {
 type replica struct {
 	samples []sample
 	markers []int64
+	// deltasEnd is how many deltas it and the replicas before it have.
+	deltasEnd int
 }
 
 type sample struct {

@@ -201,6 +201,7 @@ func (r *reading) combine(strands []strand) error {
 			return err
 		}
 		r.addReplica(r.out.Points)
+		r.replicas[len(r.replicas)-1].deltasEnd = len(r.out.Deltas)
 	}
 	if err := r.choose(); err != nil {
 		return err
@@ -209,14 +210,17 @@ func (r *reading) combine(strands []strand) error {
 	return nil
 }
 
-// keepChosenDeltas leaves one delta for each sample that has been chosen among those of several replicas.
+// keepChosenDeltas leaves, of the deltas of each replica in turn, those of which a chosen sample is made.
 func (r *reading) keepChosenDeltas() {
-	series.SortDeltas(r.out.Deltas)
-	all := slices.CompactFunc(r.out.Deltas, func(a, b series.Delta) bool { return a.T == b.T })
+	all, from := r.out.Deltas, 0
 	r.out.Deltas = all[:0]
-	for _, d := range all {
-		if chosen := r.out.Between(d.T, d.T); chosen.Len() > 0 {
-			r.out.Deltas = append(r.out.Deltas, series.Delta{T: d.T, Length: d.Length})
+	for number, one := range r.replicas {
+		for _, d := range all[from:one.deltasEnd] {
+			if s := neighbour(r.chosen, after(r.chosen, d.T)-1); s.t == d.T && int(s.replica) == number {
+				r.out.Deltas = append(r.out.Deltas, d)
+			}
 		}
+		from = one.deltasEnd
 	}
+	series.SortDeltas(r.out.Deltas)
 }

@@ -29,8 +29,8 @@ import (
 // ErrScattered means that another piece may have strands of a series, because a hidden label was stored as an ordinary one.
 var ErrScattered = errors.New("the replicas of a series may be in several pieces")
 
-// AsSent is series.AsSent, in a form that only remote read gives a selector. Every series passes it.
-var AsSent = labels.MustNewMatcher(labels.MatchNotEqual, series.AsSent.Name, "\xff")
+// AsSent, in a selector's Shown, asks for what series.AsSent stands for. It is no label's bit, so no PromQL can set it.
+const AsSent series.Shown = 1 << 7
 
 // Reader reads the series of one piece.
 type Reader struct {
@@ -156,10 +156,8 @@ var noSource = new(source)
 func (r Reader) begin(ctx context.Context, s series.Selector, visit series.Visit) (_ *reading, err error) {
 	read := &reading{Reader: r, ctx: ctx, visit: visit}
 	s.Matchers, read.apart = withoutApart(s.Matchers)
-	isAsSent := func(m *labels.Matcher) bool { return m.Name == AsSent.Name && m.Value == AsSent.Value }
-	if read.asSent = slices.ContainsFunc(s.Matchers, isAsSent); read.asSent {
-		s.Matchers = slices.DeleteFunc(slices.Clone(s.Matchers), isAsSent)
-	}
+	read.asSent = s.Shown&AsSent != 0
+	s.Shown &^= AsSent
 	read.Selector = s
 	onHidden := func(m *labels.Matcher) bool { return series.ShownBy(m.Name) != 0 }
 	if slices.ContainsFunc(s.Matchers, onHidden) {
