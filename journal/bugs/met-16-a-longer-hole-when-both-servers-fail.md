@@ -17,4 +17,8 @@ The series' points are the same. The target's `up` differs, unless a sender drop
 
 **Attempt.** The first sample after a server's own marker was always shown. The marked test passed, but 33 of 100 healthy pairs whose series come and go no longer answered as one of their servers.
 
+**Why its cause is not undone.** That was tried: a series again ended at the last server's marker, and came back with the first sample of either. The marked test passed.
+But 47 of 100 healthy pairs whose series come and go no longer answered as one of their servers, and a series again stood beside its successor.
+The old bug is worse. It takes no fault, only a label that changes, and it fails every graph of a join over that time. This one takes a failed scrape at both servers, and its hole is the one that a single Prometheus shows.
+
 **Test.** `TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain`.

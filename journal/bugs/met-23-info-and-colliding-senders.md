@@ -8,7 +8,18 @@ Status: open
 
 **Cause.** `info` matches by `job` and `instance` alone, and takes the `target_info` with the newest sample.
 
-**Why no fix is possible.** P47 conflicts with itself here. It promises Prometheus's answers, and Prometheus defines `info` so, for any series that share those two labels. It also promises to keep colliding senders apart.
-Matching by the sender instead was not tried. The stored `target_info` names no sender, and a sender's id is a hash that also covers its scope, so that could help only new rows. Give each process its own instance id.
+**Attempt.** A stored `target_info` names no sender, and a sender's id cannot be worked out from its labels. But it has samples at the first and last time of each request.
+So each sender was given an `instance` of its own inside the call, and the `target_info` that shares the most times with its series. The marked test passed. Each row has 100 histories of two pods:
+
+| The pods export | Right | Wrong | Refused |
+|---|---|---|---|
+| at their own moments, with one time for all instruments | 100 | 0 | 0 |
+| on one clock, up to 2 ms late | 100 | 0 | 0 |
+| at their own moments, with instruments that are read milliseconds apart | 0 | 100 | 0 |
+| on one clock, in the same millisecond | 0 | 0 | 100 |
+
+In the last case no times can tell, and `info` finds a duplicate. In the others the match is a guess from whichever times are in the query's range. So it was not kept.
+
+**What is left to try.** New rows could store which resource a sender belongs to. That changes every OTLP series as it is stored, and does nothing for old rows. It was not built. Give each process its own instance id.
 
 **Test.** `TestBugInfoGivesEachCollidingSenderItsOwnAttributes`.
