@@ -96,8 +96,9 @@ A second reader found that its judge allowed more than the manual. It was narrow
 | An aggregate's late alert to be lost after a deletion and any edit | Only if late rows came before the replay that follows the deletion, or an edit of that rule ([rules-9](bugs/rules-9-a-deletion-stopped-replays.md)) |
 | 90 s between two repeats | A minute |
 | Outages of dead nodes with one node | Any number |
+| A page never to end, if its end was due after the world's | The world is played again until that end is due, and no page may be open then |
+| The rig's refusals of a node that has yet to follow an edit to count as an outage, or to make one longer | Only the waits of the edit and of the outage themselves |
 
-It was widened in one place. The rig refuses a node's reads until that follows an edit, and 5 s of that now count as an outage, as they do for the engine.
 It is still wider than the manual in two: it counts intervals and waits at their longest, and a deletion ends 10 s before it is made.
 
 The seeds below 12,000 served to mend the engine. With the narrower judge, these disagreed when they were first played:

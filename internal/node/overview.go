@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"net/http"
 
@@ -10,6 +11,7 @@ import (
 	"pail/internal/cluster/calls"
 	"pail/internal/inspect"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
@@ -21,6 +23,7 @@ func (n *Node) vitals() (*calls.Vitals, error) {
 	}
 	v, err := inspect.ReadVitals(telemetry)
 	n.recent.AddTo(v)
+	v.Shut = n.guard.Stale()
 	if damage := n.catalog.Damage(); damage != nil {
 		inspect.Complain(v, inspect.CatalogDamaged, damage.Error(), 0)
 	}
@@ -28,6 +31,12 @@ func (n *Node) vitals() (*calls.Vitals, error) {
 		inspect.Complain(v, inspect.BucketFailing, bucket.Diagnose(trouble).String(), 0)
 	}
 	return v, err
+}
+
+// peerIsShut reports whether a member says that it refuses all clients.
+func (n *Node) peerIsShut(ctx context.Context, m catalog.Member) bool {
+	v, err := n.cluster.AskVitals(ctx, m)
+	return err == nil && v.Shut
 }
 
 // zoneOf returns a peer's zone, if the roster lists it.

@@ -93,15 +93,11 @@ func (r *runner) publish(ctx context.Context, g *Group, c *record) error {
 	c.samples = nil
 	began := time.Now()
 	err = r.store.Commit(ctx, writes...)
-	r.noteStall(began, err)
+	r.noteCommit(began, err)
 	if err != nil { // a deleted group cannot end until the store works
 		r.grace.renewals = 0
-		return err
 	}
-	if !r.isShut() {
-		r.outage.notePublished()
-	}
-	return nil
+	return err
 }
 
 // isExpiring reports whether a group's state line must be renewed, because the store would drop it before the next evaluation.

@@ -142,6 +142,7 @@ func findHeirs(groups []*Group) (pairs [][2]placement) {
 	gone := changes(groups, func(_, next *Rule) bool { return next == nil })
 	heirs := possibleHeirs(groups, gone)
 	moves := map[trackID]int{} // to each heir
+	slowest := slowestNamesakes(groups)
 	for _, from := range gone {
 		edit, identity := from.text.until, from.rule.identity()
 		alike := slices.Concat(heirs[likeness{identity: identity, expr: from.rule.Expr}], heirs[likeness{identity: identity, edit: edit}])
@@ -151,7 +152,7 @@ func findHeirs(groups []*Group) (pairs [][2]placement) {
 			alike = append(alike, slices.MinFunc(later, func(a, b placement) int { return cmp.Compare(a.text.began(), b.text.began()) }))
 		}
 		i := slices.IndexFunc(alike, func(to placement) bool {
-			return to.group != from.group && moves[trackID{to.group.key, to.rule.key}] < maxMoves
+			return to.group != from.group && moves[trackID{to.group.key, to.rule.key}] < maxMoves && !from.wouldHideRows(to, slowest)
 		})
 		if i < 0 {
 			continue
@@ -164,6 +165,27 @@ func findHeirs(groups []*Group) (pairs [][2]placement) {
 		pairs = append(pairs, [2]placement{from, to})
 	}
 	return pairs
+}
+
+// slowestNamesakes returns, for the namesakes that an edit has removed or rewritten, the row time that all of them had reached.
+func slowestNamesakes(groups []*Group) map[likeness]int64 {
+	reached := map[likeness]int64{}
+	for _, w := range changes(groups, isCeded) {
+		like := likeness{identity: w.rule.identity(), edit: w.text.until}
+		reached[like] = earlier(reached[like], w.lastRow())
+	}
+	return reached
+}
+
+// wouldHideRows reports whether a rule with another expression may be a part of a namesake that had reached only some
+// earlier row time. As w's heir it would leave out all rows that w had passed, and nobody would evaluate them for that namesake.
+func (w placement) wouldHideRows(to placement, slowest map[likeness]int64) bool {
+	reached, divided := slowest[likeness{identity: to.rule.identity(), edit: to.text.began()}]
+	if !divided || !w.rule.Alerting || w.rule.Expr == to.rule.Expr {
+		return false
+	}
+	_, resumes := to.beginning(to.text.began())
+	return max(reached, resumes) < w.lastRow()
 }
 
 func noteMove(from, to placement) {

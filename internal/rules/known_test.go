@@ -300,13 +300,6 @@ func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
 	})
 }
 
-func TestBugOneGroupThatCannotCommitIsNoOutage(t *testing.T) {
-	if known.Bug(t, "waits-4") {
-		return
-	}
-	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, false).Error) })
-}
-
 // The snapshot is from 15 s, and so lacks the sample that ended the cause.
 func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 	if known.Bug(t, "waits-3") {
@@ -328,12 +321,4 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 		until(t0, 120)
 		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[doubtAnnotation] == "" }))
 	})
-}
-
-// The other ingester refuses all clients too.
-func TestBugNodesThatAllRefuseWritesStartNoAlertForThem(t *testing.T) {
-	if known.Bug(t, "waits-5") {
-		return
-	}
-	withRig(t, func(r *rig) { assert.Empty(r.t, playShutNode(r, false)) })
 }

@@ -39,6 +39,9 @@ func (w placement) follows(edit int64) bool {
 	return w.text.began() <= edit && (w.text.until == 0 || w.text.until > edit)
 }
 
+// isCeded reports whether an edit has removed or rewritten a rule.
+func isCeded(r, next *Rule) bool { return next == nil || next.Expr != r.Expr }
+
 // cessions returns the rules that edits have removed or rewritten, given the moves. One that has crossed a bridge is ceded from there.
 func cessions(groups []*Group, moves [][2]placement) (all []cession) {
 	heirs := map[move]placement{}
@@ -47,7 +50,7 @@ func cessions(groups []*Group, moves [][2]placement) (all []cession) {
 			heirs[m[0].move()] = m[1]
 		}
 	}
-	for _, from := range changes(groups, func(r, next *Rule) bool { return next == nil || next.Expr != r.Expr }) {
+	for _, from := range changes(groups, isCeded) {
 		c := cession{placement: from, keeper: from}
 		for to, moved := heirs[from.move()]; moved; to, moved = heirs[move{to.group.key, to.rule.key, from.text.until}] {
 			c = cession{placement: c.keeper, keeper: to}

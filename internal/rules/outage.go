@@ -6,10 +6,12 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"pail/internal/base/round"
 	"pail/internal/metrics/query"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -20,6 +22,12 @@ const (
 	SendersRetry = 50 * time.Second
 	// Trouble that is over within minOutage is no outage.
 	minOutage = 5 * time.Second
+	// A node that is in doubt whether the store takes writes tries one this often.
+	probeEvery = 2 * time.Second
+	// A group that has waited for senders for longestWait on end stops doing so, whatever the signs say.
+	// A time in which it commits nothing counts as no more than waitStep, so that one long outage does not use that up.
+	longestWait = 6 * time.Minute
+	waitStep    = time.Minute
 	// A state names maxWitnesses ingesters.
 	maxWitnesses = 3
 )
@@ -37,12 +45,16 @@ type outage struct {
 	from, until                time.Time
 	// over says that the node has published since the outage began.
 	over bool
+	// informed says that a group's state has shown how the store stood before the node started.
+	informed bool
 	// before are the earlier ones for which senders had not had their time when it began.
 	before []pastOutage
 	// heard is what the quickest group showed when the node started. asking guards asked.
 	heard  []respite
 	asking lock
 	asked  bool
+	// peersShut says that every other ingester refused all clients at the last poll.
+	peersShut atomic.Bool
 	// checkpoint is the time of the last one, and checkpointSeen when a poll first saw it. Only polls use them.
 	checkpoint, checkpointSeen time.Time
 }
@@ -94,7 +106,21 @@ func (o *outage) beginAnother(soonest time.Time, most time.Duration) {
 }
 
 // isShut reports whether the node refuses all clients, and no other takes writes.
-func (r *Ruler) isShut() bool { return r.Shut != nil && r.Shut() && !r.hasIngester(r.Node) }
+func (r *Ruler) isShut() bool {
+	return r.Shut != nil && r.Shut() && (!r.hasIngester(r.Node) || r.outage.peersShut.Load())
+}
+
+// arePeersShut has a node that refuses all clients ask the other ingesters whether all of them do. One that is silent may not.
+func (r *Ruler) arePeersShut(ctx context.Context) bool {
+	if r.Shut == nil || r.PeerIsShut == nil || !r.Shut() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	return !slices.ContainsFunc(r.Members.Roster().Members, func(m catalog.Member) bool {
+		return m.Ingest && m.Node != r.Node && !r.PeerIsShut(ctx, m)
+	})
+}
 
 // watchCheckpoints notes trouble while none is stored. The bucket may refuse puts and serve reads, while none of the node's groups is due.
 func (r *Ruler) watchCheckpoints() {
@@ -106,11 +132,49 @@ func (r *Ruler) watchCheckpoints() {
 	}
 }
 
-// notePublished takes in that the store has just taken a write.
-func (o *outage) notePublished() {
+// noteCommit takes in how a commit has ended.
+func (r *Ruler) noteCommit(began time.Time, err error) {
+	r.noteStall(began, err)
+	if err != nil || r.isShut() {
+		return
+	}
+	o := &r.outage
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.worked, o.over = time.Now(), true
+}
+
+// probe commits the state of no group while the last sign of trouble is recent. The node's own groups
+// may be too slow to show when the store takes writes, or fail for reasons of their own.
+func (r *Ruler) probe(ctx context.Context) {
+	for round.Sleep(ctx, probeEvery) {
+		if !r.needsProbe() {
+			continue
+		}
+		began := time.Now()
+		r.noteCommit(began, r.tryStore(ctx))
+	}
+}
+
+func (r *Ruler) needsProbe() bool {
+	o := &r.outage
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.informed && time.Since(o.troubleUntil) < r.RetryWait && time.Since(o.worked) >= probeEvery
+}
+
+func (r *Ruler) tryStore(ctx context.Context) (err error) {
+	defer round.Catch(&err)
+	ctx, cancel := context.WithTimeout(ctx, followWithin)
+	defer cancel()
+	if err := r.store.catchUp(ctx); err != nil {
+		return err
+	}
+	line, err := r.store.stateWrite(new(Group), &state{Version: stateVersion, Stamp: r.now().UnixMilli()})
+	if err != nil {
+		return err
+	}
+	return r.store.Commit(ctx, line)
 }
 
 // askQuickest has a node that has just started go by the state of the group that is evaluated most often, whichever node has that.
@@ -163,6 +227,7 @@ func (r *Ruler) noteRestored(g *Group, s *state) (own []respite) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.informed = true
 	if stamp.After(o.from) && stamp.Before(r.started) {
 		o.from = stamp
 	}
@@ -223,9 +288,23 @@ func (r *runner) respites() (left []respite) {
 	return left
 }
 
-func (p *pass) isUnsure(at int64) bool {
-	return len(p.state.Respites) > 0 && at > p.state.Respites[0].After
+// noteRespites gives a state the present respites, at some time. It must still have the stamp of the last commit.
+func (s *state) noteRespites(respites []respite, now int64) {
+	if len(s.Respites) == 0 || len(respites) == 0 {
+		s.Waited = 0
+	} else if s.mayWait() {
+		s.Waited += min(max(now-s.Stamp, 0), waitStep.Milliseconds())
+	}
+	s.Respites = respites
 }
+
+// mayWait bounds every wait for senders. It is kept in the state, so neither a restart nor a takeover begins it anew.
+func (s *state) mayWait() bool { return s.Waited < longestWait.Milliseconds() }
+
+// mayLackRows reports whether senders may still hold rows up to some row time.
+func (s *state) mayLackRows(at int64) bool { return len(s.Respites) > 0 && at > s.Respites[0].After }
+
+func (p *pass) isUnsure(at int64) bool { return p.state.mayLackRows(at) && p.state.mayWait() }
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.
 func (g *Group) isProvedByRows(r *Rule) bool {

@@ -3,12 +3,14 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -183,7 +185,8 @@ func TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert(t *testing.T) {
 		r.write(plus(t0, -1), 1, "orders")
 		r.run(node)
 		for s := 1; s < 200; s += 2 {
-			if until(t0, s); s < 12 || s >= 57 {
+			until(t0, s)
+			if r.noCommits.Store(s >= 12 && s < 57); !r.noCommits.Load() {
 				checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
 			}
 			if s == 65 {
@@ -253,6 +256,7 @@ func playShutNode(r *rig, alone bool) []string {
 		node.Members = besideIngester{node.Members, node.Node + 1}
 	}
 	node.Shut = func() bool { return time.Now().After(plus(t0, 5)) && time.Now().Before(plus(t0, 300)) }
+	node.PeerIsShut = func(context.Context, catalog.Member) bool { return node.Shut() }
 	r.write(t0, 1, "orders")
 	r.run(node)
 	until(t0, 320)
@@ -268,11 +272,17 @@ func TestANodeThatRefusesAllWritesStartsNoAlertForThem(t *testing.T) {
 	withRig(t, func(r *rig) { assert.Empty(r.t, playShutNode(r, true)) })
 }
 
+// The other ingester refuses all clients too.
+func TestNodesThatAllRefuseWritesStartNoAlertForThem(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Empty(r.t, playShutNode(r, false)) })
+}
+
 func TestANodeThatAloneRefusesClientsHoldsNoAlertUp(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := r.load("alert: Gone, expr: absent(orders)")
 		node := r.newRuler()
 		node.Members, node.RetryWait, node.Shut = besideIngester{node.Members, node.Node + 1}, SendersRetry, func() bool { return true }
+		node.PeerIsShut = func(context.Context, catalog.Member) bool { return false }
 		until(t0, 1)
 		r.write(plus(t0, -200), 1, "orders")
 		r.run(node)
@@ -362,4 +372,99 @@ func playUnluckyGroup(r *rig, puts bool) Result {
 
 func TestOneRecordThatCannotBePutIsNoOutage(t *testing.T) {
 	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, true).Error) })
+}
+
+func TestOneGroupThatCannotCommitIsNoOutage(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, false).Error) })
+}
+
+// flap has the store fail for some seconds and work for some, from one second after t0 until another.
+func (r *rig) flap(t0 time.Time, from, to, down, up int) {
+	for s := from; s < to; s += down + up {
+		until(t0, s)
+		time.Sleep(time.Second / 3) // so that no call falls on the change
+		r.noReads.Store(true)
+		time.Sleep(time.Duration(down) * time.Second)
+		r.noReads.Store(false)
+	}
+	until(t0, to)
+}
+
+// flapping is a bucket that fails while the rig's reads do.
+type flapping struct {
+	bucket.Bucket
+	down *atomic.Bool
+}
+
+func (b flapping) Get(ctx context.Context, key string, how bucket.GetOptions) (bucket.Object, error) {
+	if b.down.Load() {
+		return bucket.Object{}, errDown
+	}
+	return b.Bucket.Get(ctx, key, how)
+}
+
+// The cause begins at 61 s, and the evaluation at 120 s finds it.
+func TestAStoreThatFlapsQuicklyHoldsASlowGroupUpOnlyBriefly(t *testing.T) {
+	for phase := 0; phase < 20; phase += 3 {
+		withRig(t, func(r *rig) {
+			t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Hot, expr: avg(heat) > 5}")))
+			r.write(plus(t0, 61), 9, "heat")
+			client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
+			r.t.Cleanup(client.Close)
+			node := r.newRuler()
+			node.Library = NewLibrary(r.t.Context(), client, nil)
+			node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
+			r.run(node)
+			r.flap(t0, 1+phase, 181+phase, 12, 8)
+			assert.Contains(r.t, r.story(), "Hot true", phase)
+		})
+	}
+}
+
+// The node refuses all clients for good, so the wait for senders is never over. Its group may begin again from its record every 45 s.
+func TestNoSignsOfOutagesHoldAnAlertUpForOverTheLongestWait(t *testing.T) {
+	for _, interval := range []int{10, 60, 600} {
+		for _, life := range []int{45, 2000} {
+			t.Run(fmt.Sprint(interval, " ", life), func(t *testing.T) {
+				withRig(t, func(r *rig) {
+					t0 := loadFile(r, ruleFile(groupWith("g", interval, 0, "{alert: Gone, expr: absent(orders)}")))
+					r.write(plus(t0, -1), 1, "orders")
+					r.write(plus(t0, 1), math.Float64frombits(value.StaleNaN), "orders")
+					node := r.newRuler()
+					node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
+					node.Shut = func() bool { return time.Now().After(plus(t0, 1)) }
+					for s := 0; s < interval+380; s += life {
+						kill := r.run(node)
+						until(t0, min(s+life, interval+380))
+						kill()
+					}
+					got := r.take()
+					require.NotEmpty(r.t, got)
+					assert.Equal(r.t, doubtOutage, got[0].Annotations[doubtAnnotation])
+				})
+			})
+		}
+	}
+}
+
+// The store is down from 11 s to 71 s, and again from 81 s for 20 minutes. The sender retries 30 s later.
+func TestOneLongOutageDoesNotUseUpTheLongestWait(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[30s])'")
+		r.write(plus(t0, -1), 1, "orders")
+		for _, life := range [][2]int{{-10, 11}, {71, 81}} {
+			until(t0, life[0])
+			kill := r.startWaitingForSenders(faulty{})
+			until(t0, life[1])
+			kill()
+		}
+		until(t0, 1281)
+		r.startWaitingForSenders(faulty{})
+		until(t0, 1311)
+		for s := 5; s < 1400; s += 20 {
+			r.write(plus(t0, s), 1, "orders")
+		}
+		until(t0, 1400)
+		assert.Empty(r.t, r.story())
+	})
 }

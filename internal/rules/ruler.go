@@ -46,7 +46,9 @@ type Config struct {
 	Backend  Backend
 	Throttle Throttle // may be nil
 	// Shut, unless it is nil, reports whether the node refuses all clients, though rules can still commit.
-	Shut          func() bool
+	Shut func() bool
+	// PeerIsShut, unless it is nil, asks another member the same.
+	PeerIsShut    func(context.Context, catalog.Member) bool
 	Alertmanagers []*Alertmanager
 	External      External
 	RetryWait     time.Duration  // the longest that rules wait for senders after an outage
@@ -170,6 +172,7 @@ func (r *Ruler) Run(ctx context.Context) {
 		}
 	})
 	running.Go(func() { r.standBy(ctx) })
+	running.Go(func() { r.probe(ctx) })
 	running.Go(func() {
 		for round.Sleep(ctx, sweepEvery) {
 			if evaluator(r.Members.Roster().Members, groupID{}) != r.Node {
@@ -213,6 +216,7 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 		r.noteTrouble(began, false)
 	}
 	r.watchCheckpoints()
+	r.outage.peersShut.Store(r.arePeersShut(ctx))
 	if r.isShut() {
 		r.noteTrouble(began, true)
 	}

@@ -389,7 +389,8 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 		p.noteDeletions(deletions)
 		p.noteEdition(now)
 	}
-	p.state.Respites, p.state.Ingesters = r.respites(), r.someIngesters()
+	p.state.noteRespites(r.respites(), r.now().UnixMilli())
+	p.state.Ingesters = r.someIngesters()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil
@@ -442,6 +443,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 		p.first = first
 	case p.turns+p.missed > 0 || p.changed || len(g.newcomers) > 0 && p.state.Text > r.state.Text || r.outbox.unnoted.Load() || r.report.hasNews():
 		p.excused = p.excused || errors.Is(err, errQuery)
+	case p.state.Waited-r.state.Waited >= waitStep.Milliseconds()/2: // or not all of a slow group's wait would count
 	default:
 		r.noteInherited(p)
 		return cmp.Or(err, errWaiting)

@@ -42,6 +42,8 @@ type state struct {
 	Followed int64 `json:"followed,omitempty"`
 	// Respites are what senders still had after outages.
 	Respites []respite `json:"respites,omitempty"`
+	// Waited is for how long the group has had respites without a break.
+	Waited int64 `json:"waited,omitempty"`
 	// Ingesters are some of the nodes that took writes then.
 	Ingesters []commit.NodeID `json:"ingesters,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.

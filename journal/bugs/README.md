@@ -69,7 +69,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 - [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
-- [waits-6](waits-6-a-quick-flap-silences-a-slow-group.md): a bucket that flaps quickly keeps a slow group waiting for senders
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
@@ -131,8 +130,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
-- [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders
-- [waits-5](waits-5-nodes-that-refuse-all-clients.md): rules cannot tell whether all nodes refuse their clients, or only theirs
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
@@ -685,6 +682,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
 - [waits-1](waits-1-a-later-sample-proved-nothing.md): after an outage, a Collector's newest sample was taken as proof of its held ones
 - [waits-2](waits-2-a-flooded-rule-did-not-wait.md): a rule with too many alerts left out the evaluations of an outage
+- [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders
+- [waits-5](waits-5-nodes-that-refuse-all-clients.md): rules cannot tell whether all nodes refuse their clients, or only theirs
+- [waits-6](waits-6-a-quick-flap-silences-a-slow-group.md): a bucket that flaps quickly keeps a slow group waiting for senders
 - [weights-1](weights-1-a-rollback-left-one-pod.md): `helm rollback` took an autoscaled Deployment to one pod
 - [weights-2](weights-2-a-subquery-loses-a-quiet-series.md): a subquery with `+` or `avg` lost a series of deltas that was quiet
 - [weights-3](weights-3-a-rate-of-many-workers-is-refused.md): a graph of many workers' delta histograms got 422

@@ -17,6 +17,8 @@ At first the whole rule went on, and kept the alerts whose rows were missing. Th
 
 **Nodes that start together.** A new node also goes by the state of the quickest group, whichever node has that. And a state names three ingesters: if none of them is left, its group waits.
 
+**A bound.** No group [waits for over 6 minutes](waits-6-a-quick-flap-silences-a-slow-group.md).
+
 **Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert`, `TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule`, `TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger`, `TestNodesThatStartTogetherWaitThoughNoGroupIsOverdue` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
 
 **Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off, and in a group within whose interval all ingesters were replaced.

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** So are 10 s without a new checkpoint, unless the node has committed meanwhile.
 
-The only ingester is in an outage too if it refuses all clients, because it cannot read the credentials ([waits-5](waits-5-nodes-that-refuse-all-clients.md)).
+It is an outage too if every ingester refuses all clients, because it cannot read the credentials ([waits-5](waits-5-nodes-that-refuse-all-clients.md)).
 
 **Test.** `TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert` and `TestANodeThatRefusesAllWritesStartsNoAlertForThem`.
 

@@ -1,6 +1,6 @@
 # waits-4: one group's lasting failure made the node's other groups wait for senders
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the fixes to rules.
 
@@ -9,9 +9,8 @@ Status: partly fixed
 **Cause.** Every failed call was a sign of an outage, and those came faster than the wait was served.
 
 **Fix.** A record's put is no such sign. If all puts fail, no checkpoint is stored, and that is one.
+A commit of samples can fail alone too, as for one shard's backlog. So after any sign the node [tries the store itself](waits-6-a-quick-flap-silences-a-slow-group.md), and while that works there is no outage.
 
-**What is left.** A group whose samples keep being refused, as for one shard's backlog, does the same. No fix was tried.
+**Test.** `TestOneRecordThatCannotBePutIsNoOutage` and `TestOneGroupThatCannotCommitIsNoOutage`.
 
-**Test.** `TestOneRecordThatCannotBePutIsNoOutage`, and `TestBugOneGroupThatCannotCommitIsNoOutage` for the rest.
-
-**Cost.** An outage of puts alone may go unnoticed if it lasts under 15 s.
+**Cost.** An outage of puts alone may go unnoticed if it lasts under 15 s. So does one of a single shard's samples.

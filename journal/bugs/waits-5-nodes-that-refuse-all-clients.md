@@ -1,6 +1,6 @@
 # waits-5: rules cannot tell whether all nodes refuse their clients, or only theirs
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model that tested the fixes to rules.
 
@@ -8,12 +8,8 @@ Status: partly fixed
 
 **Cause.** It took its own refusals for an outage of the store.
 
-**Fix.** It does so only if it is the only ingester.
+**Fix.** It asks the other ingesters at each poll, and it is an outage only if all of them say that they refuse too. One that is silent, or of 872a33df, counts as taking writes.
 
-**What is left.** If several all refuse, as when `access` is damaged for 5 minutes, alerts on absent rows page.
+**Test.** `TestANodeThatAloneRefusesClientsHoldsNoAlertUp` and `TestNodesThatAllRefuseWritesStartNoAlertForThem`.
 
-**Attempt.** That was the first fix, and it silenced true alerts. To ask the other nodes was not tried.
-
-**Test.** `TestANodeThatAloneRefusesClientsHoldsNoAlertUp`, and `TestBugNodesThatAllRefuseWritesStartNoAlertForThem` for the rest.
-
-**Cost.** None.
+**Cost.** A node's vitals have one more field. If all refuse for over 6 minutes, alerts on absent rows page, [with `pail_doubt`](waits-6-a-quick-flap-silences-a-slow-group.md). A query node that can still read the credentials does not ask, and so does not wait.

@@ -1,6 +1,6 @@
 # waits-6: a bucket that flaps quickly keeps a slow group waiting for senders
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fixes to rules.
 
@@ -8,8 +8,14 @@ Status: open
 
 **Cause.** Signs of trouble under 10 s apart count as one outage, and only a rule's own commit ends that. So next to none of the time in which the store took writes counts.
 
-**Fix.** None was tried. The wait stays, since without it every outage pages falsely. Clients' acknowledged writes could tell when the store is up.
+**Fix.** There are two parts.
 
-**Test.** lab/bugs `TestBugAStoreThatFlapsQuicklyHoldsNoRuleUpForLong`.
+- For 50 s after any sign of trouble, a node that has committed nothing for 2 s makes a strong read and commits a line of no group. So it knows when the store works, however slow its groups are.
+- Signs can still mislead, so the wait has a bound that rests on none of them. A group's state adds up for how long it has had respites without a break. From 6 minutes on its evaluations and its replays ignore them, and an alert that missing rows could explain gets `pail_doubt`. The sum is committed, so no restart or takeover begins it anew.
 
-**Cost.** None.
+The time between two commits counts as a minute at most. Otherwise a long outage just after a short one would use up the bound, and page for all that it had held up.
+A bound for each evaluation was rejected on paper: a rule that is always behind is never replayed, so its late alerts would still wait without end.
+
+**Test.** `TestAStoreThatFlapsQuicklyHoldsASlowGroupUpOnlyBriefly`, `TestNoSignsOfOutagesHoldAnAlertUpForOverTheLongestWait` and `TestOneLongOutageDoesNotUseUpTheLongestWait`.
+
+**Cost.** Up to one small commit every 2 s for each query node, while the store is in trouble. After 6 minutes of flapping, rows that are held up can start and end alerts, as in 872a33df.

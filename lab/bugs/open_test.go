@@ -28,10 +28,3 @@ func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 		script(t, "pages-6-an-edit-through-an-old-node.py")
 	}
 }
-
-func TestBugAStoreThatFlapsQuicklyHoldsNoRuleUpForLong(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "waits-6") {
-		script(t, "waits-6-a-quick-flap.py")
-	}
-}

@@ -1888,6 +1888,8 @@ type Vitals struct {
 	RefusedWrites int64        `protobuf:"varint,13,opt,name=refused_writes,json=refusedWrites,proto3" json:"refused_writes,omitempty"`
 	Complaints    []*Complaint `protobuf:"bytes,14,rep,name=complaints,proto3" json:"complaints,omitempty"`
 	Senders       []*Sender    `protobuf:"bytes,15,rep,name=senders,proto3" json:"senders,omitempty"`
+	// It refuses all clients, since it has long been unable to read the credentials.
+	Shut          bool `protobuf:"varint,16,opt,name=shut,proto3" json:"shut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2027,13 @@ func (x *Vitals) GetSenders() []*Sender {
 		return x.Senders
 	}
 	return nil
+}
+
+func (x *Vitals) GetShut() bool {
+	if x != nil {
+		return x.Shut
+	}
+	return false
 }
 
 // Complaint is the latest instance of an inspect.Problem.
@@ -2519,7 +2528,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\aRELAYED\x10\x03\"L\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12'\n" +
-	"\x0fnanoseconds_old\x18\x02 \x01(\x03R\x0enanosecondsOld\"\x86\x06\n" +
+	"\x0fnanoseconds_old\x18\x02 \x01(\x03R\x0enanosecondsOld\"\x9a\x06\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04puts\x18\x01 \x01(\x03R\x04puts\x12\x12\n" +
 	"\x04gets\x18\x02 \x01(\x03R\x04gets\x12\x14\n" +
@@ -2541,7 +2550,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\n" +
 	"complaints\x18\x0e \x03(\v2\x15.pail.calls.ComplaintR\n" +
 	"complaints\x12,\n" +
-	"\asenders\x18\x0f \x03(\v2\x12.pail.calls.SenderR\asenders\x1aC\n" +
+	"\asenders\x18\x0f \x03(\v2\x12.pail.calls.SenderR\asenders\x12\x12\n" +
+	"\x04shut\x18\x10 \x01(\bR\x04shut\x1aC\n" +
 	"\x15AcknowledgementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +

@@ -51,9 +51,7 @@ func drawBakery(seed uint64) world {
 	for _, oven := range strings.Split(allOvens, "") {
 		w.rows = append(w.rows, d.bake(oven, late && d.oneIn(2))...)
 	}
-	for at := -200*second + second/2; at < w.lasts; at += scrape {
-		w.rows = append(w.rows, row{at: at, oven: steady, kind: cool})
-	}
+	w.rows = append(w.rows, steadyRows(span{-forever, w.lasts})...)
 	for range pick(d, 0, 0, 1, 2) {
 		at := 20*second + d.upTo(playTime) + second/7
 		from := d.upTo(at - 2*scrape)
@@ -62,6 +60,21 @@ func drawBakery(seed uint64) world {
 	if d.oneIn(3) {
 		d.outage(&w)
 	}
+	return w
+}
+
+func steadyRows(during span) (rows []row) {
+	for at := -200*second + second/2; at < during.until; at += scrape {
+		if at >= during.from {
+			rows = append(rows, row{at: at, oven: steady, kind: cool})
+		}
+	}
+	return rows
+}
+
+// lasting returns a bakery that goes on until a later time.
+func (w world) lasting(until time.Duration) world {
+	w.rows, w.lasts = slices.Concat(w.rows, steadyRows(span{w.lasts, until})), until
 	return w
 }
 

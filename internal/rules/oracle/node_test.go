@@ -114,13 +114,7 @@ func (n *node) mayHaveOldRules() bool {
 	if n.indexRead != 0 && n.now() > n.indexRead+followTime {
 		n.follows = n.edited
 	}
-	old := !n.world.racing && n.follows < n.edited
-	if old && (len(n.refusals) == 0 || n.now() > n.refusals[len(n.refusals)-1].until+followsEdit) {
-		n.refusals = append(n.refusals, span{n.now(), n.now()})
-	} else if old {
-		n.refusals[len(n.refusals)-1].until = n.now()
-	}
-	return old
+	return !n.world.racing && n.follows < n.edited
 }
 
 func (n *node) noteIndexRead(asked time.Duration) {

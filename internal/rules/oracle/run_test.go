@@ -38,7 +38,6 @@ type run struct {
 	lives        uint64
 	downUntil    []time.Duration
 	edited       time.Duration
-	refusals     []span // of reads, by nodes that had yet to follow an edit
 	commits      []signal.Write
 	sent         map[int]row // by the place of their commits
 	effects      []effect
@@ -49,6 +48,7 @@ type run struct {
 	hindsight    []sample           // of ALERTS, for episodes that only late rows gave
 	alerts       map[string]*alert  // by labels
 	statuses     []rules.Status     // at the end
+	lastEndDue   time.Duration      // of the pages that were still open then
 
 	telling  sync.Mutex
 	story    []string

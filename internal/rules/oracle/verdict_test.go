@@ -65,6 +65,7 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"a namesake and its heir waited for each other":         {9479},
 		"an end was lost over two moves and a bridge":           {10404},
 		"a newcomer took its alerts over late":                  {10155},
+		"a part of a split was taken for a removed namesake":    {11345},
 		"a pending series outlasted its late firing":            {10618},
 	} {
 		t.Run(fault, func(t *testing.T) {
@@ -89,7 +90,16 @@ func withoutDeletion(w world, i int) (_ world, there bool) {
 }
 
 // judgeByReference plays a bakery, and holds its pages against the reference's episodes.
+// If one is still open at the end, and may be, it plays the bakery again until that is due. Then no page may be open.
 func judgeByReference(t *testing.T, w world) *run {
+	r := judgeOnce(t, w)
+	if r.lastEndDue >= w.lasts {
+		r = judgeOnce(t, w.lasting(r.lastEndDue+time.Minute))
+	}
+	return r
+}
+
+func judgeOnce(t *testing.T, w world) *run {
 	r := play(t, w)
 	if _, source := w.file.find("warm"); source == nil { // it has been shrunk too far
 		return r
@@ -97,12 +107,6 @@ func judgeByReference(t *testing.T, w world) *run {
 	if slices.ContainsFunc(w.edits, func(e edit) bool { return e.what == "move in two steps" }) { // meanwhile, two rules write one series
 		r.findings = slices.DeleteFunc(r.findings, func(f finding) bool { return strings.Contains(f.text, "committed over") })
 	}
-	for _, refused := range r.refusals { // a node cannot tell those from an outage
-		if refused.length() >= shortestOutage {
-			r.world.faults = append(slices.Clip(r.world.faults), fault{kind: noReads, from: refused.from, until: refused.until})
-		}
-	}
-	defer func() { r.world = w }()
 	r.checkAlone()
 	judged := map[string]bool{}
 	for _, g := range slices.Concat(w.files()...) {
@@ -262,8 +266,11 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 		}
 	}
 	if len(pages) > 0 {
-		if min(pages[len(pages)-1].until, w.lasts) > latest {
+		if end := pages[len(pages)-1].until; end > latest {
 			differ("an end is late", latest)
+			if end == forever {
+				r.lastEndDue = max(r.lastEndDue, latest)
+			}
 		}
 		r.checkRepeats(name)
 	}
@@ -288,11 +295,6 @@ func (w world) endsBy(e episode, t tenure, comes time.Duration) time.Duration {
 func (w world) doneBy(due time.Duration) time.Duration {
 	for range 2 {
 		for _, f := range w.faults {
-			for _, e := range w.edits { // reads are refused until a node follows an edit, which makes the outage longer
-				if f.until < e.at && e.at < f.until+sendersRetry {
-					f.until = e.at + followsEdit
-				}
-			}
 			if f.from <= due+followsEdit {
 				due = max(due, f.until+sendersRetry+followsEdit)
 			}
