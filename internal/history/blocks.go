@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -70,7 +71,7 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 	if err != nil {
 		return nil, err
 	}
-	var downsampled []block
+	var raw, downsampled []block
 	for _, dir := range dirs {
 		b := block{dir: dir}
 		meta, err := os.ReadFile(filepath.Join(dir, "meta.json"))
@@ -85,24 +86,27 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 			note(dir + " is left out, since it is downsampled")
 			downsampled = append(downsampled, b)
 		default:
+			raw = append(raw, b)
 			pieces = append(pieces, Piece{name: dir, from: b.MinTime, to: b.MaxTime, weight: float64(max(b.Stats.NumSamples, 1)), read: b.read})
 		}
 	}
 	slices.SortStableFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.from, b.from) })
+	slices.SortFunc(raw, func(a, b block) int { return cmp.Compare(a.MinTime, b.MinTime) })
 	for _, b := range downsampled {
-		if !covers(pieces, max(b.MinTime, s.From), min(b.MaxTime-1, s.To)) {
-			return append(pieces, Piece{lacks: fmt.Errorf("%s is downsampled, and no raw block has all of its time, so that was not imported: "+
+		if s.maySelect(b.external()) && !b.isCoveredBy(raw, s) {
+			return append(pieces, Piece{lacks: fmt.Errorf("%s is downsampled, and no raw block with its external labels has all of its time, so that was not imported: "+
 				"the rest was. Give --from or --to to leave that time out", b.dir)}), nil
 		}
 	}
 	return pieces, nil
 }
 
-// covers reports whether some blocks, which are in order, have all the time from first to last.
-func covers(blocks []Piece, first, last int64) bool {
-	for _, b := range blocks {
-		if b.from <= first {
-			first = max(first, b.to)
+// isCoveredBy reports whether some blocks, which are in order, have all of its selected time for the same source.
+func (b block) isCoveredBy(raw []block, s Selection) bool {
+	first, last, own := max(b.MinTime, s.From), min(b.MaxTime-1, s.To), b.external()
+	for _, other := range raw {
+		if other.MinTime <= first && maps.Equal(other.external(), own) {
+			first = max(first, other.MaxTime)
 		}
 	}
 	return first > last

@@ -182,6 +182,25 @@ func TestAnImportFailsAtItsEndIfOnlyADownsampledBlockHasSomeTime(t *testing.T) {
 	assert.NoError(t, s.takeBlocks(t, dir, everything))
 }
 
+func TestARawBlockOfAnotherSourceStandsForNoDownsampledOne(t *testing.T) {
+	dir := t.TempDir()
+	write := func(cluster string, resolution int) {
+		path := filepath.Join(writeBlock(t, dir, 0, 9, named("up")), "meta.json")
+		meta, err := os.ReadFile(path)
+		require.NoError(t, err)
+		section := fmt.Appendf(nil, `{"thanos": {"labels": {"cluster": %q}, "downsample": {"resolution": %d}},`, cluster, resolution)
+		require.NoError(t, os.WriteFile(path, append(section, meta[1:]...), 0o600))
+	}
+	write("east", 0)
+	write("west", 300_000)
+	assert.ErrorContains(t, newSink().takeBlocks(t, dir, everything), "no raw block")
+	east := everything
+	east.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "cluster", "east")}
+	assert.NoError(t, newSink().takeBlocks(t, dir, east))
+	write("west", 0)
+	assert.NoError(t, newSink().takeBlocks(t, dir, everything))
+}
+
 func TestAnImportStopsAtSendersThatAnOlderPailOnlyShows(t *testing.T) {
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		answer(t, w, &prompb.TimeSeries{Labels: prompb.FromLabels(named("up", "otel_sender_id", "1"), nil), Samples: []prompb.Sample{{Timestamp: 1}}})

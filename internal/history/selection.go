@@ -51,6 +51,14 @@ func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels
 	return b.Labels(), true
 }
 
+// maySelect reports whether it has no matcher that refuses one of a source's external labels.
+func (s Selection) maySelect(ofSource map[string]string) bool {
+	return !slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool {
+		_, replaced := s.Labels[m.Name]
+		return !replaced && ofSource[m.Name] != "" && !m.Matches(ofSource[m.Name])
+	})
+}
+
 // shownValue returns that of a label in another Pail's answers, where a series may have it from its sender.
 func shownValue(b *labels.Builder, name string) string {
 	if place := slices.Index(series.HiddenLabels[:], name); place >= 0 {
