@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"pail/client/render"
 	"pail/internal/access"
+	"pail/internal/inspect"
 	"pail/internal/rules"
 	"pail/internal/store/bucket"
 )
@@ -33,6 +35,7 @@ func (f *libraryFlags) with(ctx context.Context, use func(context.Context, *rule
 	}
 	return f.open(ctx, needStore, func(ctx context.Context, client *bucket.Client) error {
 		library := rules.NewLibrary(ctx, client, random)
+		library.Behind = func(ctx context.Context) time.Duration { return inspect.ClockBehindStore(ctx, client) }
 		shelf, err := library.Shelf(ctx, f.Tenant)
 		if err != nil {
 			return err

@@ -25,6 +25,10 @@ func NewMeter(life context.Context, client *bucket.Client) (Meter, error) {
 	if err != nil {
 		return nil, err
 	}
+	return meterOf(life, cat)
+}
+
+func meterOf(life context.Context, cat *catalog.Catalog) (Meter, error) {
 	transport, err := peer.Dial(life, cat.Secret)
 	return func(ctx context.Context, m catalog.Member) (*calls.Vitals, error) {
 		return cluster.VitalsOf(ctx, transport, m)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -23,7 +24,7 @@ func (n *Node) vitals() (*calls.Vitals, error) {
 	}
 	v, err := inspect.ReadVitals(telemetry)
 	n.recent.AddTo(v)
-	v.Shut = n.guard.Stale()
+	v.Shut, v.Now = n.guard.Stale(), time.Now().UnixMilli()
 	if damage := n.catalog.Damage(); damage != nil {
 		inspect.Complain(v, inspect.CatalogDamaged, damage.Error(), 0)
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
 
@@ -189,5 +191,25 @@ func TestASlowClockShowsNoOldState(t *testing.T) {
 		require.NoError(r.t, err)
 		r.accept(line)
 		assert.Equal(r.t, plus(t0, 100), show().Evaluated)
+	})
+}
+
+// fastBucket dates its objects a minute ahead of the test's clock.
+type fastBucket struct{ bucket.Bucket }
+
+func (b fastBucket) Get(ctx context.Context, key string, how bucket.GetOptions) (bucket.Object, error) {
+	object, err := b.Bucket.Get(ctx, key, how)
+	object.Modified = object.Modified.Add(time.Minute)
+	return object, err
+}
+
+func TestAnEditFromASlowClockIsDatedByTheStores(t *testing.T) {
+	withRig(t, func(r *rig) {
+		client := bucket.NewClient(fastBucket{r.bucket}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		r.library = NewLibrary(r.t.Context(), client, func() uint64 { return 1 })
+		r.library.Behind = func(context.Context) time.Duration { return time.Minute }
+		edited := time.Now().Add(time.Minute)
+		assert.WithinRange(r.t, r.load(hot), edited, plus(edited, 10))
 	})
 }

@@ -35,6 +35,9 @@ const (
 // changes, and the index, which is replaced with If-Match, names those objects.
 // So one conditional GET tells a node that no tenant's rules have changed.
 type Library struct {
+	// Behind, unless it is nil, tells how far this machine's clock is behind the store's. It is set before the first change.
+	Behind func(context.Context) time.Duration
+
 	client     *bucket.Client
 	random     func() uint64
 	refresh    *round.Shared[index]
@@ -304,6 +307,10 @@ func newFile(ctx context.Context, tenant, name string, text []byte) (File, error
 // change stores the files that a function makes of the tenant's latest shelf. It may call that several times.
 func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) ([]File, error)) error {
 	l.emptyUntil.Store(0)
+	var behind time.Duration
+	if l.Behind != nil { // or the edit would apply to the past
+		behind = l.Behind(ctx)
+	}
 	// After an unclear reply the change is made again, and then changes nothing.
 	for in, err := l.refresh.Join(ctx); ; {
 		var old *Shelf
@@ -318,7 +325,7 @@ func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) (
 			return err
 		}
 		old = l.withParsed(tenant, old, files)
-		next, changed := old.with(files, time.Now())
+		next, changed := old.with(files, time.Now().Add(behind))
 		if !changed {
 			return nil
 		}

@@ -1889,7 +1889,9 @@ type Vitals struct {
 	Complaints    []*Complaint `protobuf:"bytes,14,rep,name=complaints,proto3" json:"complaints,omitempty"`
 	Senders       []*Sender    `protobuf:"bytes,15,rep,name=senders,proto3" json:"senders,omitempty"`
 	// It refuses all clients, since it has long been unable to read the credentials.
-	Shut          bool `protobuf:"varint,16,opt,name=shut,proto3" json:"shut,omitempty"`
+	Shut bool `protobuf:"varint,16,opt,name=shut,proto3" json:"shut,omitempty"`
+	// Its clock, in Unix milliseconds.
+	Now           int64 `protobuf:"varint,17,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2036,13 @@ func (x *Vitals) GetShut() bool {
 		return x.Shut
 	}
 	return false
+}
+
+func (x *Vitals) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
 }
 
 // Complaint is the latest instance of an inspect.Problem.
@@ -2528,7 +2537,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\aRELAYED\x10\x03\"L\n" +
 	"\x05Proof\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\fR\bsnapshot\x12'\n" +
-	"\x0fnanoseconds_old\x18\x02 \x01(\x03R\x0enanosecondsOld\"\x9a\x06\n" +
+	"\x0fnanoseconds_old\x18\x02 \x01(\x03R\x0enanosecondsOld\"\xac\x06\n" +
 	"\x06Vitals\x12\x12\n" +
 	"\x04puts\x18\x01 \x01(\x03R\x04puts\x12\x12\n" +
 	"\x04gets\x18\x02 \x01(\x03R\x04gets\x12\x14\n" +
@@ -2551,7 +2560,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"complaints\x18\x0e \x03(\v2\x15.pail.calls.ComplaintR\n" +
 	"complaints\x12,\n" +
 	"\asenders\x18\x0f \x03(\v2\x12.pail.calls.SenderR\asenders\x12\x12\n" +
-	"\x04shut\x18\x10 \x01(\bR\x04shut\x1aC\n" +
+	"\x04shut\x18\x10 \x01(\bR\x04shut\x12\x10\n" +
+	"\x03now\x18\x11 \x01(\x03R\x03now\x1aC\n" +
 	"\x15AcknowledgementsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a=\n" +
