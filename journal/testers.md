@@ -33,7 +33,7 @@ Each tester was a model that had written none of the code, and that showed its f
 | seconds | The fixes of what weights, windows and places had found | 18 | 6 | 5 |
 
 Of the 120 finds by testers of fixes, 86 came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
-Others showed only beside a node of 872a33df. The fixes of what waits and seconds found have had no tester of their own, and nor have partitions of over 32 real nodes or the window of HTTP/2. places-5 is on [the page of K7](bugs/k7-established-series-are-refused-as-new.md).
+Others showed only beside a node of 872a33df. The fixes of what waits and seconds found have had no tester of their own, and nor have partitions of over 32 real nodes or the window of HTTP/2. [places-5](bugs/places-5-an-upgrade-refuses-established-series.md) is still open.
 
 No record checked every promise. None has checked P33, P73, P77, P84, P85, P99, P111, P112, or most from P122 on.
 The testers of fixes also read the changes to their parts' tests, and found four that were looser. Three were put back. The fourth is the rules' judge, which lets a page that never ends pass if its end was due only after the run: 77 of 1,151 alerts, of which the earlier judge would have caught 18.

@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/access/quota"
@@ -32,9 +35,11 @@ type judges struct {
 	blind commit.NodeID
 }
 
-func newJudges(t *testing.T, count int) *judges {
+func newJudges(t *testing.T, count int) *judges { return newJudgesOn(t, bucket.NewMemory(), count) }
+
+func newJudgesOn(t *testing.T, b bucket.Bucket, count int) *judges {
 	ctx := t.Context()
-	client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+	client := bucket.NewClient(b, bucket.ClientOptions{})
 	t.Cleanup(client.Close)
 	require.NoError(t, catalog.Create(ctx, client, rand.Uint64))
 	cat, err := catalog.Open(ctx, client)
@@ -202,4 +207,60 @@ func TestTheNextKeeperHoldsNoDebtThatTheLastHadForgiven(t *testing.T) {
 			require.NoError(t, err, name)
 		})
 	}
+}
+
+// slowPuts is a bucket whose puts take some time, which can be changed.
+type slowPuts struct {
+	bucket.Bucket
+	takes atomic.Int64
+}
+
+func (s *slowPuts) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	if !round.Sleep(ctx, time.Duration(s.takes.Load())) {
+		return "", ctx.Err()
+	}
+	return s.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestANewSeriesWaitsForTwoPutsAtMostWhenPutsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const put = 3200 * time.Millisecond
+		b := &slowPuts{Bucket: bucket.NewMemory()}
+		j := newJudgesOn(t, b, 3)
+		b.takes.Store(int64(put))
+		write := func(id uint64) time.Duration {
+			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+			defer cancel()
+			began := time.Now()
+			_, err := j.nodes[id%3].Keeper.Check(ctx, quota.Request{Tenant: "a", MaxSeries: 1000, Series: []uint64{id}})
+			assert.NoError(t, err)
+			return time.Since(began)
+		}
+		write(0) // by which the keeper learns that the bucket is slow
+		time.Sleep(10 * time.Second)
+		var writes sync.WaitGroup
+		for id := range uint64(60) {
+			writes.Go(func() { assert.LessOrEqual(t, write(1+id), 2*put) })
+			time.Sleep(503 * time.Millisecond)
+		}
+		writes.Wait()
+	})
+}
+
+func TestAKeeperWhoseShardsAreSlowToListIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudges(t, 3)
+		var listings atomic.Int64
+		for _, c := range j.nodes {
+			c.Ledger.Stored = func(context.Context, string, time.Time) ([]uint64, error) {
+				listings.Add(1)
+				time.Sleep(5500 * time.Millisecond)
+				return []uint64{1}, nil
+			}
+		}
+		v, err := j.others()[0].Keeper.Check(t.Context(), quota.Request{Tenant: "a", MaxSeries: 2, Series: []uint64{2, 3}})
+		require.NoError(t, err)
+		assert.Equal(t, []uint64{3}, v.Refused)
+		assert.EqualValues(t, 2, listings.Load(), "the keeper's, before it gives a place and before it refuses one")
+	})
 }

@@ -86,9 +86,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 // replicasPerPlace is enough for a pair whose servers both get new names.
 const replicasPerPlace = 4
 
-const replicasSuffix = " (replicas)"
-
-// refusedReplicas bounds what replica labels add to the series that have a place. They have an account of their own, under a name that no tenant can have.
+// refusedReplicas bounds what replica labels add to the series that have a place. They have an account of their own.
 func (n *Node) refusedReplicas(ctx context.Context, req quota.Request, w signal.Write, refused []uint64) ([]uint64, error) {
 	if len(req.Series) == 0 {
 		return nil, nil
@@ -98,6 +96,6 @@ func (n *Node) refusedReplicas(ctx context.Context, req quota.Request, w signal.
 		return nil, err
 	}
 	limit := replicasPerPlace * min(req.MaxSeries, math.MaxInt64/replicasPerPlace)
-	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + replicasSuffix, MaxSeries: limit, Series: ids, Runs: runs, LimitedSince: req.LimitedSince})
+	verdict, err := n.cluster.Keeper.Check(ctx, quota.Request{Tenant: req.Tenant + quota.ReplicasSuffix, MaxSeries: limit, Series: ids, Runs: runs, LimitedSince: req.LimitedSince})
 	return verdict.Refused, err
 }

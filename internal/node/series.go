@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/access/quota"
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -19,32 +20,41 @@ import (
 	"pail/internal/signal"
 )
 
-// storedSeries is quota.Ledger.Stored.
+// storedSeries is quota.Ledger.Stored. A node of 872a33df adds labels where OTLP's senders collide, so each series is given without those too.
 func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
-	return n.listSeries(ctx, tenant, since, func(labels.Labels) bool { return false })
+	return n.listSeries(ctx, tenant, since, func(sets []labels.Labels) []labels.Labels {
+		for _, set := range sets {
+			for _, place := range slices.Backward(series.OTLPPlaces[:]) {
+				if name := series.HiddenLabels[place]; set.Has(name) {
+					set = labels.NewBuilder(set).Del(name).Labels()
+					sets = append(sets, set)
+				}
+			}
+		}
+		return sets
+	})
 }
 
-// doubtfulSeries is quota.Ledger.Doubtful: those that rules may have recorded, and those with a label that the listing may have added.
-func (n *Node) doubtfulSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
-	shelf, err := n.ruler.Library.Shelf(ctx, strings.TrimSuffix(tenant, replicasSuffix))
+// writtenSeries is quota.Ledger.Written. It leaves out those that rules may have recorded.
+func (n *Node) writtenSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
+	shelf, err := n.ruler.Library.Shelf(ctx, strings.TrimSuffix(tenant, quota.ReplicasSuffix))
 	if err != nil {
 		return nil, err
 	}
 	recorded := shelf.Recorded()
-	return n.listSeries(ctx, tenant, since, func(set labels.Labels) bool {
-		added := slices.ContainsFunc(series.OTLPPlaces[:], func(place int) bool { return set.Has(series.HiddenLabels[place]) })
-		return !added && !recorded[set.Get(model.MetricNameLabel)]
+	return n.listSeries(ctx, tenant, since, func(sets []labels.Labels) []labels.Labels {
+		return slices.DeleteFunc(sets, func(set labels.Labels) bool { return recorded[set.Get(model.MetricNameLabel)] })
 	})
 }
 
-// listSeries leaves out those that omit is true of. If one listing cannot hold them all, it lists each metric alone, so that
-// a flood hides no other. Then it lists those that were still too large, in parts.
-func (n *Node) listSeries(ctx context.Context, tenant string, since time.Time, omit func(labels.Labels) bool) (ids []uint64, err error) {
+// listSeries returns the identities of what edit makes of the series, as they were sent. If one listing cannot hold them all, it lists
+// each metric alone, so that a flood hides no other. Then it lists those that were still too large, in parts.
+func (n *Node) listSeries(ctx context.Context, tenant string, since time.Time, edit func([]labels.Labels) []labels.Labels) (ids []uint64, err error) {
 	since = since.Add(-n.aheadOfBucket(ctx))
 	m := query.Match{MinTime: since.UnixMilli(), MaxTime: time.Now().Add(time.Minute).UnixMilli()}
 	identities := chunk.Identities
 	var showing []*labels.Matcher
-	tenant, ofReplicas := strings.CutSuffix(tenant, replicasSuffix)
+	tenant, ofReplicas := strings.CutSuffix(tenant, quota.ReplicasSuffix)
 	if ofReplicas {
 		identities = func(chunks []signal.Chunk) ([]uint64, error) {
 			ids, _, err := chunk.ReplicaWholes(chunks, nil)
@@ -62,9 +72,9 @@ func (n *Node) listSeries(ctx context.Context, tenant string, since time.Time, o
 	}
 	list := func(part keys.Range) error {
 		return read(part, func(ctx context.Context, c query.Client) error {
-			sets, err := c.Series(ctx, m)
+			sets, err := c.SeriesAsSent(ctx, m)
 			if err == nil {
-				ids, err = n.appendIdentities(ids, tenant, slices.DeleteFunc(sets, omit), identities)
+				ids, err = n.appendIdentities(ids, tenant, edit(sets), identities)
 			}
 			return err
 		})
@@ -159,13 +169,6 @@ func (n *Node) appendIdentities(ids []uint64, tenant string, sets []labels.Label
 		for _, set := range some {
 			b.Series(set)
 			b.Float(time.Now().UnixMilli(), 0)
-			for _, place := range slices.Backward(series.OTLPPlaces[:]) { // a listing adds these where senders collide
-				if name := series.HiddenLabels[place]; set.Has(name) {
-					set = labels.NewBuilder(set).Del(name).Labels()
-					b.Series(set)
-					b.Float(time.Now().UnixMilli(), 0)
-				}
-			}
 		}
 		w, err := b.Finish()
 		if err != nil {

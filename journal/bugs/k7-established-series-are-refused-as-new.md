@@ -12,19 +12,32 @@ Status: partly fixed
 So the limit is exact through crashes, on a slow bucket and in a partition. A first form gave the place in memory, and went on if two gets and a put took over 2 s together. It also took a read that had failed for done.
 
 Before a keeper first refuses a series it asks the shards, as for [record-1](record-1-a-new-series-limit-refuses-established-series.md). That alone let a flood that came first take the tenant past a new limit.
-So a keeper that finds no active series asks them at once, and keeps places free for 10 minutes for those that they list. It leaves out the metrics that the tenant's rules record, and series with `otel_scope_name` or `otel_sender_id`, which a listing may have added.
+So a keeper that finds no active series takes a census: it asks the shards at once, and keeps places free for 10 minutes for those that they list. Its first form had four gaps:
 
-**What is left.** A flood can still take a tenant past a new limit by its established series, if the shards take over 2 s to list them, or if they are among those left out.
-So it can if the keeper changes before they are next written, or if the limit was last set within 20 minutes. None of these loses a row. But if the listing fails, or does not end within 20 s, established series that it lacks are refused once a flood has taken the places.
-Nodes of 872a33df do not read the second object, and give a place before they put it. So during an upgrade a tenant can pass its limit, and a series that one judge has just taken can be refused by the next.
-A model that tested the fix saw 8 and 66 writes lose a row or two in that way, and 163 in a rolling restart of 872a33df alone. Which build refused them was not found out. With only this build, 20 faults lost none.
+| The limit was passed | Now |
+|---|---|
+| by series with `otel_scope_name` or `otel_sender_id`, which were left out, since a listing adds those labels where senders collide | The shards list series as they were sent |
+| if the keeper changed before the established series were next written | The second object says until when each keeper must take a census |
+| if the limit was removed and set again within 20 minutes | It also says since when the limit holds, and a later number begins a census |
+| if the listing took over 2 s | New series wait 8 s for it, and their node waits for the keeper. This narrows the gap, and does not close it |
 
-**Why no fix is possible** while the shards do not answer. A tenant gets a limit of 1,000, and a write brings 1,000 new series. If it has no others, P97 wants them stored, and P35 wants no refusal. If it has 100 others, P274 wants 100 refused. Only the shards can tell which.
-The other cases need the listing to be stored, or to show a series as it was sent, and neither was tried.
+On real processes, five tenants had 85 series of every kind, and then a flood of 1,000 against a limit of 1,000. By when the limit was set and the keeper killed, 0, 1, 5 or 85 of the flood were refused. Now 85 are for each.
 
-**Test.** internal/access/quota: `TestANewLimitIsNotPassedByAFloodThatComesFirst`, which was marked, `TestPlacesOutlastACrashOnASlowBucket`, `TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce` and `TestTheLimitIsExactThroughCrashAfterCrash`.
-lab/sim: `TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes`. The rest is `TestBugANewLimitIsNotPassedWhileTheShardsAreSlowToList`.
+**What is left.** A flood can take a tenant past a new limit by its established series if the shards do not list them within 8 s, or 2 s for the limit on replicas. So it can by those that have the name of a metric that the tenant's rules record, such as `ALERTS`.
+Neither loses a row. But if the listing fails, or does not end within 20 s, established series that it lacks are refused once a flood has taken the places.
+A query node of 872a33df still adds labels, so a census that it answers keeps a place for each colliding sender, for 10 minutes. [places-5](places-5-an-upgrade-refuses-established-series.md) has the rest of what an upgrade does.
 
-**Cost.** Under a series limit, a write with a new series waits for one more put, which writes at the same time share. A write with replica labels waits for two. Such a write is refused while the bucket takes no puts, even if it is buffered.
-A tenant's first writes under a new limit, or after 20 idle minutes, wait up to 2 s for two listings.
-While every put takes over 3 s, several judges compete, and most such writes get 503. With puts of 3.2 s, 7 of 69 got through, against 31 of 48 before this fix, and 37 of 65 without a limit.
+**Why no fix is possible** when the shards do not answer while a write may wait. A tenant has written without a limit, and gets one of 1,000. The query nodes hang, and a write brings 1,000 new series.
+In one history the tenant had no series, and P97 wants all stored. In another it had 100, and P274 wants 100 refused. Their writes met no keeper, and are in blocks and segments, which the query nodes read.
+To refuse the write until they are back breaks P290, by which writes go on without query nodes. To store it and take places away later breaks P97, by which a series keeps its place. So P274 and P290 conflict.
+This holds for the design as it is. Counting the series of every tenant, limited or not, would avoid it, at a round trip for every write. So would letting an ingester read the blocks itself. Neither was tried.
+A write may wait for 15 s and not 8, but then has no time to be committed, and OTLP's senders give up after 10 s.
+
+For recorded names, nothing stored says whether a rule or a client wrote a series. If a client did, P274 wants its place kept. If a rule did, a kept place refuses a series of a tenant that is under its limit.
+
+**Test.** internal/access/quota: `TestANewLimitIsNotPassedByAFloodThatComesFirst` and `TestANewLimitIsNotPassedWhileTheShardsAreSlowToList`, which were marked, the others of census_test.go, `TestPlacesOutlastACrashOnASlowBucket`,
+`TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce` and `TestTheLimitIsExactThroughCrashAfterCrash`. internal/cluster: `TestAKeeperWhoseShardsAreSlowToListIsWaitedFor`.
+lab/sim: `TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew` and `TestANewLimitKeepsPlacesForEstablishedSeriesButNotForRecordedOnes`. The rest is `TestBugANewLimitIsNotPassedWhileTheShardsTakeLongerThanAWriteMay`.
+
+**Cost.** A write with a new series waits for a put, which is [places-6](places-6-new-series-wait-for-the-bucket.md).
+Under a new limit, or after 20 idle minutes, it also waits for the census, 8 s at most, and so it does at each change of keeper in the next 10 to 20 minutes.

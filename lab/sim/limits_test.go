@@ -168,10 +168,7 @@ func TestEstablishedSeriesThatTheKeeperDoesNotKnowAreNotRefusedAsNew(t *testing.
 	} {
 		t.Run(name, func(t *testing.T) {
 			onStage(t, func(s *stage) {
-				refused := 202
-				if name == "its senders collide" { // no places are kept free for those, which is K7
-					refused = 200
-				}
+				const refused = 202
 				h := forget(s, s.start(both))
 				s.export(h, gauges(300, 1), refused)
 				s.export(h, established(), 0)

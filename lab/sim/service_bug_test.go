@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/api"
 	"pail/internal/store/segment"
 	"pail/lab/check"
 	"pail/lab/known"
@@ -75,5 +76,19 @@ func TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered(t *testing.T) {
 		token := s.export(h, gauges(2000, 1), 0)
 		end := time.Now().Unix() + 1
 		s.callAsFew(h, http.MethodGet, fmt.Sprintf("/api/v1/query_range?query=count_values('v',depth)&step=60&start=%d&end=%d&commit_token=%s", end-600_000, end, token), "")
+	})
+}
+
+func TestBugABufferedWriteWithANewSeriesDoesNotWaitForTheBucket(t *testing.T) {
+	if known.Bug(t, "places-6") {
+		return
+	}
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		s.limitSeries(1000)
+		s.export(h, gauges(1, 1), 0)
+		defer s.Obstruct(Hold, requests(h, "put", "")).Lift()
+		reply, took := readAsk(s, h, http.MethodPost, "/v1/metrics", gauges(2, 1), api.HeaderTenant, "few", api.HeaderWriteMode, "buffered")
+		require.Equal(s.t, http.StatusOK, reply.Code, "after %s: %s", took, reply.Body)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"pail/internal/base/round"
@@ -27,21 +26,25 @@ type account struct {
 	tenant string
 	used   bool // lately; guarded by Ledger.mu
 
-	loaded  chan struct{} // closed once loadErr and census are set
+	loaded  chan struct{} // closed once loadErr is set
 	loadErr error
-	census  *census       // nil unless the account was empty when it was read
 	crowded chan struct{} // says that the newer series have become many
 
 	all, additions object
 	// behind says that another ledger has given places which this one has yet to read. The lock of additions guards it.
 	behind bool
-	giving *round.Shared[struct{}]   // runs giveToWaiting
-	lost   atomic.Pointer[time.Time] // when a rival's put last came first
+	giving *round.Shared[struct{}] // runs giveToWaiting
+	took   time.Duration           // the last put of places, if the bucket answered it; the lock of additions guards it
 
 	mu      sync.Mutex
 	active  activeSeries
 	stored  *storedSeries // or nil
-	waiting []*Request    // for places
+	census  *census       // or nil
+	need    censusNeed
+	waiting []*Request // for places
+	putting []uint64   // the series of the put of places that is under way, in order
+	// answered is when the bucket last answered such a put, and due when it will have answered the next if it is as quick.
+	answered, due time.Time
 	// changes counts the series that were added or renewed here, and saved how many of those the object of all series has.
 	changes, saved int
 	newer          map[uint64]int // the series that are newer than that object, each with its change
@@ -89,7 +92,9 @@ func (l *Ledger) use(tenant string) *account {
 
 // place returns the series of a request that get no place.
 func (l *Ledger) place(ctx context.Context, a *account, req Request) (refused []uint64, err error) {
-	l.awaitCensus(ctx, a, req.MaxSeries)
+	if err := l.awaitCensus(ctx, a, &req); err != nil {
+		return nil, err
+	}
 	if refused, err = l.admit(ctx, a, req); err != nil {
 		return nil, err
 	}
@@ -131,7 +136,7 @@ func (l *Ledger) keep(a *account) {
 	a.loadErr = a.additions.alone(l.life, func() error { return l.load(l.life, a) })
 	a.mu.Lock()
 	if a.active.len() == 0 && l.Stored != nil {
-		a.census = &census{taken: make(chan struct{})}
+		a.need.begin()
 	}
 	a.mu.Unlock()
 	if a.loadErr != nil {

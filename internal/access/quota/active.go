@@ -138,6 +138,7 @@ func (s *activeSeries) add(ids []uint64, written int64) {
 type savedSeries struct {
 	period        int64
 	recent, older []uint64
+	need          censusNeed // only in the additions, which 872a33df does not read
 }
 
 var seriesFormat = wire.Format{Magic: "PailSeries", Version: 1}
@@ -146,7 +147,7 @@ func (s *activeSeries) copy() savedSeries {
 	list := func(set map[uint64]struct{}) []uint64 {
 		return slices.AppendSeq(make([]uint64, 0, len(set)), maps.Keys(set))
 	}
-	return savedSeries{s.period, list(s.recent), list(s.older)}
+	return savedSeries{period: s.period, recent: list(s.recent), older: list(s.older)}
 }
 
 func (s savedSeries) encode() []byte {
@@ -155,11 +156,20 @@ func (s savedSeries) encode() []byte {
 		w.Int(s.period)
 		writeSeries(w, s.recent)
 		writeSeries(w, s.older)
+		if s.need != (censusNeed{}) {
+			w.Uint(s.need.limitedSince)
+			w.Int(s.need.until)
+		}
 	})
 }
 
 func decodeSeries(object []byte) (s savedSeries, err error) {
-	err = seriesFormat.Open(object, func(r *wire.Reader) { s = savedSeries{r.Int(), readSeries(r), readSeries(r)} })
+	err = seriesFormat.Open(object, func(r *wire.Reader) {
+		s = savedSeries{period: r.Int(), recent: readSeries(r), older: readSeries(r)}
+		if len(r.B) > 0 {
+			s.need = censusNeed{r.Uint(), r.Int()}
+		}
+	})
 	if err != nil {
 		return savedSeries{}, err
 	}

@@ -24,6 +24,9 @@ import (
 // burst is how far a tenant may run ahead of its rate. Senders batch, so it must cover their rhythm.
 const burst = 5 * time.Second
 
+// ReplicasSuffix, after a tenant's name, makes that of the account in which its series count once for each replica. No tenant can have such a name.
+const ReplicasSuffix = " (replicas)"
+
 // Request is what one write asks for, with the limits as its node knows them. A limit of zero is none.
 type Request struct {
 	Tenant             string
@@ -56,8 +59,8 @@ func (r Request) runs() iter.Seq[[]uint64] {
 type Ledger struct {
 	// Stored, which may be nil, returns a tenant's series that have samples since some time. With an error it returns some of them.
 	Stored func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
-	// Doubtful, which may be nil, returns those of Stored that no client may ever write.
-	Doubtful func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
+	// Written returns those of Stored that clients have surely written. If it is nil, all were.
+	Written func(ctx context.Context, tenant string, since time.Time) ([]uint64, error)
 
 	life   context.Context
 	client *bucket.Client

@@ -1,7 +1,6 @@
 package quota
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,18 +11,28 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugANewLimitIsNotPassedWhileTheShardsAreSlowToList(t *testing.T) {
+func TestBugANewLimitIsNotPassedWhileTheShardsTakeLongerThanAWriteMay(t *testing.T) {
 	if known.Bug(t, "K7") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		j := newJudge(t, bucket.NewMemory())
-		answered := time.Now().Add(3 * time.Second)
-		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) {
-			time.Sleep(time.Until(answered))
-			return numbers(0, 100), nil
-		}
+		j := newJudge(t, bucket.NewMemory()).listing(numbers(0, 100), 16*time.Second)
+		began := time.Now()
 		assert.Len(t, j.refuses(1000, numbers(5000, 1000)...), 100)
-		time.Sleep(time.Until(answered))
+		assert.Less(t, time.Since(began), 15*time.Second)
+		j.kill()
+	})
+}
+
+// A judge of 872a33df gives a place in memory, and saves it up to 30 s later.
+func TestBugASeriesThatAnOldJudgeHasJustTakenIsNotRefused(t *testing.T) {
+	if known.Bug(t, "places-5") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		j := newJudge(t, bucket.NewMemory()).listing(nil, 0)
+		assert.Equal(t, []uint64{2}, j.refuses(1, 1, 2))
+		time.Sleep(time.Second)
+		assert.Empty(t, j.listing([]uint64{1, 3}, 0).refuses(1, 1, 3))
 	})
 }

@@ -203,7 +203,7 @@ func BenchmarkTakingOverAMillionSeries(b *testing.B) {
 }
 
 func FuzzRequest(f *testing.F) {
-	f.Add(savedSeries{1, []uint64{2}, []uint64{3}}.encode(), int64(1), int64(2), int64(3), uint64(4))
+	f.Add(savedSeries{1, []uint64{2}, []uint64{3}, censusNeed{4, 5}}.encode(), int64(1), int64(2), int64(3), uint64(4))
 	f.Fuzz(func(t *testing.T, data []byte, maxRate, maxSeries, rows int64, series uint64) {
 		_, _ = decodeSeries(data)
 		_, _ = newJudge(t, bucket.NewMemory()).Grant(t.Context(), Request{"a", maxRate, maxSeries, rows, []uint64{series}, []uint32{uint32(rows)}, series})
@@ -327,7 +327,7 @@ func TestPlacesAreKeptOnlyForEstablishedSeriesThatClientsMayStillWrite(t *testin
 	synctest.Test(t, func(t *testing.T) {
 		j := newJudge(t, bucket.NewMemory())
 		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(0, 6), nil }
-		j.Doubtful = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(4, 2), nil }
+		j.Written = func(context.Context, string, time.Time) ([]uint64, error) { return numbers(0, 4), nil }
 		assert.Empty(t, j.refuses(10, 0, 1))
 		assert.Equal(t, numbers(106, 4), j.refuses(10, numbers(100, 10)...))
 		for range period / time.Second {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,53 +92,4 @@ func (l *Ledger) askForStored(tenant string, limit seriesLimit) *storedSeries {
 		close(s.known)
 	})
 	return s
-}
-
-// census keeps places for a tenant's established series when its account is empty, as under a new limit. A flood that comes first would take them.
-type census struct {
-	begin sync.Once
-	asked time.Time
-	taken chan struct{} // closed when it has ended
-}
-
-// awaitCensus begins an account's census, if it needs one. Writes wait only for its first askWait, since the tenant may be far below its limit.
-func (l *Ledger) awaitCensus(ctx context.Context, a *account, limit int64) {
-	c := a.census
-	if c == nil {
-		return
-	}
-	c.begin.Do(func() {
-		c.asked = time.Now()
-		round.Go(func() error { return l.takeCensus(a, limit, c.asked) }, func(err error) {
-			if err != nil && l.life.Err() == nil {
-				l.log.Warn("cannot count a tenant's established series, so it may pass its limit by them", "tenant", a.tenant, "err", err)
-			}
-			close(c.taken)
-		})
-	})
-	if left := askWait - time.Since(c.asked); left > 0 {
-		round.Wait(ctx, c.taken, left)
-	}
-}
-
-func (l *Ledger) takeCensus(a *account, limit int64, asked time.Time) error {
-	ctx, cancel := context.WithTimeout(l.life, askTimeout)
-	defer cancel()
-	ids, err := l.Stored(ctx, a.tenant, asked.Add(-period))
-	if err == nil && len(ids) > 0 && l.Doubtful != nil {
-		var doubtful []uint64
-		doubtful, err = l.Doubtful(ctx, a.tenant, asked.Add(-period))
-		slices.Sort(doubtful)
-		ids = slices.DeleteFunc(ids, func(id uint64) bool {
-			_, found := slices.BinarySearch(doubtful, id)
-			return found
-		})
-	}
-	if err != nil {
-		return err
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.active.keepFree(ids, limit, asked.Add(period))
-	return nil
 }

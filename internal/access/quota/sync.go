@@ -61,9 +61,13 @@ func (l *Ledger) put(ctx context.Context, o *object, series savedSeries) error {
 }
 
 // give gives places to those of a request's series that fit. All the requests that wait share one put.
-func (l *Ledger) give(ctx context.Context, a *account, req *Request) error {
+func (l *Ledger) give(ctx context.Context, a *account, req *Request) (err error) {
 	a.mu.Lock()
 	a.waiting = append(a.waiting, req)
+	underWay := len(a.putting) > 0 && !slices.ContainsFunc(a.active.choose(req), func(id uint64) bool {
+		_, found := slices.BinarySearch(a.putting, id)
+		return !found
+	})
 	a.mu.Unlock()
 	defer func() {
 		a.mu.Lock()
@@ -71,13 +75,27 @@ func (l *Ledger) give(ctx context.Context, a *account, req *Request) error {
 		a.waiting = slices.DeleteFunc(a.waiting, func(other *Request) bool { return other == req })
 	}()
 	began := time.Now()
-	_, err := a.giving.Join(ctx)
-	if lost := a.lost.Load(); err != nil && lost != nil && lost.After(began) {
-		// The bucket answers, so this is a verdict. A further judge would be one more rival, and they would keep each other out for good.
-		return refusal.Busy.Errorf("other nodes are giving places too: try again")
+	if underWay {
+		err = a.additions.alone(ctx, func() error { return nil })
+	} else {
+		_, err = a.giving.Join(ctx)
+	}
+	if err != nil && a.isAnswered(began) {
+		// A further judge would be one more rival, and they would keep each other out for good.
+		return refusal.Busy.Errorf("it is slow, or other nodes are giving places too: try again")
 	}
 	return err
 }
+
+// isAnswered reports whether the bucket has answered a put of places since some time, or is not yet late with one.
+func (a *account) isAnswered(since time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.answered.After(since) || a.due.After(time.Now())
+}
+
+// expect allows the bucket twice the time of its last answer. It needs both locks.
+func (a *account) expect() { a.due = time.Now().Add(min(2*a.took, loadWait)) }
 
 // giveToWaiting goes on when the writes that wait have left. In a backlog each would else end the put that it has begun.
 func (l *Ledger) giveToWaiting(ctx context.Context, a *account) error {
@@ -97,11 +115,22 @@ func (l *Ledger) giveToWaiting(ctx context.Context, a *account) error {
 			a.noteGiven(chosen)
 			a.giving.SetGap(min(putsApart*time.Since(began), longestGap))
 		}
-		if a.behind = errors.Is(err, bucket.ErrConflict); !a.behind {
+		a.behind = errors.Is(err, bucket.ErrConflict)
+		a.endPut(began, err == nil || a.behind)
+		if !a.behind {
 			return err
 		}
-		a.lost.Store(new(time.Now()))
 	}
+}
+
+func (a *account) endPut(began time.Time, answered bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.putting, a.took = nil, 0
+	if answered {
+		a.answered, a.took = time.Now(), time.Since(began)
+	}
+	a.expect()
 }
 
 // propose chooses among the waiting series, and returns the next version of the additions.
@@ -112,7 +141,10 @@ func (a *account) propose() (series savedSeries, chosen []uint64) {
 	if chosen = a.active.choose(a.waiting...); len(chosen) == 0 {
 		return series, nil
 	}
-	series = savedSeries{period: a.active.period, recent: slices.Clone(chosen)}
+	slices.Sort(chosen)
+	a.putting = chosen
+	a.expect()
+	series = savedSeries{period: a.active.period, recent: slices.Clone(chosen), need: a.need}
 	for id := range a.newer {
 		if _, recent := a.active.recent[id]; recent {
 			series.recent = append(series.recent, id)
@@ -190,6 +222,7 @@ func (l *Ledger) read(ctx context.Context, a *account, o *object) error {
 		a.noteNewer(slices.Concat(other.recent, other.older))
 	}
 	a.active.merge(other)
+	a.need.join(other.need)
 	return nil
 }
 

@@ -25,6 +25,8 @@ const (
 	keeperTimeout = health.DeadAfter + 2*time.Second
 	// seriesTimeout is how long a keeper lets a write wait for the bucket, which the next keeper may reach.
 	seriesTimeout = health.DeadAfter
+	// askAgainAfter is the least time between two questions to a busy keeper about one write.
+	askAgainAfter = time.Second
 )
 
 // Peers makes the calls to other nodes' keepers.
@@ -79,7 +81,7 @@ func (k *Keeper) askInLine(ctx, asking context.Context, line []commit.Writer, re
 		if keeper.Node == k.Self.Node && i == len(line)-1 || asking.Err() != nil {
 			break
 		}
-		v, err := k.askKeeper(asking, keeper, req)
+		v, err := k.awaitKeeper(ctx, asking, keeper, req)
 		if isVerdict(err) {
 			return v, err
 		}
@@ -134,6 +136,19 @@ func (k *Keeper) Line(tenant string) (line []commit.Writer) {
 		nodes = slices.DeleteFunc(nodes, func(w commit.Writer) bool { return w.Node == next.Node })
 	}
 	return line
+}
+
+// awaitKeeper asks again for as long as the keeper says that it is busy, as when its puts are slow. That may outlast asking.
+func (k *Keeper) awaitKeeper(ctx, asking context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {
+	asked := time.Now()
+	v, err := k.askKeeper(asking, keeper, req)
+	for refusal.Of(err) == refusal.Busy && round.Sleep(ctx, askAgainAfter-time.Since(asked)) {
+		asked = time.Now()
+		again, cancel := context.WithTimeout(ctx, keeperTimeout)
+		v, err = k.askKeeper(again, keeper, req)
+		cancel()
+	}
+	return v, err
 }
 
 func (k *Keeper) askKeeper(ctx context.Context, keeper commit.Writer, req quota.Request) (Verdict, error) {

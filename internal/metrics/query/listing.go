@@ -14,6 +14,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/metrics/direct"
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/sources"
 	"pail/internal/sched"
 	"pail/internal/signal"
 )
@@ -34,6 +35,8 @@ type Match struct {
 	Function string
 	// NoteDeltas, unless it is nil, is given the name of each series whose samples are returned as deltas.
 	NoteDeltas func(name string)
+
+	shown series.Shown // besides what the selectors name
 }
 
 // Check refuses a match that passes a limit.
@@ -45,6 +48,7 @@ func (m Match) Check() error {
 }
 
 func (m Match) selectors(stream series.Stream, shown series.Shown) []series.Selector {
+	shown |= m.shown
 	for _, matchers := range m.Selectors {
 		shown |= shownByMatchers(matchers)
 	}
@@ -249,6 +253,12 @@ func (c Client) LabelValues(ctx context.Context, m Match, label string) ([]strin
 // of them are returned is unspecified, but does not depend on where they are stored.
 func (c Client) Series(ctx context.Context, m Match) ([]labels.Labels, error) {
 	return labelSets(c.list(ctx, m, series.Samples, listSeries, ""))
+}
+
+// SeriesAsSent is Series without the labels that tell colliding senders apart. A node of 872a33df adds them all the same.
+func (c Client) SeriesAsSent(ctx context.Context, m Match) ([]labels.Labels, error) {
+	m.shown = sources.AsSent
+	return c.Series(ctx, m)
 }
 
 // Metadata returns, in order, each distinct description of matching metrics: a

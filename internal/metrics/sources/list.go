@@ -29,11 +29,14 @@ func (r *reading) emitLabels(name, job string, from *source) error {
 	return r.emit(&r.out)
 }
 
-// List is Scan for labels only, but tells senders apart. That takes the points of those metrics in which a series has several.
+// List is Scan for labels only, but tells senders apart, unless the selector has AsSent. That takes the points of those metrics in which a series has several.
 func (r Reader) List(ctx context.Context, s series.Selector, visit series.Visit) error {
 	read, err := r.begin(ctx, s, visit)
 	if err != nil {
 		return err
+	}
+	if read.asSent {
+		return r.Scan(ctx, s, visit.OnAny)
 	}
 	defer read.release()
 	shared, err := read.listUnshared()
