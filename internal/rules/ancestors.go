@@ -153,6 +153,9 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 	for _, s := range stints {
 		theirs := f.others[s.group]
 		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
+		if owed := theirs.state.Rules[s.rule.key].Owed; owed != 0 {
+			s.last = min(s.last, owed-1)
+		}
 		next := s.group.nextOf(s.rule.key, s.last)
 		if f.suspectUntil != nil && next <= min(w.to, s.lastRow()) { // a survey would take the rest for quiet
 			return nil, 0, errWaiting

@@ -207,3 +207,23 @@ func TestALongAlertWhoseLinesGoOnComingLateDoesNotStayResolved(t *testing.T) {
 		assert.True(r.t, got[len(got)-1].firing())
 	})
 }
+
+// The sample of 5 s before t0 comes at 50 s. So the evaluation at 60 s makes the alert pending, and the replay after it fires that.
+func TestANodeShowsWhatAReplayHasCommittedSinceItLastLooked(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := plus(loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Hot, for: 1m, expr: heat > 5}"))), 60)
+		startWith(r, faulty{readTakes: 2 * time.Second})
+		until(t0, 50)
+		r.write(plus(t0, -5), 9, "heat")
+		viewer, states := r.newRuler(), []string{}
+		for s := 61; s < 100; s++ {
+			until(t0, s)
+			all, err := viewer.Status(r.t.Context(), tenant, func(*Group) bool { return true })
+			require.NoError(r.t, err)
+			for _, a := range all[0].Results[0].Alerts {
+				states = append(states, a.State())
+			}
+		}
+		assert.Equal(r.t, []string{"pending", "firing"}, slices.Compact(states))
+	})
+}

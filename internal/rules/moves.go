@@ -93,8 +93,13 @@ func (p *pass) evaluatedAt(at int64) int64 {
 // hasPending reports whether a group has asked for what a move left, or one that led up to it, and does not have all of that yet.
 // The first group on a rule's way may be the last to hand it over.
 func (c *contents) hasPending(from placement) bool {
+	return c.hasPendingThat(from, func(placement) bool { return true })
+}
+
+// hasPendingThat is hasPending for the moves that pass a test.
+func (c *contents) hasPendingThat(from placement, passes func(placement) bool) bool {
 	for moves, i := []placement{from}, 0; i < len(moves); i++ {
-		if taken, asked := c.estateOf(moves[i].move(), true); asked && !taken.final {
+		if taken, asked := c.estateOf(moves[i].move(), true); asked && !taken.final && passes(moves[i]) {
 			return true
 		}
 		for _, earlier := range moves[i].group.movedIn[moves[i].rule.key] {
@@ -190,10 +195,22 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 		p.keepEstate(e)
 	}
 	for _, e := range found {
+		e.alerts = reachedBy(e.alerts, e.at, at)
 		p.takeEstate(r.key, result, e)
 		result.Divided = min(result.Divided, e.edit-1)
 	}
 	return nil
+}
+
+// reachedBy has live alerts keep the row time up to which they were evaluated, if their heir is at an earlier one. It may hand them on before it gets there.
+func reachedBy(alerts []Alert, reached, at int64) []Alert {
+	alerts = slices.Clone(alerts)
+	for i, a := range alerts {
+		if a.ResolvedAt == 0 && reached >= at {
+			alerts[i].Reached = max(a.Reached, reached)
+		}
+	}
+	return alerts
 }
 
 // pendingBy has the timers of an estate's pending alerts begin no later than a row time. A node
@@ -318,7 +335,8 @@ func (p *pass) inheritEarly(ctx context.Context) (complete bool) {
 			continue
 		}
 		at := cmp.Or(result.Owed, at) // a newcomer's first evaluation may be far off, too
-		if p.settleIn(ctx, r, &result, at) != nil || slices.ContainsFunc(p.openMoves(r.key, at), placement.isUnderWay) {
+		isUnderWay := func(from placement) bool { return from.isUnderWay() || p.hasPendingThat(from, placement.isUnderWay) }
+		if p.settleIn(ctx, r, &result, at) != nil || slices.ContainsFunc(p.openMoves(r.key, at), isUnderWay) {
 			complete = false
 		}
 		if !evaluated {

@@ -46,6 +46,10 @@ func (s share) portionOf(ctx context.Context, c cession, self placement, at int6
 	if err != nil || theirs.state.predates(s.edit) {
 		return portion{}, err
 	}
+	owed := theirs.state.Rules[c.rule.key].Owed
+	if s.rerun == nil && c.group == s.latest && c.id() != s.id && owed != 0 && owed <= c.reached { // it has yet to find all that it leaves
+		return due, sourceIn(c.group, c.text, c.rule, 0).errWaiting()
+	}
 	due.estates = append(theirs.estatesLeft(c.move()), theirs.state.Rules[c.rule.key].estate(c.move()))
 	hadAlerts := slices.ContainsFunc(due.estates, func(e estate) bool { return len(e.alerts) > 0 })
 	if s.rerun == nil && self.rule.Alerting && (hadAlerts || c.mayHaveMore()) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// lookEvery is how often a group's first standby looks at it. Each further one looks half as often.
+	// lookEvery is how often a group's first standby in each zone looks at it. Each further one looks half as often.
 	lookEvery    = 20 * time.Second
 	maxLookShift = 6
 )
@@ -59,6 +59,18 @@ func rank(members []catalog.Member, id groupID, node commit.NodeID) (before int)
 	return before
 }
 
+// standbysBefore returns how many of a group's standbys come before a member in its own zone. What keeps one from committing often keeps all of its zone.
+func standbysBefore(members []catalog.Member, id groupID, node commit.NodeID) int {
+	own := members[slices.IndexFunc(members, func(m catalog.Member) bool { return m.Node == node })]
+	first, before := evaluator(members, id), 0
+	for _, m := range members {
+		if m.Query && m.Zone == own.Zone && m.Node != first && score(id, m) > score(id, own) {
+			before++
+		}
+	}
+	return before
+}
+
 // look is what a standby saw of a group.
 type look struct {
 	at         int64 // of the last state
@@ -90,7 +102,7 @@ func (r *Ruler) standBy(ctx context.Context) {
 			if last, there := looks[g.key]; there {
 				kept[g.key] = last
 			}
-			if turn%(1<<min(max(place-1, 0), maxLookShift)) == 0 {
+			if turn%(1<<min(standbysBefore(members, g.id, r.Node), maxLookShift)) == 0 {
 				groups = append(groups, g)
 			}
 		}

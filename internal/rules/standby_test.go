@@ -122,3 +122,30 @@ func TestAnEditIsFollowedThoughTheGroupsNodeCannotReadIt(t *testing.T) {
 		assert.Equal(r.t, []string{"New true"}, slices.Compact(r.story()))
 	})
 }
+
+// The group's node and its first four standbys are in a zone that cannot commit.
+func TestAnotherZoneStandsInWithinAMinute(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.write(plus(t0, 110), 9, "heat")
+		nodes := r.ranked(7)
+		members := nodes[0].Members.Roster().Members
+		var cut atomic.Bool
+		for _, node := range nodes[:5] {
+			members[slices.IndexFunc(members, func(m catalog.Member) bool { return m.Node == node.Node })].Zone = "a"
+			node.store = store{committing{r, func(ctx context.Context, writes []signal.Write) error {
+				if cut.Load() {
+					return errDown
+				}
+				return r.Commit(ctx, writes...)
+			}}}
+		}
+		for _, node := range nodes {
+			r.run(node)
+		}
+		until(t0, 105)
+		cut.Store(true)
+		until(t0, 165)
+		assert.Contains(r.t, r.story(), "Hot true")
+	})
+}

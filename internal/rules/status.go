@@ -35,7 +35,7 @@ func (s Status) Bytes() (bytes int64) {
 // listsAtOnce bounds a tenant's lists that read states. Each makes many reads, and finds in the cache what those before it read.
 const listsAtOnce = 4
 
-// shownStates keeps the states that Status has read, which are the latest until their group is next due.
+// shownStates keeps the states that Status has read, of which those of a group that only records are the latest until that is next due.
 type shownStates struct {
 	mu       sync.Mutex
 	byTenant map[string]map[groupKey]shownState
@@ -96,7 +96,8 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 func mayHaveChanged(g *Group, s shownState, edited int64, now time.Time) bool {
 	// A node goes on with a group's old times until it has read an edit, and any edit may give the group another's alerts.
 	retimed := s.readAt < edited+overdueAfter.Milliseconds()
-	return retimed || s.firstOwed() != 0 || g.next(s.At) <= g.dueBy(now.UnixMilli())
+	alerts := slices.ContainsFunc(g.Rules, func(r *Rule) bool { return r.Alerting }) // replays and receipts are committed at any time
+	return retimed || alerts || s.firstOwed() != 0 || g.next(s.At) <= g.dueBy(now.UnixMilli())
 }
 
 // lastEdit returns when any of the shelf's groups was last changed or deleted.

@@ -8,8 +8,10 @@ Status: open
 
 **Cause.** Only clients' samples are judged by the keeper.
 
-**Why no fix is possible** for what rules record. P274 calls the limit exact, and P347 says that what rules write is not charged to it. With 10 series, a limit of 10 and a rule that records 10 more, one of them must yield.
-P347 stands, since refusing those series would let a flood silence the alerts that read them, against P7.
+**Attempt.** What rules write was sent through the keeper, as a client's write is. The marked test passed. But for a tenant at its limit the recorded series were dropped, and an alert on them in another group stayed `inactive` and healthy. Without the change it fires.
+
+**Why no fix is possible** for what rules record. Take a limit of 10, 10 series of clients, and a rule that records 10 more. To drop or refuse the rule's series charges them to the limit, against P347. To drop the clients' takes their places, against P97. To keep all gives 20, against P274.
+P347 stands, since otherwise a flood would silence alerts, against P7. An allowance of their own would bound the rules' series, but still give over 10. They have such a bound, which does not depend on the tenant's limit: about 130,000 for each GiB of a query node.
 Lone metadata and further OTLP senders are not series of their own in any answer but where senders collide. Only `--rate` bounds them, and no attempt was made to count them.
 
 **Test.** lab/sim: `TestBugWhatRulesRecordCountsAgainstTheSeriesLimit`.

@@ -12,7 +12,11 @@ Status: partly fixed
 
 **What is left.** An old node, and the old `pail rules`, still take such an edit. So does a new one if no old node has any of the tenant's first 256 groups, and an old node may then get a new group.
 
-**Why no fix is possible.** The old node stores the edit and evaluates it, and no new code runs in that. Only a higher format would stop it, and nodes could then not be replaced one at a time. For a new group, the roster does not tell the two builds apart.
+**Why no fix is possible** for an edit through an old node. Take two histories. In one, all nodes run 872a33df. In the other a new node has joined, but it only ingests, as in the marked test, or none of its writes has landed yet.
+The old node gets the same request and reads the same rules and records in both. So it does the same: it stores the edit, and sends the end or the second page that makes the bug. Nothing takes a notification back, and the old node's code cannot be changed.
+To stop it, the first new node would have to store something that the old ones refuse, and an upgrade could then not roll.
+
+**What that does not cover.** Where a new query node already runs, the window could be narrower. A new leader could give the old nodes no groups, at the price of all groups on the first new node. And a new node could refuse such an edit while any old one is a member, if it asked each for its build. Neither was tried.
 
 **Test.** `TestRulesAreNotReorganisedWhileTheEarlierBuildHasAGroup`, and lab/bugs `TestBugAnEditThroughAnOldNodeLosesNoAlert` for the rest.
 

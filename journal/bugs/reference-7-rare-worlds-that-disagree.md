@@ -1,23 +1,26 @@
 # reference-7: rare worlds of several edits disagree with the plain reference
 
-Status: open
+Status: partly fixed
 
 **Found by** the comparison with a plain reference, with new seeds.
 
 **How it showed.** In about one of 500 worlds:
 
-| Seed | What happens | Cause |
+| Seed | What happened | Cause | Fix |
+|---|---|---|---|
+| 11345 | A short alert was lost, with no fault and no late row | A namesake was removed, and one with a longer offset was split. The new part was taken for the removed rule, and left out the rows that this had passed | A rule with another expression is no heir if it would leave out rows that a namesake of its edit had not reached |
+| 11088, 20164 | A pending alert's series got no staleness marker | A part of a split went on while the rule that it came from, in the same group, still waited for senders. What that found afterwards went to nobody | The part waits for it, as for one in another group |
+| 21591 | A firing alert's series got none | An heir with a longer offset handed the alert on before it had reached the alert's last sample, and the marker came before that | The alert keeps the row time that it had reached |
+| 21882 | Two alerts were neither repeated nor ended for 10 minutes | A slow heir took a bridge's alerts, and stopped asking before the first group had handed its ends over | It asks until each group on the way has |
+| 11698 | An alert paged twice | A replay took an evaluation that an ancestor still owed for one that it had made | It stops before that |
+
+**What is left.** No fix was tried for these.
+
+| Seed | What happens | Cause, as read from the smallest world that fails |
 |---|---|---|
-| 11345 | A short alert is lost, with no fault and no late row | A namesake is removed, and 7 s later one with a longer offset is split. The new part is taken for the removed rule, and leaves out the rows that this had passed |
-| 9642, 11018 | A page is too short, or pages again with `pail_doubt` | Late rows lengthen an alert of a rule that is relabelled within the wait after an outage |
-| 11698 | An alert pages twice | Rules are split and relabelled during an outage, and a replay sends the alert before its group does |
-| 11088 | A pending alert's series get no staleness marker | A group with an interval of 10 minutes is split during an outage |
-| 20096, 20164, 21591, 21882 | Two lack a staleness marker, one pages with a mark that is not due, and one is not repeated for 10 minutes | Not looked into |
+| 9642, 11018 | A page is too short, or pages again with `pail_doubt` | Late rows lengthen an alert of a rule that is relabelled within the wait after an outage. 11018 now passes, since that wait is measured better, but nothing was done about its cause |
+| 20096 | A first page has `pail_doubt` | Late rows, and a move and a relabelling within 6 s |
 
-The causes are read from the smallest world that still fails, and only the first was traced.
+**Test.** `TestBakeriesThatOnceDisagreedAgree`, and `TestBugRareBakeriesAgreeWithTheReference` for the rest.
 
-**Fix.** None was tried for these.
-
-**Test.** `TestBugRareBakeriesAgreeWithTheReference`.
-
-**Cost.** None.
+**Cost.** If a rule is removed just before a namesake is split, the new part starts its own alerts anew. A part of a split waits for up to 5 minutes while the rule that it came from fails.

@@ -66,6 +66,10 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"an end was lost over two moves and a bridge":           {10404},
 		"a newcomer took its alerts over late":                  {10155},
 		"a part of a split was taken for a removed namesake":    {11345},
+		"a part of a split did not wait for its own group":      {11088, 20164},
+		"a slow heir marked a series stale too early":           {21591},
+		"a slow heir took only what its bridge had":             {21882},
+		"a replay made an evaluation that was still owed":       {11698},
 		"a pending series outlasted its late firing":            {10618},
 	} {
 		t.Run(fault, func(t *testing.T) {
