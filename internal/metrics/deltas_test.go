@@ -554,3 +554,33 @@ func TestAPairThatRelaysDeltasAnswersAsTheServerInUse(t *testing.T) {
 		}
 	})
 }
+
+func TestAPairThatRelaysTheSameDeltasLosesNoneAtAFailover(t *testing.T) {
+	eachHistory(t, func(b *bench, random *rand.Rand) {
+		const exports = 60
+		down, sparse := spells(random, exports, anyOf(random, 1, 4, 20), 10), random.IntN(2) == 0
+		var writes []signal.Write
+		var total float64
+		for worker := range 1 + random.Int64N(3) {
+			phase := random.Int64N(10 * second)
+			for k := range int64(exports) {
+				if sparse && random.IntN(3) > 0 {
+					continue
+				}
+				total += float64(100 + worker)
+				end := begin + k*10*second - phase
+				writes = append(writes, process{}.write(b, func(metrics pmetric.MetricSlice) {
+					for i, replica := range []string{"b", "a"} {
+						if replica == "b" || !down[k] {
+							addSum(metrics, pmetric.AggregationTemporalityDelta, end-10*second, end, 100+worker)
+							metrics.At(i).Sum().DataPoints().At(0).Attributes().PutStr("prometheus_replica", replica)
+						}
+					}
+				}))
+			}
+		}
+		b.deliver(random, writes)
+		require.InDelta(b, total, b.value("increase(jobs_total[1h])"), 1e-6)
+		b.graph("increase(jobs_total[45s])", begin, epoch, 47*second)
+	})
+}

@@ -28,8 +28,7 @@ type chooser struct {
 type replica struct {
 	samples []sample
 	markers []int64
-	// deltasEnd is how many deltas it and the replicas before it have.
-	deltasEnd int
+	deltas  []series.Delta
 }
 
 type sample struct {
@@ -189,6 +188,9 @@ var (
 func (r *reading) needed(taken, coming, other []sample, i int) bool {
 	s, earlier, later := &other[i], neighbour(other, i-1), neighbour(other, i+1)
 	before, next := neighbour(taken, len(taken)-1), neighbour(coming, 0)
+	if before.t != s.t && r.addsTo(s, before) && r.addsTo(s, next) {
+		return true
+	}
 	interval := s.interval
 	for _, o := range [...]*sample{before, next} {
 		if distance(o.t, s.t) <= min(s.interval, wideMargin) {
@@ -214,6 +216,31 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 	trails := early || ends && withinScrape(before, earlier)
 	leads := begins && withinScrape(next, later)
 	return !trails && !leads
+}
+
+// addsTo reports whether s is a delta that has counted nothing of what a chosen neighbour has.
+// That is so if their intervals do not overlap, or if its own server has sent the neighbour too.
+func (c *chooser) addsTo(s, o *sample) bool {
+	later, isDelta := c.replicas[s.replica].lengthAt(s.t)
+	if !isDelta || o == &longBefore || o == &longAfter {
+		return isDelta
+	}
+	theirs, _ := c.replicas[o.replica].lengthAt(o.t)
+	if own, sent := c.replicas[s.replica].lengthAt(o.t); sent && own == theirs {
+		return true
+	}
+	if o.t > s.t {
+		later = theirs
+	}
+	return 0 < later && later <= distance(s.t, o.t)
+}
+
+// lengthAt returns that of the longest delta that ends at some time, in whole milliseconds.
+func (one *replica) lengthAt(t int64) (length int64, isDelta bool) {
+	if last := series.FirstDelta(one.deltas, t+1) - 1; last >= 0 && one.deltas[last].T == t {
+		return int64(one.deltas[last].Length), true
+	}
+	return 0, false
 }
 
 // after returns the index of the first sample after some time.

@@ -194,6 +194,7 @@ func (r *reading) combine(strands []strand) error {
 	}
 	r.replicas = r.replicas[:0]
 	for replica := range runsOf(strands, func(a, b strand) bool { return compareReplicas(a, b) == 0 }) {
+		earlier := len(r.out.Deltas)
 		if err := r.join(replica); err != nil {
 			return err
 		}
@@ -201,7 +202,8 @@ func (r *reading) combine(strands []strand) error {
 			return err
 		}
 		r.addReplica(r.out.Points)
-		r.replicas[len(r.replicas)-1].deltasEnd = len(r.out.Deltas)
+		one := &r.replicas[len(r.replicas)-1]
+		one.deltas = append(one.deltas[:0], r.out.Deltas[earlier:]...)
 	}
 	if err := r.choose(); err != nil {
 		return err
@@ -212,15 +214,13 @@ func (r *reading) combine(strands []strand) error {
 
 // keepChosenDeltas leaves, of the deltas of each replica in turn, those of which a chosen sample is made.
 func (r *reading) keepChosenDeltas() {
-	all, from := r.out.Deltas, 0
-	r.out.Deltas = all[:0]
+	r.out.Deltas = r.out.Deltas[:0]
 	for number, one := range r.replicas {
-		for _, d := range all[from:one.deltasEnd] {
+		for _, d := range one.deltas {
 			if s := neighbour(r.chosen, after(r.chosen, d.T)-1); s.t == d.T && int(s.replica) == number {
 				r.out.Deltas = append(r.out.Deltas, d)
 			}
 		}
-		from = one.deltasEnd
 	}
 	series.SortDeltas(r.out.Deltas)
 }
