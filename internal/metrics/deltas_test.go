@@ -584,3 +584,17 @@ func TestAPairThatRelaysTheSameDeltasLosesNoneAtAFailover(t *testing.T) {
 		b.graph("increase(jobs_total[45s])", begin, epoch, 47*second)
 	})
 }
+
+func TestADeltaDoesNotFollowThatOfASenderWhichIsQuietInItsWindow(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end <= epoch; end += minute {
+		if end != epoch-4*minute {
+			writes = append(writes, process{"a", "app"}.deltas(t, end-minute, end, 60))
+		}
+		if end != epoch-3*minute {
+			writes = append(writes, process{"b", "app"}.deltas(t, end-minute-2*second, end-2*second, 600))
+		}
+	}
+	const at = epoch - 140*second
+	require.EqualValues(t, 60, benchOf(t, writes).graph("sum(increase(jobs_total[95s]))", at-3*minute, at, minute)[at])
+}

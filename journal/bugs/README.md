@@ -410,6 +410,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-22](met-22-an-import-doubles-a-sender-that-resumes.md): an import doubles a sender that resumes at a window's edge
 - [MET-24](met-24-workers-that-begin-together.md): `irate` was hundreds of times too high for workers whose deltas began together
 - [MET-25](met-25-a-pairs-deltas-get-the-wrong-intervals.md): the deltas of a pair get the other server's intervals
+- [MET-26](met-26-a-pair-loses-deltas-at-a-failover.md): a pair loses deltas at a failover
+- [MET-27](met-27-a-delta-follows-another-senders.md): a delta is taken to follow that of another sender
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted

@@ -33,10 +33,15 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 		return r.putOff(wanted)
 	}
 	var stints map[*source][]*stint
-	if r.Stream == series.Samples && severalSenders(r.spanned) {
-		if stints, err = r.tellApart(strands); err != nil {
-			return err
-		}
+	switch {
+	case r.Stream != series.Samples:
+	case severalSenders(r.spanned):
+		stints, err = r.tellApart(strands)
+	case severalSenders(strands) && slices.ContainsFunc(r.spanned, func(s strand) bool { return s.hasDeltas() }):
+		strands, err = r.withoutCompany(strands, r.spanned[0].Labels[series.Sender])
+	}
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(strands, func(a, b strand) int {
 		return cmp.Or(slices.Compare(a.shown[:], b.shown[:]), compareReplicas(a, b), cmp.Compare(a.Start, b.Start))

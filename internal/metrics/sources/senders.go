@@ -107,6 +107,21 @@ func (r *reading) tellApart(strands []strand) (map[*source][]*stint, error) {
 	return bySource, nil
 }
 
+// withoutCompany leaves out the senders that a longer span would tell from the only one of this span.
+// Their deltas in the margin would be taken for those that its own follow.
+func (r *reading) withoutCompany(strands []strand, sender string) ([]strand, error) {
+	told := slices.Clone(strands)
+	if _, err := r.tellApart(told); err != nil {
+		return nil, err
+	}
+	shown, own := map[*source]hidden{}, map[hidden]bool{}
+	for _, s := range told {
+		shown[s.source] = s.shown
+		own[s.shown] = own[s.shown] || s.Labels[series.Sender] == sender
+	}
+	return slices.DeleteFunc(strands, func(s strand) bool { return !own[shown[s.source]] }), nil
+}
+
 // collisions says whether two scopes ran at the same time, and which senders did so with another of their scope.
 // Only those count that ran in the selector's span, or within the lookback before it.
 type collisions struct {
