@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Since the fix of [doors-4](doors-4-new-marks-outlast-a-rollback.md), numbers can be given out again. A deletion that only `deletions` had was still matched by its number.
 
-**Fix.** It must also have been made before the note, and have the tenant, signal and times of which the note keeps a hash. `deletions` now has each one's date.
+**Fix.** It must also have been made before the note, and have the tenant, signal, times and selectors of which the note keeps a hash. `deletions` now has each one's date.
 
 **Test.** `TestARebuildDoesNotLiftADeletionByItsNamesakesNote`.
 

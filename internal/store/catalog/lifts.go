@@ -89,20 +89,37 @@ func (l Lift) encode() []byte {
 	return note.Encode()
 }
 
-// fingerprintMark begins each fingerprint. The first notes have a random nonce instead.
-const fingerprintMark = 0x4c696674
+// These begin the fingerprints. The first notes have a random nonce instead, and the next ones a hash that leaves the selectors out.
+const (
+	timesMark       = 0x4c696674
+	fingerprintMark = 0x4c696632
+)
 
-// fingerprint tells a deletion from most that have its ID in another history, and says nothing of its selectors. It is 0 if only the ID is known.
+// fingerprint tells a deletion from most that have its ID in another history. It is 0 if only the ID is known.
+// It has only 16 bits, since more would give away a selector that names a short secret.
 func (d Deletion) fingerprint() uint64 {
 	if d.Tenant == "" {
 		return 0
 	}
-	return fingerprintMark<<32 | xxh3.HashString(fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End))>>32
+	return fingerprintMark<<32 | xxh3.HashString(fmt.Sprintf("%s %q", d.withoutSelectors(), d.Selectors))>>48
+}
+
+func (d Deletion) withoutSelectors() string {
+	return fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End)
 }
 
 // mayBeNoteOf reports whether the note with a deletion's ID may be about that one. 872a33df leaves the newest undated in the copy of the deletions.
 func (c *Checkpoint) mayBeNoteOf(d Deletion) bool {
-	return d.Since <= c.surveyed && (c.nonce>>32 != fingerprintMark || c.nonce == d.fingerprint())
+	if d.Since > c.surveyed {
+		return false
+	}
+	switch c.nonce >> 32 {
+	case fingerprintMark:
+		return c.nonce == d.fingerprint()
+	case timesMark:
+		return c.nonce == timesMark<<32|xxh3.HashString(d.withoutSelectors())>>32
+	}
+	return true
 }
 
 // copies returns a list's items in order.

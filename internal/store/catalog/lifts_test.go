@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"pail/internal/signal"
-	"pail/lab/known"
 )
 
 func deletionUntil(end int64, selector string) Deletion {
@@ -21,10 +20,13 @@ func TestANoteWithoutAFingerprintMayBeOfAnyDeletion(t *testing.T) {
 	assert.False(t, note.mayBeNoteOf(deletionUntil(2, "up")))
 }
 
-func TestBugANoteIsNotTakenForThatOfAnotherSelector(t *testing.T) {
-	if known.Bug(t, "seconds-3") {
-		return
-	}
+func TestANoteIsNotTakenForThatOfAnotherSelector(t *testing.T) {
 	note := &Checkpoint{nonce: deletionUntil(1, "other").fingerprint()}
 	assert.False(t, note.mayBeNoteOf(deletionUntil(1, "secret")))
+}
+
+func TestANoteWithAHashOfTheTimesAloneIsStillHeeded(t *testing.T) {
+	note := &Checkpoint{nonce: 0x4c696674e404f48b}
+	assert.True(t, note.mayBeNoteOf(deletionUntil(1, "up")))
+	assert.False(t, note.mayBeNoteOf(deletionUntil(2, "up")))
 }
