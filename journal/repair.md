@@ -92,7 +92,7 @@ is put back is worse than none: it would call live blocks garbage. Four things s
   from the witness is refused. A node that sees the checkpoint vanish or go back stores its own there.
 - **Last slots.** The sweeper spares the last slot of every lane. If the witness is put back too, some lane has a
   taken slot beyond an empty one that the checkpoint has not passed, or a proposal made from a later checkpoint. Empty slots whose segments are all there were lost and not swept, and show nothing.
-- **The retention's version.** A change of the retention touches no lane, so it is noted in an object of its own. A repair that gives rows up raises it too, without a note, so that the followers of rules leave those times out.
+- **The retention's version.** A change of the retention touches no lane, so it is noted in an object of its own. A repair that gives rows up raises it too, without a note, so that the followers of rules leave those times out. It takes it past the epoch, so that [caches start again](bugs/copies-9-a-node-shows-what-a-repair-gave-up.md).
 
 A node checks the witness when it starts, when it becomes the leader and in each sweep. It looks at the slots and that version when it starts, and
 after it has gone 10 s without reading the checkpoint. While the store contradicts its checkpoint, reads are refused and

@@ -115,6 +115,9 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 	r.scanned = time.Now()
 	r.waiting.Store(old.waiting.Load())
 	r.awaitedEpoch = old.awaitedEpoch
+	if cp.Retention.Version == old.newest().cp.Retention.Version {
+		r.doubtedEpoch = old.doubtedEpoch
+	}
 	s.start(r, old)
 	s.remove(old)
 }

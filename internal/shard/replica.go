@@ -45,6 +45,9 @@ type replica struct {
 	memory *memory
 	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.
 	awaitedEpoch uint64
+	// doubtedEpoch is the last whose commits a repair may have changed after some replicas had read them.
+	// Their flush may have other rows than this tail.
+	doubtedEpoch uint64
 
 	life context.Context // ends when it is dropped
 	stop context.CancelFunc
@@ -85,6 +88,9 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
 	r.awaitedEpoch = max(cp.Epoch, v.low+1)
+	if cp.LossSince(v.low) {
+		r.doubtedEpoch = cp.Epoch
+	}
 	r.tail = s.Signals[kind].NewTail(span, v.open(s.Blocks.Open))
 	r.begin(v)
 	return r

@@ -126,6 +126,8 @@ func (r *replica) adopt(cp *catalog.Checkpoint) adoption {
 		return obsolete
 	case cp.Deletions.Lifted[r.kind] != old.cp.Deletions.Lifted[r.kind]: // the tail may have rows that were purged, and are hidden no more
 		return obsolete
+	case caches && old.low < min(next.low, r.doubtedEpoch):
+		return obsolete
 	case r.mendedBy(next):
 		return obsolete
 	case r.broken() != nil && next.low > old.low: // what broke it may be flushed

@@ -12,7 +12,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
-- [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
@@ -47,7 +46,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores take over a minute to serve after they all restart
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [seconds-3](seconds-3-two-selectors-with-one-fingerprint.md): a repair can take the note of one deletion for the lift of another
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
@@ -89,6 +87,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
+- [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
@@ -613,6 +612,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-8, SEC-9, LOG-2](sec-8-gigabytes-of-one-line.md): a short LogQL query made gigabytes of one line
 - [seconds-1](seconds-1-a-put-of-places-ended-too-soon.md): on `file://`, new series could be refused for good after a keeper was killed
 - [seconds-2](seconds-2-a-stamp-of-a-fast-clock-was-swept.md): the stamp of a node whose clock was ahead was swept before its rows
+- [seconds-3](seconds-3-two-selectors-with-one-fingerprint.md): a repair can take the note of one deletion for the lift of another
 - [seconds-4](seconds-4-a-note-without-a-fingerprint-was-ignored.md): a repair ignored the notes of lifts that e9a7d868 had written
 - [seconds-5](seconds-5-promql-gets-senders-as-stored.md): PromQL can ask for senders as they are stored
 - [seconds-6](seconds-6-three-workers-that-begin-together.md): three workers that begin together are taken for a sender whose start is fixed

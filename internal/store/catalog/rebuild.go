@@ -145,8 +145,12 @@ func (r *Remains) Replace(ctx context.Context, client *bucket.Client, next *Chec
 // Drop gives up a live block, in a candidate.
 func (c *Checkpoint) Drop(id block.ID) { c.blocks.remove(sortKey{id.Lane, id.N}) }
 
-// NoteLoss has a candidate say that rows have been given up.
-func (c *Checkpoint) NoteLoss() { c.Retention.Version++ }
+// NoteLoss has a candidate say that rows have been given up. The version skips a number, so that caches drop
+// the rows of a lost block as they do when it Lengthens, and it passes the epoch, which is for LossSince.
+func (c *Checkpoint) NoteLoss() { c.Retention.Version = max(c.Retention.Version, c.Epoch) + 2 }
+
+// LossSince reports whether a commit after some epoch may have been given up, or changed, by a repair.
+func (c *Checkpoint) LossSince(epoch uint64) bool { return c.Retention.Version > epoch }
 
 // Correct has a candidate say that a live block's rows are in some blocks, of which it may be one.
 func (c *Checkpoint) Correct(id block.ID, by ...block.Meta) {
