@@ -119,3 +119,22 @@ func TestAStoreThatRefusesLargePutsIsUnfit(t *testing.T) {
 		assert.ErrorContains(t, err, "413")
 	})
 }
+
+// cutting ends large replies early, as a proxy may.
+type cutting struct{ bucket.Bucket }
+
+func (c cutting) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := c.Bucket.Get(ctx, key, opt)
+	object.Data = object.Data[:min(len(object.Data), 256<<10)]
+	return object, err
+}
+
+func TestALinkThatCutsLargeRepliesIsUnfit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := bucket.NewMemory()
+		client := bucket.NewClient(store, bucket.ClientOptions{})
+		defer client.Close()
+		_, err := doctor.Examine(t.Context(), cutting{store}, client, "probes/doctor/", time.Second)
+		assert.ErrorIs(t, err, bucket.ErrUnfit)
+	})
+}

@@ -106,18 +106,31 @@ func try(ctx context.Context, b bucket.Bucket, prefix string) (t trial, err erro
 	return t, nil
 }
 
-// uploadSpeed returns the bytes a second of the quickest of a few large puts. It fails if the store refuses them all.
+func timedLargeGet(ctx context.Context, b bucket.Bucket, key string) timing {
+	return timed(ctx, func(ctx context.Context) error {
+		object, err := b.Get(ctx, key, bucket.GetOptions{})
+		if err == nil && len(object.Data) != largeObject {
+			err = fmt.Errorf("a reply has only %d bytes", len(object.Data))
+		}
+		return err
+	})
+}
+
+// uploadSpeed returns the bytes a second of the quickest of a few large puts. It fails if the store refuses each, or to give it back.
 func uploadSpeed(ctx context.Context, b bucket.Bucket, prefix string) (speed float64, err error) {
 	var refusals []error
 	for i := range largePuts {
 		if put := timedPut(ctx, b, fmt.Sprint(prefix, i), largeObject); !put.failed {
 			speed = max(speed, largeObject/max(put.took, time.Microsecond).Seconds())
+			if get := timedLargeGet(ctx, b, fmt.Sprint(prefix, i)); get.refusal != nil {
+				refusals = append(refusals, get.refusal)
+			}
 		} else if put.refusal != nil {
 			refusals = append(refusals, put.refusal)
 		}
 	}
 	if len(refusals) == largePuts {
-		return 0, fmt.Errorf("%w: it refuses puts of %d MiB, so no block could be stored. Raise any proxy's limit on a request's size: %w", bucket.ErrUnfit, largeObject>>20, refusals[0])
+		return 0, fmt.Errorf("%w: it refuses puts or gets of %d MiB, so no block could be used. Raise any proxy's limits on the sizes of requests and replies: %w", bucket.ErrUnfit, largeObject>>20, refusals[0])
 	}
 	return speed, nil
 }

@@ -304,6 +304,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-3](doors-3-a-lift-beside-new-nodes.md): a lift that 872a33df serves beside running new nodes gets no note
 - [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy revived revoked credentials
+- [drills-1](drills-1-repair-believes-cut-replies.md): behind a link that cuts replies, repair gave up sound blocks
+- [drills-2](drills-2-commands-spin-on-weak-etags.md): behind a link that weakens or strips ETags, commands never ended
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere

@@ -71,5 +71,5 @@ func (m *meter) record(took time.Duration, bytes int64, err error) {
 func definite(err error) bool {
 	_, answered := errors.AsType[*Undeleted](err)
 	return err == nil || answered || errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) ||
-		errors.Is(err, ErrNotModified) || errors.Is(err, ErrDenied)
+		errors.Is(err, ErrNotModified) || errors.Is(err, ErrDenied) || errors.Is(err, errCutReply)
 }

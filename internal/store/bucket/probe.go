@@ -158,7 +158,7 @@ func (p probe) checkRange(ctx context.Context) error {
 	const from, to = 2, 7
 	right := func(data []byte) bool { return string(data) == probeText[from:to] }
 	object, err := p.client.GetSound(ctx, p.key, GetOptions{Offset: from, Length: to - from}, right)
-	if err == nil && !right(object.Data) {
+	if err == nil && !right(object.Data) || errors.Is(err, errCutReply) {
 		return fmt.Errorf("%w: a read of a range gives other bytes", ErrUnfit)
 	}
 	return err

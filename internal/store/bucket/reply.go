@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
@@ -103,9 +104,15 @@ func objectIn(ctx context.Context, reply *http.Response, key, etag string, opt G
 	if err != nil {
 		return Object{}, fmt.Errorf("read the body of %s: %w", key, err)
 	}
-	if reply.Header.Get("Content-Range") == "" { // a server may answer a range with the whole
+	contentRange := reply.Header.Get("Content-Range")
+	if contentRange == "" { // a server may answer a range with the whole
 		from, to := opt.clip(int64(len(data)))
 		data = data[from:to]
+	}
+	_, total, _ := strings.Cut(contentRange, "/")
+	size, _ := strconv.ParseUint(total, 10, 63) // 0 if it is not stated
+	if from, to := opt.clip(int64(size)); int64(len(data)) < to-from {
+		return Object{}, fmt.Errorf("read %s: %w", key, errCutReply)
 	}
 	object := Object{Data: data, ETag: etag}
 	if modified := reply.Header.Get("Last-Modified"); modified != "" {
