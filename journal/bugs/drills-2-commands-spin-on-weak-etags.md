@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Only nodes and `pail doctor` probe the store. The commands took each 412 for a rival's change.
 
-**Fix.** If a put is refused after a get of its key gave a weak ETag or none, the client says that the store is unfit, and why.
+**Fix.** If a put is refused after a get gave a weak ETag or none, the client says that the store is unfit, and why.
 
 **Test.** `TestAPutThatIsRefusedForAWeakOrMissingETagIsNoConflict`.
 

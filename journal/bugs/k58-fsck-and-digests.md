@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** Each trace in a live block's index must be found through any digest that names the block. Repair rewrites the carrier without its digest, and loses nothing. From format 4 on, an open lane with records needs both registrations.
 
-**Tests.** `TestADigestIsHeldAgainstItsBlocks` and `TestFsckNamesAMissingSecondRegistration`.
+**Tests.** `TestADigestIsHeldAgainstItsBlocks`, `TestFsckNamesAWrongDigestAndRepairKeepsItsRows` and `TestFsckNamesAMissingSecondRegistration`.
 
 **Cost.** fsck reads the index of each covered block once more.

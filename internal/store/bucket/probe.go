@@ -227,7 +227,7 @@ func (p probe) putAll(ctx context.Context, name string, conds ...Condition) ([]w
 	group, ctx := round.NewGroup(ctx)
 	for i, cond := range conds {
 		group.Go(func() error {
-			etag, err := p.client.Put(ctx, p.key, fmt.Appendf(nil, "%s%s, rival %d\n", probeText, name, i), cond)
+			etag, err := p.client.putUntilAnswered(ctx, p.key, fmt.Appendf(nil, "%s%s, rival %d\n", probeText, name, i), cond)
 			if err == nil {
 				won <- winner{cond, etag}
 			} else if errors.Is(err, ErrConflict) {
