@@ -40,7 +40,7 @@ type inventory struct {
 	// restored means that a checkpoint was put back, and that the bucket has objects of it which the witness calls garbage.
 	restored bool
 	// settled, which may be nil, is the stored checkpoint if its garbage must be left out: it has all its blocks,
-	// or it follows a lift, so that nothing says any more which rows of the garbage are deleted.
+	// or it follows a lift, so that nothing says any more which rows of the garbage are deleted. If it lacks a page, the note of that lift stands in.
 	settled *catalog.Remnant
 	// lifts are the deletions that some of the remains have, and that were lifted since.
 	lifts []catalog.Lift
@@ -68,8 +68,11 @@ func (v *inventory) take(ctx context.Context) error {
 		v.found.Holes = slices.Clone(v.base.Holes)
 		v.complete = !v.remains.PutBack() && v.hasBlocksOf(v.base)
 	}
+	v.settled = v.remains.AfterLift
 	if stored := v.remains.Stored; stored != nil && stored.Whole && (v.hasBlocksOf(stored) || stored.Deletions.LastLift() > 0) {
 		v.settled = stored
+	} else if stored != nil && stored.Deletions.LastLift() > 0 && v.settled == nil && !v.complete {
+		v.advise("Deletions have been lifted. If the bucket has objects again from before that, their deleted rows show again.")
 	}
 	if newest, err := v.witnessIsNewest(ctx); err != nil {
 		return err

@@ -11,12 +11,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/lab/known"
 )
 
 func TestACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.T) {
@@ -199,4 +201,47 @@ func TestAnUndatedDeletionIsLiftedOnlyByItsOwnNote(t *testing.T) {
 			assert.Equal(t, lifted == "default", len(n.Refresh().Deletions.Standing) == 0)
 		})
 	}
+}
+
+// repairPagelessCopy repairs a bucket that has its objects from before a purge again, and has lost its pages since the lift.
+func repairPagelessCopy(t *testing.T, noted bool) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		kept := []compacttest.Row{{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}}
+		n.Write(row(1), kept[0])
+		early := snapshot{}.take(n, "segments/", "commits/")
+		n.Compact()
+		early.take(n, block.Folder)
+		deleteTenant(t, n, "default")
+		n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, kept)
+		require.Empty(t, n.Checkpoint())
+		n.Sweep()
+		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
+		require.NoError(t, catalog.NoteEarlierLifts(t.Context(), n.Client, n.Refresh()))
+		for key := range uint64(60) { // enough epochs for a page
+			kept = append(kept, row(10+key))
+			n.Write(row(10 + key))
+			n.Checkpoint()
+		}
+		n.Sweep()
+		early.copyOver(n)
+		erase(t, n, n.Keys(catalog.PagesFolder)...)
+		if !noted {
+			erase(t, n, n.Keys(catalog.LiftsFolder)...)
+		}
+		assert.Equal(t, !noted, strings.Contains(textOf(t, repair(t, n)), "their deleted rows show again"))
+		n = compacttest.Start(t, n.Bucket, 2)
+		n.Compact()
+		assert.ElementsMatch(t, kept, slices.Compact(n.Rows()))
+	})
+}
+
+func TestACopyThatLacksAPageBringsNoRowOfALiftedDeletionBack(t *testing.T) {
+	repairPagelessCopy(t, true)
+}
+
+func TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack(t *testing.T) {
+	if known.Bug(t, "drills-3") {
+		return
+	}
+	repairPagelessCopy(t, false)
 }

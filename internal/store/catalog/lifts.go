@@ -161,11 +161,19 @@ func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64
 	return notes, found, nil
 }
 
-// readLifts reads the notes of the lifts that came after any of the remains.
+// readLifts reads the notes of the lifts that came after any of the remains, and AfterLift.
 func (r *Remains) readLifts(ctx context.Context, client *bucket.Client) (err error) {
 	r.Noted, r.NotesLifts, err = readNotes(ctx, client, func(id uint64) bool {
 		return r.copiedDeletions.precedesLift(id) || slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.precedesLift(id) })
 	})
+	if err != nil || r.Stored == nil || r.Stored.Whole || r.Stored.Deletions.LastLift() == 0 {
+		return err
+	}
+	last := r.Stored.Deletions.LastLift()
+	notes, _, err := readNotes(ctx, client, func(id uint64) bool { return id == last })
+	if note := notes[last]; note != nil && note.Rebuilt == r.Stored.Rebuilt && r.Stored.SurelyDescends(note.Version()) {
+		r.AfterLift = &Remnant{note, true}
+	}
 	return err
 }
 

@@ -53,6 +53,9 @@ type Remains struct {
 	ReservedVersion uint64
 	// Noted has the note of each lift that may have come after any of these.
 	Noted Notes
+	// AfterLift, which may be nil, is the note for all lifts so far, if Stored lacks a page and surely follows from that.
+	// It shows some of what Stored would call garbage, and among that all which has rows of those deletions.
+	AfterLift *Remnant
 	// NotesLifts means that a build which puts such notes has seen the store with a deletion.
 	NotesLifts      bool
 	copiedDeletions Deletions

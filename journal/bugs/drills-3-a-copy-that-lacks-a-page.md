@@ -1,0 +1,20 @@
+# drills-3: a copy that lacks a page of the catalog brings back rows whose deletion was lifted
+
+Status: partly fixed
+
+**Found by** a model that tested the operator's tools.
+
+**How it showed.** A backup was kept up by a sync that deletes nothing, and missed a new page. After a repair of it, a sample showed that had been deleted before a lift.
+
+**Cause.** The fix of [copies-1](copies-1-a-copy-across-a-lift.md) needs a whole checkpoint to say what is garbage.
+
+**Fix.** The note for all lifts so far lists every block that was live then. If the stored checkpoint lacks a page, and surely follows from that note, a rebuild takes nothing that the note calls garbage.
+
+**Test.** `TestACopyThatLacksAPageBringsNoRowOfALiftedDeletionBack`. `TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack` is marked.
+
+**Cost.** As for copies-1, such a rebuild saves fewer rows from a copy that is not whole.
+
+**What is left.** The rows still come back if the note is missing too, if the catalog was rebuilt since the lift, or if the leader has changed 32 times. The plan then warns of it. They also do if the copy has no checkpoint at all.
+
+**Why no fix is possible.** Take a block of a lane that is closed. In one history the lost page lists it as live. In the other a purge has replaced it before the lift, by a block that the copy lacks. Without the note the bucket is the same in both.
+The block must be kept in the first (P183), and not in the second (P160). An older note could be that of a history which a restore has undone, and would then give live blocks up.
