@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"time"
@@ -12,8 +13,16 @@ import (
 // readAheadAfter is how long a write may wait to be admitted before its body is read meanwhile.
 const readAheadAfter = 5 * time.Millisecond
 
+type sharedKey struct{}
+
+// WithSharing returns the context of an HTTP/2 connection. shared returns a channel that is closed once several tenants have requests on it.
+func WithSharing(ctx context.Context, shared func() <-chan struct{}) context.Context {
+	return context.WithValue(ctx, sharedKey{}, shared)
+}
+
 // aheadReader takes in the body of a write that waits. Over HTTP/2 a body that is not read fills the window of its
 // connection, and so holds up the other tenants' writes on it. If its tenant has no memory for it, the write is refused.
+// While it can hold up no other tenant it is left unread: a refusal would waste the reading, and the memory.
 type aheadReader struct {
 	request  *http.Request
 	admitted chan struct{} // nil once it cannot be reading
@@ -33,8 +42,16 @@ func (s *Server) readAhead(w http.ResponseWriter, r *http.Request, tenant string
 			return nil
 		case <-time.After(readAheadAfter):
 		}
+		if shared, known := r.Context().Value(sharedKey{}).(func() <-chan struct{}); known {
+			select {
+			case <-a.admitted:
+				return nil
+			case <-shared():
+			}
+		}
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(bodyTimeout))
-		a.body = newBuffer(&account{sched: s.sched, task: s.sched.Parameters(r.Context(), tenant), limit: 2 * MaxBodyBytes})
+		// The account is not that of its tenant's reads, whose parameters would find no room.
+		a.body = newBuffer(&account{sched: s.sched, task: s.sched.Parameters(r.Context(), tenant+"/bodies"), limit: 2 * MaxBodyBytes})
 		// What is left of the largest body is a few bytes of its framing.
 		err := a.body.readFrom(io.LimitReader(r.Body, MaxBodyBytes), r.ContentLength)
 		if err != nil {

@@ -77,6 +77,25 @@ func TestAWriteThatWaitsLeavesNoBodyInTheWindowOfItsConnection(t *testing.T) {
 	}
 }
 
+func TestTheBodiesOfWaitingWritesLeaveRoomForTheParametersOfReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler := sched.New(sched.Config{Cores: 1, Memory: 64 << 20})
+		s := api.NewServer(crowdedBackend{apitest.NewServer(nil).Backend, time.Now().Add(time.Hour)}, scheduler)
+		s.HandleWrite("POST /write", api.WriteRoute{Reply: func(http.ResponseWriter, *http.Request, signal.Write, error) {}})
+		for range 200 {
+			r := httptest.NewRequest(http.MethodPost, "/write", bytes.NewReader(make([]byte, 100<<10)))
+			r.ProtoMajor = 2
+			go s.ServeHTTP(httptest.NewRecorder(), r)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(100 * time.Millisecond)
+		read := scheduler.Parameters(t.Context(), api.DefaultTenant)
+		assert.NoError(t, read.Charge(256<<10))
+		read.End()
+		time.Sleep(time.Second)
+	})
+}
+
 // timedWriter has the write deadline of an HTTP/2 stream, which is reset when that passes.
 type timedWriter struct {
 	http.ResponseWriter

@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"pail/internal/api"
+	"pail/internal/base/round"
 )
 
 const (
@@ -24,7 +27,9 @@ const (
 	http2Window = 1 << 20
 	// A connection that has requests pays for one windowPart of that, and for each further one only while it is filled.
 	windowPart = 256 << 10
-	http2Frame = 16 << 10
+	// lookForRoom is how often one that could not pay looks whether others have made room, or it has been closed.
+	lookForRoom = 100 * time.Millisecond
+	http2Frame  = 16 << 10
 	// strayBytes is the most that a stream can hold of which no handler knows.
 	strayBytes = 6 * http2HeaderBytes
 	// handlerTimeout is how long a stream has to reach its handler before it counts as a stray.
@@ -62,6 +67,7 @@ func serveHTTP2(server *http.Server) error {
 func serveHTTP2Conn(stopping context.Context, server *http.Server, conn *tls.Conn, h http.Handler, turns headerTurns) {
 	ctx := h.(interface{ BaseContext() context.Context }).BaseContext()
 	c := newHTTP2Conn(connIn(ctx), turns)
+	ctx = api.WithSharing(ctx, c.tenants.several)
 	own := &http.Server{
 		MaxHeaderBytes: http2HeaderBytes, ErrorLog: server.ErrorLog,
 		ReadTimeout: server.ReadTimeout, WriteTimeout: server.WriteTimeout, IdleTimeout: server.IdleTimeout,
@@ -113,6 +119,7 @@ func (s charged) serveStream(conn *meteredConn, w http.ResponseWriter, r *http.R
 		conn.streams.refuse(w)
 		return
 	}
+	defer conn.streams.tenants.join(sharer{request.Tenant, r.Header.Get(api.HeaderTenant)})()
 	conn.streams.handled()
 	closed := w.(http.CloseNotifier).CloseNotify() //nolint:staticcheck // the context ends with the handler, and the stream later
 	defer func() {
@@ -139,8 +146,11 @@ type http2Conn struct {
 	goAway  func()
 	turns   headerTurns
 
+	tenants sharers
+
 	unreadMu sync.Mutex
-	unread   int64 // of its window
+	unread   int64           // of its window
+	taken    round.Broadcast // handlers have read some of that
 
 	// These belong to the writer.
 	windowOpen  bool   // the server has said how large that is
@@ -205,20 +215,29 @@ func (c *http2Conn) noteWindowUpdate(stream, bytes uint32) {
 	case stream != 0:
 	case c.windowOpen:
 		c.addUnread(-int64(bytes))
+		c.taken.Notify()
 	default:
 		c.windowOpen = true
 	}
 }
 
-// addUnread charges for the parts of the window that are filled, but for the first.
-func (c *http2Conn) addUnread(bytes int64) {
+// addUnread charges for the parts of the window that are filled, but for the first. If there is no room, it does nothing and reports false.
+func (c *http2Conn) addUnread(bytes int64) bool {
 	c.unreadMu.Lock()
 	defer c.unreadMu.Unlock()
-	further := func() int64 { return min(max(c.unread-1, 0), http2Window) / windowPart }
-	before := further()
+	further := func(unread int64) int64 { return min(max(unread-1, 0), http2Window) / windowPart }
+	parts := further(c.unread+bytes) - further(c.unread)
+	if parts != 0 && !c.meter.TryGrow(parts*windowPart) {
+		return false
+	}
 	c.unread += bytes
-	if parts := further() - before; parts != 0 {
-		c.meter.Grow(parts * windowPart)
+	return true
+}
+
+// awaitWindow leaves a frame of a body in the socket until it is paid for, or handlers have read what came before.
+func (c *http2Conn) awaitWindow(bytes int64) {
+	for taken := c.taken.Next(); !c.addUnread(bytes); taken = c.taken.Next() {
+		round.Wait(context.Background(), taken, lookForRoom)
 	}
 }
 
@@ -274,7 +293,7 @@ func (c *http2Conn) beginFrame() {
 		c.opened = true
 	}
 	if kind == http2.FrameData {
-		c.addUnread(int64(c.payload))
+		c.awaitWindow(int64(c.payload))
 	}
 	c.countAnswer()
 }

@@ -17,7 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/api"
+	"pail/internal/api/apitest"
+	"pail/internal/base/refusal"
 	"pail/internal/sched"
+	"pail/internal/signal"
 )
 
 // delay passes on what one connection gets to another, some time later and at any speed.
@@ -61,8 +64,22 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// counted is a connection that counts what is read from it.
+type counted struct {
+	net.Conn
+	read *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.read.Add(int64(n))
+	return n, err
+}
+
 // distantNode serves a handler with some memory, and returns a function that sends it a body over a new HTTP/2 connection.
-func distantNode(t *testing.T, memory int64, oneWay time.Duration, handler http.HandlerFunc) (post func(bytes int) error) {
+// It also counts the bytes that the node has taken from its connections.
+func distantNode(t *testing.T, memory int64, oneWay time.Duration, handler http.HandlerFunc) (post func(bytes int) error, taken *atomic.Int64) {
+	taken = new(atomic.Int64)
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{Protocols: protocols, Handler: handler}
@@ -79,7 +96,7 @@ func distantNode(t *testing.T, memory int64, oneWay time.Duration, handler http.
 			far, servers := net.Pipe()
 			go delay(far, near, oneWay)
 			go delay(near, far, oneWay)
-			listener <- servers
+			listener <- counted{servers, taken}
 			return clients, nil
 		}}
 		reply, err := (&http.Client{Transport: transport}).Post("http://node", "", bytes.NewReader(make([]byte, size)))
@@ -90,12 +107,12 @@ func distantNode(t *testing.T, memory int64, oneWay time.Duration, handler http.
 			err = errors.New(reply.Status)
 		}
 		return errors.Join(err, reply.Body.Close())
-	}
+	}, taken
 }
 
 func TestADistantSendersLargestBodyArrivesInTimeOverHTTP2(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		post := distantNode(t, 1<<30, 150*time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
+		post, _ := distantNode(t, 1<<30, 150*time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
 			_, err := io.Copy(io.Discard, r.Body)
 			assert.NoError(t, err)
 		})
@@ -107,9 +124,9 @@ func TestADistantSendersLargestBodyArrivesInTimeOverHTTP2(t *testing.T) {
 
 func TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread(t *testing.T) {
 	const memory = 64 << 20
-	answeredOf := func(size int, reads bool) (answered int64) {
+	answeredOf := func(size int, reads bool) (answered, held int64) {
 		synctest.Test(t, func(t *testing.T) {
-			post := distantNode(t, memory, time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
+			post, taken := distantNode(t, memory, time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
 				if reads {
 					_, _ = io.Copy(io.Discard, r.Body) // its sender notices
 				}
@@ -124,10 +141,67 @@ func TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread(t *testing.T) {
 				})
 				time.Sleep(100 * time.Millisecond)
 			}
+			held = taken.Load()
 			senders.Wait()
 		})
-		return answered
+		return answered, held
 	}
-	assert.InDelta(t, answeredOf(100, true), answeredOf(2*http2Window, true), 2, "the last may find no room for a moment")
-	assert.Less(t, answeredOf(http2Window, false)*http2Window, int64(memory/3))
+	small, _ := answeredOf(100, true)
+	large, _ := answeredOf(2*http2Window, true)
+	assert.InDelta(t, small, large, 2, "the last may find no room for a moment")
+	_, held := answeredOf(http2Window, false)
+	assert.Less(t, held, int64(memory/3))
+}
+
+func TestAConnectionThatCannotPayForItsWindowWaitsAndIsNotClosed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		post, _ := distantNode(t, 64<<20, time.Millisecond, func(_ http.ResponseWriter, r *http.Request) {
+			time.Sleep(5 * time.Second)
+			n, err := io.Copy(io.Discard, r.Body)
+			assert.NoError(t, err)
+			assert.EqualValues(t, 2*http2Window, n)
+		})
+		var senders sync.WaitGroup
+		for range 25 {
+			senders.Go(func() { assert.NoError(t, post(2*http2Window)) })
+			time.Sleep(100 * time.Millisecond)
+		}
+		senders.Wait()
+	})
+}
+
+// full is a backend without room for writes.
+type full struct{ api.Backend }
+
+func (full) Room(string) error { return refusal.Busy.Errorf("no room") }
+
+func TestAWriteThatWaitsAloneOnItsConnectionIsNotReadMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := api.NewServer(full{apitest.NewServer(nil).Backend}, sched.New(sched.Config{Cores: 1, Memory: 1 << 30}))
+		s.HandleWrite("POST /", api.WriteRoute{Reply: func(w http.ResponseWriter, _ *http.Request, _ signal.Write, err error) { api.Fail(w, err) }})
+		post, taken := distantNode(t, 1<<30, time.Millisecond, s.ServeHTTP)
+		time.AfterFunc(time.Second/2, func() { assert.Less(t, taken.Load(), int64(2*http2Window)) })
+		assert.ErrorContains(t, post(4*http2Window), "503")
+	})
+}
+
+func TestAConnectionIsSharedOnlyWhileTwoTenantsHaveRequestsOnIt(t *testing.T) {
+	var s sharers
+	isClosed := func(c <-chan struct{}) bool {
+		select {
+		case <-c:
+			return true
+		default:
+			return false
+		}
+	}
+	s.join(sharer{"gateway", "a"})
+	s.join(sharer{"gateway", "a"})
+	awaited := s.several()
+	assert.False(t, isClosed(awaited))
+	leave := s.join(sharer{"gateway", "b"})
+	assert.True(t, isClosed(awaited))
+	assert.True(t, isClosed(s.several()))
+	leave()
+	assert.False(t, isClosed(s.several()))
 }

@@ -311,6 +311,19 @@ func (c *Conn) Grow(bytes int64) {
 	}
 }
 
+// TryGrow is Grow for memory that the connection can do without. It reports false, and closes nothing, unless
+// the tenant's share would then have room for as much again as it holds. That is for its next requests.
+func (c *Conn) TryGrow(bytes int64) bool {
+	l := c.limiter
+	l.mu.Lock()
+	defer l.unlock()
+	if bytes > 0 && c.requests > 0 && c.Counts() && !l.allows(c.tenant, load{bytes: l.tenants[c.tenant].bytes + 2*bytes}) {
+		return false
+	}
+	c.change(func() { c.bytes += bytes })
+	return true
+}
+
 // Pace waits until a stranger may use bytes that it has grown by. Together those that ask go through their pool no faster than
 // newcomers fill it. Otherwise, by having each other closed, they could make garbage faster than it is collected.
 func (c *Conn) Pace(bytes int64) {

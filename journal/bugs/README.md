@@ -515,6 +515,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [reference-4](reference-4-late-rows-across-edits-paged-twice.md): late rows across an edit paged twice, or not at all
 - [reference-5](reference-5-a-repeat-was-left-out.md): the last repeat before a delayed end was left out
 - [reference-6](reference-6-more-seeds-that-disagreed.md): more worlds in which late rows or a split paged wrongly
+- [relays-1](relays-1-waiting-writes-were-read-in-vain.md): under a backlog of gRPC writes, a node stored 0.4 times what 872a33df did
+- [relays-2](relays-2-a-full-window-closed-its-connection.md): valid gRPC writes ended with a reset connection
+- [relays-3](relays-3-waiting-writes-got-reads-refused.md): writes that waited over HTTP/2 got their tenant's reads refused
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape

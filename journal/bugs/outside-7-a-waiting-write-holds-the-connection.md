@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A write waited for room, or at the door, before its body was read. That body filled the connection's window.
 
-**Fix.** Over HTTP/2 the body of a write that waits is read meanwhile, into its tenant's memory. If there is none, the body is dropped and the write gets 503.
+**Fix.** Over HTTP/2 the body of a write that waits is read meanwhile, into its tenant's memory, [if another tenant has a request on the connection](relays-1-waiting-writes-were-read-in-vain.md). If there is none, the body is dropped and the write gets 503.
 A smaller window for each stream would only need more waiting writes to fill the connection's, and would slow distant senders.
 
 **Test.** internal/api: `TestAWriteThatWaitsLeavesNoBodyInTheWindowOfItsConnection`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** internal/node: `TestADistantSendersLargestBodyArrivesInTimeOverHTTP2`, seen to fail without the fix, and `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread`.
 
-**Cost.** A connection is closed if over 256 KiB of it is unread when its tenant has no room for that. Beyond a round trip of 0.9 s, the largest body is still too slow.
+**Cost.** A connection is not read while over 256 KiB of it is unread and its tenant has no room for that. At first it was closed, which is [relays-2](relays-2-a-full-window-closed-its-connection.md). Beyond a round trip of 0.9 s, the largest body is still too slow.
