@@ -655,6 +655,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
 - [tally-1](tally-1-another-zone-stood-in-late.md): groups whose zone could not commit were taken over only after minutes
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
+- [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passed the probe
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time
 - [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request

@@ -94,6 +94,10 @@ func (p probe) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// This gives a cache before the store something old to show to checkRead.
+	if _, err := p.client.Get(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
 	replace := Condition{IfMatch: first}
 	last, err := p.contest(ctx, replace)
 	if err != nil {

@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -87,5 +88,28 @@ func TestProbeRefusesAStoreWhoseListingsDoNotStartWhereTheyShould(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		err := bucket.Probe(t.Context(), newClient(t, startless{bucket.NewMemory()}, bucket.ClientOptions{}), "probes/")
 		assert.ErrorContains(t, err, "start-after")
+	})
+}
+
+// cached is a store behind a proxy that keeps the first whole object that is read of each key.
+type cached struct {
+	bucket.Bucket
+	kept sync.Map
+}
+
+func (c *cached) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
+	object, err := c.Bucket.Get(ctx, key, opt)
+	if err != nil || opt.Length > 0 {
+		return object, err
+	}
+	first, _ := c.kept.LoadOrStore(key, object)
+	return first.(bucket.Object), nil
+}
+
+func TestProbeRefusesAStoreBehindACache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		err := bucket.Probe(t.Context(), newClient(t, &cached{Bucket: bucket.NewMemory()}, bucket.ClientOptions{}), "probes/")
+		assert.ErrorIs(t, err, bucket.ErrUnfit)
+		assert.ErrorContains(t, err, "does not show the last write")
 	})
 }
