@@ -141,6 +141,9 @@ func (c *Client) retry(ctx context.Context, try func(base string) error) error {
 		if err == nil || !again || ctx.Err() != nil {
 			return err
 		}
+		if errors.Is(err, context.DeadlineExceeded) { // behind a balancer, they may all lead to the node that hangs
+			c.config.HTTP.CloseIdleConnections()
+		}
 		if e, ok := errors.AsType[*Error](err); ok && (e.isLimit() || !refused.isLimit()) {
 			refused = e
 		} else if refused != nil {

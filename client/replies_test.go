@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bufio"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -118,4 +120,40 @@ func TestCallsAtOnceKeepTheirConnections(t *testing.T) {
 		calls.Wait()
 	}
 	assert.EqualValues(t, callers, connections.Load())
+}
+
+// Behind a balancer, the node of the first connections freezes, and all later ones reach another.
+func TestAnAttemptThatHangsTakesTheIdleConnectionsAlong(t *testing.T) {
+	const callers = 8
+	synctest.Test(t, func(t *testing.T) {
+		var frozen atomic.Bool
+		transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) {
+			near, far := net.Pipe()
+			healthy := frozen.Load()
+			go func() {
+				for from := bufio.NewReader(far); ; {
+					if _, err := http.ReadRequest(from); err != nil {
+						return
+					}
+					if healthy || !frozen.Load() {
+						time.Sleep(time.Second) // so that the calls overlap
+						_, _ = io.WriteString(far, "HTTP/1.1 204 No Content\r\nX-Commit-Token: a\r\n\r\n")
+					}
+				}
+			}()
+			return near, nil
+		}}
+		c, err := New(Config{URLs: []string{"http://balancer"}, HTTP: withoutHTTP2(http.Client{Transport: transport})})
+		require.NoError(t, err)
+		defer c.config.HTTP.CloseIdleConnections()
+		var calls sync.WaitGroup
+		for range callers {
+			calls.Go(func() { assert.NoError(t, c.WriteRemote(t.Context(), nil)) })
+		}
+		calls.Wait()
+		frozen.Store(true)
+		began := time.Now()
+		require.NoError(t, c.WriteRemote(t.Context(), nil))
+		assert.Less(t, time.Since(began), 2*writeTimeout)
+	})
 }
