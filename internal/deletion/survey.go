@@ -93,6 +93,9 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		return report, nil
 	}
 	found, err := s.searchBlocks(ctx, cp, report.Deletions)
+	if err == nil {
+		err = s.purgeAgain(ctx, cp, report.Deletions, found)
+	}
 	for i, p := range report.Deletions {
 		switch {
 		case err != nil || !p.Gone():
@@ -103,6 +106,31 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		}
 	}
 	return report, err
+}
+
+// purgeAgain has the nodes purge the live blocks in which rows were found, though they are noted as purged. If a rival is quicker, the next survey does it.
+func (s *Deleter) purgeAgain(ctx context.Context, cp *catalog.Checkpoint, all []Progress, found []holders) error {
+	var missed []block.ID
+	for b := range cp.Blocks() {
+		for i, p := range all {
+			if p.MayLinger(b) && !p.MayBeIn(b) && found[i].has(b) {
+				missed = append(missed, b.ID)
+			}
+		}
+	}
+	if len(missed) == 0 {
+		return nil
+	}
+	base, err := s.Catalog.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	next := catalog.Amend(base, base.Leader, s.Random)
+	for _, id := range missed {
+		next.SetPurged(id, 0)
+	}
+	_, err = s.Catalog.Replace(ctx, base, next)
+	return err
 }
 
 // oldestUnflushed returns when the oldest commit that is not in blocks was stored, in Unix seconds, or 0 if its record is missing.
@@ -135,6 +163,11 @@ type question struct {
 
 // holders is the keys of some objects that have rows of a deletion. Its values say whether the object is a live block that a merge made.
 type holders map[string]bool
+
+func (h holders) has(b *catalog.Block) bool {
+	_, there := h[b.ID.Key()]
+	return there
+}
 
 // countOld counts the objects whose rows may have been stored by the time that is asked about.
 //
@@ -219,7 +252,7 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 				continue
 			}
 			holds, err := false, unreadable
-			if b != nil && p.MayBeIn(b) {
+			if b != nil && p.MayLinger(b) {
 				search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
 				holds, err = search.Covers(ctx, p.Deletion.Deletion)
 			}
