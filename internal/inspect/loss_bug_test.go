@@ -57,3 +57,19 @@ func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
 		require.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
 	})
 }
+
+func TestBugTheNoteOfALiftIsSweptAtLast(t *testing.T) {
+	if known.Bug(t, "lifts-6") {
+		return
+	}
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		liftAndWrite(t, n)
+		n.Sweep()
+		for range 400 {
+			time.Sleep(day)
+			n.Checkpoint()
+		}
+		n.Sweep()
+		require.Empty(t, n.Keys(catalog.LiftsFolder))
+	})
+}

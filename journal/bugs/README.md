@@ -39,6 +39,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
+- [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
@@ -307,6 +308,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy revived revoked credentials
 - [drills-1](drills-1-repair-believes-cut-replies.md): behind a link that cuts replies, repair gave up sound blocks
 - [drills-2](drills-2-commands-spin-on-weak-etags.md): behind a link that weakens or strips ETags, commands never ended
+- [drills-5](drills-5-a-rollback-spares-rows-deleted-by-scope.md): after a rollback, rows that were deleted by scope were never purged, and were reported as gone
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere

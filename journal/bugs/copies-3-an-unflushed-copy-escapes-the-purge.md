@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** The fix of [lines-4](lines-4-a-deleted-line-comes-back.md) looks for copies only in blocks.
 
-**Fix.** None was tried. Such a purge could wait until the commits from before the deletion are flushed.
-That would not reach a retry that comes to the old ingester after the purge. It stores the same bytes for that as for a write that never had the attribute, and one must go while the other stays.
+**Attempt.** Purges of logs waited until the commits from before the last deletion were flushed. On real nodes that mended the case above. But when the retry came to the old ingester after the purge, the line still showed.
+And a steady run of deletions would put all purges off, since the checkpoint does not say in which epoch each was made. It was not kept.
+
+**Why no fix is possible** for that later retry. The old ingester stores the same bytes for it as for a write that never had the attribute, and one must go while the other stays.
 
 **Test.** `TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet` in internal/logs.

@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** Scans drop repeats across blocks, and trust each block to have none. Nothing in the catalog tells such a block from a sound one.
 
-**Fix.** None was tried for running nodes, which would have to decode every old block of logs. `pail repair --apply` does that, and loses nothing. So does the block's next merge.
+**Attempt.** Each merger decoded its blocks of logs once, and merged by itself any that had a group twice. The block was mended within a minute, though too late for the marked test.
+But nothing in the catalog can say that a block was checked, and 872a33df may go on writing such blocks during an upgrade. After each of three restarts the node decoded the same block again. Every store would read all its logs again at each restart or move of a shard, and count twice until it got there. It was not kept.
+
+`pail repair --apply` does that once, and loses nothing. So does the block's next merge.
 
 **Test.** `TestBugABlockInWhichAnEarlierReleaseDoubledLinesIsMendedUnasked` is marked.
 

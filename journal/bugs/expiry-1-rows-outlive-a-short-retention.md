@@ -16,5 +16,5 @@ Status: partly fixed
 
 **What is left.** Alerts' state, with its labels, is kept for the store's retention.
 
-**Why no fix is possible.** A tenant's retention may be a minute. An alert that has fired must still be resolved after a restart, and a late row must find the state of its time for six hours. Both need the labels after P163 would have removed them.
-To keep the state for less long than the store's retention would be possible, and was not tried.
+**Attempt.** Each tenant's states were stored under a name of their own, which took that tenant's retention. They were then gone within the marked test's 20 minutes, though it still failed on the lines that nodes write to test the bucket, which have no tenant's labels.
+But 872a33df looks for states only under the one name. Beside a new node, a real one of that release listed no alerts while one was firing. To write both would keep the labels as long as now. So it was not kept, and must wait for a format that shuts that release out.

@@ -8,7 +8,12 @@ Status: open
 
 **Cause.** A record says which tenants and keys a segment held, but not which times.
 
-**Why no fix is possible.** Not within format 4. In one history the lost segment has a line of today. In the other it has a late line of yesterday, of the same service and length. Their records differ only in a checksum.
-A query of yesterday needs the segment in the second, and must fail (P46). A new format could give records their rows' times, for the commits from then on. That was not built.
+**Attempt.** 872a33df refuses a record with further bytes. So the times of a segment's lines went into a last, empty section, in place of its keys, and a scan of logs failed only if it asked for those times. The marked test passed.
+But 872a33df takes those times for keys, and widens the hole by them. With one segment of one service lost, a real node of that release failed the queries of 30 of 40 other services, and of none with its own records. So it was not kept. Metrics and spans were not tried.
+
+A new format could give records their rows' times. That would mend the commits from then on, and was not built.
+
+**Why no fix is possible** for the records of format 4. In one history the lost segment has a line of today. In the other it has a late line of yesterday, of the same service and length. Their records differ only in a checksum.
+A query of yesterday needs the segment in the second, and must fail (P46).
 
 **Test.** lab/sim: `TestBugAHoleFailsNoQueryOfAnotherTime`.

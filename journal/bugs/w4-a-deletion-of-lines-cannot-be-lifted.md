@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** Lines count once by the id of their group. A purged group keeps its id, so only the standing deletion makes it count like a retry that is whole.
 
-**Fix.** None was tried. A purged group would need to record which lines it has lost, which is a new format of blocks. Give such a deletion an end, as is the default, and it takes no later line.
+**Attempt.** Scans and merges now take [the copy with the most rows](logs-10-copies-that-differ.md), so the refusal was simply taken out. The marked test passed, and so did 12 random histories of deletions, lifts and retries, on every route that reads.
+But a node of 872a33df may still serve the store, and takes whichever copy it meets first. After a lift and a retry, a real one gave now 192 lines and now 182, in 18 of 40 strong reads. So the refusal stays until a format shuts that release out.
+
+Give such a deletion an end, as is the default, and it takes no later line.
 
 **Test.** `TestBugADeletionOfLinesIsLiftedBesideOtherLines` is marked.
 

@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** A signal reads a block whole or not at all. Its indexes and summaries span the row groups.
 
-**Fix.** None was tried. Each signal would need a merge that passes over row groups. Copy the block before you apply the plan: DuckDB may read its intact row groups.
+**Attempt.** For logs, repair wrote a new block of the row groups that could be read. With one byte changed in each of two blocks, that saved 400 to 1,400 of 3,000 lines.
+It saved none if the byte was near the end, or if the block had only 100 lines, since a column of a row group is decoded whole. So the marked test still failed. Metrics and spans would each need a reader of their own, and the plan could no longer say which rows go. It was not kept.
+
+Copy the block before you apply the plan: DuckDB may read its intact row groups.
 
 **Test.** `TestBugRepairKeepsTheIntactRowsOfADamagedBlock` is marked.
 
