@@ -26,6 +26,7 @@ That replaced the rules that looked at the range's ends, the search for a server
 - The newest samples are judged before the other server's have come: [senders-1](bugs/senders-1-a-series-beside-its-successor.md), [senders-8](bugs/senders-8-a-recorded-counter-goes-back.md).
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently. That is [shippers-5](bugs/shippers-5-a-far-overlap-changes-a-graph.md).
+- Of 2,500 seeds of the test of deltas, from 910000 on, two fail. In 911182 one sender resumes just where the other stops, and their overlap lies beyond the margin, which is shippers-5. Seed 911753 is [MET-28](bugs/met-28-a-lone-delta-whose-start-is-fixed.md).
 - If servers scrape half an interval apart, a jitter of a millisecond or two can leave no sample to drop without a gap: [series-9](bugs/series-9-a-later-failover-drops-an-earlier-sample.md).
 - Of 6,000 seeds of the test of bursts, two fail. Seed 5381 has equal bursts in a row, which is K14. In seed 2924 a server misses two scrapes in four, and gets the warning of [K15](bugs/k15-a-false-warning-of-two-senders.md). Of 6,000 more, only 901893 fails, in that same way.
 

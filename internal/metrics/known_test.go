@@ -228,3 +228,14 @@ func TestBugInfoGivesEachCollidingSenderItsOwnAttributes(t *testing.T) {
 	b := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch))
 	require.Equal(t, []float64{1, 1}, b.values("sum by (k8s_pod_name) (info(heat))", epoch))
 }
+
+func TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
+	if known.Bug(t, "MET-28") {
+		return
+	}
+	var writes []signal.Write
+	for _, ago := range []int64{37, 36, 35, 0} {
+		writes = append(writes, process{}.deltas(t, long, epoch-ago*minute, 100))
+	}
+	benchOf(t, writes).graph("increase(jobs_total[1m])", epoch-36*minute, epoch, 36*minute)
+}

@@ -1,0 +1,16 @@
+# MET-28: a lone delta whose start is fixed counts too little
+
+Status: open
+
+**Found by** the random test of deltas, with seed 911753.
+
+**How it shows.** A sender gives all its deltas the start of its process, which OTLP does not allow. One of them has no other within 30 minutes.
+An instant query's `increase` is 0.1, and that of a graph which reaches the others is the true 100.
+
+**Cause.** Only a second delta with the same start shows that the start is fixed, and a query reads at most 30 minutes beyond its range. Alone, the delta looks like that of a process which was frozen, and is spread over its interval.
+
+**Attempt.** The margin reached back to each delta's start, however far that was. The marked test passed.
+But every query of such a sender then read its whole life: an `increase` over five minutes took 9.9 ms for 0.2 after a week, and that grows without bound. So it was not kept.
+Reading so far only for a delta that is alone was not tried. One point could then still make a query read all that is stored of its metric.
+
+**Test.** `TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph`.
