@@ -186,3 +186,17 @@ eval instant at 5m `+strings.ReplaceAll(expr, "\n", " ")+`
   `+want, promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery))
 	}
 }
+
+// Samples are refused only once, just after 5m. The alert fires if it holds from the next scrape for all of its `for`.
+func TestTheSeriesAlertFiresForOneRefusal(t *testing.T) {
+	rules := alerts(t)
+	rule := rules[slices.IndexFunc(rules, func(r rulefmt.Rule) bool { return r.Alert == "PailSeriesRefused" })]
+	script := `
+load 1m
+  pail_tenant_refused_rows_total{job="pail", tenant="a", limit="series"} 0x5 100x60
+`
+	for after := time.Duration(0); after <= time.Duration(rule.For)+time.Minute; after += time.Minute {
+		script += "\neval instant at " + (6*time.Minute + after).String() + " count(" + rule.Expr + ")\n  {} 1\n"
+	}
+	promqltest.RunTest(t, script, promqltest.NewTestEngine(t, false, 0, promqltest.DefaultMaxSamplesPerQuery))
+}

@@ -33,7 +33,7 @@ groups:
         annotations:
           summary: "One write in a hundred takes over {{ $value | humanizeDuration }}."
       - alert: PailSeriesRefused
-        expr: sum by (tenant) (rate(pail_tenant_refused_rows_total{job="pail", limit="series"}[5m])) > 0
+        expr: sum by (tenant) (rate(pail_tenant_refused_rows_total{job="pail", limit="series"}[15m])) > 0
         for: 5m
         labels: {severity: ticket}
         annotations:

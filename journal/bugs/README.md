@@ -309,6 +309,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy revived revoked credentials
 - [drills-1](drills-1-repair-believes-cut-replies.md): behind a link that cuts replies, repair gave up sound blocks
 - [drills-2](drills-2-commands-spin-on-weak-etags.md): behind a link that weakens or strips ETags, commands never ended
+- [drills-4](drills-4-a-rare-refusal-fires-no-alert.md): PailSeriesRefused never fired for a job that runs less often than every 5 minutes
 - [drills-5](drills-5-a-rollback-spares-rows-deleted-by-scope.md): after a rollback, rows that were deleted by scope were never purged, and were reported as gone
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
