@@ -21,6 +21,7 @@ type commits struct {
 	refs     []place // by Ref, less firstRef; only ever appended to or cut at the front
 	firstRef signal.Ref
 	bytes    int64 // of whole commits
+	taking   int64 // of the commit that is being added, so far
 	excerpts excerpts
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"slices"
 
 	"pail/internal/signal"
@@ -19,17 +20,19 @@ const (
 // excerpt is what a full tail has taken of a commit: the chunks of the tenants that write little. So their
 // reads go on while another's flood waits in the bucket. To everything else the commit is still missing.
 //
-// The rest of the commit may follow under a second Ref. A tenant's chunks are all under one of the two.
+// The rest of the commit may follow under other Refs. Each chunk is under one of them.
 type excerpt struct {
-	chunks   []signal.Chunk
-	withheld []string // the tenants whose chunks it lacks
+	chunks []signal.Chunk
+	// begun is what the tail took before this very commit had filled it. It is no part of the excerpts' memory.
+	begun    []signal.Chunk
+	withheld []string // the tenants of which it lacks some chunks
 }
 
 // excerpts is the books of a tail's excerpts. The replica's lock guards it.
 type excerpts struct {
-	byCommit map[commit.ID]*excerpt
-	byTenant map[string]int64
-	bytes    int64
+	byCommit          map[commit.ID]*excerpt
+	byTenant          map[string]int64
+	bytes, begunBytes int64
 }
 
 // serves reports whether there is an excerpt of a commit with all that it has for a tenant.
@@ -69,10 +72,26 @@ func (e *excerpts) split(id commit.ID, chunks []signal.Chunk) (had, rest []signa
 	if x == nil {
 		return nil, chunks
 	}
-	return x.chunks, slices.DeleteFunc(chunks, func(c signal.Chunk) bool { return !slices.Contains(x.withheld, c.Tenant) })
+	lacks := func(c signal.Chunk) bool { return slices.Contains(x.withheld, c.Tenant) }
+	begun := slices.DeleteFunc(slices.Clone(x.begun), func(c signal.Chunk) bool { return !lacks(c) })
+	for _, c := range chunks {
+		switch {
+		case !lacks(c):
+		case len(begun) > 0 && begun[0].Tenant == c.Tenant && bytes.Equal(begun[0].Data, c.Data):
+			begun = begun[1:]
+		default:
+			rest = append(rest, c)
+		}
+	}
+	return slices.Concat(x.begun, x.chunks), rest
 }
 
+// keep notes an excerpt, which goes on from any that the commit has.
 func (e *excerpts) keep(id commit.ID, x *excerpt) {
+	if earlier := e.byCommit[id]; e.remove(id) {
+		x.chunks = slices.Concat(earlier.chunks, x.chunks)
+		x.begun = slices.Concat(earlier.begun, x.begun)
+	}
 	if e.byCommit == nil {
 		e.byCommit = map[commit.ID]*excerpt{}
 		e.byTenant = map[string]int64{}
@@ -94,6 +113,7 @@ func (e *excerpts) remove(id commit.ID) bool {
 
 func (e *excerpts) count(x *excerpt, sign int64) {
 	e.bytes += sign * sizeOf(x.chunks)
+	e.begunBytes += sign * (sizeOf(x.begun) - overhead)
 	for _, c := range x.chunks {
 		e.byTenant[c.Tenant] += sign * (int64(len(c.Data)) + overhead)
 		if e.byTenant[c.Tenant] == 0 {

@@ -1,13 +1,17 @@
 package shard
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
-	"pail/lab/known"
+	"pail/internal/base/round"
+	"pail/internal/signal"
 )
 
 // Each commit has a row of a modest tenant, and 20 of a flood. Some are announced, and the others are gaps.
@@ -89,12 +93,72 @@ func TestOneCommitThatOverfillsTheTailsShutsOutNoOtherTenant(t *testing.T) {
 	})
 }
 
-func TestBugOneCommitDoesNotOverfillTheTails(t *testing.T) {
-	if known.Bug(t, "audit-2") {
-		return
-	}
+func TestOneCommitDoesNotOverfillTheTails(t *testing.T) {
 	play(t, func(t *testing.T, g *rig) {
 		g.overfill()
 		require.LessOrEqual(t, g.memory.total(), g.config.TailBytes)
+	})
+}
+
+func TestACommitThatFilledTheTailIsFinishedOnceThereIsRoom(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		g.start()
+		var flooded []int64
+		for range 2 {
+			var rows []row
+			for range 600 {
+				g.rows++
+				flooded = append(flooded, g.rows)
+				rows = append(rows, row{Tenant: "flood", Key: 1, Time: g.rows})
+			}
+			id := g.writer.Write(append(rows, row{Tenant: "modest", Key: 2, Time: g.rows})...)
+			<-g.Announced(id, source{g.bringing(id), silence})
+			require.Empty(t, g.writer.Checkpoint())
+		}
+		got, err := g.scanAt(g.snapshot(), "modest", keys.All)
+		require.NoError(t, err)
+		require.Equal(t, []int64{600, 1200}, got)
+		_, err = g.scanAt(g.snapshot(), "flood", keys.All)
+		require.ErrorContains(t, err, errNoRoom.Error())
+
+		g.refresh()
+		g.flush(1)
+		require.Empty(t, g.writer.Checkpoint())
+		g.refresh()
+		time.Sleep(2 * reviewEvery)
+		got, err = g.scanAt(g.snapshot(), "flood", keys.All)
+		require.NoError(t, err)
+		require.Equal(t, flooded, got)
+		require.Less(t, g.memory.total(), int64(700*rowBytes), "the tail has each row once")
+		_, parts, _ := g.finished(1, 1)
+		require.Len(t, slices.Concat(parts...), 601)
+	})
+}
+
+// growingTail has as much memory as it is told.
+type growingTail struct {
+	signal.Tail
+	bytes atomic.Int64
+}
+
+func (t *growingTail) Bytes() int64 { return t.bytes.Load() }
+
+func TestTheLoadingOfACacheEndsWhenTheMemoryIsGone(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		g.start()
+		r := g.newReplica(g.Catalog.Current(), kind, keys.All)
+		defer r.drop()
+		tail := new(growingTail)
+		r.tail = tail
+		err := r.whileMemoryLasts(t.Context(), func(ctx context.Context) error {
+			for tail.Bytes() < 2*g.config.TailBytes && round.Sleep(ctx, time.Millisecond) {
+				tail.bytes.Add(rowBytes)
+			}
+			return ctx.Err()
+		})
+		require.ErrorIs(t, err, errNoRoom)
+		require.LessOrEqual(t, tail.Bytes(), g.config.TailBytes)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -157,7 +158,7 @@ func (s *Server) warm(r *replica) {
 		if len(s.Catalog.Roster().Replicas(r.kind, r.keys).Serving) == 0 {
 			task.Urge() // reads have no other replica, and are long until it is done
 		}
-		err := round.Try(func() error { return w.Warm(ctx, v.open(s.Blocks.OpenUncached)) })
+		err := r.whileMemoryLasts(ctx, func(ctx context.Context) error { return w.Warm(ctx, v.open(s.Blocks.OpenUncached)) })
 		task.End()
 		if err == nil || !round.Sleep(r.life, reviewEvery) {
 			return
@@ -167,6 +168,32 @@ func (s *Server) warm(r *replica) {
 			return // the scans that need the block will report it
 		}
 	}
+}
+
+// recountEvery is how often the memory of a cache is counted while it is being loaded.
+const recountEvery = reviewEvery / 50
+
+// whileMemoryLasts runs the loading of a cache, and ends it with errNoRoom if it takes the last of the signal's memory.
+// Rows are then shed, so that the next try has fewer to load.
+func (r *replica) whileMemoryLasts(ctx context.Context, load func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel(nil)
+	watching.Go(func() {
+		for last := r.tail.Bytes(); round.Sleep(ctx, recountEvery); last = r.tail.Bytes() {
+			r.recount()
+			if r.memory.free(r.kind) <= 0 && r.tail.Bytes() > last {
+				cancel(errNoRoom)
+				r.untidy.ring()
+			}
+		}
+	})
+	err := round.Try(func() error { return load(ctx) })
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // allAreLive reports whether the stored checkpoint still names some blocks. Then one that is missing was not swept.

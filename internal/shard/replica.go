@@ -128,7 +128,7 @@ func (r *replica) missing(f commit.Frontier, limit int) []commit.ID {
 	return r.commits.missing(f, limit)
 }
 
-// add gives the tail one commit, of which chunks must include all in its range.
+// add gives the tail one commit, or as much of it as there is room for. chunks must include all in its range.
 func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) error {
 	ctx, task := sched.Start(r.life, p, "")
 	defer task.End()
@@ -153,30 +153,35 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 		r.mu.Unlock()
 		return nil
 	}
-	had, own := r.commits.excerpts.split(id, within(chunks, r.keys))
-	var part *excerpt
-	if full {
-		part = r.commits.excerpts.choose(own, r.memory.freeForExcerpts())
-		own = part.chunks
-	}
+	had, rest := r.commits.excerpts.split(id, within(chunks, r.keys))
 	ref := r.commits.reserve(l)
 	r.mu.Unlock()
 
-	detach(own)
+	var begun []signal.Chunk
 	var err error
-	if len(own) > 0 {
-		err = r.changeTail(func() error { return r.tail.Add(ref, own) })
+	if !full {
+		begun, err = r.takeWhatFits(ref, rest)
+		rest = rest[len(begun):]
+	}
+	var part *excerpt
+	if err == nil && (full || len(rest) > 0) {
+		r.mu.Lock()
+		part = r.commits.excerpts.choose(rest, r.memory.freeForExcerpts())
+		r.mu.Unlock()
+		part.begun = begun
+		err = r.take(ref, part.chunks)
 	}
 
 	r.mu.Lock()
 	r.commits.name(l, id.Seq) // even after an error, since the tail may have taken some rows
+	r.commits.taking = 0
 	switch {
 	case err != nil:
-	case full:
+	case part != nil:
 		r.commits.excerpts.keep(id, part)
 		l.grown.Notify()
 	default:
-		r.commits.keep(l, id.Seq, append(own, had...))
+		r.commits.keep(l, id.Seq, append(begun, had...))
 	}
 	r.mu.Unlock()
 	r.recount()
@@ -184,6 +189,44 @@ func (r *replica) add(p sched.Priority, id commit.ID, chunks []signal.Chunk) err
 		return commit.Damage(id.Key(), fmt.Errorf("it names unreadable %s: %w", r.kind, err))
 	}
 	return nil
+}
+
+// takeWhatFits gives the tail some chunks until the signal's memory is gone, and returns those that it has given.
+// Only the tail can tell what they cost, and only afterwards. So it gets them in pieces that are small beside what is free.
+func (r *replica) takeWhatFits(ref signal.Ref, chunks []signal.Chunk) ([]signal.Chunk, error) {
+	for taken := 0; ; {
+		piece := firstPiece(chunks[taken:], r.memory.free(r.kind)/mostGrowth)
+		taken += len(piece)
+		if err := r.take(ref, piece); err != nil || taken == len(chunks) {
+			return chunks[:taken], err
+		}
+		r.mu.Lock()
+		r.commits.taking += sizeOf(piece)
+		r.mu.Unlock()
+		r.recount()
+		if r.memory.free(r.kind) <= 0 {
+			return slices.Clone(chunks[:taken]), nil // the others would keep the buffer in which they came
+		}
+	}
+}
+
+// firstPiece returns the first chunks that fit in some bytes, and at least one.
+func firstPiece(chunks []signal.Chunk, bytes int64) []signal.Chunk {
+	for i, c := range chunks {
+		if bytes -= int64(len(c.Data)) + overhead; bytes < 0 {
+			return chunks[:max(i, 1)]
+		}
+	}
+	return chunks
+}
+
+// take gives the tail some chunks, in memory of their own.
+func (r *replica) take(ref signal.Ref, chunks []signal.Chunk) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	detach(chunks)
+	return r.changeTail(func() error { return r.tail.Add(ref, chunks) })
 }
 
 // within returns the chunks that may have rows of some keys.

@@ -14,6 +14,9 @@ import (
 // greed is how many times its signal's free memory one replica may hold.
 const greed = 8
 
+// mostGrowth is how many times their own size some chunks are taken to cost a tail, at worst.
+const mostGrowth = 64
+
 var errNoRoom = refusal.Unavailable.Errorf("this node has no memory for more of the tail until compaction catches up: try again")
 
 // memory shares the tails' memory between the signals. As a signal's free part shrinks:
@@ -92,7 +95,7 @@ func (r *replica) recount() {
 	var excerpted, unflushed, bytes int64
 	if !r.dropped() {
 		excerpted = r.commits.excerpts.bytes
-		unflushed = r.commits.bytes + excerpted
+		unflushed = r.commits.bytes + r.commits.taking + r.commits.excerpts.begunBytes + excerpted
 		bytes = unflushed + unflushed/8 + r.tail.Bytes() // the allocator rounds sizes up
 	}
 	grown := bytes - r.bytes.Swap(bytes)
