@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"pail/internal/health"
-	"pail/internal/sched"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -40,6 +39,9 @@ func (t *trip) receive(held time.Duration) {
 	t.held.Store(int64(held))
 	t.received.Store(true)
 }
+
+// hung reports whether a trip has ended, and took as long as a peer may be silent.
+func (t *trip) hung() bool { return closed(t.ended) && time.Since(t.began) >= health.DeadAfter }
 
 // mayBeUploading reports whether a trip's size explains why it has not ended.
 func (t *trip) mayBeUploading() bool {
@@ -109,6 +111,9 @@ func (w *Writer) arrive(t *trip, outcome Outcome, err error) {
 	case err != nil:
 		w.commits.Count(health.Failed)
 		w.shun(t.flusher, shun{failed: true}, forAWhile)
+		if t.hung() && w.starved() {
+			w.noteLate(t)
+		}
 	case outcome.Declined:
 		w.meter.declined.Inc()
 		w.shun(t.flusher, shun{unableSince: ago(outcome.Unable)}, w.untilRoom)
@@ -152,7 +157,7 @@ func (w *Writer) untilLate(t *trip) time.Duration {
 // to show: this node is starved, and the flusher still answers. A second flusher would take more of that CPU.
 func (w *Writer) mayLackCPU(t *trip) bool {
 	answers := t.received.Load() || time.Since(w.Health.Answered(t.flusher.Node)) < w.lateAfter()
-	return answers && time.Since(t.began) < health.DeadAfter/2 && sched.From(w.life).Starved()
+	return answers && time.Since(t.began) < health.DeadAfter/2 && w.starved()
 }
 
 // resendIfLate is a trip's alarm.

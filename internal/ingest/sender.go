@@ -20,12 +20,17 @@ const (
 	// While ingesters are unable to commit, one more is tried in each reachEvery, up to maxReach.
 	reachEvery = 500 * time.Millisecond
 	maxReach   = 15
+	// A new node waits joinWithin to be listed, or starvedJoinWithin while it is short of CPU.
+	joinWithin        = health.DeadAfter
+	starvedJoinWithin = 10 * joinWithin
 )
 
 // sender is the state of an ingester as one that finds flushers for its writes.
 type sender struct {
 	shunned map[commit.NodeID]shun
 	sent    time.Time // when the last hand-over began
+	started time.Time
+	joined  bool // this node has been listed, or has waited long enough for that
 	convoys map[convoyID]*convoy
 	// lost is how many hand-overs in a row have not arrived. Until aloneUntil, there are no more.
 	lost       int
@@ -57,7 +62,8 @@ func (w *Writer) send() {
 //
 // It tries only as many that answer as the crew and those next in line. When all of these are busy, the zone is short of something, and
 // more flushers would take more of it. Those that cannot commit at all do not count, in case only they are cut off from the store.
-// But all may be, so it reaches past them slowly. w.mu must be held.
+// But all may be, so it reaches past them slowly.
+// While it is starved, those that are silent or late count too, until they fail or are dead. w.mu must be held.
 func (w *Writer) offer() (mayFlush bool) {
 	if w.unsent.empty() || w.life.Err() != nil {
 		return false
@@ -66,13 +72,17 @@ func (w *Writer) offer() (mayFlush bool) {
 		w.keep()
 		mayFlush = true
 	}
-	if w.untilNextHandOver() > 0 {
+	if w.untilNextHandOver() > 0 || w.joining() {
 		return mayFlush
 	}
 	crew := w.Zone.Crew()
-	usual, late := crew.Size+nextInLine, 0
+	usual, late, step := crew.Size+nextInLine, 0, reachEvery
 	for _, wr := range w.unsent.writes {
 		late = max(late, len(wr.flushers))
+	}
+	starved := w.starved()
+	if starved {
+		late, step = 0, health.DeadAfter
 	}
 	wanted := max(usual, late+1)
 	tried, able, reach := 0, 0, wanted
@@ -85,20 +95,39 @@ func (w *Writer) offer() (mayFlush bool) {
 		case to.Node == w.Self:
 			shun.unableSince = ago(w.keep().Unable)
 			mayFlush = true
-		case shun.failed || w.silent(to.Node):
+		case shun.failed || w.Health.State(to.Node) == health.Dead:
 			continue
+		case w.silent(to.Node):
+			if !starved {
+				continue
+			}
 		case !shunned:
 			w.handTo(to)
 		}
 		tried++
-		if unable := time.Since(shun.unableSince); !shun.unableSince.IsZero() && unable >= reachEvery {
-			reach = max(reach, usual+late+min(int(unable/reachEvery), maxReach))
+		if unable := time.Since(shun.unableSince); !shun.unableSince.IsZero() && unable >= step {
+			reach = max(reach, usual+late+min(int(unable/step), maxReach))
 		} else {
 			able++
 		}
 	}
 	return mayFlush
 }
+
+// joining reports whether this node is new, and should wait for a roster that lists it. After a restart of all nodes,
+// the one that it has read names only the dead. It would call each of them, and then flush by itself. w.mu must be held.
+func (w *Writer) joining() bool {
+	s := &w.sender
+	if !s.joined {
+		age := time.Since(s.started)
+		s.joined = w.Zone.Listed() || age >= starvedJoinWithin || age >= joinWithin && !w.starved()
+	}
+	return !s.joined
+}
+
+// starved reports whether this node is short of CPU. Every flusher then looks late and silent. If it went on to the next for that,
+// and at last to itself, so would all that share its cores, and their handshakes, lanes and commits would keep them starved.
+func (w *Writer) starved() bool { return sched.From(w.life).Starved() }
 
 // untilNextHandOver returns how much longer writes are gathered. That is only while this node is short of CPU
 // and commits are slow: a call for each write would then cost much, and save little of the wait. w.mu must be held.
@@ -206,15 +235,19 @@ func (w *Writer) checkSpares() {
 }
 
 // noteLate learns whether this node's rows reach the flushers, which pings do not show. If they do
-// not, it flushes by itself for a while, and then tries one hand-over again. w.mu must be held.
+// not, it flushes by itself for a while, and then tries one hand-over again.
+// While it is starved, only a trip that has hung until it failed counts. w.mu must be held.
 func (w *Writer) noteLate(t *trip) {
 	s := &w.sender
 	if t.received.Load() || t.began.Before(s.lastLost) { // those that were lost together, as when flushers die, count once
 		return
 	}
+	w.checkSpares()
+	if w.starved() && s.lost < maxLost && !t.hung() {
+		return
+	}
 	s.lost++
 	s.lastLost = time.Now()
-	w.checkSpares()
 	if s.lost >= maxLost {
 		s.goAlone()
 	}

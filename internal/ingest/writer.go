@@ -162,6 +162,7 @@ func NewWriter(life context.Context, cfg Config) *Writer {
 	w.clock.hurries = newHurryBudget()
 	w.meter = newMeter(w)
 	w.commits = cfg.Health.Kind("commit", stuckAfter)
+	w.sender.started = time.Now()
 	w.sender.shunned = map[commit.NodeID]shun{}
 	w.sender.convoys = map[convoyID]*convoy{}
 	return w

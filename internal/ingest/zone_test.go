@@ -49,6 +49,7 @@ type member struct {
 	handed atomic.Int64
 	// contrary has it rank the zone the other way round.
 	contrary atomic.Bool
+	unlisted atomic.Bool
 }
 
 func (z *testZone) add(life context.Context, client *bucket.Client, interval time.Duration, buffer int64) *member {
@@ -91,7 +92,7 @@ func (z *testZone) lead(life context.Context) {
 	}
 }
 
-func (l link) Listed() bool { return true }
+func (l link) Listed() bool { return !l.from.unlisted.Load() }
 
 func (l link) AnotherIsSilent() bool { return l.from.zone.anotherIsSilent.Load() }
 

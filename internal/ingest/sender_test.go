@@ -1,0 +1,66 @@
+package ingest
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/health"
+	"pail/internal/sched"
+	"pail/internal/store/bucket"
+)
+
+// asLastOfTwelve runs a zone, and gives its last ingester to a script. Only that one's timers are late.
+func asLastOfTwelve(t *testing.T, lateness time.Duration, script func(*testing.T, *member)) {
+	synctest.Test(t, func(t *testing.T) {
+		life, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		client := bucket.NewClient(bucket.NewMemory(), bucket.ClientOptions{})
+		defer client.Close()
+		zone := new(testZone)
+		for range 11 {
+			zone.add(life, client, DefaultInterval, 1<<20)
+		}
+		scheduler := sched.New(sched.Config{Memory: 1 << 30, Lateness: func() time.Duration { return lateness }})
+		last := zone.add(scheduler.Context(life), client, DefaultInterval, 1<<20)
+		for _, m := range zone.members {
+			go m.Run(life)
+		}
+		script(t, last)
+	})
+}
+
+func (m *member) mustWrite(t *testing.T) (took time.Duration) {
+	began := time.Now()
+	_, err := m.Write(t.Context(), sliceOf("a"), false)
+	require.NoError(t, err)
+	return time.Since(began)
+}
+
+func TestAStarvedSenderFlushesByItselfOnlyOnceTheFlushersAreDead(t *testing.T) {
+	asLastOfTwelve(t, time.Second, func(t *testing.T, m *member) {
+		m.mustWrite(t)
+		m.paused.Store(true)
+		took := m.mustWrite(t)
+		require.Greater(t, took, health.DeadAfter)
+		require.Less(t, took, Timeout)
+	})
+}
+
+func TestANewSenderWaitsAWhileForARosterThatListsIt(t *testing.T) {
+	asLastOfTwelve(t, 0, func(t *testing.T, m *member) {
+		m.unlisted.Store(true)
+		time.AfterFunc(time.Second, func() { m.unlisted.Store(false) })
+		require.InDelta(t, time.Second, m.mustWrite(t), float64(time.Second/2))
+		m.unlisted.Store(true)
+		require.Less(t, m.mustWrite(t), time.Second/2, "one that is dropped does not wait")
+	})
+	asLastOfTwelve(t, 0, func(t *testing.T, m *member) {
+		m.unlisted.Store(true)
+		require.InDelta(t, joinWithin, m.mustWrite(t), float64(time.Second/2))
+	})
+}
