@@ -19,7 +19,7 @@ var errStarved = refusal.Unavailable.Errorf("this node is short of CPU, and othe
 
 // lateness is what the leader compares nodes by. Half a second more for each request to the bucket slows a duty about as much as timers that are 5 ms late.
 func (c *Cluster) lateness() time.Duration {
-	if c.aloneLacksBucket() {
+	if c.aloneLacksBucket() || c.aloneCannotCommit() {
 		return placement.Stalled
 	}
 	return max(sched.From(c.life).Lateness(), c.Client.Distance()/100)
@@ -39,6 +39,18 @@ func (c *Cluster) aloneLacksBucket() bool {
 	c.knewBehind.CompareAndSwap(nil, new(time.Now()))
 	knew := c.knewBehind.Load()
 	return knew != nil && time.Since(*knew) > compact.CheckpointInterval // one that has just woken has yet to try
+}
+
+// aloneCannotCommit reports whether this node has lacked a lane that it needs while several checkpoints were written.
+func (c *Cluster) aloneCannotCommit() bool {
+	if c.Writer == nil || !c.Writer.Laneless() {
+		c.lanelessFrom.Store(0)
+		return false
+	}
+	newest := c.standing.newest()
+	c.lanelessFrom.CompareAndSwap(0, newest)
+	from := c.lanelessFrom.Load()
+	return from > 0 && newest >= from+missedCheckpoints
 }
 
 // Starved returns an error for a client's write that would be better off with another ingester: this one is starved,

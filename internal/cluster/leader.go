@@ -88,8 +88,9 @@ func (c *Cluster) arrange(ctx context.Context) {
 		changed := c.Catalog.Changed()
 		roster := c.Catalog.Roster()
 		apart := c.apart(roster)
+		dropped := &catalog.Roster{Members: c.noteDroppedQueryNodes(roster)}
 		c.Health.Retain(func(id commit.NodeID) bool {
-			return concerns(roster, id) || concerns(c.crewRoster(), id) || apart && roster.IsAbsent(id)
+			return concerns(roster, id) || concerns(c.crewRoster(), id) || concerns(dropped, id) || apart && roster.IsAbsent(id)
 		})
 		ahead, standby := c.standbysAhead(roster)
 		gap := health.SuspectAfter / 3

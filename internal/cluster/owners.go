@@ -54,9 +54,9 @@ func (c *Cluster) lastResort(ctx context.Context, kind signal.Kind, r keys.Range
 		roster := c.Catalog.Roster()
 		replicas := roster.Replicas(kind, r)
 		var named, others []commit.Writer
-		for _, m := range c.side(roster) {
+		for _, m := range c.queryNodes(roster) {
 			switch {
-			case !m.Query || tried(m.Node) || c.Health.State(m.Node) == health.Dead:
+			case tried(m.Node) || c.Health.State(m.Node) == health.Dead:
 			case replicas.Rank(m.Node) >= 0, roster.IsAbsent(m.Node) && slices.Contains(replicas.Owners, m.Node):
 				named = append(named, m.Writer)
 			default:

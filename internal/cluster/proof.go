@@ -147,8 +147,8 @@ func (c *Cluster) reachesQueryNode() bool { return c.Self.Query || len(c.queryNo
 
 // queryNodesInReach returns those of this node's side that are not known to be dead.
 func (c *Cluster) queryNodesInReach() (nodes []commit.Writer) {
-	for _, m := range c.side(c.Catalog.Roster()) {
-		if m.Query && c.Health.State(m.Node) != health.Dead {
+	for _, m := range c.queryNodes(c.Catalog.Roster()) {
+		if c.Health.State(m.Node) != health.Dead {
 			nodes = append(nodes, m.Writer)
 		}
 	}

@@ -42,6 +42,33 @@ func (c *Cluster) side(roster *catalog.Roster) []catalog.Member {
 	return inOrder(dropped)
 }
 
+// queryNodes returns those of this node's side. If that has none, it returns those that the leader
+// has dropped, since only the leader's own links to them may be cut.
+func (c *Cluster) queryNodes(roster *catalog.Roster) []catalog.Member {
+	nodes := slices.DeleteFunc(slices.Clone(c.side(roster)), func(m catalog.Member) bool { return !m.Query })
+	if dropped := c.droppedQueryNodes.Load(); len(nodes) == 0 && dropped != nil {
+		return *dropped
+	}
+	return nodes
+}
+
+// noteDroppedQueryNodes remembers and returns the absent query nodes of a roster that lists none, also once the leader has forgotten them.
+func (c *Cluster) noteDroppedQueryNodes(roster *catalog.Roster) (dropped []catalog.Member) {
+	if !hasQueryNode(roster) {
+		if earlier := c.droppedQueryNodes.Load(); earlier != nil {
+			dropped = slices.Clone(*earlier)
+		}
+		for _, a := range roster.Absent {
+			if a.Query {
+				dropped = append(dropped, a.Member)
+			}
+		}
+	}
+	dropped = inOrder(dropped)
+	c.droppedQueryNodes.Store(&dropped)
+	return dropped
+}
+
 func inOrder(members []catalog.Member) []catalog.Member {
 	slices.SortStableFunc(members, func(a, b catalog.Member) int { return cmp.Compare(a.Node, b.Node) })
 	return slices.CompactFunc(members, func(a, b catalog.Member) bool { return a.Node == b.Node })
@@ -55,19 +82,28 @@ func (c *Cluster) bothSides(roster *catalog.Roster) []catalog.Member {
 	return inOrder(slices.Concat(roster.Members, c.side(roster)))
 }
 
-// standIns returns the query nodes of this side that may be alive, if this node is one and the roster has none.
+func hasQueryNode(roster *catalog.Roster) bool {
+	return slices.ContainsFunc(roster.Members, func(m catalog.Member) bool { return m.Query })
+}
+
+// standIns returns the query nodes of this side that may be alive, if this node is one and the members cannot evaluate rules.
+// That takes a query node and an ingester.
 func (c *Cluster) standIns(roster *catalog.Roster) []catalog.Member {
-	if !c.Self.Query || !c.apart(roster) || slices.ContainsFunc(roster.Members, func(m catalog.Member) bool { return m.Query }) {
+	hasIngester := slices.ContainsFunc(roster.Members, func(m catalog.Member) bool { return m.Ingest })
+	if !c.Self.Query || !c.apart(roster) || hasQueryNode(roster) && hasIngester {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(c.side(roster)), func(m catalog.Member) bool { return !m.Query || c.Health.State(m.Node) == health.Dead })
 }
 
-// holders returns the nodes that hold a shard: those that the roster names, or else the first two stand-ins.
+// holders returns the nodes that hold a shard: those that the roster names, or else, if it has no query node, the first two stand-ins.
 // Stand-ins that cannot reach each other each come first, which wastes work and is safe.
 func (c *Cluster) holders(kind signal.Kind, s catalog.Shard) catalog.Replicas {
 	roster := c.Catalog.Roster()
 	replicas := roster.Replicas(kind, s.Keys)
+	if hasQueryNode(roster) {
+		return replicas
+	}
 	standIns := c.standIns(roster)
 	if len(standIns) == 0 {
 		return replicas

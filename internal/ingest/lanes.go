@@ -138,8 +138,13 @@ func (w *Writer) wantLanesIfFirst() {
 // Ready reports whether this node has a lane, or needs none.
 func (w *Writer) Ready() bool {
 	w.wantLanesIfFirst()
+	return !w.Laneless()
+}
+
+// Laneless reports whether this node needs a lane, and has none that it can use.
+func (w *Writer) Laneless() bool {
 	_, wanted := w.lanes.get()
-	return !wanted || w.lanes.choose(nil) != nil
+	return wanted && w.lanes.choose(nil) == nil
 }
 
 // keepLane opens one of the lanes while they are wanted, and closes it afterwards.

@@ -255,3 +255,15 @@ func TestBugASlowLeaderHandsOverThoughManyLanesAreSilent(t *testing.T) {
 		require.NotEqual(s.t, leader.ID(), s.roster().Leader)
 	})
 }
+
+func TestQueryNodesPassWritesToAnotherZoneWhenTheirIngesterCannotPut(t *testing.T) {
+	play(t, func(s *stage) {
+		s.startIn("a", ingester)
+		unable, door := s.startIn("b", ingester), s.startIn("b", querier)
+		time.Sleep(10 * time.Second)
+		defer s.Obstruct(Refuse, requests(unable, "put", "")).Lift()
+		s.Client.Send(s.life, door.Door(), s.newWrite()[0], check.Encoding{})
+		time.Sleep(30 * time.Second)
+		s.sees(door, 1, check.Default, s.write(door, 0)...)
+	})
+}

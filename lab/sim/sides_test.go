@@ -144,3 +144,30 @@ func TestANodeThatIsApartFindsAtOnceWhichOthersAreSilent(t *testing.T) {
 		reads.Wait()
 	})
 }
+
+func TestIngestersReadFromQueryNodesThatOnlyTheLeaderCannotReach(t *testing.T) {
+	play(t, func(s *stage) {
+		leader, reader, _ := s.start(ingester), s.start(ingester), s.start(ingester)
+		one, other := s.start(querier), s.start(querier)
+		time.Sleep(10 * time.Second)
+		require.Equal(s.t, leader.ID(), s.roster().Leader)
+		defer s.Obstruct(Lose, func(hop Hop) bool { return calls(leader)(hop) && apart(one, other)(hop) }).Lift()
+		for slot, wait := range []time.Duration{30 * time.Second, placement.AbsentFor} {
+			time.Sleep(wait)
+			s.sees(reader, slot+1, check.Default, s.write(reader, slot)...)
+		}
+	})
+}
+
+func TestQueryNodesEvaluateRulesWhileTheLeadersSideHasNoIngester(t *testing.T) {
+	onStage(t, func(s *stage) {
+		leader, _ := s.start(querier), s.start(querier)
+		door := s.start(both)
+		loadOopsGroups(s, door)
+		time.Sleep(10 * time.Second)
+		s.Obstruct(Refuse, apart(door))
+		time.Sleep(20 * time.Second)
+		allOopsFire(s, door)
+		require.Equal(s.t, leader.ID(), s.roster().Leader)
+	})
+}
