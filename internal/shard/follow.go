@@ -211,6 +211,7 @@ func (s *Server) tidy(r *replica) {
 		r.recount()
 		if w, ok := r.tail.(signal.Warmer); ok && s.memory.mustShed(r.kind) {
 			s.Log.Warn("memory is short, so cached rows are dropped: add query nodes or memory", "signal", r.kind, "keys", r.keys)
+			s.memory.lastShed.Store(&shedding{time.Now(), s.memory.fullness()})
 			_ = r.changeTail(func() error { // a panic is not returned
 				w.Shed(ctx)
 				return nil

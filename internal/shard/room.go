@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/sched"
@@ -35,6 +36,13 @@ type memory struct {
 	unflushed  [signal.Kinds]atomic.Int64 // the part of used that is chunks
 	excerpted  atomic.Int64               // the part of that in excerpts, of all signals
 	outrunning atomic.Pointer[[]string]
+	lastShed   atomic.Pointer[shedding]
+}
+
+// shedding is when cached rows were dropped, and the fullness just before.
+type shedding struct {
+	at       time.Time
+	fullness float64
 }
 
 func (m *memory) init(life context.Context, limit int64) {
@@ -77,6 +85,14 @@ func (m *memory) fullness() (most float64) {
 		most = max(most, float64(used)/float64(max(used+m.free(kind), used, 1)))
 	}
 	return most
+}
+
+// recentFullness is fullness, but keeps for a minute the value at which rows were dropped. Otherwise a scrape would seldom see that.
+func (m *memory) recentFullness() float64 {
+	if shed := m.lastShed.Load(); shed != nil && time.Since(shed.at) <= time.Minute {
+		return max(shed.fullness, m.fullness())
+	}
+	return m.fullness()
 }
 
 // mustShed reports whether a signal should drop cached rows, so as to keep room for commits.

@@ -88,8 +88,8 @@ func NewServer(life context.Context, cfg Config) *Server {
 	s.fetcher.init(life, cfg.TailBytes, metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_bytes", Help: "Memory held by tails and hot metrics."},
 		func() float64 { return float64(s.memory.total()) })
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_fullness", Help: "The part of its room that the fullest signal has taken. At 0.8 it drops cached rows."},
-		s.memory.fullness)
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_fullness", Help: "The part of its room that the fullest signal has taken. At 0.8 it drops cached rows, and then this stays for a minute."},
+		s.memory.recentFullness)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_block_cache_bytes", Help: "Memory held by the cache of blocks."},
 		func() float64 { return float64(s.Blocks.Bytes()) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "pail_tail_commits_behind", Help: "Known commits that the tail furthest behind lacks, up to 10,000."},

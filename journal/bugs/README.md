@@ -312,6 +312,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-2](drills-2-commands-spin-on-weak-etags.md): behind a link that weakens or strips ETags, commands never ended
 - [drills-4](drills-4-a-rare-refusal-fires-no-alert.md): PailSeriesRefused never fired for a job that runs less often than every 5 minutes
 - [drills-5](drills-5-a-rollback-spares-rows-deleted-by-scope.md): after a rollback, rows that were deleted by scope were never purged, and were reported as gone
+- [drills-7](drills-7-the-alert-missed-dropped-rows.md): PailTailMemoryShort stayed quiet while a node dropped its cached rows every minute
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
