@@ -150,7 +150,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K65 | Some checks were eased after they had failed | No promise breaks. Each was reviewed, and those that hid a fault have pages |
 | K66 | 877 answers of the whole fleet's last run could not be judged | [K66](bugs/k66-wrong-and-undecided-answers-under-overload.md) |
 | K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | [recovery-3](bugs/recovery-3-a-long-backlog-keeps-reads-out.md) shows the same on one machine |
-| K68 | Once each, a node passed its memory by 7%, searches got 503 for 422, and ingesters stayed down for 85 s | **Open, no test yet.** None has been repeated |
+| K68 | Once each, a node passed its memory by 7%, searches got 503 for 422, and ingesters stayed down for 85 s | [K68](bugs/k68-three-things-that-were-seen-once.md). None came back when it was tried again |
 | K69 | A trickle of small puts may overrate a link, and a growing family of series holds a lock | **Open, no test yet.** No failure has been seen |
 | K70 | Many senders, clouds and systems have never been run | **Open, no test yet.** It is W90 |
 | K71 | Wrong clocks under rules, and a power cut under `file://`, have never been tried | **Open, no test yet.** It is W42 and W90 |

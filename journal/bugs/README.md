@@ -38,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
+- [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
@@ -144,6 +145,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [K64](k64-conditions-failed-once-on-seaweedfs.md): the test of conditional puts failed once on SeaweedFS
 - [K66](k66-wrong-and-undecided-answers-under-overload.md): under overload, the benchmark once counted 184 wrong answers, and leaves others undecided
+- [K68](k68-three-things-that-were-seen-once.md): a node passed its memory, searches got 503 for 422, and ingesters stayed down, once each
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
 
