@@ -69,7 +69,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | W60 | Recorded series are never corrected for late rows | [W60](bugs/w60-recorded-series-lack-late-rows.md) |
 | W61 | A moved rule's alerts start anew in a slow group | [K29](bugs/k29-two-episodes-sent-as-one.md) |
 | W62 | An alert's end is never sent if no node runs, or Alertmanager is down, for a day | [W62](bugs/w62-an-end-after-a-day.md) |
-| W63 | Clients' queries can delay rules by minutes on small nodes | [K44](bugs/k44-a-flood-gets-others-refused.md) |
+| W63 | Clients' queries can delay rules by minutes on small nodes | Seen once, with [SEC-29](bugs/sec-29-reads-keep-merges-waiting.md), and not since that was fixed. [K44](bugs/k44-a-flood-gets-others-refused.md) says what was run |
 | W64 | With the chart's defaults, rules are evaluated and nobody is told | No promise breaks. No Alertmanager has been named, and the alerts are still kept and listed |
 | W65 | Two nodes that evaluate one rule no longer promise to write the same samples | No promise breaks. Only one of the evaluations takes effect, so nothing counts twice |
 | W66 | A tenant's admin sees all tenants | [K34](bugs/k34-a-tenants-admin-sees-all-tenants.md) |
@@ -151,7 +151,7 @@ The ids with W come from the manual. The others come from the journal, and are h
 | K66 | 877 answers of the whole fleet's last run could not be judged | [K66](bugs/k66-wrong-and-undecided-answers-under-overload.md) |
 | K67 | After query nodes are lost, segments are read 30 to 43 times, and recovery can be late | [recovery-3](bugs/recovery-3-a-long-backlog-keeps-reads-out.md) shows the same on one machine |
 | K68 | Once each, a node passed its memory by 7%, searches got 503 for 422, and ingesters stayed down for 85 s | [K68](bugs/k68-three-things-that-were-seen-once.md). None came back when it was tried again |
-| K69 | A trickle of small puts may overrate a link, and a growing family of series holds a lock | **Open, no test yet.** No failure has been seen |
+| K69 | A trickle of small puts may overrate a link, and a growing family of series holds a lock | [K69](bugs/k69-a-trickle-overrates-a-shaped-link.md). The lock breaks no promise |
 | K70 | Many senders, clouds and systems have never been run | **Open, no test yet.** It is W90 |
 | K71 | Wrong clocks under rules, and a power cut under `file://`, have never been tried | **Open, no test yet.** It is W42 and W90 |
 | K72 | The witness does not check every promise | No promise breaks. It is a limit of the tests |

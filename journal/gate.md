@@ -76,7 +76,7 @@ Meanwhile the flusher seemed unable to commit, and senders tried one more spare 
 | And segments pass 1 MiB only after four puts are measured | 400 | 0 | 87% | 10 |
 
 The bar is 80% again, and the bound of 20 lanes is back. The test's very first form wanted exactly 6 lanes. That holds in 95% of runs, since a write that is late with three flushers still goes to a fourth.
-A long trickle of small puts may overrate a link just as one did. We have not tried that.
+A long trickle of small puts overrates a link just as one did, if the link allows bursts: see [K69](bugs/k69-a-trickle-overrates-a-shaped-link.md).
 
 ## A machine that returns
 
