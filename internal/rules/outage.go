@@ -25,9 +25,10 @@ const (
 	// A node that is in doubt whether the store takes writes tries one this often.
 	probeEvery = 2 * time.Second
 	// A group that has waited for senders for longestWait on end stops doing so, whatever the signs say.
-	// A time in which it commits nothing counts as no more than waitStep, so that one long outage does not use that up.
+	// The longest time between two of its commits does not count, so that one long outage does not use that up.
 	longestWait = 6 * time.Minute
-	waitStep    = time.Minute
+	// So a group that waits commits every waitStep, however slow it is.
+	waitStep = 10 * time.Second
 	// A state names maxWitnesses ingesters.
 	maxWitnesses = 3
 )
@@ -291,9 +292,9 @@ func (r *runner) respites() (left []respite) {
 // noteRespites gives a state the present respites, at some time. It must still have the stamp of the last commit.
 func (s *state) noteRespites(respites []respite, now int64) {
 	if len(s.Respites) == 0 || len(respites) == 0 {
-		s.Waited = 0
-	} else if s.mayWait() {
-		s.Waited += min(max(now-s.Stamp, 0), waitStep.Milliseconds())
+		s.Waited, s.Spared = 0, 0
+	} else if gap := max(now-s.Stamp, 0); s.mayWait() {
+		s.Waited, s.Spared = s.Waited+min(gap, s.Spared), max(gap, s.Spared)
 	}
 	s.Respites = respites
 }

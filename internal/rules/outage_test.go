@@ -468,3 +468,14 @@ func TestOneLongOutageDoesNotUseUpTheLongestWait(t *testing.T) {
 		assert.Empty(r.t, r.story())
 	})
 }
+
+// The store is up for 5 s in every 125. The evaluation at 120 s finds the cause.
+func TestAStoreThatIsSeldomUpHoldsNoAlertUpForOverTheLongestWait(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Hot, expr: 'avg(last_over_time(heat[1h])) > 5'}")))
+		r.write(plus(t0, 61), 9, "heat")
+		r.startWaitingForSenders(faulty{})
+		r.flap(t0, 1, 1+5*125, 120, 5)
+		assert.Contains(r.t, r.story(), "Hot true")
+	})
+}

@@ -443,7 +443,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 		p.first = first
 	case p.turns+p.missed > 0 || p.changed || len(g.newcomers) > 0 && p.state.Text > r.state.Text || r.outbox.unnoted.Load() || r.report.hasNews():
 		p.excused = p.excused || errors.Is(err, errQuery)
-	case p.state.Waited-r.state.Waited >= waitStep.Milliseconds()/2: // or not all of a slow group's wait would count
+	case p.state.Waited+p.state.Spared-r.state.Waited-r.state.Spared >= waitStep.Milliseconds():
 	default:
 		r.noteInherited(p)
 		return cmp.Or(err, errWaiting)

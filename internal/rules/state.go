@@ -42,8 +42,9 @@ type state struct {
 	Followed int64 `json:"followed,omitempty"`
 	// Respites are what senders still had after outages.
 	Respites []respite `json:"respites,omitempty"`
-	// Waited is for how long the group has had respites without a break.
+	// Waited is for how long the group has had respites without a break, beside the longest time between two commits, which is Spared.
 	Waited int64 `json:"waited,omitempty"`
+	Spared int64 `json:"spared,omitempty"`
 	// Ingesters are some of the nodes that took writes then.
 	Ingesters []commit.NodeID `json:"ingesters,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.
