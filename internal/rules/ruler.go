@@ -74,6 +74,8 @@ type Ruler struct {
 	runners              *budget
 	looking              tenantLocks // which followers hold
 	batchers             [bundles]batcher
+	// reachedAt is when the last poll began that the bucket has answered, or nil.
+	reachedAt atomic.Pointer[time.Time]
 	// crowdedSince is since when some group has found no room for its runner. Only Run uses it.
 	crowdedSince time.Time
 
@@ -214,6 +216,9 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 	in, err := r.Library.refresh.Join(ctx)
 	if refused(err) || time.Since(began) > minOutage || !r.hasIngester(0) {
 		r.noteTrouble(began, false)
+	}
+	if !refused(err) {
+		r.reachedAt.Store(&began)
 	}
 	r.watchCheckpoints()
 	r.outage.peersShut.Store(r.arePeersShut(ctx))
@@ -366,11 +371,26 @@ func (r *runner) follow(present map[groupKey]*Group, members []catalog.Member) b
 	place := rank(members, g.id, r.Node)
 	if place == 0 && !g.local.leftToOthers() {
 		r.standsIn.Store(nil)
-	} else if place < 0 || r.standsIn.Load() == nil {
+		r.outrankedAt = time.Time{}
+	} else if place < 0 || r.standsIn.Load() == nil && r.mayLeave() {
 		return false
 	}
 	r.edit(g)
 	return true
+}
+
+// mayLeave reports whether a runner may leave its group to another node. If it has alerts, a poll must first
+// have reached the bucket. The other could not repeat them during an outage, and they would expire.
+func (r *runner) mayLeave() bool {
+	if !r.hasAlerts.Load() {
+		return true
+	}
+	if r.outrankedAt.IsZero() {
+		r.outrankedAt = time.Now()
+		r.outdated.Notify()
+	}
+	reached := r.reachedAt.Load()
+	return reached != nil && !reached.Before(r.outrankedAt)
 }
 
 type meters struct {

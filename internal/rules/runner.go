@@ -45,7 +45,10 @@ type runner struct {
 	standsIn atomic.Pointer[look] // the stall that made it take up another node's group, or nil
 	moved    atomic.Bool          // the group is another node's
 	finished atomic.Bool
-	dueAt    atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
+	// hasAlerts says that its outbox has some. outrankedAt is since when the group should be another node's, and only Run uses it.
+	hasAlerts   atomic.Bool
+	outrankedAt time.Time
+	dueAt       atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
 	// notReplayed counts its alerting rules that have no followers, and failing all whose last evaluation failed.
 	notReplayed, failing atomic.Int64
 	outbox               outbox
@@ -338,6 +341,7 @@ func (r *runner) announce(g *Group, sureUntil time.Time) {
 }
 
 func (r *runner) post(episodes []Alert, etag string, sureUntil time.Time) {
+	r.hasAlerts.Store(len(episodes) > 0)
 	if len(episodes) > 0 {
 		r.startCouriers()
 	}

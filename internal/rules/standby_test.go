@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/round"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -147,5 +148,42 @@ func TestAnotherZoneStandsInWithinAMinute(t *testing.T) {
 		cut.Store(true)
 		until(t0, 165)
 		assert.Contains(r.t, r.story(), "Hot true")
+	})
+}
+
+// changing is the view of nodes whose roster may be replaced.
+type changing struct {
+	alone
+	roster  *atomic.Pointer[catalog.Roster]
+	changed *round.Broadcast
+}
+
+func (v changing) Roster() *catalog.Roster  { return v.roster.Load() }
+func (v changing) Changed() <-chan struct{} { return v.changed.Next() }
+
+// The bucket is down from 21 s to 500 s, and the group's node gets the mark of a slow one just after that has begun.
+func TestAGroupThatMovesDuringAnOutageHasItsAlertsRepeated(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Always, expr: vector(1)")
+		nodes, view := r.ranked(2), changing{roster: new(atomic.Pointer[catalog.Roster]), changed: new(round.Broadcast)}
+		view.roster.Store(nodes[0].Members.Roster())
+		client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		for _, node := range nodes {
+			node.Members, node.Library = view, NewLibrary(r.t.Context(), client, nil)
+			r.run(node)
+		}
+		until(t0, 21)
+		r.take()
+		r.noReads.Store(true)
+		members := slices.Clone(view.Roster().Members)
+		members[slices.IndexFunc(members, func(m catalog.Member) bool { return m.Node == nodes[0].Node })].SlowSince = 1
+		view.roster.Store(&catalog.Roster{Members: members})
+		view.changed.Notify()
+		until(t0, 500)
+		assert.Contains(r.t, r.story(), "Always true")
+		r.noReads.Store(false)
+		until(t0, 530)
+		assert.Equal(r.t, []float64{0, 1}, groupsOf(nodes))
 	})
 }
