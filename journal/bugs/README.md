@@ -527,6 +527,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [relays-2](relays-2-a-full-window-closed-its-connection.md): valid gRPC writes ended with a reset connection
 - [relays-3](relays-3-waiting-writes-got-reads-refused.md): writes that waited over HTTP/2 got their tenant's reads refused
 - [relays-4](relays-4-retries-on-idle-connections.md): behind a balancer, the Go client spends its retries on idle connections to a frozen node
+- [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape

@@ -28,6 +28,7 @@ type putOff struct {
 	margins map[xxh3.Uint128]int64 // by the hash of their labels
 	names   map[string]bool
 	widest  int64
+	largest int // how many of them one family has held
 }
 
 const putOffBytes = 96 // for each series
@@ -45,6 +46,15 @@ func (p *putOff) join(other putOff) {
 		p.add(key, margin)
 	}
 	maps.Copy(p.names, other.names)
+	p.largest = max(p.largest, other.largest)
+}
+
+// slices returns how many scans read the series again. A family is held until it ends, and the margin multiplies its points.
+// So a large one is read in as many slices, and each then holds about what the selector's own span does.
+func (p *putOff) slices(s series.Selector) int {
+	const fewSeries, most = 2048, 8
+	growth := 1 + 2*float64(p.widest)/max(float64(s.MaxTime)-float64(s.MinTime), 1)
+	return min(1+p.largest/fewSeries, int(math.Round(min(growth, most))))
 }
 
 // selector returns the one that reads the series again.

@@ -228,3 +228,45 @@ func TestLateScrapesDoNotAddUpInACount(t *testing.T) {
 		require.InDelta(t, 120, len(joined(t, oftenFailing(seed, 300), after, after+120*scrapeInterval)), 1, "seed %d", seed)
 	}
 }
+
+func TestAMarginDoesNotMultiplyWhatALargeFamilyHolds(t *testing.T) {
+	const count, scrapes = 10_000, 20
+	stored := func(_ context.Context, s series.Selector, visit series.Visit) (err error) {
+		for _, replica := range []string{"a", "b"} {
+			one := series.Series{Name: "up", Pairs: []series.Pair{series.Source{Labels: hidden{replica}}.Pair(), nil}, Siblings: true}
+			for k := range int64(100) {
+				one.Floats = append(one.Floats, series.Float{T: k * scrapeInterval, F: float64(k * k * k * 7919 % 104729)})
+			}
+			one.Points = one.Between(s.MinTime, s.MaxTime)
+			for i := 0; i < count && err == nil; i++ {
+				one.Pairs[1] = series.AppendPair(nil, []byte("i"), fmt.Append(nil, i))
+				err = visit(&one)
+			}
+		}
+		return err
+	}
+	read := func(shown series.Shown) (most int64, visits map[string]int) {
+		var held int64
+		reader := Reader{Stored: series.Scan(stored).InOneBatch, Charge: func(bytes int64) error {
+			held += bytes
+			most = max(most, held)
+			return nil
+		}}
+		visits = map[string]int{}
+		selector := series.Selector{MinTime: 40*scrapeInterval + 1, MaxTime: (40 + scrapes) * scrapeInterval, Shown: shown}
+		require.NoError(t, reader.Scan(t.Context(), selector, func(_ context.Context, _ int, s *series.Series) error {
+			visits[string(s.Pairs[len(s.Pairs)-1])] += s.Len()
+			return nil
+		}))
+		require.Zero(t, held)
+		return most, visits
+	}
+	withoutMargin, _ := read(1 << series.Replica)
+	most, visits := read(0)
+	require.Less(t, withoutMargin, int64(1000*count))
+	require.Less(t, most, withoutMargin*12/10)
+	require.Len(t, visits, count)
+	for _, samples := range visits {
+		require.Equal(t, scrapes, samples)
+	}
+}

@@ -52,19 +52,29 @@ func (r Reader) Scan(ctx context.Context, s series.Selector, visit series.VisitO
 	if s = first.Selector; s.Needs != nil {
 		s.Needs = func(p series.Pair) bool { return first.Needs(p) || p.IsSource() }
 	}
-	for {
-		later, err := first.read(s, visit)
-		if err != nil || later.margins == nil {
-			return err
-		}
+	later, err := first.read(s, visit)
+	for err == nil && later.margins != nil {
 		bytes := int64(putOffBytes * len(later.margins))
 		if err := r.Charge(bytes); err != nil {
 			return err
 		}
 		defer func() { _ = r.Charge(-bytes) }() // giving back cannot fail
-		first.only = later
-		s = later.selector(first.Selector)
+		later, err = first.readAgain(later, visit)
 	}
+	return err
+}
+
+// readAgain reads the series that were put off, a slice of them in each scan.
+func (r *reading) readAgain(only putOff, visit series.VisitOn) (later putOff, err error) {
+	r.only = only
+	r.slices = only.slices(r.Selector)
+	for r.slice = 0; r.slice < r.slices && err == nil; r.slice++ {
+		var more putOff
+		more, err = r.read(only.selector(r.Selector), visit)
+		later.join(more)
+	}
+	later.largest *= r.slices
+	return later, err
 }
 
 // read gives each worker a copy of r, and returns the series that they put off.
@@ -110,6 +120,8 @@ type reading struct {
 	// later is the series that this scan puts off, and only those that the one before it did.
 	later, only putOff
 	margin      int64 // with which the current series has been read
+	// This scan takes one of so many slices of only.
+	slice, slices int
 
 	name, job string
 	bySet     map[string]int
@@ -291,12 +303,14 @@ func (r *reading) split(pairs []series.Pair) (from *source, scattered bool, err 
 
 // keep holds a strand of the series whose labels are r.pairs. One that is alone is visited at once.
 func (r *reading) keep(from *source, points series.Points, alone bool) error {
-	const seriesBytes, strandBytes, mostPlain = 96, 288, 256 << 10
+	const seriesBytes, strandBytes, mostPlain = 96, 288, 16 << 10
 	size := strandBytes
 	r.set = series.AppendSet(r.set[:0], r.pairs)
 	var margin int64
 	if r.only.margins != nil {
-		margin = r.only.margins[r.key()]
+		if key := r.key(); key.Lo%uint64(r.slices) == uint64(r.slice) {
+			margin = r.only.margins[key]
+		}
 		if points = points.Between(widened(r.Selector, margin)); margin == 0 || points.Len() == 0 {
 			return nil
 		}
@@ -338,6 +352,7 @@ func (r *reading) endFamily() error {
 	if len(r.held) == 0 {
 		return nil
 	}
+	earlier := len(r.later.margins)
 	for i := range r.held {
 		before := r.bytes
 		if err := r.resolve(&r.held[i]); err != nil {
@@ -348,6 +363,7 @@ func (r *reading) endFamily() error {
 			return err
 		}
 	}
+	r.later.largest = max(r.later.largest, len(r.later.margins)-earlier)
 	r.held, r.bySet, r.sources, r.bytes = r.held[:0], nil, nil, 0
 	r.plain.Reset()
 	return nil

@@ -1,0 +1,16 @@
+# relays-5: a query over a pair, or across a restart, passes the memory limit
+
+Status: fixed
+
+**Found by** a model that tested senders and connectors. The [margins](../sender-rules.md) caused it.
+
+**How it showed.** On a node of 512 MiB, `count` and an alert over 56,000 series of a healthy pair got 422. So did a `rate` of 20,000 series of deltas whose sender had restarted. 872a33df answered both.
+
+**Cause.** Such series are read again with a margin, which multiplies the points that are held until their family ends. Each worker also held up to 8 MiB of those unpacked, and each series takes 96 bytes between the reads.
+
+**Fix.** A family that holds over 2,048 such series is read again in up to eight scans, each for a slice of them. There are only as many as the margin multiplies the range, so a long graph has one. A worker packs all but its first 16,384 points.
+Slices alone did not mend the pair, since blocks give a family out in parts of fewer series than that.
+
+**Test.** `TestAMarginDoesNotMultiplyWhatALargeFamilyHolds`.
+
+**Cost.** A short query of such a family scans up to eight times where it scanned once, and more points are packed and unpacked. The 96 bytes stay.
