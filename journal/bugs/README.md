@@ -13,6 +13,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
+- [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice

@@ -28,3 +28,10 @@ func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 		script(t, "pages-6-an-edit-through-an-old-node.py")
 	}
 }
+
+func TestBugADeletionBeforeTheUpgradeStopsNoOtherReplay(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "drills-6") {
+		script(t, "drills-6-a-deletion-before-the-upgrade.py")
+	}
+}
