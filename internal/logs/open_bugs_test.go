@@ -180,6 +180,17 @@ func TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet(t *testing.T) {
 	require.Empty(t, s.search(ofS))
 }
 
+func TestBugALineStaysDeletedThoughAnEarlierReleaseHasPurgedOneCopyAlone(t *testing.T) {
+	if known.Bug(t, "links-1") {
+		return
+	}
+	s := withTwoCopies(t, "flags_2")
+	s.merge() // of the fuller copy alone, as 872a33df does it
+	s.flush()
+	s.merge()
+	require.Empty(t, s.search(ofS))
+}
+
 func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {
 	if known.Bug(t, "copies-4") {
 		return

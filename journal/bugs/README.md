@@ -42,6 +42,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
+- [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little
