@@ -111,6 +111,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
+- [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passes the probe
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -134,6 +135,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
+- [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passes the probe
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
@@ -669,7 +671,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
-- [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passed the probe
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time

@@ -46,12 +46,15 @@ func Probe(ctx context.Context, c *Client, prefix string) error {
 // patience runs a check whose requests are never hedged.
 type patience func(ctx context.Context, check func(context.Context) error) error
 
-func probeWith(ctx context.Context, c *Client, prefix string, await patience) error {
+func probeWith(ctx context.Context, c *Client, prefix string, await patience, more ...func(probe, context.Context) error) error {
 	for {
 		start := time.Now()
 		var all round.Group
 		all.Go(func() error { return probe{c, prefix + rand.Text()}.run(ctx) })
 		all.Go(func() error { return probe{c, prefix + rand.Text()}.checkAbsent(ctx) })
+		for _, check := range more {
+			all.Go(func() error { return check(probe{c, prefix + rand.Text()}, ctx) })
+		}
 		if isRemote(c.bucket) {
 			all.Go(func() error { return probeServer(ctx, c, prefix, await) })
 		}
@@ -94,10 +97,6 @@ func (p probe) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// This gives a cache before the store something old to show to checkRead.
-	if _, err := p.client.Get(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
-		return err
-	}
 	replace := Condition{IfMatch: first}
 	last, err := p.contest(ctx, replace)
 	if err != nil {
@@ -138,6 +137,28 @@ func (p probe) checkAbsent(ctx context.Context) error {
 func (p probe) exists(ctx context.Context) bool {
 	_, err := p.client.getOnce(ctx, p.key, GetOptions{})
 	return err == nil
+}
+
+// checkUncached reads a key before and after each of two writes, so that a cache before the store has something old to show.
+func (p probe) checkUncached(ctx context.Context) error {
+	defer p.client.discard(ctx, p.key)
+	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	for cond, writes := (Condition{IfAbsent: true}), 0; writes < 2; writes++ {
+		etag, err := p.contest(ctx, cond)
+		if err != nil {
+			return err
+		}
+		object, err := p.client.getOnce(ctx, p.key, GetOptions{})
+		if errors.Is(err, ErrNotFound) || err == nil && object.ETag == cond.IfMatch {
+			return fmt.Errorf("%w: a read does not show the last write, as behind a cache", ErrUnfit)
+		} else if err != nil {
+			return err
+		}
+		cond = Condition{IfMatch: etag}
+	}
+	return nil
 }
 
 // checkRead reads the key as a node does that has its first version.

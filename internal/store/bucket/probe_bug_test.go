@@ -28,3 +28,10 @@ func TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand(t *testing.T) {
 		assert.Error(t, bucket.Probe(t.Context(), c, "probes/"))
 	})
 }
+
+func TestBugProbeRefusesAStoreBehindACache(t *testing.T) {
+	if known.Bug(t, "tally-6", "links-2") {
+		return
+	}
+	refusesCaches(t, bucket.Probe)
+}

@@ -2,6 +2,7 @@ package bucket_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -91,25 +92,45 @@ func TestProbeRefusesAStoreWhoseListingsDoNotStartWhereTheyShould(t *testing.T) 
 	})
 }
 
-// cached is a store behind a proxy that keeps the first whole object that is read of each key.
+// cached is a store behind a proxy that keeps the first reply to a read of each whole key: that it is absent, or else its object.
 type cached struct {
 	bucket.Bucket
-	kept sync.Map
+	absences bool
+	kept     sync.Map
 }
 
 func (c *cached) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
-	object, err := c.Bucket.Get(ctx, key, opt)
-	if err != nil || opt.Length > 0 {
-		return object, err
+	type reply struct {
+		object bucket.Object
+		err    error
 	}
-	first, _ := c.kept.LoadOrStore(key, object)
-	return first.(bucket.Object), nil
+	if first, ok := c.kept.Load(key); ok && opt.Length == 0 {
+		return first.(reply).object, first.(reply).err
+	}
+	object, err := c.Bucket.Get(ctx, key, opt)
+	if opt.Length == 0 && (err == nil && !c.absences || errors.Is(err, bucket.ErrNotFound) && c.absences) {
+		c.kept.Store(key, reply{object, err})
+	}
+	return object, err
 }
 
-func TestProbeRefusesAStoreBehindACache(t *testing.T) {
+func refusesCaches(t *testing.T, probe func(context.Context, *bucket.Client, string) error) {
+	for _, absences := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			err := probe(t.Context(), newClient(t, &cached{Bucket: bucket.NewMemory(), absences: absences}, bucket.ClientOptions{}), "probes/")
+			assert.ErrorIs(t, err, bucket.ErrUnfit)
+			assert.ErrorContains(t, err, "does not show the last write")
+		})
+	}
+}
+
+func TestExamineRefusesAStoreBehindACache(t *testing.T) { refusesCaches(t, bucket.Examine) }
+
+func TestExamineAcceptsAGoodStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		err := bucket.Probe(t.Context(), newClient(t, &cached{Bucket: bucket.NewMemory()}, bucket.ClientOptions{}), "probes/")
-		assert.ErrorIs(t, err, bucket.ErrUnfit)
-		assert.ErrorContains(t, err, "does not show the last write")
+		for seed := range uint64(200) {
+			c := newClient(t, faults.Wrap(bucket.NewMemory(), faults.NewModel(faults.Hostile, seed)), bucket.ClientOptions{Seed: seed})
+			assert.NotErrorIs(t, bucket.Examine(t.Context(), c, "probes/"), bucket.ErrUnfit)
+		}
 	})
 }
