@@ -74,3 +74,24 @@ func TestAPutThatIsRefusedForAWeakOrMissingETagIsNoConflict(t *testing.T) {
 		})
 	}
 }
+
+func TestPutsUnderAnETagThatOnlyReadsKnowComeToAnEnd(t *testing.T) {
+	for suffix, want := range map[string]error{"-gzip": ErrUnfit, "": ErrConflict} {
+		synctest.Test(t, func(t *testing.T) {
+			c := NewClient(retagging{NewMemory(), func(etag string) string { return etag + suffix }}, ClientOptions{NoHedging: true})
+			defer c.Close()
+			_, err := c.Put(t.Context(), "key", []byte("first"), Condition{})
+			require.NoError(t, err)
+			for i := range 2 * futileAfter {
+				object, failed := c.Get(t.Context(), "key", GetOptions{})
+				require.NoError(t, failed)
+				if suffix == "" { // a rival comes first each time
+					_, err = c.Put(t.Context(), "key", []byte{byte(i)}, Condition{})
+					require.NoError(t, err)
+				}
+				_, err = c.Put(t.Context(), "key", []byte("second"), Condition{IfMatch: object.ETag})
+			}
+			require.ErrorIs(t, err, want)
+		})
+	}
+}
