@@ -61,6 +61,7 @@ type Deleter struct {
 	mu      sync.Mutex
 	waiting []*edit
 	holders map[question]holders
+	clean   map[uint64]bool // by a hash of a deletion and a block
 }
 
 // Start readies a Deleter, which then works until life ends.
@@ -69,6 +70,7 @@ func (s *Deleter) Start(life context.Context) *Deleter {
 	s.changes = round.New(life, 0, changeTimeout, s.storeWaiting).AtMost(1)
 	s.prices = map[string]int64{}
 	s.holders = map[question]holders{}
+	s.clean = map[uint64]bool{}
 	return s
 }
 

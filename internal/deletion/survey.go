@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/compact"
@@ -26,6 +28,7 @@ const (
 	blocksAtOnce  = 8
 	lanesAtOnce   = 32
 	mostQuestions = 1024
+	mostClean     = 1 << 20
 )
 
 // Progress says what keeps the bytes of a deletion's rows in the bucket.
@@ -253,8 +256,7 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 			}
 			holds, err := false, unreadable
 			if b != nil && p.MayLinger(b) {
-				search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
-				holds, err = search.Covers(ctx, p.Deletion.Deletion)
+				holds, err = s.search(ctx, p.Deletion, b)
 			}
 			switch {
 			case errors.Is(err, bucket.ErrNotFound):
@@ -272,6 +274,29 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 		}
 		return nil
 	})
+}
+
+// search reports whether a block has rows of a deletion. Blocks never change, so it remembers those that are noted as purged and truly have none.
+// Or else each survey of a deletion by scope would read them all, and on a large store none would end.
+func (s *Deleter) search(ctx context.Context, d catalog.Deletion, b *catalog.Block) (bool, error) {
+	pair := xxh3.Hash(append(encode(d.Deletion), b.ID.Key()...))
+	s.mu.Lock()
+	clean := s.clean[pair]
+	s.mu.Unlock()
+	if clean {
+		return false, nil
+	}
+	search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
+	holds, err := search.Covers(ctx, d.Deletion)
+	if err == nil && !holds && !d.MayBeIn(b) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if len(s.clean) == mostClean {
+			clear(s.clean)
+		}
+		s.clean[pair] = true
+	}
+	return holds, err
 }
 
 // describe returns nil for an object that is no block.

@@ -381,6 +381,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [lines-6](lines-6-a-hidden-attribute-counts-twice.md): a record of 700 kB is rejected if its long attribute has a field's name
 - [lines-7](lines-7-arithmetic-on-an-array.md): TraceQL's arithmetic on an array takes a node past its memory
 - [links-3](links-3-etags-with-a-suffix.md): behind a link that adds a suffix to ETags, commands still never ended
+- [links-4](links-4-each-survey-read-all-blocks.md): each look at a deletion by scope read all its blocks again
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
 - [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice
 - [LOG-11](log-11-number-label.md): one label that was a number cost a Loki push all its streams

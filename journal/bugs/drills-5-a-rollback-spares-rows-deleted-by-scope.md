@@ -12,6 +12,6 @@ Status: fixed
 
 **Test.** `TestADeletionByScopeIsPurgedThoughAnEarlierReleaseHasSparedItsBlock`.
 
-**Cost.** While a deletion by scope stands, scans of its times go on testing their series against it, and each of those commands searches the blocks that it may cover.
+**Cost.** While a deletion by scope stands, scans of its times go on testing their series against it, and a node that is asked searches the blocks that it may cover, [once](links-4-each-survey-read-all-blocks.md).
 
 **Limit.** 872a33df itself shows those rows, and would lift the deletion. After a rollback, the bytes stay until one of those commands is run.

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
@@ -41,5 +43,18 @@ func TestADeletionByScopeIsPurgedThoughAnEarlierReleaseHasSparedItsBlock(t *test
 		require.False(t, s.showsSamples(h, time.Now()))
 		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
 		require.Zero(t, s.rowsInBucket(h, "default"))
+	})
+}
+
+func TestABlockIsSearchedOnceForADeletionByScope(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.sendRows(h, "default", rowNow(signal.Metrics))
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", `match[]=m0{otel_scope_name="secret"}`)
+		time.Sleep(time.Minute)
+		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
+		refused := s.Obstruct(Refuse, requests(h, "get", block.Folder))
+		defer refused.Lift()
+		require.True(t, s.deletionsAreGone(h, "default"))
 	})
 }
