@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,28 +26,40 @@ const (
 
 // putOff is the series that the next scan reads again.
 type putOff struct {
-	margins map[xxh3.Uint128]int64 // by the hash of their labels
+	margins []marginOf
 	names   map[string]bool
 	widest  int64
 	largest int // how many of them one family has held
 }
 
-const putOffBytes = 96 // for each series
-
-func (p *putOff) add(key xxh3.Uint128, margin int64) {
-	if p.margins == nil {
-		p.margins, p.names = map[xxh3.Uint128]int64{}, map[string]bool{}
-	}
-	p.margins[key] = margin
-	p.widest = max(p.widest, margin)
+// marginOf is that of one series. A query may have very many, so it is small.
+type marginOf struct {
+	seriesKey
+	margin int32
 }
 
+// seriesKey is a hash of a series' labels.
+type seriesKey [3]uint32
+
+func (m marginOf) compare(key seriesKey) int { return slices.Compare(m.seriesKey[:], key[:]) }
+
+const putOffBytes = 2 * int(unsafe.Sizeof(marginOf{})) // for each series, in a list that grows
+
 func (p *putOff) join(other putOff) {
-	for key, margin := range other.margins {
-		p.add(key, margin)
+	if p.names == nil {
+		p.names = map[string]bool{}
 	}
 	maps.Copy(p.names, other.names)
-	p.largest = max(p.largest, other.largest)
+	p.margins = append(p.margins, other.margins...)
+	p.widest, p.largest = max(p.widest, other.widest), max(p.largest, other.largest)
+}
+
+// margin returns that of a series, or zero. The margins must be in order.
+func (p *putOff) margin(key seriesKey) int64 {
+	if at, found := slices.BinarySearchFunc(p.margins, key, marginOf.compare); found {
+		return int64(p.margins[at].margin)
+	}
+	return 0
 }
 
 // slices returns how many scans read the series again. A family is held until it ends, and the margin multiplies its points.
@@ -76,9 +89,10 @@ func withName(matchers []*labels.Matcher, name string) []*labels.Matcher {
 }
 
 // key returns the hash of the labels of the series whose set is r.set.
-func (r *reading) key() xxh3.Uint128 {
+func (r *reading) key() seriesKey {
 	r.spelled = append(series.AppendFamily(r.spelled[:0], r.name, r.job), r.set...)
-	return xxh3.Hash128(r.spelled)
+	hash := xxh3.Hash128(r.spelled)
+	return seriesKey{uint32(hash.Hi >> 32), uint32(hash.Hi), uint32(hash.Lo)}
 }
 
 // putOff has the series whose set is r.set read again with at least some margin, or else the widest. It is read three times at most.
@@ -86,7 +100,8 @@ func (r *reading) putOff(wanted int64) error {
 	if r.margin > 0 {
 		wanted = wideMargin
 	}
-	r.later.add(r.key(), min(max(wanted+wanted/3, narrowMargin), wideMargin))
+	margin := min(max(wanted+wanted/3, narrowMargin), wideMargin)
+	r.later.join(putOff{margins: []marginOf{{r.key(), int32(margin)}}, widest: margin})
 	r.later.names[r.name] = true
 	return r.hold(0)
 }

@@ -66,6 +66,7 @@ func (r Reader) Scan(ctx context.Context, s series.Selector, visit series.VisitO
 
 // readAgain reads the series that were put off, a slice of them in each scan.
 func (r *reading) readAgain(only putOff, visit series.VisitOn) (later putOff, err error) {
+	slices.SortFunc(only.margins, func(a, b marginOf) int { return a.compare(b.seriesKey) })
 	r.only = only
 	r.slices = only.slices(r.Selector)
 	for r.slice = 0; r.slice < r.slices && err == nil; r.slice++ {
@@ -308,8 +309,8 @@ func (r *reading) keep(from *source, points series.Points, alone bool) error {
 	r.set = series.AppendSet(r.set[:0], r.pairs)
 	var margin int64
 	if r.only.margins != nil {
-		if key := r.key(); key.Lo%uint64(r.slices) == uint64(r.slice) {
-			margin = r.only.margins[key]
+		if key := r.key(); key[0]%uint32(r.slices) == uint32(r.slice) {
+			margin = r.only.margin(key)
 		}
 		if points = points.Between(widened(r.Selector, margin)); margin == 0 || points.Len() == 0 {
 			return nil
