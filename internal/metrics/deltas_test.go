@@ -598,3 +598,31 @@ func TestADeltaDoesNotFollowThatOfASenderWhichIsQuietInItsWindow(t *testing.T) {
 	const at = epoch - 140*second
 	require.EqualValues(t, 60, benchOf(t, writes).graph("sum(increase(jobs_total[95s]))", at-3*minute, at, minute)[at])
 }
+
+// through returns a delta that one server of a pair has sent.
+func through(t testing.TB, replica string, start, end, count int64) signal.Write {
+	return process{}.write(t, func(metrics pmetric.MetricSlice) {
+		addSum(metrics, pmetric.AggregationTemporalityDelta, start, end, count)
+		metrics.At(0).Sum().DataPoints().At(0).Attributes().PutStr("prometheus_replica", replica)
+	})
+}
+
+func TestAPairWhoseOwnDeltasAreShortCountsOnce(t *testing.T) {
+	var writes []signal.Write
+	for end := int64(begin); end < epoch; end += 10 * second {
+		writes = append(writes, through(t, "a", end-2*second, end, 10), through(t, "b", end+2*second, end+4*second, 10))
+	}
+	require.EqualValues(t, 600, benchOf(t, writes).value("increase(jobs_total[1h])"))
+}
+
+func TestSparseDeltasOutlastARollingRestartOfThePairThatRelaysThem(t *testing.T) {
+	var writes []signal.Write
+	for _, at := range []int64{0, 30, 60, 90, 120, 150, 160, 170, 180, 190, 200, 210, 220, 250, 280, 310, 340} {
+		for replica, up := range map[string]bool{"a": at < 155 || at > 215, "b": at != 220} {
+			if up {
+				writes = append(writes, through(t, replica, begin+(at-10)*second, begin+at*second, 1))
+			}
+		}
+	}
+	require.EqualValues(t, 17, benchOf(t, writes).value("increase(jobs_total[1h])"))
+}

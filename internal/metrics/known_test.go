@@ -239,3 +239,29 @@ func TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
 	}
 	benchOf(t, writes).graph("increase(jobs_total[1m])", epoch-36*minute, epoch, 36*minute)
 }
+
+func TestBugEachServerOfAPairBringsAnotherWorkersDelta(t *testing.T) {
+	if known.Bug(t, "sides-1") {
+		return
+	}
+	writes := []signal.Write{through(t, "a", epoch-minute, epoch, 1), through(t, "b", epoch-minute, epoch, 2)}
+	for _, replica := range []string{"a", "b"} {
+		writes = append(writes, through(t, replica, epoch-2*minute, epoch-minute, 1), through(t, replica, epoch-2*minute, epoch-minute, 2))
+	}
+	require.EqualValues(t, 6, benchOf(t, writes).value("increase(jobs_total[1h])"))
+}
+
+func TestBugADeltaOverFailedScrapesCountsOnceBesideTheOtherServers(t *testing.T) {
+	if known.Bug(t, "sides-2") {
+		return
+	}
+	writes := []signal.Write{through(t, "a", begin+2*minute, begin+5*minute, 180)}
+	for end := int64(begin + 10*second); end <= epoch; end += 10 * second {
+		if writes = append(writes, through(t, "b", end-14*second, end-4*second, 10)); end <= begin+2*minute || end > begin+5*minute {
+			writes = append(writes, through(t, "a", end-10*second, end, 10))
+		}
+	}
+	b := benchOf(t, writes)
+	require.InDelta(t, 600, b.value("increase(jobs_total[1h])"), 10)
+	require.Len(t, b.values("rate(jobs_total[1m])", begin+4*minute), 1)
+}

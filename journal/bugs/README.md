@@ -54,6 +54,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
+- [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
@@ -123,6 +124,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [places-6](places-6-new-series-wait-for-the-bucket.md): under a series limit, a write with a new series waits for the bucket, even if it is buffered
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
+- [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
@@ -132,6 +134,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
 - [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
+- [sides-1](sides-1-a-rolling-restart-loses-deltas.md): a rolling restart of a pair that relays deltas loses some
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
@@ -533,7 +536,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [relays-2](relays-2-a-full-window-closed-its-connection.md): valid gRPC writes ended with a reset connection
 - [relays-3](relays-3-waiting-writes-got-reads-refused.md): writes that waited over HTTP/2 got their tenant's reads refused
 - [relays-4](relays-4-retries-on-idle-connections.md): behind a balancer, the Go client spends its retries on idle connections to a frozen node
-- [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
 - [reports-10](reports-10-an-empty-duration.md): a valid resource with an empty duration was refused
 - [reports-11](reports-11-a-tag-named-status.md): Tempo's search by tags cannot see attributes named status or kind
 - [reports-12](reports-12-escapes-in-json.md): rules in valid JSON were refused for an escape
@@ -657,6 +659,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [shippers-6](shippers-6-a-503-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes answers 503
 - [shippers-7](shippers-7-an-import-passes-over-links.md): an import passes over a broken link, and a linked folder of blocks in a subfolder
+- [sides-3](sides-3-a-pairs-short-deltas-count-twice.md): a healthy pair's short deltas count twice
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end

@@ -9,8 +9,8 @@ With three workers it was off in 22, by up to 26%. At 872a33df those were 3 and 
 
 **Cause.** The second server's sample was taken only if the spacings said that a scrape was missing. Such deltas have no even spacing.
 
-**Fix.** A delta is also taken if neither of its chosen neighbours can have counted the same events: their intervals do not overlap, or its own server has sent that neighbour too. None of the 100 histories is off now.
-Servers that each make deltas of their own, at different moments, still go by the spacings. A failover can then count one delta more or less, as in [K14](k14-a-pair-at-a-failover.md).
+**Fix.** A delta is also taken if neither of its chosen neighbours can have counted the same events: their intervals do not overlap [on one clock](sides-3-a-pairs-short-deltas-count-twice.md), or its own server has sent that neighbour too. None of the 100 histories is off now.
+Servers that each make deltas of their own, at different moments, still go by the spacings. A failover can then count one delta more or less, as in [K14](k14-a-pair-at-a-failover.md). [sides-1](sides-1-a-rolling-restart-loses-deltas.md) and [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md) have the cases that are left.
 
 **Test.** `TestAPairThatRelaysTheSameDeltasLosesNoneAtAFailover`.
 

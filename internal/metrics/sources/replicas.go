@@ -1,6 +1,7 @@
 package sources
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -22,6 +23,8 @@ const (
 type chooser struct {
 	replicas       []replica // in the order of their names
 	chosen, filled []sample
+	// copies has the times of the chosen deltas that the replica which fills in has sent too.
+	copies []int64
 }
 
 // replica is one server's points of a series.
@@ -114,7 +117,9 @@ func isGap(spacing, interval int64) bool { return 100*spacing > 149*orUsual(inte
 func (r *reading) choose() error {
 	r.chosen = append(r.chosen[:0], r.replicas[0].samples...)
 	for _, next := range r.replicas[1:] {
-		r.filled = r.fill(r.filled[:0], slices.DeleteFunc(r.chosen, next.outpaces), next.samples)
+		r.findCopies(&next)
+		outpaced := func(s sample) bool { return next.outpaces(s) && !r.relaysNear(s.t) }
+		r.filled = r.fill(r.filled[:0], slices.DeleteFunc(r.chosen, outpaced), next.samples)
 		r.chosen, r.filled = r.filled, r.chosen
 		if err := sched.Yield(r.ctx); err != nil {
 			return err
@@ -219,7 +224,7 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 }
 
 // addsTo reports whether s is a delta that has counted nothing of what a chosen neighbour has.
-// That is so if their intervals do not overlap, or if its own server has sent the neighbour too.
+// That is so if its own server has sent the neighbour too. Intervals that do not overlap show it only on one clock, or far apart.
 func (c *chooser) addsTo(s, o *sample) bool {
 	later, isDelta := c.replicas[s.replica].lengthAt(s.t)
 	if !isDelta || o == &longBefore || o == &longAfter {
@@ -232,7 +237,29 @@ func (c *chooser) addsTo(s, o *sample) bool {
 	if o.t > s.t {
 		later = theirs
 	}
-	return 0 < later && later <= distance(s.t, o.t)
+	apart := distance(s.t, o.t)
+	return 0 < later && later <= apart && (apart > narrowMargin || c.relaysNear(s.t))
+}
+
+func (c *chooser) findCopies(other *replica) {
+	c.copies = c.copies[:0]
+	if len(other.deltas) == 0 {
+		return
+	}
+	for _, s := range c.chosen {
+		own, isDelta := c.replicas[s.replica].lengthAt(s.t)
+		theirs, sent := other.lengthAt(s.t)
+		o := neighbour(other.samples, after(other.samples, s.t)-1)
+		if isDelta && sent && own == theirs && o.F == s.F && bytes.Equal(o.Histogram, s.Histogram) {
+			c.copies = append(c.copies, s.t)
+		}
+	}
+}
+
+// relaysNear reports whether, around some time, the replicas have passed on the same deltas and not made their own.
+func (c *chooser) relaysNear(t int64) bool {
+	at, _ := slices.BinarySearch(c.copies, t-narrowMargin)
+	return at < len(c.copies) && c.copies[at] <= t+narrowMargin
 }
 
 // lengthAt returns that of the longest delta that ends at some time, in whole milliseconds.

@@ -230,6 +230,20 @@ func TestLateScrapesDoNotAddUpInACount(t *testing.T) {
 }
 
 func TestAMarginDoesNotMultiplyWhatALargeFamilyHolds(t *testing.T) {
+	most, withoutMargin := heldOfALargePair(t)
+	require.Less(t, most, withoutMargin*12/10)
+}
+
+func TestBugAMarginAddsNothingToWhatALargeFamilyHolds(t *testing.T) {
+	if known.Bug(t, "relays-5") {
+		return
+	}
+	most, withoutMargin := heldOfALargePair(t)
+	require.LessOrEqual(t, most, withoutMargin)
+}
+
+// heldOfALargePair returns the most bytes that a read is charged, and those of one that names the replicas and so has no margin.
+func heldOfALargePair(t *testing.T) (most, withoutMargin int64) {
 	const count, scrapes = 10_000, 20
 	stored := func(_ context.Context, s series.Selector, visit series.Visit) (err error) {
 		for _, replica := range []string{"a", "b"} {
@@ -261,12 +275,12 @@ func TestAMarginDoesNotMultiplyWhatALargeFamilyHolds(t *testing.T) {
 		require.Zero(t, held)
 		return most, visits
 	}
-	withoutMargin, _ := read(1 << series.Replica)
+	withoutMargin, _ = read(1 << series.Replica)
 	most, visits := read(0)
 	require.Less(t, withoutMargin, int64(1000*count))
-	require.Less(t, most, withoutMargin*12/10)
 	require.Len(t, visits, count)
 	for _, samples := range visits {
 		require.Equal(t, scrapes, samples)
 	}
+	return most, withoutMargin
 }
