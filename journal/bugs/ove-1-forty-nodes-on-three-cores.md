@@ -2,7 +2,7 @@
 
 Status: open
 
-[The latest five runs](../recovery-under-load.md#forty-nodes-on-three-cores) had one pass.
+[The latest two runs](../recovery-under-load.md#forty-nodes-on-three-cores) passed, with the fixes of [recovery-5](recovery-5-hundreds-restart-slowly.md). Of the five before, one had.
 
 **The check still fails when the machine's other cores are busy.** [The circle](../shared-cores.md) that left all forty nodes without service is mended. These are the runs of twelve minutes on three cores that were made for that.
 In none was a write lost or an answer wrong. In the first, second and fourth the nodes' metrics were also read from outside, and in the first profiles were taken.

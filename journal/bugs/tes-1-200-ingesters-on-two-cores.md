@@ -2,6 +2,8 @@
 
 Status: open
 
+**The marked test does not show the bug surely.** It does not confine itself to two cores. The gate gives it four, and there it has passed. To see the bug, run it under `taskset` with two.
+
 **Found by** the review of 6aee70d that opened the round of fixes.
 
 **How it shows.** `TestLargeCompactionHoldsWhile200IngestersFlushAlone` was written for two cores, and had been given the whole machine. It is back as it was, and marked as expected to fail.
