@@ -63,6 +63,16 @@ It now first looks at the lane's registration, which the survey has read. In the
 [recovery-4](recovery-4-waiting-ingesters-took-the-cores.md) is one thing that turned ingesters into flushers on real nodes. With its fix, 208 of them under load served 29 s after an outage of the store, in one run.
 The marked test no longer shows what is left, which is that [a thousand nodes collapse on eight cores](../recovery-under-load.md#1000-processes-on-eight-cores). The test of a crowd was not run again.
 
+**The marked test passes, in CI too, so it does not show the bug.** It stays marked because it has not been shown to pass always. What is left takes more memory than a marked test may have:
+`go test -tags long -v -timeout 90m ./lab/check -run ServiceReturnsUnderLoad -nodes 1000 -scale 0.001`, on eight cores. That has failed in both runs.
+
+**What keeps a thousand nodes from starting.** About 100 s into the second run, the ingesters had 6 to 7 of the 8 cores, and the stand-in a third of one. In 33 of them, 59% of the gets and 70% of the puts had been second attempts.
+A starved node sends no hedges, but it does send a request again when that seems to hang, on a new connection. Each of those nodes had also sent 220 pings, and had taken 12 peers for dead.
+In a profile of 60 nodes, 45% of the CPU was Go's scheduler and its monitor waking up, 6% handshakes, and 5% the reading of the kernel's account of threads.
+
+**Attempt.** A starved node sent a request again only after 12 s. It was run once, at a quarter of the size: 250 nodes on two cores, with `-scale 0.00025`. They were ready after 48 s, and without the change not after 240 s.
+But once the load began, no node served within three minutes, and writes timed out. So that loop slows the start, and is not all that keeps the collapse going. It was not kept, since a starved node would also take 12 s to get past one stalled request.
+
 **What broke in the fix, and was mended.**
 
 - A lane was closed before the next could be opened. If its fence was stuck, an ingester that flushed alone refused every write for as long. That had needed 2 idle minutes, and now needed 5 s. Lanes now close on the side.

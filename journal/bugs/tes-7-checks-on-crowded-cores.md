@@ -36,3 +36,5 @@ One more violation was a read that failed in the instant that it was sent, with 
 **After faults** there were states that kept themselves going: OVE-3, OVE-4 and [OVE-5](ove-5-suspicion-multiplied-surveys.md). What is left of that is [OVE-1](ove-1-forty-nodes-on-three-cores.md). The witness's seed 11 was not run again on saturated cores.
 
 The marked test has since passed five runs of five, on a crowded machine. No change was made for it, and it depends on the speed of the cores, so it stays marked.
+
+**No fix has been tried since.** With the fixes of [recovery-5](recovery-5-hundreds-restart-slowly.md) its command passed once more, on two cores of a busy machine, and 16,007 of 16,039 reads were answered. So the marked test does not show the bug surely.
