@@ -48,7 +48,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [places-5](places-5-an-upgrade-refuses-established-series.md): in a rolling upgrade, series that were just accepted are refused as new
-- [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores take over a minute to serve after they all restart
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
@@ -123,6 +122,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [places-6](places-6-new-series-wait-for-the-bucket.md): under a series limit, a write with a new series waits for the bucket, even if it is buffered
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
+- [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores can take over a minute to serve after they all restart
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
