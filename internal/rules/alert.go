@@ -162,7 +162,7 @@ func (p *pass) advance(r *Rule, result *Result, found []Alert, at int64) (active
 			active[i].FiredAt = max(a.FiredAt, ends[labels.StableHash(a.Labels)])
 			if at <= p.state.LostAt {
 				active[i].Doubt = doubtLost
-			} else if !p.state.mayWait() && p.state.mayLackRows(at) && !p.latest.isProvedByRows(r) {
+			} else if p.state.mayLackRows(at) && !p.isUnsure(at) {
 				active[i].Doubt = doubtOutage
 			}
 		}

@@ -135,7 +135,7 @@ func (r *runner) followLate(g *Group, due int64) {
 	for _, result := range r.state.Rules {
 		took += time.Duration(result.Micros) * time.Microsecond
 	}
-	unsure := len(r.respites()) > 0 && r.state.mayWait()
+	unsure := len(r.respites()) > 0 && r.state.hasWaitedUnder(longestWait)
 	rules := slices.DeleteFunc(slices.Clone(g.Rules), func(rule *Rule) bool {
 		if unsure && rule.Alerting && !g.isProvedByRows(rule) { // only some senders may have retried
 			return true

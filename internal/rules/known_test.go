@@ -322,3 +322,21 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 		assert.False(r.t, slices.ContainsFunc(r.take(), func(s sent) bool { return s.firing() && s.Annotations[doubtAnnotation] == "" }))
 	})
 }
+
+// The node does not wait for senders.
+func TestBugAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
+	if known.Bug(t, "flaps-1") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{"+hot+"}")))
+		r.write(plus(t0, 61), 9, "heat")
+		client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		node := r.newRuler()
+		node.Library = NewLibrary(r.t.Context(), client, nil)
+		r.run(node)
+		r.flap(t0, 1, 1+20*44, 40, 4)
+		assert.Contains(r.t, r.story(), "Hot true")
+	})
+}

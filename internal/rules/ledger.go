@@ -31,7 +31,7 @@ const (
 	doubtRepaired   = "a repair has given up rows, and this alert may be due to that alone"
 	doubtDeleted    = "rows of that time have been deleted, and this alert may be due to that alone"
 	doubtLost       = "its group has no record of that time, and this alert may have paged already"
-	doubtOutage     = "the store keeps failing, and this alert may be due to rows that senders still hold"
+	doubtOutage     = "the store keeps failing, and this alert may be due to rows that senders still hold, or may have paged already"
 	doubtCutOff     = "its node cannot read the bucket, and another may have resolved this alert"
 	doubtForgotten  = "Alertmanager does not say whether it has restarted, and this alert may have paged already"
 )

@@ -24,9 +24,11 @@ const (
 	minOutage = 5 * time.Second
 	// A node that is in doubt whether the store takes writes tries one this often.
 	probeEvery = 2 * time.Second
-	// A group that has waited for senders for longestWait on end stops doing so, whatever the signs say.
+	// Once a group has waited for senders for longestWait on end, no evaluation waits that is as old, whatever the signs say.
 	// The longest time between two of its commits does not count, so that one long outage does not use that up.
 	longestWait = 6 * time.Minute
+	// After longestLag none waits at all, since a rule that is always behind is never replayed.
+	longestLag = time.Hour
 	// So a group that waits commits every waitStep, however slow it is.
 	waitStep = 10 * time.Second
 	// A state names maxWitnesses ingesters.
@@ -293,19 +295,25 @@ func (r *runner) respites() (left []respite) {
 func (s *state) noteRespites(respites []respite, now int64) {
 	if len(s.Respites) == 0 || len(respites) == 0 {
 		s.Waited, s.Spared = 0, 0
-	} else if gap := max(now-s.Stamp, 0); s.mayWait() {
+	} else if gap := max(now-s.Stamp, 0); s.hasWaitedUnder(longestLag) {
 		s.Waited, s.Spared = s.Waited+min(gap, s.Spared), max(gap, s.Spared)
 	}
 	s.Respites = respites
 }
 
-// mayWait bounds every wait for senders. It is kept in the state, so neither a restart nor a takeover begins it anew.
-func (s *state) mayWait() bool { return s.Waited < longestWait.Milliseconds() }
+// hasWaitedUnder bounds every wait for senders. It goes by the state, so neither a restart nor a takeover begins one anew.
+func (s *state) hasWaitedUnder(most time.Duration) bool { return s.Waited < most.Milliseconds() }
 
 // mayLackRows reports whether senders may still hold rows up to some row time.
 func (s *state) mayLackRows(at int64) bool { return len(s.Respites) > 0 && at > s.Respites[0].After }
 
-func (p *pass) isUnsure(at int64) bool { return p.state.mayLackRows(at) && p.state.mayWait() }
+func (p *pass) isUnsure(at int64) bool {
+	most := longestLag
+	if p.until-at >= longestWait.Milliseconds() {
+		most = longestWait
+	}
+	return p.state.mayLackRows(at) && p.state.hasWaitedUnder(most)
+}
 
 // isProvedByRows reports whether a rule is known to give no more alerts for lacking the latest rows.
 func (g *Group) isProvedByRows(r *Rule) bool {

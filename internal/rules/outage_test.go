@@ -479,3 +479,22 @@ func TestAStoreThatIsSeldomUpHoldsNoAlertUpForOverTheLongestWait(t *testing.T) {
 		assert.Contains(r.t, r.story(), "Hot true")
 	})
 }
+
+// The store is down for 22 s and up for 14 s, for 20 minutes. The sender retries after 7 s.
+func TestFlapsWhoseWaitsAreServedStartAndEndNoAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("record: gone, expr: 'absent_over_time(orders[10s])'", "alert: Gone, expr: gone > 0", "alert: Busy, expr: 'rate(orders[10s]) > 0'")
+		r.write(plus(t0, -2), 0, "orders")
+		r.write(plus(t0, -1), 1, "orders")
+		r.startWaitingForSenders(faulty{})
+		for s, sent := 7, 0; s < 1200; s++ {
+			until(t0, s)
+			time.Sleep(time.Second / 3)
+			r.noReads.Store(s%36 >= 14)
+			for ; s%36 >= 7 && s%36 < 14 && sent <= s; sent++ {
+				r.write(plus(t0, sent), float64(2+sent), "orders")
+			}
+		}
+		assert.Equal(r.t, []string{"Busy true"}, slices.Compact(r.story()))
+	})
+}

@@ -14,6 +14,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
+- [flaps-1](flaps-1-a-bucket-that-is-seldom-up.md): a bucket that is up for only a few seconds at a time stops all rules
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
@@ -234,6 +235,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [audit-4](audit-4-a-large-metric-lost-its-places.md): a new series limit refused the established series of a metric that was too large to list
 - [audit-5](audit-5-a-fast-keeper-freed-all-places.md): a keeper with a fast clock freed all places under a series limit
 - [audit-6](audit-6-remote-write-refused-a-content-type.md): remote write got 415 under some content types
+- [bounds-1](bounds-1-the-bound-paged-falsely.md): after 6 minutes of flapping, rules paged falsely and without a mark
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
 - [BUC-11](buc-11-listings-that-ignore-their-start.md): a store whose listings ignore start-after passed the probe
 - [BUC-12](buc-12-a-rebuild-left-the-checkpoint-halted.md): a repair that met another version's block left the checkpoint halted

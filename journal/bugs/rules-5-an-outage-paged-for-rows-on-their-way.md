@@ -17,7 +17,7 @@ At first the whole rule went on, and kept the alerts whose rows were missing. Th
 
 **Nodes that start together.** A new node also goes by the state of the quickest group, whichever node has that. And a state names three ingesters: if none of them is left, its group waits.
 
-**A bound.** No group [waits for over 6 minutes](waits-6-a-quick-flap-silences-a-slow-group.md).
+**A bound.** No evaluation [waits for over 6 minutes](waits-6-a-quick-flap-silences-a-slow-group.md).
 
 **Test.** `TestRowsThatAnOutageHeldUpNeitherStartNorEndAnAlert`, `TestAnAlertWhoseRowsAreHeldUpHoldsUpNoOtherOfItsRule`, `TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger`, `TestNodesThatStartTogetherWaitThoughNoGroupIsOverdue` and `TestAStoreThatStaysSlowHoldsNoAlertUpForGood`.
 
