@@ -155,7 +155,11 @@ func (r *Ruler) probe(ctx context.Context) {
 			continue
 		}
 		began := time.Now()
-		r.noteCommit(began, r.tryStore(ctx))
+		err := r.tryStore(ctx)
+		if err == nil { // however slowly, or probes would keep themselves going
+			began = time.Now()
+		}
+		r.noteCommit(began, err)
 	}
 }
 

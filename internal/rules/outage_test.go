@@ -498,3 +498,14 @@ func TestFlapsWhoseWaitsAreServedStartAndEndNoAlert(t *testing.T) {
 		assert.Equal(r.t, []string{"Busy true"}, slices.Compact(r.story()))
 	})
 }
+
+func TestCommitsThatTakeSecondsAreNoOutage(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 15, 0, "{record: seen, expr: heat}")))
+		r.startWaitingForSenders(faulty{commitTakes: 3500 * time.Millisecond})
+		for s := 30; s < 300; s += 3 {
+			until(t0, s)
+			require.Empty(r.t, r.results()[0].Error, s)
+		}
+	})
+}

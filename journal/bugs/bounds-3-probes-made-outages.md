@@ -1,0 +1,15 @@
+# bounds-3: a node's own slow probes passed for outages
+
+Status: fixed
+
+**Found by** a model that tested the fixes to rules.
+
+**How it showed.** With `--flush-interval 5s` and a sound bucket, a recording rule waited for senders a fifth of the time. The fix of [waits-6](waits-6-a-quick-flap-silences-a-slow-group.md) caused it.
+
+**Cause.** A probe that took over 2 s was a sign of trouble, though it worked, and so called for the next.
+
+**Fix.** Only one that fails is a sign. It fails after 10 s.
+
+**Test.** `TestCommitsThatTakeSecondsAreNoOutage`.
+
+**Cost.** A stall of under 10 s that a probe sits out may go unnoticed.
