@@ -11,7 +11,7 @@ Status: partly fixed
 **Fix.** `pail doctor` reads a key before and after each of two writes. A cache that keeps only what is read several times, or only larger objects, still passes. A node still starts.
 
 **Attempt.** Every node read its key once more, before it replaced it, and refused that store on real processes. But 78 nodes that start together then made 1,561 to 1,585 GETs,
-where `TestACrowdStartsAndLosesItsLeaderWithoutAllSurveying` allows under 1,560. It was undone. To spare another GET at the start, or to check after it, was not tried.
+where `TestACrowdStartsAndLosesItsLeaderWithoutAllSurveying` allows under 1,560. It was undone. To spare another GET at the start, or to check after it, was not tried for want of time, and either may work.
 
 **Test.** internal/store/bucket: `TestExamineRefusesAStoreBehindACache`, and for nodes `TestBugProbeRefusesAStoreBehindACache`.
 
