@@ -204,7 +204,7 @@ func TestAnUndatedDeletionIsLiftedOnlyByItsOwnNote(t *testing.T) {
 }
 
 // repairPagelessCopy repairs a bucket that has its objects from before a purge again, and has lost its pages since the lift.
-func repairPagelessCopy(t *testing.T, noted bool) {
+func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		kept := []compacttest.Row{{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}}
 		n.Write(row(1), kept[0])
@@ -224,7 +224,7 @@ func repairPagelessCopy(t *testing.T, noted bool) {
 		}
 		n.Sweep()
 		early.copyOver(n)
-		erase(t, n, n.Keys(catalog.PagesFolder)...)
+		erase(t, n, append(n.Keys(catalog.PagesFolder), alsoLost...)...)
 		if !noted {
 			erase(t, n, n.Keys(catalog.LiftsFolder)...)
 		}
@@ -244,4 +244,11 @@ func TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack(t *tes
 		return
 	}
 	repairPagelessCopy(t, false)
+}
+
+func TestBugACopyThatHasOnlyTheWitnessBringsNoRowOfALiftedDeletionBack(t *testing.T) {
+	if known.Bug(t, "links-5") {
+		return
+	}
+	repairPagelessCopy(t, true, catalog.CheckpointKey)
 }

@@ -451,3 +451,16 @@ func TestASegmentIsOfAnotherVersionOnlyIfTheStoresFormatSaysSo(t *testing.T) {
 		})
 	}
 }
+
+func TestASegmentWhoseVersionAloneIsDamagedLosesNothing(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		n.Write(row(1))
+		key := n.Keys(commit.SegmentsFolder)[0]
+		object := n.Object(key)
+		object[len("PailSeg")]++
+		n.Plant(key, object)
+		assert.Empty(t, repair(t, n).Losses())
+		n.Compact()
+		assert.Len(t, n.Rows(), 1)
+	})
+}

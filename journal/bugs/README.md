@@ -45,6 +45,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
+- [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little

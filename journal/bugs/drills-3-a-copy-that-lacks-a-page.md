@@ -14,7 +14,9 @@ Status: partly fixed
 
 **Cost.** As for copies-1, such a rebuild saves fewer rows from a copy that is not whole.
 
-**What is left.** The rows still come back if the note is missing too, if the catalog was rebuilt since the lift, or if the leader has changed 32 times. The plan then warns of it. They also do if the copy has no checkpoint at all.
+**What is left.** The rows still come back if the note is missing too, if the catalog was rebuilt since the lift, or if the leader has changed 32 times. The plan then warns of it. They also do, with no warning, if the copy lacks `catalog/current`: see [links-5](links-5-a-copy-with-only-the-witness.md).
 
-**Why no fix is possible.** Take a block of a lane that is closed. In one history the lost page lists it as live. In the other a purge has replaced it before the lift, by a block that the copy lacks. Without the note the bucket is the same in both.
-The block must be kept in the first (P183), and not in the second (P160). An older note could be that of a history which a restore has undone, and would then give live blocks up.
+**Why no fix is possible** without the note. Take a block of a lane that is closed. In one history the lost page lists it as live. In the other a purge has replaced it before the lift, by a block that the copy lacks. Without the note the bucket is the same in both.
+The block must be kept in the first (P183), and not in the second (P160).
+
+**Not tried.** A note from before a rebuild, or before 32 changes of leader, is passed over, since it could be of a history that a restore has undone. Nothing was tried to tell the two apart, and that may be possible.

@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** While a deletion by scope stands, scans of its times go on testing their series against it, and a node that is asked searches the blocks that it may cover, [once](links-4-each-survey-read-all-blocks.md).
 
-**Limit.** 872a33df itself shows those rows, and would lift the deletion. After a rollback, the bytes stay until one of those commands is run.
+**Limit.** 872a33df itself shows those rows, and would lift the deletion. After a rollback, the bytes stay until one of those commands is run. Until then `pail fsck` and `pail files --json` go by the note, and do not count such a block as unpurged. They read no rows for that, and to doubt the note would have them name every block of such a deletion for as long as it stands.

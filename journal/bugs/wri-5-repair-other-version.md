@@ -18,4 +18,5 @@ Now it does say so. The same test has that case.
 **Cost.** None.
 
 **Segments.** No checksum covers the eight bytes that begin one, so a later version there looks just like damage. There has only ever been one. A new layout needs a new format of the store, at which repair stops: `TestASegmentIsOfAnotherVersionOnlyIfTheStoresFormatSaysSo`.
+If that byte alone is damaged, nothing is lost: `TestASegmentWhoseVersionAloneIsDamagedLosesNothing`.
 To believe the byte itself was tried, and undone: see [windows-3](windows-3-damage-passes-for-a-later-release.md).
