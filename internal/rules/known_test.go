@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -355,5 +356,23 @@ func TestBugARuleThatMovesIntoANamesakesPlaceSkipsNoRows(t *testing.T) {
 		loadFile(r, ruleFile(groupWith("prompt", 10, 0, second), groupWith("other", 10, 35, first)))
 		until(t0, 300)
 		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+// The group's node loses the bucket at 21 s, and so gets the mark of a slow one. The other ends the alert at 60 s.
+func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
+	if known.Bug(t, "bounds-4") {
+		return
+	}
+	withRig(t, func(r *rig) {
+		t0 := r.load(hot)
+		r.heat("1", t0, plus(t0, 55))
+		nodes, cut := r.ranked(2), new(atomic.Bool)
+		markSlow := r.runWithBucketDown(nodes, cut, new(atomic.Bool))
+		until(t0, 21)
+		cut.Store(true)
+		markSlow(nodes[0])
+		until(t0, 500)
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
 }

@@ -161,25 +161,34 @@ type changing struct {
 func (v changing) Roster() *catalog.Roster  { return v.roster.Load() }
 func (v changing) Changed() <-chan struct{} { return v.changed.Next() }
 
+// runWithBucketDown runs nodes, each of which lacks the bucket while its flag says so.
+func (r *rig) runWithBucketDown(nodes []*Ruler, down ...*atomic.Bool) (markSlow func(*Ruler)) {
+	view := changing{roster: new(atomic.Pointer[catalog.Roster]), changed: new(round.Broadcast)}
+	view.roster.Store(nodes[0].Members.Roster())
+	for i, node := range nodes {
+		client := bucket.NewClient(flapping{r.bucket, down[i]}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		node.Members, node.Library = view, NewLibrary(r.t.Context(), client, nil)
+		r.run(node)
+	}
+	return func(node *Ruler) {
+		members := slices.Clone(view.Roster().Members)
+		members[slices.IndexFunc(members, func(m catalog.Member) bool { return m.Node == node.Node })].SlowSince = 1
+		view.roster.Store(&catalog.Roster{Members: members})
+		view.changed.Notify()
+	}
+}
+
 // The bucket is down from 21 s to 500 s, and the group's node gets the mark of a slow one just after that has begun.
 func TestAGroupThatMovesDuringAnOutageHasItsAlertsRepeated(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := r.load("alert: Always, expr: vector(1)")
-		nodes, view := r.ranked(2), changing{roster: new(atomic.Pointer[catalog.Roster]), changed: new(round.Broadcast)}
-		view.roster.Store(nodes[0].Members.Roster())
-		client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
-		r.t.Cleanup(client.Close)
-		for _, node := range nodes {
-			node.Members, node.Library = view, NewLibrary(r.t.Context(), client, nil)
-			r.run(node)
-		}
+		nodes := r.ranked(2)
+		markSlow := r.runWithBucketDown(nodes, &r.noReads, &r.noReads)
 		until(t0, 21)
 		r.take()
 		r.noReads.Store(true)
-		members := slices.Clone(view.Roster().Members)
-		members[slices.IndexFunc(members, func(m catalog.Member) bool { return m.Node == nodes[0].Node })].SlowSince = 1
-		view.roster.Store(&catalog.Roster{Members: members})
-		view.changed.Notify()
+		markSlow(nodes[0])
 		until(t0, 500)
 		assert.Contains(r.t, r.story(), "Always true")
 		r.noReads.Store(false)

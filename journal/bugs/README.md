@@ -7,6 +7,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [bounds-2](bounds-2-a-move-into-a-namesakes-place.md): a rule that moves into a namesake's place skips the rows between two offsets
+- [bounds-4](bounds-4-a-node-without-the-bucket-pages-again.md): a node that alone lacks the bucket pages again for alerts that have ended
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached

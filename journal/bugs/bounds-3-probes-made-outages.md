@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Only one that fails is a sign. It fails after 10 s.
 
+With that interval, rules can still wait once, for 50 s, on a new store. Its first poll finds no ingester, and a slow first commit makes that an outage. So they did in 1 of 8 runs, and in 2 of 8 before there were probes.
+
 **Test.** `TestCommitsThatTakeSecondsAreNoOutage`.
 
 **Cost.** A stall of under 10 s that a probe sits out may go unnoticed.
