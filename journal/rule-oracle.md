@@ -99,7 +99,7 @@ A second reader found that its judge allowed more than the manual. It was narrow
 | A page never to end, if its end was due after the world's | The world is played again until that end is due, and no page may be open then |
 | The rig's refusals of a node that has yet to follow an edit to count as an outage, or to make one longer | Only the waits of the edit and of the outage themselves |
 
-It is still wider than the manual in two: it counts intervals and waits at their longest, and a deletion ends 10 s before it is made.
+It is still wider than the manual in three: it counts intervals and waits at their longest, it grants the senders' 50 s after any outage, even a short one and even to a plain threshold, and a deletion ends 10 s before it is made.
 
 The seeds below 12,000 served to mend the engine. With the narrower judge, these disagreed when they were first played:
 

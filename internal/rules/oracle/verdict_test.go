@@ -21,6 +21,8 @@ const (
 	secondReplay   = 17 * time.Minute
 )
 
+const stillOpen = "a page has not ended"
+
 func TestPagesAgreeWithTheReference(t *testing.T) {
 	for seed := *from; seed < *from+*seeds; seed++ {
 		playBakery(t, seed)
@@ -68,6 +70,7 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"a part of a split was taken for a removed namesake":    {11345},
 		"a part of a split did not wait for its own group":      {11088, 20164},
 		"a slow heir marked a series stale too early":           {21591},
+		"a wait for senders made a relabelled page too short":   {11018},
 		"a slow heir took only what its bridge had":             {21882},
 		"a replay made an evaluation that was still owed":       {11698},
 		"a pending series outlasted its late firing":            {10618},
@@ -94,10 +97,10 @@ func withoutDeletion(w world, i int) (_ world, there bool) {
 }
 
 // judgeByReference plays a bakery, and holds its pages against the reference's episodes.
-// If one is still open at the end, and may be, it plays the bakery again until that is due. Then no page may be open.
+// If nothing is wrong but that one is still open at the end, and may be, it plays the bakery again until that is due. Then no page may be open.
 func judgeByReference(t *testing.T, w world) *run {
 	r := judgeOnce(t, w)
-	if r.lastEndDue >= w.lasts {
+	if r.lastEndDue >= w.lasts && !slices.ContainsFunc(r.findings, func(f finding) bool { return f.kind != stillOpen }) {
 		r = judgeOnce(t, w.lasting(r.lastEndDue+time.Minute))
 	}
 	return r
@@ -270,11 +273,11 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 		}
 	}
 	if len(pages) > 0 {
-		if end := pages[len(pages)-1].until; end > latest {
+		if end := pages[len(pages)-1].until; end == forever && latest >= w.lasts {
+			differ(stillOpen, latest)
+			r.lastEndDue = max(r.lastEndDue, latest)
+		} else if end > latest {
 			differ("an end is late", latest)
-			if end == forever {
-				r.lastEndDue = max(r.lastEndDue, latest)
-			}
 		}
 		r.checkRepeats(name)
 	}
