@@ -265,3 +265,18 @@ func TestBugADeltaOverFailedScrapesCountsOnceBesideTheOtherServers(t *testing.T)
 	require.InDelta(t, 600, b.value("increase(jobs_total[1h])"), 10)
 	require.Len(t, b.values("rate(jobs_total[1m])", begin+4*minute), 1)
 }
+
+func TestBugSparseDeltasThatGoThroughEitherServerOfAPairAllCount(t *testing.T) {
+	if known.Bug(t, "sides-5") {
+		return
+	}
+	var writes []signal.Write
+	for _, at := range []int64{30, 50, 80, 100, 120, 150, 160, 170, 180, 220, 230, 250, 300, 320, 330, 340, 350, 390, 430, 460, 480, 530, 570} {
+		replica := "a"
+		if 155 <= at && at < 230 {
+			replica = "b"
+		}
+		writes = append(writes, through(t, replica, begin+(at-10)*second, begin+at*second, 1))
+	}
+	require.EqualValues(t, 23, benchOf(t, writes).value("increase(jobs_total[1h])"))
+}

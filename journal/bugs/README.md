@@ -44,6 +44,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
+- [lasts-1](lasts-1-a-raw-block-with-more-labels.md): another source's raw block hides that a source was not imported
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
@@ -58,6 +59,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
+- [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return

@@ -12,6 +12,7 @@ Status: partly fixed
 Slices alone did not mend the pair, since blocks give a family out in parts of fewer series than that.
 
 **What is left.** On that node a query of a pair may have 68,000 series, up from 44,000, but 872a33df answered one of 76,000. Each figure is from one run, and they vary with how the blocks have been merged.
+Run side by side on two cores, four times, this build answered 36,000 to all 56,000, and 872a33df 32,000 to 36,000.
 The 32 bytes are part of the difference. The rest was not traced, and nothing more was tried. Undoing the margins would bring back wrong answers, which are worse than a refusal.
 
 **Test.** `TestAMarginDoesNotMultiplyWhatALargeFamilyHolds`. The rest is `TestBugAMarginAddsNothingToWhatALargeFamilyHolds`.

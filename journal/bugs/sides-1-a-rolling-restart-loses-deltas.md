@@ -14,7 +14,7 @@ Status: partly fixed
 It is far more if a balancer gives each export to only one of the two. Give such collectors no replica label.
 
 **Why no fix is possible.** For one interval, a has a delta of 1 and b one of 2. If each relayed another worker's, `increase` must have 3. If both count one target, and b read it a moment later, it must have 1. The points are the same.
-That covers deltas with the same end. For those that only overlap, going by the copies around them was not tried.
+That covers deltas with the same end. For those that only overlap, going by the copies around them was not tried. Nor does it cover one sender whose deltas each take one way, which is [sides-5](sides-5-deltas-through-either-server.md).
 
 **Test.** `TestSparseDeltasOutlastARollingRestartOfThePairThatRelaysThem`. The rest is `TestBugEachServerOfAPairBringsAnotherWorkersDelta`.
 
