@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestIngestersReadFromQueryNodesThatOnlyTheLeaderCannotReach`, in lab/sim.
 
-**Cost.** While there is no query node at all, an ingester that has had a read pings the dead ones every few seconds, and its first read waits for that. An ingester that starts over 3 minutes into such a cut has never heard of them, and refuses as before.
+**Cost.** While there is no query node at all, an ingester that has had a read pings the dead ones every few seconds, and its first read waits for that. An ingester that starts over 3 minutes into such a cut has never heard of them, and refuses as before. So do all once the query nodes have restarted, which is [tally-2](tally-2-a-restarted-node-never-finds-its-side.md).
