@@ -144,6 +144,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
+- [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passes the probe
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
@@ -682,7 +683,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
 - [tally-1](tally-1-another-zone-stood-in-late.md): groups whose zone could not commit were taken over only after minutes
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
-- [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed

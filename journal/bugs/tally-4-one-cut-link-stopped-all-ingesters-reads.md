@@ -1,6 +1,6 @@
 # tally-4: when only the leader could not reach the query nodes, every ingester refused every read
 
-Status: fixed
+Status: partly fixed
 
 **Found by** a model that checked clients' records against the promises.
 
@@ -12,4 +12,8 @@ Status: fixed
 
 **Test.** `TestIngestersReadFromQueryNodesThatOnlyTheLeaderCannotReach`, in lab/sim.
 
-**Cost.** While there is no query node at all, an ingester that has had a read pings the dead ones every few seconds, and its first read waits for that. An ingester that starts over 3 minutes into such a cut has never heard of them, and refuses as before. So do all once the query nodes have restarted, which is [tally-2](tally-2-a-restarted-node-never-finds-its-side.md).
+**Cost.** While there is no query node at all, an ingester that has had a read pings the dead ones every few seconds, and its first read waits for that.
+
+**What is left.** A node remembers only the ids that the leader once listed. If the query nodes restart during the cut, every ingester refuses every read again, and each query node sends each alert. A model that tested this fix found that (sides-4).
+An ingester that starts over 3 minutes into the cut knows of none either. The cause is that of [tally-2](tally-2-a-restarted-node-never-finds-its-side.md), and no fix was tried.
+`TestBugIngestersFindAQueryNodeThatRestartedOutOfTheLeadersReach` is marked.

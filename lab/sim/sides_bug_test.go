@@ -31,3 +31,20 @@ func TestBugTheSmallerSideOfAPartitionFindsAQueryNodeThatHasRestarted(t *testing
 		s.sees(writer, 1, check.Default, s.write(writer, 0)...)
 	})
 }
+
+func TestBugIngestersFindAQueryNodeThatRestartedOutOfTheLeadersReach(t *testing.T) {
+	if known.Bug(t, "tally-4") {
+		return
+	}
+	play(t, func(s *stage) {
+		leader, reader, _ := s.start(ingester), s.start(ingester), s.start(ingester)
+		old := s.start(querier)
+		time.Sleep(10 * time.Second)
+		old.Kill()
+		next := s.Start(querier)
+		defer s.Obstruct(Refuse, func(hop Hop) bool { return calls(leader)(hop) && calls(next)(hop) }).Lift()
+		defer s.barred(next).Lift() // so that it cannot take the lead
+		time.Sleep(time.Minute)
+		s.sees(reader, 1, check.Default, s.write(reader, 0)...)
+	})
+}
