@@ -102,23 +102,13 @@ func Blocks(dir string, s Selection, note func(string)) (pieces []Piece, err err
 
 // isCoveredBy reports whether some blocks, which are in order, have all of its selected time for the same source.
 func (b block) isCoveredBy(raw []block, s Selection) bool {
-	first, last := max(b.MinTime, s.From), min(b.MaxTime-1, s.To)
+	first, last, own := max(b.MinTime, s.From), min(b.MaxTime-1, s.To), b.external()
 	for _, other := range raw {
-		if other.MinTime <= first && other.hasLabelsOf(b) {
+		if other.MinTime <= first && s.isSource(other.external(), own) {
 			first = max(first, other.MaxTime)
 		}
 	}
 	return first > last
-}
-
-// hasLabelsOf reports whether it has all of another block's external labels. A compactor may have taken a replica's label off that one.
-func (b block) hasLabelsOf(other block) bool {
-	for name, value := range other.external() {
-		if b.Thanos.Labels[name] != value {
-			return false
-		}
-	}
-	return true
 }
 
 func blockFolders(dir string, note func(string)) (dirs []string, err error) {

@@ -201,6 +201,18 @@ func TestARawBlockOfAnotherSourceStandsForNoDownsampledOne(t *testing.T) {
 	assert.NoError(t, newSink().takeBlocks(t, dir, everything))
 }
 
+func TestARawBlockWithAnotherLabelStandsForNoDownsampledOne(t *testing.T) {
+	dir := t.TempDir()
+	for external, resolution := range map[string]int{`"cluster": "eu"`: 300_000, `"cluster": "eu", "source": "ruler"`: 0} {
+		path := filepath.Join(writeBlock(t, dir, 0, 9, named("up")), "meta.json")
+		meta, err := os.ReadFile(path)
+		require.NoError(t, err)
+		section := fmt.Appendf(nil, `{"thanos": {"labels": {%s}, "downsample": {"resolution": %d}},`, external, resolution)
+		require.NoError(t, os.WriteFile(path, append(section, meta[1:]...), 0o600))
+	}
+	require.ErrorContains(t, newSink().takeBlocks(t, dir, everything), "no raw block")
+}
+
 func TestAnImportStopsAtSendersThatAnOlderPailOnlyShows(t *testing.T) {
 	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		answer(t, w, &prompb.TimeSeries{Labels: prompb.FromLabels(named("up", "otel_sender_id", "1"), nil), Samples: []prompb.Sample{{Timestamp: 1}}})

@@ -51,6 +51,18 @@ func (s Selection) name(own labels.Labels, ofSource map[string]string) (_ labels
 	return b.Labels(), true
 }
 
+// isSource reports whether a raw block's external labels are those of a downsampled one, if that has any.
+// A compactor may have taken the replica's label off the downsampled one.
+func (s Selection) isSource(raw, downsampled map[string]string) bool {
+	raw = maps.Clone(raw)
+	for _, name := range []string{s.ReplicaLabel, series.HiddenLabels[series.Replica], series.HiddenLabels[series.OperatorReplica]} {
+		if downsampled[name] == "" {
+			delete(raw, name)
+		}
+	}
+	return len(downsampled) == 0 || maps.Equal(raw, downsampled)
+}
+
 // maySelect reports whether it has no matcher that refuses one of a source's external labels.
 func (s Selection) maySelect(ofSource map[string]string) bool {
 	return !slices.ContainsFunc(s.Matchers, func(m *labels.Matcher) bool {

@@ -44,7 +44,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
-- [lasts-1](lasts-1-a-raw-block-with-more-labels.md): another source's raw block hides that a source was not imported
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
@@ -376,6 +375,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
 - [keeper-8](keeper-8-a-new-limit-refuses-established-replicas.md): a new series limit refuses established series that have a replica label
 - [keeper-9](keeper-9-a-restored-block-rests-for-an-hour.md): a block that is put back holds a deletion up for an hour
+- [lasts-1](lasts-1-a-raw-block-with-more-labels.md): another source's raw block hides that a source was not imported
 - [LDR-1](ldr-1-lead-taken-without-reading-the-checkpoint.md): a node that could not reach the leader took the lead although the checkpoint was going on
 - [LDR-2](ldr-2-a-few-bytes-moved-a-shard.md): a few bytes of cached rows moved a shard in an idle cluster
 - [LDR-3](ldr-3-a-core-that-was-given-back-stayed-taken.md): a core that was given back at once stayed taken for 50 ms, and its cost moved shards

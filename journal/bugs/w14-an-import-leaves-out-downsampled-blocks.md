@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** It did not look at whether a raw block has their time.
 
 **Fix.** If none has, it imports the rest, and then fails with the block's name. Such a block holds aggregates, and no samples.
-At first any raw block would do, so one cluster's hid the lack of another's. It must now have the downsampled one's external labels. A source that `--match` refuses by one of those is not asked for.
-A raw block with further labels still passes: [lasts-1](lasts-1-a-raw-block-with-more-labels.md).
+At first any raw block would do, so one cluster's hid the lack of another's. It must now have the same external labels. A source that `--match` refuses by one of those is not asked for.
 Exemplars and metadata are no samples either, and neither a block nor a reply of remote read holds them.
 
 **Test.** `TestAnImportFailsAtItsEndIfOnlyADownsampledBlockHasSomeTime` and `TestARawBlockOfAnotherSourceStandsForNoDownsampledOne`.
