@@ -75,3 +75,16 @@ Both made 158 to 159 puts a second, and neither had a wrong answer or gave up a 
 
 985cc4c3 had a p99 of 268, 268 and 256 ms, and 872a33df 271, 259 and 260. They took 6.0, 5.9 and 5.4 cores, against 6.6, 5.7 and 5.6, and their bills were within 2% of each other.
 The p99 of strong reads was 295, 240 and 349 ms, against 245, 263 and 267. So it was worse in two runs of three, which was not traced. Neither had a wrong answer or gave up a request.
+
+8712a72a was the last to be measured, in the same way, quiet and with `--uneven`. No run had a wrong answer or gave up a request.
+
+| | 872a33df | 8712a72a | 872a33df, uneven | 8712a72a, uneven |
+|---|---|---|---|---|
+| Write, then read it back, p99, ms | 269, 258, 275 | 256, 265, 275 | 314, 337, 335 | 314, 347, 311 |
+| Strong read, p99, ms | 302, 292, 276 | 258, 278, 495 | 372, 360, 459 | 354, 410, 399 |
+| Cores | 5.9, 5.5, 5.1 | 5.5, 5.2, 5.7 | 3.6, 3.4, 3.7 | 3.5, 3.3, 3.7 |
+| Memory, GB | 7.3, 7.8, 7.6 | 8.1, 7.9, 8.0 | 7.1, 7.3, 7.3 | 7.3, 7.4, 7.3 |
+| PUT a second | 158, 161, 158 | 158, 160, 160 | 150, 148, 151 | 150, 150, 150 |
+| GET a second | 193, 205, 188 | 190, 194, 194 | 228, 215, 229 | 220, 217, 230 |
+
+The quiet runs hold about 5% more memory. The 495 ms was not traced. The benchmark has no pair of servers: a `rate` over 56,000 series of one took 1.6 to 2.5 s in one run, against 0.5 s.

@@ -31,6 +31,12 @@ Each tester was a model that had written none of the code, and that showed its f
 | places | The fixes of the series limit, access and the cluster | 28 | 5 | 4 |
 | waits | The fixes of outages, edits and upgrades of rules | 33 | 6 | 4 |
 | seconds | The fixes of what weights, windows and places had found | 18 | 6 | 5 |
+| tally | A record of clients' requests against the promises, with partitions of up to 36 nodes | 54 | 7 | 1 |
+| relays | The Collector, Prometheus and syslog-ng under faults, HTTP/2 under overload, and the Go client | 57 | 5 | 5 |
+| drills | An upgrade, a rollback and a second upgrade under load, torn backups, faulty links and the shipped alerts | 56 | 7 | 1 |
+| bounds | The fixes of the wait for senders, and of edits | 34 | 4 | 3 |
+| links | The fixes of repair and of the bucket's client | 30 | 5 | 2 |
+| sides | The fixes of deltas, tails, partitions and the series limit | 29 | 5 | 2 |
 
 Of the 120 finds by testers of fixes, 86 came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
 Others showed only beside a node of 872a33df. The fixes of what waits and seconds found have had no tester of their own, and nor have partitions of over 32 real nodes or the window of HTTP/2. [places-5](bugs/places-5-an-upgrade-refuses-established-series.md) is still open.

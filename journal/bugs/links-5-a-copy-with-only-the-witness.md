@@ -8,7 +8,10 @@ Status: open
 
 **Cause.** That fix and its warning go only by the stored checkpoint.
 
-**Fix.** None was tried. The witness could stand in for that checkpoint. Delete those rows again after such a repair.
+**Attempt.** The witness stood in for the missing checkpoint, and the marked test passed. But if the copy also lacked the block that the purge had written, another tenant's row of that block was then lost.
+Today's repair names that loss too, but saves the row from the older block. So the change was not kept. Leaving out only the garbage whose replacements are there was not tried.
+
+**Meanwhile.** Delete those rows again after such a repair.
 
 **Test.** `TestBugACopyThatHasOnlyTheWitnessBringsNoRowOfALiftedDeletionBack` is marked.
 
