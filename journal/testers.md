@@ -37,10 +37,12 @@ Each tester was a model that had written none of the code, and that showed its f
 | bounds | The fixes of the wait for senders, and of edits | 34 | 4 | 3 |
 | links | The fixes of repair and of the bucket's client | 30 | 5 | 2 |
 | sides | The fixes of deltas, tails, partitions and the series limit | 29 | 5 | 2 |
+| lasts | The fixes of what bounds, links and sides had found | 22 | 2 | 2 |
 
-Of the 120 finds by testers of fixes, 86 came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
-Others showed only beside a node of 872a33df. The fixes of what waits and seconds found have had no tester of their own, and nor have partitions of over 32 real nodes or the window of HTTP/2. [places-5](bugs/places-5-an-upgrade-refuses-established-series.md) is still open.
+Most finds by testers of fixes came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
+Others showed only beside a node of 872a33df. The last column also counts what an earlier fix after 872a33df caused. Every tester found something, so there are surely more.
 
-No record checked every promise. None has checked P33, P73, P77, P84, P85, P99, P111, P112, or most from P122 on.
-The testers of fixes also read the changes to their parts' tests, and found four that were looser. Three were put back. The fourth is the rules' judge, which lets a page that never ends pass if its end was due only after the run: 77 of 1,151 alerts, of which the earlier judge would have caught 18.
-They disputed about twenty-five of the arguments that no fix is possible. Those of K7, K38, K47, MET-23, pages-6 and review-3 each leave a way untried.
+No record checked every promise. The last one checked P33, P73, P77, P84, P85, P99, P111 and P112, some only in part. No record has checked most from P183 on, and packet loss was never tried.
+
+The testers of fixes also read the changes to their parts' tests, and found five that were looser. Four were put back. The fifth is the rules' judge, which now demands that every page ends, but [is still wider than the manual](rule-oracle.md).
+A second reader agreed that W36, K46 and TAI-14 break no promise. Where a tester disputed an argument that no fix is possible, its page says what is untried.
