@@ -36,6 +36,9 @@ func bridged(moves [][2]placement) (legs [][2]placement, bridges []*Group) {
 func newBridge(from, to placement) *Group {
 	edit, reached := from.text.until, from.lastRow()
 	loaded, resumes := to.beginning(edit)
+	if from.rule.Expr == to.rule.Expr && to.tookPlaceAt(edit) {
+		loaded, resumes = edit, to.firstRow(edit)
+	}
 	isOther := from.rule.Expr != to.rule.Expr && from.rule.identity() != to.rule.identity() // and may still need its offset
 	if from.arrived != edit || resumes <= reached || isOther {
 		return nil
@@ -60,6 +63,17 @@ func newBridge(from, to placement) *Group {
 		return nil
 	}
 	return bridge
+}
+
+// tookPlaceAt reports whether an edit has given the rule the key of a namesake with another expression.
+func (w placement) tookPlaceAt(edit int64) bool {
+	texts := w.group.textsSince(0)
+	i := slices.Index(texts, w.text)
+	if i < 1 || w.text.began() != edit {
+		return false
+	}
+	before := texts[i-1].rule(w.rule.key)
+	return before != nil && before.Expr != w.rule.Expr
 }
 
 // carry adds a copy of a rule to a bridge.

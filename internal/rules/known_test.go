@@ -342,23 +342,6 @@ func TestBugAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
 	})
 }
 
-// Oven 2 is hot from 29 s to 2 s before the edit.
-func TestBugARuleThatMovesIntoANamesakesPlaceSkipsNoRows(t *testing.T) {
-	if known.Bug(t, "bounds-2") {
-		return
-	}
-	withRig(t, func(r *rig) {
-		first, second := `{alert: Hot, expr: 'heat{oven="1"} > 5'}`, `{alert: Hot, expr: 'heat{oven="2"} > 5'}`
-		t0 := loadFile(r, ruleFile(groupWith("prompt", 10, 0, first), groupWith("lagging", 10, 35, second)))
-		r.heat("2", plus(t0, 72), plus(t0, 99))
-		r.start()
-		until(t0, 101)
-		loadFile(r, ruleFile(groupWith("prompt", 10, 0, second), groupWith("other", 10, 35, first)))
-		until(t0, 300)
-		assert.Equal(r.t, 1, episodesIn(r.take()))
-	})
-}
-
 // The group's node loses the bucket at 21 s, and so gets the mark of a slow one. The other ends the alert at 60 s.
 func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
 	if known.Bug(t, "bounds-4") {
@@ -375,4 +358,13 @@ func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
 		until(t0, 500)
 		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
 	})
+}
+
+func TestBugStallsThatFollowEachOtherStartNoAlert(t *testing.T) {
+	if known.Bug(t, "lasts-2") {
+		return
+	}
+	for second := 44; second < 54; second++ {
+		withRig(t, func(r *rig) { assert.Empty(r.t, playStalls(r, 29, second), second) })
+	}
 }

@@ -158,3 +158,17 @@ func TestANamesakeThatAnEditLeavesAloneKeepsItsOwnTimer(t *testing.T) {
 		})
 	}
 }
+
+// Oven 2 is hot from 29 s to 2 s before the edit.
+func TestARuleThatMovesIntoANamesakesPlaceSkipsNoRows(t *testing.T) {
+	withRig(t, func(r *rig) {
+		first, second := `{alert: Hot, expr: 'heat{oven="1"} > 5'}`, `{alert: Hot, expr: 'heat{oven="2"} > 5'}`
+		t0 := loadFile(r, ruleFile(groupWith("prompt", 10, 0, first), groupWith("lagging", 10, 35, second)))
+		r.heat("2", plus(t0, 72), plus(t0, 99))
+		r.start()
+		until(t0, 101)
+		loadFile(r, ruleFile(groupWith("prompt", 10, 0, second), groupWith("other", 10, 35, first)))
+		until(t0, 300)
+		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}

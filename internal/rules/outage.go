@@ -156,7 +156,7 @@ func (r *Ruler) probe(ctx context.Context) {
 		}
 		began := time.Now()
 		err := r.tryStore(ctx)
-		if err == nil { // however slowly, or probes would keep themselves going
+		if err == nil && time.Since(began) < minOutage { // it is no sign, or probes would keep themselves going
 			began = time.Now()
 		}
 		r.noteCommit(began, err)

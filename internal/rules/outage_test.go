@@ -509,3 +509,38 @@ func TestCommitsThatTakeSecondsAreNoOutage(t *testing.T) {
 		}
 	})
 }
+
+// playStalls has commits hang for 9 s from each of some seconds, while the node probes. A probe is the first to be answered, and the sender retries 5 s later.
+func playStalls(r *rig, stalls ...int) []string {
+	t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[6s])'")
+	node := r.newRuler()
+	node.Members, node.RetryWait = ingesting{node.Members}, SendersRetry
+	node.store = store{committing{r, func(ctx context.Context, writes []signal.Write) error {
+		for _, from := range stalls {
+			if late := time.Since(plus(t0, from)); late >= 0 && late < 9*time.Second {
+				time.Sleep(9*time.Second - late + late/100)
+			}
+		}
+		return r.Commit(ctx, writes...)
+	}}}
+	sent := -10
+	send := func(to int) {
+		for ; sent < to; sent++ {
+			r.write(plus(t0, sent), 1, "orders")
+		}
+	}
+	send(stalls[0])
+	r.run(node)
+	until(t0, stalls[0]-5)
+	node.noteTrouble(time.Now(), false)
+	for i, from := range stalls {
+		until(t0, from+14)
+		send(append(stalls, 200)[i+1])
+	}
+	until(t0, 190)
+	return r.story()
+}
+
+func TestAStallThatAProbeSitsOutIsAnOutage(t *testing.T) {
+	withRig(t, func(r *rig) { assert.Empty(r.t, playStalls(r, 29)) })
+}

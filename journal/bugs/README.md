@@ -6,7 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
-- [bounds-2](bounds-2-a-move-into-a-namesakes-place.md): a rule that moves into a namesake's place skips the rows between two offsets
 - [bounds-4](bounds-4-a-node-without-the-bucket-pages-again.md): a node that alone lacks the bucket pages again for alerts that have ended
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
@@ -88,6 +87,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
 - [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
+- [bounds-2](bounds-2-a-move-into-a-namesakes-place.md): a rule that moves into a namesake's place skips the rows between two offsets
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
@@ -115,6 +115,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
+- [lasts-2](lasts-2-short-stalls-page-falsely.md): stalls of puts of 9 s page for the rows that they held up
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passes the probe
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon

@@ -1,6 +1,6 @@
 # bounds-2: a rule that moves into a namesake's place skips the rows between two offsets
 
-Status: open
+Status: partly fixed
 
 **Found by** a model that tested the fixes to rules.
 
@@ -9,8 +9,10 @@ Of 300 random single edits of namesakes over several offsets, 10 went wrong. In 
 
 **Cause,** as read from the code. The moved rule takes its namesake's key, so it counts as that rule rewritten, and gets no bridge. It is also the heir of its earlier self, and a division evaluates such rows only for a rule that is not.
 
-**Fix.** None was tried.
+**Fix.** A rule that arrives with its own expression in a namesake's place gets a bridge, as in any other place.
 
-**Test.** `TestBugARuleThatMovesIntoANamesakesPlaceSkipsNoRows`.
+**What is left.** Of the same 300 edits, 6 still go wrong. None loses an alert: in each, one is resolved and pages again. All rewrite a namesake as well. No fix was tried for those.
+
+**Test.** `TestARuleThatMovesIntoANamesakesPlaceSkipsNoRows`, and lab/bugs `TestBugAnEditThatMovesAndRewritesNamesakesPagesOnce` for the rest.
 
 **Cost.** None.

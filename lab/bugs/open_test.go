@@ -35,3 +35,10 @@ func TestBugADeletionBeforeTheUpgradeStopsNoOtherReplay(t *testing.T) {
 		script(t, "drills-6-a-deletion-before-the-upgrade.py")
 	}
 }
+
+func TestBugAnEditThatMovesAndRewritesNamesakesPagesOnce(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "bounds-2") {
+		script(t, "bounds-2-namesakes-move-and-are-rewritten.py")
+	}
+}

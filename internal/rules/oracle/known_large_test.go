@@ -36,7 +36,7 @@ func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
 	if known.Bug(t, "reference-7") {
 		return
 	}
-	for _, seed := range []uint64{9642, 20096, 30716, 31786, 31825} {
+	for _, seed := range []uint64{9642, 20096, 30716, 31786, 31825, 33249, 34055} {
 		report(t, judgeByReference(t, drawBakery(seed)))
 	}
 }
