@@ -20,3 +20,15 @@ The witness's three failures:
 - **Seeds 321104 and 310401, P51 and P35.** 21 and 2 writes got 503 for want of CPU, while the whole of CI ran on the same cores. That this was the only cause is not shown.
 
 The hour of kills at 9b1a016c, with seed 1728552133 on six cores, had 1,002 kills and no violation.
+
+## The last builds
+
+| Check | Commit | Result |
+|---|---|---|
+| The hour of kills and clocks, seed 2336446547 | e30feb4e | no violation |
+| The hour of alerts, seed 410771474 | e30feb4e | **9 `incident`, 8 `rule-skipped`, 1 `too-few`**. Its four cores were full. It has not been examined |
+| The witness's suite, with 420,000 added to each seed | 66448925 | 21 of 22 pass. Seed 420013 broke P35 and P39 by refusals for CPU, on shared cores, and had no control |
+| The 134 scripts | 7478ae4e | The same nine show known issues. One lacked a program, and passed with it |
+| Stores of all four formats, default settings, forty nodes with seed 942660116, and the simulation with seed 42001 | e986228d | pass |
+
+The calm check was not run.
