@@ -6,17 +6,17 @@ import (
 	"io"
 	"os"
 
-	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 )
 
 type fsckCommand struct{ inspectFlags }
 
 func (c *fsckCommand) Run(ctx context.Context) error {
-	var report *inspect.Report
+	var report *repair.Report
 	err := c.show(ctx, func(ctx context.Context, client *bucket.Client) (_ printable, err error) {
-		report, err = inspect.Fsck(ctx, client, node.Signals)
+		report, err = repair.Fsck(ctx, client, node.Signals)
 		return report, err
 	})
 	if err == nil && len(report.Damaged) > 0 {

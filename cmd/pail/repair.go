@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"os"
 
-	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 )
 
@@ -21,14 +21,14 @@ type repairCommand struct {
 }
 
 func (c *repairCommand) Run(ctx context.Context) error {
-	var plan *inspect.Plan
+	var plan *repair.Plan
 	var failure error
 	err := c.showWith(ctx, needRepair, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		plan, failure = inspect.Repair(ctx, client, inspect.RepairOptions{
-			Apply: c.Apply, Signals: node.Signals, Random: random, Taking: warnOfLosses, Patience: inspect.DefaultPatience,
+		plan, failure = repair.Run(ctx, client, repair.Options{
+			Apply: c.Apply, Signals: node.Signals, Random: random, Taking: warnOfLosses, Patience: repair.DefaultPatience,
 		})
 		for _, step := range plan.Unmendable {
-			if err := inspect.IfNewer(step.Key, step.Why); err != nil {
+			if err := repair.IfNewer(step.Key, step.Why); err != nil {
 				return nil, err
 			}
 		}
@@ -48,7 +48,7 @@ func (c *repairCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func warnOfLosses(step inspect.Step) {
+func warnOfLosses(step repair.Step) {
 	for _, loss := range step.Losses {
 		fmt.Fprintf(os.Stderr, "pail: giving up, for %s: %s\n", step.Key, loss)
 	}

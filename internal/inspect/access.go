@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"pail/internal/access"
+	"pail/internal/base/report"
 )
 
 // Access is a store's policy without its hashes.
@@ -24,23 +25,23 @@ func AccessOf(p access.Policy) Access {
 
 // WriteText writes the credentials and limits for a person.
 func (a Access) WriteText(out io.Writer) error {
-	p := newPrinter(out)
+	p := report.NewPrinter(out)
 	if a.Authentication {
-		p.line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS")
+		p.Line("Authentication is on.\n\nCREDENTIAL\tTENANT\tRIGHTS")
 	} else {
-		p.line("Authentication is off.")
+		p.Line("Authentication is off.")
 	}
 	for _, c := range a.Credentials {
-		p.line("%s\t%s\t%s", c.Name, c.Tenants(), c.Rights)
+		p.Line("%s\t%s\t%s", c.Name, c.Tenants(), c.Rights)
 	}
-	p.line("\nTENANT\tROWS A SECOND\tSERIES\tQUERY SIZE")
+	p.Line("\nTENANT\tROWS A SECOND\tSERIES\tQUERY SIZE")
 	for _, tenant := range slices.Sorted(maps.Keys(a.Limits)) {
 		l := a.Limits[tenant]
 		size := func(n int64) string { return humanize.IBytes(uint64(n)) }
-		p.line("%s\t%s\t%s\t%s", tenant, limit(l.RowsPerSecond, humanize.Comma), limit(l.Series, humanize.Comma), limit(l.QueryBytes, size))
+		p.Line("%s\t%s\t%s\t%s", tenant, limit(l.RowsPerSecond, humanize.Comma), limit(l.Series, humanize.Comma), limit(l.QueryBytes, size))
 	}
-	p.line("(any other)\t-\t-\t-")
-	return p.flush()
+	p.Line("(any other)\t-\t-\t-")
+	return p.Flush()
 }
 
 func limit(n int64, format func(int64) string) string {

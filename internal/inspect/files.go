@@ -7,6 +7,7 @@ import (
 	"path"
 	"time"
 
+	"pail/internal/base/report"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
@@ -45,7 +46,7 @@ func Files(ctx context.Context, client *bucket.Client, address, signal string) (
 			location = root.Scheme + "://" + location
 		}
 		if signal == "all" || signal == b.Kind.String() {
-			files = append(files, File{location, b.Kind.String(), b.Rows, b.Size, printableTime(b.MinTime), printableTime(b.MaxTime), len(cp.Deletions.Unpurged(b)) > 0})
+			files = append(files, File{location, b.Kind.String(), b.Rows, b.Size, report.Time(b.MinTime), report.Time(b.MaxTime), len(cp.Deletions.Unpurged(b)) > 0})
 		}
 	}
 	return files, nil
@@ -53,9 +54,9 @@ func Files(ctx context.Context, client *bucket.Client, address, signal string) (
 
 // WriteText writes one location on each line.
 func (l FileList) WriteText(out io.Writer) error {
-	p := newPrinter(out)
+	p := report.NewPrinter(out)
 	for _, f := range l {
-		p.line("%s", f.Location)
+		p.Line("%s", f.Location)
 	}
-	return p.flush()
+	return p.Flush()
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -117,7 +118,7 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 	for base := cat.Current(); ; {
 		r := base.Retention
 		if rule.putIn(&r) == rule.Keep && r.Version >= reserved {
-			return rulesOf(r), markRetention(ctx, cat, base)
+			return rulesOf(r), repair.MarkRetention(ctx, cat, base)
 		}
 		r.Version = max(r.Version, reserved) + 1
 		r.Changed = base.Steady().Unix()
@@ -140,13 +141,4 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 			return Rules{}, err
 		}
 	}
-}
-
-// markRetention must follow whatever raises the version of the retention. Otherwise a checkpoint
-// from before could be put back and changed, and cp would then pass for the later of the two.
-func markRetention(ctx context.Context, cat *catalog.Catalog, cp *catalog.Checkpoint) error {
-	if err := cat.Witness(ctx, cp); err != nil { // where a repair finds the rules
-		return err
-	}
-	return cat.MarkRetention(ctx, cp)
 }

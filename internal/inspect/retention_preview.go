@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"pail/internal/base/report"
 	"pail/internal/base/round"
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -15,11 +17,13 @@ import (
 	"pail/internal/store/segment"
 )
 
+const recordsAtOnce = 64
+
 // lookAhead is the time that an operator has to notice a wrong rule. Rows that would expire sooner count as its losses.
 const lookAhead = time.Hour
 
 // Losses returns the most stored rows that would expire because the rule is shorter than the present one.
-func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []Loss, err error) {
+func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []repair.Loss, err error) {
 	if err := rule.validate(); err != nil {
 		return nil, err
 	}
@@ -52,10 +56,10 @@ func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []Lo
 	}
 	for kind := range signal.Kinds {
 		if c := held[kind]; c.Rows > 0 {
-			losses = append(losses, Loss{What: kind.String(), Rows: c.Rows, Bytes: bytes[kind], Oldest: printableTime(c.MinTime), Newest: printableTime(c.MaxTime)})
+			losses = append(losses, repair.Loss{What: kind.String(), Rows: c.Rows, Bytes: bytes[kind], Oldest: report.Time(c.MinTime), Newest: report.Time(c.MaxTime)})
 		}
 		if unflushed[kind] > 0 {
-			losses = append(losses, Loss{What: kind.String() + " that are not yet in blocks", Bytes: unflushed[kind]})
+			losses = append(losses, repair.Loss{What: kind.String() + " that are not yet in blocks", Bytes: unflushed[kind]})
 		}
 	}
 	return losses, nil
@@ -68,16 +72,16 @@ func unflushedBytes(ctx context.Context, client *bucket.Client, cp *catalog.Chec
 		return bytes, fmt.Errorf("list the commits: %w", err)
 	}
 	var mu sync.Mutex
-	err = round.Each(ctx, slots, smallAtOnce, func(ctx context.Context, e bucket.Entry) error {
+	err = round.Each(ctx, slots, recordsAtOnce, func(ctx context.Context, e bucket.Entry) error {
 		lane, seq, ok := commit.ParseKey(commit.CommitsFolder, e.Key)
 		slot := commit.ID{Lane: lane, Seq: seq}
 		if !ok || cp.Compacted(slot) {
 			return nil
 		}
-		rec, _, err := readSlot(ctx, client, slot)
+		rec, _, err := repair.ReadSlot(ctx, client, slot)
 		mu.Lock()
 		defer mu.Unlock()
-		for _, entry := range slices.DeleteFunc(rec.Entries, isProposal) {
+		for _, entry := range slices.DeleteFunc(rec.Entries, catalog.IsProposal) {
 			index, _ := segment.DecodeIndex(entry) // what is damaged is not this rule's loss
 			for _, s := range index.Sections {
 				if expires(s.Kind, s.Tenants, time.Now()) {
@@ -88,9 +92,4 @@ func unflushedBytes(ctx context.Context, client *bucket.Client, cp *catalog.Chec
 		return err
 	})
 	return bytes, err
-}
-
-func isProposal(entry []byte) bool {
-	_, err := catalog.DecodeProposal(entry)
-	return err == nil
 }

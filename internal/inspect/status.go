@@ -1,3 +1,6 @@
+// Package inspect is the operator's view of a store: it describes it and sets its
+// retention. It needs only the bucket, and works beside running nodes. Nothing
+// here deletes, and only a change of the retention writes.
 package inspect
 
 import (
@@ -6,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"pail/internal/base/report"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
@@ -162,11 +166,8 @@ func blockTotals(cp *catalog.Checkpoint) []BlockTotals {
 	for kind, c := range contents {
 		t := &totals[kind]
 		if t.Signal, t.Rows = signal.Kind(kind).String(), c.Rows; c.Rows > 0 {
-			t.Oldest, t.Newest = printableTime(c.MinTime), printableTime(c.MaxTime)
+			t.Oldest, t.Newest = report.Time(c.MinTime), report.Time(c.MaxTime)
 		}
 	}
 	return totals
 }
-
-// printableTime clamps Unix milliseconds, since JSON has no way to write a year of more than four digits.
-func printableTime(ms int64) time.Time { return time.UnixMilli(min(max(ms, 0), 253402300799999)).UTC() }

@@ -15,7 +15,7 @@ And the backup overwrites every object that showed the lift, so only a running n
 The repair itself rewrites such blocks and commits without them, and the deletion stays lifted. A running node's checkpoint does for a note that the restore has removed.
 The rewritten objects wait for the sweeper, so no rebuild now takes what a stored checkpoint calls garbage, if that has all its blocks.
 
-**Tests.** internal/inspect: `TestRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes`, which was marked, and `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`. lab/sim: `TestRestoresAndRepairsLoseOnlyWhatTheySay` now copies backups over the bucket.
+**Tests.** internal/repair: `TestRowsFromAfterALiftOutlastABackupThatHasTheDeletedOnes`, which was marked, and `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`. lab/sim: `TestRestoresAndRepairsLoseOnlyWhatTheySay` now copies backups over the bucket.
 
 **Cost.** One object for each lift, kept for ever, with about ten bytes for each lane that the store has had. One more listing when a node starts or has lost sight of the checkpoint.
 

@@ -12,7 +12,7 @@ So the change on the other branch got a version that was no higher.
 
 **Fix.** Each pass of `pail repair --apply` ends by making the checkpoint the witness and marking its version, unless that is marked. This also completes a repair that was killed. A rebuilt catalog's version is above the mark.
 
-**Tests.** internal/inspect: TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention, which failed without the fix for both kinds of repair, and TestACheckpointThatIsLostAfterARepairKeepsItsRetention.
+**Tests.** internal/repair: TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention, which failed without the fix for both kinds of repair, and TestACheckpointThatIsLostAfterARepairKeepsItsRetention.
 
 **Tried against the fix.** A repair that was killed between its checkpoint and its mark, and never run again, still brought the 30 days back. The mark cannot go first, since nodes would take the stored checkpoint for an old one.
 So a repair first notes the version in `retention-reserved`, which only `pail retention` reads, to go beyond it. And a repair of a sound store replaced the witness, if the retention had ever been set.

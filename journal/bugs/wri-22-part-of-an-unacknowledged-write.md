@@ -16,7 +16,7 @@ So every shard gets them, as it would from a client's retry, and the signals cou
 It would also do nothing for a node that has the record only in memory.
 
 **Tests.** lab/sim: TestARunningNodeShowsTheUnacknowledgedWriteThatARepairBringsIn, which failed without the fix. Its line has no timestamp, and is counted once before and after the flush.
-internal/inspect: TestARepairThatShowsAnUnacknowledgedWriteShowsAllOfItAndReportsALoss, TestARepairThatIsKilledAtAnyPutShowsNoPartOfAnUnacknowledgedWrite and TestARepairWhoseOwnLaneIsFencedTakesAnother. The first two fail without it too, and the third if a fence ends the repair.
+internal/repair: TestARepairThatShowsAnUnacknowledgedWriteShowsAllOfItAndReportsALoss, TestARepairThatIsKilledAtAnyPutShowsNoPartOfAnUnacknowledgedWrite and TestARepairWhoseOwnLaneIsFencedTakesAnother. The first two fail without it too, and the third if a fence ends the repair.
 The first replaces the marked test and one that expected the part. The marked one also asked that no row be stored twice, which the core never promises. The new ones count each row once, as queries do, and accept only all of the write.
 
 **Tried against the fix.** With the rows of every remade record committed again, 30 lanes with random losses doubled no line and lost none unsaid. Six live tails across such a repair sent each line once.

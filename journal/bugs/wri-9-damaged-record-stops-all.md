@@ -46,6 +46,6 @@ Eight records of cmd/pail/testdata/old-store were each removed and corrupted. Re
 (internal/store/segment/lost_test.go). A label alone has the same flaw, since an upload cannot know of a later one that will share its record. Hence the corrections.
 A copy of every record would have been simpler, and would have cost a fifth put for each flush.
 
-**What is left.** A write that lies in several sections, of which a repair gives up some, is half visible afterwards. A segment does not say which rows were one write, so to hide the rest would lose all its intact sections. `TestBugARepairLeavesAllOfAWriteOrNone` in internal/inspect shows it.
+**What is left.** A write that lies in several sections, of which a repair gives up some, is half visible afterwards. A segment does not say which rows were one write, so to hide the rest would lose all its intact sections. `TestBugARepairLeavesAllOfAWriteOrNone` in internal/repair shows it.
 
 **Why no fix is possible.** Two promises conflict for a write that lies in an intact section and a damaged one. P204 has the repair keep the first, and P10 has no query see it without the second. Pail keeps the rows, and the plan names what is lost.

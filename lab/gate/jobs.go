@@ -62,7 +62,7 @@ var (
 	// wide are the jobs that run eight clusters at once, or lay out nodes on cores of their own.
 	wide = regexp.MustCompile(`^quick e2e$|TestLargeOverload`)
 	// patient are the long jobs that keep about one core busy, and have minutes for each step.
-	patient = regexp.MustCompile(`TestHazard24|^large internal/(inspect|logs|metrics|traces) `)
+	patient = regexp.MustCompile(`TestHazard24|^large internal/(repair|logs|metrics|traces) `)
 
 	testFunction = regexp.MustCompile(`(?m)^func (Test\w*)\(`)
 )

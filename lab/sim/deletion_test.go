@@ -20,6 +20,7 @@ import (
 	"pail/internal/api"
 	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -330,12 +331,12 @@ func TestADeletionOutlastsALostOrOldCatalog(t *testing.T) {
 					require.NoError(t, err)
 				}
 
-				report, err := inspect.Fsck(s.life, operator, node.Signals)
+				report, err := repair.Fsck(s.life, operator, node.Signals)
 				require.NoError(t, err)
 				require.NotEmpty(t, report.Damaged)
-				_, err = inspect.Repair(s.life, operator, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: rand.Uint64})
+				_, err = repair.Run(s.life, operator, repair.Options{Apply: true, Signals: node.Signals, Random: rand.Uint64})
 				require.NoError(t, err)
-				report, err = inspect.Fsck(s.life, operator, node.Signals)
+				report, err = repair.Fsck(s.life, operator, node.Signals)
 				require.NoError(t, err)
 				require.Empty(t, report.Damaged)
 				require.GreaterOrEqual(t, report.Unpurged, 3)

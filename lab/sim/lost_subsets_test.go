@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
@@ -124,7 +124,7 @@ func TestNoReadLacksARowWhicheverObjectsOfALaneAreLostAndPutBack(t *testing.T) {
 
 func TestARepairDoublesNoRowAndLosesNoneUnsaidWhicheverObjectsOfALaneAreLost(t *testing.T) {
 	eachSpoiledLane(t, func(s *stage, written tenantLines, reader *Host, _ []func()) {
-		lossy := slices.ContainsFunc(s.repair().Steps, func(step inspect.Step) bool { return len(step.Losses) > 0 })
+		lossy := slices.ContainsFunc(s.repair().Steps, func(step repair.Step) bool { return len(step.Losses) > 0 })
 		time.Sleep(2 * time.Minute)
 		for tenant, want := range written {
 			lines, answered := linesOfTenant(s, reader, tenant)

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"pail/internal/compact"
-	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -110,7 +110,7 @@ func (w *World) isLeftOver(cp *catalog.Checkpoint, key string) bool {
 
 // Fsck checks the whole store.
 func (w *World) Fsck() error {
-	report, err := inspect.Fsck(w.life, bucket.NewClient(w.Store, bucket.ClientOptions{}), node.Signals)
+	report, err := repair.Fsck(w.life, bucket.NewClient(w.Store, bucket.ClientOptions{}), node.Signals)
 	if err != nil || len(report.Damaged) == 0 {
 		return err
 	}

@@ -24,6 +24,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -86,7 +87,7 @@ type operator struct {
 	written []owned
 	ordered []order
 	// admitted has the steps of the repairs since the last check.
-	admitted []inspect.Step
+	admitted []repair.Step
 }
 
 func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
@@ -121,12 +122,12 @@ type harm struct {
 }
 
 // explains reports whether a row may be lost, given what the repairs have said. Only after a torn copy may they fail to name it.
-func (h harm) explains(r owned, admitted []inspect.Step) bool {
-	names := func(l inspect.Loss) bool {
+func (h harm) explains(r owned, admitted []repair.Step) bool {
+	names := func(l repair.Loss) bool {
 		inTime := l.Oldest.IsZero() || !r.at.Before(l.Oldest) && r.at.Before(l.Newest.Add(time.Millisecond))
 		return inTime && (l.Signal == "" || l.Signal == r.kind.String()) && (l.OtherTenants || slices.Contains(l.Tenants, r.tenant))
 	}
-	owned := func(s inspect.Step) bool { return h.torn && s.UnknownLosses || slices.ContainsFunc(s.Losses, names) }
+	owned := func(s repair.Step) bool { return h.torn && s.UnknownLosses || slices.ContainsFunc(s.Losses, names) }
 	return (h.torn || h.struckRow(r)) && slices.ContainsFunc(admitted, owned)
 }
 
@@ -390,7 +391,7 @@ func (o *operator) restore(backup objects, over bool) (struck objects) {
 }
 
 func (o *operator) repairPatiently() {
-	plan, err := inspect.Repair(o.life, o.client, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: o.chance.Uint64, Patience: inspect.DefaultPatience})
+	plan, err := repair.Run(o.life, o.client, repair.Options{Apply: true, Signals: node.Signals, Random: o.chance.Uint64, Patience: repair.DefaultPatience})
 	var text strings.Builder
 	require.NoError(o.t, plan.WriteText(&text))
 	o.t.Log(&text)

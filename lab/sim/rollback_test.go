@@ -15,6 +15,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/inspect"
 	"pail/internal/node"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/check"
@@ -65,15 +66,15 @@ func (s *stage) killAll() {
 	time.Sleep(time.Second) // for the requests that are on their way
 }
 
-func (s *stage) repairThrough(b bucket.Bucket, apply bool, seed uint64) (*inspect.Plan, error) {
+func (s *stage) repairThrough(b bucket.Bucket, apply bool, seed uint64) (*repair.Plan, error) {
 	client := bucket.NewClient(b, bucket.ClientOptions{NoHedging: true})
 	defer client.Close()
 	random := rand.New(rand.NewPCG(seed, 1))
-	return inspect.Repair(s.life, client, inspect.RepairOptions{Apply: apply, Signals: node.Signals, Random: random.Uint64})
+	return repair.Run(s.life, client, repair.Options{Apply: apply, Signals: node.Signals, Random: random.Uint64})
 }
 
 // repair requires that the store is mended, through a bucket as slow as the nodes have.
-func (s *stage) repair() *inspect.Plan {
+func (s *stage) repair() *repair.Plan {
 	plan, err := s.repairThrough(faults.Wrap(s.Store, s.Model), true, uint64(s.Client.Now()))
 	require.NoError(s.t, err)
 	require.Empty(s.t, plan.Unmendable)
@@ -101,7 +102,7 @@ func TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore(t *testing.T
 				if idle == 8*time.Second { // something goes on from the old checkpoint, as a new node may
 					time.AfterFunc(500*time.Millisecond, func() { _, _ = inspect.SetRetention(s.life, client, "other", 1000*time.Hour, rand.Uint64) })
 				}
-				_, err := inspect.Repair(s.life, client, inspect.RepairOptions{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: inspect.DefaultPatience})
+				_, err := repair.Run(s.life, client, repair.Options{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: repair.DefaultPatience})
 				require.NoError(t, err)
 				time.Sleep(time.Minute)
 				lines, exchange := bucketLines(s, h)

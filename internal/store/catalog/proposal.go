@@ -179,3 +179,9 @@ func (c *Checkpoint) removeInputs(p Proposal, now int64) (made Block, err error)
 	}
 	return made, nil
 }
+
+// IsProposal reports whether an entry of a record is a proposal.
+func IsProposal(entry []byte) bool {
+	_, err := DecodeProposal(entry)
+	return err == nil
+}

@@ -1,7 +1,7 @@
-// Package inspect is the operator's view of a store: it checks it, repairs it,
-// describes it and sets its retention. It needs only the bucket, and works beside
-// running nodes. Nothing here deletes, and only SetRetention and Repair write.
-package inspect
+// Package repair checks a store, and mends the damage that it finds. It needs
+// only the bucket, and works beside running nodes. Fsck writes nothing, and
+// Run gives up no row without naming it first.
+package repair
 
 import (
 	"cmp"
@@ -19,6 +19,7 @@ import (
 	"pail/internal/access"
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
+	"pail/internal/base/report"
 	"pail/internal/base/round"
 	"pail/internal/base/wire"
 	"pail/internal/compact"
@@ -59,27 +60,27 @@ type Report struct {
 
 // WriteText writes the report for a person.
 func (r *Report) WriteText(out io.Writer) error {
-	p := newPrinter(out)
+	p := report.NewPrinter(out)
 	for _, flaw := range r.Damaged {
-		p.line("DAMAGED %s: %s", flaw.Key, flaw.Why)
+		p.Line("DAMAGED %s: %s", flaw.Key, flaw.Why)
 	}
 	if r.Generation == 0 {
-		p.line("Only checksums can be checked until pail repair has mended the catalog. Run it without --apply to see what is missing.")
-		return p.flush()
+		p.Line("Only checksums can be checked until pail repair has mended the catalog. Run it without --apply to see what is missing.")
+		return p.Flush()
 	}
-	p.line("Checked checkpoint %d, %d pages, %d records, %d fences, %d segments (%s rows) and %d blocks (%s rows, %s).",
+	p.Line("Checked checkpoint %d, %d pages, %d records, %d fences, %d segments (%s rows) and %d blocks (%s rows, %s).",
 		r.Generation, r.Pages, r.Records, r.Fences, r.Segments, humanize.Comma(r.SegmentRows),
 		r.Blocks, humanize.Comma(r.BlockRows), humanize.IBytes(uint64(r.BlockBytes)))
 	if r.Moved > 0 {
-		p.line("%d objects were compacted away during the check.", r.Moved)
+		p.Line("%d objects were compacted away during the check.", r.Moved)
 	}
 	if r.Unpurged > 0 {
-		p.line("%d blocks may still hold rows that are deleted.", r.Unpurged)
+		p.Line("%d blocks may still hold rows that are deleted.", r.Unpurged)
 	}
 	if len(r.Damaged) == 0 {
-		p.line("No damage found.")
+		p.Line("No damage found.")
 	}
-	return p.flush()
+	return p.Flush()
 }
 
 // Fsck checks every reference, checksum and row count of a store, and names each

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 )
@@ -42,12 +42,12 @@ func TestFsckNamesAWrongDigestAndRepairKeepsItsRows(t *testing.T) {
 		}
 		signals := func(*keys.Hasher) signal.Set { return set }
 
-		report, err := inspect.Fsck(t.Context(), n.Client, signals)
+		report, err := repair.Fsck(t.Context(), n.Client, signals)
 		require.NoError(t, err)
 		require.Len(t, report.Damaged, 1)
 		require.Contains(t, carriers, report.Damaged[0].Key)
 
-		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 		require.NoError(t, err)
 		require.Empty(t, plan.Losses())
 		require.True(t, merged)

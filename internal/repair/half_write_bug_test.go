@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"testing"
@@ -22,7 +22,7 @@ func TestBugARepairLeavesAllOfAWriteOrNone(t *testing.T) {
 		n.Write(rows...)
 		n.Checkpoint()
 		flip(n, n.Keys(segment.Folder)[0])
-		repair(t, n)
+		mend(t, n)
 		require.Contains(t, []int{0, len(rows)}, len(n.Rows()))
 	})
 }

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -28,11 +29,11 @@ func backUpCatalog(n *compacttest.Node) (putBack func()) {
 
 // A repair raises the version of the retention, so its checkpoint could pass for a later one than a change on another branch.
 func TestARepairedCheckpointThatIsPutBackDoesNotShortenTheRetention(t *testing.T) {
-	putBackARepair(t, func(t *testing.T, n *compacttest.Node) { repair(t, n) })
+	putBackARepair(t, func(t *testing.T, n *compacttest.Node) { mend(t, n) })
 }
 
 // putBackARepair undoes a repair, raises the retention, and brings back the repair's catalog.
-func putBackARepair(t *testing.T, repair func(*testing.T, *compacttest.Node)) {
+func putBackARepair(t *testing.T, mend func(*testing.T, *compacttest.Node)) {
 	for _, lost := range []string{catalog.CheckpointKey, block.Folder} {
 		t.Run(lost, func(t *testing.T) {
 			withNode(t, func(t *testing.T, n *compacttest.Node) {
@@ -41,7 +42,7 @@ func putBackARepair(t *testing.T, repair func(*testing.T, *compacttest.Node)) {
 				n.Sweep()
 				undoRepair := backUpCatalog(n)
 				erase(t, n, n.Keys(lost)...)
-				repair(t, n)
+				mend(t, n)
 				redoRepair := backUpCatalog(n)
 
 				undoRepair()
@@ -88,7 +89,7 @@ func killAtTheCheckpoint(t *testing.T, n *compacttest.Node, command func(context
 
 func killedRepair(t *testing.T, n *compacttest.Node) {
 	killAtTheCheckpoint(t, n, func(ctx context.Context, client *bucket.Client) error {
-		_, err := inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		_, err := repair.Run(ctx, client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 		return err
 	})
 }
@@ -137,7 +138,7 @@ func TestTheRetentionCanBeChangedByTwoAtOnceWhateverBecameOfItsReservation(t *te
 			n.Write(row(1))
 			n.Compact()
 			erase(t, n, n.Keys(block.Folder)...)
-			repair(t, n)
+			mend(t, n)
 			n.Sweep()
 			require.Contains(t, n.Keys(""), reservation)
 			spoil(t, n)
@@ -175,7 +176,7 @@ func TestACheckpointThatIsLostAfterARepairKeepsItsRetention(t *testing.T) {
 		n.Sweep()
 		for _, lost := range []string{block.Folder, catalog.CheckpointKey, catalog.CheckpointKey} {
 			erase(t, n, n.Keys(lost)...)
-			repair(t, n)
+			mend(t, n)
 			require.Equal(t, catalog.DefaultRetention, n.Refresh().Retention.Default)
 		}
 	})

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"testing"
@@ -41,7 +41,7 @@ func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 		n.Checkpoint()
 		require.Empty(t, n.Rows(), "before the repair")
 		erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
-		repair(t, n)
+		mend(t, n)
 		require.Empty(t, n.Rows())
 	})
 }

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -62,7 +62,7 @@ func requireAllOnceAndSound(t *testing.T, n *compacttest.Node, all []compacttest
 func TestARepairOfManyUnprovenRecordsShowsAllTheirRows(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		all := loseManyUnprovenRecords(t, n, 5, 12)
-		repair(t, n)
+		mend(t, n)
 		requireAllOnceAndSound(t, n, all)
 	})
 }
@@ -75,7 +75,7 @@ func repairUntilKilled(t *testing.T, n *compacttest.Node, puts int64) {
 	dying.left.Store(puts)
 	client := bucket.NewClient(dying, bucket.ClientOptions{NoHedging: true})
 	defer client.Close()
-	_, _ = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: rand.Uint64})
+	_, _ = repair.Run(ctx, client, repair.Options{Apply: true, Signals: signals, Random: rand.Uint64})
 }
 
 func TestTwoRepairsAtOnceThatAreKilledShowNoPartOfAnUnacknowledgedWrite(t *testing.T) {
@@ -88,7 +88,7 @@ func TestTwoRepairsAtOnceThatAreKilledShowNoPartOfAnUnacknowledgedWrite(t *testi
 			both.Wait()
 			synctest.Wait()
 			if len(damaged(t, n)) > 0 {
-				repair(t, n)
+				mend(t, n)
 			}
 			requireAllOnceAndSound(t, n, all)
 		})

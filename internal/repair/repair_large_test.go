@@ -1,6 +1,6 @@
 //go:build large
 
-package inspect_test
+package repair_test
 
 import (
 	"slices"
@@ -12,7 +12,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/catalog"
 	"pail/lab/faults"
 )
@@ -55,7 +55,7 @@ func TestLargeRebuildFromTheBucketAlone(t *testing.T) {
 
 		operator := compacttest.Connect(t, faults.Wrap(n.Bucket, faults.NewModel(faults.S3, 1)), 2)
 		began := time.Now()
-		plan, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: operator.Random})
+		plan, err := repair.Run(t.Context(), operator.Client, repair.Options{Apply: true, Signals: signals, Random: operator.Random})
 		require.NoError(t, err)
 		t.Logf("%s and %+v, of which %s before the nodes could go on", time.Since(began), operator.Client.Requests(), n.Refresh().Stored.Sub(began))
 		assert.Empty(t, plan.Losses())

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -57,7 +57,7 @@ func TestARepairThatShowsAnUnacknowledgedWriteShowsAllOfItAndReportsALoss(t *tes
 		committed := row(300)
 		loseARecordThatOneShardHasFlushed(t, n, []compacttest.Row{flushed, unflushed}, committed)
 
-		plan := repair(t, n)
+		plan := mend(t, n)
 		all := []compacttest.Row{flushed, unflushed, committed}
 		require.Equal(t, all, countedOnce(n))
 		require.Len(t, plan.Losses(), 1)
@@ -101,12 +101,12 @@ func TestARepairThatIsKilledAtAnyPutShowsNoPartOfAnUnacknowledgedWrite(t *testin
 			dying.left.Store(puts)
 			client := bucket.NewClient(dying, bucket.ClientOptions{NoHedging: true})
 			defer client.Close()
-			_, _ = inspect.Repair(ctx, client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			_, _ = repair.Run(ctx, client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 			synctest.Wait()
 			finished = ctx.Err() == nil
 
 			if len(damaged(t, n)) > 0 {
-				repair(t, n)
+				mend(t, n)
 			}
 			require.Equal(t, all, countedOnce(n), puts)
 		})
@@ -122,7 +122,7 @@ func TestARepairWhoseOwnLaneIsFencedTakesAnother(t *testing.T) {
 
 		stall := n.HoldPuts(segment.Folder)
 		var repairing sync.WaitGroup
-		repairing.Go(func() { repair(t, n) })
+		repairing.Go(func() { mend(t, n) })
 		stall.Reached()
 		opened := slices.DeleteFunc(n.Keys(commit.LanesFolder), func(key string) bool { return slices.Contains(before, key) })
 		lane, _, _ := commit.ParseKey(commit.LanesFolder, opened[0])

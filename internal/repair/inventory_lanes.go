@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -59,8 +59,8 @@ func (v *inventory) remembered(id commit.LaneID) (furthest catalog.Lane, known b
 	return furthest, known
 }
 
-// readSlot returns false for a slot that is missing or corrupt.
-func readSlot(ctx context.Context, client *bucket.Client, slot commit.ID) (rec commit.Record, ok bool, err error) {
+// ReadSlot returns false for a slot that is missing or corrupt.
+func ReadSlot(ctx context.Context, client *bucket.Client, slot commit.ID) (rec commit.Record, ok bool, err error) {
 	rec, err = agreed(func() (commit.Record, error) { return commit.ReadSlot(ctx, client, slot) })
 	if errors.Is(err, bucket.ErrNotFound) || refusal.Of(err) == refusal.Damaged {
 		return commit.Record{}, false, nil
@@ -74,7 +74,7 @@ func (v *inventory) findEnd(ctx context.Context, lane *catalog.Lane, objects *la
 		return nil
 	}
 	last := commit.ID{Lane: lane.Lane, Seq: slices.Max(objects.slots)}
-	rec, ok, err := readSlot(ctx, v.client, last)
+	rec, ok, err := ReadSlot(ctx, v.client, last)
 	if err != nil || !ok && lane.Closed && last.Seq == lane.Next {
 		return err
 	}
@@ -116,12 +116,12 @@ func guessKind(ctx context.Context, client *bucket.Client, id commit.LaneID, obj
 		return commit.Compaction, true, nil
 	}
 	for _, seq := range objects.slots {
-		rec, _, err := readSlot(ctx, client, commit.ID{Lane: id, Seq: seq})
+		rec, _, err := ReadSlot(ctx, client, commit.ID{Lane: id, Seq: seq})
 		if err != nil {
 			return kind, false, err
 		}
 		for _, entry := range rec.Entries {
-			if isProposal(entry) {
+			if catalog.IsProposal(entry) {
 				return commit.Compaction, true, nil
 			} else if _, err := segment.DecodeIndex(entry); err == nil {
 				return commit.Ingest, true, nil
@@ -170,7 +170,7 @@ func (v *inventory) findUnswept(ctx context.Context, lane catalog.Lane, objects 
 		if seq < settled && !holed {
 			return rec, false, nil
 		}
-		rec, ok, err := readSlot(ctx, v.client, slot)
+		rec, ok, err := ReadSlot(ctx, v.client, slot)
 		return rec, holed || slices.ContainsFunc(rec.Entries, objects.hasSegmentOf) || !ok && len(objects.segments) > 0, err
 	}
 	for compacted.Next = unswept; compacted.Next < lane.Next; compacted.Next++ {

@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -26,8 +26,8 @@ const (
 	DefaultPatience = 15 * time.Second
 )
 
-// RepairOptions configures Repair.
-type RepairOptions struct {
+// Options configures Run.
+type Options struct {
 	// Apply must be set for anything to be changed.
 	// It is off because a repair can give rows up: set it once the plan has been accepted. In virtual time, nodes could go on 25 s
 	// into the rebuild of a catalog of 20,000 blocks. See journal/repair.md.
@@ -40,15 +40,15 @@ type RepairOptions struct {
 	Patience time.Duration
 }
 
-// Repair mends what Fsck finds, or only says how it would.
+// Run mends what Fsck finds, or only says how it would.
 //
 // It deletes nothing, and keeps no state of its own. Each step ends in one put,
 // before which the damage is as it was, so it may be killed and run again. It
 // checks the store anew after each pass, until one finds nothing to do.
-func Repair(ctx context.Context, client *bucket.Client, opt RepairOptions) (*Plan, error) {
+func Run(ctx context.Context, client *bucket.Client, opt Options) (*Plan, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &repairer{RepairOptions: opt, client: client, sound: map[string]bool{}, plan: Plan{Applied: opt.Apply, Steps: []Step{}}}
+	r := &repairer{Options: opt, client: client, sound: map[string]bool{}, plan: Plan{Applied: opt.Apply, Steps: []Step{}}}
 	for range maxPasses {
 		r.acted = false
 		r.plan.Unmendable = []Step{}
@@ -76,7 +76,7 @@ func (r *repairer) awaitObjections(ctx context.Context) {
 }
 
 type repairer struct {
-	RepairOptions
+	Options
 	client *bucket.Client
 	plan   Plan
 	acted  bool            // in this pass
@@ -158,7 +158,7 @@ func (r *repairer) pass(ctx context.Context) error {
 	if marked, err := found.catalog.RetentionIsMarked(ctx, cp); err != nil || marked {
 		return err
 	}
-	return markRetention(ctx, found.catalog, cp)
+	return MarkRetention(ctx, found.catalog, cp)
 }
 
 // upgrade shuts out the builds that could not read what a repair writes. It goes as far as the damage allows.
@@ -321,4 +321,13 @@ func (r *repairer) takeInventory(ctx context.Context, signals signal.Set, flaw c
 	}
 	inv := &inventory{client: r.client, signals: signals, remains: remains, step: Step{Key: flaw.Key, Why: flaw.Why}}
 	return inv, inv.take(ctx)
+}
+
+// MarkRetention must follow whatever raises the version of the retention. Otherwise a checkpoint
+// from before could be put back and changed, and cp would then pass for the later of the two.
+func MarkRetention(ctx context.Context, cat *catalog.Catalog, cp *catalog.Checkpoint) error {
+	if err := cat.Witness(ctx, cp); err != nil { // where a repair finds the rules
+		return err
+	}
+	return cat.MarkRetention(ctx, cp)
 }

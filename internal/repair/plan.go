@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"fmt"
@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+
+	"pail/internal/base/report"
 )
 
-// Plan is what Repair would do, or has done.
+// Plan is what a repair would do, or has done.
 type Plan struct {
 	Applied bool   `json:"applied"`
 	Steps   []Step `json:"steps"`
@@ -73,18 +75,18 @@ func (p *Plan) Losses() (all []Loss) {
 
 // WriteText writes the plan for a person.
 func (p *Plan) WriteText(out io.Writer) error {
-	w := newPrinter(out)
+	w := report.NewPrinter(out)
 	for _, s := range p.Steps {
-		w.line("DAMAGED %s: %s\n  mend: %s", s.Key, s.Why, s.Action)
+		w.Line("DAMAGED %s: %s\n  mend: %s", s.Key, s.Why, s.Action)
 		for _, loss := range s.Losses {
-			w.line("  LOSES: %s", loss)
+			w.Line("  LOSES: %s", loss)
 		}
 		for _, advice := range s.Advice {
-			w.line("  note: %s", advice)
+			w.Line("  note: %s", advice)
 		}
 	}
 	for _, s := range p.Unmendable {
-		w.line("CANNOT MEND %s: %s\n  %s", s.Key, s.Why, s.Action)
+		w.Line("CANNOT MEND %s: %s\n  %s", s.Key, s.Why, s.Action)
 	}
 	losses := "No loss was found"
 	if n := len(p.Losses()); n > 0 {
@@ -94,11 +96,11 @@ func (p *Plan) WriteText(out io.Writer) error {
 	}
 	switch {
 	case len(p.Steps) > 0 && p.Applied:
-		w.line("Steps taken: %d. %s. Running nodes recover by themselves. Start again any that have exited.", len(p.Steps), losses)
+		w.Line("Steps taken: %d. %s. Running nodes recover by themselves. Start again any that have exited.", len(p.Steps), losses)
 	case len(p.Steps) > 0:
-		w.line("Steps to take: %d. %s. Nothing was changed: run this again with --apply.", len(p.Steps), losses)
+		w.Line("Steps to take: %d. %s. Nothing was changed: run this again with --apply.", len(p.Steps), losses)
 	case len(p.Unmendable) == 0:
-		w.line("No damage found.")
+		w.Line("No damage found.")
 	}
-	return w.flush()
+	return w.Flush()
 }

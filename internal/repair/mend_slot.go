@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -26,7 +26,7 @@ func (m *mender) mendSlot(ctx context.Context, step Step, slot commit.ID) error 
 		}
 		lane.Kind = reg.Kind
 	}
-	rec, ok, err := readSlot(ctx, m.client, slot)
+	rec, ok, err := ReadSlot(ctx, m.client, slot)
 	switch {
 	case err != nil || m.done[slot.Key()]:
 		return err
@@ -132,11 +132,11 @@ func (m *mender) readIntact(ctx context.Context, id segment.ID, index segment.In
 func (m *mender) lostCommit(ctx context.Context, slot commit.ID) (Loss, error) {
 	const mostRead = 8
 	loss := Loss{What: "the writes of one flush", OtherTenants: true}
-	before, _, err := readSlot(ctx, m.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq - 1})
+	before, _, err := ReadSlot(ctx, m.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq - 1})
 	if err != nil {
 		return loss, err
 	}
-	after, _, err := readSlot(ctx, m.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq + 1})
+	after, _, err := ReadSlot(ctx, m.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq + 1})
 	if err != nil {
 		return loss, err
 	}

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
-	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -26,7 +26,7 @@ func TestACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.
 		backup, kept := liftAndWrite(t, n)
 		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
 		backup.take(n, catalog.DeletionsKey).putBack(t, n)
-		repair(t, n)
+		mend(t, n)
 		if n = compacttest.Start(t, n.Bucket, 2); len(n.Refresh().Deletions.Standing) == 0 {
 			require.Equal(t, kept[:1], n.Rows())
 		}
@@ -54,7 +54,7 @@ func TestACopyAcrossALiftHidesTheDeletedRowsOfBlocksThatNoCheckpointNames(t *tes
 		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
 		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
 		copied.take(n, catalog.DeletionsKey).putBack(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), "stands though it may have been lifted")
+		assert.Contains(t, textOf(t, mend(t, n)), "stands though it may have been lifted")
 		assert.Len(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing, 1)
 	})
 }
@@ -68,7 +68,7 @@ func TestALiftOfAnEarlierReleaseOutlastsACatalogThatIsPutBack(t *testing.T) {
 		for _, key := range []string{catalog.CheckpointKey, catalog.WitnessKey} {
 			n.Plant(key, backup[key])
 		}
-		repair(t, n)
+		mend(t, n)
 		assert.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
 	})
 }
@@ -140,9 +140,9 @@ func TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge(t *testing.T
 		n.Sweep()
 		backup.copyOver(n)
 		operator := compacttest.Connect(t, &lateSpoiler{Bucket: n.Bucket}, 2)
-		_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		_, err := repair.Run(t.Context(), operator.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 		require.ErrorContains(t, err, "nothing is given up")
-		assert.NotContains(t, textOf(t, repair(t, n)), "LOSES: the block")
+		assert.NotContains(t, textOf(t, mend(t, n)), "LOSES: the block")
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
 }
@@ -153,10 +153,10 @@ func TestAPlanAndItsRepairGiveUpTheSameRestoredBlock(t *testing.T) {
 		n.Sweep()
 		backup.copyOver(n)
 		flip(n, n.Keys(block.Folder)[0])
-		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Signals: signals, Random: n.Random})
+		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Signals: signals, Random: n.Random})
 		require.NoError(t, err)
 		require.Contains(t, textOf(t, plan), "LOSES: the block")
-		assert.Equal(t, plan.Losses(), repair(t, n).Losses())
+		assert.Equal(t, plan.Losses(), mend(t, n).Losses())
 	})
 }
 
@@ -172,7 +172,7 @@ func TestARebuildDoesNotLiftADeletionByItsNamesakesNote(t *testing.T) {
 		n = compacttest.Start(t, n.Bucket, 2)
 		deleteTenant(t, n, "default")
 		erase(t, n, catalog.CheckpointKey)
-		repair(t, n)
+		mend(t, n)
 		assert.Len(t, n.Refresh().Deletions.Standing, 1)
 	})
 }
@@ -197,7 +197,7 @@ func TestAnUndatedDeletionIsLiftedOnlyByItsOwnNote(t *testing.T) {
 			time.Sleep(time.Minute)
 			n.Plant(catalog.DeletionsKey, undated)
 			erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
-			repair(t, n)
+			mend(t, n)
 			assert.Equal(t, lifted == "default", len(n.Refresh().Deletions.Standing) == 0)
 		})
 	}
@@ -228,7 +228,7 @@ func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
 		if !noted {
 			erase(t, n, n.Keys(catalog.LiftsFolder)...)
 		}
-		assert.Equal(t, !noted, strings.Contains(textOf(t, repair(t, n)), "their deleted rows show again"))
+		assert.Equal(t, !noted, strings.Contains(textOf(t, mend(t, n)), "their deleted rows show again"))
 		n = compacttest.Start(t, n.Bucket, 2)
 		n.Compact()
 		assert.ElementsMatch(t, kept, slices.Compact(n.Rows()))

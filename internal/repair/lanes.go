@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"cmp"
@@ -81,7 +81,7 @@ func (c *checker) passDeleted(ctx context.Context, cp *catalog.Checkpoint, slot 
 			}
 			return slot.Seq, err
 		}
-		if last, _, err := readSlot(ctx, c.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq - 1}); err != nil || last.Fence {
+		if last, _, err := ReadSlot(ctx, c.client, commit.ID{Lane: slot.Lane, Seq: slot.Seq - 1}); err != nil || last.Fence {
 			return slot.Seq, err
 		}
 		recalled, err := recallTwice(ctx, c.client, slot, cp.Positions(slot.Lane))

@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"context"
@@ -17,6 +17,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
@@ -51,7 +52,7 @@ func testify(t *testing.T, n *compacttest.Node) {
 	assert.NoError(t, n.Catalog.Testify(t.Context()))
 }
 
-func textOf(t *testing.T, plan *inspect.Plan) string {
+func textOf(t *testing.T, plan *repair.Plan) string {
 	var text strings.Builder
 	require.NoError(t, plan.WriteText(&text))
 	return text.String()
@@ -100,7 +101,7 @@ func TestARestoreUndoesARetentionThatWasTooShort(t *testing.T) {
 
 				before.putBack(t, n)
 				testify(t, n)
-				plan := repair(t, n)
+				plan := mend(t, n)
 				expire(n)
 				assert.Len(t, slices.Compact(n.Rows()), 2)
 				assert.Equal(t, !putRight, strings.Contains(textOf(t, plan), "It becomes 30d."))
@@ -121,7 +122,7 @@ func TestANodeThatSleptThroughARestoreBringsBackNoDeletion(t *testing.T) {
 		deleteTenant(t, n, "meant")
 
 		testify(t, sleeper)
-		assert.Contains(t, textOf(t, repair(t, n)), "has undone deletion 2 (all rows) of the tenant undone-too")
+		assert.Contains(t, textOf(t, mend(t, n)), "has undone deletion 2 (all rows) of the tenant undone-too")
 		deletions := n.Refresh().Deletions
 		require.Len(t, deletions.Standing, 1)
 		assert.Equal(t, "meant", deletions.Standing[0].Tenant)
@@ -137,7 +138,7 @@ func TestRepairNamesADeletionThatOutlastsACheckpointWhichWasPutBack(t *testing.T
 		deleteTenant(t, n, "default")
 		n.Plant(catalog.CheckpointKey, old)
 		testify(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: any restored rows of deletion 1")
+		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: any restored rows of deletion 1")
 		assert.Len(t, n.Refresh().Deletions.Standing, 1)
 	})
 }
@@ -155,7 +156,7 @@ func TestRepairNamesTheBlocksThatALiveCopyLacks(t *testing.T) {
 		restarted.Sweep()
 		copied.take(n, "segments/", catalog.StoreKey, catalog.WitnessKey).putBack(t, n)
 
-		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: the block, 3 rows")
+		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: the block, 3 rows")
 	})
 }
 
@@ -165,9 +166,9 @@ func TestRepairFindsNoLossOnlyWhereACheckpointShowsThat(t *testing.T) {
 		n.Compact()
 		n.Sweep()
 		erase(t, n, catalog.CheckpointKey)
-		assert.Contains(t, textOf(t, repair(t, n)), "No loss")
+		assert.Contains(t, textOf(t, mend(t, n)), "No loss")
 		erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
-		assert.NotContains(t, textOf(t, repair(t, n)), "No loss")
+		assert.NotContains(t, textOf(t, mend(t, n)), "No loss")
 	})
 }
 
@@ -186,7 +187,7 @@ func TestRepairWaitsForTheNodesBeforeItsFirstStep(t *testing.T) {
 			assert.NoError(t, n.Catalog.Testify(t.Context()))
 		})
 
-		_, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Patience: inspect.DefaultPatience})
+		_, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Patience: repair.DefaultPatience})
 		require.NoError(t, err)
 		time.Sleep(time.Minute)
 		n.Write(row(3))
@@ -229,7 +230,7 @@ func TestRepairKeepsABlockWhoseRepliesAreAllDamagedOnTheirWay(t *testing.T) {
 		n.Write(row(1))
 		n.Compact()
 		operator := compacttest.Connect(t, &badLink{Bucket: n.Bucket, flips: true}, 2)
-		_, err := inspect.Repair(t.Context(), operator.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+		_, err := repair.Run(t.Context(), operator.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 		assert.ErrorIs(t, err, bucket.ErrSpoiltReply)
 		assert.Len(t, n.Rows(), 1)
 	})
@@ -261,7 +262,7 @@ func TestRepairMendsTheSmallObjectsThatNothingNames(t *testing.T) {
 			require.NoError(t, fix())
 			flip(n, n.Keys(key)[0])
 			assert.Equal(t, n.Keys(key)[:1], damaged(t, n))
-			assert.Empty(t, repair(t, n).Losses())
+			assert.Empty(t, mend(t, n).Losses())
 			assert.NoError(t, fix())
 		})
 	}
@@ -279,7 +280,7 @@ func TestAWriteAfterARestoreDoesNotCostTheRetention(t *testing.T) {
 		before.putBack(t, n)
 		testify(t, n)
 		n.Write(row(3))
-		repair(t, n)
+		mend(t, n)
 		assert.Equal(t, 7*day, n.Refresh().Retention.Of("default", compacttest.Kind))
 	})
 }
@@ -290,7 +291,7 @@ func TestRepairRegistersALaneOfWhichACopyHasOnlyBlocks(t *testing.T) {
 		copied := snapshot{}.take(n, "")
 		n.Compact()
 		copied.take(n, block.Folder).putBack(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), "register the lane again")
+		assert.Contains(t, textOf(t, mend(t, n)), "register the lane again")
 	})
 }
 
@@ -302,7 +303,7 @@ func TestARebuildCountsTheCommitsThatOnlyANodeRemembers(t *testing.T) {
 		n.Catalog.Remember(func() commit.Frontier { return n.Lanes.Positions(commit.Ingest) })
 		before.putBack(t, n)
 		testify(t, n)
-		repair(t, n)
+		mend(t, n)
 		assert.True(t, n.Refresh().Snapshot().Frontier.Holds(undone))
 	})
 }
@@ -313,7 +314,7 @@ func TestANodeThatRemembersDeletionsWhichARebuildLacksStops(t *testing.T) {
 		deleteTenant(t, sleeper, "undone")
 		delete(before, catalog.CheckpointKey)
 		before.putBack(t, sleeper)
-		repair(t, sleeper)
+		mend(t, sleeper)
 		_, err := sleeper.Catalog.Refresh(t.Context())
 		assert.ErrorIs(t, err, catalog.ErrUndone)
 	})
@@ -340,7 +341,7 @@ func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
 			for key, object := range backup {
 				n.Plant(key, object)
 			}
-			repair(t, n)
+			mend(t, n)
 			assert.GreaterOrEqual(t, n.Refresh().Retention.Of("default", compacttest.Kind), 400*day)
 		})
 	}
@@ -378,7 +379,7 @@ func TestALiftOutlastsARestoreAndNoDeletedRowComesBack(t *testing.T) {
 				}
 				later := row(3)
 				n.Write(later)
-				plan := textOf(t, repair(t, n))
+				plan := textOf(t, mend(t, n))
 				assert.Equal(t, 2, strings.Count(plan, "has lifted deletion"))
 				assert.NotContains(t, plan, "rows that deletion")
 				assert.Empty(t, n.Refresh().Deletions.Standing)
@@ -389,7 +390,7 @@ func TestALiftOutlastsARestoreAndNoDeletedRowComesBack(t *testing.T) {
 				repaired.putBack(t, n)
 				testify(t, n)
 				flip(n, n.Keys(catalog.LiftsFolder)[0])
-				repair(t, n)
+				mend(t, n)
 				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
 			})
 		}
@@ -417,7 +418,7 @@ func copyBackupOverALift(t *testing.T, backedUp string) {
 			n.Plant(key, object)
 		}
 		testify(t, n)
-		repair(t, n)
+		mend(t, n)
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
@@ -476,7 +477,7 @@ func TestACopyThatWasMadeAcrossALiftBringsNoDeletedRowBack(t *testing.T) {
 		n.Checkpoint()
 		early.putBack(t, n)
 		testify(t, n)
-		assert.Contains(t, textOf(t, repair(t, n)), "LOSES: the block, 1 rows")
+		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: the block, 1 rows")
 		assert.NotContains(t, n.Rows(), deleted)
 	})
 }
@@ -512,9 +513,9 @@ func TestARepairThatIsKilledAsItPurgesKeepsTheRowsSinceALift(t *testing.T) {
 		testify(t, n)
 		ctx, kill := context.WithCancel(t.Context())
 		defer kill()
-		_, err := inspect.Repair(ctx, n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: func(inspect.Step) { kill() }})
+		_, err := repair.Run(ctx, n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Taking: func(repair.Step) { kill() }})
 		require.Error(t, err)
-		repair(t, n)
+		mend(t, n)
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
 }
@@ -524,7 +525,7 @@ func TestALiftThatAnEarlierReleaseServedOutlastsABackup(t *testing.T) {
 		backup, kept := liftAndWrite(t, n)
 		n.Sweep()
 		backup.copyOver(n)
-		repair(t, n)
+		mend(t, n)
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
@@ -537,8 +538,8 @@ func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
 		backup.copyOver(n)
 		restored := n.Keys(block.Folder)[0]
 		flip(n, restored)
-		heal := func(inspect.Step) { n.Plant(restored, backup[restored]) }
-		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: heal})
+		heal := func(repair.Step) { n.Plant(restored, backup[restored]) }
+		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Taking: heal})
 		require.NoError(t, err)
 		assert.Contains(t, textOf(t, plan), "LOSES: the block")
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
@@ -561,7 +562,7 @@ func TestARunningNodeNotesALiftThatAnEarlierReleaseServes(t *testing.T) {
 		backup, _ := liftAndWrite(t, n)
 		require.NoError(t, sweeper.Pass(t.Context()))
 		backup.copyOver(n)
-		repair(t, n)
+		mend(t, n)
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
@@ -573,7 +574,7 @@ func TestAStoreOfAnEarlierReleaseGetsASpareIdentity(t *testing.T) {
 		erase(t, n, catalog.SpareStoreKey)
 		n.Sweep()
 		erase(t, n, catalog.StoreKey, catalog.WitnessKey)
-		repair(t, n)
+		mend(t, n)
 		assert.Len(t, n.Rows(), 1)
 	})
 }

@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"pail/internal/access"
+	"pail/internal/base/report"
 	"pail/internal/rules"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -147,7 +148,7 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 func (m *mender) lossOf(live *catalog.Block) Loss {
 	loss := Loss{
 		What: "the block", Signal: live.Kind.String(), Keys: live.Keys.String(), Rows: live.Rows, Bytes: live.Size,
-		Oldest: printableTime(live.MinTime), Newest: printableTime(live.MaxTime),
+		Oldest: report.Time(live.MinTime), Newest: report.Time(live.MaxTime),
 	}
 	m.name(&loss, live.Tenants)
 	return loss

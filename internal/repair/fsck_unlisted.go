@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
@@ -69,7 +70,7 @@ func (c *checker) checkAlone(ctx context.Context, folder string, e bucket.Entry)
 	}
 	rec, err := commit.ReadSlot(ctx, c.client, commit.ID{Lane: lane, Seq: n})
 	for _, entry := range rec.Entries {
-		if index, undecodable := segment.DecodeIndex(entry); err == nil && undecodable == nil && !isProposal(entry) {
+		if index, undecodable := segment.DecodeIndex(entry); err == nil && undecodable == nil && !catalog.IsProposal(entry) {
 			_, err = segment.Read(ctx, c.client, commit.Record{ID: rec.ID, Entries: [][]byte{entry}}, segment.Everything)
 			err = c.blameUnlessGone(ctx, segment.ID{Lane: lane, Number: index.Number}.Key(), err)
 		}

@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"context"
@@ -196,7 +196,7 @@ func (p *repurger) takeCommits(lane *catalog.FoundLane) (slots []commit.ID) {
 
 // readCommit adds what is intact of a commit to rows, and reports whether it is certain which segments that had.
 func (p *repurger) readCommit(ctx context.Context, slot commit.ID, rows *segment.Slice) (whole bool, err error) {
-	rec, ok, err := readSlot(ctx, p.client, slot)
+	rec, ok, err := ReadSlot(ctx, p.client, slot)
 	if err != nil {
 		return false, err
 	}

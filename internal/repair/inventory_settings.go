@@ -1,4 +1,4 @@
-package inspect
+package repair
 
 import (
 	"cmp"
@@ -49,7 +49,7 @@ func (v *inventory) witnessIsNewest(ctx context.Context) (bool, error) {
 		if len(slots) == 0 {
 			return false, nil
 		}
-		last, _, err := readSlot(ctx, v.client, commit.ID{Lane: id, Seq: slices.Max(slots)})
+		last, _, err := ReadSlot(ctx, v.client, commit.ID{Lane: id, Seq: slices.Max(slots)})
 		madeFromWitness := func(entry []byte) bool {
 			p, err := catalog.DecodeProposal(entry)
 			return err == nil && witness.Descends(p.Basis)

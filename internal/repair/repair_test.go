@@ -1,4 +1,4 @@
-package inspect_test
+package repair_test
 
 import (
 	"encoding/json"
@@ -18,6 +18,7 @@ import (
 	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
+	"pail/internal/repair"
 	"pail/internal/rules"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -33,15 +34,15 @@ func withNode(t *testing.T, test func(*testing.T, *compacttest.Node)) {
 	synctest.Test(t, func(t *testing.T) { test(t, compacttest.Start(t, bucket.NewMemory(), 1)) })
 }
 
-func tryRepair(t *testing.T, n *compacttest.Node) *inspect.Plan {
-	plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+func tryRepair(t *testing.T, n *compacttest.Node) *repair.Plan {
+	plan, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 	require.NoError(t, err)
 	_, err = json.Marshal(plan)
 	require.NoError(t, err)
 	return plan
 }
 
-func repair(t *testing.T, n *compacttest.Node) *inspect.Plan {
+func mend(t *testing.T, n *compacttest.Node) *repair.Plan {
 	require.NotEmpty(t, damaged(t, n))
 	plan := tryRepair(t, n)
 	require.Empty(t, plan.Unmendable)
@@ -67,7 +68,7 @@ func TestRepairMendsEachObjectThatFsckNames(t *testing.T) {
 			n := variedStore(t)
 			flip(n, key)
 			if len(damaged(t, n)) > 0 {
-				repair(t, n)
+				mend(t, n)
 				n = compacttest.Start(t, n.Bucket, 9)
 				n.Checkpoint()
 				n.Compact()
@@ -84,8 +85,8 @@ func TestARepairTellsOfEachLossBeforeItGivesThatUp(t *testing.T) {
 		n := variedStore(t)
 		live := slices.Collect(n.Refresh().Blocks())[0].ID
 		erase(t, n, live.Key())
-		var told []inspect.Step
-		plan, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random, Taking: func(step inspect.Step) {
+		var told []repair.Step
+		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Taking: func(step repair.Step) {
 			assert.NotNil(t, n.Refresh().Block(live))
 			told = append(told, step)
 		}})
@@ -107,7 +108,7 @@ func TestARepairThatGivesRowsUpRaisesTheVersionOfTheRetention(t *testing.T) {
 			before := n.Catalog.Current().Retention
 			erase(t, n, n.Keys(folder)...)
 
-			require.NotEmpty(t, repair(t, n).Losses())
+			require.NotEmpty(t, mend(t, n).Losses())
 			after, err := n.Catalog.Refresh(t.Context())
 			require.NoError(t, err)
 			assert.Greater(t, after.Retention.Version, before.Version, folder)
@@ -126,7 +127,7 @@ func TestRepairSavesTheIntactSectionsOfASegment(t *testing.T) {
 		n.Checkpoint()
 		flip(n, n.Keys(segment.Folder)[0])
 
-		losses := repair(t, n).Losses()
+		losses := mend(t, n).Losses()
 		require.Len(t, losses, 1)
 		n.Sweep()
 		kept := n.Rows()
@@ -149,7 +150,7 @@ func TestRepairWithdrawsAProposalWhoseBlockIsDamaged(t *testing.T) {
 		n.Checkpoint()
 		n.Flush()
 		flip(n, n.Keys("blocks/")[0])
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 		n.Compact()
 		assert.Len(t, n.Rows(), 1)
 	})
@@ -164,7 +165,7 @@ func TestRepairCorrectsAWrongCountAndKeepsTheRows(t *testing.T) {
 		wrong := *slices.Collect(n.Refresh().Blocks())[0]
 		wrong.Rows++
 		n.Checkpoint(func(next *catalog.Checkpoint) { next.Correct(wrong.ID, wrong.Meta) })
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 		n.Sweep()
 		assert.Len(t, n.Rows(), 300)
 	})
@@ -186,7 +187,7 @@ func TestARebuiltCatalogKeepsTheRowsOfHoles(t *testing.T) {
 			n.Write(row(30))
 			erase(t, n, lost...)
 
-			assert.Empty(t, repair(t, n).Losses())
+			assert.Empty(t, mend(t, n).Losses())
 			n.Refresh()
 			mender := compact.Mender{Proposer: n.Proposer, Mine: func(signal.Kind, catalog.Shard) bool { return true }, Log: slog.New(slog.DiscardHandler)}
 			require.Equal(t, 1, mender.Pass(t.Context()))
@@ -226,7 +227,7 @@ func TestARebuiltCatalogExpiresNothingThatTheLostOneWouldHaveKept(t *testing.T) 
 			require.NoError(t, err)
 
 			c.damage(t, n, old)
-			repair(t, n)
+			mend(t, n)
 			assert.Equal(t, c.want, n.Refresh().Retention.Of("default", compacttest.Kind), name)
 			time.Sleep(day)
 			n.Checkpoint()
@@ -242,7 +243,7 @@ func TestNoWriteIsAcknowledgedInASlotThatARepairGaveUp(t *testing.T) {
 		id := n.Write(row(1))
 		id.Seq++
 		n.Plant(id.Key(), []byte("this was a fence"))
-		repair(t, n)
+		mend(t, n)
 		_, err := n.Ingest.Claim().Commit(t.Context(), []byte("rows"), nil)
 		assert.ErrorIs(t, err, commit.ErrLaneOver)
 	})
@@ -258,7 +259,7 @@ func TestRepairKeepsWhatAWriterCommittedPastALostFence(t *testing.T) {
 		erase(t, n, fence.Key())
 		n.Write(row(2))
 		n.Write(row(3))
-		repair(t, n)
+		mend(t, n)
 		assert.Len(t, slices.Compact(n.Rows()), 3)
 	})
 }
@@ -275,7 +276,7 @@ func TestRepairRegistersALaneThatNoCheckpointKnows(t *testing.T) {
 		for _, key := range n.Keys(commit.LanesFolder) {
 			flip(n, key)
 		}
-		repair(t, n)
+		mend(t, n)
 		n.Compact()
 		assert.Len(t, n.Rows(), 2)
 		_, err = unused.Claim().Commit(t.Context(), []byte("a proposal"), nil)
@@ -291,7 +292,7 @@ func TestRepairNeverTurnsAuthenticationOff(t *testing.T) {
 			if flip(n, access.Key); lose {
 				erase(t, n, access.Key)
 			}
-			assert.Len(t, repair(t, n).Losses(), 1)
+			assert.Len(t, mend(t, n).Losses(), 1)
 			policy, err := access.Load(t.Context(), n.Client)
 			require.NoError(t, err)
 			assert.True(t, policy.Authentication)
@@ -314,11 +315,11 @@ func TestRepairKeepsTheRulesThatCanBeRead(t *testing.T) {
 		require.NoError(t, library.Change(t.Context(), "b", file))
 
 		flip(n, rules.IndexKey)
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 		assert.Equal(t, []int{1, 1}, []int{files("a"), files("b")})
 
 		flip(n, shelfOfA)
-		assert.Equal(t, []string{"a"}, repair(t, n).Losses()[0].Tenants)
+		assert.Equal(t, []string{"a"}, mend(t, n).Losses()[0].Tenants)
 		assert.Equal(t, []int{0, 1}, []int{files("a"), files("b")})
 	})
 }
@@ -331,7 +332,7 @@ func TestRepairDeletesADamagedRecordOfARuleGroup(t *testing.T) {
 		before := n.Keys("rules/")
 		n.Plant("rules/records/0123", []byte("rot"))
 
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 		assert.Equal(t, before, n.Keys("rules/"))
 	})
 }
@@ -346,7 +347,7 @@ func TestARebuildTellsRunningNodesThatThereAreNoRules(t *testing.T) {
 		n.Checkpoint()
 		erase(t, n, append(n.Keys("rules/"), catalog.CheckpointKey)...)
 
-		repair(t, n)
+		mend(t, n)
 		shelf, err := library.Shelf(t.Context(), "a")
 		require.NoError(t, err)
 		assert.Empty(t, shelf.Files)
@@ -383,7 +384,7 @@ func TestABlockIsFoundByItsLabel(t *testing.T) {
 		n.Sweep()
 		was := n.Refresh().BlocksIn(signal.Logs, keys.All)[0].Meta
 		erase(t, n, catalog.CheckpointKey, catalog.WitnessKey)
-		repair(t, n)
+		mend(t, n)
 		assert.Equal(t, was, n.Refresh().BlocksIn(signal.Logs, keys.All)[0].Meta)
 	})
 }
@@ -402,7 +403,7 @@ func TestASweeperForgetsWhatWasGarbageBeforeARebuild(t *testing.T) {
 		require.NoError(t, sweeper.Pass(t.Context()))
 		erase(t, n, n.Blocks()[0].Key(), catalog.CheckpointKey)
 
-		repair(t, n)
+		mend(t, n)
 		time.Sleep(time.Minute)
 		require.NoError(t, sweeper.Pass(t.Context()))
 		assert.Len(t, slices.Compact(n.Rows()), 2, "in the blocks that the lost one was merged from")
@@ -417,7 +418,7 @@ func TestNoSnapshotFromBeforeARebuildHoldsItsBlocks(t *testing.T) {
 		n.Compact()
 		n.Sweep()
 		erase(t, n, catalog.CheckpointKey)
-		repair(t, n)
+		mend(t, n)
 		cp := n.Refresh()
 		require.Empty(t, cp.Frontier(cp.Epoch), "the lane is retired")
 		assert.False(t, cp.Inside(cp.Epoch, before))
@@ -429,7 +430,7 @@ func TestFsckNamesAMissingSecondRegistration(t *testing.T) {
 		key := n.Write(row(1)).Lane.KeyIn(commit.SecondLanesFolder)
 		erase(t, n, key)
 		assert.Equal(t, []string{key}, damaged(t, n))
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 	})
 }
 
@@ -440,12 +441,12 @@ func TestASegmentIsOfAnotherVersionOnlyIfTheStoresFormatSaysSo(t *testing.T) {
 			key := n.Keys(commit.SegmentsFolder)[0]
 			n.Plant(key, slices.Insert(slices.Clone(n.Object(key)), len("PailSeg"), 2, 0))
 			if !raised {
-				assert.NotEmpty(t, repair(t, n).Losses())
+				assert.NotEmpty(t, mend(t, n).Losses())
 				return
 			}
 			n.Plant(catalog.StoreKey, wire.Format{Magic: "PailStore", Version: 4}.Seal(func(w *wire.Writer) { w.Uint(uint64(catalog.Newest() + 1)) }))
 			puts := n.Client.Requests().Put
-			_, err := inspect.Repair(t.Context(), n.Client, inspect.RepairOptions{Apply: true, Signals: signals, Random: n.Random})
+			_, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
 			assert.ErrorIs(t, err, catalog.ErrNewer)
 			assert.Equal(t, puts, n.Client.Requests().Put)
 		})
@@ -459,7 +460,7 @@ func TestASegmentWhoseVersionAloneIsDamagedLosesNothing(t *testing.T) {
 		object := n.Object(key)
 		object[len("PailSeg")]++
 		n.Plant(key, object)
-		assert.Empty(t, repair(t, n).Losses())
+		assert.Empty(t, mend(t, n).Losses())
 		n.Compact()
 		assert.Len(t, n.Rows(), 1)
 	})
