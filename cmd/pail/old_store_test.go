@@ -54,9 +54,7 @@ func readWhole(t *testing.T, folder string) {
 	assert.Contains(t, s.pail("fsck"), "No damage found")
 	assert.Contains(t, s.pail("repair"), "No damage found")
 	assert.Contains(t, s.pail("rules", "show", "shop.yml"), "QueueIsDeep")
-	if !strings.HasSuffix(folder, "872a33df") { // which needs no upgrade
-		assert.Contains(t, s.refused("rules", "delete", "shop.yml"), "has yet to be upgraded")
-	}
+	assert.Contains(t, s.refused("rules", "delete", "shop.yml"), "has yet to be upgraded")
 	node := s.serve("--compact-interval", "1s")
 	old.isAnsweredBy(s, node)
 

@@ -13,7 +13,7 @@ import (
 )
 
 func TestVersionGivesTheReleaseTheCommitAndTheFormat(t *testing.T) {
-	assert.Regexp(t, `^pail \S+, commit \w+.*, format version 4, call version 4$`, newSite(t).pail("--version"))
+	assert.Regexp(t, `^pail \S+, commit \w+.*, format version 5, call version 5$`, newSite(t).pail("--version"))
 }
 
 func TestEveryCommandSaysThatANewerStoreNeedsANewerPail(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/migrate"
 )
 
 // reopenEvery is how often a node that is starting asks a store that has denied it.
@@ -40,6 +41,10 @@ func (n *Node) awaitStore() error {
 	}
 }
 
+func (n *Node) migration() migrate.Migration {
+	return migrate.Migration{Client: n.client, Random: n.cfg.Random, Log: n.cfg.Log}
+}
+
 // upgrade brings a store of an earlier release to a format on which this build serves.
 func (n *Node) upgrade() error {
 	if n.catalog.Current().Format >= catalog.FormatServed {
@@ -47,7 +52,7 @@ func (n *Node) upgrade() error {
 	}
 	n.cfg.Log.Info("this store is of an earlier release, and is upgraded as soon as no old node runs on it")
 	var said time.Time
-	err := n.catalog.Upgrade(n.life, n.cfg.Random, func() error {
+	err := n.migration().Upgrade(n.life, n.catalog, func() error {
 		if n.cfg.starting != nil {
 			n.cfg.starting(waitingForOldNodes)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/migrate"
 )
 
 const (
@@ -166,14 +168,15 @@ func (r *repairer) upgrade(ctx context.Context, store catalog.Store) error {
 	running := func() error {
 		return errors.New("nodes of an older Pail are running: stop them first, or repair with their release")
 	}
+	migration := migrate.Migration{Client: r.client, Random: r.Random, Log: slog.Default()}
 	cat, err := catalog.OpenAs(ctx, r.client, store)
 	if err == nil {
-		err = cat.Upgrade(ctx, r.Random, running)
+		err = migration.Upgrade(ctx, cat, running)
 	}
 	if len(flawsIn(err)) == 0 {
 		return err
 	}
-	return catalog.ShutOut(ctx, r.client, store, running)
+	return migration.ShutOut(ctx, store, running)
 }
 
 // findings is what one check of the store showed. If the catalog has flaws, the check did not get further.

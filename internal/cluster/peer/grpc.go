@@ -24,7 +24,7 @@ import (
 
 // Version is that of the calls between nodes. It rises with every change that the last release would misread.
 // It is part of the name of the service, so nodes of different versions cannot reach each other, as if cut off.
-const Version = 4
+const Version = 5
 
 var service = fmt.Sprintf("pail.v%d.Peer", Version)
 

@@ -28,8 +28,8 @@ import (
 type Checkpoint struct {
 	// Format says what may be written to the store.
 	Format Format
-	// unnumbered means that a build from before FormatNumbered stored this checkpoint.
-	unnumbered bool
+	// Unnumbered means that a build from before FormatNumbered stored this checkpoint.
+	Unnumbered bool
 
 	Generation uint64
 	Leader     commit.NodeID

@@ -63,6 +63,9 @@ func (c *Checkpoint) Encode() []byte {
 	})
 }
 
+// PeekCheckpoint decodes a checkpoint without its pages, and does not check it against the rest of the bucket.
+func PeekCheckpoint(object []byte) (*Checkpoint, error) { return decodeCheckpoint(object) }
+
 func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 	c := new(Checkpoint)
 	if _, halted := unhalt(object); halted {
@@ -74,10 +77,10 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 			format = old
 		}
 	}
-	c.unnumbered = format != checkpointFormat
+	c.Unnumbered = format != checkpointFormat
 	err := format.Open(object, func(r *wire.Reader) {
 		c.Format = FormatUnnumbered
-		if !c.unnumbered {
+		if !c.Unnumbered {
 			c.Format = Format(r.Uint())
 		}
 		c.Generation, c.Leader, c.nonce, c.Epoch, c.Floor = r.Uint(), readNode(r), r.Fixed(), r.Uint(), r.Uint()
@@ -96,7 +99,7 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		c.epochs = decodeList(r, decodeEpoch)
 		c.blocks = decodeList(r, decodeBlock)
 		c.retired = decodeList(r, decodeRetiredLane)
-		if format == laggingFormat || !c.unnumbered && r.Bool() {
+		if format == laggingFormat || !c.Unnumbered && r.Bool() {
 			c.lag = decodeLag(r)
 		}
 		if format == clockedFormat || format != plainFormat && r.Bool() {

@@ -56,7 +56,7 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 	c.Leader = leader
 	c.nonce = random()
 	c.etag = ""
-	c.unnumbered = false
+	c.Unnumbered = false
 	c.surveyed = 0
 	c.Deletions.Standing = base.DatedDeletions()
 	c.Lanes = slices.Clone(base.Lanes)

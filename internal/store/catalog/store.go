@@ -107,6 +107,14 @@ func (s Store) object() []byte {
 	return identity
 }
 
+// wrapped returns an identity that the unnumbered builds take for another store's.
+func (s Store) wrapped(identity []byte) []byte {
+	return unnumberedStoreFormat.Seal(func(w *wire.Writer) {
+		w.Fixed(^s.ID)
+		w.Bytes(identity)
+	})
+}
+
 func decodeIdentity(object []byte) (s Store, err error) {
 	if unnumberedStoreFormat.Begins(object) {
 		err = unnumberedStoreFormat.Open(object, func(r *wire.Reader) { s = decodeUnnumberedStore(r) })

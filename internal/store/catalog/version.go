@@ -17,43 +17,45 @@ import (
 // upload. The checkpoint rises once the migration has ended, and only from then on may the new format be written.
 type Format uint64
 
-// The formats. A change to stored bytes that the last release cannot read needs a new one, with its step below.
+// The formats. A change to stored bytes that the last release cannot read needs a new one, with its step below and its migration.
 const (
-	// FormatFirst is that of 6aee70d.
+	// FormatFirst is that of the first stores.
 	FormatFirst Format = iota + 1
-	// FormatUnnumbered is that of b2bf69e. Neither it nor the first is written down, so all such stores count as this one.
+	// FormatUnnumbered is the second. Neither it nor the first is written down, so all such stores count as this one.
 	FormatUnnumbered
-	// FormatNumbered is the first that a store states, and that of 8170ebf0.
+	// FormatNumbered is the first that a store states.
 	// From it on, a series of metrics may have a source, deltas and disputed samples, blocks have heads and sieves,
 	// a chunk of logs may have compressed codes of metadata, and rules have records.
 	FormatNumbered
-	// FormatFourth is for all that 8170ebf0 cannot read.
-	// A checkpoint has an Heir.
+	// FormatFourth gives a checkpoint an Heir.
 	// A checkpoint may have deletions and a retention for each signal, and a proposal may purge.
 	// Blocks of logs list their rows' seconds, and those of spans have sliced sieves.
 	FormatFourth
+	// FormatFifth has what the package migrate lists for it.
+	FormatFifth
 )
 
 // FormatServed is the oldest format on which a node of this build serves, and to which its commands write.
-const FormatServed = FormatFourth
+const FormatServed = FormatFifth
 
-// step leads to a format from the one before it.
-type step struct {
-	name, says string
-	// migrate may be nil. It may run many times, on many nodes at once, and be killed anywhere.
-	migrate func(context.Context, *Catalog) error
+// Migration brings a store to a format from the one before it. The package migrate has it.
+type Migration interface {
+	// Objects changes all but the checkpoint. It may run many times, on many nodes at once, and be killed anywhere.
+	Objects(ctx context.Context, c *Catalog, to Format) error
+	// Checkpoint changes the candidate that first states a format.
+	Checkpoint(next *Checkpoint)
 }
 
-// steps has the step to each format, in order.
-var steps []step
+// step leads to a format from the one before it.
+type step struct{ name, says string }
 
-func init() { // not with the declaration, since a migration reads the checkpoint, which looks here
-	steps = []step{
-		{name: "first", says: "The store has lanes, segments, blocks and one checkpoint."},
-		{name: "unnumbered", says: "Each lane is registered twice, and blocks of logs name the commits of their lines."},
-		{name: "numbered", says: "The store states its format and has a roll of new lanes. The builds that know of no formats are shut out.", migrate: shutOutUnnumbered},
-		{name: "fourth", says: "The nodes of format 3, whose calls this build does not answer, are shut out.", migrate: fenceOldLanes},
-	}
+// steps has the step to each format, in order.
+var steps = []step{
+	{"first", "The store has lanes, segments, blocks and one checkpoint."},
+	{"unnumbered", "Each lane is registered twice, and blocks of logs name the commits of their lines."},
+	{"numbered", "The store states its format and has a roll of new lanes. The builds that know of no formats are shut out."},
+	{"fourth", "The store may have deletions, and a retention for each signal."},
+	{"fifth", "Deletions of log lines can be lifted, and a tenant's alerts are stored under its own name."},
 }
 
 // Newest returns the last format that this build knows, which is that of the stores it makes.
@@ -132,13 +134,13 @@ func (r *Roster) CommonFormat() Format {
 
 // Raise returns once the store has at least the given format, or this build's Newest.
 // Any number of nodes may race, and the next call goes on from where one was killed.
-func (c *Catalog) Raise(ctx context.Context, to Format, random func() uint64) error {
+func (c *Catalog) Raise(ctx context.Context, to Format, random func() uint64, m Migration) error {
 	to = min(to, Newest())
 	for c.Current().Format < to {
 		next := c.Current().Format + 1
-		err := raiseIdentity(ctx, c.client, c.Store, to) // all the way, so that no build in between starts meanwhile
+		err := RaiseIdentity(ctx, c.client, c.Store, to) // all the way, so that no build in between starts meanwhile
 		if err == nil {
-			err = c.raiseTo(ctx, next, random)
+			err = c.raiseTo(ctx, next, random, m)
 		}
 		if err != nil {
 			return fmt.Errorf("raise the store to format %d: %w", next, err)
@@ -147,16 +149,15 @@ func (c *Catalog) Raise(ctx context.Context, to Format, random func() uint64) er
 	return nil
 }
 
-func (c *Catalog) raiseTo(ctx context.Context, to Format, random func() uint64) error {
-	if migrate := steps[to-1].migrate; migrate != nil {
-		if err := migrate(ctx, c); err != nil {
-			return err
-		}
+func (c *Catalog) raiseTo(ctx context.Context, to Format, random func() uint64, m Migration) error {
+	if err := m.Objects(ctx, c, to); err != nil {
+		return err
 	}
 	base, err := c.Refresh(ctx)
 	for err == nil && base.Format < to {
 		next := Amend(base, base.Leader, random)
 		next.Format = to
+		m.Checkpoint(next)
 		base, err = c.Replace(ctx, base, next)
 	}
 	if err != nil {
@@ -165,7 +166,7 @@ func (c *Catalog) raiseTo(ctx context.Context, to Format, random func() uint64) 
 	return c.Witness(ctx, base)
 }
 
-// raiseIdentity returns once the stored identity states the format, or a later one that this build knows.
-func raiseIdentity(ctx context.Context, client *bucket.Client, own Store, to Format) error {
+// RaiseIdentity returns once the stored identity states the format, or a later one that this build knows.
+func RaiseIdentity(ctx context.Context, client *bucket.Client, own Store, to Format) error {
 	return amendIdentity(ctx, client, own, func(s *Store) { *s = s.at(to) })
 }

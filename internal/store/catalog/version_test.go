@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -21,7 +22,15 @@ import (
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
+	"pail/internal/store/migrate"
 )
+
+// migration changes nothing, and ends with its error.
+type migration struct{ err error }
+
+func (m migration) Objects(context.Context, *catalog.Catalog, catalog.Format) error { return m.err }
+
+func (migration) Checkpoint(*catalog.Checkpoint) {}
 
 func TestARunningNodeStopsAtANewerFormatAndCallsNothingDamaged(t *testing.T) {
 	for name, meet := range map[string]func(*rig) error{
@@ -39,7 +48,7 @@ func TestARunningNodeStopsAtANewerFormatAndCallsNothingDamaged(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(t *testing.T, r *rig) {
 				r.checkpoint()
-				catalog.AsLaterBuild(nil, func() { require.NoError(t, r.open().Raise(r.ctx, catalog.Newest(), rand.Uint64)) })
+				catalog.AsLaterBuild(func() { require.NoError(t, r.open().Raise(r.ctx, catalog.Newest(), rand.Uint64, migration{})) })
 				err := meet(r)
 				require.ErrorIs(t, err, catalog.ErrNewer)
 				require.NotEqual(t, refusal.Damaged, refusal.Of(err))
@@ -54,15 +63,15 @@ func TestAFormatCountsOnlyOnceItsMigrationHasEnded(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		was := catalog.Newest()
 		failure := errors.New("killed")
-		catalog.AsLaterBuild(func(context.Context, *catalog.Catalog) error { return failure }, func() {
-			require.NoError(t, r.open().Raise(r.ctx, was, rand.Uint64), "a member knows no more")
-			require.ErrorIs(t, r.open().Raise(r.ctx, was+1, rand.Uint64), failure)
+		catalog.AsLaterBuild(func() {
+			require.NoError(t, r.open().Raise(r.ctx, was, rand.Uint64, migration{}), "a member knows no more")
+			require.ErrorIs(t, r.open().Raise(r.ctx, was+1, rand.Uint64, migration{failure}), failure)
 			require.Equal(t, was, r.open().Current().Format)
 		})
 		require.ErrorIs(t, r.catalog.Confirm(r.ctx), catalog.ErrNewer, "an older build writes nothing beside the migration")
-		catalog.AsLaterBuild(nil, func() {
-			require.NoError(t, r.open().Raise(r.ctx, was+9, rand.Uint64))
-			require.NoError(t, r.open().Raise(r.ctx, was, rand.Uint64))
+		catalog.AsLaterBuild(func() {
+			require.NoError(t, r.open().Raise(r.ctx, was+9, rand.Uint64, migration{}))
+			require.NoError(t, r.open().Raise(r.ctx, was, rand.Uint64, migration{}))
 			require.Equal(t, was+1, r.open().Current().Format)
 		})
 	})
@@ -138,6 +147,10 @@ func (r *rig) requireShutOut() {
 	}
 }
 
+func (r *rig) migration() migrate.Migration {
+	return migrate.Migration{Client: r.client, Random: rand.Uint64, Log: slog.New(slog.DiscardHandler)}
+}
+
 func noOldNodes() error { return errors.New("an old node was seen") }
 
 func TestNewNodesWriteNothingWhileOldOnesRunAndThenShutThemOut(t *testing.T) {
@@ -148,7 +161,7 @@ func TestNewNodesWriteNothingWhileOldOnesRunAndThenShutThemOut(t *testing.T) {
 		for range 3 {
 			node := r.open()
 			nodes.Go(func() {
-				require.NoError(t, node.Upgrade(r.ctx, rand.Uint64, func() error { said.Add(1); return nil }))
+				require.NoError(t, r.migration().Upgrade(r.ctx, node, func() error { said.Add(1); return nil }))
 			})
 		}
 		for range 20 {
@@ -176,9 +189,9 @@ func TestAnUpgradeThatIsKilledAfterAnyPutIsFinishedByTheNextNode(t *testing.T) {
 				}
 				return nil
 			}
-			killed = r.open().Upgrade(life, rand.Uint64, noOldNodes) != nil
+			killed = r.migration().Upgrade(life, r.open(), noOldNodes) != nil
 			require.True(t, killed || puts > 5)
-			require.NoError(t, r.open().Upgrade(r.ctx, rand.Uint64, noOldNodes))
+			require.NoError(t, r.migration().Upgrade(r.ctx, r.open(), noOldNodes))
 			r.requireShutOut()
 		})
 	}
@@ -196,7 +209,7 @@ func TestAnUpgradeKeepsTheRecordThatBeatsItsFence(t *testing.T) {
 			}
 			return nil
 		}
-		require.NoError(t, r.catalog.Upgrade(r.ctx, rand.Uint64, noOldNodes))
+		require.NoError(t, r.migration().Upgrade(r.ctx, r.catalog, noOldNodes))
 		r.requireShutOut()
 		_, err := lane.Claim().Commit(r.ctx, []byte("too late"), nil)
 		require.ErrorIs(t, err, commit.ErrLaneOver)
@@ -222,7 +235,7 @@ func TestAnOutageOfTheBucketDoesNotPassForTheEndOfTheOldNodes(t *testing.T) {
 			time.Sleep(3 * time.Second)
 			r.checkpointAsOldLeader()
 		})
-		require.EqualError(t, r.catalog.Upgrade(r.ctx, rand.Uint64, noOldNodes), noOldNodes().Error())
+		require.EqualError(t, r.migration().Upgrade(r.ctx, r.catalog, noOldNodes), noOldNodes().Error())
 		require.Zero(t, r.client.Requests().Put)
 	})
 }

@@ -1,4 +1,4 @@
-package catalog
+package migrate
 
 import (
 	"cmp"
@@ -8,13 +8,13 @@ import (
 	"time"
 
 	"pail/internal/base/round"
-	"pail/internal/base/wire"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 )
 
-// The builds before FormatNumbered do not look for a format, so they are shut out by what they do look at. In order:
+// The builds before format 3 do not look for a format, so they are shut out by what they do look at. In order:
 //
 //  1. The checkpoint gets an envelope that they cannot read. From then on none starts, checkpoints, sweeps or makes a proof.
 //  2. The identity is wrapped in one of theirs, with another id. A node that reads it exits, and each reads it before a commit.
@@ -31,50 +31,24 @@ const (
 	lookEvery  = 500 * time.Millisecond
 )
 
-// wrapped returns an identity that the unnumbered builds take for another store's.
-func (s Store) wrapped(identity []byte) []byte {
-	return unnumberedStoreFormat.Seal(func(w *wire.Writer) {
-		w.Fixed(^s.ID)
-		w.Bytes(identity)
-	})
-}
-
-// Upgrade returns once this build may serve on the store. It begins with awaitOldNodes.
-func (c *Catalog) Upgrade(ctx context.Context, random func() uint64, running func() error) error {
-	for c.Current().Format < FormatServed {
-		if err := awaitOldNodes(ctx, c.client, running); err != nil {
-			return err
-		}
-		stored, err := c.Refresh(ctx)
-		if err == nil && stored.unnumbered {
-			stored, err = c.Replace(ctx, stored, Amend(stored, stored.Leader, random))
-		}
-		if err != nil {
-			return err
-		}
-		if !stored.unnumbered { // or else an old leader has been quicker
-			return c.Raise(ctx, FormatServed, random)
-		}
-	}
-	return nil
-}
+const fencesAtOnce = 32
 
 // awaitOldNodes returns once the stored checkpoint has stood still for a while, is of no use to an older build, or is being upgraded by another node.
 // The bucket is asked and not the nodes, which would answer a copy of their store as well.
 // Each time that the checkpoint moves, it calls running, and returns any error of that.
 func awaitOldNodes(ctx context.Context, client *bucket.Client, running func() error) error {
 	var etag string
-	var first *Checkpoint
+	var first *catalog.Checkpoint
 	for still := 0; ; still++ {
-		object, err := client.Get(ctx, CheckpointKey, bucket.GetOptions{})
+		object, err := client.Get(ctx, catalog.CheckpointKey, bucket.GetOptions{})
 		if errors.Is(err, bucket.ErrNotFound) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		cp, unreadable := decodeCheckpoint(object.Data)
+		cp, unreadable := catalog.PeekCheckpoint(object.Data)
 		first = cmp.Or(first, cp)
-		if unreadable != nil || cp.Format >= FormatServed || cp.Format != first.Format || cp.unnumbered != first.unnumbered {
+		if unreadable != nil || cp.Format >= catalog.FormatServed || cp.Format != first.Format || cp.Unnumbered != first.Unnumbered {
 			return nil
 		}
 		switch {
@@ -96,15 +70,16 @@ func awaitOldNodes(ctx context.Context, client *bucket.Client, running func() er
 }
 
 // ShutOut is the part of an upgrade that needs no sound catalog, for a repair that will rebuild it. It fences no lane: the rebuilt catalog leaves that to a leader.
-func ShutOut(ctx context.Context, client *bucket.Client, store Store, running func() error) error {
-	stored, err := ReadStore(ctx, client)
-	if err != nil || stored.Format >= FormatServed {
+func (m Migration) ShutOut(ctx context.Context, store catalog.Store, running func() error) error {
+	client := m.Client
+	stored, err := catalog.ReadStore(ctx, client)
+	if err != nil || stored.Format >= catalog.FormatServed {
 		return err
 	}
 	if err := awaitOldNodes(ctx, client, running); err != nil {
 		return err
 	}
-	if err := Halt(ctx, client); err != nil {
+	if err := catalog.Halt(ctx, client); err != nil {
 		return err
 	}
 	if stored.Upgraded {
@@ -112,26 +87,36 @@ func ShutOut(ctx context.Context, client *bucket.Client, store Store, running fu
 			return err
 		}
 	}
-	return raiseIdentity(ctx, client, store, FormatServed)
+	if err := catalog.RaiseIdentity(ctx, client, store, catalog.FormatServed); err != nil {
+		return err
+	}
+	for to := stored.Format + 1; to <= catalog.FormatServed; to++ {
+		if err := m.rewrite(ctx, to); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func shutOutUnnumbered(ctx context.Context, c *Catalog) error {
-	if err := block.PutStop(ctx, c.client); err != nil {
-		return err
+func (m Migration) shutOutWriters(ctx context.Context, c *catalog.Catalog, to catalog.Format) error {
+	if to == catalog.FormatNumbered {
+		if err := block.PutStop(ctx, m.Client); err != nil {
+			return err
+		}
 	}
 	return fenceOldLanes(ctx, c)
 }
 
 // fenceOldLanes settles the commits of the old nodes that had read the identity just before it rose.
-func fenceOldLanes(ctx context.Context, c *Catalog) error {
+func fenceOldLanes(ctx context.Context, c *catalog.Catalog) error {
 	for {
-		cp, sightings, err := (&Survey{Catalog: c}).Run(ctx, commit.Ingest)
-		if err != nil || cp.Format >= FormatServed { // the lanes may be those of a node that was quicker
+		cp, sightings, err := (&catalog.Survey{Catalog: c}).Run(ctx, commit.Ingest)
+		if err != nil || cp.Format >= catalog.FormatServed { // the lanes may be those of a node that was quicker
 			return err
 		}
 		open := make([]bool, len(sightings))
 		g, ctx := round.NewGroup(ctx)
-		g.SetLimit(lanesAtOnce)
+		g.SetLimit(fencesAtOnce)
 		for i, s := range sightings {
 			if lane, _ := cp.Lane(s.Lane); s.Fenced || s.Unlisted || lane.Closed {
 				continue
