@@ -134,7 +134,7 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 			_, row := later.beginning(later.text.until)
 			return later.id() == a.id() && later.text.until > a.text.until && row == began
 		})
-		if !goesOn && !f.state.predates(a.text.until) && max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
+		if !goesOn && max(w.from, s.floor) < min(w.to, max(a.lastRow()+followWithin.Milliseconds(), own.Followers.Floor)) {
 			stints = append(stints, s)
 		}
 	}
@@ -234,7 +234,7 @@ func (f follower) addForerunners(ctx context.Context, p *plan, s *stint, w windo
 		}
 		since := min(from.lastRow(), w.from) - (margin + s.rule.remembers()).Milliseconds()
 		since = max(since, f.due-horizon.Milliseconds(), f.state.RepairedAt, theirs.state.RepairedAt, theirs.state.LostAt, theirs.ledger.since)
-		if own := from.group.planFor(from.rule, since); since > w.from || f.state.predates(from.arrived) || own.obstacle != "" || p.visits+own.visits > maxTracks {
+		if own := from.group.planFor(from.rule, since); since > w.from || own.obstacle != "" || p.visits+own.visits > maxTracks {
 			continue
 		}
 		p.visit(from.group, from.rule.key, w.from, time.Duration(w.from-since)*time.Millisecond).shareLead()

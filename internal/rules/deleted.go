@@ -81,6 +81,9 @@ func (g *Group) namesakesAmong(present map[groupKey]*Group) (all []placement) {
 	return all
 }
 
+// maxAsked bounds the records that are read for one edit.
+const maxAsked = 256
+
 // unended returns the deleted groups that an edit would forget for their age, though no node has ended their alerts.
 func (l *Library) unended(ctx context.Context, old, next *Shelf) []*Group {
 	kept := map[groupKey]bool{}

@@ -334,9 +334,6 @@ func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) (
 				return err
 			}
 		}
-		if err := l.checkBuilds(ctx, old, next); err != nil {
-			return err
-		}
 		next.deleted = append(next.deleted, l.unended(ctx, old, next)...)
 		var won bool
 		if in, won, err = l.replace(ctx, in, tenant, next); won {

@@ -145,16 +145,11 @@ func (p *pass) inherit(ctx context.Context, r *Rule, result *Result, at int64) e
 			return err
 		}
 		left, handedOver := theirs.estateOf(from.move(), false)
-		if closed, err := p.closeBridge(ctx, from, theirs); err != nil {
-			return err
-		} else if closed {
-			continue
-		}
 		if old := theirs.state.Rules[from.rule.key]; !handedOver && old.Text <= from.text.began() {
 			left = old.estate(from.move())
 		}
 		owesEnds := r.removed && slices.ContainsFunc(theirs.state.Resolved, from.rule.owesEnd) // it will not ask again
-		undivided := p.rerun == nil && !theirs.state.predates(from.lastDivision()) && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
+		undivided := p.rerun == nil && theirs.state.Rules[from.rule.key].Divided < from.lastDivision() && !p.hasWaitedEnough(r.key)
 		if !handedOver && (owesEnds || undivided) {
 			return sourceIn(from.group, from.text, from.rule, 0).errWaiting()
 		}

@@ -142,7 +142,7 @@ func (d *division) share(id trackID) move { return move{id.group, id.rule, d.edi
 func (p *pass) divide(ctx context.Context, key string, result *Result, at, before int64) error {
 	g := p.latest
 	for _, d := range g.divisions[key] {
-		if d.edit <= result.Divided || p.state.predates(d.edit) || d.edit >= before || d.isStale(g, key, at) {
+		if d.edit <= result.Divided || d.edit >= before || d.isStale(g, key, at) {
 			continue
 		}
 		s := share{pass: p, division: d, id: trackID{g.key, key}, result: result, answers: map[answerOf]map[uint64]bool{}}
@@ -178,7 +178,7 @@ func (c *contents) leavers(g *Group) (keys []string) {
 		_, entered := c.state.Rules[key]
 		isOpen := func(d *division) bool {
 			_, played := c.estateOf(d.share(id), true)
-			return !played && !c.state.predates(d.edit) && d.edit <= g.textAt(next).began() && !d.isStale(g, key, next)
+			return !played && d.edit <= g.textAt(next).began() && !d.isStale(g, key, next)
 		}
 		if !entered && g.textAt(next).rule(key) == nil && slices.ContainsFunc(divisions, isOpen) {
 			keys = append(keys, key)

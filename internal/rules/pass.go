@@ -130,7 +130,7 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 	p.admitNewcomers()
 	p.admitLeavers()
 	rules := slices.DeleteFunc(p.rulesAt(p.latest.textAt(at), at), func(r *Rule) bool {
-		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at) || !r.removed && p.isEarlierSeam(at)
+		return p.latest.sitsOut(r.key, at) || p.isAhead(r.key, at)
 	})
 	mustWait := func(r *Rule) bool { return p.lastTime(r) < at && p.state.Rules[r.key].Owed == 0 }
 	if p.until-at < sourceTimeout.Milliseconds() && slices.ContainsFunc(rules, mustWait) {

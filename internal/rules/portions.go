@@ -43,7 +43,7 @@ func (s share) portionOf(ctx context.Context, c cession, self placement, at int6
 		return due, err
 	}
 	theirs, err := s.contentsAfter(ctx, c.placement)
-	if err != nil || theirs.state.predates(s.edit) {
+	if err != nil {
 		return portion{}, err
 	}
 	owed := theirs.state.Rules[c.rule.key].Owed
@@ -85,7 +85,7 @@ func (s share) cededBy(ctx context.Context, keeper placement) (left []estate, er
 			return nil, err
 		}
 	}
-	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && !theirs.state.predates(s.edit) && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
+	if _, played := theirs.estateOf(s.share(keeper.id()), true); !played && theirs.state.Rules[keeper.rule.key].Divided < s.edit {
 		return nil, sourceIn(keeper.group, keeper.text, keeper.rule, 0).errWaiting()
 	}
 	left = theirs.estatesLeft(s.share(keeper.id()))
@@ -190,7 +190,7 @@ func (p *pass) findOwnAlerts(ctx context.Context, r *Rule, at int64) ([]Alert, e
 	}
 	for s := range p.sharesOf(r) {
 		d := s.division
-		if at > d.edit || p.state.predates(d.edit) || d.edit >= p.evaluatedAt(at) || !d.hasChanged(d.find(s.id)) {
+		if at > d.edit || d.edit >= p.evaluatedAt(at) || !d.hasChanged(d.find(s.id)) {
 			continue
 		}
 		for _, c := range d.earlier {
@@ -243,7 +243,7 @@ func (f follower) hasGoneElsewhere(ctx context.Context, line []placement, e find
 	asked := map[*division]bool{}
 	for _, holder := range line {
 		for _, d := range holder.group.divisions[holder.rule.key] {
-			if asked[d] || f.state.predates(d.edit) || len(d.earlier) > maxDonors {
+			if asked[d] || len(d.earlier) > maxDonors {
 				continue
 			}
 			asked[d] = true

@@ -81,7 +81,7 @@ func (run *rerun) begin(f follower, t *track) {
 	t.start = max(t.start, g.keptAfter())
 	t.next = g.nextOf(t.key, t.start)
 	t.pass = &pass{
-		store: f.store, latest: g, rerun: run, memory: f.memory, contents: contents{state: (&state{Followed: f.state.Followed}).clone()},
+		store: f.store, latest: g, rerun: run, memory: f.memory, contents: contents{state: new(state).clone()},
 		ahead: map[string]*stretch{}, reach: map[string]int64{t.key: maxStretch.Milliseconds()},
 	}
 	for _, from := range g.movedIn[t.key] {

@@ -329,3 +329,10 @@ func oneOf[T any](random *rand.Rand, choices ...T) T { return choices[random.Int
 func (m *Alertmanager) notify(ctx context.Context, tenant string, alerts []Alert) error {
 	return m.notifyAt(ctx, tenant, alerts, time.Now)
 }
+
+func (r *rig) group(name string) *Group {
+	shelf, err := r.library.Shelf(r.t.Context(), tenant)
+	require.NoError(r.t, err)
+	groups := shelf.Groups()
+	return groups[slices.IndexFunc(groups, func(g *Group) bool { return g.Name == name })]
+}

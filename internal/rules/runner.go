@@ -234,7 +234,7 @@ func (r *runner) owes(g *Group) bool {
 			return true
 		}
 	}
-	if len(g.newcomers) > 0 && r.state.Text < g.began() || len(r.leavers(g)) > 0 || r.state.isOfEarlierBuild() || r.isExpiring(g) {
+	if len(g.newcomers) > 0 && r.state.Text < g.began() || len(r.leavers(g)) > 0 || r.isExpiring(g) {
 		return true
 	}
 	return r.inDoubt || r.outbox.unnoted.Load() || r.report.hasNews() || r.inheritsEarly(g) || len(g.endedInPause(r.state, r.due(g))) > 0
@@ -380,9 +380,6 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 		p.results = new(query.Overlay)
 	}
 	p.state.Generation = g.local.shelf.generation.Load()
-	if p.state.isOfEarlierBuild() {
-		p.takeOverFromEarlierBuild()
-	}
 	p.changed = p.changed || r.isExpiring(g)
 	p.noteOverruns()
 	if now := r.edition(g); now.Version >= p.state.Edition.Version {

@@ -38,8 +38,6 @@ type state struct {
 	// Gaps are by rule, and outlast it. UpgradedAt is the row time up to which a build that counted both servers of a pair evaluated the group.
 	Gaps       map[string][]gap `json:"gaps,omitempty"`
 	UpgradedAt int64            `json:"upgraded_at,omitempty"`
-	// Followed is the time up to which 872a33df had the group.
-	Followed int64 `json:"followed,omitempty"`
 	// Respites are what senders still had after outages.
 	Respites []respite `json:"respites,omitempty"`
 	// Waited is for how long the group has had respites without a break, beside the longest time between two commits, which is Spared.
