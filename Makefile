@@ -1,6 +1,6 @@
 export CGO_ENABLED = 0
 
-.PHONY: build page install release dev test test-large test-speed scenarios test-web test-bugs spec interop interop-s3 lint fuzz generate packages chromium spin
+.PHONY: build page install release dev test check test-witness test-large test-speed scenarios test-web test-bugs spec interop interop-s3 lint fuzz generate packages chromium spin
 
 PAGE := web/static/built/index.html
 PACKAGES := web/node_modules/.package-lock.json
@@ -46,7 +46,18 @@ SUITES ?= quick,web
 test:
 	test -z "$$(find . \( -name node_modules -o -name .tools \) -prune -o -name '*.go' -print | xargs gofmt -l)"
 	go vet -tags large,speed,long,interop,bugs ./...
-	go run ./lab/gate -suites $(SUITES)
+	go run ./lab/gate -suites $(SUITES) $(DIRS)
+
+# The linter, and the quick tests of the packages that differ from BASE, committed or not. Those of lab/known always run.
+BASE ?= main
+CHANGED = $(shell git diff --name-only --merge-base $(BASE); git ls-files --others --exclude-standard)
+check:
+	$(MAKE) test SUITES=quick,lint DIRS="$(sort lab/known $(foreach file,$(CHANGED),$(dir $(firstword $(subst /testdata/,/ ,$(file))))))"
+
+# The second checker is a module of its own, so that it shares no code with Pail.
+test-witness:
+	go vet -C lab/witness ./...
+	go test -C lab/witness -count=1 ./...
 
 # The tests on large data, which are in files named *large_test.go and carry the build tag "large".
 # That tag is off so that `make test` stays short. Run them after a change to a format, a limit or a long job, as CI does. The

@@ -62,6 +62,53 @@ func TestEveryJobRunsOnCoresOfItsOwn(t *testing.T) {
 	assert.Equal(t, 12, play(t, timed, 32, true))
 }
 
+func TestAJobStartsOnceItIsBuiltAndFailsIfItCannotBe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		jobs := []job{
+			{name: "short", after: "quick build", cores: 1},
+			{name: "quick build", cores: 1, builds: true},
+			{name: "broken build", cores: 1, builds: true},
+			{name: "unbuilt", after: "broken build", cores: 1},
+			{name: "slow build", cores: 1, builds: true},
+			{name: "long", after: "slow build", cores: 1},
+		}
+		durations{"long": 100}.sort(jobs)
+		assert.Equal(t, "slow build", jobs[0].name)
+
+		m := machine{cores: []int{0, 1, 2}, starved: func() bool { return false }}
+		began := time.Now()
+		ended := map[string]string{}
+		for r := range schedule(t.Context(), jobs, m, func(_ context.Context, j job, on []int) result {
+			time.Sleep(time.Second)
+			r := result{job: j, on: on}
+			switch j.name {
+			case "slow build":
+				time.Sleep(9 * time.Second)
+			case "broken build":
+				r.err = assert.AnError
+			}
+			return r
+		}) {
+			ended[r.name] = fmt.Sprint(time.Since(began), " ", r.err == nil)
+		}
+		assert.Equal(t, map[string]string{
+			"quick build": "1s true", "short": "2s true",
+			"slow build": "10s true", "long": "11s true",
+			"broken build": "1s false", "unbuilt": "1s false",
+		}, ended)
+	})
+}
+
+func TestLongJobsWithLimitsInRealTimeAreGuardedAgainstStarvation(t *testing.T) {
+	t.Chdir("../..")
+	jobs, err := suites["large"].jobs("large", "e2e", "binary")
+	require.NoError(t, err)
+	require.NotEmpty(t, jobs)
+	for _, j := range jobs {
+		assert.True(t, j.timed, j.name)
+	}
+}
+
 func TestAJobFailsWithItsCommand(t *testing.T) {
 	on := thisMachine().cores[:1]
 	assert.NoError(t, execute(t.Context(), job{command: []string{"true"}}, on).err)

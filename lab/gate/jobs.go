@@ -4,15 +4,17 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 )
+
+// allCores is the width of a job that takes the whole machine.
+const allCores = math.MaxInt16
 
 // job is one command.
 type job struct {
@@ -23,6 +25,10 @@ type job struct {
 	cores   int
 	// timed says that it goes by the wall clock, and may fail if it is starved.
 	timed bool
+	// after is the name of the job that builds what this one needs.
+	after string
+	// builds says that it only compiles.
+	builds bool
 }
 
 // suite is some packages' tests, built in one way.
@@ -53,6 +59,7 @@ var (
 		"bugs":    {command: []string{"make", "test-bugs"}, cores: 8},
 		"lint":    {command: []string{"make", "lint"}, cores: 4},
 		"spec":    {command: []string{"make", "spec"}, cores: 1},
+		"witness": {command: []string{"make", "test-witness"}, cores: 2},
 	}
 	// parts divides the quick tests of a package that would otherwise end long after the rest. Those of lab/sim run with -replay.
 	parts = map[string][]string{
@@ -61,7 +68,7 @@ var (
 	}
 	// wide are the jobs that run eight clusters at once, or lay out nodes on cores of their own.
 	wide = regexp.MustCompile(`^quick e2e$|TestLargeOverload`)
-	// patient are the long jobs that keep about one core busy, and have minutes for each step.
+	// patient are the long jobs that keep about one core busy.
 	patient = regexp.MustCompile(`TestHazard24|^large internal/(repair|logs|metrics|traces) `)
 
 	testFunction = regexp.MustCompile(`(?m)^func (Test\w*)\(`)
@@ -73,13 +80,16 @@ func suiteNames() []string {
 	return names
 }
 
-// prepare lists the jobs of some suites, and builds their programs in a folder. If dirs are given, it keeps to those packages.
-func prepare(ctx context.Context, built string, names, dirs []string) (jobs []job, err error) {
-	builds := [][]string{{"build", "-o", built, "./cmd/..."}}
+// programs is the first job. It compiles what all the others need.
+const programs = "build pail and pail-lab"
+
+// prepare lists the jobs of some suites, with those that build their programs in a folder. If dirs are given, it keeps to those packages.
+func prepare(ctx context.Context, built string, names, dirs []string) ([]job, error) {
+	jobs := []job{{name: programs, command: []string{"go", "build", "-o", built, "./cmd/..."}, cores: allCores, builds: true}}
 	for _, name := range names {
 		if j, ok := targets[name]; ok {
 			j.name = name
-			j.env = []string{"TEST_BINARIES=" + built}
+			j.after = programs
 			jobs = append(jobs, j)
 			continue
 		}
@@ -87,58 +97,59 @@ func prepare(ctx context.Context, built string, names, dirs []string) (jobs []jo
 		if !ok {
 			return nil, fmt.Errorf("%q is not a suite: use %s", name, strings.Join(suiteNames(), ", "))
 		}
-		packages, err := s.list(ctx, dirs)
+		more, err := s.prepare(ctx, name, built, dirs)
 		if err != nil {
 			return nil, err
 		}
-		flags := []string{"test", "-c", "-vet=off", "-tags=" + s.tag}
-		if s.race {
-			more, err := raceFlags(ctx, built)
-			if err != nil {
-				return nil, err
-			}
-			flags = append(flags, more...)
-		}
-		for _, dir := range packages {
-			binary := filepath.Join(built, name+"-"+strings.ReplaceAll(dir, "/", "-")+".test")
-			more, err := s.jobs(name, dir, binary)
-			if err != nil {
-				return nil, err
-			}
-			if len(more) > 0 {
-				builds = append(builds, slices.Concat(flags, []string{"-o", binary, "./" + dir}))
-			}
-			for _, j := range more {
-				j.env = []string{"TEST_BINARIES=" + built}
-				jobs = append(jobs, j)
-			}
-		}
+		jobs = append(jobs, more...)
 	}
-	return jobs, build(ctx, builds)
+	for i := range jobs {
+		jobs[i].env = append(jobs[i].env, "TEST_BINARIES="+built)
+	}
+	return jobs, nil
 }
 
-// build runs go with each list of arguments. A few run at once, since linking takes one core.
-func build(ctx context.Context, builds [][]string) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(1, len(thisMachine().cores)/2))
-	for i, args := range builds {
-		run := func() error {
-			cmd := exec.CommandContext(ctx, "go", args...)
-			if slices.Contains(args, "-race") {
-				cmd.Env = append(os.Environ(), "CGO_ENABLED=1")
-			}
-			if out, err := cmd.CombinedOutput(); err != nil {
-				return fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, out)
-			}
-			return nil
+// prepare lists the suite's jobs, each after the one that builds its package's tests.
+func (s suite) prepare(ctx context.Context, name, built string, dirs []string) (jobs []job, err error) {
+	packages, err := s.list(ctx, dirs)
+	if err != nil || len(packages) == 0 {
+		return nil, err
+	}
+	flags := []string{"-tags=" + s.tag}
+	build := job{after: programs, cores: 2, builds: true}
+	if s.race {
+		more, err := raceFlags(ctx, built)
+		if err != nil {
+			return nil, err
 		}
-		if i > 0 {
-			group.Go(run)
-		} else if err := run(); err != nil { // it compiles what all the others need
-			return err
+		flags = append(flags, more...)
+		build.env = []string{"CGO_ENABLED=1"}
+		// Builds that run side by side would each compile the libraries that they share.
+		shared := build
+		shared.name = "build the libraries of " + name
+		shared.command = slices.Concat([]string{"go", "build"}, flags, []string{"./internal/node"})
+		shared.cores = 12
+		jobs = append(jobs, shared)
+		build.after = shared.name
+	}
+	for _, dir := range packages {
+		binary := filepath.Join(built, name+"-"+strings.ReplaceAll(dir, "/", "-")+".test")
+		tests, err := s.jobs(name, dir, binary)
+		if err != nil {
+			return nil, err
+		}
+		if len(tests) == 0 {
+			continue
+		}
+		build.name = "build " + name + " " + dir
+		build.command = slices.Concat([]string{"go", "test", "-c", "-vet=off"}, flags, []string{"-o", binary, "./" + dir})
+		jobs = append(jobs, build)
+		for _, j := range tests {
+			j.after = build.name
+			jobs = append(jobs, j)
 		}
 	}
-	return group.Wait()
+	return jobs, nil
 }
 
 // list returns the directories of the suite's packages that have tests.
@@ -170,7 +181,6 @@ func (s suite) jobs(name, dir, binary string) (jobs []job, err error) {
 			j.cores = 12
 		case patient.MatchString(j.name):
 			j.cores = 2
-			j.timed = false
 		}
 		jobs = append(jobs, j)
 	}

@@ -2,7 +2,7 @@
 //
 //	go run ./lab/gate [-suites quick,large] [DIRECTORY...]
 //
-// It builds every test binary once, and starts the longest jobs first.
+// It builds every test binary once, starts the longest jobs first, and starts each as soon as its own program is built.
 package main
 
 import (
@@ -43,25 +43,30 @@ func run(ctx context.Context, suites, dirs []string, record bool) error {
 	if err != nil {
 		return err
 	}
-	if len(jobs) == 0 {
+	if !slices.ContainsFunc(jobs, func(j job) bool { return !j.builds }) {
 		return errors.New("there are no such tests")
 	}
-	fmt.Printf("built %d jobs in %s\n", len(jobs), time.Since(began).Round(time.Second))
 
 	seconds := readSeconds()
-	slices.SortStableFunc(jobs, func(a, b job) int { return seconds.of(b) - seconds.of(a) })
+	seconds.sort(jobs)
+	var passed int
 	var failed []string
 	for r := range schedule(ctx, jobs, thisMachine(), execute) {
 		verdict := "ok  "
-		if r.err != nil {
+		switch {
+		case r.err != nil:
 			verdict = "FAIL"
 			failed = append(failed, r.name)
 			fmt.Printf("%s\n%v\n", r.output, r.err)
+		case r.builds:
+			continue
+		default:
+			passed++
 		}
 		fmt.Printf("%s %4.0f s, %4.0f s of CPU  %s\n", verdict, r.took.Seconds(), r.cpu.Seconds(), r.name)
 		seconds[r.name] = int(r.took.Seconds())
 	}
-	fmt.Printf("took %s\n%d passed, %d failed\n", time.Since(began).Round(time.Second), len(jobs)-len(failed), len(failed))
+	fmt.Printf("took %s\n%d passed, %d failed\n", time.Since(began).Round(time.Second), passed, len(failed))
 	if record {
 		err = seconds.write()
 	}

@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -21,35 +23,49 @@ type result struct {
 }
 
 // schedule runs jobs in their order, each on cores that no other has, and yields each result.
-// A job that needs more cores than the machine has gets all of them.
-//
-// A virtual machine may get only a third of the cores that it shows. While its host withholds
-// time, a timed job waits until the jobs under way have a third of the cores at most.
+// A job that needs more cores than the machine has gets all of them. One whose build has failed fails without being run.
 func schedule(ctx context.Context, jobs []job, m machine, execute func(context.Context, job, []int) result) iter.Seq[result] {
 	return func(yield func(result) bool) {
+		waiting := slices.Clone(jobs)
 		free := slices.Clone(m.cores)
 		ended := make(chan result, len(jobs))
-		for len(jobs) > 0 || len(free) < len(m.cores) {
-			if len(jobs) > 0 {
-				j := jobs[0]
-				need := min(j.cores, len(m.cores))
-				crowded := len(m.cores)-len(free) > len(m.cores)/3
-				if need <= len(free) && (!j.timed || !crowded || !m.starved()) {
-					slices.Sort(free)
-					on := slices.Clone(free[:need])
-					free = free[need:]
-					jobs = jobs[1:]
-					go func() { ended <- execute(ctx, j, on) }()
+		outcomes := map[string]error{"": nil}
+		for len(outcomes) <= len(jobs) {
+			// A job that waits for cores holds up those behind it, or a wide one would never get enough.
+			if i := firstReady(waiting, outcomes, m, len(free)); i >= 0 && min(waiting[i].cores, len(m.cores)) <= len(free) {
+				j := waiting[i]
+				waiting = slices.Delete(waiting, i, i+1)
+				if outcomes[j.after] != nil {
+					ended <- result{job: j, err: fmt.Errorf("it needs %q, which failed", j.after)}
 					continue
 				}
+				slices.Sort(free)
+				on := slices.Clone(free[:min(j.cores, len(free))])
+				free = free[len(on):]
+				go func() { ended <- execute(ctx, j, on) }()
+				continue
 			}
 			r := <-ended
+			outcomes[r.name] = r.err
 			free = append(free, r.on...)
 			if !yield(r) {
 				return
 			}
 		}
 	}
+}
+
+// firstReady returns the index of the first job that lacks nothing but cores, or -1.
+//
+// A virtual machine may get only a third of the cores that it shows. While its host withholds
+// time, a timed job waits until the jobs under way have a third of the cores at most.
+func firstReady(waiting []job, outcomes map[string]error, m machine, free int) int {
+	crowded := len(m.cores)-free > len(m.cores)/3
+	starved := sync.OnceValue(m.starved)
+	return slices.IndexFunc(waiting, func(j job) bool {
+		_, built := outcomes[j.after]
+		return built && (!j.timed || !crowded || !starved())
+	})
 }
 
 // execute runs a job's command, and confines it to its cores where there is a taskset.

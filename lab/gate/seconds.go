@@ -28,8 +28,25 @@ func readSeconds() durations {
 	return d
 }
 
-// of returns the job's rank. A wide job goes first, or cores would stand idle while it waits for enough of them.
-func (d durations) of(j job) int { return max(d[j.name], briefSeconds) * max(1, j.cores/4*j.cores/4) }
+// sort puts the longest jobs first, and each build just before the first job that needs it.
+// A wide job counts as longer, or cores would stand idle while it waits for enough of them.
+func (d durations) sort(jobs []job) {
+	after := map[string]string{}
+	for _, j := range jobs {
+		after[j.name] = j.after
+	}
+	ranks := map[string]int{}
+	for _, j := range jobs {
+		if j.builds {
+			continue
+		}
+		rank := max(d[j.name], briefSeconds) * max(1, j.cores/4*j.cores/4)
+		for name := j.name; name != ""; name = after[name] {
+			ranks[name] = max(ranks[name], rank)
+		}
+	}
+	slices.SortStableFunc(jobs, func(a, b job) int { return ranks[b.name] - ranks[a.name] })
+}
 
 func (d durations) write() error {
 	var text []byte
