@@ -8,45 +8,28 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-13](ale-13-a-sample-whose-successor-was-lost.md): after a repair, a replay can fire for a sample that no evaluation saw
 - [bounds-4](bounds-4-a-node-without-the-bucket-pages-again.md): a node that alone lacks the bucket pages again for alerts that have ended
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
-- [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
-- [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
-- [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
-- [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 - [flaps-1](flaps-1-a-bucket-that-is-seldom-up.md): a bucket that is up for only a few seconds at a time stops all rules
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
-- [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
-- [K12](k12-equal-deltas-of-two-processes.md): equal deltas of two processes with equal resources count once
-- [K13](k13-two-remote-writers-go-unnoticed.md): two remote writers of one series go unnoticed
-- [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
-- [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
-- [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
 - [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
 - [K30](k30-a-repair-brings-rule-files-back.md): a repair of the rules' index can bring deleted files back
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
-- [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
-- [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
-- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
-- [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
-- [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
-- [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
-- [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
@@ -55,74 +38,52 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
-- [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
 - [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
 - [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
-- [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
-- [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
-- [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
-- [W107](w107-too-many-steps-get-400.md): a PromQL query of over 11,000 steps gets 400, and not 422
-- [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
 - [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
-- [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
 - [W3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
 - [W4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 - [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
-- [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
 
 ## Partly fixed
 
 - [ALE-16](ale-16-a-second-page-when-the-states-are-lost.md): an alert pages twice if nothing shows that it has paged
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
-- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
 - [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
 - [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
 - [bounds-2](bounds-2-a-move-into-a-namesakes-place.md): a rule that moves into a namesake's place skips the rows between two offsets
-- [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
-- [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
-- [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
-- [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
-- [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
 - [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
-- [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew
 - [K32](k32-a-deletion-keeps-its-selector.md): deleted content stays in a deletion's selector, and in what rules made of it
-- [K56](k56-fences-stay.md): some small objects stay in the bucket for ever
-- [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [lasts-2](lasts-2-short-stalls-page-falsely.md): stalls of puts of 9 s page for the rows that they held up
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passes the probe
-- [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
-- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
-- [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
-- [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
@@ -136,24 +97,17 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [rules-9](rules-9-a-deletion-stopped-replays.md): any deletion stopped late rows from firing their tenant's alerts
-- [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
-- [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
 - [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [sides-1](sides-1-a-rolling-restart-loses-deltas.md): a rolling restart of a pair that relays deltas loses some
-- [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
-- [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passes the probe
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
 - [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
-- [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
-- [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
-- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Unexplained
 
@@ -162,6 +116,55 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K68](k68-three-things-that-were-seen-once.md): a node passed its memory, searches got 503 for 422, and ingesters stayed down, once each
 - [TES-3](tes-3-check-on-separate-machines.md): the check on separate machines failed, and was not repeated
 - [TES-6](tes-6-unexplained-failure.md): a test failed once, and nobody knows why
+
+## Limit
+
+- [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
+- [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
+- [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
+- [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
+- [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
+- [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
+- [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
+- [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
+- [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
+- [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
+- [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
+- [K12](k12-equal-deltas-of-two-processes.md): equal deltas of two processes with equal resources count once
+- [K13](k13-two-remote-writers-go-unnoticed.md): two remote writers of one series go unnoticed
+- [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
+- [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
+- [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
+- [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
+- [K37](k37-a-flood-closes-slow-connections.md): a flood of connections gets others' slow ones closed
+- [K38](k38-rules-escape-the-limits.md): a tenant can store past its limits
+- [K48](k48-a-paused-process-holds-a-key.md): on `file://`, a paused process blocks the key that it is replacing
+- [K5](k5-a-store-that-seldom-ignores-a-condition.md): a store that ignores a condition only now and then passes the probe
+- [K51](k51-no-reads-after-five-minutes.md): with authentication on, `any` reads are refused after 5 minutes without the bucket
+- [K56](k56-fences-stay.md): some small objects stay in the bucket for ever
+- [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
+- [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
+- [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
+- [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
+- [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
+- [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
+- [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
+- [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
+- [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
+- [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
+- [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
+- [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
+- [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
+- [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
+- [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
+- [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
+- [W107](w107-too-many-steps-get-400.md): a PromQL query of over 11,000 steps gets 400, and not 422
+- [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
+- [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
+- [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
+- [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
+- [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
+- [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Fixed
 

@@ -1,6 +1,6 @@
 # ALE-22: a replay pages when a comparison tips on the last bits of a sum
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # BUC-1: a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

@@ -1,6 +1,6 @@
 # BUC-13: a dead writer's last record that something deletes before it is counted is missed without a word
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # BUC-14: strong reads lack a new lane for a while if something deletes both its registrations
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # CHK-11: each side of a partition allows a tenant its whole rate
 
-Status: open
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # CHK-5: while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 
-Status: open
+Status: limit
 
 **Found by** the outside check of the promises, with seed 13 at 6c54d5e.
 

@@ -1,6 +1,6 @@
 # CHK-8: a tenant gets a second burst when all nodes restart
 
-Status: partly fixed
+Status: limit
 
 **Found by** the outside check of the promises, in its runs with seeds 502, 511 and 503.
 

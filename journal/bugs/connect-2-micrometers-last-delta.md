@@ -1,6 +1,6 @@
 # connect-2: Micrometer's last delta is lost if it equals the one before
 
-Status: open
+Status: limit
 
 **Found by** a model that tested senders and connectors. 872a33df has it too.
 

@@ -1,6 +1,6 @@
 # copies-4: a line that is deleted by its level comes back from its other copy
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the fixes of logs, traces and the page.
 

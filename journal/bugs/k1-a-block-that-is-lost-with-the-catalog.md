@@ -1,6 +1,6 @@
 # K1: a block that is lost with the catalog and the witness cannot be named
 
-Status: partly fixed
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # K11: some lines that are sent again in another batch count twice
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

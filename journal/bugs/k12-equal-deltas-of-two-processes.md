@@ -1,6 +1,6 @@
 # K12: equal deltas of two processes with equal resources count once
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # K13: two remote writers of one series go unnoticed
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # K15: samples at random times can get a warning of two senders
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # K17: a log write that an older build read differently counts twice if it is retried across the upgrade
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

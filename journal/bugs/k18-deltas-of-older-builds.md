@@ -1,6 +1,6 @@
 # K18: deltas that were stored before format 3 have a wrong rate
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # K21: lines of one time can come back in another order than they were sent
 
-Status: partly fixed
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

@@ -1,6 +1,6 @@
 # K37: a flood of connections gets others' slow ones closed
 
-Status: open
+Status: limit
 
 **Found by** a model that read the journal and the manual against the promises.
 

@@ -1,6 +1,6 @@
 # K38: a tenant can store past its limits
 
-Status: open
+Status: limit
 
 **Found by** a model that read the journal and the manual against the promises.
 

@@ -1,6 +1,6 @@
 # K48: on `file://`, a paused process blocks the key that it is replacing
 
-Status: open
+Status: limit
 
 **Found by** a model that read the journal and the manual against the promises.
 

@@ -1,6 +1,6 @@
 # K5: a store that ignores a condition only now and then passes the probe
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

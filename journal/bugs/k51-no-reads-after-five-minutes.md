@@ -1,6 +1,6 @@
 # K51: with authentication on, `any` reads are refused after 5 minutes without the bucket
 
-Status: open
+Status: limit
 
 **Found by** a model that read the journal and the manual against the promises.
 

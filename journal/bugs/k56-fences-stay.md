@@ -1,6 +1,6 @@
 # K56: some small objects stay in the bucket for ever
 
-Status: partly fixed
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

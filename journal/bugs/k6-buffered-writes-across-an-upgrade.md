@@ -1,6 +1,6 @@
 # K6: a node that is cut off through a rise of the format loses its buffered writes
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

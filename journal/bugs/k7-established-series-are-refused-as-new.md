@@ -1,6 +1,6 @@
 # K7: at the series limit, established series are refused as new
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that read the journal and the manual against the promises.
 

@@ -1,6 +1,6 @@
 # LOG-15: `|= ip(...)` missed an IPv6 address beside a colon
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

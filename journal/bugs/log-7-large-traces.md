@@ -1,6 +1,6 @@
 # LOG-7: a large trace was acknowledged, could not be read, and failed the searches near it
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

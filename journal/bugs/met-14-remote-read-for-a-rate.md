@@ -1,6 +1,6 @@
 # MET-14: remote read for a rate does not give the stored samples
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of the fix for [clients-16](clients-16-remote-read-of-counters.md), which caused it.
 

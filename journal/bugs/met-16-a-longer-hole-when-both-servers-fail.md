@@ -1,6 +1,6 @@
 # MET-16: when both servers of a pair fail a scrape, the hole is a whole interval
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the fix of [senders-1](senders-1-a-series-beside-its-successor.md), which caused it.
 

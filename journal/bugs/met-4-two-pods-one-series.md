@@ -1,6 +1,6 @@
 # MET-4: OTLP points of two pods became one sample, and the reply said that all was stored
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

@@ -1,6 +1,6 @@
 # senders-1: a healthy pair shows a series beside its successor
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested senders and connectors.
 

@@ -1,6 +1,6 @@
 # senders-8: a rule records a pair's counter going back while one server lags
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested senders and connectors.
 

@@ -1,6 +1,6 @@
 # shippers-9: a stack trace with two equal frames changes its order when it is sent again
 
-Status: open
+Status: limit
 
 **Found by** a model that tested shippers. 872a33df has it too.
 

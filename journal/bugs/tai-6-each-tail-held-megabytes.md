@@ -1,6 +1,6 @@
 # TAI-6: each live tail came to hold megabytes that were in no account
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # TAI-8: a live tail that is behind closes if rows are flushed without their commits
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

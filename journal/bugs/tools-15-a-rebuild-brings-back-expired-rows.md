@@ -1,6 +1,6 @@
 # tools-15: a rebuild from the bucket alone brings back rows that had just expired
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the operator's tools.
 

@@ -1,6 +1,6 @@
 # tools-8: a retry brings back a deleted metric's metadata
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the operator's tools.
 

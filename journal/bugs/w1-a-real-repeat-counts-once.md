@@ -1,6 +1,6 @@
 # W1: a real repeat of a line counts once if it looks like one that was sent again
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it. A model that tested the core showed it on a real node (core-11). It is also the half of K12 that is about logs.
 

@@ -1,6 +1,6 @@
 # W106: `--apply`, and the flags that choose what to delete, are no variables
 
-Status: open
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,6 @@
 # W107: a PromQL query of over 11,000 steps gets 400, and not 422
 
-Status: open
+Status: limit
 
 **Found by** a model that read the manual against the promises.
 

@@ -1,6 +1,6 @@
 # W15: of two values for one series and time, one is acknowledged and never shown
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

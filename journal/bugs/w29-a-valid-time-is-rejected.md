@@ -1,6 +1,6 @@
 # W29: a valid time is rejected if it would be recent in another unit
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

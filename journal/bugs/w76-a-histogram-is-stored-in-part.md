@@ -1,6 +1,6 @@
 # W76: at the series limit a classic histogram is stored in part
 
-Status: partly fixed
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 

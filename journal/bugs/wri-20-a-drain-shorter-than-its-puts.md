@@ -1,6 +1,6 @@
 # WRI-20: SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 

@@ -1,6 +1,6 @@
 # WRI-21: a damaged record whose contents cannot be proven fails every read until it is repaired
 
-Status: open
+Status: limit
 
 **Found by** whom was not recorded.
 

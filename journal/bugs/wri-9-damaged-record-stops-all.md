@@ -1,6 +1,6 @@
 # WRI-9: one damaged record stopped all reads and flushes of all tenants
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

@@ -31,9 +31,9 @@ var (
 	idPattern = regexp.MustCompile(id)
 	// listedPattern is an id as the text of a link, or one like WRI-1 anywhere.
 	listedPattern = regexp.MustCompile(`\[(` + id + `)\]|\b([A-Z]{3}-\d+)\b`)
-	// markPattern is a mark in Go, or in the page's tests.
-	markPattern  = regexp.MustCompile(`known\.Bug\(t, .*\)|knownBug\('[^']*'`)
-	entryPattern = regexp.MustCompile(`^# ([A-Za-z0-9, -]+): (.*)\n\nStatus: (fixed|partly fixed|open|unexplained)\n`)
+	// markPattern is the start of a mark, up to its ids.
+	markPattern  = regexp.MustCompile(`known\.(Bug|Flaky)\(t, "[^"]*"`)
+	entryPattern = regexp.MustCompile(`^# ([A-Za-z0-9, -]+): (.*)\n\nStatus: (fixed|partly fixed|open|limit|unexplained)\n`)
 )
 
 func read(t *testing.T, name string) string {
@@ -51,7 +51,7 @@ func marked(t *testing.T) map[string]bool {
 			return err
 		case d.IsDir() && slices.Contains([]string{"node_modules", ".git", ".tools", ".data"}, d.Name()):
 			return fs.SkipDir
-		case strings.HasSuffix(name, "_test.go"), strings.HasPrefix(name, "web/test/"):
+		case strings.HasSuffix(name, "_test.go"):
 			for _, mark := range markPattern.FindAllString(read(t, name), -1) {
 				for _, id := range idPattern.FindAllString(mark, -1) {
 					ids[id] = true
@@ -64,6 +64,7 @@ func marked(t *testing.T) map[string]bool {
 }
 
 // entry is one file of journal/bugs. It is unexplained if it is of a failure that was seen once, and that no test can show.
+// It is a limit if no fix is possible, or if it needs a bucket that breaks its contract.
 type entry struct{ file, ids, title, status string }
 
 func entries(t *testing.T) (all []entry) {
@@ -78,19 +79,36 @@ func entries(t *testing.T) (all []entry) {
 	return all
 }
 
-func TestTheKnownIssuesAreTheMarkedTests(t *testing.T) {
-	var listed []string
-	for _, link := range listedPattern.FindAllStringSubmatch(read(t, "docs/known-issues.md"), -1) {
-		listed = append(listed, link[1]+link[2])
+// listed returns the ids that a page of the manual names.
+func listed(t *testing.T, page string) (ids []string) {
+	for _, link := range listedPattern.FindAllStringSubmatch(read(t, page), -1) {
+		ids = append(ids, link[1]+link[2])
 	}
-	slices.Sort(listed)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+func TestTheKnownIssuesAreTheMarkedTestsThatShowNoLimit(t *testing.T) {
 	want := marked(t)
 	for _, e := range entries(t) {
-		if e.status == "unexplained" {
-			want[e.ids] = true
+		for _, id := range idPattern.FindAllString(e.ids, -1) {
+			switch e.status {
+			case "unexplained":
+				want[id] = true
+			case "limit":
+				delete(want, id)
+			}
 		}
 	}
-	assert.ElementsMatch(t, slices.Collect(maps.Keys(want)), slices.Compact(listed), "A is the marks, and B docs/known-issues.md")
+	assert.ElementsMatch(t, slices.Collect(maps.Keys(want)), listed(t, "docs/known-issues.md"), "A is the marks, and B docs/known-issues.md")
+}
+
+func TestThePageOfLimitsHasEachLimitAndNoBug(t *testing.T) {
+	onPage := listed(t, "docs/limits.md")
+	for _, e := range entries(t) {
+		named := slices.ContainsFunc(idPattern.FindAllString(e.ids, -1), func(id string) bool { return slices.Contains(onPage, id) })
+		assert.Equal(t, e.status == "limit", named, "whether docs/limits.md names %s, whose status is %s", e.file, e.status)
+	}
 }
 
 func TestTheJournalHasAsOpenWhatIsMarked(t *testing.T) {
@@ -102,7 +120,9 @@ func TestTheJournalHasAsOpenWhatIsMarked(t *testing.T) {
 			hasMark = hasMark || marks[id]
 			delete(unknown, id)
 		}
-		assert.Equal(t, e.status == "open" || e.status == "partly fixed", hasMark, "whether %s, which is %s, has a marked test", e.file, e.status)
+		if e.status != "limit" { // whose test may instead assert the behaviour that is stated
+			assert.Equal(t, e.status == "open" || e.status == "partly fixed", hasMark, "whether %s, which is %s, has a marked test", e.file, e.status)
+		}
 	}
 	assert.Empty(t, unknown, "these have no file in journal/bugs")
 }
@@ -112,7 +132,7 @@ func TestTheIndexOfBugsIsUpToDate(t *testing.T) {
 	var index strings.Builder
 	index.WriteString("# Bugs\n\nOne file for each: how it showed, its cause, its fix, its test and what the fix cost.\n")
 	index.WriteString("`go test ./lab/known -update` writes this page.\n")
-	for _, status := range []string{"open", "partly fixed", "unexplained", "fixed"} {
+	for _, status := range []string{"open", "partly fixed", "unexplained", "limit", "fixed"} {
 		fmt.Fprintf(&index, "\n## %s%s\n\n", strings.ToUpper(status[:1]), status[1:])
 		if !slices.ContainsFunc(all, func(e entry) bool { return e.status == status }) {
 			index.WriteString("None.\n")
