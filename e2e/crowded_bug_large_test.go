@@ -16,7 +16,7 @@ import (
 
 // Ten nodes, the store and the checker share two cores. Nothing fails, so no ordinary tenant may be refused.
 func TestBugLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
-	if known.Bug(t, "TES-7") {
+	if known.Flaky(t, "TES-7", `\d+ violations`) {
 		return
 	}
 	pail, lab := launchtest.Binaries(t)

@@ -16,7 +16,7 @@ import (
 
 // This is TestLongFortyNodesPassTheCheckOnThreeCores made small enough for the time and memory of a marked test.
 func TestLargeTwentyNodesPassAShortCheckOnOneCore(t *testing.T) {
-	if known.Bug(t, "OVE-1") {
+	if known.Flaky(t, "OVE-1", `\d+ violations|it took too long`) {
 		return
 	}
 	own, err := launch.OwnCores()

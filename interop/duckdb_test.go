@@ -177,7 +177,7 @@ func copyLiveBlocks(t *testing.T, cluster *launch.Cluster) (dir string, ok bool)
 }
 
 func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
-	if known.Bug(t, "K19") {
+	if known.Bug(t, "K19", `expected: 2 actual : 1`) {
 		return
 	}
 	spans := []string{"", `,"attributes":[{"key":"try","value":{"intValue":2}}]`}

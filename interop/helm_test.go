@@ -161,7 +161,7 @@ func (k *kubernetes) queryReplicas() int {
 
 func TestBugTurningAnAutoscalerOnStopsNoPod(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "chart-1") {
+	if known.Bug(t, "chart-1", `expected: 5 actual : 1`) {
 		return
 	}
 	k := startKubernetes(t)

@@ -30,7 +30,7 @@ func (s *site) valuesAt(node, query string, after time.Duration) (values []float
 }
 
 func TestBugASecondValueForOneTimeIsShownOrRefused(t *testing.T) {
-	if known.Bug(t, "W15") {
+	if known.Bug(t, "W15", `does not contain 4`) {
 		return
 	}
 	s := newSite(t)
@@ -42,7 +42,7 @@ func TestBugASecondValueForOneTimeIsShownOrRefused(t *testing.T) {
 }
 
 func TestBugACollidingSenderThatRestartsCountsOnce(t *testing.T) {
-	if known.Bug(t, "W26") {
+	if known.Bug(t, "W26", `the third process has replaced the second`) {
 		return
 	}
 	s := newSite(t)
@@ -59,7 +59,7 @@ func TestBugACollidingSenderThatRestartsCountsOnce(t *testing.T) {
 }
 
 func TestBugALineOfTheFirstHourOf1970IsStored(t *testing.T) {
-	if known.Bug(t, "W29") {
+	if known.Bug(t, "W29", `seems to be in milliseconds`) {
 		return
 	}
 	s := newSite(t)
@@ -105,7 +105,7 @@ func TestAtTheSeriesLimitAHistogramIsStoredWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestBugAHistogramInTwoWritesIsStoredWholeOrNotAtAll(t *testing.T) {
-	if known.Bug(t, "W76") {
+	if known.Bug(t, "W76", `\{0, 2\} does not contain 1`) {
 		return
 	}
 	s := newSite(t)

@@ -39,7 +39,7 @@ const (
 
 // Promise 8, against requests that nobody has thought of. Any answer to them will do but that of a bug.
 func TestLargeRandomHostileRequestsHarmNeitherTheNodeNorAQuietTenant(t *testing.T) {
-	if known.Bug(t, "SEC-20") {
+	if known.Flaky(t, "SEC-20", `the peak, in MiB|the node is idle|the quiet tenant's`) {
 		return
 	}
 	n := secStart(newSite(t), launch.Both, 512)

@@ -9,7 +9,7 @@ import (
 )
 
 func TestBugApplyIsAVariableToo(t *testing.T) {
-	if known.Bug(t, "W106") {
+	if known.Bug(t, "W106", `does not contain "\$?PAIL_APPLY`) {
 		return
 	}
 	require.Contains(t, newSite(t).pail("repair", "--help"), "PAIL_APPLY")

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded(t *testing.T) {
-	if known.Bug(t, "RES-3") {
+	if known.Bug(t, "RES-3", `An error is expected but got nil\.`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -27,7 +27,7 @@ func TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded(t *
 }
 
 func TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut(t *testing.T) {
-	if known.Bug(t, "BUC-23") {
+	if known.Bug(t, "BUC-23", `An error is expected but got nil\.`) {
 		return
 	}
 	client := newClient(t)
@@ -41,7 +41,7 @@ func TestBugAStoreThatLosesItsPolicyAndItsMarkWhileNoNodeRunsStaysShut(t *testin
 }
 
 func TestBugAValidCredentialIsHonouredThroughALongOutage(t *testing.T) {
-	if known.Bug(t, "K51") {
+	if known.Bug(t, "K51", `no longer trusts its copy`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

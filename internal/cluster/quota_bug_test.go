@@ -16,7 +16,7 @@ import (
 func cutEveryLink(context.Context, method) error { return errors.New("there is no route") }
 
 func TestBugARateHoldsWhileNodesCannotReachEachOther(t *testing.T) {
-	if known.Bug(t, "CHK-11") {
+	if known.Bug(t, "CHK-11", `is not less than or equal to "6550"`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugTinyBlocksWithFarTimesMerge(t *testing.T) {
-	if known.Bug(t, "K45") {
+	if known.Bug(t, "K45", `is not less than "20"`) {
 		return
 	}
 	d := newDrawing(t)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugAWriteThatItsLinkCarriesInTwentySecondsIsStoredAtSomeTry(t *testing.T) {
-	if known.Bug(t, "WRI-3") {
+	if known.Bug(t, "WRI-3", `five attempts in an idle zone were refused`) {
 		return
 	}
 	onLinks(t, 1, largeBytes/20, func(t *testing.T, life context.Context, m *member) {

@@ -14,7 +14,7 @@ import (
 
 // The flood is twice what the link carries.
 func TestBugOneTenantsFloodGetsNoOthersWriteRefused(t *testing.T) {
-	if known.Bug(t, "K44") {
+	if known.Bug(t, "K44", `Should be zero, but was \d+`) {
 		return
 	}
 	onLinks(t, 1, 2e6, func(t *testing.T, life context.Context, m *member) {

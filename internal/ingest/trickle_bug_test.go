@@ -28,7 +28,7 @@ func (s shaped) Put(ctx context.Context, key string, data []byte, cond bucket.Co
 
 // Four ingesters have links of 2 MB a second each, and get 5 MB a second in all. Without the trickle none is refused.
 func TestBugAZoneTakesWhatItsLinksCarryAfterATrickleOfSmallWrites(t *testing.T) {
-	if known.Bug(t, "K69") {
+	if known.Flaky(t, "K69", `Should be zero, but was \d+`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

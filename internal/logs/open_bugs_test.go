@@ -23,7 +23,7 @@ import (
 )
 
 func TestBugARetryWithNeitherTimesNorAKeyCountsOnce(t *testing.T) {
-	if known.Bug(t, "K10") {
+	if known.Bug(t, "K10", `expected: \[\]string\{"paid"\} actual : \[\]string\{"paid", "paid"\}`) {
 		return
 	}
 	s := newQueried(t)
@@ -34,7 +34,7 @@ func TestBugARetryWithNeitherTimesNorAKeyCountsOnce(t *testing.T) {
 }
 
 func TestBugLinesOfWholeMillisecondsThatAreSentAgainCountOnce(t *testing.T) {
-	if known.Bug(t, "K11") {
+	if known.Bug(t, "K11", `expected: \[\]string\{"one", "two"\} actual : \[\]string\{"one", "one", "two"\}`) {
 		return
 	}
 	s, file := newQueried(t), []line{{service("s"), nil, epoch, "one"}, {service("s"), nil, epoch + 1e6, "two"}}
@@ -44,7 +44,7 @@ func TestBugLinesOfWholeMillisecondsThatAreSentAgainCountOnce(t *testing.T) {
 }
 
 func TestBugARealRepeatInAnotherPushIsKept(t *testing.T) {
-	if known.Bug(t, "W1") {
+	if known.Bug(t, "W1", `expected: 2 actual : 1`) {
 		return
 	}
 	s, paid := newQueried(t), line{service("s"), nil, epoch + 1, "paid"}
@@ -54,7 +54,7 @@ func TestBugARealRepeatInAnotherPushIsKept(t *testing.T) {
 }
 
 func TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce(t *testing.T) {
-	if known.Bug(t, "K17") {
+	if known.Bug(t, "K17", `should have 1 item\(s\), but has 2`) {
 		return
 	}
 	export := plog.NewLogs()
@@ -75,7 +75,7 @@ func TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce(t *testing.T) {
 }
 
 func TestBugLinesOfOneTimeKeepTheirOrderThoughIngestersClocksDiffer(t *testing.T) {
-	if known.Bug(t, "K21") {
+	if known.Bug(t, "K21", `expected: \[\]string\{"first", "second"\} actual : \[\]string\{"second", "first"\}`) {
 		return
 	}
 	s := newQueried(t)
@@ -86,7 +86,7 @@ func TestBugLinesOfOneTimeKeepTheirOrderThoughIngestersClocksDiffer(t *testing.T
 }
 
 func TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired(t *testing.T) {
-	if known.Bug(t, "TAI-6") {
+	if known.Bug(t, "TAI-6", `Should be empty, but was \[paid\]`) {
 		return
 	}
 	s, sent := newQueried(t), line{service("s"), nil, epoch, "paid"}
@@ -101,7 +101,7 @@ func TestBugAResumedTailLeavesOutTheRetryOfALineThatHasExpired(t *testing.T) {
 }
 
 func TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt(t *testing.T) {
-	if known.Bug(t, "LOG-15") {
+	if known.Bug(t, "LOG-15", `"\[\]" should have 2 item\(s\), but has 0`) {
 		return
 	}
 	s := newQueried(t)
@@ -110,7 +110,7 @@ func TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt(t *testin
 }
 
 func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
-	if known.Bug(t, "LOG-17") {
+	if known.Bug(t, "LOG-17", `these are one column to DuckDB`) {
 		return
 	}
 	s := newStore(t, nil)
@@ -130,7 +130,7 @@ func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
 }
 
 func TestBugAStackTraceWithEqualFramesKeepsItsOrderWhenItIsSentAgain(t *testing.T) {
-	if known.Bug(t, "shippers-9") {
+	if known.Bug(t, "shippers-9", `actual : \[\]string\{"first", "recurse", "middle", "last"`) {
 		return
 	}
 	s, texts := newQueried(t), []string{"first", "recurse", "middle", "recurse", "last"}
@@ -172,7 +172,7 @@ func withTwoCopies(t *testing.T, name string) *queried {
 }
 
 func TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet(t *testing.T) {
-	if known.Bug(t, "copies-3") {
+	if known.Bug(t, "copies-3", `Should be empty, but was \[private\]`) {
 		return
 	}
 	s := withTwoCopies(t, "flags_2")
@@ -181,7 +181,7 @@ func TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet(t *testing.T) {
 }
 
 func TestBugALineStaysDeletedThoughAnEarlierReleaseHasPurgedOneCopyAlone(t *testing.T) {
-	if known.Bug(t, "links-1") {
+	if known.Bug(t, "links-1", `Should be empty, but was \[private\]`) {
 		return
 	}
 	s := withTwoCopies(t, "flags_2")
@@ -192,7 +192,7 @@ func TestBugALineStaysDeletedThoughAnEarlierReleaseHasPurgedOneCopyAlone(t *test
 }
 
 func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {
-	if known.Bug(t, "copies-4") {
+	if known.Bug(t, "copies-4", `Should be empty, but was \[private\]`) {
 		return
 	}
 	s := withTwoCopies(t, "detected_level")
@@ -202,7 +202,7 @@ func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {
 }
 
 func TestBugALineThatIsNotUnicodeComesBackAsItWasSent(t *testing.T) {
-	if known.Bug(t, "W16") {
+	if known.Bug(t, "W16", `actual : \[\]string\{"caf`) {
 		return
 	}
 	s := newQueried(t)

@@ -25,7 +25,7 @@ func (b *bench) value(text string) float64 {
 }
 
 func TestBugEqualDeltasOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
-	if known.Bug(t, "K12") {
+	if known.Bug(t, "K12", `expected: int\(4\) actual : float64\(2\)`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -35,7 +35,7 @@ func TestBugEqualDeltasOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
 }
 
 func TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
-	if known.Bug(t, "MET-4") {
+	if known.Bug(t, "MET-4", `expected: int\(2\) actual : float64\(1\)`) {
 		return
 	}
 	b := benchOf(t, process{}.gauging(t, begin, epoch), process{}.gauging(t, begin-3*second, epoch))
@@ -43,7 +43,7 @@ func TestBugGaugesOfTwoProcessesWithEqualResourcesBothCount(t *testing.T) {
 }
 
 func TestBugTwoRemoteWritersThatAreEvenlySpacedAreNoticed(t *testing.T) {
-	if known.Bug(t, "K13") {
+	if known.Bug(t, "K13", `Should NOT be empty, but was \[\]`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -53,7 +53,7 @@ func TestBugTwoRemoteWritersThatAreEvenlySpacedAreNoticed(t *testing.T) {
 }
 
 func TestBugARateHoldsAtAFailoverToASlowerServer(t *testing.T) {
-	if known.Bug(t, "K14") {
+	if known.Bug(t, "K14", `between 10 and 9\.5`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -62,7 +62,7 @@ func TestBugARateHoldsAtAFailoverToASlowerServer(t *testing.T) {
 }
 
 func TestBugSamplesAtRandomTimesGetNoWarning(t *testing.T) {
-	if known.Bug(t, "K15") {
+	if known.Bug(t, "K15", `two senders seem to write to one series`) {
 		return
 	}
 	random := rand.New(rand.NewPCG(1, 5))
@@ -76,7 +76,7 @@ func TestBugSamplesAtRandomTimesGetNoWarning(t *testing.T) {
 }
 
 func TestBugDeltasThatWereStoredAsPlainSamplesHaveTheirRate(t *testing.T) {
-	if known.Bug(t, "K18") {
+	if known.Bug(t, "K18", `Max difference between 10 and 0 allowed is 0\.1, but difference was 10`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -87,7 +87,7 @@ func TestBugDeltasThatWereStoredAsPlainSamplesHaveTheirRate(t *testing.T) {
 }
 
 func TestBugASumThatCancelsIsTheSameInAnyShards(t *testing.T) {
-	if known.Bug(t, "ALE-22") {
+	if known.Bug(t, "ALE-22", `"map\[0:true 1:true\]" should have 1 item\(s\), but has 2`) {
 		return
 	}
 	rows := scrape(epoch, 0, 50)
@@ -104,7 +104,7 @@ func TestBugASumThatCancelsIsTheSameInAnyShards(t *testing.T) {
 }
 
 func TestBugASeriesOfAHealthyPairEndsBeforeTheSecondServerHasScraped(t *testing.T) {
-	if known.Bug(t, "senders-1") {
+	if known.Bug(t, "senders-1", `expected: int\(1\) actual : float64\(2\)`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -114,7 +114,7 @@ func TestBugASeriesOfAHealthyPairEndsBeforeTheSecondServerHasScraped(t *testing.
 }
 
 func TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce(t *testing.T) {
-	if known.Bug(t, "senders-5") {
+	if known.Bug(t, "senders-5", `expected: int\(1\) actual : float64\(2\)`) {
 		return
 	}
 	b := benchOf(t, relayed(t, func(export int64) string { return fmt.Sprint(export % 2) }))
@@ -122,7 +122,7 @@ func TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce(t *testing.T) 
 }
 
 func TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives(t *testing.T) {
-	if known.Bug(t, "senders-8") {
+	if known.Bug(t, "senders-8", `"599900" is not greater than or equal to "600000"`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -133,7 +133,7 @@ func TestBugAPairsCounterDoesNotGoBackWhenAVeryLateSampleArrives(t *testing.T) {
 }
 
 func TestBugRemoteReadForARateGivesTheStoredSamples(t *testing.T) {
-	if known.Bug(t, "MET-14") {
+	if known.Bug(t, "MET-14", `actual : .*\{T:1799999880000, F:0`) {
 		return
 	}
 	b := benchOf(t, []signal.Write{process{}.deltas(t, epoch-2*minute, epoch-minute, 2), process{}.deltas(t, epoch-minute, epoch, 2)})
@@ -144,7 +144,7 @@ func TestBugRemoteReadForARateGivesTheStoredSamples(t *testing.T) {
 }
 
 func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T) {
-	if known.Bug(t, "K14") {
+	if known.Bug(t, "K14", `between 10 and 5695`) {
 		return
 	}
 	for _, total := range []float64{0, 2e6} {
@@ -155,7 +155,7 @@ func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T
 }
 
 func TestBugTheRateOfDeltasIsRightOnAnySubquery(t *testing.T) {
-	if known.Bug(t, "W33") {
+	if known.Bug(t, "W33", `Max difference between 10 and 0 allowed is 0\.1, but difference was 10`) {
 		return
 	}
 	var writes []signal.Write
@@ -166,7 +166,7 @@ func TestBugTheRateOfDeltasIsRightOnAnySubquery(t *testing.T) {
 }
 
 func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
-	if known.Bug(t, "MET-16") {
+	if known.Bug(t, "MET-16", `"\[\]" should have 1 item\(s\), but has 0`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -178,7 +178,7 @@ func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
 }
 
 func TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue(t *testing.T) {
-	if known.Bug(t, "shippers-8") {
+	if known.Bug(t, "shippers-8", `expected: int\(1\) actual : float64\(60\)`) {
 		return
 	}
 	var writes []signal.Write
@@ -189,7 +189,7 @@ func TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue(t *testing.T)
 }
 
 func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
-	if known.Bug(t, "shippers-5") {
+	if known.Bug(t, "shippers-5", `by instants at -900000`) {
 		return
 	}
 	b := benchOf(t, process{"a", "app"}.gauging(t, epoch-60*minute, epoch-20*minute), process{"b", "app"}.gauging(t, epoch-20*minute-second, epoch))
@@ -197,7 +197,7 @@ func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
 }
 
 func TestBugAnUnrelatedCounterThatIsNearAddsNothingAsItsServerReturns(t *testing.T) {
-	if known.Bug(t, "K14") {
+	if known.Bug(t, "K14", `between 10 and 24\.`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -206,7 +206,7 @@ func TestBugAnUnrelatedCounterThatIsNearAddsNothingAsItsServerReturns(t *testing
 }
 
 func TestBugALastStepThatRepeatsItsIntervalCounts(t *testing.T) {
-	if known.Bug(t, "connect-2") {
+	if known.Bug(t, "connect-2", `expected: int\(2\) actual : float64\(1\)`) {
 		return
 	}
 	b := newBench(t, nil)
@@ -222,7 +222,7 @@ func TestBugALastStepThatRepeatsItsIntervalCounts(t *testing.T) {
 }
 
 func TestBugInfoGivesEachCollidingSenderItsOwnAttributes(t *testing.T) {
-	if known.Bug(t, "MET-23") {
+	if known.Bug(t, "MET-23", `expected: \[\]float64\{1, 1\} actual : \[\]float64\{2\}`) {
 		return
 	}
 	b := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch))
@@ -230,7 +230,7 @@ func TestBugInfoGivesEachCollidingSenderItsOwnAttributes(t *testing.T) {
 }
 
 func TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
-	if known.Bug(t, "MET-28") {
+	if known.Bug(t, "MET-28", `between 100 and 0\.1 `) {
 		return
 	}
 	var writes []signal.Write
@@ -241,7 +241,7 @@ func TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
 }
 
 func TestBugEachServerOfAPairBringsAnotherWorkersDelta(t *testing.T) {
-	if known.Bug(t, "sides-1") {
+	if known.Bug(t, "sides-1", `expected: int\(6\) actual : float64\(4\)`) {
 		return
 	}
 	writes := []signal.Write{through(t, "a", epoch-minute, epoch, 1), through(t, "b", epoch-minute, epoch, 2)}
@@ -252,7 +252,7 @@ func TestBugEachServerOfAPairBringsAnotherWorkersDelta(t *testing.T) {
 }
 
 func TestBugADeltaOverFailedScrapesCountsOnceBesideTheOtherServers(t *testing.T) {
-	if known.Bug(t, "sides-2") {
+	if known.Bug(t, "sides-2", `Max difference between 600 and 770 allowed is 10, but difference was -170`) {
 		return
 	}
 	writes := []signal.Write{through(t, "a", begin+2*minute, begin+5*minute, 180)}
@@ -267,7 +267,7 @@ func TestBugADeltaOverFailedScrapesCountsOnceBesideTheOtherServers(t *testing.T)
 }
 
 func TestBugSparseDeltasThatGoThroughEitherServerOfAPairAllCount(t *testing.T) {
-	if known.Bug(t, "sides-5") {
+	if known.Bug(t, "sides-5", `expected: int\(23\) actual : float64\(21\)`) {
 		return
 	}
 	var writes []signal.Write

@@ -59,14 +59,14 @@ func rebuild(now int64, writers ...uint64) *catalog.Checkpoint {
 }
 
 func TestBugAnAnchorDoesNotRestOnALoneBlockThatWasNeverRecorded(t *testing.T) {
-	if known.Bug(t, "TAI-9") {
+	if known.Bug(t, "TAI-9", `may have numbered its epochs again`) {
 		return
 	}
 	require.False(t, anchorOf(rebuild(1e9, 1)).holdsIn(rebuild(2e9)), "a store without the block may have numbered its epochs again")
 }
 
 func TestBugAnAnchorHoldsAfterARepairThatLostNoLine(t *testing.T) {
-	if known.Bug(t, "TAI-9") {
+	if known.Bug(t, "TAI-9", `the other writer's block has every line`) {
 		return
 	}
 	require.True(t, anchorOf(rebuild(1e9, 1, 2)).holdsIn(rebuild(2e9, 2)), "the other writer's block has every line")

@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugARepairLeavesAllOfAWriteOrNone(t *testing.T) {
-	if known.Bug(t, "WRI-9") {
+	if known.Bug(t, "WRI-9", `\{0, 3000\} does not contain`) {
 		return
 	}
 	withNode(t, func(t *testing.T, n *compacttest.Node) {

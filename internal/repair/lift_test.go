@@ -240,14 +240,14 @@ func TestACopyThatLacksAPageBringsNoRowOfALiftedDeletionBack(t *testing.T) {
 }
 
 func TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack(t *testing.T) {
-	if known.Bug(t, "drills-3") {
+	if known.Bug(t, "drills-3", `extra elements in list B`) {
 		return
 	}
 	repairPagelessCopy(t, false)
 }
 
 func TestBugACopyThatHasOnlyTheWitnessBringsNoRowOfALiftedDeletionBack(t *testing.T) {
-	if known.Bug(t, "links-5") {
+	if known.Bug(t, "links-5", `extra elements in list B`) {
 		return
 	}
 	repairPagelessCopy(t, true, catalog.CheckpointKey)

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugANodeThatSleptThroughManyTermsNoticesARollback(t *testing.T) {
-	if known.Bug(t, "K2") {
+	if known.Bug(t, "K2", `the store contradicts its checkpoint" in chain but got nil`) {
 		return
 	}
 	withNode(t, func(t *testing.T, sleeper *compacttest.Node) {
@@ -28,7 +28,7 @@ func TestBugANodeThatSleptThroughManyTermsNoticesARollback(t *testing.T) {
 }
 
 func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
-	if known.Bug(t, "tools-15") {
+	if known.Bug(t, "tools-15", `Should be empty, but was \[\{default`) {
 		return
 	}
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
@@ -47,7 +47,7 @@ func TestBugARebuildFromTheBucketAloneBringsBackNoExpiredRow(t *testing.T) {
 }
 
 func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
-	if known.Bug(t, "lifts-3") {
+	if known.Bug(t, "lifts-3", `Should be empty, but was \[\{\{default`) {
 		return
 	}
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
@@ -59,7 +59,7 @@ func TestBugALiftThatOnlyAnEarlierReleaseHasSeenOutlastsABackup(t *testing.T) {
 }
 
 func TestBugTheNoteOfALiftIsSweptAtLast(t *testing.T) {
-	if known.Bug(t, "lifts-6") {
+	if known.Bug(t, "lifts-6", `Should be empty, but was \[lifts/0000000000000002\]`) {
 		return
 	}
 	withNode(t, func(t *testing.T, n *compacttest.Node) {

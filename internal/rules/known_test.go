@@ -21,21 +21,21 @@ import (
 )
 
 func TestBugAReplayDoesNotFireForASampleWhoseSuccessorARepairGaveUp(t *testing.T) {
-	if known.Bug(t, "ALE-13") {
+	if known.Bug(t, "ALE-13", `Should be zero, but was 1`) {
 		return
 	}
 	withRig(t, func(r *rig) { assert.Zero(r.t, episodesIn(playLostSuccessor(r))) })
 }
 
 func TestBugAShortAlertWhoseEndCameLatePagesOnce(t *testing.T) {
-	if known.Bug(t, "ALE-42") {
+	if known.Bug(t, "ALE-42", `expected: 1 actual : 2`) {
 		return
 	}
 	withRig(t, func(r *rig) { assert.Equal(r.t, 1, episodesIn(playLateEnd(r, 80))) })
 }
 
 func TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain(t *testing.T) {
-	if known.Bug(t, "ALE-16") {
+	if known.Bug(t, "ALE-16", `expected: 1 actual : 2`) {
 		return
 	}
 	withRig(t, func(r *rig) { assert.Equal(r.t, 1, episodesIn(playLostRecord(r))) })
@@ -43,7 +43,7 @@ func TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain(t *testing.T) {
 
 // Alertmanager restarts 2 s after it took the alert, and its status does not show that.
 func TestBugAnUnseenRestartSwallowsNoAlert(t *testing.T) {
-	if known.Bug(t, "ALE-20") {
+	if known.Bug(t, "ALE-20", `"2s" is not greater than`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -58,7 +58,7 @@ func TestBugAnUnseenRestartSwallowsNoAlert(t *testing.T) {
 }
 
 func TestBugALateRowFiresARuleWhoseSourceHasALongerOffset(t *testing.T) {
-	if known.Bug(t, "RUL-9") {
+	if known.Bug(t, "RUL-9", `expected: 1 actual : 0`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -72,7 +72,7 @@ func TestBugALateRowFiresARuleWhoseSourceHasALongerOffset(t *testing.T) {
 }
 
 func TestBugAGroupThatIsSlowerThanItsIntervalLosesNoAlert(t *testing.T) {
-	if known.Bug(t, "K24") {
+	if known.Bug(t, "K24", `expected: 100 actual : \d+`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -87,7 +87,7 @@ func TestBugAGroupThatIsSlowerThanItsIntervalLosesNoAlert(t *testing.T) {
 }
 
 func TestBugManyEditsDuringAnOutageLoseNoAlert(t *testing.T) {
-	if known.Bug(t, "K25") {
+	if known.Bug(t, "K25", `expected: 1 actual : 0`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -104,14 +104,14 @@ func TestBugManyEditsDuringAnOutageLoseNoAlert(t *testing.T) {
 }
 
 func TestBugAnAnnotationWaitsForTheGroupThatItQueries(t *testing.T) {
-	if known.Bug(t, "K26") {
+	if known.Bug(t, "K26", `expected: "1" actual : ""`) {
 		return
 	}
 	withRig(t, func(r *rig) { assert.Equal(r.t, "1", playQueryIn(r, "annotations").Annotations["oopses"]) })
 }
 
 func TestBugEpisodesThatWaitedForAlertmanagerAreSentApart(t *testing.T) {
-	if known.Bug(t, "K29") {
+	if known.Bug(t, "K29", `expected: 2 actual : 1`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -129,7 +129,7 @@ func TestBugEpisodesThatWaitedForAlertmanagerAreSentApart(t *testing.T) {
 
 // The shelf from before the deletion could not be deleted, and the one after it is lost with the index.
 func TestBugARepairBringsNoDeletedFileBack(t *testing.T) {
-	if known.Bug(t, "K30") {
+	if known.Bug(t, "K30", `Should be empty, but was \[red\]`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -149,7 +149,7 @@ func TestBugARepairBringsNoDeletedFileBack(t *testing.T) {
 }
 
 func TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL(t *testing.T) {
-	if known.Bug(t, "K31") {
+	if known.Bug(t, "K31", `Should be empty, but was \[Gone true\]`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -163,7 +163,7 @@ func TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL(t *testing.T) {
 
 // Oven 2 had kept the mean down.
 func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
-	if known.Bug(t, "alerts-1") {
+	if known.Bug(t, "alerts-1", `Should be empty, but was \[Hot true Hot false\]`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -175,7 +175,7 @@ func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
 }
 
 func TestBugALateRowJustBeforeADeletionFiresAnAggregate(t *testing.T) {
-	if known.Bug(t, "rules-9") {
+	if known.Bug(t, "rules-9", `expected: 1 actual : 0`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -197,7 +197,7 @@ func playDeletedOven(r *rig, t0 time.Time, second int) {
 }
 
 func TestBugALateRowCorrectsARecordedSeries(t *testing.T) {
-	if known.Bug(t, "W60") {
+	if known.Bug(t, "W60", `expected: \[\]float64\{1\} actual : \[\]float64\{9\}`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -213,7 +213,7 @@ func TestBugALateRowCorrectsARecordedSeries(t *testing.T) {
 
 // The file is loaded 30 s after the cause has ended, by a clock that is 50 s behind.
 func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
-	if known.Bug(t, "keeper-4") {
+	if known.Bug(t, "keeper-4", `Should be empty, but was \[Hot true Hot false\]`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -231,7 +231,7 @@ func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
 
 // The quick sender's samples have been stored since 195 s, and have served the rule's for.
 func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
-	if known.Bug(t, "rules-5") {
+	if known.Bug(t, "rules-5", `Should be true`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -240,7 +240,7 @@ func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
 }
 
 func TestBugAFloodOfShortValuesSilencesNoOtherAlert(t *testing.T) {
-	if known.Bug(t, "RUL-8") {
+	if known.Bug(t, "RUL-8", `Should be true`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -256,7 +256,7 @@ func TestBugAFloodOfShortValuesSilencesNoOtherAlert(t *testing.T) {
 }
 
 func TestBugAnAlertOfAPairOutlastsTheUpgrade(t *testing.T) {
-	if known.Bug(t, "W31") {
+	if known.Bug(t, "W31", `expected: 1 actual : 2`) {
 		return
 	}
 	withRig(t, func(r *rig) { assert.Equal(r.t, 1, episodesIn(playUpgradedPair(r))) })
@@ -280,7 +280,7 @@ func (l lingering) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // The first node reads the record at 20 s, and sends the end. Before that arrives, its rival has sent it too, and then the next episode.
 func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
-	if known.Bug(t, "ALE-58") {
+	if known.Bug(t, "ALE-58", `\[\]string\{"Hot false"\} should not contain "Hot false"`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -303,7 +303,7 @@ func TestBugAnEndOnItsWayCutsNoLaterPageOfARival(t *testing.T) {
 
 // The snapshot is from 15 s, and so lacks the sample that ended the cause.
 func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
-	if known.Bug(t, "waits-3") {
+	if known.Bug(t, "waits-3", `Should be false`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -326,7 +326,7 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 
 // The node does not wait for senders.
 func TestBugAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
-	if known.Bug(t, "flaps-1") {
+	if known.Bug(t, "flaps-1", `\[\]string\(nil\) does not contain "Hot true"`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -344,7 +344,7 @@ func TestBugAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
 
 // The group's node loses the bucket at 21 s, and so gets the mark of a slow one. The other ends the alert at 60 s.
 func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
-	if known.Bug(t, "bounds-4") {
+	if known.Bug(t, "bounds-4", `expected: \[\]string\{"Hot true", "Hot false"\} actual : \[\]string\{"Hot true", "Hot false", "Hot true", "Hot false"\}`) {
 		return
 	}
 	withRig(t, func(r *rig) {
@@ -361,7 +361,7 @@ func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
 }
 
 func TestBugStallsThatFollowEachOtherStartNoAlert(t *testing.T) {
-	if known.Bug(t, "lasts-2") {
+	if known.Bug(t, "lasts-2", `but was \[Gone true`) {
 		return
 	}
 	for second := 44; second < 54; second++ {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugAFloodOfStrangersClosesNoConnectionThatIsSlowToSendItsFirstRequest(t *testing.T) {
-	if known.Bug(t, "K37") {
+	if known.Bug(t, "K37", `Should be empty, but was \[0\]`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

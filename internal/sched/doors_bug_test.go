@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugABurstOfShortReadsThatLastsTwoSecondsIsLetInWhole(t *testing.T) {
-	if known.Bug(t, "E6") {
+	if known.Bug(t, "E6", `Should be zero, but was \d+`) {
 		return
 	}
 	withPools(t, 2, func(t *testing.T, b *pool) {
@@ -20,7 +20,7 @@ func TestBugABurstOfShortReadsThatLastsTwoSecondsIsLetInWhole(t *testing.T) {
 }
 
 func TestBugALullInAnOverloadOfLongReadsStartsNoBurst(t *testing.T) {
-	if known.Bug(t, "E6") {
+	if known.Bug(t, "E6", `right after the queue has run dry`) {
 		return
 	}
 	withPools(t, 2, func(t *testing.T, b *pool) {
@@ -35,7 +35,7 @@ func TestBugALullInAnOverloadOfLongReadsStartsNoBurst(t *testing.T) {
 }
 
 func TestBugAFewQuickReadsGoOnBesideTheirTenantsFloodOfLongOnes(t *testing.T) {
-	if known.Bug(t, "OVE-8") {
+	if known.Bug(t, "OVE-8", `Should be zero, but was \d+`) {
 		return
 	}
 	withPools(t, 2, func(t *testing.T, b *pool) {
@@ -50,7 +50,7 @@ func TestBugAFewQuickReadsGoOnBesideTheirTenantsFloodOfLongOnes(t *testing.T) {
 }
 
 func TestBugAStarvedProcessRefusesNoTenantThatSendsAThirtiethOfAFlood(t *testing.T) {
-	if known.Bug(t, "K44") {
+	if known.Bug(t, "K44", `Should be zero, but was \d+`) {
 		return
 	}
 	withBench(t, 2, func(b *bench) {

@@ -14,7 +14,7 @@ import (
 
 // Two blocks of large spans need that much. Beyond the budget, the merge takes what the collector needs to keep the node within its memory.
 func TestBugAMergeOfTwoLargeBlocksBesideFullTailsStaysWithinTheBudget(t *testing.T) {
-	if known.Bug(t, "SEC-20") {
+	if known.Bug(t, "SEC-20", `is not less than or equal to "384"`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

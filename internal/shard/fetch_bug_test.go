@@ -9,7 +9,7 @@ import (
 )
 
 func TestBugACommitThatIsLargerThanTheTailsIsNotHeldWhole(t *testing.T) {
-	if known.Bug(t, "audit-2") {
+	if known.Bug(t, "audit-2", `is not less than or equal to "1000000"`) {
 		return
 	}
 	play(t, func(t *testing.T, g *rig) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive(t *testing.T) {
-	if known.Bug(t, "LOG-7") {
+	if known.Bug(t, "LOG-7", `too many spans of a trace arrived`) {
 		return
 	}
 	s := newStore()
@@ -29,7 +29,7 @@ func TestBugAHugeTraceCanBeReadWhileManyOfItsSpansArrive(t *testing.T) {
 }
 
 func TestBugASpanWithoutAStatusComesBackWithoutOne(t *testing.T) {
-	if known.Bug(t, "K23") {
+	if known.Bug(t, "K23", `Should be empty, but was \[\[18 0 24 0\]\]`) {
 		return
 	}
 	s := newStore()

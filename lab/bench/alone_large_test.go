@@ -19,7 +19,7 @@ import (
 // The run of "Every ingester flushes alone" in lab/bench/README.md, at a scale that two cores can carry. With so few
 // writes, most of an ingester's turns are empty. The simulation has the same test with a commit in every turn.
 func TestLargeCompactionHoldsWhile200IngestersFlushAlone(t *testing.T) {
-	if known.Bug(t, "TES-1") {
+	if known.Flaky(t, "TES-1", `Should be zero|Should be empty|is not (less|greater) than`) {
 		return
 	}
 	const ingesters = 200

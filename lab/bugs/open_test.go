@@ -10,35 +10,35 @@ import (
 
 func TestBugASeriesThatResumesCountsItsTwinsGrowth(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "import-12") {
+	if !known.Bug(t, "import-12", `BUG: sum\(increase`) {
 		script(t, "import-12-a-series-that-resumes-counts-its-twins-growth.py")
 	}
 }
 
 func TestBugABacklogAfterAnImportCountsTwice(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "import-13") {
+	if !known.Bug(t, "import-13", `BUG: sum\(orders_total`) {
 		script(t, "import-13-a-backlog-after-an-import-counts-twice.py")
 	}
 }
 
 func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "pages-6") {
+	if !known.Flaky(t, "pages-6", `BUG: `) {
 		script(t, "pages-6-an-edit-through-an-old-node.py")
 	}
 }
 
 func TestBugADeletionBeforeTheUpgradeStopsNoOtherReplay(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "drills-6") {
+	if !known.Bug(t, "drills-6", `BUG: `) {
 		script(t, "drills-6-a-deletion-before-the-upgrade.py")
 	}
 }
 
 func TestBugAnEditThatMovesAndRewritesNamesakesPagesOnce(t *testing.T) {
 	t.Parallel()
-	if !known.Bug(t, "bounds-2") {
+	if !known.Flaky(t, "bounds-2", `BUG: `) {
 		script(t, "bounds-2-namesakes-move-and-are-rewritten.py")
 	}
 }

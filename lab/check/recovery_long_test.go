@@ -37,7 +37,7 @@ func TestLongServiceReturnsUnderLoadWithinAMinuteOfEachLoss(t *testing.T) {
 
 // It outlasts the bound of a marked test, so run it with PAIL_KNOWN_BUGS=fail.
 func TestLongBugReadsReturnWithinAMinuteOfALongLossOfEveryQueryNode(t *testing.T) {
-	if known.Bug(t, "recovery-3") {
+	if known.Bug(t, "recovery-3", `it took too long`) {
 		return
 	}
 	loseUnderLoad(t, "queriers")
@@ -45,7 +45,7 @@ func TestLongBugReadsReturnWithinAMinuteOfALongLossOfEveryQueryNode(t *testing.T
 
 // It takes more memory than a marked test may, so run it with PAIL_KNOWN_BUGS=fail.
 func TestLongBugServiceReturnsWithinAMinuteOfARestartOfAllNodes(t *testing.T) {
-	if known.Bug(t, "recovery-5") {
+	if known.Bug(t, "recovery-5", `it took too (long|much memory)`) {
 		return
 	}
 	loseUnderLoad(t, "all")

@@ -1,14 +1,15 @@
-// Package known marks a test as expected to fail, because it shows a bug that is still open:
+// Package known marks a test as expected to fail, because it shows an open bug or a stated limit:
 //
 //	func TestAWriteIsKept(t *testing.T) {
-//		if known.Bug(t, "WRI-1") {
+//		if known.Bug(t, "WRI-1", `the line is missing`) {
 //			return
 //		}
 //		...
 //
-// A marked test still runs, in a process of its own that is bounded in time and memory. Whatever
-// happens there, the test passes, so one that depends on timing never refuses a good commit. The
-// outcome is logged, and is added to the file that PAIL_KNOWN_BUGS_REPORT names.
+// A marked test runs in a process of its own that is bounded in time and memory. The mark names the failure that it
+// expects, as a regular expression on the test's output, in which each run of white space is one blank. Any other
+// outcome fails the test: another failure, a panic, a timeout, or a pass. Only a test that is marked with [Flaky] may
+// pass. The outcome is logged, and is added to the file that PAIL_KNOWN_BUGS_REPORT names.
 //
 // With PAIL_KNOWN_BUGS=fail the marks are ignored.
 package known
@@ -21,6 +22,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -42,31 +44,76 @@ type bounds struct {
 
 var limits = bounds{time: 5 * time.Minute, bytes: 6 << 30}
 
-// Bug must be the first statement of a top-level test, but for t.Parallel. It reports whether it has
-// run the test, which must then return. The ids are those of journal/bugs.
-func Bug(t *testing.T, ids ...string) (ran bool) {
+var (
+	errTime   = errors.New("it took too long")
+	errMemory = errors.New("it took too much memory")
+)
+
+// crash is the line with which Go reports that a process has crashed.
+var crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+
+// Bug marks a test that always fails. It must be the first statement of a top-level test, but for t.Parallel. It reports
+// whether it has run the test, which must then return. The ids are those of journal/bugs, joined by commas.
+func Bug(t *testing.T, ids, failure string) (ran bool) {
+	t.Helper()
+	return mark{ids: ids, failure: regexp.MustCompile(failure)}.run(t)
+}
+
+// Flaky is [Bug] for a test that shows its bug only in some runs, or on some machines.
+func Flaky(t *testing.T, ids, failure string) (ran bool) {
+	t.Helper()
+	return mark{ids: ids, failure: regexp.MustCompile(failure), mayPass: true}.run(t)
+}
+
+type mark struct {
+	ids     string
+	failure *regexp.Regexp
+	mayPass bool
+}
+
+func (m mark) run(t *testing.T) (ran bool) {
 	t.Helper()
 	if os.Getenv(modeVariable) == "fail" {
 		return false
 	}
 	output, err := runAlone(t.Context(), t.Name(), limits)
-	outcome := "failed, as expected"
-	if err == nil {
-		outcome = "PASSED: if the bug is fixed, take the mark off"
+	outcome, expected := m.judge(output, err)
+	line := fmt.Sprintf("known bug %s: %s %s", m.ids, t.Name(), outcome)
+	t.Logf("%s (%v)\n%s", line, err, output[:min(len(output), 8<<10)])
+	if !expected {
+		t.Fail()
 	}
-	line := fmt.Sprintf("known bug %s: %s %s", strings.Join(ids, ", "), t.Name(), outcome)
-	t.Logf("%s (%v)\n%s", line, err, output)
 	if err := report(line); err != nil {
 		t.Errorf("report a known bug: %v", err)
 	}
 	return true
 }
 
+// judge says how a run ended, and whether the mark allows that.
+func (m mark) judge(output []byte, err error) (outcome string, expected bool) {
+	// A run that crashed or was cut short has not reached its end, whatever it printed before. The mark must name that itself.
+	failure := bytes.Join(bytes.Fields(output), []byte(" "))
+	if line := crash.Find(output); line != nil {
+		failure = line
+	} else if errors.Is(err, errTime) || errors.Is(err, errMemory) {
+		failure = []byte(err.Error())
+	}
+	switch {
+	case err == nil && m.mayPass:
+		return "passed this time", true
+	case err == nil:
+		return "PASSED: if the bug is fixed, take the mark off", false
+	case m.failure.Match(failure):
+		return "failed, as expected", true
+	}
+	return fmt.Sprintf("FAILED, but not with %#q", m.failure), false
+}
+
 // runAlone runs one test of this binary without its mark. If that is cut short, so is all that it has started.
 func runAlone(ctx context.Context, name string, within bounds) (output []byte, err error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	ctx, cancel := context.WithTimeoutCause(ctx, within.time, errors.New("it took too long"))
+	ctx, cancel := context.WithTimeoutCause(ctx, within.time, errTime)
 	defer cancel()
 
 	var printed bytes.Buffer
@@ -87,10 +134,10 @@ func runAlone(ctx context.Context, name string, within bounds) (output []byte, e
 			if err != nil && ctx.Err() != nil {
 				err = context.Cause(ctx)
 			}
-			return printed.Bytes()[:min(printed.Len(), 4<<10)], err
+			return printed.Bytes(), err
 		case <-time.After(50 * time.Millisecond):
 			if resident(family(cmd.Process.Pid)) > within.bytes {
-				stop(errors.New("it took too much memory"))
+				stop(errMemory)
 			}
 		}
 	}

@@ -1,10 +1,12 @@
 package known
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"testing"
 	"time"
@@ -17,15 +19,18 @@ const actVariable = "KNOWN_TEST_ACT"
 // TestAct does nothing by itself. The other tests run it as a marked test, and tell it how to behave.
 func TestAct(t *testing.T) {
 	act := os.Getenv(actVariable)
-	if act == "" || Bug(t, "an id") {
+	if act == "" || Bug(t, "an id", `the bug`) {
 		return
 	}
 	var held [][]byte
 	switch act {
 	case "fail":
 		t.Fatal("the bug")
+	case "fail otherwise":
+		t.Fatal("a program is missing")
 	case "panic":
-		panic("the bug")
+		t.Error("the bug")
+		panic("a nil map")
 	case "hang":
 		time.Sleep(time.Hour)
 	case "start and grow":
@@ -70,14 +75,40 @@ func TestWhatAMarkedTestHasStartedEndsWhenItIsCutShort(t *testing.T) {
 	require.Eventually(t, func() bool { return resident([]int{child}) == 0 }, time.Minute, 10*time.Millisecond)
 }
 
-func TestAMarkedTestPassesEitherWayAndItsOutcomeIsReported(t *testing.T) {
-	for act, want := range map[string]string{"fail": "failed, as expected", "pass": "PASSED"} {
+func TestAMarkedTestPassesOnlyWithTheFailureThatItNames(t *testing.T) {
+	for act, want := range map[string]string{
+		"fail":           "failed, as expected",
+		"pass":           "PASSED",
+		"fail otherwise": "FAILED, but not with `the bug`",
+		"panic":          "FAILED, but not with `the bug`",
+	} {
 		report := filepath.Join(t.TempDir(), "report")
 		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestAct$")
 		cmd.Env = append(os.Environ(), actVariable+"="+act, reportVariable+"="+report, modeVariable+"=")
-		require.NoError(t, cmd.Run())
+		require.Equal(t, act == "fail", cmd.Run() == nil, act)
 		reported, err := os.ReadFile(report)
 		require.NoError(t, err)
 		require.Contains(t, string(reported), "known bug an id: TestAct "+want)
+	}
+}
+
+func TestAFlakyTestMayPassButNotFailOtherwise(t *testing.T) {
+	exit := errors.New("exit status 1")
+	for _, c := range []struct {
+		failure, output string
+		err             error
+		expected        bool
+	}{
+		{"the bug", "PASS", nil, true},
+		{"the bug", "the bug", exit, true},
+		{"the bug", "another", exit, false},
+		{"the bug", "the bug", errTime, false},
+		{"the bug", "the bug", errMemory, false},
+		{"took too long", "", errTime, true},
+		{"out of memory", "fatal error: out of memory", exit, true},
+	} {
+		m := mark{failure: regexp.MustCompile(c.failure), mayPass: true}
+		_, expected := m.judge([]byte(c.output), c.err)
+		require.Equal(t, c.expected, expected, "%+v", c)
 	}
 }

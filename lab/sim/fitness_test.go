@@ -238,7 +238,7 @@ func TestAQueryNodePassesNoWriteToAnIngesterThatHasLostTheBucket(t *testing.T) {
 }
 
 func TestBugASlowLeaderHandsOverThoughManyLanesAreSilent(t *testing.T) {
-	if known.Bug(t, "W88") {
+	if known.Bug(t, "W88", `Should not be: 0x`) {
 		return
 	}
 	play(t, func(s *stage) {

@@ -25,7 +25,7 @@ func (s *stage) hasLines(want ...string) {
 }
 
 func TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted(t *testing.T) {
-	if known.Bug(t, "BUC-13") {
+	if known.Bug(t, "BUC-13", `actual : \[\]string\{"first"\}`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -38,7 +38,7 @@ func TestBugAStrongReadDoesNotMissADeadWritersLastRecordThatVanishedUncounted(t 
 }
 
 func TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged(t *testing.T) {
-	if known.Bug(t, "BUC-1") {
+	if known.Bug(t, "BUC-1", `Should be false`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -53,7 +53,7 @@ func TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged(t *test
 }
 
 func TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast(t *testing.T) {
-	if known.Bug(t, "BUC-4") {
+	if known.Bug(t, "BUC-4", `\[\]string\(nil\) does not contain "kept"`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -79,7 +79,7 @@ func TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast(t *testing.T) {
 }
 
 func TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite(t *testing.T) {
-	if known.Bug(t, "BUC-21") {
+	if known.Bug(t, "BUC-21", `\[\]string\{"restored"\} does not contain "meanwhile"`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -96,7 +96,7 @@ func TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite(t *testing.T) {
 }
 
 func TestBugRepairNamesABlockThatWasLostWithTheCatalogAndTheWitness(t *testing.T) {
-	if known.Bug(t, "K1") {
+	if known.Bug(t, "K1", `Should NOT be empty, but was \[\]`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -109,7 +109,7 @@ func TestBugRepairNamesABlockThatWasLostWithTheCatalogAndTheWitness(t *testing.T
 }
 
 func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testing.T) {
-	if known.Bug(t, "BUC-18") {
+	if known.Bug(t, "BUC-18", `it is an old one`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -128,7 +128,7 @@ func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testi
 }
 
 func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
-	if known.Bug(t, "K32") {
+	if known.Bug(t, "K32", `Should be false .*Messages: (deletions|catalog|witness|commits)`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -142,14 +142,14 @@ func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
 }
 
 func TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo(t *testing.T) {
-	if known.Bug(t, "K8") {
+	if known.Bug(t, "K8", `An error is expected but got nil\.`) {
 		return
 	}
 	require.Error(t, unixtime.Check(time.Now().Truncate(10*time.Minute).UnixNano()/10, time.Nanosecond))
 }
 
 func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) {
-	if known.Bug(t, "review-3") {
+	if known.Bug(t, "review-3", `a live block is missing`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -165,7 +165,7 @@ func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) 
 }
 
 func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
-	if known.Bug(t, "tools-8") {
+	if known.Bug(t, "tools-8", `should not contain "deleted"`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -182,7 +182,7 @@ func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
 }
 
 func TestBugALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
-	if known.Bug(t, "operator-7", "tools-9") {
+	if known.Bug(t, "operator-7, tools-9", `Should be false`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -201,7 +201,7 @@ func TestBugALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T
 }
 
 func TestBugADeletionWithoutAnEndTakesAllThatWasAcknowledged(t *testing.T) {
-	if known.Bug(t, "keeper-10") {
+	if known.Bug(t, "keeper-10", `Should be false`) {
 		return
 	}
 	play(t, func(s *stage) {

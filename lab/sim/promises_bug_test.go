@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugAnAnyReadOfAnUncachedBlockIsAnsweredInAnOutage(t *testing.T) {
-	if known.Bug(t, "CHK-5") {
+	if known.Bug(t, "CHK-5", `expected: 200 actual : 503 .* read a block's footer`) {
 		return
 	}
 	onStage(t, func(s *stage) {
@@ -29,7 +29,7 @@ func TestBugAnAnyReadOfAnUncachedBlockIsAnsweredInAnOutage(t *testing.T) {
 }
 
 func TestBugARateHoldsAcrossARestartOfAllNodes(t *testing.T) {
-	if known.Bug(t, "CHK-8") {
+	if known.Bug(t, "CHK-8", `is not less than or equal to`) {
 		return
 	}
 	onStage(t, func(s *stage) {

@@ -22,7 +22,7 @@ import (
 
 // The store serves three times as many requests as these nodes make while all is well.
 func TestLargeACrowdServesAgainAfterAnOutageOfAStoreWithLittleToSpare(t *testing.T) {
-	if known.Bug(t, "FLE-1") {
+	if known.Flaky(t, "FLE-1", `of 20, a minute after the outage`) {
 		return
 	}
 	playDamaged(t, func(s *stage) { outageOfARationedStore(s, 150) })

@@ -20,7 +20,7 @@ func TestLargeReplacingEveryQueryNodeMeetsItsTarget(t *testing.T) {
 }
 
 func TestLargeBugASilentZoneKeepsTheP99Within600ms(t *testing.T) {
-	if known.Bug(t, "TES-15") {
+	if known.Flaky(t, "TES-15", `the worst p99 was`) {
 		return
 	}
 	playScenario(t, Scenario{Name: "zone", Nodes: 48, Silent: true, Seed: *firstSeed})

@@ -24,7 +24,7 @@ func (s *stage) startForty() {
 }
 
 func TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut(t *testing.T) {
-	if known.Bug(t, "COL-2") {
+	if known.Flaky(t, "COL-2", `: 503 `) {
 		return
 	}
 	onStage(t, func(s *stage) {
@@ -39,7 +39,7 @@ func TestBugFortyNodesAnswerReadsWhileEveryLinkIsCut(t *testing.T) {
 }
 
 func TestBugWhatRulesRecordCountsAgainstTheSeriesLimit(t *testing.T) {
-	if known.Bug(t, "K38") {
+	if known.Bug(t, "K38", `does not contain ",\\"10`) {
 		return
 	}
 	onStage(t, func(s *stage) {
@@ -53,7 +53,7 @@ func TestBugWhatRulesRecordCountsAgainstTheSeriesLimit(t *testing.T) {
 }
 
 func TestBugAHoleFailsNoQueryOfAnotherTime(t *testing.T) {
-	if known.Bug(t, "K47") {
+	if known.Bug(t, "K47", `expected: 200 actual : 500 .* is damaged`) {
 		return
 	}
 	onStage(t, func(s *stage) {
@@ -66,7 +66,7 @@ func TestBugAHoleFailsNoQueryOfAnotherTime(t *testing.T) {
 }
 
 func TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered(t *testing.T) {
-	if known.Bug(t, "K55") {
+	if known.Bug(t, "K55", `passes the memory limit`) {
 		return
 	}
 	onStage(t, func(s *stage) {
@@ -80,7 +80,7 @@ func TestBugAQueryOfSparseSeriesThatWouldFitIsAnswered(t *testing.T) {
 }
 
 func TestBugABufferedWriteWithANewSeriesDoesNotWaitForTheBucket(t *testing.T) {
-	if known.Bug(t, "places-6") {
+	if known.Bug(t, "places-6", `has not taken the new series`) {
 		return
 	}
 	onStage(t, func(s *stage) {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestBugTheSmallerSideOfAPartitionFindsAQueryNodeThatHasRestarted(t *testing.T) {
-	if known.Bug(t, "tally-2") {
+	if known.Flaky(t, "tally-2", `: 503 `) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -33,7 +33,7 @@ func TestBugTheSmallerSideOfAPartitionFindsAQueryNodeThatHasRestarted(t *testing
 }
 
 func TestBugIngestersFindAQueryNodeThatRestartedOutOfTheLeadersReach(t *testing.T) {
-	if known.Bug(t, "tally-4") {
+	if known.Flaky(t, "tally-4", `: 503 `) {
 		return
 	}
 	play(t, func(s *stage) {

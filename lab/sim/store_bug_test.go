@@ -8,7 +8,7 @@ import (
 )
 
 func TestBugADeadWritersLastRecordThatIsCorruptBeforeItIsCountedStopsNoOtherSignal(t *testing.T) {
-	if known.Bug(t, "WRI-21") {
+	if known.Bug(t, "WRI-21", `: 500 .*object commits/`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {

@@ -16,7 +16,7 @@ func TestALiveTailGoesOnAcrossAHoleThatOutlivesItsCheckpoint(t *testing.T) {
 }
 
 func TestBugALiveTailGoesOnAcrossAHoleThatOutlivesItsWitnessToo(t *testing.T) {
-	if known.Bug(t, "TAI-8") {
+	if known.Bug(t, "TAI-8", `the tail cannot go on without a gap`) {
 		return
 	}
 	tailAcrossARebuild(t, catalog.CheckpointKey, catalog.WitnessKey)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestBugAStrongReadSeesALaneThatReachedNeitherTheRollNorACheckpoint(t *testing.T) {
-	if known.Bug(t, "BUC-14") {
+	if known.Bug(t, "BUC-14", `expected: \[\]string\{"kept"\} actual : \[\]string\(nil\)`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {

@@ -23,7 +23,7 @@ import (
 )
 
 func TestBugARowThatADeletionCoversIsKeptOrRefused(t *testing.T) {
-	if known.Bug(t, "W3") {
+	if known.Bug(t, "W3", `expected: \[\]string\{"later"\} actual : \[\]string\(nil\)`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -37,7 +37,7 @@ func TestBugARowThatADeletionCoversIsKeptOrRefused(t *testing.T) {
 }
 
 func TestBugADeletionOfLinesIsLiftedBesideOtherLines(t *testing.T) {
-	if known.Bug(t, "W4") {
+	if known.Bug(t, "W4", `can be lifted only once`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -51,7 +51,7 @@ func TestBugADeletionOfLinesIsLiftedBesideOtherLines(t *testing.T) {
 }
 
 func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
-	if known.Bug(t, "W8") {
+	if known.Bug(t, "W8", `Should NOT be empty, but was \[\]`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -78,7 +78,7 @@ func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
 
 // See TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines.
 func TestBugABlockInWhichAnEarlierReleaseDoubledLinesIsMendedUnasked(t *testing.T) {
-	if known.Bug(t, "doubles-1") {
+	if known.Bug(t, "doubles-1", `expected: int\(108\) actual : int64\(198\)`) {
 		return
 	}
 	doubled, err := os.ReadFile("testdata/doubled-block")
@@ -103,7 +103,7 @@ func TestBugABlockInWhichAnEarlierReleaseDoubledLinesIsMendedUnasked(t *testing.
 }
 
 func TestBugNodesThatHaveComeAndGoneLeaveNoObjects(t *testing.T) {
-	if known.Bug(t, "K56") {
+	if known.Bug(t, "K56", `is not less than "10"`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -120,7 +120,7 @@ func TestBugNodesThatHaveComeAndGoneLeaveNoObjects(t *testing.T) {
 }
 
 func TestBugAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
-	if known.Bug(t, "expiry-1") {
+	if known.Bug(t, "expiry-1", `Should be false`) {
 		return
 	}
 	play(t, func(s *stage) {
@@ -138,7 +138,7 @@ func TestBugAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
 }
 
 func TestBugANodeThatIsCutOffThroughAnUpgradeLosesNoBufferedWrite(t *testing.T) {
-	if known.Bug(t, "K6") {
+	if known.Bug(t, "K6", `\[\]string\(nil\) does not contain "buffered"`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {
@@ -159,7 +159,7 @@ func TestBugANodeThatIsCutOffThroughAnUpgradeLosesNoBufferedWrite(t *testing.T) 
 }
 
 func TestBugASampleThatARepairHasGivenUpShowsOnAllNodesOrOnNone(t *testing.T) {
-	if known.Bug(t, "copies-9") {
+	if known.Flaky(t, "copies-9", `expected: true actual : false`) {
 		return
 	}
 	playDamaged(t, func(s *stage) {

@@ -136,8 +136,8 @@ after(async () => {
  * A test with a page of its own. It fails if the page throws, breaks its own security policy, opens a dialog or asks
  * another origin for anything. The nodes that it starts end with it.
  */
-export function pageTest(name, run, options = {}) {
-  test(name, options, async () => {
+export function pageTest(name, run) {
+  test(name, async () => {
     const page = await browser.newPage({ viewport: { width: 1280, height: 800 }, timezoneId: 'Asia/Kolkata' });
     const [problems, older] = [[], children.length];
     let origin = node.url;
@@ -159,9 +159,6 @@ export function pageTest(name, run, options = {}) {
     }
   });
 }
-
-/** A test that is expected to fail, since it shows an open bug of journal/bugs. It runs, and never fails the suite. */
-export const knownBug = (id, name, run) => pageTest(name, run, { todo: `known bug ${id}` });
 
 /** Sends a request that must succeed, and returns its commit token. */
 export async function send(path, body, { method = 'POST', headers, to = node } = {}) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugANewLimitIsNotPassedWhileTheShardsTakeLongerThanAWriteMay(t *testing.T) {
-	if known.Bug(t, "K7") {
+	if known.Bug(t, "K7", `"\[\]" should have 100 item\(s\), but has 0`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -26,7 +26,7 @@ func TestBugANewLimitIsNotPassedWhileTheShardsTakeLongerThanAWriteMay(t *testing
 
 // A judge of 872a33df gives a place in memory, and saves it up to 30 s later.
 func TestBugASeriesThatAnOldJudgeHasJustTakenIsNotRefused(t *testing.T) {
-	if known.Bug(t, "places-5") {
+	if known.Bug(t, "places-5", `Should be empty, but was \[3\]`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {

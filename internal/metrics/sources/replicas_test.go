@@ -184,7 +184,7 @@ func TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T
 }
 
 func TestBugAWindowHasTheSamplesOfALongerSpanThoughScrapesAreBarelyLate(t *testing.T) {
-	if !known.Bug(t, "series-9") {
+	if !known.Bug(t, "series-9", `actual : \[\]int64\{840002, 855001, 870000`) {
 		checkWindows(t, 1469, 3)
 	}
 }
@@ -235,7 +235,7 @@ func TestAMarginDoesNotMultiplyWhatALargeFamilyHolds(t *testing.T) {
 }
 
 func TestBugAMarginAddsNothingToWhatALargeFamilyHolds(t *testing.T) {
-	if known.Bug(t, "relays-5") {
+	if known.Bug(t, "relays-5", `is not less than or equal to`) {
 		return
 	}
 	most, withoutMargin := heldOfALargePair(t)

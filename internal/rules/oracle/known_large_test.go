@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugNoNotificationsOfRivalsCross(t *testing.T) {
-	if known.Bug(t, "ALE-58") {
+	if known.Flaky(t, "ALE-58", `seed \d+`) {
 		return
 	}
 	for _, seed := range []uint64{386, 877, 1056, 1125, 1350} {
@@ -22,7 +22,7 @@ func TestBugNoNotificationsOfRivalsCross(t *testing.T) {
 
 // A pause holds up the first notification until the alert has ended.
 func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
-	if known.Bug(t, "K27") {
+	if known.Bug(t, "K27", `should have 1 item\(s\), but has 2`) {
 		return
 	}
 	w := edited(cause("1", 63, 125), file{groupOf("a", 10, 0, isHot)})
@@ -33,7 +33,7 @@ func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
 }
 
 func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
-	if known.Bug(t, "reference-7") {
+	if known.Flaky(t, "reference-7", `seed \d+`) {
 		return
 	}
 	for _, seed := range []uint64{9642, 20096, 30716, 31786, 31825, 33249, 34055} {

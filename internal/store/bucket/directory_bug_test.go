@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugAProcessThatIsPausedAmidAPutHoldsUpNoOther(t *testing.T) {
-	if known.Bug(t, "K48") {
+	if known.Bug(t, "K48", `Received unexpected error: context deadline exceeded`) {
 		return
 	}
 	dir := t.TempDir()

@@ -13,7 +13,7 @@ import (
 )
 
 func TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand(t *testing.T) {
-	if known.Bug(t, "K5") {
+	if known.Bug(t, "K5", `An error is expected but got nil\.`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
@@ -30,7 +30,7 @@ func TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand(t *testing.T) {
 }
 
 func TestBugProbeRefusesAStoreBehindACache(t *testing.T) {
-	if known.Bug(t, "tally-6", "links-2") {
+	if known.Bug(t, "tally-6, links-2", `unfit for Pail" in chain but got nil`) {
 		return
 	}
 	refusesCaches(t, bucket.Probe)

@@ -10,7 +10,7 @@ import (
 )
 
 func TestBugClocksThatAreAllAheadForHoursExpireNothing(t *testing.T) {
-	if known.Bug(t, "WRI-4") {
+	if known.Bug(t, "WRI-4", `difference was -8760h`) {
 		return
 	}
 	m := newMachine(t)
@@ -20,7 +20,7 @@ func TestBugClocksThatAreAllAheadForHoursExpireNothing(t *testing.T) {
 }
 
 func TestBugABlockIsNotDatedEarlyThoughItsRowsAgreeWithClocksThatAreBehind(t *testing.T) {
-	if known.Bug(t, "BUC-15") {
+	if known.Bug(t, "BUC-15", `difference was 8760h`) {
 		return
 	}
 	m := newMachine(t)
