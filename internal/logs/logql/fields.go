@@ -57,6 +57,9 @@ type fieldSeen struct{ values, parsers map[string]bool }
 func (s *fieldSet) addEntry(ctx context.Context, e Entry, parsers map[string]*pipeline.Pipeline) error {
 	stored := labels.NewScratchBuilder(len(e.Labels))
 	for _, l := range e.Labels {
+		if l.Origin == pipeline.Parsed { // by the query, and a client may ask for the field without that parser
+			continue
+		}
 		stored.Add(l.Name, l.Value)
 		if l.Origin == pipeline.Stream {
 			continue

@@ -159,9 +159,10 @@ func (t *tally) findSeries() (err error) {
 	return err
 }
 
-// countsErrors reports whether the query asks how many lines failed, and how.
+// countsErrors reports whether the query asks how many lines failed, by a filter or by its grouping.
 func (t *tally) countsErrors() bool {
-	return t.fold <= foldBytes && !t.grouping.Without && slices.Contains(t.grouping.Names, pipeline.ErrorLabel)
+	groupsByError := !t.grouping.Without && slices.Contains(t.grouping.Names, pipeline.ErrorLabel)
+	return t.fold <= foldBytes && (groupsByError || t.pipeline.AsksForErrors)
 }
 
 // everyLabel is the grouping that keeps all labels.

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -18,6 +19,7 @@ func (p *Pipeline) predicate(predicate syntax.Predicate) (stage, error) {
 		return anyOf(parts), err
 	case syntax.Match:
 		p.Read(t.Name)
+		p.AsksForErrors = p.AsksForErrors || asksForErrors(t)
 		return func(r *Row) bool { return r.matches(t.Matcher, r.Get(t.Name)) }, nil
 	case syntax.Comparison:
 		return p.typed(t.Label, func(value string) (bool, error) {
@@ -34,6 +36,15 @@ func (p *Pipeline) predicate(predicate syntax.Predicate) (stage, error) {
 	return nil, fmt.Errorf("the label filter %T is not supported", predicate)
 }
 
+// asksForErrors reports whether only a row that has failed passes a filter.
+func asksForErrors(m syntax.Match) bool {
+	if m.Name != ErrorLabel && m.Name != DetailsLabel {
+		return false
+	}
+	passesOthers, _ := m.Matcher.Matches(context.Background(), "") // only its context can fail it
+	return !passesOthers
+}
+
 func (r *Row) matches(m *regex.Matcher, value string) bool {
 	ok, err := m.Matches(r.ctx, value)
 	r.fail(err)
@@ -48,15 +59,12 @@ func (p *Pipeline) predicates(predicates []syntax.Predicate) (parts []stage, err
 	return parts, err
 }
 
-// typed makes a filter that drops rows without the label, and keeps those that
-// have failed, here or before: only a string filter removes them.
+// typed makes a filter that drops rows without the label, whether or not an earlier stage has failed on them.
+// It keeps a row whose value it cannot read, and marks that as failed.
 func (p *Pipeline) typed(name string, test func(value string) (bool, error)) stage {
 	p.Read(name)
 	p.ChangesLabels = true
 	return func(r *Row) bool {
-		if r.Failed() {
-			return true
-		}
 		value := r.Get(name)
 		if value == "" {
 			return false

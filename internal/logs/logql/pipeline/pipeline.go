@@ -42,6 +42,8 @@ type Pipeline struct {
 	MakesLabels bool
 	// FiltersParsed says whether a filter of labels follows a parser.
 	FiltersParsed bool
+	// AsksForErrors says whether a filter picks out rows that have failed.
+	AsksForErrors bool
 	// Bytes is about the memory that its templates take.
 	Bytes int64
 
