@@ -289,12 +289,9 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		if err := s.catalog.RegisterOrphans(ctx, page.Entries, cp.Passed().Add(-landsWithin)); err != nil {
 			return err
 		}
-		var batch []string
-		isAged := aged(cp)
-		for _, e := range page.Entries {
-			if Garbage(cp, e.Key) || isAged(e) {
-				batch = append(batch, e.Key)
-			}
+		batch, err := s.garbageIn(ctx, cp, page.Entries)
+		if err != nil {
+			return err
 		}
 		deleted, err := s.delete(ctx, batch)
 		if err != nil {
@@ -313,6 +310,27 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		}
 	}
 	return nil
+}
+
+// garbageIn returns the listed keys that may be deleted. Garbage goes by the key alone, so it is right about a damaged key too.
+// What would be deleted for its age is read first, since the listing's date may be damaged, or be another key's.
+func (s *Sweeper) garbageIn(ctx context.Context, cp *catalog.Checkpoint, listed []bucket.Entry) (keys []string, err error) {
+	isAged := aged(cp)
+	var old []bucket.Entry
+	for _, e := range listed {
+		if Garbage(cp, e.Key) {
+			keys = append(keys, e.Key)
+		} else if isAged(e) {
+			old = append(old, e)
+		}
+	}
+	old, err = s.client.Stored(ctx, old)
+	for _, e := range old {
+		if isAged(e) {
+			keys = append(keys, e.Key)
+		}
+	}
+	return keys, err
 }
 
 // delete returns how many of the keys are gone. Only a store that does not

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -219,4 +220,29 @@ func TestBucketEmptiesAfterAShortRun(t *testing.T) {
 			assert.Len(t, b.Rows(), written)
 		})
 	}
+}
+
+// backdated is a bucket whose listings show every object as very old.
+type backdated struct{ bucket.Bucket }
+
+func (b backdated) List(ctx context.Context, prefix, after string) (bucket.Page, error) {
+	page, err := b.Bucket.List(ctx, prefix, after)
+	for i := range page.Entries {
+		page.Entries[i].Modified = time.Unix(0, 0)
+	}
+	return page, err
+}
+
+func TestSweeperDeletesNothingByADateThatOnlyAListingHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := compacttest.Start(t, backdated{bucket.NewMemory()}, 1)
+		n.Plant(bucket.PartsFolder+"old", []byte("part"))
+		time.Sleep(7 * time.Hour)
+		n.Plant(bucket.PartsFolder+"new", []byte("part"))
+		n.Checkpoint()
+		time.Sleep(7 * time.Minute)
+		n.Checkpoint()
+		n.Sweep()
+		assert.Contains(t, n.Keys(compact.ProbesFolder), bucket.PartsFolder+"new")
+	})
 }

@@ -55,7 +55,7 @@ type Report struct {
 func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wanted func(catalog.Deletion) bool) (report Report, err error) {
 	ctx = bucket.WithLimit(ctx, bucket.JobLimit)
 	passed := s.Catalog.Current().Stored.Unix() > storedBy
-	segments, err := s.Client.ListAll(ctx, segment.Folder, "")
+	segments, err := s.Client.ListTwice(ctx, segment.Folder)
 	if err != nil {
 		return report, fmt.Errorf("list the segments: %w", err)
 	}
@@ -220,7 +220,7 @@ func progressBy(cp *catalog.Checkpoint, segments []bucket.Entry, d catalog.Delet
 // searchBlocks finds, for the deletions that seem gone, the stored blocks that have their rows, whether those are live or not.
 // The parts that an upload has left behind cannot be read, so all of them count.
 func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all []Progress) ([]holders, error) {
-	stored, err := s.Client.ListAll(ctx, block.Folder, "")
+	stored, err := s.Client.ListTwice(ctx, block.Folder)
 	if err != nil {
 		return nil, fmt.Errorf("list the blocks: %w", err)
 	}
@@ -233,7 +233,7 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 			stored = append(stored, bucket.Entry{Key: b.ID.Key()})
 		}
 	}
-	parts, err := s.Client.ListAll(ctx, bucket.PartsFolder, "")
+	parts, err := s.Client.ListTwice(ctx, bucket.PartsFolder)
 	if err != nil {
 		return nil, fmt.Errorf("list the parts of uploads: %w", err)
 	}

@@ -138,17 +138,32 @@ func (c *checker) laneEnds(ctx context.Context, cp *catalog.Checkpoint) (map[com
 		if err != nil {
 			return nil, fmt.Errorf("list %s: %w", folder, err)
 		}
-		for _, e := range entries {
-			if id, seq, ok := commit.ParseKey(folder, e.Key); ok && e.Key != block.Stop.Key() {
-				var end uint64
-				if folder == commit.CommitsFolder {
-					end = seq + 1
-				}
-				ends[id] = max(ends[id], end)
-			}
+		if err := c.extendEnds(ctx, cp, ends, folder, entries); err != nil {
+			return nil, err
 		}
 	}
 	return ends, nil
+}
+
+// extendEnds takes in the listing of a folder. It reads each key that would add a lane or move an end, which is as a rule only a lane's last.
+func (c *checker) extendEnds(ctx context.Context, cp *catalog.Checkpoint, ends map[commit.LaneID]uint64, folder string, entries []bucket.Entry) error {
+	for _, e := range slices.Backward(entries) {
+		id, seq, ok := commit.ParseKey(folder, e.Key)
+		var end uint64
+		if folder == commit.CommitsFolder {
+			end = seq + 1
+		}
+		lane, _ := cp.Lane(id)
+		if known, seen := ends[id]; !ok || e.Key == block.Stop.Key() || seen && (end <= known || lane.Closed) {
+			continue
+		}
+		if stored, err := c.client.AnyStored(ctx, []bucket.Entry{e}); err != nil {
+			return err
+		} else if stored {
+			ends[id] = end
+		}
+	}
+	return nil
 }
 
 func (c *checker) checkSlot(ctx context.Context, lane catalog.Lane, slot commit.ID, last bool) error {

@@ -170,10 +170,11 @@ func (l *Library) hadIndex(ctx context.Context) (bool, error) {
 	if err != nil {
 		return false, fmt.Errorf("list the rules: %w", err)
 	}
-	if len(shelves) == 0 {
+	had, err := l.client.AnyStored(ctx, shelves)
+	if err == nil && !had {
 		l.emptyUntil.Store(time.Now().Add(trustEmptyFor).UnixNano())
 	}
-	return len(shelves) > 0, nil
+	return had, err
 }
 
 var (

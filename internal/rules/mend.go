@@ -135,8 +135,8 @@ func EnsureIndex(ctx context.Context, client *bucket.Client) error {
 	if err != nil {
 		return fmt.Errorf("list the rules: %w", err)
 	}
-	if len(shelves) > 0 {
-		return nil
+	if had, err := client.AnyStored(ctx, shelves); had || err != nil {
+		return err
 	}
 	empty := index{generation: uint64(time.Now().UnixMilli())} // later than any that a node knows
 	_, err = client.Put(ctx, IndexKey, empty.encode(), bucket.Condition{IfAbsent: true})

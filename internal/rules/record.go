@@ -243,15 +243,26 @@ func (r *Ruler) sweep(ctx context.Context) error {
 			present[recordKey(g)] = found.state != nil && !g.isOver(progressOf(found.state))
 		}
 	}
-	var unused, shared []string
+	var shared []string
+	var old []bucket.Entry
+	isOld := func(e bucket.Entry) bool { return r.bucketTime().Sub(e.Modified) > keepDeletedFor }
 	for _, e := range entries {
 		switch {
 		case strings.HasPrefix(e.Key, bundlesFolder):
 			shared = append(shared, e.Key)
-		case !present[e.Key] && r.bucketTime().Sub(e.Modified) > keepDeletedFor:
-			unused = append(unused, e.Key)
+		case !present[e.Key] && isOld(e):
+			old = append(old, e)
 		}
 		present[e.Key] = true // its entry stays until it is gone
+	}
+	if old, err = r.Library.client.Stored(ctx, old); err != nil { // a listing's date may be damaged
+		return err
+	}
+	var unused []string
+	for _, e := range old {
+		if isOld(e) {
+			unused = append(unused, e.Key)
+		}
 	}
 	isUnused := func(key string, e entry) bool {
 		if present[key] {

@@ -22,6 +22,7 @@ const (
 	Term      Fault = "term"       // SIGTERM a node, and start it again
 	Pause     Fault = "pause"      // SIGSTOP a node, at times for long enough to be fenced
 	Down      Fault = "down"       // switch the store to `down`
+	Listings  Fault = "listings"   // switch the store to `listings`, which damages them
 	CutBucket Fault = "cut-bucket" // cut a node off from the store
 	CutPeers  Fault = "cut-peers"  // cut the links that lead to one node, to some or to all
 	Partition Fault = "partition"  // split the nodes in two, so that one side cannot call the other, or neither can
@@ -35,7 +36,7 @@ const (
 )
 
 // Faults lists all that a nemesis can do.
-var Faults = []Fault{Kill, KillAll, Term, Pause, Down, CutBucket, CutPeers, Partition, Isolate, Join}
+var Faults = []Fault{Kill, KillAll, Term, Pause, Down, CutBucket, CutPeers, Partition, Isolate, Join, Listings}
 
 // victim is a node and its links.
 type victim struct {
@@ -68,7 +69,7 @@ func (n *nemesis) run(ctx context.Context, config Config) {
 	defer second.Wait()
 	failing, stop := context.WithCancel(ctx)
 	defer stop()
-	minor := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return slices.Contains([]Fault{KillAll, Down, Join, Partition}, f) })
+	minor := slices.DeleteFunc(slices.Clone(faults), func(f Fault) bool { return slices.Contains([]Fault{KillAll, Down, Listings, Join, Partition}, f) })
 	second.Go(func() {
 		for random := rand.New(rand.NewPCG(seed, 11)); len(minor) > 0 && failing.Err() == nil; {
 			n.deal(failing, minor, random)
@@ -128,31 +129,38 @@ func (n *nemesis) inject(ctx context.Context, fault Fault, random *rand.Rand) {
 		n.during(ctx, event, lasts, victims[0].Pause, victims[0].Resume)
 	case Down:
 		n.takeStoreDown(ctx, lasts*2/3)
+	case Listings:
+		n.switchStore(ctx, Listings, lasts)
 	default:
 		event.Note, event.OneWay = string(cut), cut == Mute
 		n.during(ctx, event, lasts, func() { n.setLinks(ctx, fault, victims, cut) }, func() { n.setLinks(ctx, fault, victims, Mended) })
 	}
 }
 
-// takeStoreDown records an outage only if the store said that it had begun. A switch that fails is an incident.
 func (n *nemesis) takeStoreDown(ctx context.Context, lasts time.Duration) {
 	n.outage.Lock()
 	defer n.outage.Unlock()
+	n.switchStore(ctx, Down, lasts)
+}
+
+// switchStore gives the store the profile that is named like a fault. It records the fault only if the store said that it had begun.
+// A switch that fails is an incident.
+func (n *nemesis) switchStore(ctx context.Context, fault Fault, lasts time.Duration) {
 	set := func(profile string) bool {
 		err := n.cluster.Store.SetProfile(context.WithoutCancel(ctx), profile)
 		n.client.Incident(err)
 		return err == nil
 	}
 	defer set(n.profile) // also after a failure, of which only the reply may have been lost
-	if set("down") {
-		n.during(ctx, Event{Fault: Down}, lasts, func() {}, func() {})
+	if set(string(fault)) {
+		n.during(ctx, Event{Fault: fault}, lasts, func() {}, func() {})
 	}
 }
 
 // choose returns a fault's victims, in the order in which they are to be locked.
 func (n *nemesis) choose(fault Fault, random *rand.Rand) []*victim {
 	switch {
-	case fault == Down, fault == Join, fault == Partition:
+	case fault == Down, fault == Listings, fault == Join, fault == Partition:
 		return nil
 	case fault == KillAll, fault == CutPeers && random.IntN(3) == 0:
 		return n.victims

@@ -68,6 +68,12 @@ func (f *faulty) List(ctx context.Context, prefix, after string) (bucket.Page, e
 	return through(ctx, f.model, Request{Op: List, Key: prefix}, func(ctx context.Context) (bucket.Page, int64, error) {
 		const bytesPerEntry = 250 // of XML
 		page, err := f.inner.List(ctx, prefix, after)
+		if err == nil {
+			listed := f.model.Listed(prefix, after, page.Entries)
+			if len(listed) > 0 || !page.More { // a Bucket refuses a page that goes on from nowhere
+				page.Entries = listed
+			}
+		}
 		return page, int64(len(page.Entries)) * bytesPerEntry, err
 	})
 }

@@ -42,6 +42,7 @@ type Model struct {
 	contenders      map[string]int   // conditional puts under way
 	groups          map[string]group // the latest of each folder, under Together
 	uplinkSpeed     float64
+	listed          uint64 // pages so far, under Listings
 }
 
 // group is the requests to one folder that start within groupWindow of the first.

@@ -17,7 +17,7 @@ import (
 // Profile names a behaviour of the store.
 type Profile string
 
-// The profiles. Stalls includes S3, and Hostile, Together and Narrow each include Stalls.
+// The profiles. Stalls includes S3, and Hostile, Together, Narrow and Listings each include Stalls.
 const (
 	None     Profile = "none"     // no delay
 	S3       Profile = "s3"       // the latency, speed and request limits of S3 Standard
@@ -25,16 +25,17 @@ const (
 	Hostile  Profile = "hostile"  // errors, lost replies, late effects, held keys, cut bodies
 	Together Profile = "together" // requests close in time to one folder share their delay, and a few take very long
 	Narrow   Profile = "narrow"   // each sender uploads through a slow link
+	Listings Profile = "listings" // a quarter of the listings have damaged, missing or extra keys
 	Down     Profile = "down"     // every request hangs or fails
 )
 
 // ParseProfile returns the profile with this name.
 func ParseProfile(name string) (Profile, error) {
 	switch p := Profile(name); p {
-	case None, S3, Stalls, Hostile, Together, Narrow, Down:
+	case None, S3, Stalls, Hostile, Together, Narrow, Listings, Down:
 		return p, nil
 	}
-	return "", fmt.Errorf("no profile is called %q; there are none, s3, stalls, hostile, together, narrow and down", name)
+	return "", fmt.Errorf("no profile is called %q; there are none, s3, stalls, hostile, together, narrow, listings and down", name)
 }
 
 // Op is a kind of request.

@@ -9,19 +9,23 @@ import (
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
+
+	"pail/internal/store/bucket"
+	"pail/lab/faults"
 )
 
 // backend presents a store to gofakes3, which checks the bucket's name first.
 type backend struct {
 	store   *store
+	model   *faults.Model
 	started time.Time
 	uploads
 }
 
 var _ gofakes3.MultipartBackend = (*backend)(nil)
 
-func newBackend(s *store) *backend {
-	return &backend{store: s, started: time.Now(), uploads: uploads{store: s, open: map[gofakes3.UploadID]*upload{}}}
+func newBackend(s *store, model *faults.Model) *backend {
+	return &backend{store: s, model: model, started: time.Now(), uploads: uploads{store: s, open: map[gofakes3.UploadID]*upload{}}}
 }
 
 func (b *backend) ListBuckets() ([]gofakes3.BucketInfo, error) {
@@ -46,12 +50,16 @@ func (b *backend) ListBucket(_ string, prefix *gofakes3.Prefix, page gofakes3.Li
 	if limit > 0 && len(names) > limit {
 		list.IsTruncated, list.NextMarker = true, names[limit-1].name
 	}
+	var entries []bucket.Entry
 	for _, n := range names[:min(limit, len(names))] {
 		if o := n.object; o == nil {
 			list.AddPrefix(n.name)
 		} else {
-			list.Add(&gofakes3.Content{Key: o.Key, Size: o.Size, ETag: gofakes3.FormatETag(o.MD5), LastModified: gofakes3.NewContentTime(o.Modified.UTC())})
+			entries = append(entries, bucket.Entry{Key: o.Key, Size: o.Size, ETag: gofakes3.FormatETag(o.MD5), Modified: o.Modified})
 		}
+	}
+	for _, e := range b.model.Listed(prefix.Prefix, page.Marker, entries) {
+		list.Add(&gofakes3.Content{Key: e.Key, Size: e.Size, ETag: e.ETag, LastModified: gofakes3.NewContentTime(e.Modified.UTC())})
 	}
 	return list, nil
 }

@@ -55,6 +55,11 @@ func Run(seed uint64, trace io.Writer) Outcome {
 	defer r.Close()
 	c := r.chance("settings")
 	r.settle(c)
+	if seed >= FirstListingSeed {
+		seed -= FirstListingSeed
+		r.profile = faults.Listings
+		r.Model.SetProfile(r.profile)
+	}
 	zoned := seed >= FirstZonedSeed
 	if seed >= FirstReaderSeed {
 		r.shared.CompactInterval = oneOf(c, 20*time.Second, 40*time.Second)
@@ -109,6 +114,10 @@ func (r *run) settle(c *rand.Rand) {
 		Echoes: oneOf(c, 0, 0, 20),
 	}
 }
+
+// FirstListingSeed is the first of the seeds in whose storm the bucket damages its listings.
+// Otherwise seed FirstListingSeed+n is of the same kind as seed n.
+const FirstListingSeed = 4_000_000
 
 // FirstScarceSeed is the first of the seeds in which work takes time, on one or two cores.
 // Like every fault, that ends with the storm. One in four of them has zones.

@@ -37,7 +37,7 @@ var (
 
 const (
 	seedsPerProcess = 10
-	// A zoned seed costs as much as several others. One is added for every so many of those, and so is one with scarce cores.
+	// A zoned seed costs as much as several others. One is added for every so many of those, and so are one with scarce cores and one with damaged listings.
 	seedsPerZonedSeed    = 10
 	zonedSeedsPerProcess = 2
 	seedsPerReaderSeed   = 25
@@ -90,6 +90,9 @@ func TestSeeds(t *testing.T) {
 	} else if zoned := *seedCount / seedsPerZonedSeed; zoned > 0 {
 		t.Run("zoned", func(t *testing.T) {
 			runCampaign(t, path, FirstZonedSeed+*firstSeed, zoned, zonedSeedsPerProcess).report()
+		})
+		t.Run("listings", func(t *testing.T) {
+			runCampaign(t, path, FirstListingSeed+*firstSeed, zoned, zonedSeedsPerProcess).report()
 		})
 		t.Run("scarce", func(t *testing.T) {
 			runCampaign(t, path, FirstScarceSeed+*firstSeed, zoned, zonedSeedsPerProcess).report()

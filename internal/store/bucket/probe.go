@@ -106,7 +106,7 @@ func (p probe) run(ctx context.Context) error {
 		func() error { return p.checkLateWrites(ctx, create, replace) },
 		func() error { return p.checkRead(ctx, first, last) },
 		func() error { return p.checkRange(ctx) },
-		func() error { return p.checkListing(ctx, first) },
+		func() error { return blameIfAlways(func() error { return p.checkListing(ctx, first) }) },
 		func() error {
 			_, err := p.client.List(ctx, p.key, p.key) // which refuses the key itself
 			return err

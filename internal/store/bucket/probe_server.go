@@ -71,15 +71,19 @@ func probeOrder(ctx context.Context, c *Client, folder string) error {
 	}
 	starts := map[string][]string{"": keys, folder + "2": keys[4:]} // a lane is listed from a slot that is empty
 	return round.Each(ctx, []string{"", folder + "2"}, len(starts), func(ctx context.Context, after string) error {
-		entries, err := c.ListAll(ctx, strings.TrimSuffix(folder, "/"), after)
-		if len(entries) > 0 && entries[0].Key+"/" == folder {
-			return fmt.Errorf("%w: it lists folders among its objects, as an account with a hierarchical namespace does", ErrUnfit)
-		}
-		if err == nil && !slices.EqualFunc(entries, starts[after], func(e Entry, key string) bool { return e.Key == key }) {
-			return fmt.Errorf("%w: a listing has %d of the %d keys that were just written", ErrUnfit, len(entries), len(starts[after]))
-		}
-		return err
+		return blameIfAlways(func() error { return checkListed(ctx, c, folder, after, starts[after]) })
 	})
+}
+
+func checkListed(ctx context.Context, c *Client, folder, after string, keys []string) error {
+	entries, err := c.ListAll(ctx, strings.TrimSuffix(folder, "/"), after)
+	if len(entries) > 0 && entries[0].Key+"/" == folder {
+		return fmt.Errorf("%w: it lists folders among its objects, as an account with a hierarchical namespace does", ErrUnfit)
+	}
+	if err == nil && !slices.EqualFunc(entries, keys, func(e Entry, key string) bool { return e.Key == key }) {
+		return fmt.Errorf("%w: a listing has %d of the %d keys that were just written", ErrUnfit, len(entries), len(keys))
+	}
+	return err
 }
 
 func probeParts(ctx context.Context, c *Client, key string) error {

@@ -2,11 +2,9 @@ package bucket
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 const (
@@ -64,18 +62,4 @@ func readSound(sound func([]byte) bool, read func() (Object, error)) (_ Object, 
 		}
 	}
 	return Object{}, false, ErrSpoiltReply
-}
-
-// ListTwice returns, in order, all that either of two listings has. So one that wrongly lacks a key decides nothing.
-func (c *Client) ListTwice(ctx context.Context, folder string) ([]Entry, error) {
-	var all []Entry
-	for range 2 {
-		entries, err := c.ListAll(ctx, folder, "")
-		if err != nil {
-			return nil, err
-		}
-		all = append(entries, all...)
-	}
-	slices.SortStableFunc(all, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
-	return slices.CompactFunc(all, func(a, b Entry) bool { return a.Key == b.Key }), nil
 }

@@ -46,9 +46,17 @@ func gapsIn(cp *Checkpoint, slots []bucket.Entry) (gaps []gap) {
 	return gaps
 }
 
-// confirm drops the gaps that were only a listing's, which is not made in one moment, and those that the sweeper did not make.
+// confirm reads both slots of each gap, the later one first. It drops the gaps that were only a listing's,
+// which may be damaged and is not made in one moment, and those that the sweeper did not make.
 func (c *Catalog) confirm(ctx context.Context, cp *Checkpoint, gaps []gap) (confirmed []gap, err error) {
 	for _, g := range gaps[:min(len(gaps), samplePages)] {
+		taken, err := c.client.AnyStored(ctx, []bucket.Entry{{Key: g.later.Key()}})
+		if err != nil {
+			return nil, err
+		}
+		if !taken {
+			continue
+		}
 		rec, err := commit.ReadSlot(ctx, c.client, g.empty)
 		if errors.Is(err, bucket.ErrNotFound) {
 			err = c.explain(ctx, cp, g)

@@ -139,7 +139,7 @@ type Notes map[uint64]*Checkpoint
 
 // readNotes reads the notes whose numbers are wanted, and reports whether there are any at all.
 func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64) bool) (notes Notes, found bool, err error) {
-	entries, err := client.ListAll(ctx, LiftsFolder, "")
+	entries, err := client.ListTwice(ctx, LiftsFolder)
 	if err != nil {
 		return nil, false, fmt.Errorf("list the lifts: %w", err)
 	}
@@ -150,7 +150,9 @@ func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64
 			continue
 		}
 		object, err := client.GetSound(ctx, e.Key, bucket.GetOptions{}, wire.Sealed)
-		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		if errors.Is(err, bucket.ErrNotFound) { // only the listing had it
+			continue
+		} else if err != nil {
 			return nil, false, fmt.Errorf("read the note of a lift: %w", err)
 		}
 		notes[id] = nil

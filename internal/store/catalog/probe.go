@@ -3,8 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -88,89 +86,6 @@ func (s *Survey) passDeleted(ctx context.Context, cp *Checkpoint, sightings []Si
 		sighting.Position.Next++
 	}
 	return moved, nil
-}
-
-// readAndList reads a slot and lists those after it. It does both at once, since reads wait for a survey.
-func (s *Survey) readAndList(ctx context.Context, id commit.ID) (found slot, later []bucket.Entry, err error) {
-	g, ctx := round.NewGroup(ctx)
-	g.Go(func() error {
-		found = s.read(ctx, id.Lane, id.Seq)
-		return nil
-	})
-	g.Go(func() (err error) {
-		later, err = s.Catalog.slotsAfter(ctx, id)
-		return err
-	})
-	err = g.Wait()
-	return found, later, err
-}
-
-// probe finds the end of an ingest lane.
-func (s *Survey) probe(ctx context.Context, sighting *Sighting) error {
-	next, later, err := s.readAndList(ctx, commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next})
-	if err != nil {
-		return err
-	}
-	more, err := s.advance(ctx, sighting, next)
-	if more {
-		more, err = s.advance(ctx, sighting, s.read(ctx, sighting.Lane, sighting.Position.Next))
-	}
-	if err != nil || sighting.Fenced {
-		return err
-	}
-	if !more {
-		// An empty slot is the lane's end only if no later one is taken. Otherwise its record may be lost.
-		empty := commit.ID{Lane: sighting.Lane, Seq: sighting.Position.Next}.Key()
-		later = slices.DeleteFunc(later, func(e bucket.Entry) bool { return e.Key <= empty })
-		if len(later) == 0 {
-			return nil
-		}
-		if err := s.Catalog.checkSlots(ctx, later); err != nil {
-			return err
-		}
-		sighting.Position.Next++
-		sighting.deleted = false
-	}
-	return s.skipToEnd(ctx, sighting)
-}
-
-// skipToEnd finds the end of a lane by listing it.
-func (s *Survey) skipToEnd(ctx context.Context, sighting *Sighting) error {
-	// Whatever is in a slot, records won all the slots before it. A listing may
-	// miss slots only where they were swept, which the caller checks for.
-	last, err := s.lastSlot(ctx, sighting.Lane, sighting.Position.Next-1)
-	if err != nil || last < sighting.Position.Next {
-		return err
-	}
-	sighting.Position.Next = last
-	_, err = s.advance(ctx, sighting, s.read(ctx, sighting.Lane, last))
-	return err
-}
-
-// lastSlot returns the last slot of a lane that holds anything, given one that did.
-// It skips ever further between pages, so a lane of any length takes few requests.
-func (s *Survey) lastSlot(ctx context.Context, lane commit.LaneID, last uint64) (uint64, error) {
-	folder := commit.CommitsFolder + lane.String() + "/"
-	for skip := uint64(0); ; {
-		page, err := s.Catalog.client.List(ctx, folder, commit.ID{Lane: lane, Seq: last + skip}.Key())
-		if err != nil {
-			return 0, fmt.Errorf("list lane %s: %w", lane, err)
-		}
-		before := last
-		for _, entry := range page.Entries {
-			if _, seq, ok := commit.ParseKey(commit.CommitsFolder, entry.Key); ok {
-				last = max(last, seq)
-			}
-		}
-		switch {
-		case last > before && page.More:
-			skip = max(2*skip, bucket.PageSize)
-		case last > before || skip == 0:
-			return last, nil
-		default:
-			skip /= 4
-		}
-	}
 }
 
 // readRecords reads a compaction lane from a position toward its end, or toward where its writer said that is.

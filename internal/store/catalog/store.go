@@ -222,8 +222,8 @@ func InUse(ctx context.Context, c *bucket.Client) (bool, error) {
 		if err != nil {
 			return false, fmt.Errorf("see whether the bucket is in use: %w", err)
 		}
-		if len(page.Entries) > 0 {
-			return true, nil
+		if used, err := c.AnyStored(ctx, page.Entries); used || err != nil {
+			return used, err
 		}
 	}
 	w, err := readWitness(ctx, c, new(witness))

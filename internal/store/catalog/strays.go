@@ -133,6 +133,11 @@ func (c *Catalog) RegisterOrphans(ctx context.Context, segments []bucket.Entry, 
 		if _, known := c.Current().Lane(id); !ok || known || seen[id] || e.Modified.After(storedBy) {
 			continue
 		}
+		if old, err := c.storedBy(ctx, e, storedBy); err != nil {
+			return err
+		} else if !old {
+			continue
+		}
 		seen[id] = true
 		_, err := commit.ReadEitherRegistration(ctx, c.client, id)
 		if errors.Is(err, bucket.ErrNotFound) {
@@ -145,6 +150,12 @@ func (c *Catalog) RegisterOrphans(ctx context.Context, segments []bucket.Entry, 
 	return nil
 }
 
+// storedBy reports whether a read bears out that a listed object exists, and was stored by some time.
+func (c *Catalog) storedBy(ctx context.Context, e bucket.Entry, by time.Time) (bool, error) {
+	found, err := c.client.Stored(ctx, []bucket.Entry{e})
+	return len(found) > 0 && !found[0].Modified.After(by), err
+}
+
 // FenceIdle fences the lanes that have committed nothing since some segments were stored, though cp is of a survey that came patience later.
 // Their writers have given those up, and only a later record or the lane's end can show that. A live writer goes on with another lane.
 func (c *Catalog) FenceIdle(ctx context.Context, cp *Checkpoint, segments []bucket.Entry, patience time.Duration) error {
@@ -152,6 +163,11 @@ func (c *Catalog) FenceIdle(ctx context.Context, cp *Checkpoint, segments []buck
 		id, n, ok := commit.ParseKey(segment.Folder, e.Key)
 		lane, known := c.Current().Lane(id)
 		if _, fenced := c.fenced.Load(id); !ok || !known || fenced || lane.Closed || segment.Original(n) < lane.Done || cp.Surveyed().Sub(e.Modified) < patience {
+			continue
+		}
+		if old, err := c.storedBy(ctx, e, cp.Surveyed().Add(-patience)); err != nil {
+			return err
+		} else if !old {
 			continue
 		}
 		if won, err := c.Fence(ctx, commit.ID{Lane: id, Seq: lane.Next}); err != nil {

@@ -60,8 +60,12 @@ func (c *Catalog) endsBefore(ctx context.Context, p commit.Position) (bool, erro
 	} else if !errors.Is(err, bucket.ErrNotFound) {
 		return false, fmt.Errorf("read slot %s: %w", last, err)
 	}
-	later, err := c.slotsAfter(ctx, last)
-	return len(later) == 0, err
+	later, err := c.client.ListPageTwice(ctx, commit.CommitsFolder+p.Lane.String()+"/", last.Key())
+	if err != nil {
+		return false, fmt.Errorf("list lane %s: %w", p.Lane, err)
+	}
+	taken, err := c.client.AnyStored(ctx, later.Entries)
+	return !taken && err == nil, err
 }
 
 // CountUndone has the checkpoint count the commits that this node remembers of other nodes' lanes, if neither it nor the bucket has a trace of them.

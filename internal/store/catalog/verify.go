@@ -133,22 +133,26 @@ func (c *Catalog) Fence(ctx context.Context, slot commit.ID) (won bool, err erro
 	if err != nil {
 		return false, err
 	}
-	if len(later) > 0 {
-		return false, c.checkSlots(ctx, later)
+	taken, err := c.client.AnyStored(ctx, later.Entries)
+	if err != nil {
+		return false, err
+	}
+	if taken {
+		return false, c.checkSlots(ctx, later.Entries)
 	}
 	return commit.Fence(ctx, c.client, slot)
 }
 
-// slotsAfter lists the first of a lane's later slots that are taken.
-func (c *Catalog) slotsAfter(ctx context.Context, slot commit.ID) ([]bucket.Entry, error) {
+// slotsAfter lists the first of a lane's later slots.
+func (c *Catalog) slotsAfter(ctx context.Context, slot commit.ID) (bucket.Page, error) {
 	later, err := c.client.List(ctx, commit.CommitsFolder+slot.Lane.String()+"/", slot.Key())
 	if err != nil {
-		return nil, fmt.Errorf("list lane %s: %w", slot.Lane, err)
+		return bucket.Page{}, fmt.Errorf("list lane %s: %w", slot.Lane, err)
 	}
-	return later.Entries, nil
+	return later, nil
 }
 
-// checkSlots fails if some slots that are taken contradict the checkpoint.
+// checkSlots fails if some slots that were listed are taken, and contradict the checkpoint.
 func (c *Catalog) checkSlots(ctx context.Context, taken []bucket.Entry) error {
 	return c.check(ctx, func(context.Context, *Checkpoint) ([]bucket.Entry, error) { return taken, nil })
 }

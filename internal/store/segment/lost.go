@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -48,13 +49,19 @@ func doneBefore(ctx context.Context, c *bucket.Client, id commit.ID) (uint64, er
 
 // lastStored returns the highest number of a lane's segments.
 func lastStored(ctx context.Context, c *bucket.Client, lane commit.LaneID) (last uint64, err error) {
-	entries, err := c.ListAll(ctx, Folder+lane.String()+"/", "")
+	entries, err := c.ListTwice(ctx, Folder+lane.String()+"/")
 	if err != nil {
 		return 0, fmt.Errorf("list %s%s: %w", Folder, lane, err)
 	}
-	for _, e := range entries {
-		if _, n, ok := commit.ParseKey(Folder, e.Key); ok {
-			last = max(last, Original(n))
+	for _, e := range slices.Backward(entries) {
+		_, n, ok := commit.ParseKey(Folder, e.Key)
+		if !ok || Original(n) <= last {
+			continue
+		}
+		if stored, err := c.AnyStored(ctx, []bucket.Entry{e}); err != nil {
+			return 0, err
+		} else if stored {
+			last = Original(n)
 		}
 	}
 	return last, nil

@@ -116,7 +116,7 @@ func (t *traces) gather(ctx context.Context, c *bucket.Client) error {
 		after = ID{t.slot.Lane, t.floor - 1}.Key()
 	}
 	for {
-		page, err := c.List(ctx, folder, after)
+		page, err := c.ListPageTwice(ctx, folder, after)
 		if err != nil {
 			return fmt.Errorf("list %s: %w", folder, err)
 		}
