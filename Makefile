@@ -99,7 +99,7 @@ test-bugs: $(INTEROP_TOOLS) .tools/b2bf69e/pail .tools/872a33df/pail
 		go test -count=1 -v -timeout 1h -parallel 12 -tags bugs ./lab/bugs
 
 # The builds that wrote formats 2 and 4, from this repository's history.
-.tools/b2bf69e/pail .tools/872a33df/pail:
+.tools/b2bf69e/pail .tools/872a33df/pail .tools/9c8b5b76/pail:
 	source=$$(mktemp -d) && git archive $(notdir $(@D)) | tar -x -C $$source && go build -C $$source -o "$(CURDIR)/$(@D)/" ./cmd/... && rm -r $$source
 
 # Model-checks the commit protocol.
@@ -109,7 +109,7 @@ spec: spin
 # Tests with the real programs that Pail works beside: see docs/interop.md.
 # The tag "interop" is off because those must be installed. Run this after a change to a protocol, as CI does. The gain was
 # not measured, and no journal entry decides the tag.
-interop: $(INTEROP_TOOLS)
+interop: $(INTEROP_TOOLS) .tools/9c8b5b76/pail
 	interop/install-packages
 	go build -C interop/otel -o ../../.tools/ ./...
 	go test -count=1 -v -parallel 8 -tags interop ./interop
