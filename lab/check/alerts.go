@@ -62,22 +62,25 @@ type Notification struct {
 
 // groupText has a rule that can never be evaluated, one that trips set off, and one that records each evaluation's time.
 const groupText = `
-- name: g%[1]d
+- name: %[4]s
   interval: %[2]s
   rules:
   - {alert: ` + brokenRule + `, expr: 'vector(1) or label_replace(vector(1), "a", "b", "", "")', labels: {a: same}}
-  - {alert: Tripped, expr: wire_%[1]d > 0, for: %[3]s}
+  - {alert: ` + trippedRule + `, expr: wire_%[1]d > 0, for: %[3]s}
   - {record: ticks, expr: vector(time()), labels: {job: "%[1]d"}}`
 
 const (
 	rulesInGroup = 3
 	brokenRule   = "Broken"
+	trippedRule  = "Tripped"
 )
+
+func groupName(g int) string { return fmt.Sprint("g", g) }
 
 func loadRules(ctx context.Context, cluster *launch.Cluster, dir string) error {
 	text := "groups:"
 	for g := range alertGroups {
-		text += fmt.Sprintf(groupText, g, alertInterval, Trip{ID: g}.wait())
+		text += fmt.Sprintf(groupText, g, alertInterval, Trip{ID: g}.wait(), groupName(g))
 	}
 	path := filepath.Join(dir, "rules.yaml")
 	if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
@@ -86,8 +89,12 @@ func loadRules(ctx context.Context, cluster *launch.Cluster, dir string) error {
 	return cluster.RunPail(ctx, "rules", "load", "--bucket", cluster.BucketURL(), path)
 }
 
-// receive stands in for Alertmanager.
+// receive stands in for an Alertmanager that never restarts.
 func (c *Client) receive(w http.ResponseWriter, r *http.Request) {
+	if r.Method == http.MethodGet {
+		_ = json.NewEncoder(w).Encode(map[string]time.Time{"uptime": c.history.Began}) // its sender was killed
+		return
+	}
 	var alerts []struct {
 		Labels, Annotations map[string]string
 		StartsAt, EndsAt    time.Time
@@ -100,7 +107,11 @@ func (c *Client) receive(w http.ResponseWriter, r *http.Request) {
 	defer c.mu.Unlock()
 	for _, a := range alerts {
 		n := Notification{jobOf(a.Labels), c.Now(), a.StartsAt.Sub(c.history.Began), a.EndsAt.Sub(c.history.Began), a.EndsAt.After(time.Now()), a.Annotations["pail_doubt"]}
-		c.history.Notifications = append(c.history.Notifications, n)
+		if a.Labels["alertname"] != blindAlert {
+			c.history.Notifications = append(c.history.Notifications, n)
+		} else if n.Firing {
+			c.history.Blind = append(c.history.Blind, c.history.blindnessOf(n.At, a.Labels, a.Annotations))
+		}
 	}
 }
 

@@ -114,7 +114,7 @@ func (c *Client) settle(ctx context.Context, nodes []Node) error {
 	written, err := time.Now(), errors.New("the trips were never all acknowledged")
 	for i := 0; err != nil && sleep(ctx, alertInterval/2); i++ {
 		if err = c.rulesAtRest(ctx, nodes[i%len(nodes)], written); err == nil {
-			err = c.readRecorded(ctx, nodes[i%len(nodes)])
+			err = c.readShown(ctx, nodes[i%len(nodes)])
 		}
 	}
 	if err != nil {
@@ -153,13 +153,22 @@ func (c *Client) rulesAtRest(ctx context.Context, node Node, after time.Time) er
 	return nil
 }
 
-// readRecorded notes what the rules have written: the trips that are in ALERTS, and the ticks.
-func (c *Client) readRecorded(ctx context.Context, node Node) error {
-	e, alerts := c.instant(ctx, node, `count_over_time(ALERTS{alertstate="firing"}[1d])`)
-	var ticks []promSeries
-	if e.OK() {
-		e, ticks = c.instant(ctx, node, `ticks[1d]`)
+// auditRules reads what the rules have written, again and again until every group has been evaluated on all trips or ctx ends.
+func (c *Client) auditRules(ctx context.Context, nodes []Node) {
+	for i := 0; len(c.History().Trips) > 0; i++ {
+		node := nodes[i%len(nodes)]
+		if c.readTicks(ctx, node) && c.History().isEvaluated() && c.readShown(ctx, node) == nil {
+			return
+		}
+		if !sleep(ctx, alertInterval) {
+			return // the history shows what is missing
+		}
 	}
+}
+
+// readShown notes the trips that are in ALERTS.
+func (c *Client) readShown(ctx context.Context, node Node) error {
+	e, alerts := c.instant(ctx, node, `count_over_time(ALERTS{alertstate="firing"}[1d])`)
 	if !e.OK() {
 		return fmt.Errorf("%s does not show what the rules wrote: %d %s", node.Name, e.Status, e.Text)
 	}
@@ -170,16 +179,31 @@ func (c *Client) readRecorded(ctx context.Context, node Node) error {
 			c.history.Trips[id].Shown = true
 		}
 	}
-	for _, series := range ticks {
+	return nil
+}
+
+// readTicks notes the ticks in place of any that were read before, and reports whether it got an answer.
+func (c *Client) readTicks(ctx context.Context, node Node) bool {
+	e, found := c.instant(ctx, node, `ticks[1d]`)
+	if !e.OK() {
+		return false
+	}
+	var ticks [alertGroups][]Tick
+	for _, series := range found {
 		g := jobOf(series.Metric)
 		if g < 0 || g >= alertGroups {
-			return fmt.Errorf("no rule records %v", series.Metric)
+			c.Incident(fmt.Errorf("no rule records %v", series.Metric))
+			continue
 		}
 		for _, pair := range series.Values {
 			stamp, _ := strconv.ParseFloat(string(pair[0]), 64) // the decoder has seen that they are numbers
 			value, _ := strconv.ParseFloat(string(pair[1]), 64)
-			c.history.Ticks[g] = append(c.history.Ticks[g], Tick{stamp, value})
+			ticks[g] = append(ticks[g], Tick{stamp, value})
 		}
 	}
-	return nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.history.Ticks = ticks
+	c.history.TicksRead = true
+	return true
 }

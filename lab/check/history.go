@@ -25,7 +25,10 @@ type History struct {
 	Notifications []Notification
 	Probes        []Probe
 	Looks         []Look
-	Ticks         [alertGroups][]Tick
+	Blind         []Blindness
+	// Ticks are as the audit has read them. TicksRead says that it got an answer.
+	Ticks     [alertGroups][]Tick
+	TicksRead bool `json:",omitempty"`
 	// Incidents are failures seen by other means than requests, such as a crash or a failed fsck.
 	Incidents []string
 }

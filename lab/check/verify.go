@@ -34,7 +34,9 @@ const (
 	BadToken     Rule = "bad-token"     // a token is missing or ill-formed, or comes with a buffered write
 	BadStatus    Rule = "bad-status"    // a valid request gets neither success nor a proper "try again"
 	NoWarning    Rule = "no-warning"    // a read at the level `any` does not say how old it is
-	AlertLost    Rule = "alert-lost"    // an alert that had to fire, or that ALERTS shows as firing, was never sent
+	AlertLost    Rule = "alert-lost"    // an alert that had to fire was neither sent nor named by the built-in alert, or one that ALERTS shows was not sent
+	AlertTwice   Rule = "alert-twice"   // an alert paged again, or was marked as doubtful, though nothing had failed
+	AlertBlind   Rule = "alert-blind"   // the built-in alert fired for a sound rule, though nothing had failed
 	AlertStuck   Rule = "alert-stuck"   // the last that was sent of an alert is that it fires
 	AlertFalse   Rule = "alert-false"   // an alert fired without cause, or ended while its cause held
 	AlertTimer   Rule = "alert-timer"   // an alert fired sooner or later than its `for` allows
@@ -42,7 +44,7 @@ const (
 	RuleSkipped  Rule = "rule-skipped"  // a group's evaluation left no sample
 	RuleTwice    Rule = "rule-twice"    // a group left more than one sample for an evaluation, or a wrong one
 	RuleQuiet    Rule = "rule-quiet"    // a rule that fails or is overdue does not show as failing
-	Unaudited    Rule = "unaudited"     // new nodes never answered for a book
+	Unaudited    Rule = "unaudited"     // new nodes never answered for a book, or for what the rules recorded
 	TooFew       Rule = "too-few"       // too little succeeded for the check to mean anything
 	Incident     Rule = "incident"      // a process crashed or did not recover, compaction did not keep up, or fsck failed
 )
