@@ -169,7 +169,7 @@ func TestRunbookHasAnEntryForEachAlertAndNoOther(t *testing.T) {
 			entries = append(entries, strings.TrimSpace(name))
 		}
 	}
-	assert.Equal(t, names, entries)
+	assert.Equal(t, append(names, "PailRuleBlind"), entries, "the last is built in")
 }
 
 func TestTheBucketsAlertHoldsWhenRequestsGetNoAnswer(t *testing.T) {

@@ -27,11 +27,13 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 	if !errors.Is(err, errAlertBytes) {
 		return err
 	}
-	few, failure := p.findFewAlerts(ctx, r, result.Alerts, at)
+	few, unsent, failure := p.findFewAlerts(ctx, r, result.Alerts, at)
 	if failure == nil {
 		failure = p.keepAlerts(ctx, r, result, few, at)
 	}
 	switch {
+	case failure == nil && unsent > 0:
+		return fmt.Errorf("%w; %w; %d %w", err, errFewAlerts, unsent, errUnsent)
 	case failure == nil:
 		return fmt.Errorf("%w; %w", err, errFewAlerts)
 	case mayPass(failure):
@@ -41,13 +43,13 @@ func (p *pass) alert(ctx context.Context, r *Rule, result *Result, at int64) err
 }
 
 // findFewAlerts is findAlerts for a rule that gives too many. It cuts their annotations, and returns those that the rule has
-// and the shortest of the others. They take up to half of the group's room, so that its other rules always have some.
-func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64) ([]Alert, error) {
+// and the shortest of the others. They take up to half of the group's room, so that its other rules always have some. It also counts the rest.
+func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64) (few []Alert, unsent int, err error) {
 	held := loan{from: p.memory}
 	defer held.giveBack()
 	found, err := p.query(ctx, r, at, &held)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	shortenAll(found)
 	slices.SortFunc(found, func(a, b promql.Sample) int {
@@ -66,19 +68,20 @@ func (p *pass) findFewAlerts(ctx context.Context, r *Rule, has []Alert, at int64
 		a, err := own.newAlert(ctx, asked, s, at)
 		switch {
 		case err != nil:
-			return nil, err
+			return nil, 0, err
 		case hasAlert(has, a):
 			kept = append(kept, s)
 		case room > 0:
 			kept, room = append(kept, s), room-alertBytes([]Alert{a})
 		}
 	}
-	return own.newAlerts(ctx, r, kept, at)
+	few, err = own.newAlerts(ctx, r, kept, at)
+	return few, len(found) - len(kept), err
 }
 
 // keepAlerts takes a rule's alerts forward by what it has found, if there is room for them. It changes nothing if it fails.
 func (p *pass) keepAlerts(ctx context.Context, r *Rule, result *Result, found []Alert, at int64) error {
-	found = p.withoutGaps(r, result, found, at)
+	p.markDeleted(r, found, at)
 	active, resolved := p.advance(r, result, found, at)
 	if p.isUnsure(at) {
 		if err := p.awaitSenders(ctx, r, result, found, active, at); err != nil {
@@ -132,6 +135,7 @@ func (s *state) alertBytes() (size int) {
 var (
 	errAlertBytes = refusal.OverLimit.Errorf("with its alerts, the group passes the limit of %d MiB of alerts: aggregate them", maxAlertBytes>>20)
 	errFewAlerts  = errors.New("until then, their annotations are cut, and only those that fit are sent")
+	errUnsent     = errors.New("did not fit")
 	errEndBytes   = deferred{refusal.Busy.Errorf("it waits for room among the resolved alerts that are yet to be sent: see that Alertmanager takes them")}
 )
 

@@ -88,14 +88,6 @@ func (g *Group) cameFrom(key string) []placement {
 	return traceBack(slices.Clone(g.movedIn[key]), func(g *Group, key string) []placement { return g.movedIn[key] })
 }
 
-// lastAncestry returns the last edit that has given a rule an ancestor, or 0.
-func (g *Group) lastAncestry(key string) (edit int64) {
-	for _, a := range g.ancestors(key) {
-		edit = max(edit, a.text.until)
-	}
-	return edit
-}
-
 func traceBack(all []placement, before func(*Group, string) []placement) []placement {
 	for i := 0; i < len(all); i++ {
 		for _, earlier := range before(all[i].group, all[i].rule.key) {
@@ -124,12 +116,12 @@ func (p *pass) rewind(r *Rule, result *Result) {
 }
 
 // lookAtAncestors is look for the rows of a window that they have evaluated, after some floor.
-func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor int64, recent bool) (found []finding, failed int64, err error) {
+func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor int64, recent bool) (found []finding, failed []loss, err error) {
 	ancestors, own := f.group.ancestors(r.key), f.state.Rules[r.key]
 	var stints []stint
 	for _, a := range ancestors {
 		_, began := a.beginning(a.text.until)
-		s := stint{placement: a, floor: max(floor, began, a.group.keptAfter(), f.state.RepairedAt), active: own.Alerts}
+		s := stint{placement: a, floor: max(floor, began, a.group.keptAfter()), active: own.Alerts}
 		goesOn := slices.ContainsFunc(ancestors, func(later placement) bool {
 			_, row := later.beginning(later.text.until)
 			return later.id() == a.id() && later.text.until > a.text.until && row == began
@@ -139,33 +131,30 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 		}
 	}
 	if len(stints) == 0 {
-		return nil, 0, nil
+		return nil, nil, nil
 	}
-	spans, gaps := f.ledger.spans, f.state.Gaps[r.key]
+	spans, gaps := f.ledger.spans, f.state.gapsOf(r.key)
 	for _, a := range ancestors {
 		theirs, err := f.contentsOf(ctx, a.group)
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		spans = slices.Concat(spans, theirs.ledger.spans, theirs.spansLeftBy(a))
-		gaps = slices.Concat(gaps, theirs.state.Gaps[a.rule.key])
+		gaps = slices.Concat(gaps, theirs.state.gapsOf(a.rule.key))
 	}
 	for _, s := range stints {
 		theirs := f.others[s.group]
-		s.floor, s.last = max(s.floor, theirs.state.RepairedAt, theirs.state.LostAt), min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
+		s.last = min(theirs.lastRowOf(s.placement), theirs.state.lastOfAll())
 		if owed := theirs.state.Rules[s.rule.key].Owed; owed != 0 {
 			s.last = min(s.last, owed-1)
 		}
 		next := s.group.nextOf(s.rule.key, s.last)
-		if f.suspectUntil != nil && next <= min(w.to, s.lastRow()) { // a survey would take the rest for quiet
-			return nil, 0, errWaiting
-		}
 		s.ledger, s.gaps, s.upgradedAt = ledger{theirs.ledger.since, spans}, gaps, theirs.state.UpgradedAt
 		more, missed, err := f.lookAt(ctx, s, w, recent)
 		if errors.Is(err, errUnsure) {
-			missed++
+			missed = s.group.unreplayed(s.rule.key, max(w.from, s.floor), min(w.to, s.last), err)
 		} else if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
 		for _, e := range more {
 			if e.ongoing && recent && next <= s.lastRow() { // it may yet fire where it was
@@ -174,7 +163,7 @@ func (f follower) lookAtAncestors(ctx context.Context, r *Rule, w window, floor 
 			e.cut, e.ongoing, e.inherited = e.ongoing, false, true
 			found = append(found, e)
 		}
-		failed += missed
+		failed = append(failed, missed...)
 	}
 	return found, failed, nil
 }
@@ -233,22 +222,13 @@ func (f follower) addForerunners(ctx context.Context, p *plan, s *stint, w windo
 			return err
 		}
 		since := min(from.lastRow(), w.from) - (margin + s.rule.remembers()).Milliseconds()
-		since = max(since, f.due-horizon.Milliseconds(), f.state.RepairedAt, theirs.state.RepairedAt, theirs.state.LostAt, theirs.ledger.since)
+		since = max(since, f.due-horizon.Milliseconds(), theirs.ledger.since)
 		if own := from.group.planFor(from.rule, since); since > w.from || own.obstacle != "" || p.visits+own.visits > maxTracks {
 			continue
 		}
 		p.visit(from.group, from.rule.key, w.from, time.Duration(w.from-since)*time.Millisecond).shareLead()
 		s.ledger.spans = slices.Concat(s.ledger.spans, theirs.ledger.spans, theirs.spansLeftBy(from))
-		s.gaps = slices.Concat(s.gaps, p.gaps)
-		left, taken := from.lastRow(), s.group.dueBy(from.arrived)
-		handedOver := &window{from: min(left, taken), to: max(left, taken)}
-		if s.rule.For > 0 || from.rule.For > 0 {
-			handedOver.to += (min(s.rule.For, maxReach) + 2*s.text.Interval).Milliseconds()
-		}
-		for _, g := range theirs.state.Gaps[from.rule.key] {
-			g.handedOver = handedOver
-			s.gaps = append(s.gaps, g)
-		}
+		s.gaps = slices.Concat(s.gaps, p.gaps, theirs.state.gapsOf(from.rule.key))
 		for _, earlier := range from.group.forerunners(from.rule.key, since) {
 			if earlier.precedes(from) && !slices.Contains(all, earlier) {
 				all = append(all, earlier)

@@ -46,6 +46,7 @@ func (r *runner) commit(ctx context.Context, p *pass, t ticket) (err error) {
 	err = r.publish(ctx, p.latest, &next)
 	if err == nil || !quiet {
 		r.meters.count(p)
+		r.logWriteOffs(p)
 	}
 	if err == nil {
 		r.record = next

@@ -49,6 +49,7 @@ func (r *rig) hideRecords(node *Ruler, from, until time.Time) {
 func TestANodeThatCannotCatchUpRevivesNoAlertThatTheRecordHasEnded(t *testing.T) {
 	for _, ends := range []int{30, 400} { // so that its first repeat comes after the end, or before it
 		withRig(t, func(r *rig) {
+			r.allowBlind(reasonStalled)
 			t0 := r.load(hot)
 			r.heat("1", t0, plus(t0, ends))
 			node := r.newRuler()
@@ -64,6 +65,7 @@ func TestANodeThatCannotCatchUpRevivesNoAlertThatTheRecordHasEnded(t *testing.T)
 
 func TestANodeThatCannotReadTheBucketKeepsItsAlertsAliveAndMarksThem(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load(hot)
 		r.write(t0, 9, "heat")
 		node := r.newRuler()
@@ -83,6 +85,7 @@ func TestANodeThatCannotReadTheBucketKeepsItsAlertsAliveAndMarksThem(t *testing.
 // The first node holds a late episode of 100 s from 150 s on. Another node then finds that the alert fires again.
 func TestANodeThatCannotReadTheBucketEndsNoLaterEpisode(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load(hot)
 		r.heat("1", t0, plus(t0, 100))
 		r.heat("1", plus(t0, 170), plus(t0, 600))
@@ -127,6 +130,7 @@ func TestANodeWithOldRulesDoesNotEndAnAlertThatHasMoved(t *testing.T) {
 // The first node announces a late episode of 30 s, and can then commit nothing more.
 func TestASuccessorDoesNotAnnounceALateAlertAgainAfterItsEnd(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load(hot)
 		r.heat("1", t0, plus(t0, 30))
 		until(t0, 101)
@@ -147,6 +151,8 @@ func TestASuccessorDoesNotAnnounceALateAlertAgainAfterItsEnd(t *testing.T) {
 func TestAHiddenStatusPagesAgainOnlyIfTheSenderIsGone(t *testing.T) {
 	for _, gone := range []bool{false, true} {
 		withRig(t, func(r *rig) {
+			r.noUptime.Store(true)
+			r.allowBlind(reasonHidden)
 			t0 := r.load(hot)
 			r.heat("1", t0, plus(t0, 100))
 			nodes := r.ranked(2)

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"pail/internal/logs/logql"
@@ -156,22 +155,18 @@ func (g *Group) lastBorneOn(r *Rule, row int64) int64 {
 // choice is one selector of a deletion. With no matchers it may choose any row of its signal.
 type choice struct {
 	kind     signal.Kind
-	from, to int64
 	matchers []*regex.Matcher
-	// whole says that it has all the rows of that time which pass them.
-	whole bool
 }
 
 func chosenBy(d signal.Deletion) []choice {
-	from, to := d.Millis()
-	chosen := slices.Repeat([]choice{{kind: d.Kind, from: from, to: to, whole: d.Kind == signal.WholeTenant}}, max(len(d.Selectors), 1))
+	chosen := slices.Repeat([]choice{{kind: d.Kind}}, max(len(d.Selectors), 1))
 	grown := growth{room: selectorBytes / keptPart}
 	for i, text := range d.Selectors {
 		c := &chosen[i]
 		if d.Kind == signal.Logs {
 			expr, _ := logql.ParseWithin(text, grown.regexps()) // it may be too large
 			if q, ok := expr.(*syntax.LogQuery); ok {
-				c.matchers, c.whole = q.Matchers, len(q.Stages) == 0
+				c.matchers = q.Matchers
 			}
 		} else if query.CheckText(grown.regexps(), text) == nil {
 			matchers, _ := query.Parser.ParseMetricSelector(text) // it was parsed when it was made
@@ -180,7 +175,6 @@ func chosenBy(d signal.Deletion) []choice {
 					c.matchers = append(c.matchers, m)
 				}
 			}
-			c.whole = len(c.matchers) == len(matchers)
 		}
 	}
 	return chosen
@@ -188,66 +182,6 @@ func chosenBy(d signal.Deletion) []choice {
 
 func (p *plan) mayRead(c choice) bool {
 	return p.visits > maxTracks || slices.ContainsFunc(p.rules(), func(r *Rule) bool { return r.mayReadChosen(c.kind, c.matchers) })
-}
-
-// bearingOf returns a function that says what a gap has to do with an alert of a plan's rule, at some row time.
-func (l *deletionLog) bearingOf(g gap, p *plan) func(labels.Labels, int64) bearing {
-	own := p.order[len(p.order)-1]
-	deletions := l.between(own.group.Tenant, edition{Unseen: g.First}, edition{Unseen: math.MaxUint64})
-	var chosen []choice
-	for _, d := range deletions {
-		if g.First != 0 && (d.ID <= g.Last || d.Since == 0) { // one that the node has missed may be any of them
-			chosen = append(chosen, slices.DeleteFunc(chosenBy(d.Deletion), func(c choice) bool { return !p.mayRead(c) })...)
-		}
-	}
-	rules := p.rules()
-	mayFall := len(p.order) > 1 || slices.ContainsFunc(rules, func(r *Rule) bool { return !r.risesWithSamples(false) })
-	return func(set labels.Labels, at int64) (most bearing) {
-		if g.First == 0 {
-			return isAboutIt
-		}
-		for _, c := range chosen {
-			if how := c.bearingOn(rules, set, at); how == isAboutIt || mayFall {
-				most = max(most, how)
-			}
-		}
-		return most
-	}
-}
-
-// bearingOn judges by an alert's labels, and by the selectors of the rules that it comes from.
-func (c choice) bearingOn(rules []*Rule, set labels.Labels, at int64) bearing {
-	how := mayBeDue
-	if c.whole && c.from <= at && at-defaultInterval.Milliseconds() <= c.to { // the next sample may take that long
-		how = isAboutIt
-	}
-	for _, m := range c.matchers {
-		value := set.Get(m.Name)
-		tells := !slices.ContainsFunc(rules, func(r *Rule) bool { return !r.passesOn(m.Name, value == "") })
-		if tells && !m.MayMatch(value) {
-			return unrelated
-		}
-		if !tells && !allDemand(rules, m) {
-			how = mayBeDue
-		}
-	}
-	return how
-}
-
-// allDemand reports whether some rules read only what passes a matcher, besides each other's series.
-func allDemand(rules []*Rule, m *regex.Matcher) bool {
-	demands := func(own *regex.Matcher) bool {
-		return own.Name == m.Name && (own.Type == m.Type && own.Value == m.Value || own.Type == labels.MatchEqual && m.MayMatch(own.Value))
-	}
-	for _, r := range rules {
-		for i, matchers := range r.matchers() {
-			readsRule := r.logs == nil && slices.ContainsFunc(rules, func(other *Rule) bool { return other.key != r.key && r.reads[i].mayRead(other) })
-			if !readsRule && !slices.ContainsFunc(matchers, demands) {
-				return false
-			}
-		}
-	}
-	return true
 }
 
 // matchers returns those that are kept of each of the rule's selectors.
@@ -290,22 +224,4 @@ func rulesOut(matchers, others []*regex.Matcher) bool {
 	return slices.ContainsFunc(matchers, func(m *regex.Matcher) bool {
 		return m.Type == labels.MatchEqual && slices.ContainsFunc(others, func(o *regex.Matcher) bool { return o.Name == m.Name && !o.MayMatch(m.Value) })
 	})
-}
-
-// acrossSeries are the words with which a series can bear on results that have other values for its labels.
-var acrossSeries = []string{"on", "ignoring", "label_replace", "label_join", "count_values", "scalar", "info", "topk", "bottomk", "limitk"}
-
-// dropsLabels are those with which a result can lack a label of the series that it comes from.
-var dropsLabels = []string{
-	"sum", "avg", "min", "max", "count", "group", "stddev", "stdvar", "quantile", "absent", "absent_over_time", "vector",
-	"histogram_quantile", "histogram_quantiles", "histogram_fraction",
-}
-
-// passesOn reports whether the rule's results that have a label, or else those that lack it, come only from series with the same value for it.
-func (r *Rule) passesOn(label string, lacking bool) bool {
-	_, sets := r.Labels[label]
-	if sets || label == model.MetricNameLabel || label == model.AlertNameLabel || label == stateLabel {
-		return false
-	}
-	return r.logs == nil && !mayQuery(r.Labels) && !calls(r.Expr, acrossSeries) && (!lacking || !calls(r.Expr, dropsLabels))
 }

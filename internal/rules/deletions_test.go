@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
 	"pail/internal/signal"
@@ -52,7 +51,11 @@ func TestALateRowOutlastsADeletionOfOtherRows(t *testing.T) {
 					until(t0, 400)
 					r.giveCause(plus(t0, 51))
 					until(t0, 1500)
-					assert.Equal(r.t, []string{""}, doubtsOf(r.take()))
+					doubt := ""
+					if name == "another series" { // which the rule reads too
+						doubt = doubtDeleted
+					}
+					assert.Equal(r.t, []string{doubt}, doubtsOf(r.take()))
 				})
 			})
 		}
@@ -60,7 +63,7 @@ func TestALateRowOutlastsADeletionOfOtherRows(t *testing.T) {
 }
 
 // The target is up but for a moment at 101 s, which no evaluation sees. Its next 100 s are deleted.
-func TestADeletionFiresNoAlertForATimeThatHasPassed(t *testing.T) {
+func TestAnAlertThatADeletionFiresForThePastIsMarkedAndEnds(t *testing.T) {
 	const chain = "{record: seen, expr: 'sum(count_over_time(up[15s])) or vector(0)'}, {alert: A, expr: 'min_over_time(seen[10m]) == 0'}"
 	for name, group := range map[string]string{
 		"comparison":  groupWith("g", 10, 0, "{alert: A, expr: up == 0}"),
@@ -90,7 +93,9 @@ func TestADeletionFiresNoAlertForATimeThatHasPassed(t *testing.T) {
 				scrape(-300, 101)
 				scrape(205, 1500)
 				until(t0, 1490)
-				assert.Empty(r.t, r.story())
+				got := r.take()
+				assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(got))
+				assert.False(r.t, got[len(got)-1].firing())
 			})
 		})
 	}
@@ -98,7 +103,7 @@ func TestADeletionFiresNoAlertForATimeThatHasPassed(t *testing.T) {
 
 func TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind(t *testing.T) {
 	for _, selector := range []string{`{oven=~"test.*"}`, `heat{oven!="1"}`, `{user="nobody"}`} {
-		for expr, inDoubt := range map[string]bool{"heat > 5": false, "sum(max_over_time(heat[10s])) > 5": false, "avg(heat) > 5": true} {
+		for _, expr := range []string{"heat > 5", "sum(max_over_time(heat[10s])) > 5", "avg(heat) > 5"} {
 			t.Run(selector+expr, func(t *testing.T) {
 				withRig(t, func(r *rig) {
 					t0 := loadFile(r, withOffset(200, "{alert: Hot, expr: '"+expr+"'}"))
@@ -109,9 +114,7 @@ func TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind(t *testing.T) {
 						ds.Add(deletionOf(signal.Metrics, selector, math.MinInt64, math.MaxInt64))
 					})
 					until(t0, 400)
-					doubts := doubtsOf(r.take())
-					require.Len(r.t, doubts, 1)
-					assert.Equal(r.t, inDoubt, doubts[0] != "")
+					assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
 				})
 			})
 		}
@@ -148,5 +151,12 @@ func TestADeletionDropsNoLateAlertOfAnAggregate(t *testing.T) {
 		until(t0, 4500)
 		assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
 		assert.Equal(r.t, []float64{1}, r.values(`count_over_time(ALERTS{pail_late="true"}[2h])`))
+	})
+}
+
+func TestALateRowJustBeforeADeletionFiresAnAggregate(t *testing.T) {
+	withRig(t, func(r *rig) {
+		playDeletedOven(r, r.load("alert: Hot, expr: avg(heat) > 5"), 301)
+		assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
 	})
 }

@@ -162,6 +162,7 @@ func (r *runner) noteDelivery(p *pass) {
 	if len(r.Alertmanagers) > 0 {
 		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now
+		r.outbox.writeOffUnverified(p)
 	} else if p.now-s.SenderAt < giveUpOnAll.Milliseconds() && room && alertBytes(s.Resolved) < maxEndBytes/2 {
 		return // the ends are kept for a node that can send them
 	}

@@ -37,7 +37,7 @@ func (p *pass) lookBeforeEnding(ctx context.Context, t *report) {
 			return
 		}
 		f := follower{store: p.store, group: p.latest, contents: p.contents, due: p.until, retention: p.retention, memory: p.memory}
-		f.deletions, f.records, f.others = p.deletions, p.records, map[*Group]contents{p.latest: p.contents}
+		f.records, f.others = p.records, map[*Group]contents{p.latest: p.contents}
 		w, _ := result.Followers.window(0, r, result.Last, p.until, maxStretch.Milliseconds())
 		found, _, err := f.look(ctx, r, w, true)
 		if mayPass(err) || err != nil && ctx.Err() != nil {

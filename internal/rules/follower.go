@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -108,9 +109,8 @@ func (c cursors) window(i int, r *Rule, last, due, most int64) (w window, ripe b
 type report struct {
 	cursors  map[string]cursors
 	findings map[string][]finding
-	surveys  map[string]survey
-	missed   int64     // evaluations that could not be gone over
-	looked   []episode // the ends that were waiting for those looks
+	failed   map[string][]loss // evaluations that could not be gone over
+	looked   []episode         // the ends that were waiting for those looks
 }
 
 func (t *report) hasNews() bool { return t != nil && len(t.findings)+len(t.looked) > 0 }
@@ -148,11 +148,11 @@ func (r *runner) followLate(g *Group, due int64) {
 	}
 	r.following.busy = true
 	f := follower{store: r.store, group: g, contents: r.contents, due: due, retention: retentionOf(r.Members.Current(), g), alertmanagers: r.Alertmanagers}
-	f.deletions, f.records, f.others = &r.deletions, r.records(), map[*Group]contents{g: r.contents}
+	f.records, f.others = r.records(), map[*Group]contents{g: r.contents}
 	r.startFollowers(func(ctx context.Context) {
-		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}, surveys: map[string]survey{}}
+		t := &report{cursors: map[string]cursors{}, findings: map[string][]finding{}, failed: map[string][]loss{}}
 		r.lookAtAll(ctx, f, rules, t)
-		if r.hasLostRows(g, f.state) { // they may have taken deleted rows for absent
+		if r.hasLostRows(g, f.state) { // their findings would lack the mark, so they look again
 			t = new(report)
 		}
 		r.following.done.Store(t)
@@ -179,11 +179,6 @@ func (r *runner) lookAtAll(ctx context.Context, f follower, rules []*Rule, t *re
 			}
 		}
 	}
-	for _, rule := range rules {
-		if !t.hasNews() && time.Since(began) < f.group.Interval/2 {
-			r.surveyOn(ctx, f, rule, t)
-		}
-	}
 }
 
 // lookIfDue makes a follower's next look at a rule, and reports whether it has.
@@ -195,10 +190,6 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 	if !ripe && (i > 0 || len(waiting) == 0) || time.Now().Before(b.after) {
 		return false
 	}
-	if oldest := f.due - (followers[i].age + maxFollowerLag).Milliseconds(); w.from < oldest && i > 0 {
-		t.missed += (oldest - w.from) / interval
-		w = window{oldest, oldest, oldest}
-	}
 	found, failed, err := r.lookInTurn(ctx, f, rule, w, i == 0)
 	if mayPass(err) || errors.Is(err, context.DeadlineExceeded) || err != nil && refusal.Of(err) == refusal.OverLimit && b.shift < maxShift {
 		b.after = time.Now().Add(followerRetry << b.shift)
@@ -207,9 +198,9 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 	}
 	b.shift = max(b.shift-1, 0)
 	if err != nil {
-		failed = max((w.done-w.from)/interval, 1)
+		failed = g.unreplayed(rule.key, w.from, w.to, err)
 	}
-	t.missed += failed
+	t.failed[rule.key] = append(t.failed[rule.key], failed...)
 	if len(found) > 0 {
 		t.findings[rule.key] = append(t.findings[rule.key], found...)
 	}
@@ -223,12 +214,12 @@ func (r *runner) lookIfDue(ctx context.Context, f follower, rule *Rule, i int, t
 }
 
 // lookInTurn makes a look, once the tenant's followers have room for one more.
-func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w window, recent bool) (found []finding, failed int64, err error) {
+func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w window, recent bool) (found []finding, failed []loss, err error) {
 	defer round.Catch(&err)
 	tenant := f.group.Tenant
 	release, err := r.looking.take(ctx, tenant, int(min(1+r.Memory/lookBytes, maxLooks)))
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	defer release()
 	for retry := true; retry; retry = errors.Is(err, errOutgrown) {
@@ -252,7 +243,6 @@ func (r *runner) lookInTurn(ctx context.Context, f follower, rule *Rule, w windo
 func (p *pass) takeReport(t *report, busy bool) {
 	atRest := t != nil || !busy // or the followers may yet report the cursors that they began with
 	t = cmp.Or(t, &report{})
-	p.unreplayed += t.missed
 	p.eachAlertingRule(func(r *Rule, result *Result) {
 		_, result.Unfollowed = p.latest.horizon(r, p.retention)
 		if found := t.findings[r.key]; len(found) == 0 || p.admit(r, found) {
@@ -260,12 +250,46 @@ func (p *pass) takeReport(t *report, busy bool) {
 		} else {
 			p.crowded = true
 		}
-		result.Survey = cmp.Or(t.surveys[r.key], result.Survey)
+		for _, l := range t.failed[r.key] {
+			p.writeOff(r.Name, l)
+		}
+		p.skipLaggingReplays(r, result)
 		if atRest {
 			p.rewind(r, result)
 		}
 	})
 	p.state.release(t.looked)
+}
+
+var errReplayLag = refusal.OverLimit.Errorf("its replays are %d hours behind: raise its group's interval, or divide the group", maxFollowerLag/time.Hour)
+
+// skipLaggingReplays writes off the evaluations that a rule's followers are too far behind with. A group with no time to spare starts none.
+func (p *pass) skipLaggingReplays(r *Rule, result *Result) {
+	c := &result.Followers
+	for i := 1; i < len(followers) && c.Floor != 0; i++ {
+		oldest := min(p.until-(followers[i].age+maxFollowerLag+2*p.latest.Interval).Milliseconds(), result.Last)
+		if c.At[i] >= oldest || c.Held[i] > p.until {
+			continue
+		}
+		for _, l := range p.latest.unreplayed(r.key, c.At[i], oldest, errReplayLag) {
+			p.writeOff(r.Name, l)
+		}
+		c.At[i] = oldest
+	}
+}
+
+// unreplayed returns the loss of a rule's replays after one row time and up to another, unless it was not evaluated between them.
+func (g *Group) unreplayed(key string, after, until int64, err error) []loss {
+	first := g.nextOf(key, after)
+	if first > until {
+		return nil
+	}
+	count := 1 + (until-first)/g.Interval.Milliseconds()
+	return []loss{{reason: reasonReplay, from: first, to: until, count: count, err: errReplay(err)}}
+}
+
+func errReplay(err error) error {
+	return fmt.Errorf("it could not be evaluated again for rows that came late: %w", err)
 }
 
 // eachAlertingRule lets a function change the result of each present alerting rule that has been evaluated.

@@ -80,6 +80,7 @@ func TestARowThatIsHoursLateTripsItsAlert(t *testing.T) {
 // The nodes catch up at once, and the senders, who have been backing off, deliver a minute later.
 func TestRowsThatComeSoonAfterALongOutageTripTheirAlertSoon(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTooLate)
 		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Hot, for: 1m, expr: heat > 5}]}]")
 		until(t0, 7*3600)
 		r.start()
@@ -114,6 +115,7 @@ func (k keeping) Current() *catalog.Checkpoint {
 
 func TestAReplayThatCannotBeMadeIsCounted(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonReplay)
 		t0 := loadFile(r, "groups: [{name: g, interval: 1m, limit: 1, rules: [{alert: Hot, expr: heat > 5}]}]")
 		node := r.newRuler()
 		r.run(node)

@@ -79,7 +79,7 @@ func (f *forerun) take(ctx context.Context, going Result, chosen map[uint64]bool
 		if err != nil {
 			break
 		}
-		found = f.withoutGaps(f.rule, &going, found, row)
+		f.markDeleted(f.rule, found, row)
 		going.Alerts = slices.DeleteFunc(going.Alerts, func(a Alert) bool {
 			stops := a.FiredAt != 0 && !hasAlert(found, a)
 			if stops {

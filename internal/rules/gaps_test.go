@@ -14,7 +14,7 @@ import (
 	"pail/internal/signal"
 )
 
-func TestTakingAwayASourcesLongerOffsetPagesNothingAgain(t *testing.T) {
+func TestTakingAwayASourcesLongerOffsetMarksWhatItPagesAgain(t *testing.T) {
 	file := func(offset int) string {
 		return ruleFile(groupWith("g", 10, offset, "{record: a, expr: heat}"), groupWith("h", 10, 0, "{alert: Hot, expr: a > 5}"))
 	}
@@ -27,7 +27,7 @@ func TestTakingAwayASourcesLongerOffsetPagesNothingAgain(t *testing.T) {
 		until(t0, 300)
 		r.heat("2", plus(t0, 215), plus(t0, 235))
 		until(t0, 1500)
-		assert.Equal(r.t, 2, episodesIn(r.take()))
+		assert.ElementsMatch(r.t, []string{"", "", doubtEdited}, doubtsOf(r.take()))
 	})
 }
 
@@ -82,7 +82,7 @@ func (r *rig) downgrade() {
 }
 
 // Few stands for a rule that was written for a build which counted both servers.
-func TestAnUpgradePagesForNothingThatAPairHadSentBefore(t *testing.T) {
+func TestAnUpgradeMarksWhatItFindsInWhatAPairHadSentBefore(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := r.load("alert: Few, expr: 'count(last_over_time(up[1m])) < 2'", hot+", labels: {prometheus_replica: a}")
 		scrape := func(label string) {
@@ -98,7 +98,7 @@ func TestAnUpgradePagesForNothingThatAPairHadSentBefore(t *testing.T) {
 		r.downgrade()
 		r.start()
 		until(t0, 1500)
-		assert.Empty(r.t, doubtsOf(r.take()))
+		assert.Equal(r.t, []string{doubtLost}, doubtsOf(r.take()))
 	})
 }
 

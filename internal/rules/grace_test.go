@@ -56,6 +56,7 @@ func TestADeletedGroupLosesNoAlertToAStallOfTheStore(t *testing.T) {
 		for _, rules := range [][]string{{hot}, {"record: a, expr: heat", "alert: Hot, expr: a > 5"}} {
 			t.Run(fmt.Sprint(name, len(rules)), func(t *testing.T) {
 				withRig(t, func(r *rig) {
+					r.allowBlind(reasonStalled)
 					t0 := r.load(rules...)
 					r.write(t0, 0, "heat")
 					r.write(plus(t0, 60), 9, "heat")
@@ -96,6 +97,7 @@ func TestADeletedGroupLosesNoAlertToAStallOfBlocksAlone(t *testing.T) {
 	for end, story := range map[int][]string{140: {"Hot true", "Hot false"}, 3000: {"Hot true", "Hot false"}, 90000: nil} {
 		t.Run(fmt.Sprint(end), func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.allowBlind(reasonTextGone, reasonStalled)
 				t0 := r.load(hot)
 				r.write(plus(t0, 60), 9, "heat")
 				r.write(plus(t0, 80), 0, "heat")
@@ -127,6 +129,7 @@ func (b seldom) Read(ctx context.Context, q signal.Query, run func(context.Conte
 
 func TestADeletedGroupLosesNoAlertToAStoreThatSeldomAnswers(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load("record: a, expr: heat", "alert: Hot, expr: a > 5")
 		r.write(plus(t0, 60), 9, "heat")
 		r.write(plus(t0, 80), 0, "heat")

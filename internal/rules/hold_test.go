@@ -40,6 +40,7 @@ func TestALateAlertIsHeldForAsLongAsTheSlowestRouteNeeds(t *testing.T) {
 	} {
 		t.Run(route, func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.allowBlind(reasonHidden)
 				r.route.Store(&route)
 				t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: 'last_over_time(heat[1h]) > 5'}]}]`)
 				r.write(t0, 9, "heat")

@@ -205,6 +205,9 @@ func TestTheLastBitsOfASumGiveAReplayNoNewAlert(t *testing.T) {
 // episodesOfFractions returns how often some rules fire for random values that are on time. A short retention leaves no time for replays.
 func episodesOfFractions(t *testing.T, rules string, retention time.Duration) (count int) {
 	withRig(t, func(r *rig) {
+		if strings.Contains(rules, "range query") { // which no replay can ask as it was asked
+			r.allowBlind(reasonReplay)
+		}
 		t0 := loadFile(r, "groups: [{name: g, interval: 20s, rules: ["+rules+"]}]")
 		random := rand.New(rand.NewPCG(1, 0))
 		for i := range 60 {
@@ -396,7 +399,7 @@ func TestALateRowThatTakesARecordedSeriesAwayTripsItsReader(t *testing.T) {
 }
 
 // No follower makes the stored series again, so it looks just like one that a client has written.
-func TestALateRowThatTakesAllOfARecordedSeriesAwayIsCounted(t *testing.T) {
+func TestALateRowThatTakesAllOfARecordedSeriesAwayPagesInDoubt(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{record: b, expr: repairs > 0}, {alert: A, expr: heat > 5 unless on() b}]}]")
 		r.write(plus(t0, 470), 1, "repairs")
@@ -406,8 +409,8 @@ func TestALateRowThatTakesAllOfARecordedSeriesAwayIsCounted(t *testing.T) {
 		until(t0, 1400)
 		r.write(plus(t0, 475), 0, "repairs")
 		until(t0, 5000)
-		assert.Empty(r.t, r.story())
-		assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
+		assert.Equal(r.t, []string{doubtReplaced}, doubtsOf(r.take()))
+		assert.Zero(r.t, testutil.ToFloat64(node.meters.unreplayed))
 	})
 }
 

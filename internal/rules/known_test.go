@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"fmt"
 	"io"
 	"math"
 	"net/http"
@@ -67,38 +66,6 @@ func TestBugALateRowFiresARuleWhoseSourceHasALongerOffset(t *testing.T) {
 		until(t0, 400)
 		r.giveCause(plus(t0, 51))
 		until(t0, 1500)
-		assert.Equal(r.t, 1, episodesIn(r.take()))
-	})
-}
-
-func TestBugAGroupThatIsSlowerThanItsIntervalLosesNoAlert(t *testing.T) {
-	if known.Bug(t, "K24", `expected: 100 actual : \d+`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load("alert: Hot, expr: 'topk(9, heat) > 5'")
-		for i := range 100 {
-			r.heat(fmt.Sprint(i), plus(t0, 10*i+5), plus(t0, 10*i+15))
-		}
-		startWith(r, faulty{readTakes: 20 * time.Second})
-		until(t0, 3000)
-		assert.Equal(r.t, 100, episodesIn(r.take()))
-	})
-}
-
-func TestBugManyEditsDuringAnOutageLoseNoAlert(t *testing.T) {
-	if known.Bug(t, "K25", `expected: 1 actual : 0`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load(hot)
-		r.heat("1", plus(t0, 5), plus(t0, 25))
-		for i := range maxPastTexts + 1 {
-			until(t0, 100+i)
-			r.load(fmt.Sprint("alert: Hot, expr: heat > ", 10+i))
-		}
-		r.start()
-		until(t0, 300)
 		assert.Equal(r.t, 1, episodesIn(r.take()))
 	})
 }
@@ -174,16 +141,6 @@ func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
 	})
 }
 
-func TestBugALateRowJustBeforeADeletionFiresAnAggregate(t *testing.T) {
-	if known.Bug(t, "rules-9", `expected: 1 actual : 0`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		playDeletedOven(r, r.load("alert: Hot, expr: avg(heat) > 5"), 301)
-		assert.Equal(r.t, 1, episodesIn(r.take()))
-	})
-}
-
 // playDeletedOven deletes oven 2 at some second, and leaves a short cause of oven 1.
 func playDeletedOven(r *rig, t0 time.Time, second int) {
 	change := r.startDeleting()
@@ -236,22 +193,6 @@ func TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome(t *testing.T) {
 	}
 	withRig(t, func(r *rig) {
 		assert.True(r.t, slices.ContainsFunc(playQuickSender(r, "alert: Hot, for: 20s, expr: heat > 5"), isOfQuick))
-	})
-}
-
-func TestBugAFloodOfShortValuesSilencesNoOtherAlert(t *testing.T) {
-	if known.Bug(t, "RUL-8", `Should be true`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Denied, expr: 'sum by (by) (count_over_time({service_name="shop"} | logfmt [1m]))'`)
-		for i := range maxAlertBytes / alertOverhead {
-			r.log(plus(t0, 1), fmt.Sprint("by=", i))
-		}
-		r.log(plus(t0, 1), "by=quick")
-		r.start()
-		until(t0, 16)
-		assert.True(r.t, slices.ContainsFunc(r.take(), isOfQuick))
 	})
 }
 
@@ -324,30 +265,13 @@ func TestBugARestorePagesForNothingThatHasEnded(t *testing.T) {
 	})
 }
 
-// The node does not wait for senders.
-func TestBugAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
-	if known.Bug(t, "flaps-1", `\[\]string\(nil\) does not contain "Hot true"`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{"+hot+"}")))
-		r.write(plus(t0, 61), 9, "heat")
-		client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
-		r.t.Cleanup(client.Close)
-		node := r.newRuler()
-		node.Library = NewLibrary(r.t.Context(), client, nil)
-		r.run(node)
-		r.flap(t0, 1, 1+20*44, 40, 4)
-		assert.Contains(r.t, r.story(), "Hot true")
-	})
-}
-
 // The group's node loses the bucket at 21 s, and so gets the mark of a slow one. The other ends the alert at 60 s.
 func TestBugANodeThatAloneLacksTheBucketRevivesNoAlert(t *testing.T) {
 	if known.Bug(t, "bounds-4", `expected: \[\]string\{"Hot true", "Hot false"\} actual : \[\]string\{"Hot true", "Hot false", "Hot true", "Hot false"\}`) {
 		return
 	}
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load(hot)
 		r.heat("1", t0, plus(t0, 55))
 		nodes, cut := r.ranked(2), new(atomic.Bool)

@@ -187,6 +187,7 @@ func TestAnAlertThatFiredForAMomentIsShownInFullIfItsEndComesLate(t *testing.T) 
 func TestAnAlertWhoseEndCameLateFiresAgainIfARouteMayNotHaveLooked(t *testing.T) {
 	for _, route := range []string{"{group_interval: 30m}", ""} {
 		withRig(t, func(r *rig) {
+			r.allowBlind(reasonHidden)
 			r.route.Store(&route)
 			assert.Equal(r.t, 2, episodesIn(playLateEnd(r, 600)))
 		})

@@ -30,6 +30,8 @@ const (
 	doubtLonger     = "late rows have made this alert longer, and it may have paged already"
 	doubtRepaired   = "a repair has given up rows, and this alert may be due to that alone"
 	doubtDeleted    = "rows of that time have been deleted, and this alert may be due to that alone"
+	doubtEdited     = "an edit has changed a query_offset, and this alert may be due to that alone, or may have paged already"
+	doubtReplaced   = "a recorded series could not be made again for that time, and this alert may be due to that alone"
 	doubtLost       = "its group has no record of that time, and this alert may have paged already"
 	doubtOutage     = "the store keeps failing, and this alert may be due to rows that senders still hold, or may have paged already"
 	doubtCutOff     = "its node cannot read the bucket, and another may have resolved this alert"
@@ -178,7 +180,7 @@ func (p *pass) admit(r *Rule, findings []finding) (complete bool) {
 	room := maxEndBytes - alertBytes(p.state.Resolved)
 	complete = true
 	for _, f := range slices.SortedFunc(slices.Values(findings), func(a, b finding) int { return cmp.Compare(b.length(), a.length()) }) {
-		if f.to <= result.Followers.Floor && (!f.inherited || f.to <= p.state.RepairedAt) {
+		if f.to <= result.Followers.Floor && !f.inherited {
 			continue
 		}
 		hash := labels.StableHash(f.alert.Labels)
@@ -258,7 +260,10 @@ func (c claim) settle() verdict {
 	held := c.end != nil && c.isHeld(*c.end)
 	isQuick := c.pass.latest.Interval <= c.rule.looksEvery()
 	if c.active != nil && c.active.FiredAt == 0 && c.ongoing {
-		c.active.ActiveAt = min(c.active.ActiveAt, c.alert.ActiveAt)
+		if c.alert.ActiveAt < c.active.ActiveAt {
+			c.active.ActiveAt = c.alert.ActiveAt
+			c.active.Doubt = cmp.Or(c.active.Doubt, c.alert.Doubt)
+		}
 		if isQuick && !held || c.to <= c.last {
 			return stillPending
 		}
@@ -319,10 +324,8 @@ func (c claim) doubt() string {
 	switch {
 	case c.known.told != 0:
 		return doubtLonger
-	case c.firedSince, c.from <= c.pass.state.LostAt:
+	case c.firedSince:
 		return doubtLost
-	case c.from <= c.pass.state.RepairedAt:
-		return doubtRepaired
 	}
 	return c.alert.Doubt
 }

@@ -19,6 +19,7 @@ func TestARivalsLateCommitDoesNotPageForWhatAReplayHasFired(t *testing.T) {
 	for _, lands := range []int{305, 700, 1025, 4000} {
 		t.Run(fmt.Sprint(lands), func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.allowBlind(reasonStalled)
 				t0 := r.load(hot)
 				r.start()
 				startLateRival(r, t0, lands)

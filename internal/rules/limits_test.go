@@ -105,6 +105,7 @@ func TestTheResultsOfAllGroupsShareTheNodesMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.allowBlind(reasonFailed)
 				load := func(tenant, groups string) {
 					require.NoError(r.t, r.library.Change(r.t.Context(), tenant, map[string][]byte{"f": []byte("groups: [" + groups + "]")}))
 					until(time.Now(), 31)
@@ -199,6 +200,7 @@ func TestAGroupsAlertsStayWithinTheirLimit(t *testing.T) {
 
 func TestFilesThatANodeHasNoMemoryForFailAndTheOthersGoOn(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := r.load("alert: Hot, expr: vector(1)")
 		cfg := r.newRuler().Config
 		cfg.Memory = minMemory

@@ -117,6 +117,7 @@ func TestAStateThatHasLostALineDoesNotStopItsGroup(t *testing.T) {
 
 func TestAStoredRuleThatIsNowRefusedFailsAlone(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		const text = "groups: [{name: g, interval: 10s, rules: [{alert: Bad, expr: 'up +'}, {alert: Hot, expr: vector(1)}]}]"
 		f, err := parseRules(tenant, "f", []byte(text), 1<<20)
 		require.NoError(r.t, err)

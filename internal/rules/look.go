@@ -152,7 +152,7 @@ func (p *plan) compareOffsets(t *track, text *Group, s source) {
 		case until == 0:
 			p.obstacle = "it depends on a group with a longer query_offset"
 		case began < until:
-			p.gaps = append(p.gaps, gap{From: began - text.offset(), To: until - text.offset() + (followWithin + t.lead + p.remembers).Milliseconds()})
+			p.gaps = append(p.gaps, gap{From: began - text.offset(), To: until - text.offset() + (followWithin + t.lead + p.remembers).Milliseconds(), doubt: doubtEdited})
 		}
 	}
 }
@@ -209,12 +209,8 @@ type follower struct {
 	retention     time.Duration
 	alertmanagers []*Alertmanager // are only asked how long their routes wait
 	memory        *passMemory
-	deletions     *deletionLog
 	records       records
 	others        map[*Group]contents // the records that it has read
-	survey        survey              // of the rule that it is looking at
-	// suspectUntil, unless it is nil, gets the end of the last finding that a gap has cut.
-	suspectUntil *int64
 }
 
 // stint is the row times for which a rule was evaluated in one group, after floor and up to last, and what is known of them.
@@ -231,20 +227,17 @@ func (s stint) intervalAt(row int64) int64 {
 	return s.group.textAt(min(max(row, s.floor+1), s.last)).Interval.Milliseconds()
 }
 
-// look returns the episodes in a window that the ledger lacks, and counts the evaluations that failed.
-func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (found []finding, failed int64, err error) {
+// look returns the episodes in a window that the ledger lacks, and the evaluations that failed.
+func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (found []finding, failed []loss, err error) {
 	g, result := f.group, f.state.Rules[r.key]
 	horizon, obstacle := g.horizon(r, f.retention)
 	if obstacle != "" {
-		return nil, 0, nil
-	}
-	if result.Survey.Edit == g.lastAncestry(r.key) {
-		f.survey = result.Survey
+		return nil, nil, nil
 	}
 	floor := f.due - horizon.Milliseconds()
 	own := stint{
 		placement: placement{group: g, text: g, rule: r}, floor: max(floor, result.Followers.Floor), last: result.Last,
-		ledger: f.ledger, active: result.Alerts, gaps: f.state.Gaps[r.key], upgradedAt: f.state.UpgradedAt,
+		ledger: f.ledger, active: result.Alerts, gaps: f.state.gapsOf(r.key), upgradedAt: f.state.UpgradedAt,
 	}
 	if found, failed, err = f.lookAt(ctx, own, w, recent); err != nil {
 		return nil, failed, err
@@ -265,18 +258,18 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	for i := range found {
 		found[i].results = nil
 	}
-	return found, failed + missed, err
+	return found, append(failed, missed...), err
 }
 
 // lookAt is look for one stint.
 //
 // Nearly every look finds nothing. So it first goes over the window alone, and takes an alert that is pending at its
 // beginning to fire. Only if that gives something does it go back for the rule's timers, and further both ways for the length.
-func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (found []finding, failed int64, err error) {
+func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (found []finding, failed []loss, err error) {
 	g, r := s.group, s.rule
 	w.from, w.to = max(w.from, s.floor), min(w.to, s.last)
 	if g.nextOf(r.key, w.from) > w.to {
-		return nil, 0, nil
+		return nil, nil, nil
 	}
 	early := w
 	if r.KeepFiringFor > 0 { // it may keep an alert whose cause is all before the window
@@ -284,7 +277,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	}
 	rough := s.planFrom(early.from, recent)
 	if err := f.prepare(ctx, rough); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	run, err := f.run(ctx, rough, early, true)
 	if err != nil {
@@ -308,22 +301,21 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 	wide := window{from: max(w.from-(margin+r.remembers()).Milliseconds(), s.floor), to: min(w.to+margin.Milliseconds(), s.last)}
 	plan := s.planFrom(wide.from, recent)
 	if err := f.addForerunners(ctx, plan, &s, wide, margin); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	index = s.ledger.byLabels(s.active)
 	whole, err := f.run(ctx, plan, wide, false)
 	if found = slices.DeleteFunc(whole.episodes, isOld); err != nil || len(found) == 0 {
 		return nil, run.failed, err
 	}
-	all := len(found)
-	for i, e := range found { // a gap, or the stint's end, may cut it off from what is known of it
+	for i, e := range found { // the stint's end may cut it off from what is known of it
 		if s.text != g && e.to > s.last {
 			e.to += max(s.text.Interval, f.group.Interval).Milliseconds()
 		}
 		found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
 	}
-	if found, err = f.dueToLateRows(ctx, s, whole, found); err != nil {
-		return nil, 0, err
+	if err := f.examine(ctx, s, whole, found); err != nil {
+		return nil, nil, err
 	}
 	found = slices.DeleteFunc(found, isOld)
 	for i, e := range found {
@@ -333,7 +325,7 @@ func (f follower) lookAt(ctx context.Context, s stint, w window, recent bool) (f
 			found[i].seen = e.among(index[labels.StableHash(e.alert.Labels)])
 		}
 	}
-	return found, run.failed + int64(max(all-len(found), 0)), nil
+	return found, run.failed, nil
 }
 
 // planFrom returns the plan for a stint from some row time on. For the first follower, sources keep what they stored over lightLead before that.
@@ -364,29 +356,30 @@ func (f follower) prepare(ctx context.Context, p *plan) error {
 	return nil
 }
 
-// dueToLateRows returns, from their true beginnings, those parts of a run's findings that nothing else may have caused.
-func (f follower) dueToLateRows(ctx context.Context, s stint, run *rerun, found []finding) ([]finding, error) {
+// examine gives a run's findings their true beginnings, and marks those that something other than late rows may have caused.
+func (f follower) examine(ctx context.Context, s stint, run *rerun, found []finding) error {
 	unmade, err := run.unmade(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	found = slices.DeleteFunc(found, func(e finding) bool { return slices.ContainsFunc(unmade, e.mayBeAbout) })
 	since, err := f.followBack(ctx, s, found, run.from)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	for i, e := range found {
+		if slices.ContainsFunc(unmade, e.mayBeAbout) {
+			found[i].alert.Doubt = doubtReplaced
+		}
 	}
 	plan := s.planFrom(since, false)
 	upgrade, err := f.gapOfUpgrade(ctx, s, plan, since)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, g := range slices.Concat(s.gaps, plan.gaps, upgrade) {
-		found = f.outside(g, plan, found)
+		g.mark(found)
 	}
-	if err := f.findInAlerts(ctx, s, found, since); err != nil {
-		return nil, err
-	}
-	return found, nil
+	return f.findInAlerts(ctx, s, found, since)
 }
 
 // followBack moves back the beginnings of the findings that may be older than a run from some row time, and returns how far it has looked.

@@ -13,7 +13,7 @@ import (
 )
 
 // Most rules can fire for rows that are absent: absent(up), sum(up) < 3, errors / requests > 0.1.
-// So once a repair has given rows up, no follower goes over their earlier evaluations.
+// So what a replay finds for a time before a repair is sent with pail_doubt, and no replay reads rows that may have expired.
 
 // edition tells whether the store may have lost rows that had not expired. It is of the store's retention.
 type edition struct {
@@ -27,7 +27,7 @@ type edition struct {
 	Unseen uint64 `json:"unseen,omitempty"`
 }
 
-// noteEdition keeps followers from the rows that are gone, though they have not expired by the present retention.
+// noteEdition notes a repair, and keeps followers from the rows that have expired under an earlier retention.
 func (p *pass) noteEdition(now edition) {
 	old := p.state.Edition
 	now.Deleted = max(now.Deleted, old.Deleted) // it may have been lifted
@@ -38,14 +38,12 @@ func (p *pass) noteEdition(now edition) {
 	if now.lostSince(old) {
 		p.state.RepairedAt = p.state.At
 	}
+	if old.Keep == 0 {
+		return
+	}
 	p.eachAlertingRule(func(r *Rule, result *Result) {
-		if now.lostSince(old) && !p.latest.firesOnlyForRows(r) {
-			p.unreplayed += max(result.Last-slices.Min(result.Followers.At[:])+p.latest.Interval.Milliseconds()-1, 0) / p.latest.Interval.Milliseconds()
-			result.Followers.raiseFloor(result.Last)
-		} else if old.Keep != 0 {
-			horizon, _ := p.latest.horizon(r, time.Duration(old.Keep)*time.Second)
-			result.Followers.raiseFloor(now.Changed*1000 - p.latest.offset() - horizon.Milliseconds())
-		}
+		horizon, _ := p.latest.horizon(r, time.Duration(old.Keep)*time.Second)
+		result.Followers.raiseFloor(now.Changed*1000 - p.latest.offset() - horizon.Milliseconds())
 	})
 }
 

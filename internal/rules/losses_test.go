@@ -2,7 +2,6 @@ package rules
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,7 +65,7 @@ type repaired struct {
 func (m repaired) Current() *catalog.Checkpoint { return m.checkpoint.Load() }
 
 // The repair gives up the heartbeats, and the samples that show that the oven's alert has fired.
-func TestAReplayDoesNotFireForRowsThatARepairGaveUp(t *testing.T) {
+func TestAReplayMarksWhatItFindsWhereARepairGaveRowsUp(t *testing.T) {
 	withRig(t, func(r *rig) {
 		t0 := loadFile(r, "groups: [{name: g, interval: 1m, rules: [{alert: Gone, expr: absent(beat)}, {alert: Hot, for: 1m, expr: heat > 5}]}]")
 		beat := func(from int) {
@@ -86,12 +85,15 @@ func TestAReplayDoesNotFireForRowsThatARepairGaveUp(t *testing.T) {
 		beat(800)
 		checkpoint.Store(&catalog.Checkpoint{Retention: catalog.Retention{Version: 1}})
 		until(t0, 2400)
-		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
-		assert.EqualValues(r.t, 2*15, testutil.ToFloat64(node.meters.unreplayed))
+		got := r.take()
+		assert.Equal(r.t, []string{"", doubtRepaired}, doubtsOf(got))
+		assert.Equal(r.t, "Gone", got[len(got)-1].Labels.Get("alertname"))
+		assert.False(r.t, got[len(got)-1].firing())
+		assert.Zero(r.t, testutil.ToFloat64(node.meters.unreplayed))
 	})
 }
 
-func TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule(t *testing.T) {
+func TestALateRowOutlastsAChangeOfRetentionAndARepair(t *testing.T) {
 	repair, change := catalog.Retention{Version: 1}, catalog.Retention{Version: 1, Changed: 1}
 	for name, rules := range lateRules {
 		for _, retention := range []catalog.Retention{repair, change} {
@@ -108,12 +110,11 @@ func TestALateRowOutlastsAChangeOfRetentionAndARepairThatCannotFireItsRule(t *te
 					until(t0, 700)
 					r.giveCause(plus(t0, 101))
 					until(t0, 2400)
-					if retention.Changed == 0 && (name == "samples for" || name == "chain") {
-						assert.Empty(r.t, r.story())
-						assert.Positive(r.t, testutil.ToFloat64(node.meters.unreplayed))
-					} else {
-						assert.Equal(r.t, 1, episodesIn(r.take()))
+					doubt := ""
+					if retention.Changed == 0 {
+						doubt = doubtRepaired
 					}
+					assert.Equal(r.t, []string{doubt}, doubtsOf(r.take()))
 				})
 			})
 		}
@@ -139,13 +140,15 @@ func TestALateSampleThatCameJustBeforeARepairTripsItsAlert(t *testing.T) {
 	})
 }
 
+// What a client writes at just the rule's times looks like a result that late rows have taken away.
 func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules           string
 		from, to, every int
+		doubts          []string
 	}{
-		"seldom":   {"{record: a, expr: heat}, {alert: A, expr: absent(a)}", -60, 1500, 240},
-		"backfill": {"{record: a, expr: vector(1)}, {alert: A, expr: 'count_over_time(a[30m]) < 20'}", -3610, -60, 60},
+		"seldom":   {"{record: a, expr: heat}, {alert: A, expr: absent(a)}", -60, 1500, 240, []string{doubtReplaced}},
+		"backfill": {"{record: a, expr: vector(1)}, {alert: A, expr: 'count_over_time(a[30m]) < 20'}", -3610, -60, 60, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {
@@ -155,7 +158,7 @@ func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {
 				}
 				r.start()
 				until(t0, 1500)
-				assert.Empty(r.t, r.story())
+				assert.Equal(r.t, c.doubts, doubtsOf(r.take()))
 			})
 		})
 	}
@@ -163,6 +166,7 @@ func TestAReplayDoesNotOverlookWhatAClientWroteToARecordedSeries(t *testing.T) {
 
 func TestAReplayDoesNotAskAnExpressionOfTheTimeWhenAnotherWasInForce(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		const file = "groups: [{name: g, interval: 1m, limit: 1, rules: [{alert: Hot, expr: '%s'}]}]"
 		t0 := loadFile(r, fmt.Sprintf(file, "heat > 5"))
 		r.giveCause(plus(t0, 201))

@@ -75,6 +75,7 @@ func TestAQuickGroupBehindItsTenantsSlowOnesLosesNoAlert(t *testing.T) {
 // The slow groups that come first keep all the room for longer than a deleted group may work.
 func TestADeletedGroupThatWaitsForMemoryLosesNoAlert(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTextGone)
 		t0 := loadFile(r, "groups:\n"+numbered(20, "- {name: quick#, interval: 10s, rules: [{alert: Hot#, expr: 'heat{job=\"a\"} > 5'}]}\n")+
 			numbered(80, "- {name: g#, interval: 1m, rules: [{record: r#, expr: heat}]}\n"))
 		r.write(plus(t0, 40), 9, "heat", "job", "a")

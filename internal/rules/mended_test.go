@@ -35,6 +35,7 @@ func TestALateCauseThatSpansAMoveFires(t *testing.T) {
 
 func TestManyValuesSilenceNoOtherAlert(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverflow)
 		t0 := r.load(`alert: Denied, expr: 'sum by (user) (count_over_time({service_name="shop"} | logfmt [1m]))'`)
 		for i := range 10_000 {
 			r.log(plus(t0, 1), fmt.Sprintf("user=%0250d", i))
@@ -142,7 +143,7 @@ func TestARenamedMoveToAShorterOffsetSkipsNoRowsBesideRulesWithItsExpression(t *
 }
 
 // Oven 2 had kept the mean down, and no row is late.
-func TestAnEditAfterADeletionPagesForNothing(t *testing.T) {
+func TestAnEditKeepsTheMarkOfADeletion(t *testing.T) {
 	mean := func(parts, more string) string {
 		return fmt.Sprintf(`{alert: Hot, expr: 'avg by (p) (heat{p=~"%s"}) > 5'%s}`, parts, more)
 	}
@@ -171,7 +172,7 @@ func TestAnEditAfterADeletionPagesForNothing(t *testing.T) {
 					until(t0, 33+after)
 					r.edit(edited)
 					until(t0, 200)
-					assert.Empty(r.t, r.story())
+					assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
 				})
 			})
 		}
@@ -295,6 +296,7 @@ func TestAnAlertIsShownThoughItsIntervalIsLongerThanTheRetention(t *testing.T) {
 
 func TestAFailingRuleIsCountedBetweenItsEvaluations(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := loadFile(r, ruleFile(groupWith("g", 3600, 0, "{alert: Hot, expr: heat, labels: {oven: any}}")))
 		r.write(t0, 9, "heat", "oven", "1")
 		r.write(t0, 9, "heat", "oven", "2")

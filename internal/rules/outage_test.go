@@ -371,11 +371,17 @@ func playUnluckyGroup(r *rig, puts bool) Result {
 }
 
 func TestOneRecordThatCannotBePutIsNoOutage(t *testing.T) {
-	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, true).Error) })
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
+		assert.Empty(r.t, playUnluckyGroup(r, true).Error)
+	})
 }
 
 func TestOneGroupThatCannotCommitIsNoOutage(t *testing.T) {
-	withRig(t, func(r *rig) { assert.Empty(r.t, playUnluckyGroup(r, false).Error) })
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
+		assert.Empty(r.t, playUnluckyGroup(r, false).Error)
+	})
 }
 
 // flap has the store fail for some seconds and work for some, from one second after t0 until another.
@@ -427,6 +433,7 @@ func TestNoSignsOfOutagesHoldAnAlertUpForOverTheLongestWait(t *testing.T) {
 		for _, life := range []int{45, 2000} {
 			t.Run(fmt.Sprint(interval, " ", life), func(t *testing.T) {
 				withRig(t, func(r *rig) {
+					r.allowBlind(reasonOverdue)
 					t0 := loadFile(r, ruleFile(groupWith("g", interval, 0, "{alert: Gone, expr: absent(orders)}")))
 					r.write(plus(t0, -1), 1, "orders")
 					r.write(plus(t0, 1), math.Float64frombits(value.StaleNaN), "orders")
@@ -450,6 +457,7 @@ func TestNoSignsOfOutagesHoldAnAlertUpForOverTheLongestWait(t *testing.T) {
 // The store is down from 11 s to 71 s, and again from 81 s for 20 minutes. The sender retries 30 s later.
 func TestOneLongOutageDoesNotUseUpTheLongestWait(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverdue)
 		t0 := r.load("alert: Gone, expr: 'absent_over_time(orders[30s])'")
 		r.write(plus(t0, -1), 1, "orders")
 		for _, life := range [][2]int{{-10, 11}, {71, 81}} {
@@ -472,6 +480,7 @@ func TestOneLongOutageDoesNotUseUpTheLongestWait(t *testing.T) {
 // The store is up for 5 s in every 125. The evaluation at 120 s finds the cause.
 func TestAStoreThatIsSeldomUpHoldsNoAlertUpForOverTheLongestWait(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverdue)
 		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Hot, expr: 'avg(last_over_time(heat[1h])) > 5'}")))
 		r.write(plus(t0, 61), 9, "heat")
 		r.startWaitingForSenders(faulty{})
@@ -543,4 +552,57 @@ func playStalls(r *rig, stalls ...int) []string {
 
 func TestAStallThatAProbeSitsOutIsAnOutage(t *testing.T) {
 	withRig(t, func(r *rig) { assert.Empty(r.t, playStalls(r, 29)) })
+}
+
+// The node does not wait for senders.
+func TestAStoreThatIsUpForSecondsAtATimeStopsNoRule(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{"+hot+"}")))
+		r.write(plus(t0, 61), 9, "heat")
+		client := bucket.NewClient(flapping{r.bucket, &r.noReads}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		node := r.newRuler()
+		node.Library = NewLibrary(r.t.Context(), client, nil)
+		r.run(node)
+		r.flap(t0, 1, 1+20*44, 40, 4)
+		assert.Contains(r.t, r.story(), "Hot true")
+	})
+}
+
+// The slow sender has not retried, and has no part in the quick one's mean. Nothing shows that, so the page waits for it: 50 s from 191 s.
+func TestAnOutageHoldsUpAnAggregateWhoseRowsHaveComeOnlyForTheSendersWait(t *testing.T) {
+	withRig(t, func(r *rig) {
+		got := playQuickSender(r, "alert: Hot, expr: avg by (by) (heat) > 5")
+		time.Sleep((191+50-215)*time.Second + lastRetry)
+		got = append(got, r.take()...)
+		assert.Equal(r.t, []string{""}, doubtsOf(slices.DeleteFunc(got, func(s sent) bool { return !isOfQuick(s) })))
+	})
+}
+
+// Only checkpoints stop, from 12 s to 57 s, and the sender's rows of that time come at 65 s. The node's own writes
+// work, so this is no outage to it. The rule pages as it would in Prometheus: once, until its next evaluation.
+func TestASenderThatIsHeldUpWhileTheStoreTakesWritesPagesOnceAtMost(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
+		node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
+		checkpoint.Store(new(catalog.Checkpoint))
+		node.Members, node.RetryWait = ingesting{repaired{node.Members, checkpoint}}, SendersRetry
+		r.write(plus(t0, -1), 1, "orders")
+		r.run(node)
+		for s := 1; s < 200; s += 2 {
+			if until(t0, s); s < 12 || s >= 57 {
+				checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
+			}
+			if s == 65 {
+				r.write(plus(t0, 55), 1, "orders")
+			}
+			if s < 12 || s >= 65 {
+				r.write(plus(t0, s), 1, "orders")
+			}
+		}
+		got := r.take()
+		require.Equal(r.t, 1, episodesIn(got))
+		end := got[len(got)-1]
+		assert.Equal(r.t, []time.Time{plus(t0, 60), plus(t0, 120)}, []time.Time{end.StartsAt, end.EndsAt})
+	})
 }

@@ -73,6 +73,8 @@ type receipt struct {
 	asked bool
 	// doubted says that it was given the alert again, though it may have announced it.
 	doubted bool
+	// unverified says that it was sent the end of the alert, and hides whether it has restarted since it got that.
+	unverified bool
 	// owesWhole says that the Alertmanager has forgotten an earlier episode that the alert stands for.
 	owesWhole bool
 }

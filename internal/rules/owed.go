@@ -18,6 +18,8 @@ const (
 var (
 	errMakingUp = errors.New("it is making the evaluations that it owes, and has not reached the present")
 	errTooSlow  = refusal.OverLimit.Errorf("its group takes longer than its interval, so evaluations are left out: raise the interval, or divide the group")
+	errTooLate  = refusal.OverLimit.Errorf("evaluations are left out, because they were over %d hours late", maxBehind/time.Hour)
+	errTextGone = refusal.OverLimit.Errorf("evaluations are left out, because its group was edited or deleted while it was behind, and the text of that time is no longer kept")
 	errPastLost = refusal.OverLimit.Errorf("an evaluation was left out because it needs an object that stays damaged: run pail fsck")
 )
 
@@ -53,7 +55,7 @@ func (p *pass) makeUp(ctx context.Context) error {
 				return err
 			}
 			if !p.hasText(at) && !p.latest.hadPassed(r.key, at) && !r.removed && p.state.Rules[r.key].Owed != at {
-				p.missed++
+				p.writeOff(r.Name, lossAt(at, reasonTextGone, errTextGone))
 			}
 		}
 		p.state.dropSuperseded()
@@ -91,15 +93,37 @@ func (p *pass) owedAfter(key string, t int64) int64 {
 	return 0
 }
 
-// forgive leaves out the evaluations that are owed for times up to a horizon.
+// forgive writes off the evaluations that are owed for times up to a horizon.
 func (p *pass) forgive(horizon int64) {
 	horizon = min(horizon, p.state.At)
 	for key, result := range p.state.Rules {
 		if result.Owed != 0 && result.Owed <= horizon && !p.latest.hadPassed(key, result.Owed) {
-			p.missed += 1 + (horizon-result.Owed)/p.group.Interval.Milliseconds()
+			p.writeOff(p.latest.nameOf(key), p.lossFrom(result.Owed, horizon, reasonTooLate, errTooLate))
 			result.Owed = p.owedAfter(key, horizon)
 			p.state.Rules[key] = result
 		}
+	}
+}
+
+// lossFrom returns the loss of a rule's evaluations from one row time up to another.
+func (p *pass) lossFrom(first, until int64, why reason, err error) loss {
+	until = max(first, until)
+	return loss{reason: why, from: first, to: until, count: 1 + (until-first)/p.group.Interval.Milliseconds(), err: err}
+}
+
+// writeOffTooLate writes off all rules' evaluations from one row time up to another, which the group has passed over.
+func (p *pass) writeOffTooLate(first, until int64) {
+	seen := map[string]bool{}
+	for _, text := range p.latest.textsSince(first) {
+		for _, r := range text.Rules {
+			if !seen[r.key] && text.began()-text.offset() < until {
+				seen[r.key] = true
+				p.writeOff(r.Name, p.lossFrom(first, until, reasonTooLate, errTooLate))
+			}
+		}
+	}
+	if !p.hasText(first) {
+		p.writeOff("", loss{reason: reasonTextGone, from: first, to: min(until, p.latest.keptAfter()), err: errTextGone})
 	}
 }
 
@@ -143,11 +167,9 @@ func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) e
 	}
 	c := p.paces[r.key]
 	if !r.removed && p.group != p.latest && c.givenUp == r.Expr {
-		p.missed++
 		return errTextGivenUp
 	}
 	if !r.removed && !p.latest.deleted && c.leavesOut(time.Duration(p.until-at)*time.Millisecond, p.group.Interval) {
-		p.missed++
 		return errTooSlow
 	}
 	err := p.evaluateRule(ctx, r, result, at)
@@ -166,7 +188,6 @@ func (p *pass) attempt(ctx context.Context, r *Rule, result *Result, at int64) e
 	case c.damagedSince.IsZero():
 		c.damagedSince = time.Now()
 	case time.Since(c.damagedSince) > damageTimeout && p.works(ctx, r, p.until):
-		p.missed++
 		return errPastLost
 	}
 	return err

@@ -24,6 +24,7 @@ import (
 // A LogQL rule of a minute, whose query takes 3 s, is refused for ten minutes. Hours later it must be in the present again.
 func TestARefusedRuleWithASlowQueryCatchesUp(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverdue)
 		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [
 			{alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" [5m])'}]}]`)
 		startWith(r, faulty{readTakes: 3 * time.Second})
@@ -44,6 +45,7 @@ func TestARefusedRuleWithASlowQueryCatchesUp(t *testing.T) {
 // docs/rules.md says to watch the metrics, and deploy/monitoring/alerts.yaml does.
 func TestAGroupThatIsStuckMovesAMetric(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0, config, registry := r.load(hot), r.newRuler().Config, prometheus.NewRegistry()
 		config.Registerer = registry
 		node := NewRuler(config)
@@ -97,6 +99,7 @@ func TestAnAlertOutlivesANightWithoutNodes(t *testing.T) {
 // Queries are refused for seven hours, and the oven is hot in the first. To leave evaluations out is admitted, but they must be counted.
 func TestOwedEvaluationsThatAreDroppedAreCounted(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTooLate, reasonOverdue)
 		t0, refused := loadFile(r, `groups: [{name: g, interval: 5m, rules: [{alert: Hot, expr: heat > 5}]}]`), new(atomic.Bool)
 		r.write(plus(t0, 600), 9, "heat")
 		node := r.newRuler()
@@ -129,6 +132,7 @@ func (b damaged) Read(ctx context.Context, q signal.Query, run func(context.Cont
 // A block is missing for ten minutes, and is put back. docs/runbook.md: nothing is lost.
 func TestABlockThatIsPutBackLosesNoAlert(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverdue)
 		t0, node := r.load(hot), r.newRuler()
 		r.write(plus(t0, 60), 9, "heat")
 		r.write(plus(t0, 300), 0, "heat")
@@ -153,6 +157,7 @@ func TestPailRulesLateSeesWhatANewNodeLeftOut(t *testing.T) {
 		}
 	}
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTooLate)
 		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Hot, expr: heat > 5}]}]`)
 		until(t0, 7*3600) // a group with no state, as when that has expired, leaves out at once what is too old
 		config, registry := r.newRuler().Config, prometheus.NewRegistry()
@@ -186,6 +191,7 @@ func TestPailRulesLateSeesWhatANewNodeLeftOut(t *testing.T) {
 
 func TestDamageThatOnlyThePastNeedsDoesNotSilenceThePresent(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonDamaged, reasonOverdue)
 		t0 := r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" | logfmt [1m])'`)
 		node := r.newRuler()
 		node.store = store{lostLines{r}}
@@ -242,13 +248,14 @@ func TestATenantThatMustWriteLessRecordsLaterAndStillAlerts(t *testing.T) {
 	})
 }
 
-// After a day without nodes, the evaluations that are over 6 hours late would take 18 minutes.
+// After a day without nodes, the evaluations that are over 6 hours late would take 18 minutes. The rule may read its own series, so they are made one by one.
 func TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Oops, expr: 'count_over_time({service_name="shop"} [1m])'}]}]`)
+		r.allowBlind(reasonTooLate, reasonStalled)
+		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: Oops, expr: 'count_over_time(oops[1m]) unless ALERTS{alertstate="none"}'}]}]`)
 		kill := r.start()
 		until(t0, 20)
-		r.log(plus(t0, 20), "oops")
+		r.write(plus(t0, 20), 1, "oops")
 		kill()
 		const day = 24 * 3600
 		until(t0, day)
@@ -258,6 +265,7 @@ func TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen(t *testing.T) {
 		until(t0, day+900)
 		assert.Equal(r.t, []string{"Oops true", "Oops false"}, slices.Compact(r.story()))
 		assert.Empty(r.t, r.results()[0].Error)
+		assert.True(r.t, r.wasBlindAt(plus(t0, 17*3600)))
 		assert.InDelta(r.t, 18*60-300, testutil.ToFloat64(node.meters.missed), 10)
 		assert.InDelta(r.t, plus(t0, day+300).Unix(), testutil.ToFloat64(node.meters.lastMissed), 10)
 	})
@@ -266,6 +274,7 @@ func TestWhatIsLeftOutAfterALongOutageIsNeitherItsStartNorUnseen(t *testing.T) {
 func TestOnlyAGroupThatStaysTooSlowLeavesEvaluationsOut(t *testing.T) {
 	for slowFor, leavesOut := range map[int]bool{600: false, 3600: true} {
 		withRig(t, func(r *rig) {
+			r.allowBlind(reasonTooSlow, reasonStalled)
 			t0, node := r.load("record: a, expr: vector(1)", "record: b, expr: a"), r.newRuler()
 			node.store = store{reading{r, func(q signal.Query) {
 				if q.Tenant == tenant && time.Now().Before(plus(t0, slowFor)) {

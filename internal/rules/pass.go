@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,6 @@ type pass struct {
 	paces     map[string]*pace // the runner's, by rule
 	// until is the time up to which evaluations are due, by the clock's time dueBy. now is the clock's when the pass began.
 	until, dueBy, now int64
-	deletions         *deletionLog
 	// ahead has, by rule, the answers read for some of those evaluations.
 	ahead map[string]*stretch
 	reach map[string]int64 // the runner's
@@ -94,6 +94,8 @@ func (p *pass) full() bool { return p.memory.overdrawn() || p.rows >= passRows |
 var (
 	// errQuery marks a query that was refused, and holds up its group.
 	errQuery = errors.New("a query was refused")
+	// errAwaitsPoll says that nothing can be evaluated until the rules have been read again.
+	errAwaitsPoll = errors.New("its rules may be out of date")
 	// errWaiting says that nothing can be evaluated until another rule has been, or a failure has passed.
 	errWaiting = errors.New("its rules are waiting")
 )
@@ -138,10 +140,13 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 	}
 	p.templates = p.newExpander()
 	kept := p.hasText(at)
-	if !kept {
-		p.missed += int64(max(len(rules), 1))
+	if !kept && len(rules) == 0 {
+		p.writeOff("", lossAt(at, reasonTextGone, errTextGone))
 	}
 	for _, r := range rules {
+		if !kept {
+			p.writeOff(r.Name, lossAt(at, reasonTextGone, errTextGone))
+		}
 		if p.state.Rules[r.key].Owed != 0 {
 			p.turns++
 			p.failures++
@@ -179,8 +184,16 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 			p.count(err)
 		}
 		result.Owed = at
+		result.StuckSince = cmp.Or(result.StuckSince, p.now)
+		if p.now-result.StuckSince >= blindAfter.Milliseconds() {
+			p.writeOff(r.Name, loss{reason: reasonOverdue, from: at, to: max(at, p.state.At), err: err})
+		}
 	} else {
 		p.count(err)
+		if l, lost := lossBy(err, at); lost {
+			p.writeOff(r.Name, l)
+		}
+		result.StuckSince = 0
 		result.Owed = p.owedAfter(r.key, at)
 		result.Last = at
 		if r.Alerting {
@@ -203,6 +216,23 @@ func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {
 		delete(p.state.Rules, r.key)
 	}
 	return nil
+}
+
+// lossBy returns what is lost if an evaluation ends with some error, which may be nil, and is not made again.
+func lossBy(err error, at int64) (_ loss, lost bool) {
+	switch {
+	case err == nil, errors.Is(err, errFewAlerts) && !errors.Is(err, errUnsent):
+		return loss{}, false
+	case errors.Is(err, errUnsent):
+		return lossAt(at, reasonOverflow, err), true
+	case errors.Is(err, errTooSlow):
+		return lossAt(at, reasonTooSlow, err), true
+	case errors.Is(err, errPastLost):
+		return lossAt(at, reasonDamaged, err), true
+	case errors.Is(err, errTextGivenUp):
+		return lossAt(at, reasonTextGone, err), true
+	}
+	return lossAt(at, reasonFailed, err), true
 }
 
 func (p *pass) count(err error) {

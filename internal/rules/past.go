@@ -306,7 +306,7 @@ func (p *pass) rulesAt(text *Group, at int64) (rules []*Rule) {
 // end is the evaluation of a rule that has been removed.
 func (p *pass) end(r *Rule, result *Result, at int64) {
 	if result.Owed != 0 && !p.latest.hasRuleSince(r.key, 0) { // its text is not kept
-		p.missed += 1 + max(p.state.At-at, 0)/p.group.Interval.Milliseconds()
+		p.writeOff("", p.lossFrom(at, p.state.At, reasonTextGone, errTextGone))
 	}
 	_, removed := p.pausedEnd(r.key, at)
 	removed = cmp.Or(removed, at+p.group.offset())

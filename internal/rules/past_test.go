@@ -58,6 +58,7 @@ func TestEachEvaluationIsMadeWithTheTextOfItsTime(t *testing.T) {
 		for _, fault := range []string{"never ran", "dead", "refused"} {
 			t.Run(name+", "+fault, func(t *testing.T) {
 				withRig(t, func(r *rig) {
+					r.allowBlind(reasonOverdue)
 					t0, refused := r.load(hot), new(atomic.Bool)
 					r.write(plus(t0, 10), -1, "heat")
 					r.write(plus(t0, 60), 9, "heat")
@@ -91,6 +92,7 @@ func TestEachEvaluationIsMadeWithTheTextOfItsTime(t *testing.T) {
 
 func TestEvaluationsWhoseTextIsNotKeptAreCountedAsMissed(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTextGone)
 		t0 := r.load(hot)
 		until(t0, 95)
 		for i := range maxPastTexts + 1 {
@@ -125,6 +127,7 @@ func TestAnEarlierTextThatNeverWorksIsGivenUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(r *rig) {
+				r.allowBlind(reasonTextGone, reasonOverdue)
 				t0 := r.load(c.old)
 				r.write(t0, 9, "heat", "job", "a")
 				node := r.newRuler()
@@ -133,9 +136,12 @@ func TestAnEarlierTextThatNeverWorksIsGivenUp(t *testing.T) {
 				until(t0, 201)
 				r.load(c.present)
 				until(t0, c.within)
-				assert.Empty(r.t, r.results()[0].Error)
+				assert.Regexp(r.t, "^$|^it may have missed alerts", r.results()[0].Error)
 				assert.NotEmpty(r.t, r.values(`warmth or ALERTS`))
+				assert.True(r.t, r.wasBlindAt(t0) && r.wasBlindAt(plus(t0, 200)))
 				assert.EqualValues(r.t, 21, testutil.ToFloat64(node.meters.missed))
+				until(t0, c.within+400)
+				assert.Empty(r.t, r.results()[0].Error)
 			})
 		})
 	}
@@ -143,6 +149,7 @@ func TestAnEarlierTextThatNeverWorksIsGivenUp(t *testing.T) {
 
 func TestADeletedGroupThatIsSlowStopsAndCountsWhatItLeftOut(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonTextGone)
 		t0 := r.load("alert: Hot, expr: vector(1)")
 		until(t0, 95)
 		r.edit("")
@@ -151,6 +158,8 @@ func TestADeletedGroupThatIsSlowStopsAndCountsWhatItLeftOut(t *testing.T) {
 		r.run(node)
 		until(t0, 95+50)
 		assert.EqualValues(r.t, 10, testutil.ToFloat64(node.meters.missed))
+		assert.True(r.t, r.wasBlindAt(t0) && r.wasBlindAt(plus(t0, 90)))
+		until(t0, 95+50+380) // it stays until the built-in alert has ended
 		assert.Zero(r.t, testutil.ToFloat64(node.meters.groups))
 	})
 }

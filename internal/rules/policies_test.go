@@ -113,6 +113,8 @@ func TestTheLastBitsOfAStddevDoNotTipAComparison(t *testing.T) {
 // The request at 60 s hangs until the node dies. Alertmanager is back for its successor, and does not say when it started.
 func TestASuccessorAnnouncesAnAlertThatAlertmanagerForgotUnseen(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.noUptime.Store(true)
+		r.allowBlind(reasonHidden)
 		t0 := r.load(hot)
 		r.write(plus(t0, 10), 9, "heat")
 		r.write(plus(t0, 60), 0, "heat")

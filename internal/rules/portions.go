@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	// Followers trace no portions of an edit that changes over maxDonors namesakes, since each would replay all the others.
 	maxDonors = 4
 )
+
+var errFarBetween = fmt.Errorf("evaluations are left out, because an edit gave it the alerts of a rule that was over %d intervals behind it", maxBetween)
 
 // portion is what a namesake gets of an earlier rule, as of the row time reached.
 type portion struct {
@@ -109,7 +112,7 @@ func (s share) between(ctx context.Context, c cession, self placement, at int64)
 	step := c.text.Interval.Milliseconds()
 	first := c.text.tickBy(c.reached) + step
 	if over := (last-first)/step - maxBetween; over > 0 {
-		s.missed += over
+		s.writeOff(self.rule.Name, loss{reason: reasonTooLate, from: first, to: first + (over-1)*step, count: over, err: errFarBetween})
 		first += over * step
 	}
 	for row := first; row-step < max(c.text.tickBy(last), self.text.tickBy(last)); row += step {
@@ -120,6 +123,8 @@ func (s share) between(ctx context.Context, c cession, self placement, at int64)
 		theirs := pass{store: s.store, group: &Group{Tenant: self.group.Tenant}, memory: s.memory, results: s.results, templates: s.newExpander()}
 		if e.found, err = theirs.findAlerts(ctx, self.rule, e.row); mayPass(err) {
 			return nil, err
+		} else if err != nil {
+			s.writeOff(self.rule.Name, lossAt(e.row, reasonFailed, err))
 		}
 		if e.ceded, err = s.cededAmong(ctx, c, self, e.found, e.row); err != nil {
 			return nil, err

@@ -131,6 +131,7 @@ func TestARecordThatIsLostOrDamagedIsBuiltAgain(t *testing.T) {
 
 func TestOnlyTheRecordsOfGroupsThatAreLongGoneAreSwept(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		const kept, unended = "groups: [{name: kept, rules: []}", ", {name: unended, rules: [{alert: A, expr: vector(1)}]}"
 		t0 := loadFile(r, kept+unended+", {name: gone, rules: []}]")
 		kill := r.start()

@@ -121,6 +121,7 @@ func TestASeriesThatLandsAfterATakeoverIsEnded(t *testing.T) {
 
 func TestASuccessorEndsASeriesFromBeforeAFailedEvaluation(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := loadFile(r, "groups: [{name: g, interval: 10s, limit: 1, rules: [{"+recordDown+"}]}]")
 		r.write(plus(t0, 5), 0, "up", "job", "a")
 		r.write(plus(t0, 15), 0, "up", "job", "b")
@@ -251,6 +252,7 @@ func TestOfTwoRulesValuesForOneSeriesAReaderSeesTheGreater(t *testing.T) {
 
 func TestANegativeHistogramKeepsNoOtherSeriesFromBeingRecorded(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := r.load("record: a, expr: '-latency or heat'")
 		b := chunk.NewBuilder(store{r}.source(tenant, signal.Metrics))
 		b.Series(labels.FromStrings("__name__", "latency"))

@@ -30,7 +30,7 @@ type rerun struct {
 	episodes []finding
 	open     map[uint64]int // the places of those that may go on, by the hash of their labels
 	bytes    int            // of their alerts
-	failed   int64          // the judged rule's evaluations, up to the time done
+	failed   []loss         // the judged rule's evaluations, up to the time done
 
 	mu       sync.Mutex
 	replaced map[uint64]promql.Sample // one of each recorded series whose stored samples were left out
@@ -263,7 +263,7 @@ func (run *rerun) step(ctx context.Context, t *track, limit int64) error {
 		return nil
 	}
 	if err != nil && at <= run.done {
-		run.failed++
+		run.failed = append(run.failed, lossAt(at, reasonReplay, errReplay(err)))
 	}
 	return run.observe(t, at)
 }

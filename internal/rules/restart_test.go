@@ -111,6 +111,8 @@ func TestASuccessorDoesNotAnnounceAnAlertWhoseEndWasAccepted(t *testing.T) {
 // Alertmanager does not say when it started, and is back when the successor first calls.
 func TestAStateSaysAtOnceThatARequestHasFailed(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.noUptime.Store(true)
+		r.allowBlind(reasonHidden)
 		t0 := r.load(hot)
 		r.write(plus(t0, 10), 9, "heat")
 		r.write(plus(t0, 60), 0, "heat")

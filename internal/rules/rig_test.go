@@ -52,6 +52,7 @@ type rig struct {
 
 	noCommits, noReads, noLogs, noAlertmanager, badProxy atomic.Bool
 	route                                                atomic.Pointer[string] // Alertmanager's, if it is not the default. A proxy hides one that is empty.
+	noUptime                                             atomic.Bool            // its status does not say when it started
 	strongReads                                          atomic.Int64
 
 	mu       sync.Mutex
@@ -59,6 +60,9 @@ type rig struct {
 	lastWord map[uint64]notification // by labels
 	ends     []sent                  // all of them, repeats too
 	unseen   []signal.Write
+	// builtIn has the notifications of the built-in alert, which are in none of those. It may fire only for the reasons in allowed.
+	builtIn []sent
+	allowed []reason
 }
 
 // sent is a notification, and when and from which node it came.
@@ -81,6 +85,9 @@ func withRig(t *testing.T, test func(*rig)) {
 		r.library = r.newLibrary()
 		t.Cleanup(func() { r.nodes.Wait(); r.client.Close(); time.Sleep(time.Minute) })
 		test(r)
+		for _, s := range r.builtInAlerts() {
+			require.Contains(t, r.allowed, reason(s.Labels.Get("reason")), "the built-in alert has fired: %v", s.Annotations)
+		}
 	})
 }
 
@@ -146,6 +153,10 @@ func (r *rig) RoundTrip(request *http.Request) (*http.Response, error) {
 			continue
 		}
 		s := sent{n, time.Now(), request.URL.Host}
+		if n.Labels.Get("alertname") == BlindAlert {
+			r.builtIn = append(r.builtIn, s)
+			continue
+		}
 		if s.firing() || !r.promisedRepeat(s) {
 			r.sent = append(r.sent, s)
 		}
@@ -161,7 +172,11 @@ func (r *rig) alertmanagerStatus() *http.Response {
 	if route == "" {
 		return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}
 	}
-	body := fmt.Sprintf(`{"config": {"original": %q}}`, "route: "+route)
+	started := "1999-01-01T00:00:00Z"
+	if r.noUptime.Load() {
+		started = ""
+	}
+	body := fmt.Sprintf(`{"uptime": %q, "config": {"original": %q}}`, started, "route: "+route)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(body))}
 }
 
@@ -194,6 +209,36 @@ func (r *rig) take() (all []sent) {
 	defer r.mu.Unlock()
 	all, r.sent = r.sent, nil
 	return all
+}
+
+// allowBlind lets the built-in alert fire for some reasons.
+func (r *rig) allowBlind(reasons ...reason) { r.allowed = append(r.allowed, reasons...) }
+
+// blind returns the rule and the reason of each built-in alert that has fired, in the order of that text.
+func (r *rig) blind() (all []string) {
+	for _, s := range r.builtInAlerts() {
+		all = append(all, strings.TrimSpace(s.Labels.Get("rule")+" "+s.Labels.Get("reason")))
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// wasBlindAt reports whether a built-in alert that has fired includes some row time.
+func (r *rig) wasBlindAt(at time.Time) bool {
+	return slices.ContainsFunc(r.builtInAlerts(), func(s sent) bool {
+		from, err := time.Parse(time.RFC3339, s.Annotations["from"])
+		require.NoError(r.t, err)
+		to, err := time.Parse(time.RFC3339, s.Annotations["to"])
+		require.NoError(r.t, err)
+		return s.firing() && !at.Before(from) && !at.After(to)
+	})
+}
+
+func (r *rig) builtInAlerts() []sent {
+	synctest.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.builtIn)
 }
 
 // alone is the view of a node that knows of no other.

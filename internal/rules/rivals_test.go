@@ -46,6 +46,7 @@ func TestAnAlertThatOnlyADeadRivalSawIsSent(t *testing.T) {
 			for _, survivor := range []string{"goes on", "is replaced before", "is replaced after"} {
 				t.Run(fmt.Sprint(lands, " ", survivor), func(t *testing.T) {
 					withRig(t, func(r *rig) {
+						r.allowBlind(reasonStalled)
 						t0 := r.load(rule)
 						r.write(plus(t0, 8), 9, "heat")
 						node, rival := r.newRuler(), r.newRuler()
@@ -116,6 +117,7 @@ func TestANodeThatWasCutOffDoesNotLeaveAnAlertFiring(t *testing.T) {
 		for _, moved := range []bool{false, true} {
 			t.Run(fmt.Sprint(back, " ", moved), func(t *testing.T) {
 				withRig(t, func(r *rig) {
+					r.allowBlind(reasonStalled)
 					t0 := r.load(hot)
 					r.write(t0, 9, "heat")
 					r.write(plus(t0, 30), 0, "heat")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,7 @@ type Ruler struct {
 	reachedAt atomic.Pointer[time.Time]
 	// crowdedSince is since when some group has found no room for its runner. Only Run uses it.
 	crowdedSince time.Time
+	duties       atomic.Pointer[duties] // nil until Run has assigned groups
 
 	mu      sync.Mutex
 	shelves map[string]*loadedShelf // by tenant; never changed, only replaced
@@ -175,6 +177,9 @@ func (r *Ruler) Run(ctx context.Context) {
 	})
 	running.Go(func() { r.standBy(ctx) })
 	running.Go(func() { r.probe(ctx) })
+	for _, m := range r.Alertmanagers {
+		running.Go(func() { r.reportStalls(ctx, m) })
+	}
 	running.Go(func() {
 		for round.Sleep(ctx, sweepEvery) {
 			if evaluator(r.Members.Roster().Members, groupID{}) != r.Node {
@@ -317,7 +322,7 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 			delete(runners, key)
 		}
 	}
-	var crowded *Group
+	var crowded []*Group
 	for key, g := range present {
 		g.local.yielded.Store(g.local.leftToOthers())
 		stall := g.local.stalled.Swap(nil)
@@ -326,7 +331,7 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 			continue
 		}
 		if !r.runners.take(g.Tenant, r.runnerBytes()) {
-			crowded = g
+			crowded = append(crowded, g)
 			continue
 		}
 		n := r.newRunner(g)
@@ -338,18 +343,19 @@ func (r *Ruler) assign(runners map[groupKey]*runner) (added []*runner) {
 		added = append(added, n)
 	}
 	r.noteCrowded(crowded)
+	r.duties.Store(&duties{runners: slices.Collect(maps.Values(runners)), crowded: crowded, crowdedSince: r.crowdedSince})
 	return added
 }
 
 func (r *Ruler) runnerBytes() int64 { return runnerBytes + courierBytes*int64(len(r.Alertmanagers)) }
 
-// noteCrowded notes a group that has found no room, or with nil that all have. A standby may have room for it.
-func (r *Ruler) noteCrowded(g *Group) {
-	if g == nil {
+// noteCrowded notes the groups that have found no room. A standby may have room for them.
+func (r *Ruler) noteCrowded(groups []*Group) {
+	if len(groups) == 0 {
 		r.crowdedSince = time.Time{}
 	} else if r.crowdedSince.IsZero() {
 		r.crowdedSince = time.Now()
-		r.Log.Error("a tenant has more rule groups than this node has memory for: join some, add query nodes, or raise --memory", "tenant", g.Tenant)
+		r.Log.Error("a tenant has more rule groups than this node has memory for: join some, add query nodes, or raise --memory", "tenant", groups[0].Tenant)
 	}
 }
 

@@ -189,6 +189,7 @@ func TestAnAlertThatOnlyOneRivalSawIsResolved(t *testing.T) {
 
 func TestAFailingRuleShowsAndKeepsItsAlertFiring(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := r.load(`alert: Hot, expr: "heat * on() weight > 5"`, "record: ticks, expr: vector(1)")
 		r.write(t0, 9, "heat")
 		r.write(t0, 1, "weight", "of", "a")

@@ -23,7 +23,9 @@
 //
 // Followers make an alerting rule's evaluations again, minutes and hours later, for rows that came late (follower.go, look.go, rerun.go).
 // An episode that they find and the ledger lacks becomes owed (ledger.go). A young alert's end waits for one such look (ends.go).
-// They also go over a rule's earlier groups and names (ancestors.go), but leave out the times that read otherwise for another cause (gaps.go, deletions.go).
+// They also go over a rule's earlier groups and names (ancestors.go), and mark what they find where something else has changed the rows (gaps.go, deletions.go).
+//
+// What can be neither made nor owed is written off, and fires a built-in alert (writeoffs.go). A node that cannot commit sends that from memory (stalls.go).
 //
 // Alertmanager believes the last request, forgets all when it restarts, and says nothing of an alert that it had only briefly. So a
 // node reads the record before it sends (confirm.go), ends again what it may have revived (retract.go), announces again what may
@@ -32,11 +34,13 @@
 // The invariants are:
 //
 //  1. An evaluation takes effect once or not at all.
-//  2. Nothing is published or sent before a record holds it.
+//  2. Nothing is published or sent before a record holds it, but for the alert that says that the node cannot commit.
 //  3. A record is replaced only after its samples are published.
 //  4. A record's cursors only move forward.
 //  5. No rule sees a sample from later in the order of time, group and place, except from a group with a longer query_offset (sources.go, progress.go).
 //  6. An episode that no Alertmanager has taken stays owed.
+//  7. The record that moves a cursor past an evaluation or a replay holds its outcome, or its write-off.
+//  8. Pages come at least once. One that may be false or repeated is marked, and never dropped.
 package rules
 
 import (

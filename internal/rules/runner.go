@@ -162,7 +162,13 @@ func (r *runner) run(ctx context.Context) {
 		case wait > 0 && !r.owes(g):
 			round.Wait(ctx, edited, min(wait, pollEvery)) // the clock may be set meanwhile
 		default:
+			polled := r.polled.Next()
 			err := r.stepInTurn(ctx, g.Tenant, g.deleted, edited)
+			if errors.Is(err, errAwaitsPoll) { // the bucket may work for only seconds, so it must not sleep through them
+				round.Sleep(ctx, firstRetry)
+				round.Wait(ctx, polled, lastRetry)
+				continue
+			}
 			retry = r.rest(ctx, r.group.Load(), err, retry)
 		}
 	}
@@ -271,8 +277,11 @@ func (r *runner) step(ctx context.Context, g *Group, memory *passMemory) error {
 		r.dismiss()
 		return nil
 	}
-	if r.hasOlderRules(g) || r.awaitsPoll(g.local.shelf, began) {
+	if r.hasOlderRules(g) {
 		return errWaiting
+	}
+	if r.awaitsPoll(g.local.shelf, began) {
+		return errAwaitsPoll
 	}
 	r.announce(g, r.trustedUntil(g, began))
 	defer func() { r.chargeEnds(r.state) }()
@@ -368,7 +377,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 	r.keepPacesFor(g, rules)
 	p := &pass{
 		store: r.store, records: r.records(), throttle: r.Throttle, latest: g, group: g, rooms: r.rooms, memory: memory,
-		deletions: &r.deletions, before: progressOf(r.state), until: until, dueBy: dueBy, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
+		before: progressOf(r.state), until: until, dueBy: dueBy, now: r.latestNow().UnixMilli(), retention: retentionOf(r.Members.Current(), g),
 		ahead: map[string]*stretch{}, reach: r.reach, barriers: barriers, paces: r.paces,
 		made: map[string]int{}, stuck: map[string]bool{}, ended: map[episode]bool{},
 		lenient: !r.refusedSince.IsZero() && time.Since(r.refusedSince) > refusalTimeout,
@@ -392,6 +401,7 @@ func (r *runner) newPass(ctx context.Context, g *Group, dueBy int64, memory *pas
 	}
 	p.state.noteRespites(r.respites(), r.now().UnixMilli())
 	p.state.Ingesters = r.someIngesters()
+	p.closeWriteOffs()
 	r.noteDelivery(p)
 	r.chargeEnds(p.state)
 	return p, nil
@@ -440,7 +450,9 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	p.inherited = r.inheritsEarly(g) && p.inheritEarly(ctx)
 	switch {
 	case p.state.At != r.state.At:
-		p.missed += (first - next) / g.Interval.Milliseconds() * int64(len(g.Rules))
+		if first > next {
+			p.writeOffTooLate(next, first-1)
+		}
 		p.first = first
 	case p.turns+p.missed > 0 || p.changed || len(g.newcomers) > 0 && p.state.Text > r.state.Text || r.outbox.unnoted.Load() || r.report.hasNews():
 		p.excused = p.excused || errors.Is(err, errQuery)
@@ -452,6 +464,7 @@ func (r *runner) work(ctx context.Context, p *pass) error {
 	p.lookBeforeEnding(ctx, r.report)
 	p.takeReport(r.report, r.following.busy)
 	p.reviewOpenEnds(r.state)
+	p.raiseBlindAlerts(r.state)
 	return nil
 }
 

@@ -34,6 +34,7 @@ func TestARefusedQueryLosesNoAlertOnARecordedSeries(t *testing.T) {
 
 func TestARefusedQueryResolvesNoAlertOnARecordedSeries(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonOverdue)
 		t0, refused := loadFile(r, fmt.Sprintf(chain, ", for: 10m")), new(atomic.Bool)
 		for s := 0; s <= 1500; s += 10 {
 			r.write(plus(t0, s), 9, "heat")
@@ -140,7 +141,10 @@ func TestARuleThatWaitsForAnotherGroupHoldsUpNoOther(t *testing.T) {
 }
 
 func TestALabelWaitsForTheGroupThatItQueries(t *testing.T) {
-	withRig(t, func(r *rig) { assert.Equal(r.t, "1", playQueryIn(r, "labels").Labels.Get("oopses")) })
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonReplay)
+		assert.Equal(r.t, "1", playQueryIn(r, "labels").Labels.Get("oopses"))
+	})
 }
 
 // playQueryIn returns an alert whose template reads another group's series. That one's query fails while both catch up.

@@ -182,6 +182,7 @@ func (r *rig) runWithBucketDown(nodes []*Ruler, down ...*atomic.Bool) (markSlow 
 // The bucket is down from 21 s to 500 s, and the group's node gets the mark of a slow one just after that has begun.
 func TestAGroupThatMovesDuringAnOutageHasItsAlertsRepeated(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
 		t0 := r.load("alert: Always, expr: vector(1)")
 		nodes := r.ranked(2)
 		markSlow := r.runWithBucketDown(nodes, &r.noReads, &r.noReads)

@@ -47,6 +47,8 @@ type state struct {
 	Ingesters []commit.NodeID `json:"ingesters,omitempty"`
 	// LostAt is the row time up to which it may have paged for alerts that it has no trace of.
 	LostAt int64 `json:"lost_at,omitempty"`
+	// WrittenOff says what its rules have lately been blind to.
+	WrittenOff []writeOff `json:"written_off,omitempty"`
 }
 
 func (s *state) empty() bool { return len(s.Rules)+len(s.Resolved) == 0 }
@@ -71,6 +73,8 @@ type Result struct {
 	// Last is the rule's cursor. Owed is its next row time, if its group has gone past that.
 	Last int64 `json:"last,omitempty"`
 	Owed int64 `json:"owed,omitempty"`
+	// StuckSince is since when, by the clock, it has tried in vain to make that evaluation.
+	StuckSince int64 `json:"stuck_since,omitempty"`
 	// Text is when the text that gave its series was loaded. Offset is the query_offset that its alerts' timers go by.
 	Text   int64 `json:"text,omitempty"`
 	Offset int64 `json:"offset,omitempty"`
@@ -81,7 +85,6 @@ type Result struct {
 	// Followers is how far an alerting rule has been followed for late rows. Unfollowed says why it is not.
 	Followers  cursors `json:"followers,omitzero"`
 	Unfollowed string  `json:"unfollowed,omitempty"`
-	Survey     survey  `json:"survey,omitzero"`
 	// Rejection is Alertmanager's last complaint about the rule's alerts.
 	Rejection rejection `json:"rejection,omitzero"`
 
@@ -95,6 +98,7 @@ func (s *state) clone() *state {
 	c.Version = stateVersion
 	c.Rules = make(map[string]Result, len(s.Rules))
 	c.Resolved = slices.Clone(s.Resolved)
+	c.WrittenOff = slices.Clone(s.WrittenOff)
 	for key, result := range s.Rules {
 		result.Alerts = slices.Clone(result.Alerts)
 		for i := range result.Alerts {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -73,7 +74,7 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 			lookups.Go(func() error {
 				found, err := reader.latest(ctx, g, states[i].state)
 				if err == nil {
-					states[i] = shownState{&state{At: found.At, Evaluated: found.Evaluated, Stamp: found.Stamp, Rules: found.Rules}, now.UnixMilli()}
+					states[i] = shownState{&state{At: found.At, Evaluated: found.Evaluated, Stamp: found.Stamp, Rules: found.Rules, WrittenOff: found.WrittenOff}, now.UnixMilli()}
 				}
 				return err
 			})
@@ -126,7 +127,7 @@ func statusOf(g *Group, s *state, now time.Time) Status {
 		} else if status.Evaluated.Sub(now) > overdueAfter {
 			result.Error = "the last evaluation is in the future, and none is made until then: set the nodes' clocks right"
 		} else if result.Error == "" {
-			result.Error = result.Rejection.errorAt(now)
+			result.Error = cmp.Or(result.Rejection.errorAt(now), s.blindness(rule, now))
 		}
 		status.Results = append(status.Results, result)
 	}

@@ -42,6 +42,7 @@ func TestAnEvaluationThatFailsHidesNoLateAlertOfAnother(t *testing.T) {
 		for _, spoilt := range [][]int{{101}, {151}, {61, 151}} {
 			t.Run(fmt.Sprint(name, spoilt), func(t *testing.T) {
 				withRig(t, func(r *rig) {
+					r.allowBlind(reasonFailed)
 					t0 := loadFile(r, "groups: [{name: g, interval: 10s, "+group+"}]")
 					r.write(t0, 1, "owner", "name", "a")
 					r.write(t0, 0, "heat", "oven", "1")
@@ -66,6 +67,7 @@ func TestAnEvaluationThatFailsHidesNoLateAlertOfAnother(t *testing.T) {
 // Each query takes a second, so no replay has time to try each of the 50 evaluations that fail.
 func TestManyEvaluationsThatFailDoNotHoldUpLaterReplays(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := r.load("alert: A, for: 30s, expr: '" + parsed + "'")
 		for s := 1; s < 500; s += 10 {
 			r.log(plus(t0, s), "not JSON")
@@ -91,6 +93,7 @@ func TestReplaysAloneFireNothingThoughEvaluationsFail(t *testing.T) {
 
 func spoiltEpisodes(t *testing.T, seed uint64, retention time.Duration) (count int) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		random := rand.New(rand.NewPCG(seed, 0))
 		rules := []string{"{record: a, expr: '" + joined + " > 0'}", "{record: b, expr: '" + parsed + "'}", "{record: c, expr: heat > 0 or crowd > 0}"}
 		for i, expr := range []string{joined + " > 0", parsed, "heat > 0 or crowd > 0", "absent(a)", "absent(b)", "heat unless a", "count_over_time(c[1m]) == 3", "c unless heat > 0"} {

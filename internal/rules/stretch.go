@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"pail/internal/base/round"
 	"pail/internal/metrics/query"
 	"pail/internal/metrics/series"
 )
@@ -22,10 +23,12 @@ const (
 	// stretchBytes bounds the labels and histograms in all the stretches of a pass.
 	stretchBytes = 32 << 20
 	sampleBytes  = 64
+	// maxSideBySide bounds the evaluations in a stretch that needs a query for each. Their answers are all held before they are paid for.
+	maxSideBySide = 8
 )
 
-// stretch is a rule's answers for several evaluations, from one range query. With
-// a query for each, a group could never catch up while they took as long as its interval.
+// stretch is a rule's answers for several evaluations, from one range query or from queries that ran side by side.
+// With one query after another, a group could never catch up while they took as long as its interval.
 type stretch struct {
 	from, to, step int64
 	answers        map[int64]promql.Vector // by evaluation time; nil if the query was of no use
@@ -47,15 +50,21 @@ func takesStretches(rules []*Rule) bool {
 			written[name] = true
 		}
 	}
-	return !slices.ContainsFunc(rules, func(r *Rule) bool {
-		return r.logs != nil || r.broken != nil || r.mayRead(written) || calls(r.Expr, unlikeInRanges)
-	})
+	return !slices.ContainsFunc(rules, func(r *Rule) bool { return r.mayRead(written) })
+}
+
+// needsInstants reports whether a stretch of a rule needs a query for each evaluation. A follower takes none that does.
+func (p *pass) needsInstants(r *Rule) bool {
+	return p.rerun == nil && (r.logs != nil || calls(r.Expr, unlikeInRanges))
 }
 
 // answer answers a rule's expression for an evaluation, and if it can for those that are due after it.
 func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, error) {
 	s := p.ahead[r.key]
-	stretches := p.group.stretches || p.rerun != nil && !r.stepwise
+	stretches := p.group.stretches
+	if p.rerun != nil {
+		stretches = !r.stepwise
+	}
 	if stretches && at+p.group.offset() > p.group.changed && (s == nil || at > s.to) {
 		s = p.readStretch(ctx, r, at)
 		p.ahead[r.key] = s
@@ -69,12 +78,39 @@ func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, er
 
 // readRange answers a rule's expression for several evaluations.
 func (p *pass) readRange(ctx context.Context, r *Rule, s *stretch) (promql.Matrix, error) {
+	if p.needsInstants(r) {
+		return p.readSideBySide(ctx, r, s)
+	}
 	asked := query.Query{Text: r.Expr, Start: s.from, End: s.to, Step: s.step}
 	if r.logs != nil {
 		return p.logsRange(ctx, p.group.Tenant, r, asked)
 	}
 	result, err := p.readOver(ctx, p.group.Tenant, asked, p.results)
 	matrix, _ := result.Value.(promql.Matrix)
+	return matrix, err
+}
+
+// readSideBySide makes a stretch's evaluations at once. Each sample of their answers is a series of the matrix.
+func (p *pass) readSideBySide(ctx context.Context, r *Rule, s *stretch) (promql.Matrix, error) {
+	var times []int64
+	for at := s.from; at <= s.to; at += s.step {
+		times = append(times, at)
+	}
+	answers, err := round.Map(ctx, times, func(ctx context.Context, at int64) (promql.Vector, error) {
+		return p.store.evaluate(ctx, p.group.Tenant, r, time.UnixMilli(at), nil)
+	})
+	var matrix promql.Matrix
+	for i, answer := range answers {
+		for _, sample := range answer {
+			one := promql.Series{Metric: sample.Metric}
+			if sample.H != nil {
+				one.Histograms = []promql.HPoint{{T: times[i], H: sample.H}}
+			} else {
+				one.Floats = []promql.FPoint{{T: times[i], F: sample.F}}
+			}
+			matrix = append(matrix, one)
+		}
+	}
 	return matrix, err
 }
 
@@ -90,10 +126,14 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	if more < 1 {
 		return nil
 	}
+	instants := p.needsInstants(r)
+	if instants {
+		more = min(more, maxSideBySide-1)
+	}
 	s := &stretch{from: from, to: from + more*step, step: step}
 	matrix, err := p.readRange(ctx, r, s)
 	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
-	if err != nil || slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
+	if err != nil || !instants && slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {

@@ -109,8 +109,8 @@ func TestAStretchGivesWhatSingleEvaluationsWould(t *testing.T) {
 			"heat > 5": true, "time()": true, "absent(heat > 8)": true, "sum(rate(heat[3m]))": true, "sort(heat offset 1m)": true,
 			"max_over_time(sum(heat)[2m:7s])": true, "timestamp(heat) unless cold": true, `heat{info="", end!="step("}`: true,
 			`abs({__name__=~"heat|cold"})`: true, "heat / on() cold": true,
-			"heat @ end()": false, "heat @ START ()": false, "topk by (a) (1, heat)": false, "info(heat)": false,
-			"out + 1": false, `{__name__=~"o.*"}`: false, `rate({service_name="a"}[1m])`: false,
+			"heat @ end()": true, "heat @ START ()": true, "topk by (a) (1, heat)": true, "info(heat)": true, `rate({service_name="a"}[1m])`: true,
+			"out + 1": false, `{__name__=~"o.*"}`: false,
 		} {
 			groups, err := Parse(tenant, "f", fmt.Appendf(nil, "groups: [{name: g, interval: 10s, query_offset: 3s, rules: [{record: out, expr: '%s'}]}]", text))
 			require.NoError(r.t, err)
@@ -149,4 +149,16 @@ func TestADottedNameDoesNotChangeWhatALateRuleRecords(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAGroupThatIsSlowerThanItsIntervalLosesNoAlert(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: Hot, expr: 'topk(9, heat) > 5'")
+		for i := range 100 {
+			r.heat(fmt.Sprint(i), plus(t0, 10*i+5), plus(t0, 10*i+15))
+		}
+		startWith(r, faulty{readTakes: 20 * time.Second})
+		until(t0, 3000)
+		assert.Equal(r.t, 100, episodesIn(r.take()))
+	})
 }

@@ -86,6 +86,7 @@ func TestHostileTemplatesAreStopped(t *testing.T) {
 
 func TestAnAlertFiresThoughItsTemplateIsStoppedUnlessTheGroupPassesItsLimit(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonFailed)
 		t0 := r.load(`alert: Hot, expr: heat, annotations: {says: '{{ printf "%99999999d" 1 }}', asks: '{{ query "max(heat)" | first | value }}'}`)
 		r.write(t0, 9, "heat")
 		for i := range groupWork / templateWork {

@@ -121,7 +121,7 @@ func (f follower) gapOfUpgrade(ctx context.Context, s stint, p *plan, since int6
 				ofPair := &parser.VectorSelector{LabelMatchers: append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, label, ""))}
 				text := fmt.Sprintf("absent_over_time(%s[%dms])", ofPair, s.upgradedAt-since)
 				if none, err := f.promQL(ctx, f.group.Tenant, text, time.UnixMilli(s.upgradedAt), nil); len(none) == 0 {
-					return []gap{{To: s.upgradedAt + (p.lead + s.rule.remembers() + s.text.Interval).Milliseconds()}}, err
+					return []gap{{To: s.upgradedAt + (p.lead + s.rule.remembers() + s.text.Interval).Milliseconds(), doubt: doubtLost}}, err
 				}
 			}
 		}

@@ -1,6 +1,8 @@
 # ALE-13: after a repair, a replay can fire for a sample that no evaluation saw
 
-Status: open
+Status: limit
+
+**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
 
 **What is left.** The false page is only marked. `TestBugAReplayDoesNotFireForASampleWhoseSuccessorARepairGaveUp` shows it. No fix is possible while blocks do not say when a row came, as the two histories below show.
 

@@ -1,6 +1,8 @@
 # ALE-16: an alert pages twice if nothing shows that it has paged
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** Two histories give Pail the same input, as shown below. [Doubt pages](../saying-when-blind.md).
 
 **What is left.** If the record and the states are both lost, an alert pages again (`TestBugAnAlertWhoseRecordAndStatesAreLostDoesNotPageAgain`). Nothing then says whether it was ever sent.
 

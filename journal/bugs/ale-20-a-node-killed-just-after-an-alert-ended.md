@@ -1,6 +1,8 @@
 # ALE-20: an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 
-Status: partly fixed
+Status: limit
+
+**What shows it.** When a short alert ends while the status is hidden, its time is [written off](../saying-when-blind.md) (`TestAShortAlertBehindAHiddenStatusIsWrittenOff`). A status that gives a wrong start cannot be told from a right one.
 
 **What is left.** If Alertmanager restarts between two requests, and its status is hidden or does not show that, a short alert pages nobody (`TestBugAnUnseenRestartSwallowsNoAlert`). To hold every end twice was rejected, and to read its list of alerts was not tried.
 

@@ -1,6 +1,8 @@
 # ALE-42: one unbroken cause was sent as two alerts if its last lines came late
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** Two histories give Pail the same input, as shown below. [Doubt pages](../saying-when-blind.md).
 
 **What is left.** A short alert whose last rows come late still pages twice (`TestBugAShortAlertWhoseEndCameLatePagesOnce`). Alertmanager does not say whether it has paged, so to drop the second page would bring back the lost one of ALE-26.
 

@@ -1,6 +1,8 @@
 # ALE-58: a slow node's notification can cross its rival's, and page again
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
 
 **Found by** seed 5003259 and siege 12 of `internal/rules/oracle`. A node read the record, its rival replaced that and announced the next episode, and the first node's old end then cut the page. A repeat can revive an alert in the same way.
 

@@ -1,6 +1,8 @@
 # alerts-1: deleting other series lost the true alerts of a group that was behind
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** Two histories give Pail the same input, as shown below. [Doubt pages](../saying-when-blind.md).
 
 **Found by** a model that tested the fixes to rules.
 
@@ -8,7 +10,7 @@ Status: partly fixed
 
 **Cause.** A gap spared an alert only if an `=` matcher contradicted one of its labels.
 
-**Fix.** Every matcher is tried on the alert's labels, also on one that it lacks if the rule drops none. A count or a rate that has passed a threshold is spared too. A first evaluation drops only an alert that is surely about the deleted rows, and marks one that may be with `pail_doubt`.
+**Fix.** No alert is dropped for a deletion. One that begins in a time whose rows its rule may have lost is marked with `pail_doubt`. A first fix judged by the alert's labels, and still dropped some.
 
 **Test.** `TestADeletionOfOtherSeriesLosesNoAlertOfAGroupThatIsBehind`.
 

@@ -1,6 +1,8 @@
 # bounds-2: a rule that moves into a namesake's place skips the rows between two offsets
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
 
 **Found by** a model that tested the fixes to rules.
 

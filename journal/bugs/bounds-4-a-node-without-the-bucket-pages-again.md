@@ -1,6 +1,8 @@
 # bounds-4: a node that alone lacks the bucket pages again for alerts that have ended
 
-Status: open
+Status: limit
+
+**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
 
 **Found by** a model that tested the fixes to rules.
 

@@ -1,6 +1,8 @@
 # drills-6: a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 
-Status: open
+Status: limit
+
+**Why it is a limit.** It ends 6 hours after the deletion, and only the old build could have stored what tells it from a repair.
 
 **Found by** a model that tested upgrades.
 

@@ -1,6 +1,8 @@
 # K26: a template's query does not wait for the group that it reads
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** No page waits for its annotations.
 
 **Found by** a review of what the manual and the journal admit.
 

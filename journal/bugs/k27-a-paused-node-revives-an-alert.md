@@ -1,6 +1,8 @@
 # K27: a paused node can revive an alert that has ended
 
-Status: open
+Status: limit
+
+**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
 
 **Found by** a review of what the manual and the journal admit.
 

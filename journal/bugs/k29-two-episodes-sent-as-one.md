@@ -1,6 +1,8 @@
 # K29: two episodes can be sent as one, and a moved rule's alerts started anew
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** Episodes that could not be sent may be joined. The alert does page.
 
 **Found by** a review of what the manual and the journal admit.
 

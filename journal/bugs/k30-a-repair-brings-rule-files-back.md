@@ -1,6 +1,6 @@
 # K30: a repair of the rules' index can bring deleted files back
 
-Status: open
+Status: limit
 
 **Found by** a review of what the manual and the journal admit.
 

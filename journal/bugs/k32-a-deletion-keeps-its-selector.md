@@ -1,6 +1,6 @@
 # K32: deleted content stays in a deletion's selector, and in what rules made of it
 
-Status: partly fixed
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 

@@ -1,6 +1,8 @@
 # lasts-2: stalls of puts of 9 s page for the rows that they held up
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** A window that is shorter than a stall needs a `query_offset` or a `for`, as it does in Prometheus.
 
 **Found by** a model that tested the fixes to rules.
 

@@ -1,6 +1,8 @@
 # pages-6: rules that are reorganised during an upgrade lose alerts, or page twice
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** Format 5 is raised with all older nodes stopped, and this build no longer runs beside them. The rest of this page is about the build that did.
 
 **Found by** a model that tested the fixes to rules.
 

@@ -1,6 +1,8 @@
 # reference-7: rare worlds of several edits disagree with the plain reference
 
-Status: partly fixed
+Status: limit
+
+**Why it is a limit.** After an edit, [a page may come again](../saying-when-blind.md). The one lost page, of seed 33249, was [rules-9](rules-9-a-deletion-stopped-replays.md), and is fixed.
 
 **Found by** the comparison with a plain reference, with new seeds.
 
@@ -21,7 +23,6 @@ Status: partly fixed
 | 9642, 11018 | A page is too short, or pages again with `pail_doubt` | Late rows lengthen an alert of a rule that is relabelled within the wait after an outage. 11018 now passes, since that wait is measured better, but nothing was done about its cause |
 | 20096 | A first page has `pail_doubt` | Late rows, and a move and a relabelling within 6 s |
 | 30716, 31825, 31786 | A true page comes under a second before the reference allows, an alert pages twice, and a series gets no staleness marker | Not looked into. They are the 3 of 2,000 new seeds, from 30000, that disagreed after those fixes, and they did before |
-| 33249 | An alert with late rows is lost | Not looked into. It is the 1 of 300 from 33000, and disagreed before those fixes too |
 | 34055 | An alert is repeated after 73 s | Not looked into. It is the 1 of 300 from 34000. It agreed before those fixes, under the wider judge |
 
 Seeds 20613 and 20789 page late, by the rig's doing. It refuses a node's reads until that follows an edit, and a node that has never committed takes that for an outage of unknown length.

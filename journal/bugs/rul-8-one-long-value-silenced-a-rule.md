@@ -1,10 +1,10 @@
 # RUL-8: one long value in a log line kept a rule from firing for anybody
 
-Status: partly fixed
+Status: fixed
 
-**What is left.** A rule that gives too many alerts still fails, but no longer in silence. Its annotations are cut to 200 bytes. It goes on with the alerts that it has, and sends the shortest of the others, up to half of its group's room: some thousands (`TestManyValuesSilenceNoOtherAlert`, `TestManyShortValuesSilenceNoOtherAlert`). That costs it a second query. The rest are not sent (`TestBugAFloodOfShortValuesSilencesNoOtherAlert`).
+**Too many alerts.** A rule that gives too many alerts still fails, but no longer in silence. Its annotations are cut to 200 bytes. It goes on with the alerts that it has, and sends the shortest of the others, up to half of its group's room: some thousands (`TestManyValuesSilenceNoOtherAlert`, `TestManyShortValuesSilenceNoOtherAlert`). That costs it a second query. The rest are [written off](../saying-when-blind.md), and the built-in alert says how many they are (`TestAStormSaysHowManyAlertsDidNotFit`).
 
-**Why no fix is possible.** Two promises conflict: that every alert is sent, and that a node's limits hold against floods. An alert is committed before it is sent, and kept until its end is, and a writer can make any number. Past any bound some are left out. Of 20,000 users with one line each, nothing tells which is the real one.
+**Why the bound stays.** Two promises conflict: that every alert is sent, and that a node's limits hold against floods. An alert is committed before it is sent, and kept until its end is, and a writer can make any number. Past any bound some are left out. Of 20,000 users with one line each, nothing tells which is the real one.
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 

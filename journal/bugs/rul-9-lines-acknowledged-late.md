@@ -1,8 +1,11 @@
 # RUL-9: a line that was acknowledged a few seconds late never tripped its alert
 
-Status: partly fixed
+Status: limit
 
-**What is left.** A late row fires nothing in [the cases that the manual lists](../../docs/rules.md#late-rows), nor for most rules after a repair. `TestBugALateRowFiresARuleWhoseSourceHasALongerOffset` shows one.
+**What shows it.** A replay that fails, or is 12 hours behind, is [written off](../saying-when-blind.md) (`TestAReplayThatFailsIsWrittenOffOnce`, `TestReplaysThatAreNeverStartedAreWrittenOff`). Replays go on after a repair, and mark what they find.
+A rule of a kind that is never replayed, a deleted rule and a row that is over 6 hours late fire no built-in alert: nothing says that a row came late, so that alert would fire in every calm history too.
+
+**What is left.** A late row fires nothing in [the cases that the manual lists](../../docs/rules.md#late-rows). `TestBugALateRowFiresARuleWhoseSourceHasALongerOffset` shows one.
 The silent case is narrowed: followers now go over what a rule was in its earlier groups, or under earlier labels or names, against the ledgers of all those groups (`ancestors.go`, `TestALateRowFiresTheAlertThatItsRuleWasThen`). That costs a read of those records for each such look.
 A late cause also keeps its timer across a move (`TestALateCauseThatSpansAMoveFires`). A late row of a rule that was deleted is still lost in silence.
 

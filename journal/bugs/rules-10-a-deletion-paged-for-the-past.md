@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestADeletionFiresNoAlertForATimeThatHasPassed`.
 
 **Cost.** A true alert inside a gap is lost, and counted as missed. A deletion that came and went unseen leaves a gap in every tenant's replays on that node.
+
+**Since then.** Dropping such alerts lost true ones too ([rules-9](rules-9-a-deletion-stopped-replays.md)). They are now sent with `pail_doubt`, and the test is `TestAnAlertThatADeletionFiresForThePastIsMarkedAndEnds`.

@@ -1,6 +1,6 @@
 # rules-5: after an outage, rules paged and resolved for the rows that it had held up
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested rules and alerts.
 
@@ -24,6 +24,7 @@ At first the whole rule went on, and kept the alerts whose rows were missing. Th
 **Cost.** After an outage, recording rules, their readers, gauges with `for` and alerts on absence come up to 50 s later, and show as failing until then. So they do on a node that alone was paused or cut off, and in a group within whose interval all ingesters were replaced.
 
 **What is left.** A gauge with `for`, a ratio or a reader of recorded series waits even if its own sender has retried (`TestBugAnOutageHoldsUpNoAlertWhoseRowsHaveCome`). A sender that backs off for longer is late as any other.
+The wait is bounded for an aggregate too (`TestAnOutageHoldsUpAnAggregateWhoseRowsHaveComeOnlyForTheSendersWait`). If only checkpoints stop, and the store takes writes, nothing waits (`TestASenderThatIsHeldUpWhileTheStoreTakesWritesPagesOnceAtMost`).
 
 **Attempt.** A later sample of an alert's own series was taken as proof that the earlier ones had come. The marked test passed. But [the Collector retries out of order](waits-1-a-later-sample-proved-nothing.md), and false alerts paged.
 

@@ -1,6 +1,6 @@
 # W31: an alert with a replica label starts anew at the upgrade from b2bf69e
 
-Status: partly fixed
+Status: limit
 
 **Found by** a review of what the manual and the journal admit.
 

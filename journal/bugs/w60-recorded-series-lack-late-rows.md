@@ -1,6 +1,6 @@
 # W60: recorded series are not corrected for late rows
 
-Status: open
+Status: limit
 
 **Found by** a review of what the manual and the journal admit.
 

@@ -1,6 +1,8 @@
 # waits-3: a restore pages again, unmarked, for alerts that have ended
 
-Status: open
+Status: limit
+
+**Why it is a limit.** Two histories give Pail the same input, as shown below. [Doubt pages](../saying-when-blind.md).
 
 **Found by** a model that tested the fixes to rules.
 

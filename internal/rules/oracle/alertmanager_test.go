@@ -98,6 +98,9 @@ func (r *run) status() *http.Response {
 func (r *run) hear(n notification, from *node) (said string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if n.Labels["alertname"] == rules.BlindAlert {
+		return r.hearBlind(n)
+	}
 	var pairs []string
 	for name, text := range n.Labels {
 		if name != rules.TenantLabel {

@@ -29,7 +29,7 @@ var recorder = groupOf("recorder", 5, 0, rule{name: "warm", form: double, x: inp
 
 func drawBakery(seed uint64) world {
 	d := dice{rand.New(rand.NewPCG(seed, 6))}
-	w := world{seed: seed, nodes: 1 + d.IntN(2), lasts: playTime + lateTime, ingesting: true}
+	w := world{seed: seed, nodes: 1 + d.IntN(2), lasts: playTime + lateTime}
 	f := file{d.emptyGroup(), d.emptyGroup(), d.emptyGroup()}
 	for i := range 2 + d.IntN(3) {
 		r := rule{name: fmt.Sprint("A", i), alerts: true, form: above, wait: pick(d, 0, 0, 20*second, 60*second), keep: pick(d, 0, 0, 0, 15*second)}

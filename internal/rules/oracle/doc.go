@@ -8,6 +8,9 @@
 // An edit can break both runs alike. So other worlds, with namesakes, deletions, pairs and outages, are played once,
 // and their pages are held against the episodes that a plain reference derives from the complete rows (reference_test.go).
 //
+// Each page that is due must be sent, or its time must be in a built-in alert (blind_test.go). That alert may fire only
+// for a long fault or a hidden status, and a calm run may have no page that is false, repeated or marked.
+//
 //	go test ./internal/rules/oracle -run Reference -seeds 2000
 //	go test ./internal/rules/oracle -run Seeds -seeds 5000
 //	go test ./internal/rules/oracle -run Seeds -from 17 -seeds 1 -shrink -steps

@@ -23,7 +23,7 @@ func (r *run) checkEdits() {
 		}
 		for _, e := range r.finished(firingIn(r.samples, pairs)) {
 			need := max(min(e.length(), r.world.lasts-unfinished-e.from)-leeway, 1)
-			if a := r.alerts[pairs]; a == nil || !r.isShown(a, e.from, min(need, fullHold)) {
+			if a := r.alerts[pairs]; a == nil || !r.isShown(a, span{}, e.from, min(need, fullHold)) {
 				r.find("an episode in ALERTS is not shown", "%s fired %v, and has the pages %v", pairs, e, r.pagesOf(pairs))
 			}
 		}

@@ -8,15 +8,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// One pass evaluates the end of the first episode, all of the second and the beginning of the third.
+// After the outage and the wait for senders, one pass evaluates the end of the first episode, all of the second and the beginning of the third.
 func TestEpisodesThatAreEvaluatedTogetherAreSentInTurn(t *testing.T) {
 	t.Parallel()
 	w := newWorld(isHot)
 	w.rows = slices.Concat(cause("1", 50, 100), cause("1", 110, 120), cause("1", 130, 200))
-	w.faults = []fault{{kind: noReads, from: 100 * second, until: 142 * second}}
+	w.faults = []fault{{kind: noReads, from: 100 * second, until: 122 * second}}
 	got, want := demand(t, w), play(t, w.calm())
 	assert.Len(t, got.pagesOf(hotOven), 3)
 	assert.Equal(t, want.alerts[hotOven].spans(), got.alerts[hotOven].spans())
+
+	// With the wait for senders, this outage keeps the second episode back for over a minute. So it is joined with the first.
+	w.faults[0].until = 142 * second
+	got = demand(t, w)
+	assert.Len(t, got.pagesOf(hotOven), 2)
+	assert.Equal(t, want.alerts[hotOven].spans()[1:], got.alerts[hotOven].spans()[1:])
 }
 
 func TestAnEpisodeThatWouldWaitOverAMinuteIsSentAsOneWithTheEarlier(t *testing.T) {

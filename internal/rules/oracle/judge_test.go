@@ -61,17 +61,18 @@ func (r *run) eachAlert(calm *run, compare func(name string, want, got *alert, c
 	}
 }
 
-// checkAlone checks how a run has ended: every rule is well, no series outlives its rule, and no alert was left to expire.
+// checkAlone checks how a run has ended: every rule is well, no built-in alert lacks a cause, no series outlives its rule, and no alert was left to expire.
 func (r *run) checkAlone() {
 	end := r.world.lasts
 	for _, s := range r.statuses {
 		for i, result := range s.Results {
-			if result.Error != "" {
+			if result.Error != "" && !r.isBlindness(s.Rules[i].Name, result.Error) {
 				r.find("a rule stays unwell", "%s: %s", s.Rules[i].Name, result.Error)
 			}
 		}
 	}
-	if len(r.hindsight) > 0 && !r.world.hasLateRows() {
+	r.checkBlindSpots()
+	if len(r.hindsight) > 0 && !r.world.hasLateRows() && len(r.world.deletions) == 0 {
 		r.find("a late episode without late rows", "%v", r.hindsight)
 	}
 	for name, points := range r.samples {
@@ -182,7 +183,7 @@ func (r *run) comparePages(name string, want, got *alert, _ *run) {
 		if i+1 < len(episodes) { // the calm run may have joined the two, and sent no end
 			length = min(length, episodes[i+1].from-e.from)
 		}
-		if need := min(length-r.world.offsetRaised(want.rule, e), longestPage(want, e.from, r.world.lasts), fullHold) - slack; !r.isShown(got, e.from, max(need, 1)) {
+		if need := min(length-r.world.offsetRaised(want.rule, e), longestPage(want, e.from, r.world.lasts), fullHold) - slack; !r.isShown(got, span{e.from - r.world.longestOffset(), e.until}, e.from, max(need, 1)) {
 			differ("a page is too short", e)
 		}
 	}
@@ -244,9 +245,9 @@ func longestPage(a *alert, after, end time.Duration) (longest time.Duration) {
 	return longest
 }
 
-// isShown reports whether Alertmanager has had an alert for long enough.
-// A restart that nobody can see may swallow a page that it falls in. An earlier episode's end that a paused node was sending may take a minute out of it.
-func (r *run) isShown(a *alert, after, need time.Duration) bool {
+// isShown reports whether Alertmanager has had an alert for long enough, or a built-in alert has the time of its episode.
+// An earlier episode's end that a paused node was sending may take a minute out of it.
+func (r *run) isShown(a *alert, e span, after, need time.Duration) bool {
 	var mended alert
 	for _, p := range a.pages {
 		if p.endedInSleep {
@@ -258,8 +259,7 @@ func (r *run) isShown(a *alert, after, need time.Duration) bool {
 			mended.pages = append(mended.pages, p)
 		}
 	}
-	isSwallowed := func(p page) bool { return p.until > after && r.world.had(span{p.from, p.until + 1}, restarting) }
-	return longestPage(&mended, after, r.world.lasts) >= need || r.world.hidden && slices.ContainsFunc(a.pages, isSwallowed)
+	return longestPage(&mended, after, r.world.lasts) >= need || r.wasBlind(a.rule, e)
 }
 
 // mayPageAgain gives the cases in which delivery is only at least once. Alertmanager may have forgotten the alert, which its next
@@ -322,9 +322,9 @@ func (r *run) compareLatePages(name string, want, got *alert, calm *run) {
 		seen := slices.DeleteFunc(slices.Clone(live), func(s span) bool { return s.until < e.from || s.from > e.until })
 		plain += max(len(seen), 1)
 		need := max(min(e.length(), fullHold, r.world.lasts-unfinished-e.from)-interval-slack, 1)
-		if len(seen) == 0 && !r.isShown(got, max(firstArrival, e.from), need) {
+		if len(seen) == 0 && !r.isShown(got, e, max(firstArrival, e.from), need) {
 			differ("a late episode is lost", e)
-		} else if !r.isShown(got, e.from, need) {
+		} else if !r.isShown(got, e, e.from, need) {
 			differ("a lengthened episode is not shown in full", e)
 		}
 		if len(seen) != 1 || seen[0].length() < min(e.length()-interval, fullHold) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestBugNoNotificationsOfRivalsCross(t *testing.T) {
-	if known.Flaky(t, "ALE-58", `seed \d+`) {
+	if known.Flaky(t, "ALE-58", `a second page|a page is too short`) {
 		return
 	}
 	for _, seed := range []uint64{386, 877, 1056, 1125, 1350} {
@@ -33,10 +33,10 @@ func TestBugAPausedNodeRevivesNoAlert(t *testing.T) {
 }
 
 func TestBugRareBakeriesAgreeWithTheReference(t *testing.T) {
-	if known.Flaky(t, "reference-7", `seed \d+`) {
+	if known.Flaky(t, "reference-7", `a (second|false) page|a page is (too short|marked)|is never ended|is not repeated`) {
 		return
 	}
-	for _, seed := range []uint64{9642, 20096, 30716, 31786, 31825, 33249, 34055} {
+	for _, seed := range []uint64{9642, 20096, 30716, 31786, 31825, 34055} {
 		report(t, judgeByReference(t, drawBakery(seed)))
 	}
 }

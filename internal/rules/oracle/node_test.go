@@ -66,13 +66,9 @@ func (r *run) start(slot int) *node {
 func (n *node) newRuler(ctx context.Context, client *bucket.Client) *rules.Ruler {
 	m, err := rules.NewAlertmanager("http://alertmanager")
 	n.must(err)
-	var wait time.Duration
-	if n.world.ingesting {
-		wait = rules.SendersRetry
-	}
 	return rules.NewRuler(rules.Config{
 		Node: n.id, Members: n, Library: rules.NewLibrary(ctx, client, n.unique), Backend: n, Memory: 1 << 30,
-		Alertmanagers: []*rules.Alertmanager{m.Through(n)}, Log: slog.New(slog.DiscardHandler), RetryWait: wait,
+		Alertmanagers: []*rules.Alertmanager{m.Through(n)}, Log: slog.New(slog.DiscardHandler), RetryWait: rules.SendersRetry,
 	})
 }
 
@@ -141,7 +137,7 @@ func (n *node) Roster() *catalog.Roster      { return n.roster.Load() }
 func rosterOf(nodes ...*node) *catalog.Roster {
 	roster := new(catalog.Roster)
 	for _, n := range nodes {
-		roster.Members = append(roster.Members, catalog.Member{Writer: commit.Writer{Node: n.id}, Query: true, Ingest: n.world.ingesting})
+		roster.Members = append(roster.Members, catalog.Member{Writer: commit.Writer{Node: n.id}, Query: true, Ingest: true})
 	}
 	return roster
 }

@@ -177,7 +177,7 @@ func TestAnAlertWhoseRecordAndStateLinesAreLostPagesOnlyMarked(t *testing.T) {
 }
 
 // No evaluation saw the heat, since the next sample came a second later. The repair gives that one up, and all of the other oven's.
-func TestSamplesThatARepairGaveUpPageMarkedAndNeverForAbsence(t *testing.T) {
+func TestSamplesThatARepairGaveUpPageMarked(t *testing.T) {
 	t.Parallel()
 	w := newWorld(isHot, rule{name: "Cold", alerts: true, form: absence, x: input{reading: heat}})
 	w.file[0].interval = time.Minute
@@ -192,7 +192,7 @@ func TestSamplesThatARepairGaveUpPageMarkedAndNeverForAbsence(t *testing.T) {
 		})
 	}))
 	assert.NotContains(t, r.marks(hotOven), false, r.pagesOf(hotOven))
-	assert.Empty(t, r.pagesOf("{alertname=Cold}"))
+	assert.Equal(t, []bool{true}, r.marks("{alertname=Cold}"))
 }
 
 // The first line has paged when the repair gives up all samples, and the second comes after that.

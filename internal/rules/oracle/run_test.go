@@ -47,8 +47,9 @@ type run struct {
 	samples      map[string][]point // by series, in the order of time
 	hindsight    []sample           // of ALERTS, for episodes that only late rows gave
 	alerts       map[string]*alert  // by labels
-	statuses     []rules.Status     // at the end
-	lastEndDue   time.Duration      // of the pages that were still open then
+	blind        []blindSpot
+	statuses     []rules.Status // at the end
+	lastEndDue   time.Duration  // of the pages that were still open then
 
 	telling  sync.Mutex
 	story    []string

@@ -16,9 +16,10 @@ const (
 	sendersRetry   = 50 * second
 	shortestOutage = 5 * time.Second
 	repeatsEvery   = time.Minute
-	lookback       = 5 * time.Minute
-	firstReplay    = 2 * time.Minute
-	secondReplay   = 17 * time.Minute
+	// readsBack is how old a sample can be that bears on an alert, which may read it through a recorded series.
+	readsBack    = 2*5*time.Minute + 15*second
+	firstReplay  = 2 * time.Minute
+	secondReplay = 17 * time.Minute
 )
 
 const stillOpen = "a page has not ended"
@@ -73,6 +74,7 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"a wait for senders made a relabelled page too short":   {11018},
 		"a slow heir took only what its bridge had":             {21882},
 		"a replay made an evaluation that was still owed":       {11698},
+		"a deletion of other rows dropped a late alert":         {33249},
 		"a pending series outlasted its late firing":            {10618},
 	} {
 		t.Run(fault, func(t *testing.T) {
@@ -146,48 +148,48 @@ func (r *run) judgeRelabelled(oven string, tenures []tenure) {
 	}
 	cause, comes := r.world.causeOf(own.x.reading, oven)
 	for _, t := range tenures {
-		if e, _ := t.episodeFor(cause); own.wait == 0 && r.world.isOwed(e, own, oven, comes) {
+		if e, _ := t.episodeFor(cause); own.wait == 0 && r.world.isDue(e, own, oven, comes) && !r.wasBlind(own.name, e.sure) {
 			r.find("a cause pages under no labels", "%s of oven %s: %v", own.name, oven, e.sure)
 		}
 	}
 }
 
-// isOwed reports whether an episode must page. Late rows fire no rule that has been deleted, nor one whose alert
-// may be due to a deletion, unless the rule has been replayed between that, or a later edit, and the first late row.
-func (w world) isOwed(e episode, own rule, oven string, comes time.Duration) bool {
+// isDue reports whether an episode must page. The manual makes one exception: late rows fire no rule that has been deleted.
+func (w world) isDue(e episode, own rule, oven string, comes time.Duration) bool {
 	stays := slices.ContainsFunc(w.fileAt(w.lasts), func(g group) bool {
 		return slices.ContainsFunc(g.rules, func(o rule) bool { return o.name == own.name && strings.Contains(o.x.rule, oven) })
 	})
-	return e.sure.length() > 0 && (comes == 0 || stays && !w.isMasked(e, own))
+	return e.sure.length() > 0 && (comes == 0 || stays)
 }
 
-// doubts returns the deletions of which an episode's labels do not show whether it is about their rows.
+// doubts returns the deletions that may have taken samples which an episode's evaluations read.
 func (w world) doubts(e episode, own rule) []deletion {
 	return slices.DeleteFunc(slices.Clone(w.deletions), func(d deletion) bool {
-		return own.x.reading != someMeans || d.from > e.possible.until || d.until+lookback+own.keep+2*e.interval < e.possible.from-own.wait
+		return own.x.reading == someLines || d.from > e.possible.until || d.until+readsBack+own.keep+2*w.longestInterval() < e.possible.from-own.wait
 	})
 }
 
-func (w world) isMasked(e episode, own rule) bool {
-	return slices.ContainsFunc(w.doubts(e, own), func(d deletion) bool {
-		if d.at+own.wait+own.keep+2*e.interval < e.possible.from-second { // its evaluations had lacked those rows too
-			return false
-		}
-		for _, edit := range w.edits {
-			if slices.ContainsFunc(w.fileAt(edit.at-second), func(g group) bool { return !edit.file.keeps(g, own.name) }) {
-				d.at = max(d.at, edit.at)
-			}
-		}
-		replayed := w.doneBy(d.at + 2*e.interval + e.slowest)
-		return slices.ContainsFunc(w.rows, func(r row) bool { return r.late > 0 && r.at+r.late < replayed })
-	})
+func (w world) longestInterval() (longest time.Duration) {
+	for _, g := range slices.Concat(w.files()...) {
+		longest = max(longest, g.interval)
+	}
+	return longest
 }
 
-// keeps reports whether a file has a group's rules of some name, as they were.
-func (f file) keeps(g group, name string) bool {
-	return !slices.ContainsFunc(g.rules, func(r rule) bool {
-		return r.name == name && !slices.ContainsFunc(f, func(now group) bool { return now.name == g.name && slices.Contains(now.rules, r) })
-	})
+// judgeSilence is for an alert that has no cause in the complete rows. It may page only for a hole that a deletion has left, and must say so.
+func (r *run) judgeSilence(name string, tenures int) {
+	pages := r.pagesOf(name)
+	for i, p := range pages {
+		holes := slices.DeleteFunc(slices.Clone(r.world.deletions), func(d deletion) bool { return d.oven != steady || d.at > p.from })
+		switch {
+		case len(holes) == 0 || !strings.Contains(p.mark, "deleted") && (i == 0 || !strings.Contains(p.mark, "longer")):
+			r.find("a false page", "%s has the pages %v", name, pages)
+		case i >= 2*len(holes)*tenures:
+			r.find("pages repeat", "%s has the pages %v", name, pages)
+		case p.until == forever:
+			r.find("a page for the past does not end", "%s has the pages %v", name, pages)
+		}
+	}
 }
 
 // foundBy returns when an evaluation or a replay must have found an alert at one of some row times, if its last rows come at some time.
@@ -209,6 +211,10 @@ func (w world) foundBy(rows span, comes time.Duration, e episode, own rule) time
 }
 
 func (r *run) judgeAlert(name, oven string, tenures []tenure) {
+	if tenures[0].rule.x.reading == silence {
+		r.judgeSilence(name, len(tenures))
+		return
+	}
 	w, pages := r.world, r.pagesOf(name)
 	cause, comes := w.causeOf(tenures[0].rule.x.reading, oven)
 	differ := func(kind string, about any) {
@@ -227,18 +233,14 @@ func (r *run) judgeAlert(name, oven string, tenures []tenure) {
 			continue
 		}
 		doubts = append(doubts, w.doubts(e, t.rule)...)
-		cuts := 0 // a late episode may lack the times that a deletion bears on
-		if comes > 0 && w.isMasked(e, t.rule) {
-			cuts = len(w.doubts(e, t.rule))
-		}
 		earliest := max(e.possible.from+e.soonest, t.loaded.from)
 		if i := slices.IndexFunc(w.edits, func(edit edit) bool { return edit.at >= e.possible.from }); i >= 0 { // it may evaluate skipped rows at once
 			earliest = max(min(earliest, w.edits[i].at), t.loaded.from)
 		}
 		longest = max(longest, e.possible.length()-e.interval)
-		allowed = append(allowed, slices.Repeat([]time.Duration{earliest}, 1+e.twins+cuts)...)
+		allowed = append(allowed, slices.Repeat([]time.Duration{earliest}, 1+e.twins)...)
 		latest = max(latest, w.endsBy(e, t, comes))
-		if !w.isOwed(e, t.rule, oven, comes) {
+		if !w.isDue(e, t.rule, oven, comes) || r.wasBlind(t.rule.name, e.sure) {
 			continue
 		}
 		i := slices.IndexFunc(pages, func(p page) bool { return p.until > e.sure.from })
@@ -303,7 +305,7 @@ func (w world) doneBy(due time.Duration) time.Duration {
 	for range 2 {
 		for _, f := range w.faults {
 			if f.from <= due+followsEdit {
-				due = max(due, f.until+sendersRetry+followsEdit)
+				due = max(due, f.until+min(f.until-f.from, sendersRetry))
 			}
 		}
 		for _, e := range w.edits {

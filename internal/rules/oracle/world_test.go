@@ -21,9 +21,7 @@ type world struct {
 	// hidden has a proxy hide Alertmanager's status.
 	hidden bool
 	// begins is when the first nodes start.
-	begins time.Duration
-	// ingesting has the nodes take writes, so that they wait for senders after an outage.
-	ingesting bool
+	begins    time.Duration
 	deletions []deletion
 }
 
@@ -34,6 +32,14 @@ func (w world) calm() world {
 		w.rows[i].late = 0
 	}
 	return w
+}
+
+// longestOffset returns how much earlier than its evaluation a row time can be.
+func (w world) longestOffset() (longest time.Duration) {
+	for _, g := range slices.Concat(w.files()...) {
+		longest = max(longest, g.offset)
+	}
+	return longest
 }
 
 func (w world) hasLateRows() bool {
