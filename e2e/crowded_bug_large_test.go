@@ -16,7 +16,7 @@ import (
 
 // Ten nodes, the store and the checker share two cores. Nothing fails, so no ordinary tenant may be refused.
 func TestBugLargeACalmCheckPassesOnCrowdedCores(t *testing.T) {
-	if known.Flaky(t, "TES-7", `\d+ violations`) {
+	if known.Flaky(t, "TES-7", `violations map\[((refused|unavailable|incident|too-few):\d+ ?)+\]`) {
 		return
 	}
 	pail, lab := launchtest.Binaries(t)

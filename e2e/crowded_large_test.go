@@ -16,7 +16,7 @@ import (
 
 // This is TestLongFortyNodesPassTheCheckOnThreeCores made small enough for the time and memory of a marked test.
 func TestLargeTwentyNodesPassAShortCheckOnOneCore(t *testing.T) {
-	if known.Flaky(t, "OVE-1", `\d+ violations|it took too long`) {
+	if known.Flaky(t, "OVE-1", `violations map\[((refused|unavailable|incident|too-few):\d+ ?)+\]|it took too long`) {
 		return
 	}
 	own, err := launch.OwnCores()

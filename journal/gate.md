@@ -112,3 +112,20 @@ Our first guess at the unmerged block was wrong. The tests take 10 quiet seconds
 
 The quick tests of `lab/sim` passed four times without `-replay` on 41e36eb9, and with the seeds 1 to 4 on b5dfcb82 and d58dba4f.
 The seeds 300001 to 302500 passed, with 500 zoned and scarce ones: 1,800 on 396d9942, and 600 each on b5dfcb82 and d58dba4f.
+
+## Marks that could not fail
+
+A marked test passed whatever happened to it, and there were 152. A panic, a timeout or a missing program counted as the bug, and a fix went unnoticed.
+
+Each mark now has a regular expression for its failure. We ran the 134 quick ones twice without their marks and took the expressions from what they printed, leaving out the numbers that varied. All then held in three or four more runs.
+A crash or a timeout counts only if the mark names that, whatever was printed before it. Otherwise a test could print its bug and then hide a panic.
+
+Tests that go by the wall clock, or by the order of goroutines, have `known.Flaky`. They may pass, but may not fail in another way. The marks of starved clusters allow refusals and late answers, so a lost row there now fails the gate.
+
+## Starting jobs early
+
+Builds are now jobs in the same queue, on cores of their own, and each test job names the one that it needs. A build goes just before the longest job that needs it.
+A job that waits for its build, or for a quiet machine, lets others pass. One that waits for cores does not, or a job of twelve would start last.
+The race detector's libraries are built once before its tests are, since Go does not share a compilation between two commands that run at once.
+
+The long tests of hazard 24 had been exempt from the guard against starvation, though they have limits in real time, and had failed three times on busy machines. They are guarded now.
