@@ -55,7 +55,7 @@ func Import(ctx context.Context, pieces []Piece, s Selection, write Write, read 
 		if p.lacks != nil {
 			return errors.Join(p.lacks, out.err())
 		}
-		if out.err() == nil {
+		if out.errRefused() == nil {
 			reached = timestamp.Time(max(p.from, s.From))
 		}
 		tell := func(part float64) {

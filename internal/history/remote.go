@@ -84,10 +84,10 @@ func (w window) ask(ctx context.Context, matchers []*labels.Matcher) (*http.Resp
 	return send(w.transport, request)
 }
 
-// asSent asks another Pail for what each sender has sent, so that the target decides as the source does. That of 872a33df shows hidden labels instead.
+// asSent asks another Pail for what each sender has sent, so that the target decides as the source does. One that does not know this request shows hidden labels instead.
 var asSent = append(series.Showing(series.Replica, series.OperatorReplica, series.Sender), series.AsSent)
 
-var errOldPail = errors.New("the source is a Pail of 872a33df, which cannot give what its OTLP senders have sent: upgrade all its nodes first")
+var errOldPail = errors.New("the source is an older Pail, which cannot give what its OTLP senders have sent: upgrade all its nodes first")
 
 // refusingShownSenders adds no series with a sender's id, unless the source says that it has stored that as a label.
 func refusingShownSenders(f found) found {

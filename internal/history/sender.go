@@ -34,9 +34,22 @@ const (
 type outcome struct {
 	stored, shadowed, refused atomic.Int64
 	firstRefusal              atomic.Pointer[client.Error]
+	// afterTwin counts the samples that Pail lacks and may not get, and firstAfterTwin is the earliest time of one.
+	// Only the goroutine that reads uses them.
+	afterTwin, firstAfterTwin int64
 }
 
-func (o *outcome) err() error {
+func (o *outcome) err() error { return errors.Join(o.errRefused(), o.errAfterTwin()) }
+
+func (o *outcome) errAfterTwin() error {
+	if o.afterTwin == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d samples were left out: their OTLP senders have no service.instance.id and had begun to write to Pail, so they could count twice. "+
+		"None is left out up to --to %s", o.afterTwin, stamp(o.firstAfterTwin-1))
+}
+
+func (o *outcome) errRefused() error {
 	if o.refused.Load() == 0 {
 		return nil
 	}
@@ -52,8 +65,8 @@ type sender struct {
 	outcome *outcome
 	finder  *twinFinder
 
-	twinTimes []int64 // of the series that is being read
-	ended     int64   // the time of the last staleness marker that it got for a twin
+	twins twins // of the series that is being read
+	ended bool  // says that it has got its staleness marker
 
 	batch  prompb.WriteRequest
 	series prompb.TimeSeries // which is not yet in the batch
@@ -74,26 +87,35 @@ func (s *sender) begin(own labels.Labels, external map[string]string) (selected 
 	}
 	s.endSeries()
 	s.series.Labels = prompb.FromLabels(series, nil)
-	s.ended = math.MinInt64
-	s.twinTimes, err = s.finder.of(s.ctx, series)
+	s.ended = false
+	s.twins, err = s.finder.of(s.ctx, series)
 	return true, err
 }
 
-// yieldsToTwin reports whether a twin is in the answers at a time. If one is about to be, it ends the series there.
+// yieldsToTwin reports whether a twin has begun by some time. If one is about to, it ends the series there.
 // That depends on no other sample of the source, so every import of a time does the same.
+//
+// A series never goes on after its twin. Its counter would leap by all that the twin has counted, and the twin may only be late.
 func (s *sender) yieldsToTwin(at int64) bool {
-	next, same := slices.BinarySearch(s.twinTimes, at)
+	times := s.twins.times
+	next, same := slices.BinarySearch(times, at)
 	switch {
 	case same:
-		return true
-	case next > 0 && at-s.twinTimes[next-1] < lookback:
+	case next > 0 && at-times[next-1] < lookback:
 		s.outcome.shadowed.Add(1)
-		return true
-	case next < len(s.twinTimes) && s.twinTimes[next]-at < lookback && s.twinTimes[next] != s.ended:
-		s.ended = s.twinTimes[next]
-		s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: s.ended, Value: math.Float64frombits(value.StaleNaN)})
+	case next > 0 || s.twins.earlier:
+		if s.outcome.afterTwin == 0 || at < s.outcome.firstAfterTwin {
+			s.outcome.firstAfterTwin = at
+		}
+		s.outcome.afterTwin++
+	default:
+		if len(times) > 0 && times[0]-at < lookback && !s.ended {
+			s.ended = true
+			s.series.Samples = append(s.series.Samples, prompb.Sample{Timestamp: times[0], Value: math.Float64frombits(value.StaleNaN)})
+		}
+		return false
 	}
-	return false
+	return true
 }
 
 func (s *sender) endSeries() {

@@ -30,52 +30,76 @@ var hashed = [...]*labels.Matcher{matching(model.InstanceLabel, "[0-9a-f]{16}"),
 // It sees the import's own writes, and all that was acknowledged before the import began.
 type Read func(ctx context.Context, path string, params url.Values) ([]byte, error)
 
-// twinFinder looks for twins in a span of time. It asks least if it gets the series of a name together.
+// twins is what Pail has of those of one series.
+type twins struct {
+	// times has, in order, those of their samples in the finder's span.
+	times []int64
+	// earlier says that they have samples before that.
+	earlier bool
+}
+
+// twinFinder looks for twins in a span of time, and before it. It asks least if it gets the series of a name together.
 type twinFinder struct {
 	read     Read
 	from, to int64
 	names    []string // that have twins, sorted
 
-	name     string
-	byOrigin map[string][]labels.Labels // the twins with that name, by their labels in the source
+	name            string
+	within, earlier byOrigin // the twins with that name
 }
+
+// byOrigin has twins by their labels in the source.
+type byOrigin map[string][]labels.Labels
 
 func findTwins(ctx context.Context, read Read, from, to int64) (*twinFinder, error) {
 	f := &twinFinder{read: read, from: from - lookback, to: to + lookback}
-	err := f.list(ctx, "label/__name__/values", anyName, &f.names)
+	err := f.list(ctx, "label/__name__/values", anyName, url.Values{"end": {stamp(f.to)}}, &f.names)
 	slices.Sort(f.names)
 	return f, err
 }
 
-// of returns, in order, the times at which the twins of a series of the source have samples.
-func (f *twinFinder) of(ctx context.Context, series labels.Labels) (all []int64, err error) {
+// of returns the twins of a series of the source.
+func (f *twinFinder) of(ctx context.Context, series labels.Labels) (twins, error) {
 	name := series.Get(model.MetricNameLabel)
 	if _, found := slices.BinarySearch(f.names, name); !found {
-		return nil, nil
+		return twins{}, nil
 	}
 	if err := f.turnTo(ctx, name); err != nil {
-		return nil, err
+		return twins{}, err
 	}
-	for _, t := range f.byOrigin[series.String()] {
+	found := twins{earlier: len(f.earlier[series.String()]) > 0}
+	for _, t := range f.within[series.String()] {
 		times, err := f.times(ctx, t)
 		if err != nil {
-			return nil, err
+			return twins{}, err
 		}
-		all = append(all, times...)
+		found.times = append(found.times, times...)
 	}
-	slices.Sort(all)
-	return all, nil
+	slices.Sort(found.times)
+	return found, nil
 }
 
-func (f *twinFinder) turnTo(ctx context.Context, name string) error {
+func (f *twinFinder) turnTo(ctx context.Context, name string) (err error) {
 	if name == f.name {
 		return nil
 	}
-	var listed []labels.Labels
-	if err := f.list(ctx, "series", labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name), &listed); err != nil {
+	if f.within, err = f.named(ctx, name, url.Values{"start": {stamp(f.from)}, "end": {stamp(f.to)}}); err != nil {
 		return err
 	}
-	f.name, f.byOrigin = name, map[string][]labels.Labels{}
+	if f.earlier, err = f.named(ctx, name, url.Values{"end": {stamp(f.from)}}); err != nil {
+		return err
+	}
+	f.name = name
+	return nil
+}
+
+// named returns the twins with a name that have samples in a span.
+func (f *twinFinder) named(ctx context.Context, name string, span url.Values) (byOrigin, error) {
+	var listed []labels.Labels
+	if err := f.list(ctx, "series", labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name), span, &listed); err != nil {
+		return nil, err
+	}
+	found := byOrigin{}
 	for _, series := range listed {
 		series = asStored(series)
 		hash := model.InstanceLabel
@@ -83,9 +107,9 @@ func (f *twinFinder) turnTo(ctx context.Context, name string) error {
 			hash = resourceLabel
 		}
 		origin := labels.NewBuilder(series).Del(hash).Labels().String()
-		f.byOrigin[origin] = append(f.byOrigin[origin], series)
+		found[origin] = append(found[origin], series)
 	}
-	return nil
+	return found, nil
 }
 
 // asStored takes off the labels by which an answer tells senders apart that collide.
@@ -119,8 +143,7 @@ func (f *twinFinder) times(ctx context.Context, series labels.Labels) (times []i
 	return times, err
 }
 
-func (f *twinFinder) list(ctx context.Context, path string, name *labels.Matcher, data any) error {
-	params := url.Values{"start": {stamp(f.from)}, "end": {stamp(f.to)}}
+func (f *twinFinder) list(ctx context.Context, path string, name *labels.Matcher, params url.Values, data any) error {
 	for _, hash := range hashed {
 		params.Add("match[]", fmt.Sprintf("{%s,%s}", name, hash))
 	}

@@ -8,20 +8,6 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugASeriesThatResumesCountsItsTwinsGrowth(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "import-12", `BUG: sum\(increase`) {
-		script(t, "import-12-a-series-that-resumes-counts-its-twins-growth.py")
-	}
-}
-
-func TestBugABacklogAfterAnImportCountsTwice(t *testing.T) {
-	t.Parallel()
-	if !known.Bug(t, "import-13", `BUG: sum\(orders_total`) {
-		script(t, "import-13-a-backlog-after-an-import-counts-twice.py")
-	}
-}
-
 func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
 	t.Parallel()
 	if !known.Flaky(t, "pages-6", `BUG: `) {

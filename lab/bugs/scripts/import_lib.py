@@ -23,8 +23,15 @@ class Move:
         labels = {"__name__": "orders_total", "job": "shop"} | ({"instance": pod} if CONTROL else {})
         assert self.old.write([(labels, [(at * 1000, value) for at, value in samples])]).status == 204
 
-    def run_import(self, since: int = START) -> None:
-        done = self.rig.pail("import", self.old.url + "/api/v1/read", "--url", self.node.url, "--from", time.strftime("%FT%TZ", time.gmtime(since)))
+    def run_import(self, left_out: int, since: int = START) -> None:
+        """If it leaves samples out, it must fail, count them, and name an end with which it succeeds."""
+        command = ["import", self.old.url + "/api/v1/read", "--url", self.node.url, "--from", time.strftime("%FT%TZ", time.gmtime(since))]
+        done = self.rig.pail(*command)
+        if not CONTROL:
+            assert done.returncode == 1 and f" {left_out} samples were left out" in done.stderr, done.stderr
+            if since > START:
+                return
+            done = self.rig.pail(*command, "--to", done.stderr.split("--to ")[1].split()[0])
         assert done.returncode == 0, done.stderr
 
     def value(self, query: str, minute: int) -> float:
