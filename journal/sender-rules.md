@@ -27,8 +27,32 @@ That replaced the rules that looked at the range's ends, the search for a server
 - [K14](bugs/k14-a-pair-at-a-failover.md) lists the failovers that are still inexact.
 - Whether a sender has a label goes by the range. A counter that restarts is one series without it and two with it, and PromQL extrapolates those a little differently. That is [shippers-5](bugs/shippers-5-a-far-overlap-changes-a-graph.md).
 - Of 2,500 seeds of the test of deltas, from 910000 on, two fail. In 911182 one sender resumes just where the other stops, and their overlap lies beyond the margin, which is shippers-5. Seed 911753 is [MET-28](bugs/met-28-a-lone-delta-whose-start-is-fixed.md).
-- If servers scrape half an interval apart, a jitter of a millisecond or two can leave no sample to drop without a gap: [series-9](bugs/series-9-a-later-failover-drops-an-earlier-sample.md).
 - Of 6,000 seeds of the test of bursts, two fail. Seed 5381 has equal bursts in a row, which is K14. In seed 2924 a server misses two scrapes in four, and gets the warning of [K15](bugs/k15-a-false-warning-of-two-senders.md). Of 6,000 more, only 901893 fails, in that same way.
+
+## Deltas go by their intervals
+
+A pair's deltas were chosen by their spacings, as scrapes are, with three exceptions that each mended one report. Two reports were left, and no answer warned: 770 for 600 ([sides-2](bugs/sides-2-a-delta-over-failed-scrapes-counts-twice.md)), and 21 for 23 ([sides-5](bugs/sides-5-deltas-through-either-server.md)).
+
+Now a later server's delta counts unless it overlaps a chosen one that its own server lacks. Whether the two have passed on one and the same delta decides only a warning, and no number.
+
+| Option | sides-2 | sides-5 | [sides-3](bugs/sides-3-a-pairs-short-deltas-count-twice.md) | |
+|---|---|---|---|---|
+| By spacings, with exceptions | 770 for 600 | 21 for 23 | right | silent |
+| **By intervals** | right | right, and warns | 1,200 for 600, and warns | |
+| The shorter of two overlapping deltas wins | about 590 | right | 1,200 | reasoned, and not built: it loses the long delta's edges, and needs a threshold for "covered" |
+
+sides-3 and sides-5 can have the same points, so no rule is right for both. We chose the one that leaves out no delta which nothing else covers.
+A delta may cover another server's that ended up to half an hour before it, so such series are now always read with the wide margin.
+
+The rules for a pair's scrapes stay as they are. Four were run through the engine, on 100 histories with scrapes every 15 s. Each cell is the share of 28,300 steps at which `rate[1m]` was missing or over 5% off. The other three rules were modelled by filtering the samples.
+
+| Fault | Today | One server elected, after 30 s | The same, backdated | b's sample if a has had none since b's last |
+|---|---|---|---|---|
+| The servers restart by turns | 0 | 6.4% | 1.4% | 2.1% |
+| One server cannot reach the target | 0 | 12.0% | 12.0% | 4.0% |
+| Restarts, and each server scrapes itself | 0 | 9.8% | 8.2% | 11.1% |
+
+An election would delete about 850 lines, and be worse. So no further rule is added for pairs or colliding senders. Where a guess decides, the answer warns.
 
 ## Costs
 

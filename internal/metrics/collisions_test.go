@@ -65,13 +65,17 @@ func TestSendersThatRunSideBySideAreKeptApart(t *testing.T) {
 			one := process{"a", "http"}
 			b := benchOf(t, one.counting(t, long, begin, epoch), c.other.counting(t, c.start, begin-c.offset, epoch),
 				one.gauging(t, begin, epoch), c.other.gauging(t, begin-c.offset, epoch))
+			named := b
+			if c.label == "otel_sender_id=" {
+				b = b.warningOf(ofSharedInstance)
+			}
 			b.everywhere(func() {
 				b.requireSteady("sum(rate(jobs_total[2m]))", 2, 1e-9, begin+3*minute, epoch, 7*second)
 				require.Equal(t, []float64{2}, b.values("count(jobs_total)", begin), "with one point of each")
 				b.requireSteady("sum(heat)", 2, 0, begin, epoch, 7*second)
 				require.Equal(t, []float64{2}, b.values("sum(heat)", begin), "with one point of each")
 				require.Equal(t, []float64{2}, b.values(`sum(count_over_time({__name__=~"heat|cold"}[10s]))`, epoch))
-				require.Equal(t, []float64{1}, b.values(`count(heat{otel_scope_name="http", otel_sender_id!=""}) > bool 0`, epoch))
+				require.Equal(t, []float64{1}, named.values(`count(heat{otel_scope_name="http", otel_sender_id!=""}) > bool 0`, epoch))
 				require.Contains(t, b.listed("jobs_total"), c.label)
 				require.NotContains(t, b.listed("jobs_total"), `job="api"}`)
 			})
@@ -194,7 +198,7 @@ func TestAShortWindowSeesWhetherTwoSendersTakeTurns(t *testing.T) {
 		turns = slices.Concat(turns, process{"a", "app"}.gauging(t, at, at), process{"b", "app"}.gauging(t, at-45*second, at-45*second))
 		runs = append(runs, process{fmt.Sprint("run ", at), "app"}.gauging(t, at, at)...)
 	}
-	b := benchOf(t, turns)
+	b := benchOf(t, turns).warningOf(ofSharedInstance)
 	b.everywhere(func() { require.Equal(t, []float64{1, 1}, b.values("count_over_time(heat[1m])", epoch)) })
 	b = benchOf(t, runs)
 	b.everywhere(func() { require.Equal(t, []float64{2}, b.values("count_over_time(heat[2m])", epoch)) })
@@ -258,7 +262,7 @@ func TestAPodThatRestartsBesideAnotherCountsOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := benchOf(t, process{"a", "app"}.gauging(t, begin-5*second, epoch), process{"b", "app"}.gauging(t, begin, stop),
-				process{"b again", "app"}.gauging(t, c.first, epoch))
+				process{"b again", "app"}.gauging(t, c.first, epoch)).warningOf(ofSharedInstance)
 			b.everywhere(func() {
 				b.requireSteady("sum(heat)", 2, 0, c.rightFrom, epoch, 7*second)
 				for at := c.rightFrom; at <= epoch; at += second {
@@ -275,7 +279,7 @@ func TestPodsThatJoinOrAreSlowOrAreAllCutOffStayCounted(t *testing.T) {
 		slow = append(slow, process{"slow", "app"}.gauging(t, at, at)...)
 	}
 	const joins = begin + 3*minute + 2*second
-	b := benchOf(t, slow, process{"a", "app"}.gauging(t, begin-5*second, epoch), process{"new", "app"}.gauging(t, joins, epoch))
+	b := benchOf(t, slow, process{"a", "app"}.gauging(t, begin-5*second, epoch), process{"new", "app"}.gauging(t, joins, epoch)).warningOf(ofSharedInstance)
 	for at := int64(begin + 70*second); at <= epoch+4*minute; at += 3 * second {
 		want := 2.0
 		if at >= joins {
@@ -311,7 +315,7 @@ func sourceless(start, first, last int64, more ...string) (rows []row) {
 func TestCollidingSendersThatRetryAcrossTheUpgradeCountOnce(t *testing.T) {
 	for _, offset := range []int64{0, 3 * second} {
 		old := writeOf(t, tenant, nil, append(sourceless(long, begin, epoch), sourceless(begin-minute, begin-offset, epoch)...)...)
-		b := benchOf(t, []signal.Write{old}, process{"a", "app"}.counting(t, long, begin, epoch), process{"b", "app"}.counting(t, begin-minute, begin-offset, epoch))
+		b := benchOf(t, []signal.Write{old}, process{"a", "app"}.counting(t, long, begin, epoch), process{"b", "app"}.counting(t, begin-minute, begin-offset, epoch)).warningOf(ofSharedInstance)
 		b.everywhere(func() {
 			b.requireSteady("sum(rate(jobs_total[2m]))", 2, 1e-9, begin+3*minute, epoch, 7*second)
 			require.Equal(t, []float64{122}, b.values("sum(count_over_time(jobs_total[1h]))", epoch))
@@ -438,7 +442,7 @@ func TestARatioIsEvaluatedOnceThoughASeriesWasWrittenWithAScope(t *testing.T) {
 func TestTheFirstPointOfARestartedWorkerHidesNoOther(t *testing.T) {
 	for _, away := range []int64{15 * second, 3 * minute} {
 		b := benchOf(t, process{"a", "app"}.gauging(t, begin-2*second, epoch), process{"b", "app"}.gauging(t, begin-5*second, epoch-away), process{"c", "app"}.gauging(t, epoch, epoch))
-		require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second), away)
+		require.Equal(t, []float64{2}, b.warningOf(ofSharedInstance).values("sum(heat)", epoch+second), away)
 	}
 }
 
@@ -452,7 +456,7 @@ func TestBothWorkersCountOnceEachIsBackFromAnOutage(t *testing.T) {
 	one, other := process{"a", "app"}, process{"b", "app"}
 	for _, outage := range []int64{minute, 7 * minute} {
 		b := benchOf(t, one.gauging(t, begin+3*second, epoch-outage), other.gauging(t, begin, epoch-outage), one.gauging(t, epoch-7*second, epoch), other.gauging(t, epoch, epoch))
-		require.Equal(t, []float64{2}, b.values("sum(heat)", epoch+second), outage)
+		require.Equal(t, []float64{2}, b.warningOf(ofSharedInstance).values("sum(heat)", epoch+second), outage)
 	}
 }
 
@@ -538,4 +542,16 @@ func TestNoMatcherOfPromQLGetsSendersAsTheyAreStored(t *testing.T) {
 	for _, matcher := range []string{`__as_sent__!="\xff"`, `__as_sent__=~".*"`} {
 		require.Equal(t, b.ask("jobs_total", epoch), b.ask("jobs_total{"+matcher+"}", epoch), matcher)
 	}
+}
+
+func TestInfoRefusesSendersThatShareAnInstance(t *testing.T) {
+	b := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch))
+	b.everywhere(func() {
+		for _, text := range []string{"info(heat)", "sum by (k8s_pod_name) (info(heat))", "info(sum by (job, instance) (max_over_time(heat[1m])))"} {
+			_, err := evaluate(b.Context(), b.Scanner(tenant), text, epoch)
+			require.ErrorContains(t, err, "give each process its own service.instance.id", text)
+		}
+	})
+	alone := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch))
+	require.Equal(t, []float64{1}, alone.values(`count(info(heat, {k8s_pod_name="a"}))`, epoch))
 }

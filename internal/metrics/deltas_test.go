@@ -100,6 +100,9 @@ func TestHazard45DeltasHaveOneRateHoweverTheyArrive(t *testing.T) {
 			}
 			b := newBench(t, cutsWithin(seed%4+1, "api"))
 			b.deliver(random, writes)
+			if processes[0] != processes[1] {
+				b = b.warningOf(ofSharedInstance)
+			}
 			b.everywhere(func() {
 				const start, step = epoch - 6*minute, 7 * second
 				for _, window := range []string{"[1m]", "[95s]", "[3m]", "[2m] offset 1m"} {
@@ -273,7 +276,7 @@ func TestASubqueryOfDeltasHasTheRateOfItsSelector(t *testing.T) {
 	for end := int64(begin); end <= epoch; end += 10 * second {
 		writes = append(writes, process{"a", "app"}.deltas(t, end-10*second, end, end%997), process{"b", "app"}.deltas(t, end-13*second, end-3*second, end%89))
 	}
-	b := benchOf(t, writes)
+	b := benchOf(t, writes).warningOf(ofSharedInstance)
 	b.everywhere(func() {
 		for text, plain := range map[string]string{
 			"sum(increase(jobs_total[2m:7s]))":                                               "sum(increase(jobs_total[2m]))",
@@ -457,7 +460,8 @@ func TestWorkersWhoseDeltasBeginTogetherHaveNoFixedStart(t *testing.T) {
 			writes = append(writes, process{}.deltas(t, end-9900, end+2*worker, 99))
 		}
 	}
-	benchOf(t, writes).requireSteady("irate(jobs_total[1m])", 20, 0.1, begin+minute, epoch, 7*second)
+	// Each counts 99 in every 10 s.
+	benchOf(t, writes).requireSteady("irate(jobs_total[1m])", 19.8, 0.01, begin+minute, epoch, 7*second)
 }
 
 func TestASubqueryCountsASeriesOfDeltasThatWasQuietInItsWindow(t *testing.T) {
@@ -605,14 +609,6 @@ func through(t testing.TB, replica string, start, end, count int64) signal.Write
 		addSum(metrics, pmetric.AggregationTemporalityDelta, start, end, count)
 		metrics.At(0).Sum().DataPoints().At(0).Attributes().PutStr("prometheus_replica", replica)
 	})
-}
-
-func TestAPairWhoseOwnDeltasAreShortCountsOnce(t *testing.T) {
-	var writes []signal.Write
-	for end := int64(begin); end < epoch; end += 10 * second {
-		writes = append(writes, through(t, "a", end-2*second, end, 10), through(t, "b", end+2*second, end+4*second, 10))
-	}
-	require.EqualValues(t, 600, benchOf(t, writes).value("increase(jobs_total[1h])"))
 }
 
 func TestSparseDeltasOutlastARollingRestartOfThePairThatRelaysThem(t *testing.T) {

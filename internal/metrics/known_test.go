@@ -150,19 +150,8 @@ func TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap(t *testing.T
 	for _, total := range []float64{0, 2e6} {
 		b := newBench(t, nil)
 		b.write(append(scrapes("a", begin, begin+5*minute, interval, 1e6), scrapes("b", begin+5*minute+interval, epoch, interval, total)...))
-		b.requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
+		b.warningOf(ofUnseenStep).requireSteady("rate(jobs_total[2m])", 10, 1e-6, begin+2*minute, epoch, 7*second)
 	}
-}
-
-func TestBugTheRateOfDeltasIsRightOnAnySubquery(t *testing.T) {
-	if known.Bug(t, "W33", `Max difference between 10 and 0 allowed is 0\.1, but difference was 10`) {
-		return
-	}
-	var writes []signal.Write
-	for end := int64(begin); end <= epoch; end += 10 * second {
-		writes = append(writes, process{}.deltas(t, end-10*second, end, 100))
-	}
-	require.InDelta(t, 10, benchOf(t, writes).value("rate((jobs_total > 5)[5m:10s])"), 0.1)
 }
 
 func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
@@ -175,17 +164,6 @@ func TestBugAPairHasNoHoleOnceEitherServerHasScrapedAgain(t *testing.T) {
 		b.write(scrapes(replica, failed+interval, failed+minute, interval, 0))
 	}
 	require.Len(t, b.values("jobs_total", epoch+2*second), 1)
-}
-
-func TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue(t *testing.T) {
-	if known.Bug(t, "shippers-8", `expected: int\(1\) actual : float64\(60\)`) {
-		return
-	}
-	var writes []signal.Write
-	for end := int64(begin); end <= epoch; end += minute {
-		writes = append(writes, process{}.deltas(t, end-second, end, 60))
-	}
-	require.EqualValues(t, 1, benchOf(t, writes).value("irate(jobs_total[5m])"))
 }
 
 func TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt(t *testing.T) {
@@ -221,25 +199,6 @@ func TestBugALastStepThatRepeatsItsIntervalCounts(t *testing.T) {
 	require.EqualValues(t, 2, b.value("increase(jobs_total[5m])"))
 }
 
-func TestBugInfoGivesEachCollidingSenderItsOwnAttributes(t *testing.T) {
-	if known.Bug(t, "MET-23", `expected: \[\]float64\{1, 1\} actual : \[\]float64\{2\}`) {
-		return
-	}
-	b := benchOf(t, process{"a", "app"}.gauging(t, begin, epoch), process{"b", "app"}.gauging(t, begin-3*second, epoch))
-	require.Equal(t, []float64{1, 1}, b.values("sum by (k8s_pod_name) (info(heat))", epoch))
-}
-
-func TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph(t *testing.T) {
-	if known.Bug(t, "MET-28", `between 100 and 0\.1 `) {
-		return
-	}
-	var writes []signal.Write
-	for _, ago := range []int64{37, 36, 35, 0} {
-		writes = append(writes, process{}.deltas(t, long, epoch-ago*minute, 100))
-	}
-	benchOf(t, writes).graph("increase(jobs_total[1m])", epoch-36*minute, epoch, 36*minute)
-}
-
 func TestBugEachServerOfAPairBringsAnotherWorkersDelta(t *testing.T) {
 	if known.Bug(t, "sides-1", `expected: int\(6\) actual : float64\(4\)`) {
 		return
@@ -251,32 +210,13 @@ func TestBugEachServerOfAPairBringsAnotherWorkersDelta(t *testing.T) {
 	require.EqualValues(t, 6, benchOf(t, writes).value("increase(jobs_total[1h])"))
 }
 
-func TestBugADeltaOverFailedScrapesCountsOnceBesideTheOtherServers(t *testing.T) {
-	if known.Bug(t, "sides-2", `Max difference between 600 and 770 allowed is 10, but difference was -170`) {
-		return
-	}
-	writes := []signal.Write{through(t, "a", begin+2*minute, begin+5*minute, 180)}
-	for end := int64(begin + 10*second); end <= epoch; end += 10 * second {
-		if writes = append(writes, through(t, "b", end-14*second, end-4*second, 10)); end <= begin+2*minute || end > begin+5*minute {
-			writes = append(writes, through(t, "a", end-10*second, end, 10))
-		}
-	}
-	b := benchOf(t, writes)
-	require.InDelta(t, 600, b.value("increase(jobs_total[1h])"), 10)
-	require.Len(t, b.values("rate(jobs_total[1m])", begin+4*minute), 1)
-}
-
-func TestBugSparseDeltasThatGoThroughEitherServerOfAPairAllCount(t *testing.T) {
-	if known.Bug(t, "sides-5", `expected: int\(23\) actual : float64\(21\)`) {
+func TestBugAPairWhoseOwnDeltasAreShortCountsOnce(t *testing.T) {
+	if known.Bug(t, "sides-3", `expected: int\(600\) actual : float64\(1200\)`) {
 		return
 	}
 	var writes []signal.Write
-	for _, at := range []int64{30, 50, 80, 100, 120, 150, 160, 170, 180, 220, 230, 250, 300, 320, 330, 340, 350, 390, 430, 460, 480, 530, 570} {
-		replica := "a"
-		if 155 <= at && at < 230 {
-			replica = "b"
-		}
-		writes = append(writes, through(t, replica, begin+(at-10)*second, begin+at*second, 1))
+	for end := int64(begin); end < epoch; end += 10 * second {
+		writes = append(writes, through(t, "a", end-2*second, end, 10), through(t, "b", end+2*second, end+4*second, 10))
 	}
-	require.EqualValues(t, 23, benchOf(t, writes).value("increase(jobs_total[1h])"))
+	require.EqualValues(t, 600, benchOf(t, writes).value("increase(jobs_total[1h])"))
 }

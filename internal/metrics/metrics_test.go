@@ -42,6 +42,8 @@ type bench struct {
 	rows naive
 	// memory, unless it is zero, is what a flush, a scan or warming may hold.
 	memory int64
+	// warning, unless it is empty, is part of each warning, of which values demands at least one.
+	warning string
 }
 
 func (b *bench) Context() context.Context { return within(b.T.Context(), b.memory) }

@@ -183,9 +183,10 @@ var reference = promql.NewEngine(promql.EngineOpts{
 // requireSameAnswer compares Pail's answer with that of Prometheus's engine on the naive store.
 func requireSameAnswer(t require.TestingT, want naive, c query.Client, q query.Query) {
 	ctx := context.Background()
-	prepared, err := reference.NewInstantQuery(ctx, want, nil, q.Text, time.UnixMilli(q.Start))
+	options := promql.NewPrometheusQueryOpts(false, time.Duration(q.Lookback)*time.Millisecond, nil)
+	prepared, err := reference.NewInstantQuery(ctx, want, options, q.Text, time.UnixMilli(q.Start))
 	if q.Step > 0 {
-		prepared, err = reference.NewRangeQuery(ctx, want, nil, q.Text, time.UnixMilli(q.Start), time.UnixMilli(q.End), time.Duration(q.Step)*time.Millisecond)
+		prepared, err = reference.NewRangeQuery(ctx, want, options, q.Text, time.UnixMilli(q.Start), time.UnixMilli(q.End), time.Duration(q.Step)*time.Millisecond)
 	}
 	require.NoError(t, err)
 	centreDeviations(prepared.Statement().(*parser.EvalStmt).Expr)

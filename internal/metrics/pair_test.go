@@ -40,10 +40,27 @@ func (b *bench) ask(text string, at ...int64) query.Result {
 	return result
 }
 
-// values returns every float of an answer, which must have no warning.
+// These are parts of warnings.
+const (
+	ofSharedInstance = "are told apart by otel_sender_id"
+	ofTwoWays        = "have sent different deltas"
+	ofUnseenStep     = "neither saw both sides of that step"
+)
+
+// warningOf returns a bench on the same store, whose answers must have some warning and no other.
+func (b *bench) warningOf(part string) *bench {
+	warning := *b
+	warning.warning = part
+	return &warning
+}
+
+// values returns every float of an answer, which must have no warning but the bench's.
 func (b *bench) values(text string, at ...int64) (all []float64) {
 	result := b.ask(text, at...)
-	require.Empty(b, result.Warnings, text)
+	require.Equal(b, b.warning != "", len(result.Warnings) > 0, "%s: %q", text, result.Warnings)
+	for _, warning := range result.Warnings {
+		require.Contains(b, warning, b.warning, text)
+	}
 	if vector, ok := result.Value.(promql.Vector); ok {
 		for _, s := range vector {
 			all = append(all, s.F)
@@ -136,6 +153,7 @@ func TestHazard37APairCountsOnceThroughFailoversAndBackfills(t *testing.T) {
 
 func checkFailovers(t *testing.T, firstSeed, seeds uint64) {
 	const scrapes = 80
+	const late = 2 // milliseconds, at most, so that a server's spacings differ by twice that
 	const start, end = epoch - (scrapes-10)*interval, epoch - interval
 	for seed := firstSeed; seed < firstSeed+seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -154,7 +172,7 @@ func checkFailovers(t *testing.T, firstSeed, seeds uint64) {
 					down, left = random.IntN(2), random.IntN(25)
 				}
 				for r := range 2 {
-					if at := epoch - (scrapes-k)*interval + offsets[r] + random.Int64N(3); r != down {
+					if at := epoch - (scrapes-k)*interval + offsets[r] + random.Int64N(late+1); r != down {
 						writes = append(writes, scrapeAs(t, label, fmt.Sprint("prom-", r), at, at-skews[r]))
 						sent = append(sent, at)
 					}
@@ -175,7 +193,7 @@ func checkFailovers(t *testing.T, firstSeed, seeds uint64) {
 					require.Contains(t, sent, f.T)
 					require.GreaterOrEqual(t, f.F, first[i].F)
 					between := slices.ContainsFunc(sent, func(at int64) bool { return first[i].T < at && at < f.T })
-					require.False(t, between && f.T-first[i].T > interval*3/2, "a gap before %d", f.T)
+					require.False(t, between && f.T-first[i].T > interval*3/2+2*late, "a gap before %d", f.T)
 				}
 				const step = 7 * second
 				within := 0.1 + float64(max(skews[1], -skews[1]))/(8*second)
@@ -374,7 +392,7 @@ func scrapes(replica string, first, last, every int64, total float64) (rows []ro
 func TestABurstBetweenAServerAndItsSuccessorCounts(t *testing.T) {
 	b := newBench(t, nil)
 	b.write(append(scrapes("a", begin, epoch-3*minute, interval, 0), scrapes("b", epoch-2*minute, epoch, interval, 1e5)...))
-	require.Greater(t, b.values("increase(jobs_total[5m])", epoch)[0], 1e5)
+	require.Greater(t, b.warningOf(ofUnseenStep).values("increase(jobs_total[5m])", epoch)[0], 1e5)
 }
 
 func TestARiseJustBeforeAFailbackAndAResetCounts(t *testing.T) {

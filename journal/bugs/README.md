@@ -8,8 +8,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
-- [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
-- [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
@@ -22,21 +20,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
-- [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
-- [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [places-5](places-5-an-upgrade-refuses-established-series.md): in a rolling upgrade, series that were just accepted are refused as new
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
-- [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
-- [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
-- [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
-- [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
-- [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
 - [W4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
@@ -56,7 +47,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
-- [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
@@ -71,14 +61,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores can take over a minute to serve after they all restart
 - [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
-- [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
-- [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
-- [sides-1](sides-1-a-rolling-restart-loses-deltas.md): a rolling restart of a pair that relays deltas loses some
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passes the probe
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
-- [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 
@@ -110,10 +96,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
+- [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
+- [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
 - [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
 - [K12](k12-equal-deltas-of-two-processes.md): equal deltas of two processes with equal resources count once
 - [K13](k13-two-remote-writers-go-unnoticed.md): two remote writers of one series go unnoticed
+- [K14](k14-a-pair-at-a-failover.md): a pair's answers are inexact at a failover
 - [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
@@ -136,14 +125,19 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
+- [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
+- [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
 - [senders-8](senders-8-a-recorded-counter-goes-back.md): a rule records a pair's counter going back while one server lags
+- [shippers-5](shippers-5-a-far-overlap-changes-a-graph.md): one overlap of two senders changes a graph's steps far from it
 - [shippers-9](shippers-9-equal-frames-change-their-order.md): a stack trace with two equal frames changes its order when it is sent again
+- [sides-1](sides-1-a-rolling-restart-loses-deltas.md): a rolling restart of a pair that relays deltas loses some
+- [sides-3](sides-3-a-pairs-short-deltas-count-twice.md): a healthy pair's short deltas count twice
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
@@ -152,8 +146,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
 - [W107](w107-too-many-steps-get-400.md): a PromQL query of over 11,000 steps gets 400, and not 422
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
+- [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
+- [W33](w33-deltas-on-a-subquery.md): the rate of deltas is wrong on a subquery
 - [W60](w60-recorded-series-lack-late-rows.md): recorded series are not corrected for late rows
 - [W76](w76-a-histogram-is-stored-in-part.md): at the series limit a classic histogram is stored in part
 - [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
@@ -442,6 +438,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-25](met-25-a-pairs-deltas-get-the-wrong-intervals.md): the deltas of a pair get the other server's intervals
 - [MET-26](met-26-a-pair-loses-deltas-at-a-failover.md): a pair loses deltas at a failover
 - [MET-27](met-27-a-delta-follows-another-senders.md): a delta is taken to follow that of another sender
+- [MET-28](met-28-a-lone-delta-whose-start-is-fixed.md): a lone delta whose start is fixed counts too little
 - [MET-6](met-6-long-windows-ran-past-timeout.md): a function over a long window ran on long after its timeout
 - [MET-7](met-7-otlp-could-not-be-stopped.md): an OTLP request of 68 KB held a core for 16 s, and could not be stopped
 - [MET-8](met-8-one-bad-thing-cost-valid-rows.md): one bad thing in an OTLP request cost valid rows, or was miscounted
@@ -666,13 +663,16 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [series-5](series-5-a-far-series-changes-a-subquery.md): one cumulative series far away changes a graph's subquery of deltas
 - [series-6](series-6-an-import-joins-senders-that-take-turns.md): an import from another Pail joins senders that had a series by turns
 - [series-7](series-7-an-import-hides-a-recorded-label.md): an import from another Pail hides a sender's id that a rule has recorded
+- [series-9](series-9-a-later-failover-drops-an-earlier-sample.md): a pair's count differs between a graph and an instant query
 - [shippers-1, shippers-2, shippers-3, shippers-12](shippers-1-an-import-from-another-pail.md): an import from another Pail stored what a query shows
 - [shippers-10](shippers-10-a-purge-keeps-the-wrong-line.md): a purge keeps the wrong line of an older copy
 - [shippers-11](shippers-11-a-reset-at-a-failover.md): a reset at a pair's failover doubles or erases a rise
 - [shippers-4](shippers-4-a-union-of-ratios-is-empty.md): the union of two ratios of colliding senders is empty
 - [shippers-6](shippers-6-a-503-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes answers 503
 - [shippers-7](shippers-7-an-import-passes-over-links.md): an import passes over a broken link, and a linked folder of blocks in a subfolder
-- [sides-3](sides-3-a-pairs-short-deltas-count-twice.md): a healthy pair's short deltas count twice
+- [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
+- [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
+- [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end
@@ -689,6 +689,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
+- [team-7](team-7-a-year-of-daily-steps.md): a graph of a year with daily steps gets 422
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time
 - [TES-12](tes-12-a-test-got-the-loads-timeout.md): a test's own write failed with the timeout of another request

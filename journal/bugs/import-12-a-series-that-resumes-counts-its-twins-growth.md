@@ -1,6 +1,6 @@
 # import-12: an imported series that resumes after its twin counts the twin's growth again
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the fixes of the import, the client and the page. **Weight** 2. **Breaks** P143.
 
@@ -16,4 +16,6 @@ A join at reading was built too: a series without an instance gave its samples t
 But labels cannot say that two series are twins. A separate series of that name and job was joined as well, and an `increase` of 1,830 became 29 million. A graph's step was 300 where the instant query gave 211, since a gap can be longer than any margin.
 And the two lie in different shards, so no aggregation could be left to those. Marking the series at the import would confine that, but not the step, nor the rolling update, in which the source's series holds two pods.
 
-**Test.** `TestBugASeriesThatResumesCountsItsTwinsGrowth` in lab/bugs is marked.
+**What Pail does.** An import takes nothing of a series from its twin's first sample on, however long ago that was. Nothing counts twice, and the twin's gaps stay empty. If that leaves out samples that Pail lacks, the command exits non-zero, with their count and the `--to` that avoids them.
+
+**Test.** `TestAnImportedSeriesDoesNotResumeAfterItsTwin` in lab/bugs.

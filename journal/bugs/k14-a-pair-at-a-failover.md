@@ -1,6 +1,6 @@
 # K14: a pair's answers are inexact at a failover
 
-Status: partly fixed
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 
@@ -23,6 +23,8 @@ Status: partly fixed
 **Why no fix is possible.** Server a's last sample of a counter is 1,000,000, and b's first, one scrape later, is 2,000,000. If they scraped one target, which had a burst, `increase` must have that million.
 If each scraped itself, it must not. The samples are the same. Counters that are a scrape apart, or bursts in a row, are alike in the same way.
 At a failover to a slower server, a true rate conflicts with P47: the samples that are left are those of one Prometheus whose interval was changed, and Prometheus answers 9.55 for those.
+
+**What Pail says.** A function of a counter warns of a step between two servers if neither has samples on both sides of it. That includes a lone server whose replica label changes.
 
 **Test.** `TestBugARateHoldsAtAFailoverToASlowerServer`, `TestBugAnUnrelatedCounterThatIsNearAddsNothingAsItsServerReturns` and `TestBugUnrelatedCountersOfServersThatNeverRanTogetherDoNotLeap`.
 

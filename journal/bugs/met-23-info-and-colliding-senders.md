@@ -1,6 +1,6 @@
 # MET-23: `info` gives colliding senders the attributes of one of them
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the fixes to metrics. 872a33df has it too.
 
@@ -22,4 +22,6 @@ In the last case no times can tell, and `info` finds a duplicate. In the others 
 
 **What is left to try.** New rows could store which resource a sender belongs to. That changes every OTLP series as it is stored, and does nothing for old rows. It was not built. Give each process its own instance id.
 
-**Test.** `TestBugInfoGivesEachCollidingSenderItsOwnAttributes`.
+**What Pail does.** It refuses `info` of such senders with 422, and names their job and instance.
+
+**Test.** `TestInfoRefusesSendersThatShareAnInstance`.

@@ -1,6 +1,6 @@
 # MET-28: a lone delta whose start is fixed counts too little
 
-Status: open
+Status: fixed
 
 **Found by** the random test of deltas, with seed 911753.
 
@@ -13,4 +13,6 @@ An instant query's `increase` is 0.1, and that of a graph which reaches the othe
 But every query of such a sender then read its whole life: an `increase` over five minutes took 9.9 ms for 0.2 after a week, and that grows without bound. So it was not kept.
 Reading so far only for a delta that is alone was not tried. One point could then still make a query read all that is stored of its metric.
 
-**Test.** `TestBugALoneDeltaWhoseStartIsFixedCountsAsInAGraph`.
+**Fix.** No start is believed that lies further back than any query reads, which is 30 minutes. Such a delta counts whole where it ends, in every query. So do honest hourly deltas, whose `rate` over five minutes is then twelve times their mean, once an hour.
+
+**Test.** `TestALoneDeltaWhoseStartIsFixedCountsAsInAGraph`.

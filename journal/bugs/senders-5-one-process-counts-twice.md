@@ -1,6 +1,6 @@
 # senders-5: one process counts twice when a Collector varies its attributes
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested senders and connectors.
 
@@ -18,6 +18,8 @@ Status: partly fixed
 2. Two processes with one `service.instance.id` have `host.name` a and b. Each exports a gauge of 1 every 20 s, 10 s after the other. P118 wants a `sum` of 2, and `TestSendersThatRunSideBySideAreKeptApart` holds Pail to that.
 
 A counter's start time does not tell them apart either: forked workers inherit it to the nanosecond.
+
+**What Pail says.** Every answer that tells senders apart by `otel_sender_id`, without being asked to, warns that they share an instance. The numbers are unchanged.
 
 **Test.** `TestAProcessCountsOnceThoughSomeOfItsExportsLackAnAttribute`. The rest is `TestBugAProcessThatGoesThroughTwoCollectorsByTurnsCountsOnce`.
 

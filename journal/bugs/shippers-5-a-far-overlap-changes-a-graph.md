@@ -1,6 +1,6 @@
 # shippers-5: one overlap of two senders changes a graph's steps far from it
 
-Status: open
+Status: limit
 
 **Found by** a model that tested senders and connectors. 872a33df has it too.
 
@@ -11,5 +11,7 @@ Status: open
 
 **Attempt.** Only the points within five minutes of the overlap were labelled. The series then changes its labels in the middle of a process's life.
 A burst of 500 at that seam had an `increase` of 0 in a graph, and the ratio still had a hole. So it was not kept.
+
+**What Pail says.** Every answer that tells senders apart by `otel_sender_id`, without being asked to, warns that they share an instance. The numbers are unchanged.
 
 **Test.** `TestBugAnOverlapOfTwoSendersChangesNoStepFarFromIt`.

@@ -1,6 +1,6 @@
 # shippers-8: `irate` is too high for deltas that begin at their first event
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested senders and connectors.
 
@@ -15,4 +15,7 @@ Status: open
 
 The points are the same. Use `rate`.
 
-**Test.** `TestBugTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue`.
+**Fix.** The argument above was wrong in its choice of a reference. PromQL defines `irate` by the last two points, which gives 1 in both histories. So a delta now stands for the time since the one before it in the window, if it claims less.
+A window with one delta still goes by what that claims.
+
+**Test.** `TestTheInstantRateOfDeltasThatBeginAtTheirFirstEventIsTrue`.

@@ -1,6 +1,6 @@
 # sides-1: a rolling restart of a pair that relays deltas loses some
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested the fix of [MET-26](met-26-a-pair-loses-deltas-at-a-failover.md). 872a33df has it too.
 
@@ -15,6 +15,8 @@ It is far more if a balancer gives each export to only one of the two. Give such
 
 **Why no fix is possible.** For one interval, a has a delta of 1 and b one of 2. If each relayed another worker's, `increase` must have 3. If both count one target, and b read it a moment later, it must have 1. The points are the same.
 That covers deltas with the same end. For those that only overlap, going by the copies around them was not tried. Nor does it cover one sender whose deltas each take one way, which is [sides-5](sides-5-deltas-through-either-server.md).
+
+**What Pail says.** The answer warns if the servers have different deltas for one interval, or if a pair that relays leaves one out for an overlap.
 
 **Test.** `TestSparseDeltasOutlastARollingRestartOfThePairThatRelaysThem`. The rest is `TestBugEachServerOfAPairBringsAnotherWorkersDelta`.
 

@@ -1,6 +1,6 @@
 # sides-3: a healthy pair's short deltas count twice
 
-Status: fixed
+Status: limit
 
 **Found by** a model that tested the fix of [MET-26](met-26-a-pair-loses-deltas-at-a-failover.md), which caused it.
 
@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** That counts only if both servers have sent one and the same delta within four minutes, or the two deltas are further apart than that.
 
-**Test.** `TestAPairWhoseOwnDeltasAreShortCountsOnce`.
+**Why it is back.** That fix lost the deltas of [sides-5](sides-5-deltas-through-either-server.md), with no warning. One sender whose short deltas take the two ways by turns sends the same points as this pair. Now [deltas go by their intervals](../sender-rules.md#deltas-go-by-their-intervals), so this pair counts twice, and the answer warns of it.
+
+**Test.** `TestAnAnswerWarnsIfAPairsDeltasMayBeTheSameEventsOrNot`. `TestBugAPairWhoseOwnDeltasAreShortCountsOnce` is marked.
 
 **Cost.** One more pass over a pair's deltas. It was not measured.

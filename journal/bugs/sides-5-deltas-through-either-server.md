@@ -1,6 +1,6 @@
 # sides-5: deltas that go through only one server of a pair can be lost
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fix of [sides-3](sides-3-a-pairs-short-deltas-count-twice.md).
 
@@ -14,4 +14,6 @@ And a healthy pair with short deltas of its own counted 1,200 for 600 again, if 
 
 **Why its cause is not undone.** The [rules for a pair](../sender-rules.md) brought it. Before them, a healthy pair counted 120 samples for 80, with no fault.
 
-**Test.** `TestBugSparseDeltasThatGoThroughEitherServerOfAPairAllCount`.
+**Fix.** [Deltas go by their intervals](../sender-rules.md#deltas-go-by-their-intervals). The answer warns, since [sides-3](sides-3-a-pairs-short-deltas-count-twice.md) has the same points.
+
+**Test.** `TestSparseDeltasThatGoThroughEitherServerOfAPairAllCount` and `TestEachDeltaOfOneSenderCountsOnceWhicheverWaysItTakes`.

@@ -1,6 +1,6 @@
 # W26: a colliding sender that restarts counts twice for one interval
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 
@@ -14,5 +14,7 @@ Status: open
 2. c has joined them, and b will report at 60 s. At 46 s the `sum` must be 3.
 
 The requests are the same until 60 s. Even afterwards, nothing says whether b ended at 41 s or at 59 s.
+
+**What Pail says.** Every answer that tells senders apart by `otel_sender_id`, without being asked to, warns that they share an instance. The numbers are unchanged.
 
 **Test.** `TestBugACollidingSenderThatRestartsCountsOnce` in cmd/pail.

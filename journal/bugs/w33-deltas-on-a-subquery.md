@@ -1,6 +1,6 @@
 # W33: the rate of deltas is wrong on a subquery
 
-Status: partly fixed
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 
@@ -20,6 +20,8 @@ That is done through `sum`, `avg`, `+`, `-`, `or`, constant factors, `label_repl
 
 The deltas are the same. The same holds for any expression that depends on the totals, such as which of two series is the `max`.
 
-**Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, `TestASubqueryOfDeltasHasTheRateOfItsSelector` and `TestTheRateOfDeltasIsRightOnASubqueryOfTheMaxOfOneSeries`. The rest is `TestBugTheRateOfDeltasIsRightOnAnySubquery`.
+**What Pail does.** A subquery of deltas that cannot be rewritten gets 422, in place of a wrong number with a warning.
+
+**Test.** `TestTheIncreaseOfDeltasIsRightOnASubquery` in cmd/pail, `TestASubqueryOfDeltasHasTheRateOfItsSelector`, `TestTheRateOfDeltasIsRightOnASubqueryOfTheMaxOfOneSeries` and `TestASubqueryOfDeltasThatCannotBeRewrittenIsRefused`.
 
 **Cost.** Such a query is evaluated once more, with each selector twice, and without aggregating at the shards.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 
@@ -171,6 +172,25 @@ func ignoredBy(expr parser.Expr) []string {
 	})
 	slices.Sort(names)
 	return names
+}
+
+// joinedWithInfo marks the selectors below a term.
+func (t *term) joinedWithInfo() {
+	t.joinsInfo = true
+	for _, input := range t.inputs {
+		input.joinedWithInfo()
+	}
+}
+
+// checkInfo refuses senders that share an instance. The function finds a target by its instance, and would give all of them the attributes of one.
+func (t *term) checkInfo(found []*selected) error {
+	for _, s := range found {
+		if t.joinsInfo && s.doubt&series.SharedInstance != 0 {
+			return executionError(fmt.Sprintf("info cannot tell whose attributes are whose, since several OTLP senders of job %.200q have the instance %.200q: give each process its own service.instance.id",
+				s.labels.Get(model.JobLabel), s.labels.Get(model.InstanceLabel)))
+		}
+	}
+	return nil
 }
 
 // matchesAllLabels reports whether an expression matches series by labels that it does not name.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"pail/internal/metrics/series"
+	"pail/internal/metrics/sources"
 )
 
 // Several processes may send deltas to one series. What each delta weighs in a window depends on the others of its process.
@@ -45,6 +46,7 @@ type delta struct {
 type chain struct {
 	first, last *delta
 	longest     float64 // of the lengths before the last
+	lastStep    float64 // from the end of the delta before the last, or zero
 	// broken says that it has a gap, as when a sender leaves out the intervals in which nothing happened.
 	broken bool
 }
@@ -71,6 +73,9 @@ func (l *timeline) begin(deltas []series.Delta) {
 	for i := range deltas {
 		one := &l.all[i]
 		*one = delta{Delta: deltas[i]}
+		if one.Length > sources.Reach { // only some queries would see whether its start is true
+			one.Length = 0
+		}
 		early, late := one.T-int64(math.Ceil(one.Length)), one.T-int64(one.Length)
 		for _, at := range [...]end{{late, true}, {early, true}, {late, false}, {early, false}} {
 			if waiting := free[at]; len(waiting) > 0 && one.Length > 0 {
@@ -115,7 +120,9 @@ func (l *timeline) link() {
 		if one.chain == len(l.chains) {
 			l.chains = append(l.chains, chain{first: one})
 		} else {
-			l.chains[one.chain].longest = max(l.chains[one.chain].longest, l.chains[one.chain].last.Length)
+			c := &l.chains[one.chain]
+			c.longest = max(c.longest, c.last.Length)
+			c.lastStep = float64(one.T - c.last.T)
 		}
 		c := &l.chains[one.chain]
 		c.last, c.broken = one, c.broken || gap > leeway*one.Length
@@ -187,6 +194,7 @@ func (l *timeline) weighAll() {
 }
 
 // weighLast counts, for each second, the last delta of each chain that was not due by the time of the latest.
+// As PromQL goes by the last two points, a delta stands for all the time since the one before, if it claims less.
 // One whose process had been reporting may be a little late. Those without a length go by the time since the one before.
 func (l *timeline) weighLast() {
 	latest := l.window[len(l.window)-1].T
@@ -199,7 +207,7 @@ func (l *timeline) weighLast() {
 		c := &l.chains[i]
 		length := c.last.Length
 		if length > 0 && (float64(latest-c.last.T) < length || l.overdue(c) < leeway*length && l.goesOn(c.last)) {
-			c.last.weight = 1000 / length
+			c.last.weight = 1000 / max(length, c.lastStep)
 		}
 	}
 }

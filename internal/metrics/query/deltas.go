@@ -57,7 +57,7 @@ func (t *term) noteDeltas(found []*selected) error {
 	case s != nil && s.role == ofTotals:
 		return t.dropDeltas(found)
 	case t.counterOf.Args[0] != t.window:
-		t.warnOfSubquery("takes delta points for a counter's totals")
+		t.misread = t.counterOf
 		return nil
 	case s != nil:
 		if err := s.noteEnds(t, found); err != nil {
@@ -72,6 +72,11 @@ func (t *term) noteDeltas(found []*selected) error {
 	}
 	deltaCalls.Store(&t.counterOf.Args[0], d)
 	return nil
+}
+
+// errMisread is for a call that has taken deltas for totals, and cannot be rewritten.
+func errMisread(call *parser.Call) error {
+	return executionError(call.Func.Name + " of this subquery needs a counter's totals, and its selector has delta points: apply the function to the selector")
 }
 
 func (t *term) warnOfSubquery(what string) {

@@ -162,7 +162,7 @@ func (c Client) askParts(ctx context.Context, d *directly) (notes Notes, err err
 	return notes, err
 }
 
-// toldApartNote carries direct.Plan's ToldApart from a piece. An older node shows it as any other note.
+// toldApartNote carries direct.Plan's ToldApart from a piece.
 const toldApartNote = "OTLP senders with the same labels were told apart"
 
 // answeredPart is a piece's reply for one part of a plan.

@@ -110,6 +110,7 @@ func (e *evaluation) run(ctx context.Context) (Result, error) {
 	done := regex.Adopt(ctx, e.statement.Expr)
 	defer done()
 	e.forecast = newForecast(ctx, e.statement.Expr, e.query, e.aligns, e.from.charge)
+	e.forecast.root.readAt(series.Windows{End: e.query.Start, Step: e.query.Step, Width: e.statement.LookbackDelta.Milliseconds()})
 	e.forecast.paid = e.paid
 	e.forecast.subqueries = e.subqueries
 	for call, keep := range e.filters {
@@ -179,7 +180,9 @@ func (e *evaluation) Select(ctx context.Context, _ bool, hints *storage.SelectHi
 	set := &seriesSet{ctx: ctx, of: e, matchers: matchers}
 	selector := series.Selector{MinTime: hints.Start, MaxTime: hints.End, Matchers: append(slices.Clip(matchers), e.apart...), Shown: e.query.shown}
 	if len(matchers) > 0 && e.forecast.selectors[matchers[0]] != nil {
-		selector.Counter = e.forecast.selectors[matchers[0]].counterOf != nil
+		t := e.forecast.selectors[matchers[0]]
+		selector.Counter = t.counterOf != nil
+		selector.Windows = t.windows
 	}
 	fetch := func(ctx context.Context) (f fetched) {
 		defer round.Catch(&f.err)

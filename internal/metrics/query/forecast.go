@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -55,6 +56,8 @@ type forecast struct {
 	// annotations are those of what Pail computes in the engine's place.
 	annotations annotations.Annotations
 	subqueries  map[*parser.Call]*subqueryCall
+	// misread is a call, if any, that has taken deltas for a counter's totals.
+	misread *parser.Call
 }
 
 // term mirrors an expression, since the engine rewrites those as it goes.
@@ -75,10 +78,14 @@ type term struct {
 	// counted marks the selector of a count_values, and changes is how often its series take a new value.
 	counted bool
 	changes float64
+	// joinsInfo marks a selector whose series get labels from a call of info.
+	joinsInfo bool
 	// counterOf is the call, if any, that takes a selector's series, or a subquery of them, for counters.
 	counterOf *parser.Call
 	// window is the range that a selector is part of, if any.
 	window parser.Expr
+	// windows are the times that a selector's steps read.
+	windows series.Windows
 }
 
 // extent bounds a result. Floats, unlike integers, cannot overflow.
@@ -202,8 +209,11 @@ func (t *term) look() {
 			n.Args[0] = t.settle(n.Args[0])
 			t.watch(n, t.whileSorting)
 		}
-		if n.Func.Name == "info" && t.steps > 1 {
-			t.countTargets(n)
+		if n.Func.Name == "info" {
+			t.inputs[0].joinedWithInfo()
+			if t.steps > 1 {
+				t.countTargets(n)
+			}
 		}
 	}
 }
@@ -369,7 +379,7 @@ func (f *forecast) selected(matchers []*labels.Matcher, found []*selected) error
 			t.changes += min(float64(changes(points)), t.steps)
 		}
 	}
-	if err := t.noteDeltas(found); err != nil {
+	if err := cmp.Or(t.checkInfo(found), t.noteDeltas(found)); err != nil {
 		return err
 	}
 	return f.pay()

@@ -68,6 +68,9 @@ var doubtTexts = [...]string{
 	"two different values were sent for one series and time, and only one of them counts: give each sender labels of its own",
 	"two senders seem to write to one series, so their samples are mixed: give each a service.instance.id, a replica label or another label of its own",
 	"a series has both delta points and others, and a rate over both counts only the deltas",
+	"the servers of a pair have sent different deltas, and nothing says whether those hold the same events, so some may count twice or not at all: name the replica label to see each server, or give collectors that share the work no such label",
+	"a counter goes from one server of a pair to another, and neither saw both sides of that step, so it counts as a rise or a reset though their counters may be unrelated: name the replica label to see each server",
+	"several OTLP senders have one instance, and are told apart by otel_sender_id in all of this range. A process that restarts, or that goes through several collectors, may count twice: give each process its own service.instance.id",
 }
 
 // doubts gathers what is amiss with the series of each metric and job.

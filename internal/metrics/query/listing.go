@@ -255,7 +255,7 @@ func (c Client) Series(ctx context.Context, m Match) ([]labels.Labels, error) {
 	return labelSets(c.list(ctx, m, series.Samples, listSeries, ""))
 }
 
-// SeriesAsSent is Series without the labels that tell colliding senders apart. A node of 872a33df adds them all the same.
+// SeriesAsSent is Series without the labels that tell colliding senders apart.
 func (c Client) SeriesAsSent(ctx context.Context, m Match) ([]labels.Labels, error) {
 	m.shown = sources.AsSent
 	return c.Series(ctx, m)

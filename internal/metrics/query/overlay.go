@@ -117,6 +117,7 @@ func (o overlaid) selectSeries(ctx context.Context, s series.Selector) ([]*selec
 	if len(names) == 0 {
 		return o.Client.selectSeries(ctx, s)
 	}
+	s.Windows = series.Windows{} // what becomes of a point depends on its neighbours
 	added, err := o.added(ctx, names, s)
 	if err != nil {
 		return nil, err

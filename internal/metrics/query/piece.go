@@ -134,7 +134,16 @@ func (p Piece) replySelected(ctx context.Context, s series.Selector) ([]byte, er
 // encodeSeries appends a list of series.
 func (p Piece) encodeSeries(ctx context.Context, s series.Selector, dst []byte) ([]byte, error) {
 	var builder labels.ScratchBuilder
-	return p.encode(ctx, p.scan, s, dst, func(list *seriesWriter, s *series.Series) { list.addRead(s.Labels(&builder), s) })
+	var read series.Points
+	return p.encode(ctx, p.scan, s, dst, func(list *seriesWriter, one *series.Series) {
+		if s.Windows.LeaveGaps() {
+			read.Reset()
+			read.AppendWithin(one.Points, s.Windows)
+			one = new(*one)
+			one.Points = read
+		}
+		list.addRead(one.Labels(&builder), one)
+	})
 }
 
 func (p Piece) encode(ctx context.Context, scan series.Scan, s series.Selector, dst []byte, add func(*seriesWriter, *series.Series)) ([]byte, error) {
@@ -189,7 +198,7 @@ func (p Piece) aggregateNumber(ctx context.Context, q Query, number uint64) (*pa
 	}
 	defer e.prepared.Close()
 	part := newPartial(a)
-	if len(e.kinds) > 1 || len(e.toSkip()) > 0 {
+	if len(e.kinds) > 1 || len(e.toSkip()) > 0 || e.forecast.misread != nil {
 		return nil, errIrregular
 	}
 	for k := range e.kinds {

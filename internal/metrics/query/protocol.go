@@ -67,18 +67,15 @@ func readQuery(r *wire.Reader) Query {
 	return Query{r.Text(), r.Int(), r.Int(), r.Int(), r.Int(), series.Shown(r.Byte())}
 }
 
-// unmovedCounter stands in the place of a boolean, and is true for a node that does not know it.
-const unmovedCounter = 2
-
 func writeSelector(s series.Selector, w *wire.Writer) {
 	w.Byte(byte(s.Stream))
 	w.Int(s.MinTime)
 	w.Int(s.MaxTime)
 	w.Byte(byte(s.Shown))
-	if s.Counter && s.Unmoved {
-		w.Byte(unmovedCounter)
-	} else {
-		w.Bool(s.Counter)
+	w.Bool(s.Counter)
+	w.Bool(s.Unmoved)
+	for _, n := range [...]int64{s.Windows.End, s.Windows.Step, s.Windows.Width} {
+		w.Int(n)
 	}
 	wire.WriteList(w, s.Matchers, func(m *labels.Matcher, w *wire.Writer) {
 		w.Byte(byte(m.Type))
@@ -90,8 +87,9 @@ func writeSelector(s series.Selector, w *wire.Writer) {
 // readSelector fails at a regular expression that mayCompile refuses.
 func readSelector(r *wire.Reader, mayCompile func(expr string) bool) series.Selector {
 	s := series.Selector{Stream: series.Stream(r.Byte()), MinTime: r.Int(), MaxTime: r.Int(), Shown: series.Shown(r.Byte())}
-	counter := r.Byte()
-	s.Counter, s.Unmoved = counter != 0, counter == unmovedCounter
+	s.Counter = r.Bool()
+	s.Unmoved = r.Bool()
+	s.Windows = series.Windows{End: r.Int(), Step: r.Int(), Width: r.Int()}
 	s.Matchers = wire.ReadList(r, func(r *wire.Reader) *labels.Matcher {
 		kind := labels.MatchType(r.Byte())
 		name := r.Text()

@@ -332,6 +332,9 @@ func evaluateAs(ctx context.Context, q Query, from store, m *manner) (Result, er
 		m.shortcuts = false // pieces are sent the text as it was written
 		return evaluateAs(ctx, q, from, m)
 	}
+	if err == nil && e.forecast.misread != nil {
+		return Result{}, errMisread(e.forecast.misread)
+	}
 	apart := m.apart
 	if apart == nil {
 		apart = e.senders.again(matchesAll)

@@ -31,7 +31,6 @@ func FirstDelta(deltas []Delta, t int64) int {
 }
 
 // WriteDeltas appends ordered deltas as points: a float for each length, and a blob for each part, whose interval counts its deltas.
-// 872a33df writes and reads only the first float of each millisecond.
 func (c *Codec) WriteDeltas(w *wire.Writer, deltas []Delta) {
 	p := Points{Floats: make([]Float, len(deltas))}
 	first := 0

@@ -30,6 +30,8 @@ type Selector struct {
 	// a value or two will be asked for in each span of so many milliseconds.
 	Columns bool
 	Stride  int64
+	// Windows says which of the span's points the engine will read. Scans pass over it, and a piece applies it to what they find.
+	Windows Windows
 	// Workers is how many goroutines may visit series at once. Zero stands for one.
 	Workers int
 

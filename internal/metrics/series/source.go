@@ -24,7 +24,7 @@ type Source struct {
 var HiddenLabels = [...]string{"__replica__", "otel_scope_name", "otel_sender_id", "prometheus_replica"}
 
 // SentLabels are those by which a write gives its Source: its Labels in the same order, and then its Start. Only an import uses those of OTLP.
-// They are not UTF-8, so that no stored label has such a name, and 872a33df refuses their series.
+// They are not UTF-8, so that no stored label has such a name.
 var SentLabels = [...]string{HiddenLabels[Replica], "\xffscope", "\xffsender", HiddenLabels[OperatorReplica], "\xffstart"}
 
 // SentPlace returns the place of one of SentLabels, or -1.
@@ -177,7 +177,10 @@ type Doubt uint8
 
 // The reasons.
 const (
-	TwoValues  Doubt = 1 << iota // were sent for one time
-	TwoSenders                   // seem to share the series, and nothing tells them apart
-	TwoKinds                     // of points are in the series: deltas, and others
+	TwoValues      Doubt = 1 << iota // were sent for one time
+	TwoSenders                       // seem to share the series, and nothing tells them apart
+	TwoKinds                         // of points are in the series: deltas, and others
+	TwoWays                          // through a pair have brought different deltas
+	UnseenStep                       // lies between the counters of a pair's servers
+	SharedInstance                   // is that of several OTLP senders, which are told apart
 )

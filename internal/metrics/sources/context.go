@@ -24,6 +24,9 @@ const (
 	wideMargin   = 6 * lookback
 )
 
+// Reach is the furthest that any query looks beyond its span.
+const Reach = wideMargin
+
 // putOff is the series that the next scan reads again.
 type putOff struct {
 	margins []marginOf
@@ -132,6 +135,9 @@ func (r *reading) wantedMargin(strands, inSpan []strand) (wanted int64) {
 
 func (r *reading) marginOfReplica(s *strand, firstEnd int64) int64 {
 	const scrapes = 2*evenReach + 2
+	if s.hasDeltas() { // the other server's next delta may cover them, however late it ends
+		return wideMargin
+	}
 	// Two servers' counters can be compared only where both have samples.
 	if s.Len() < 2 || firstEnd < first(s.Points) {
 		return r.margin + 1

@@ -27,6 +27,9 @@ func (r *reading) steady() error {
 		bridged := false
 		if i > 0 && r.chosen[i].replica != previous.replica && (r.Counter || r.mayBeCounter(previous)) {
 			f := r.failoverOf(previous, r.chosen[i])
+			if r.Counter && f.witness == nil && r.inSpan(previous.t) {
+				r.doubt(f.to.t, series.UnseenStep)
+			}
 			if r.Counter && f.breaksPace() || !r.holdWhileLagging(previous, r.chosen[i:]) && r.Counter && !f.credible() && !r.liesInGap(f) {
 				anchor = r.chosen[i]
 				shifted, bridged = f.bridge(r.chosen[i-1].Value)

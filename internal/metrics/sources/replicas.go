@@ -1,7 +1,6 @@
 package sources
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -23,8 +22,7 @@ const (
 type chooser struct {
 	replicas       []replica // in the order of their names
 	chosen, filled []sample
-	// copies has the times of the chosen deltas that the replica which fills in has sent too.
-	copies []int64
+	intervals      intervals
 }
 
 // replica is one server's points of a series.
@@ -91,14 +89,10 @@ func intervalAt(scrapes []sample, i int) (interval, jitter int64) {
 	}
 	at, _ := slices.BinarySearch(spacings, usual*7/4+1)
 	if spread := spacings[at-1] - spacings[0]; 10*spread <= spacings[0] {
-		const aligned = 4 // Prometheus hides a jitter of 2 ms either way
 		for _, spacing := range spacings[:at] {
 			interval += spacing
 		}
-		if spread > aligned {
-			jitter = spread
-		}
-		return interval / int64(at), jitter
+		return interval / int64(at), spread
 	}
 	return spacings[at-1] + (usual-short)/2, 0
 }
@@ -117,8 +111,8 @@ func isGap(spacing, interval int64) bool { return 100*spacing > 149*orUsual(inte
 func (r *reading) choose() error {
 	r.chosen = append(r.chosen[:0], r.replicas[0].samples...)
 	for _, next := range r.replicas[1:] {
-		r.findCopies(&next)
-		outpaced := func(s sample) bool { return next.outpaces(s) && !r.relaysNear(s.t) }
+		r.compareDeltas(&next)
+		outpaced := func(s sample) bool { return !r.isDelta(s) && next.outpaces(s) }
 		r.filled = r.fill(r.filled[:0], slices.DeleteFunc(r.chosen, outpaced), next.samples)
 		r.chosen, r.filled = r.filled, r.chosen
 		if err := sched.Yield(r.ctx); err != nil {
@@ -166,7 +160,11 @@ func (r *reading) fill(dst, chosen, other []sample) []sample {
 		for ; len(chosen) > 0 && chosen[0].t <= s.t; chosen = chosen[1:] {
 			dst = append(dst, chosen[0])
 		}
-		if r.needed(dst, chosen, other, i) {
+		needed := r.needed(dst, chosen, other, i)
+		if r.isDelta(s) {
+			r.doubtDelta(s, neighbour(dst, len(dst)-1), needed)
+		}
+		if needed {
 			dst = append(dst, s)
 		}
 	}
@@ -193,8 +191,11 @@ var (
 func (r *reading) needed(taken, coming, other []sample, i int) bool {
 	s, earlier, later := &other[i], neighbour(other, i-1), neighbour(other, i+1)
 	before, next := neighbour(taken, len(taken)-1), neighbour(coming, 0)
-	if before.t != s.t && r.addsTo(s, before) && r.addsTo(s, next) {
-		return true
+	if before.t == s.t {
+		return false
+	}
+	if counts, known := r.countsByInterval(s, before, next); known {
+		return counts
 	}
 	interval := s.interval
 	for _, o := range [...]*sample{before, next} {
@@ -203,7 +204,7 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 		}
 	}
 	interval = orUsual(interval)
-	if before.t == s.t || !isGap(min(next.t, later.t)-before.t+max(before.jitter, s.jitter), interval) {
+	if !isGap(min(next.t, later.t)-before.t+max(before.jitter, s.jitter), interval) {
 		return false
 	}
 	// Servers scrape at different moments. So where a series ends or begins, one of them has a sample beyond the other's, which missed nothing.
@@ -221,53 +222,6 @@ func (r *reading) needed(taken, coming, other []sample, i int) bool {
 	trails := early || ends && withinScrape(before, earlier)
 	leads := begins && withinScrape(next, later)
 	return !trails && !leads
-}
-
-// addsTo reports whether s is a delta that has counted nothing of what a chosen neighbour has.
-// That is so if its own server has sent the neighbour too. Intervals that do not overlap show it only on one clock, or far apart.
-func (c *chooser) addsTo(s, o *sample) bool {
-	later, isDelta := c.replicas[s.replica].lengthAt(s.t)
-	if !isDelta || o == &longBefore || o == &longAfter {
-		return isDelta
-	}
-	theirs, _ := c.replicas[o.replica].lengthAt(o.t)
-	if own, sent := c.replicas[s.replica].lengthAt(o.t); sent && own == theirs {
-		return true
-	}
-	if o.t > s.t {
-		later = theirs
-	}
-	apart := distance(s.t, o.t)
-	return 0 < later && later <= apart && (apart > narrowMargin || c.relaysNear(s.t))
-}
-
-func (c *chooser) findCopies(other *replica) {
-	c.copies = c.copies[:0]
-	if len(other.deltas) == 0 {
-		return
-	}
-	for _, s := range c.chosen {
-		own, isDelta := c.replicas[s.replica].lengthAt(s.t)
-		theirs, sent := other.lengthAt(s.t)
-		o := neighbour(other.samples, after(other.samples, s.t)-1)
-		if isDelta && sent && own == theirs && o.F == s.F && bytes.Equal(o.Histogram, s.Histogram) {
-			c.copies = append(c.copies, s.t)
-		}
-	}
-}
-
-// relaysNear reports whether, around some time, the replicas have passed on the same deltas and not made their own.
-func (c *chooser) relaysNear(t int64) bool {
-	at, _ := slices.BinarySearch(c.copies, t-narrowMargin)
-	return at < len(c.copies) && c.copies[at] <= t+narrowMargin
-}
-
-// lengthAt returns that of the longest delta that ends at some time, in whole milliseconds.
-func (one *replica) lengthAt(t int64) (length int64, isDelta bool) {
-	if last := series.FirstDelta(one.deltas, t+1) - 1; last >= 0 && one.deltas[last].T == t {
-		return int64(one.deltas[last].Length), true
-	}
-	return 0, false
 }
 
 // after returns the index of the first sample after some time.

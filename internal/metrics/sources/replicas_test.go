@@ -183,9 +183,9 @@ func TestAWindowHasTheSamplesOfALongerSpanThoughAServerKeepsFailing(t *testing.T
 	}
 }
 
-func TestBugAWindowHasTheSamplesOfALongerSpanThoughScrapesAreBarelyLate(t *testing.T) {
-	if !known.Bug(t, "series-9", `actual : \[\]int64\{840002, 855001, 870000`) {
-		checkWindows(t, 1469, 3)
+func TestAWindowHasTheSamplesOfALongerSpanThoughScrapesAreBarelyLate(t *testing.T) {
+	for seed := range uint64(100) {
+		checkWindows(t, 1400+seed, 3)
 	}
 }
 

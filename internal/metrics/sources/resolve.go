@@ -57,9 +57,13 @@ func (r *reading) resolve(h *heldSeries) (err error) {
 		r.label(&alike[0])
 		r.lone = r.out
 		r.lone.Points = r.out.Between(r.MinTime, r.MaxTime)
-		r.lone.ToldApart = slices.ContainsFunc(series.OTLPPlaces[:], func(place int) bool {
+		toldBy := func(place int) bool {
 			return r.Shown&(1<<place) == 0 && alike[0].shown[place] != alike[0].written[place]
-		})
+		}
+		r.lone.ToldApart = slices.ContainsFunc(series.OTLPPlaces[:], toldBy)
+		if toldBy(series.Sender) {
+			r.lone.Doubt |= series.SharedInstance
+		}
 		if err := r.emit(&r.lone); err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@
 //  1. OTLP senders that ran at the same time get a label that tells them apart (senders.go).
 //  2. The strands that are left with equal labels are joined, and deltas are unwrapped (join.go).
 //  3. What still looks like the samples of two senders is marked, for a warning (mixed.go).
-//  4. Of the replicas of a Prometheus pair, the first counts, and the others fill its gaps (replicas.go).
+//  4. Of the replicas of a Prometheus pair, the first counts, and the others fill its gaps (replicas.go, intervals.go).
 //
 // What becomes of a point depends only on the points near it in time (context.go), and not on the selector's
 // span, on when they came or on where they lie. Only the labels of step 1, and the warnings, go by the span.
