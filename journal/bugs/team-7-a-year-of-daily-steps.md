@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `TestAGraphWithLongStepsFetchesOnlyTheSamplesThatItReads`, and `TestStepsThatLeaveGapsHaveTheEnginesAnswer` against the engine.
 
-**Cost.** The pieces still decode every sample of the range.
+**Cost.** The pieces still decode every sample of the range. On a real node of 1 GiB that graph takes 1.8 to 2.5 s, where `avg` takes 0.4.
