@@ -13,7 +13,8 @@ START = int(time.time()) - 60
 RULES = "groups:\n- name: shop\n  interval: 1s\n  rules:\n  - alert: QueueIsDeep\n    expr: queue_depth > 0\n"
 NUMBERED = RELEASE not in ("6aee70d", "b2bf69e")
 FOURTH = NUMBERED and RELEASE != "8170ebf0"
-tokens, requests = [], []
+GUARDED = FOURTH and RELEASE != "872a33df"
+tokens, requests, secrets = [], [], {}
 
 
 def pail(*args):
@@ -116,10 +117,18 @@ if NUMBERED:
 answers = {path: json.loads(call(path))["data"] for path in paths}
 node.kill()
 node.wait()
+if GUARDED:
+    for name, tenants, rights in (("all", "default,drawn", "read,write"), ("manager", "default", "manage"), ("revoked", "default", "read")):
+        secrets[name] = json.loads(pail("access", "add", name, "--tenant", tenants, "--rights", rights, "--json"))["secret"]
+    pail("access", "remove", "revoked")
+    pail("access", "limit", "drawn", "--series", "100000")
+    pail("access", "limit", "*", "--series", "1", "--query-size", "1KiB")  # these three applied to nobody
+    pail("retention", "--tenant", "*", "1h", "--apply")
+    pail("retention", "--tenant", "*", "--signal", "logs", "2h", "--apply")
 
 answers = {path: data["result"] if "result" in data else data for path, data in answers.items()}
 with open(HERE + "/answers.json", "w") as file:
-    json.dump({"tokens": tokens, "answers": answers}, file, indent=1)
+    json.dump({"tokens": tokens, "secrets": secrets, "answers": answers}, file, indent=1)
 if requests:
     with gzip.open(HERE + "/requests.json.gz", "wt") as file:
         json.dump(requests, file)
