@@ -149,7 +149,7 @@ func (c *accessOffCommand) Run(ctx context.Context) error {
 
 type accessLimitCommand struct {
 	inspectFlags
-	Tenant string `arg:"" help:"The tenant."`
+	Tenant string `arg:"" help:"The tenant, or '*' to set the default for the tenants that have no such limit."`
 	// Each limit is off until it is set. access.Limits says what each gains and when to set it, from journal/access.md and
 	// journal/series-limit.md.
 	Rate      *int64  `placeholder:"ROWS" help:"Samples, lines and spans a second, in the whole cluster."`

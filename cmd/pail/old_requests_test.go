@@ -70,9 +70,15 @@ func (s *site) drawnRows(node, at string) map[string]any {
 
 // This fails if a change to a decoder changes what identifies a write.
 func TestARequestThatAnOlderBuildStoredCountsOnceWhenItIsSentAgain(t *testing.T) {
-	const folder = "testdata/old-stores/872a33df"
-	s := newSite(t)
-	require.NoError(t, os.CopyFS(s.dir(), os.DirFS(folder+"/bucket")))
+	t.Parallel()
+	for _, release := range []string{"872a33df", "9c8b5b76"} {
+		t.Run(release, func(t *testing.T) { sendAgain(t, release) })
+	}
+}
+
+func sendAgain(t *testing.T, release string) {
+	s, _ := withOldStore(t, release)
+	folder := "testdata/old-stores/" + release
 	answers, err := os.ReadFile(folder + "/answers.json")
 	require.NoError(t, err)
 	at := string(regexp.MustCompile(`time=\d+`).Find(answers))

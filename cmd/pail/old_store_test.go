@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -16,7 +17,32 @@ import (
 // Each signal has rows in blocks and in segments. The store's retention is 100 years, and its secret guards nothing.
 type oldStore struct {
 	Tokens  []string
+	Secrets map[string]string          // by credential, if the store asks for them
 	Answers map[string]json.RawMessage // by path
+}
+
+// withOldStore returns a site with a copy of an old store. Its requests carry the credential that may read and write.
+func withOldStore(t *testing.T, release string) (s *site, old oldStore) {
+	s = newSite(t)
+	folder := "testdata/old-stores/" + release
+	require.NoError(t, os.CopyFS(s.dir(), os.DirFS(folder+"/bucket")))
+	text, err := os.ReadFile(folder + "/answers.json")
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &old))
+	if secret := old.Secrets["all"]; secret != "" {
+		s.http = &http.Client{Transport: bearing(secret)}
+	}
+	return s, old
+}
+
+// bearing gives a secret, and the tenant "default", to the requests that name none.
+type bearing string
+
+func (secret bearing) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", cmp.Or(r.Header.Get("Authorization"), "Bearer "+string(secret)))
+	r.Header.Set("X-Scope-OrgID", cmp.Or(r.Header.Get("X-Scope-OrgID"), "default"))
+	return http.DefaultTransport.RoundTrip(r)
 }
 
 func (old oldStore) isAnsweredBy(s *site, node string) {
@@ -38,19 +64,13 @@ func (s *site) dir() string { return strings.TrimPrefix(s.bucket, "file://") }
 
 func TestAStoreOfAnOlderBuildIsReadWhole(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"6aee70d", "b2bf69e", "8170ebf0", "872a33df"} {
-		t.Run(release, func(t *testing.T) { readWhole(t, "testdata/old-stores/"+release) })
+	for _, release := range []string{"6aee70d", "b2bf69e", "8170ebf0", "872a33df", "9c8b5b76"} {
+		t.Run(release, func(t *testing.T) { readWhole(t, release) })
 	}
 }
 
-func readWhole(t *testing.T, folder string) {
-	s := newSite(t)
-	require.NoError(t, os.CopyFS(s.dir(), os.DirFS(folder+"/bucket")))
-	text, err := os.ReadFile(folder + "/answers.json")
-	require.NoError(t, err)
-	var old oldStore
-	require.NoError(t, json.Unmarshal(text, &old))
-
+func readWhole(t *testing.T, release string) {
+	s, old := withOldStore(t, release)
 	assert.Contains(t, s.pail("fsck"), "No damage found")
 	assert.Contains(t, s.pail("repair"), "No damage found")
 	assert.Contains(t, s.pail("rules", "show", "shop.yml"), "QueueIsDeep")
@@ -66,21 +86,43 @@ func readWhole(t *testing.T, folder string) {
 }
 
 func TestARepairUpgradesAnOlderStoreThatNoNodeCanOpen(t *testing.T) {
-	for _, release := range []string{"b2bf69e", "8170ebf0"} {
-		t.Run(release, func(t *testing.T) { repairAndRead(t, "testdata/old-stores/"+release) })
+	for _, release := range []string{"b2bf69e", "8170ebf0", "9c8b5b76"} {
+		t.Run(release, func(t *testing.T) { repairAndRead(t, release) })
 	}
 }
 
-func repairAndRead(t *testing.T, folder string) {
-	s := newSite(t)
-	require.NoError(t, os.CopyFS(s.dir(), os.DirFS(folder+"/bucket")))
+func repairAndRead(t *testing.T, release string) {
+	s, old := withOldStore(t, release)
 	require.NoError(t, os.Remove(s.dir()+"/catalog/current"))
-	text, err := os.ReadFile(folder + "/answers.json")
-	require.NoError(t, err)
-	var old oldStore
-	require.NoError(t, json.Unmarshal(text, &old))
 
 	assert.Contains(t, s.pail("repair", "--apply"), "rebuild the catalog")
 	assert.Contains(t, s.pail("fsck"), "No damage found")
 	old.isAnsweredBy(s, s.serve())
+}
+
+func TestCredentialsOutlastAnUpgradeAndTheSettingsOfStarDoNot(t *testing.T) {
+	s, old := withOldStore(t, "9c8b5b76")
+	listed := s.pail("access", "list")
+	assert.Contains(t, listed, "manager")
+	node := s.serve()
+	assert.Equal(t, listed, s.pail("access", "list"))
+	assert.NotContains(t, listed+s.pail("retention"), "*")
+
+	for name, want := range map[string]int{"manager": http.StatusOK, "all": http.StatusForbidden, "revoked": http.StatusUnauthorized} {
+		assert.Equal(t, want, s.send(node+"/api/v1/deletions", "", bearer(old.Secrets[name])...).status, name)
+	}
+	written := s.send(node+"/v1/metrics", s.metrics(point{"a", 0, 1}, point{"b", 0, 1}))
+	assert.Equal(t, http.StatusOK, written.status)
+	assert.NotContains(t, written.body, "series limit")
+}
+
+func TestTheTenantStarHasLimitsButNoRetention(t *testing.T) {
+	s := newSite(t)
+	assert.Contains(t, s.pail("access", "limit", "*", "--series", "1"), "hold wherever a tenant has none")
+	s.pail("access", "limit", "large", "--series", "2")
+	node := s.serve()
+	two := s.metrics(point{"a", 0, 1}, point{"b", 0, 1})
+	assert.Contains(t, s.send(node+"/v1/metrics", two, "X-Scope-OrgID", "team").body, "series limit of 1")
+	assert.NotContains(t, s.send(node+"/v1/metrics", two, "X-Scope-OrgID", "large").body, "series limit")
+	assert.Contains(t, s.refused("retention", "--tenant", "*", "1d", "--apply"), "leave out --tenant")
 }

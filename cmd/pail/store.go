@@ -12,6 +12,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
+	"pail/internal/store/migrate"
 )
 
 // bucketFlag is shared by the commands that open the bucket.
@@ -38,7 +39,7 @@ func (f *bucketFlag) open(ctx context.Context, needed need, use func(context.Con
 			return err
 		}
 		if format != 0 && format < catalog.FormatServed && needed != needRepair {
-			client = bucket.NewClient(readOnly{to.bucket, to.giveUp}, bucket.ClientOptions{Seed: random(), Watch: to.watch, Sound: wire.Sealed})
+			client = bucket.NewClient(readOnly{migrate.View{Bucket: to.bucket}, to.giveUp}, bucket.ClientOptions{Seed: random(), Watch: to.watch, Sound: wire.Sealed})
 			defer client.Close()
 		}
 		if err := f.check(ctx, client, needed); err != nil {

@@ -203,3 +203,24 @@ func BenchmarkIdentify(b *testing.B) {
 		})
 	}
 }
+
+func TestTheLimitsOfStarHoldWhereverATenantHasNoneOfItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := newClient(t)
+		set := func(tenant string, l Limits) *Guard {
+			change(t, client, func(p *Policy) error {
+				p.SetLimits(tenant, l)
+				return nil
+			})
+			return running(t, client)
+		}
+		first := set(AnyTenant, Limits{Series: 10, QueryBytes: 20}).LimitedSince("other")
+		g := set("acme", Limits{RowsPerSecond: 1, Series: 100})
+		assert.Equal(t, Limits{Series: 10, QueryBytes: 20}, g.Limits("other"))
+		assert.Equal(t, Limits{RowsPerSecond: 1, Series: 100, QueryBytes: 20}, g.Limits("acme"))
+		assert.Equal(t, first, g.LimitedSince("other"), "another tenant's limit starts no new census")
+
+		assert.Zero(t, set(AnyTenant, Limits{}).Limits("other"))
+		assert.Greater(t, set(AnyTenant, Limits{Series: 10}).LimitedSince("other"), first)
+	})
+}

@@ -296,12 +296,12 @@ func (g *Guard) missed() uint64 {
 	return r.version
 }
 
-// Limits returns a tenant's limits.
+// Limits returns those that hold for a tenant.
 func (g *Guard) Limits(tenant string) Limits {
 	if g == nil {
 		return Limits{}
 	}
-	return g.view.Load().Limits[tenant]
+	return g.view.Load().limitsOf(tenant)
 }
 
 // LimitedSince returns a number that changes when a tenant's series limit is removed and set again. The tenant must have one.

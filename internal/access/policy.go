@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,6 +21,9 @@ import (
 
 // Key is the policy's key in the bucket. A store that never had one asks for no credentials.
 const Key = "access"
+
+// AnyTenant names the default limits. Each of them holds for the tenants that do not have that limit of their own.
+const AnyTenant = "*"
 
 var errLost = errors.New("it has been deleted, or put back from before authentication was on: start a new one with `pail access add`")
 
@@ -58,7 +62,7 @@ type Policy struct {
 
 	// revoked is all that is known to be revoked, and listed is what the stored policy itself knew of.
 	revoked, listed revocations
-	// limitedSince has the version that gave each tenant its series limit. The commands of 872a33df drop it.
+	// limitedSince has the version that gave each tenant its series limit.
 	limitedSince map[string]uint64
 }
 
@@ -144,8 +148,23 @@ func (p *Policy) SetLimits(tenant string, l Limits) {
 	}
 }
 
+// limitsOf returns the limits that hold for a tenant.
+func (p *Policy) limitsOf(tenant string) Limits {
+	own, common := p.Limits[tenant], p.Limits[AnyTenant]
+	return Limits{
+		RowsPerSecond: cmp.Or(own.RowsPerSecond, common.RowsPerSecond),
+		Series:        cmp.Or(own.Series, common.Series),
+		QueryBytes:    cmp.Or(own.QueryBytes, common.QueryBytes),
+	}
+}
+
 // since returns a version since which a tenant has always had a series limit.
-func (p *Policy) since(tenant string) uint64 { return cmp.Or(p.limitedSince[tenant], p.Version) }
+func (p *Policy) since(tenant string) uint64 {
+	if p.Limits[tenant].Series == 0 {
+		tenant = AnyTenant
+	}
+	return cmp.Or(p.limitedSince[tenant], p.Version)
+}
 
 func (p *Policy) check() (err error) {
 	if len(p.Salt) != saltBytes {
@@ -169,52 +188,45 @@ func (p *Policy) check() (err error) {
 	return err
 }
 
-// storedPolicy lists apart the credentials whose rights format 4 has no name for. A build that
-// does not know such a name passes over that list, and would take it for damage in the other.
+// storedPolicy is a Policy as the bucket holds it.
 type storedPolicy struct {
 	Policy
-	More         []Credential      `json:"more_credentials,omitempty"`
+	// Default is the limits of AnyTenant. They have a field of their own, so that a copy from a time when that name meant nothing sets none.
+	Default      Limits            `json:"default_limits,omitzero"`
 	LimitedSince map[string]uint64 `json:"limited_since,omitempty"`
-	// Revoked is only read. Some builds after 872a33df stored the revocations here.
-	Revoked revocations `json:"revoked,omitempty"`
+	Revoked      revocations       `json:"revoked,omitempty"`
 }
 
 func (p *Policy) encode() []byte {
-	stored := storedPolicy{Policy: *p, LimitedSince: map[string]uint64{}}
+	stored := storedPolicy{Policy: *p, Default: p.Limits[AnyTenant], LimitedSince: map[string]uint64{}, Revoked: p.revoked}
 	for tenant, l := range p.Limits {
 		if l.Series > 0 {
 			stored.LimitedSince[tenant] = p.since(tenant)
 		}
 	}
-	stored.Limits = p.revoked.among(p.Limits)
-	stored.Credentials = []Credential{}
-	for _, c := range p.Credentials {
-		if c.Rights == Admin || Rules.Allow(c.Rights) {
-			stored.Credentials = append(stored.Credentials, c)
-		} else {
-			stored.More = append(stored.More, c)
-		}
-	}
+	stored.Limits = maps.Clone(p.Limits)
+	delete(stored.Limits, AnyTenant)
+	stored.Credentials = append([]Credential{}, p.Credentials...)
 	body, _ := json.Marshal(stored) // strings and numbers always marshal
 	return format.Seal(func(w *wire.Writer) { w.Bytes(body) })
 }
 
 func decode(object []byte) (p Policy, err error) {
 	var body []byte
+	var stored storedPolicy
 	if err = format.Open(object, func(r *wire.Reader) { body = r.Bytes() }); err == nil {
-		var stored storedPolicy
 		err = json.Unmarshal(body, &stored)
 		p = stored.Policy
 		p.limitedSince = stored.LimitedSince
-		p.listed = stored.Revoked.join(takeRevocations(p.Limits))
+		p.listed = stored.Revoked
 		p.revoked = p.listed
-		p.Credentials = append(p.Credentials, stored.More...)
-	}
-	if err == nil {
-		err = p.check()
 	}
 	if p.Limits == nil {
 		p.Limits = map[string]Limits{}
+	}
+	p.SetLimits(AnyTenant, stored.Default)
+	if err == nil {
+		err = p.check()
 	}
 	return p, commit.Damage(Key, err)
 }

@@ -60,33 +60,6 @@ func decodeRevocations(r *wire.Reader) revocations {
 	return revoked
 }
 
-// revokedTenant is how a policy stores a revocation: as a tenant without limits, which no command makes.
-// The commands of 872a33df keep those when they change the policy, and would drop a list of its own.
-const revokedTenant = "revoked.%016x.%d"
-
-// among returns a copy of limits that also has the revocations.
-func (r revocations) among(limits map[string]Limits) map[string]Limits {
-	all := map[string]Limits{}
-	for credential, version := range r {
-		all[fmt.Sprintf(revokedTenant, credential, version)] = Limits{}
-	}
-	maps.Copy(all, limits)
-	return all
-}
-
-// takeRevocations undoes among.
-func takeRevocations(limits map[string]Limits) revocations {
-	revoked := revocations{}
-	for tenant, l := range limits {
-		var credential, version uint64
-		if _, err := fmt.Sscanf(tenant, revokedTenant, &credential, &version); err == nil && l == (Limits{}) {
-			revoked[credential] = max(revoked[credential], version)
-			delete(limits, tenant)
-		}
-	}
-	return revoked
-}
-
 // noteRevoked lists those of the last version's credentials that this one lacks, or has with other rights or tenants.
 func (p *Policy) noteRevoked(before []Credential) {
 	gone := revocations{}

@@ -1,8 +1,6 @@
 package access
 
 import (
-	"encoding/json"
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -147,41 +145,6 @@ func TestAChangeJustAfterARestoreRevivesNoSecretOnARunningNode(t *testing.T) {
 	})
 }
 
-// changeAsTheLastRelease does what the commands of 872a33df do: they keep only the fields that they know, and do not read revokedKey.
-func changeAsTheLastRelease(t *testing.T, client *bucket.Client, change func(*Policy) error) {
-	var p Policy
-	require.NoError(t, format.Open(stored(t, client), func(r *wire.Reader) { require.NoError(t, json.Unmarshal(r.Bytes(), &p)) }))
-	m, err := readMark(t.Context(), client)
-	require.NoError(t, err)
-	p.Version = max(p.Version, m.version) + 1
-	require.NoError(t, errors.Join(change(&p), p.check()))
-	body, err := json.Marshal(p)
-	require.NoError(t, err)
-	putBack(t, client, format.Seal(func(w *wire.Writer) { w.Bytes(body) }))
-}
-
-func TestTheLastReleasesCommandRevivesOnlySecretsThatItAddsAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := newClient(t)
-		change(t, client, addAgent)
-		old := stored(t, client)
-		change(t, client, removeAgent)
-		g := running(t, client)
-		changeAsTheLastRelease(t, client, addAgent)
-		changeAsTheLastRelease(t, client, limitAcme)
-		assert.True(t, honours(g, secret))
-		p, err := Load(t.Context(), client)
-		require.NoError(t, err)
-		assert.Len(t, p.Limits, 1)
-
-		change(t, client, removeAgent)
-		putBack(t, client, old)
-		changeAsTheLastRelease(t, client, limitAcme)
-		assert.False(t, honours(g, secret))
-		assert.False(t, honours(running(t, client), secret))
-	})
-}
-
 func TestANodeThatStartsJustAfterAWholeRestoreLearnsWhatWasRevoked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newClient(t)
@@ -193,19 +156,5 @@ func TestANodeThatStartsJustAfterAWholeRestoreLearnsWhatWasRevoked(t *testing.T)
 		putBack(t, client, old)
 		require.NoError(t, client.Delete(t.Context(), []string{revokedKey}))
 		assert.False(t, honours(running(t, client), secret))
-	})
-}
-
-func TestASecretHoldsThatWasAddedAgainWhenRevocationsHadAFieldOfTheirOwn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		client := newClient(t)
-		change(t, client, addAgent)
-		change(t, client, removeAgent)
-		p, err := Change(t.Context(), client, addAgent)
-		require.NoError(t, err)
-		body, err := json.Marshal(storedPolicy{Policy: p, Revoked: p.revoked})
-		require.NoError(t, err)
-		putBack(t, client, format.Seal(func(w *wire.Writer) { w.Bytes(body) }))
-		assert.True(t, honours(running(t, client), secret))
 	})
 }

@@ -253,6 +253,12 @@ func (m *Merger) merge(ctx context.Context, cp *catalog.Checkpoint, merge Merge,
 			if merge.Reason == Purge {
 				return m.purge(ctx, cp, merge, inputs[0], &proposal, out)
 			}
+			if merge.Reason == Verify {
+				if _, err := s.Verify(ctx, inputs[0]); !errors.Is(err, signal.ErrDoubled) {
+					proposal.Spared = true
+					return err
+				}
+			}
 			if len(settled) > 0 {
 				return s.(signal.Digester).MergeBeside(ctx, settled, inputs, merge.horizon(cp), out)
 			}

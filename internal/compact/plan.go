@@ -28,11 +28,12 @@ const (
 	Thin   Reason = "thin"   // the input is rewritten without its expired rows
 	Expire Reason = "expire" // all rows have expired, so the inputs go unread
 	Purge  Reason = "purge"  // the input is rewritten without its deleted rows, or spared if it has none
+	Verify Reason = "verify" // the input is rewritten with each row once, or spared if it has none twice
 )
 
 // Proposal returns what to propose for a merge that was planned from cp, but for its outputs.
 func (m Merge) Proposal(cp *catalog.Checkpoint) catalog.Proposal {
-	p := catalog.Proposal{Kind: m.Kind, Keys: m.Inputs[0].Keys}
+	p := catalog.Proposal{Kind: m.Kind, Keys: m.Inputs[0].Keys, Verified: m.Reason != Purge}
 	for _, b := range m.Inputs {
 		p.Keys = p.Keys.Hull(b.Keys)
 		p.Inputs = append(p.Inputs, b.ID)
@@ -49,7 +50,7 @@ func (m Merge) Proposal(cp *catalog.Checkpoint) catalog.Proposal {
 
 // cost is the work of a merge, as Tiers counts it.
 func (m Merge) cost() int64 {
-	if m.Reason == Expire {
+	if m.Reason == Expire || m.Reason == Verify { // verifications are no backlog, and take only the cores that are left
 		return 0
 	}
 	return totalCost(m.Inputs)
@@ -112,7 +113,7 @@ func (g group) compare(o group) int {
 }
 
 // Plan returns the merges that are due: expiries, which cost nothing, then the oldest backlog
-// first, and then purges, which may take hours, the newest first.
+// first, and then purges and verifications, which may take hours, the newest first.
 // No block is in two of them. It is a pure function,
 // whose only clocks are those of cp.
 func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
@@ -120,13 +121,16 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 	var expired [signal.Kinds][]*catalog.Block
 	groups := map[group][]*catalog.Block{}
 	var order []group
-	var purges []Merge
+	var searches []Merge
 	groupOf := p.grouping(cp)
 	for b := range cp.Blocks() {
 		reason := rules.due(b)
 		unpurged := cp.Deletions.Unpurged(b)
 		if reason != Expire && len(unpurged) > 0 {
 			reason = Purge // before it merges, so that all copies of a row that meet have been treated alike
+		}
+		if reason == "" && b.Unverified {
+			reason = Verify
 		}
 		if reason == "" && p.Tiers.full(b) {
 			continue
@@ -137,7 +141,9 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 			expired[b.Kind] = append(expired[b.Kind], b)
 		case p.Unreadable != nil && p.Unreadable(b):
 		case reason == Purge:
-			purges = append(purges, Merge{b.Kind, []*catalog.Block{b}, Purge, unpurged[0].Tenant})
+			searches = append(searches, Merge{b.Kind, []*catalog.Block{b}, Purge, unpurged[0].Tenant})
+		case reason == Verify:
+			searches = append(searches, Merge{Kind: b.Kind, Inputs: []*catalog.Block{b}, Reason: Verify})
 		case reason == Thin:
 			plan = append(plan, Merge{Kind: b.Kind, Inputs: []*catalog.Block{b}, Reason: Thin})
 		default:
@@ -161,8 +167,8 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 		}
 	}
 	slices.SortStableFunc(plan, func(a, b Merge) int { return cmp.Compare(lastArrival(a.Inputs), lastArrival(b.Inputs)) })
-	slices.SortStableFunc(purges, func(a, b Merge) int { return cmp.Compare(lastArrival(b.Inputs), lastArrival(a.Inputs)) })
-	return slices.Concat(expiries(expired), plan, purges)
+	slices.SortStableFunc(searches, func(a, b Merge) int { return cmp.Compare(lastArrival(b.Inputs), lastArrival(a.Inputs)) })
+	return slices.Concat(expiries(expired), plan, searches)
 }
 
 // divide returns parts of a merge's inputs that fit in memory, or are only two

@@ -93,8 +93,6 @@ type Sweeper struct {
 	deleted     *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
-	// noted is the last lift that is known to have a note, or nil.
-	noted *uint64
 	// spared is one more than the last rebuild after which the identity was seen to have its spare copy.
 	spared uint64
 }
@@ -156,11 +154,6 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 		}
 	}
 	cp := s.catalog.Current()
-	if cp.Deletions.Version > 0 && (s.noted == nil || *s.noted != cp.Deletions.LastLift()) {
-		if stored, err := s.catalog.Refresh(ctx); err == nil && catalog.NoteEarlierLifts(ctx, s.client, stored) == nil {
-			s.noted = new(stored.Deletions.LastLift())
-		}
-	}
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)
 	if lost := s.losers.take(); mine || len(lost) > 0 {
 		cp, err = s.begin(ctx, lost)

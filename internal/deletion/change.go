@@ -75,9 +75,6 @@ func (s *Deleter) store(ctx context.Context, edits []*edit) (base *catalog.Check
 		}
 		switch {
 		case next.Deletions.Version == base.Deletions.Version:
-			if err := catalog.NoteEarlierLifts(ctx, s.Client, base); err != nil {
-				return nil, err
-			}
 			return base, s.Catalog.CopyDeletions(ctx, base)
 		case leaderIsDue(base) && time.Since(began) < leaderPatience:
 			round.Wait(ctx, s.Catalog.Changed(), compact.CheckpointInterval/4)

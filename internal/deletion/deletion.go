@@ -22,7 +22,6 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/compact"
 	"pail/internal/ingest"
-	"pail/internal/logs/group"
 	"pail/internal/query"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -61,7 +60,6 @@ type Deleter struct {
 	mu      sync.Mutex
 	waiting []*edit
 	holders map[question]holders
-	clean   map[uint64]bool // by a hash of a deletion and a block
 }
 
 // Start readies a Deleter, which then works until life ends.
@@ -70,7 +68,6 @@ func (s *Deleter) Start(life context.Context) *Deleter {
 	s.changes = round.New(life, 0, changeTimeout, s.storeWaiting).AtMost(1)
 	s.prices = map[string]int64{}
 	s.holders = map[question]holders{}
-	s.clean = map[uint64]bool{}
 	return s
 }
 
@@ -269,16 +266,6 @@ func (s *Deleter) mayLift(ctx context.Context, tenant string, id uint64, storedB
 		return false, refusal.Invalid.Errorf("the tenant %s has no deletion %d: see pail delete --list", tenant, id)
 	case d == nil: // this is a retry
 		return true, nil
-	case mayHaveCutGroups(cp, d.Deletion):
-		return false, refusal.Invalid.Errorf("a deletion of log lines can be lifted only once the other lines of its time have expired, or a retry of their write could be counted wrongly")
 	}
 	return report.Deletions[0].Gone(), nil
-}
-
-// mayHaveCutGroups reports whether a block may have a group of logs that lacks some of its lines because of d.
-// Its whole copy has the same id, so only d makes the two count alike.
-func mayHaveCutGroups(cp *catalog.Checkpoint, d signal.Deletion) bool {
-	d.Start = max(d.Start, 0) - group.MaxSpan
-	d.End = min(d.End, math.MaxInt64-group.MaxSpan) + group.MaxSpan
-	return d.Kind == signal.Logs && slices.ContainsFunc(cp.BlocksIn(d.Kind, d.Keys), func(b *catalog.Block) bool { return d.MayCover(b.Kind, &b.Contents) })
 }

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
 	"pail/internal/compact"
@@ -28,7 +26,6 @@ const (
 	blocksAtOnce  = 8
 	lanesAtOnce   = 32
 	mostQuestions = 1024
-	mostClean     = 1 << 20
 )
 
 // Progress says what keeps the bytes of a deletion's rows in the bucket.
@@ -96,9 +93,6 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		return report, nil
 	}
 	found, err := s.searchBlocks(ctx, cp, report.Deletions)
-	if err == nil {
-		err = s.purgeAgain(ctx, cp, report.Deletions, found)
-	}
 	for i, p := range report.Deletions {
 		switch {
 		case err != nil || !p.Gone():
@@ -109,31 +103,6 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 		}
 	}
 	return report, err
-}
-
-// purgeAgain has the nodes purge the live blocks in which rows were found, though they are noted as purged. If a rival is quicker, the next survey does it.
-func (s *Deleter) purgeAgain(ctx context.Context, cp *catalog.Checkpoint, all []Progress, found []holders) error {
-	var missed []block.ID
-	for b := range cp.Blocks() {
-		for i, p := range all {
-			if p.MayLinger(b) && !p.MayBeIn(b) && found[i].has(b) {
-				missed = append(missed, b.ID)
-			}
-		}
-	}
-	if len(missed) == 0 {
-		return nil
-	}
-	base, err := s.Catalog.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	next := catalog.Amend(base, base.Leader, s.Random)
-	for _, id := range missed {
-		next.SetPurged(id, 0)
-	}
-	_, err = s.Catalog.Replace(ctx, base, next)
-	return err
 }
 
 // oldestUnflushed returns when the oldest commit that is not in blocks was stored, in Unix seconds, or 0 if its record is missing.
@@ -166,11 +135,6 @@ type question struct {
 
 // holders is the keys of some objects that have rows of a deletion. Its values say whether the object is a live block that a merge made.
 type holders map[string]bool
-
-func (h holders) has(b *catalog.Block) bool {
-	_, there := h[b.ID.Key()]
-	return there
-}
 
 // countOld counts the objects whose rows may have been stored by the time that is asked about.
 //
@@ -255,8 +219,9 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 				continue
 			}
 			holds, err := false, unreadable
-			if b != nil && p.MayLinger(b) {
-				holds, err = s.search(ctx, p.Deletion, b)
+			if b != nil && p.MayBeIn(b) {
+				search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
+				holds, err = search.Covers(ctx, p.Deletion.Deletion)
 			}
 			switch {
 			case errors.Is(err, bucket.ErrNotFound):
@@ -274,29 +239,6 @@ func (s *Deleter) searchBlocks(ctx context.Context, cp *catalog.Checkpoint, all 
 		}
 		return nil
 	})
-}
-
-// search reports whether a block has rows of a deletion. Blocks never change, so it remembers those that are noted as purged and truly have none.
-// Or else each survey of a deletion by scope would read them all, and on a large store none would end.
-func (s *Deleter) search(ctx context.Context, d catalog.Deletion, b *catalog.Block) (bool, error) {
-	pair := xxh3.Hash(append(encode(d.Deletion), b.ID.Key()...))
-	s.mu.Lock()
-	clean := s.clean[pair]
-	s.mu.Unlock()
-	if clean {
-		return false, nil
-	}
-	search := compact.Search{Signals: s.Signals, Kind: b.Kind, Block: block.OpenUncached(s.Client, b.Meta)}
-	holds, err := search.Covers(ctx, d.Deletion)
-	if err == nil && !holds && !d.MayBeIn(b) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if len(s.clean) == mostClean {
-			clear(s.clean)
-		}
-		s.clean[pair] = true
-	}
-	return holds, err
 }
 
 // describe returns nil for an object that is no block.

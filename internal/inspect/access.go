@@ -40,7 +40,11 @@ func (a Access) WriteText(out io.Writer) error {
 		size := func(n int64) string { return humanize.IBytes(uint64(n)) }
 		p.Line("%s\t%s\t%s\t%s", tenant, limit(l.RowsPerSecond, humanize.Comma), limit(l.Series, humanize.Comma), limit(l.QueryBytes, size))
 	}
-	p.Line("(any other)\t-\t-\t-")
+	if _, hasDefault := a.Limits[access.AnyTenant]; hasDefault {
+		p.Line("\nThe limits of * hold wherever a tenant has none of its own.")
+	} else {
+		p.Line("(any other)\t-\t-\t-")
+	}
 	return p.Flush()
 }
 

@@ -2,12 +2,14 @@ package inspect
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/access"
 	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
@@ -70,6 +72,9 @@ type Rule struct {
 }
 
 func (rule Rule) validate() error {
+	if rule.Tenant == access.AnyTenant {
+		return errors.New("the tenant * cannot have a retention: leave out --tenant to set the store's, which holds for every tenant that has none of its own")
+	}
 	takenAway := rule.Keep == 0 && (rule.Kind != nil || rule.Tenant != "")
 	if rule.Keep < time.Second && !takenAway {
 		return fmt.Errorf("a retention of %s is too short: give at least a second", rule.Keep)
@@ -122,9 +127,6 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 		}
 		r.Version = max(r.Version, reserved) + 1
 		r.Changed = base.Steady().Unix()
-		if base.Format < catalog.FormatFourth && r.BySignal() {
-			return Rules{}, catalog.ErrOlder
-		}
 		// It keeps its leader, who goes on to write the next.
 		next := catalog.Amend(base, base.Leader, random)
 		next.Retention = r

@@ -66,7 +66,7 @@ func TestBugARetryThatAnOlderBuildReadDifferentlyCountsOnce(t *testing.T) {
 	}
 
 	s := newStore(t, nil)
-	s.commit(group.Build(sourceOf("t", "", nil), func(b *group.Builder) error { // as b2bf69e did, which knew no pail.labels
+	s.commit(group.Build(sourceOf("t", "", nil), func(b *group.Builder) error { // as format 2 did, which knew no pail.labels
 		require.NoError(t, b.Begin(pair(nil, "service_name", "s"), pair(pair(nil, "pail_labels", "zone"), "zone", "a")))
 		return b.Add(group.Row{Time: uint64(epoch), Pairs: pair(nil, "detected_level", "unknown")})
 	}))
@@ -169,26 +169,6 @@ func withTwoCopies(t *testing.T, name string) *queried {
 	s.flush()
 	s.pushVariant("a key", poorer, poorer)
 	return s
-}
-
-func TestBugAPurgeReachesAnOlderCopyThatIsNotFlushedYet(t *testing.T) {
-	if known.Bug(t, "copies-3", `Should be empty, but was \[private\]`) {
-		return
-	}
-	s := withTwoCopies(t, "flags_2")
-	s.merge()
-	require.Empty(t, s.search(ofS))
-}
-
-func TestBugALineStaysDeletedThoughAnEarlierReleaseHasPurgedOneCopyAlone(t *testing.T) {
-	if known.Bug(t, "links-1", `Should be empty, but was \[private\]`) {
-		return
-	}
-	s := withTwoCopies(t, "flags_2")
-	s.merge() // of the fuller copy alone, as 872a33df does it
-	s.flush()
-	s.merge()
-	require.Empty(t, s.search(ofS))
 }
 
 func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {

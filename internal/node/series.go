@@ -20,19 +20,9 @@ import (
 	"pail/internal/signal"
 )
 
-// storedSeries is quota.Ledger.Stored. A node of 872a33df adds labels where OTLP's senders collide, so each series is given without those too.
+// storedSeries is quota.Ledger.Stored.
 func (n *Node) storedSeries(ctx context.Context, tenant string, since time.Time) ([]uint64, error) {
-	return n.listSeries(ctx, tenant, since, func(sets []labels.Labels) []labels.Labels {
-		for _, set := range sets {
-			for _, place := range slices.Backward(series.OTLPPlaces[:]) {
-				if name := series.HiddenLabels[place]; set.Has(name) {
-					set = labels.NewBuilder(set).Del(name).Labels()
-					sets = append(sets, set)
-				}
-			}
-		}
-		return sets
-	})
+	return n.listSeries(ctx, tenant, since, func(sets []labels.Labels) []labels.Labels { return sets })
 }
 
 // writtenSeries is quota.Ledger.Written. It leaves out those that rules may have recorded.

@@ -86,11 +86,8 @@ func (v *inventory) take(ctx context.Context) error {
 	if err := v.takeBlocks(ctx); err != nil {
 		return err
 	}
-	again, err := v.standAgain(ctx)
-	if err != nil {
-		return err
-	}
-	v.chooseDeletions(again)
+	// A lift that shows only in the copy of the deletions means a copy of a live bucket. Nothing says which of its objects came after the lift.
+	v.chooseDeletions(v.remains.Unexplained())
 	v.takeMissingBlocks()
 	v.step.UnknownLosses = v.base == nil || v.remains.Undone()
 	source := "the bucket alone"

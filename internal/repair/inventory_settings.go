@@ -13,7 +13,6 @@ import (
 
 	"pail/internal/compact"
 	"pail/internal/signal"
-	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -142,34 +141,11 @@ func (v *inventory) chooseDeletions(again []catalog.Deletion) {
 	}
 }
 
-// standAgain returns the deletions whose lift shows only in the copy of the deletions, if the bucket may have their rows from before it.
-// That is a copy of a live bucket, and nothing says which of its objects came after the lift. If 872a33df has made the lift, and only the catalog was put back, all did.
-func (v *inventory) standAgain(ctx context.Context) (again []catalog.Deletion, err error) {
-	for _, d := range v.remains.Unexplained() {
-		torn := v.remains.NotesLifts
-		for b := range v.remains.Stored.Blocks() {
-			if torn || !v.has(b) || !d.MayBeIn(b) {
-				continue
-			}
-			torn, err = agreed(func() (bool, error) {
-				return signal.Covers(ctx, v.signals[b.Kind], block.OpenUncached(v.client, b.Dated()), []signal.Deletion{d.Deletion})
-			})
-			if !isVerdict(err) {
-				return nil, err
-			}
-		}
-		if torn {
-			again = append(again, d)
-		}
-	}
-	return again, nil
-}
-
 func (v *inventory) hasLaterLift() bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(v.remains.Noted)), func(id uint64) bool { return id > v.remains.Stored.Deletions.Version })
 }
 
-// mayHaveBeenLifted reports whether the store has gone on since a deletion was last known to stand. Earlier releases put no note of a lift.
+// mayHaveBeenLifted reports whether the store has gone on since a deletion was last known to stand. A lift may have no note.
 func (v *inventory) mayHaveBeenLifted(d catalog.Deletion) bool {
 	stored := v.remains.Stored
 	if stored == nil {

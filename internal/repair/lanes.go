@@ -104,7 +104,7 @@ func (c *checker) readRegistration(ctx context.Context, folder string, lane cata
 	return commit.ReadRegistrationIn(ctx, c.client, folder, lane.Lane) // it may have landed meanwhile
 }
 
-// checkSecondRegistration lets it be missing from a store that may have lanes of 6aee70d, and where the first is missing too, since that is named.
+// checkSecondRegistration lets it be missing from a store that may have lanes of format 1, and where the first is missing too, since that is named.
 func (c *checker) checkSecondRegistration(ctx context.Context, cp *catalog.Checkpoint, lane catalog.Lane, firstErr error) error {
 	_, err := c.readRegistration(ctx, commit.SecondLanesFolder, lane)
 	if errors.Is(err, bucket.ErrNotFound) && (firstErr != nil || cp.Format < catalog.FormatFourth) {

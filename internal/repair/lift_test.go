@@ -37,6 +37,7 @@ func TestANoteThatAnEarlierReleaseIgnoredStopsNoUpgrade(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		early := snapshot{}.take(n, "")
 		liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		early.take(n, catalog.LiftsFolder).putBack(t, n)
 		require.NoError(t, compacttest.Connect(t, n.Bucket, 2).Join())
@@ -56,20 +57,6 @@ func TestACopyAcrossALiftHidesTheDeletedRowsOfBlocksThatNoCheckpointNames(t *tes
 		copied.take(n, catalog.DeletionsKey).putBack(t, n)
 		assert.Contains(t, textOf(t, mend(t, n)), "stands though it may have been lifted")
 		assert.Len(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing, 1)
-	})
-}
-
-func TestALiftOfAnEarlierReleaseOutlastsACatalogThatIsPutBack(t *testing.T) {
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		backup, _ := liftAndWrite(t, n)
-		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
-		n.Sweep()
-		erase(t, n, n.Keys(catalog.LiftsFolder)...)
-		for _, key := range []string{catalog.CheckpointKey, catalog.WitnessKey} {
-			n.Plant(key, backup[key])
-		}
-		mend(t, n)
-		assert.Empty(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing)
 	})
 }
 
@@ -108,7 +95,7 @@ func TestTheLineageOfAnUndoneRetentionStopsNoUpgrade(t *testing.T) {
 		backup.putBack(t, n)
 		old := compacttest.Start(t, n.Bucket, 2)
 		keepFor(t, old, 400*day)
-		undone.copyOver(n) // as if 872a33df had made that change
+		undone.copyOver(n) // as if a build without lineages had made that change
 		time.Sleep(time.Minute)
 		snapshot{catalog.RetentionKey: n.Object(catalog.RetentionKey)}.copyOver(n)
 		require.NoError(t, compacttest.Connect(t, n.Bucket, 3).Join())
@@ -137,6 +124,7 @@ func (b *lateSpoiler) Get(ctx context.Context, key string, opt bucket.GetOptions
 func TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, kept := liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
 		operator := compacttest.Connect(t, &lateSpoiler{Bucket: n.Bucket}, 2)
@@ -150,6 +138,7 @@ func TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge(t *testing.T
 func TestAPlanAndItsRepairGiveUpTheSameRestoredBlock(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, _ := liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
 		flip(n, n.Keys(block.Folder)[0])
@@ -216,7 +205,7 @@ func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
 		require.Empty(t, n.Checkpoint())
 		n.Sweep()
 		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
-		require.NoError(t, catalog.NoteEarlierLifts(t.Context(), n.Client, n.Refresh()))
+		noteLifts(t, n)
 		for key := range uint64(60) { // enough epochs for a page
 			kept = append(kept, row(10+key))
 			n.Write(row(10 + key))

@@ -64,6 +64,7 @@ func TestBugTheNoteOfALiftIsSweptAtLast(t *testing.T) {
 	}
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		for range 400 {
 			time.Sleep(day)

@@ -14,7 +14,6 @@ import (
 
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
-	"pail/internal/compact"
 	"pail/internal/compact/compacttest"
 	"pail/internal/inspect"
 	"pail/internal/repair"
@@ -482,7 +481,7 @@ func TestACopyThatWasMadeAcrossALiftBringsNoDeletedRowBack(t *testing.T) {
 	})
 }
 
-// liftAndWrite purges and lifts a deletion as 872a33df did, and flushes a later row. It returns a backup from before the purge, and the rows that are to stay.
+// liftAndWrite purges and lifts a deletion without a note, and flushes a later row. It returns a backup from before the purge, and the rows that are to stay.
 func liftAndWrite(t *testing.T, n *compacttest.Node) (snapshot, []compacttest.Row) {
 	other := compacttest.Row{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}
 	n.Write(row(1), other)
@@ -498,6 +497,12 @@ func liftAndWrite(t *testing.T, n *compacttest.Node) (snapshot, []compacttest.Ro
 	n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks()}, kept)
 	require.Empty(t, n.Checkpoint())
 	return backup, kept
+}
+
+// noteLifts puts one note for all lifts so far, as an upgrade does.
+func noteLifts(t *testing.T, n *compacttest.Node) {
+	cp := n.Refresh()
+	require.NoError(t, catalog.Lift{Deletion: catalog.Deletion{ID: cp.Deletions.LastLift()}, By: cp}.Note(t.Context(), n.Client))
 }
 
 func (s snapshot) copyOver(n *compacttest.Node) {
@@ -523,6 +528,7 @@ func TestARepairThatIsKilledAsItPurgesKeepsTheRowsSinceALift(t *testing.T) {
 func TestALiftThatAnEarlierReleaseServedOutlastsABackup(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, kept := liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
 		mend(t, n)
@@ -534,6 +540,7 @@ func TestALiftThatAnEarlierReleaseServedOutlastsABackup(t *testing.T) {
 func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, kept := liftAndWrite(t, n)
+		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
 		restored := n.Keys(block.Folder)[0]
@@ -546,24 +553,11 @@ func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
 	})
 }
 
-// 872a33df takes any other for a corrupt one.
 func TestTheMarkOfTheRetentionHoldsOnlyItsVersion(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		keepFor(t, n, day)
 		want := wire.Format{Magic: "PailRetention", Version: 1}.Seal(func(w *wire.Writer) { w.Uint(1) })
 		assert.Equal(t, want, n.Object(catalog.RetentionKey))
-	})
-}
-
-func TestARunningNodeNotesALiftThatAnEarlierReleaseServes(t *testing.T) {
-	withNode(t, func(t *testing.T, n *compacttest.Node) {
-		sweeper := compact.NewSweeper(n.Client, n.Catalog, compact.SweeperOptions{})
-		require.NoError(t, sweeper.Pass(t.Context()))
-		backup, _ := liftAndWrite(t, n)
-		require.NoError(t, sweeper.Pass(t.Context()))
-		backup.copyOver(n)
-		mend(t, n)
-		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
 

@@ -65,9 +65,6 @@ func (t *tail) newScan(ctx context.Context, v signal.View) (s *scan, err error) 
 	return s, err
 }
 
-// unknownVerb is what every release says of a later one's verb.
-const unknownVerb = "a scan of traces has the unknown verb"
-
 // Scan implements signal.Tail.
 func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte, error) {
 	q, err := decodeScanRequest(request)
@@ -97,7 +94,7 @@ func (t *tail) Scan(ctx context.Context, v signal.View, request []byte) ([]byte,
 		}
 		q.Filter.Window = AllTime
 	default:
-		return nil, refusal.Invalid.Errorf("%s %q", unknownVerb, q.Verb)
+		return nil, refusal.Invalid.Errorf("a scan of traces has the unknown verb %q", q.Verb)
 	}
 	whole, err := s.describe(ctx, &q, hits)
 	if err != nil {

@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/keys"
-	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/sched"
 	"pail/internal/signal"
@@ -29,11 +27,6 @@ func answerAcross(ctx context.Context, sc signal.Scanner, request scanRequest) (
 	s := &scan{view: signal.View{Charge: sc.Charge}, across: &pieces{sc, request}}
 	s.inFlight.bytes = min(sched.From(ctx).TaskBytes()/8, acrossBytes)
 	return s.answerTraceQL(ctx, &request)
-}
-
-// isOfOlderNode reports whether a failure is that of a node which lacks those verbs. Each piece then answers for its own parts.
-func isOfOlderNode(err error) bool {
-	return refusal.Of(err) == refusal.Invalid && strings.Contains(err.Error(), unknownVerb)
 }
 
 // pieces reads for a traceSweep that has no view.

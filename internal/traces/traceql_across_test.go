@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/keys"
-	"pail/internal/base/refusal"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -56,27 +55,4 @@ func TestASearchAcrossTenantsListsOnlyAboutAsManyTracesAsItNeeds(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, idOf(needed), found[0].ID)
 	require.Less(t, replied.Load(), int64(2*all*len(ID{})))
-}
-
-// refusing refuses the verbs that 872a33df lacks.
-type refusing struct {
-	signal.Scanner
-	why string
-}
-
-func (s refusing) Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error) {
-	if q, _ := decodeScanRequest(request); q.Verb == candidatesVerb || q.Verb == partsVerb {
-		return nil, refusal.Invalid.Errorf("%s", s.why)
-	}
-	return s.Scanner.Scan(ctx, r, request)
-}
-
-func TestOnlyAnOlderNodeMakesTenantsAnswerAlone(t *testing.T) {
-	s := newStore()
-	commitSpans(t, s, spanOf(1, 1))
-	for why, answers := range map[string]bool{`a scan of traces has the unknown verb "candidates"`: true, "another fault": false} {
-		across := signal.Federate([]signal.Scope{{Tenant: "a", Keys: keys.All}}, func(tenant string) signal.Scanner { return refusing{s.Scanner(tenant), why} })
-		_, err := MatchTraces(t.Context(), across, parsed(t, "{}"), AllTime, 20, 3)
-		require.Equal(t, answers, err == nil, why)
-	}
 }

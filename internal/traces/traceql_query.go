@@ -34,12 +34,12 @@ func askTraceQL[T any](ctx context.Context, sc signal.Scanner, q scanRequest, ne
 		}
 	}
 	if needsTraces && isFederation(sc) {
-		if reply, err := answerAcross(ctx, sc, q); err == nil {
-			take(wire.NewReader(reply))
-			return failure
-		} else if !isOfOlderNode(err) {
+		reply, err := answerAcross(ctx, sc, q)
+		if err != nil {
 			return err
 		}
+		take(wire.NewReader(reply))
+		return failure
 	}
 	err := q.ask(ctx, sc, keys.All, take)
 	return cmp.Or(err, failure)

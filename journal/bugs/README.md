@@ -6,8 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
-- [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
-- [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
@@ -18,10 +16,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
 - [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
-- [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
-- [places-5](places-5-an-upgrade-refuses-established-series.md): in a rolling upgrade, series that were just accepted are refused as new
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
@@ -29,7 +25,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
 - [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
-- [W4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 
@@ -297,6 +292,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [connect-6](connect-6-an-import-from-an-older-pail.md): an import from a Pail of 872a33df counted colliding senders twice
 - [copies-1](copies-1-a-copy-across-a-lift.md): a copy that was made across a lift brings deleted rows back
 - [copies-2](copies-2-a-node-remembers-an-undone-lane.md): after a restore, a node waits for a commit that only it remembers
+- [copies-3](copies-3-an-unflushed-copy-escapes-the-purge.md): an older copy that is not flushed yet escapes a purge by `flags_2`
 - [copies-5](copies-5-a-cursor-after-a-raised-retention.md): a live tail skips expired lines in silence once the retention has been raised
 - [copies-6](copies-6-a-preview-counts-the-poorer-copy.md): a deletion removes lines that its preview did not count
 - [copies-7](copies-7-a-slashed-service-among-many.md): among many services, one with a slash gives its errors to another
@@ -320,6 +316,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [doors-3](doors-3-a-lift-beside-new-nodes.md): a lift that 872a33df serves beside running new nodes gets no note
 - [doors-4](doors-4-new-marks-outlast-a-rollback.md): marks that outlast a rollback to 872a33df stop the next upgrade
 - [doors-5](doors-5-a-change-to-a-restored-policy.md): a change to a restored policy revived revoked credentials
+- [doubles-1](doubles-1-a-doubled-block-waits-for-a-repair.md): a block in which 872a33df has doubled lines counts them twice until a repair
 - [drills-1](drills-1-repair-believes-cut-replies.md): behind a link that cuts replies, repair gave up sound blocks
 - [drills-2](drills-2-commands-spin-on-weak-etags.md): behind a link that weakens or strips ETags, commands never ended
 - [drills-4](drills-4-a-rare-refusal-fires-no-alert.md): PailSeriesRefused never fired for a job that runs less often than every 5 minutes
@@ -390,6 +387,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [lines-5](lines-5-the-end-of-a-stack-trace-came-first.md): a stack trace that one push has whole is scrambled if an earlier push had only its end
 - [lines-6](lines-6-a-hidden-attribute-counts-twice.md): a record of 700 kB is rejected if its long attribute has a field's name
 - [lines-7](lines-7-arithmetic-on-an-array.md): TraceQL's arithmetic on an array takes a node past its memory
+- [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
 - [links-3](links-3-etags-with-a-suffix.md): behind a link that adds a suffix to ETags, commands still never ended
 - [links-4](links-4-each-survey-read-all-blocks.md): each look at a deletion by scope read all its blocks again
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
@@ -506,6 +504,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [places-2](places-2-a-keeper-without-the-bucket-refused.md): a keeper that had lost the bucket refused its own clients' new series
 - [places-3](places-3-an-upgrade-revoked-a-secret.md): the upgrade from e9a7d868 revoked a secret that had been removed and added again
 - [places-4](places-4-one-stall-slowed-new-series-for-good.md): after one stall of the bucket, writes with new series stayed slow
+- [places-5](places-5-an-upgrade-refuses-established-series.md): in a rolling upgrade, series that were just accepted are refused as new
 - [PQL-1](pql-1-otlp-zero-threshold-ignored.md): the zero threshold of an OTLP exponential histogram was lost
 - [PQL-2](pql-2-zero-bucket-counted-twice.md): adding histograms of different schemas and zero thresholds counted observations twice
 - [PQL-3](pql-3-wide-histogram-sums-hold-a-core.md): adding histograms with very many buckets held a core past the query's timeout
@@ -689,6 +688,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
+- [team-2](team-2-a-limit-for-every-tenant.md): a limit or a retention for `'*'` was accepted, and applied to nobody
 - [team-7](team-7-a-year-of-daily-steps.md): a graph of a year with daily steps gets 422
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time
@@ -723,6 +723,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
 - [W14](w14-an-import-leaves-out-downsampled-blocks.md): an import exited 0 without the time that only downsampled blocks have
+- [W4, team-4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage

@@ -8,13 +8,12 @@ Status: limit
 
 **Cause.** A deletion stands, so that it covers retries, and needs its selector for that.
 
-**Fix.** The parts of uploads are now waited for: see [operator-16](operator-16-drafts-keep-deleted-rows.md).
+**Fix.** A lift takes the selector out of the bucket, and since [W4](w4-a-deletion-of-lines-cannot-be-lifted.md) a deletion of lines can be lifted as soon as its bytes are gone.
+The parts of uploads are waited for too: see [operator-16](operator-16-drafts-keep-deleted-rows.md).
 
-**Test.** `TestBugADeletedPasswordIsInNoObject` is marked.
+**Test.** lab/sim: `TestADeletedPasswordIsInNoObjectOnceItsDeletionIsLifted`. It replaces a marked test that asked for the same before the lift.
 
 **Cost.** None.
 
-**What is left.** The selector stays until the lift. Recorded series and alerts' state must be deleted by themselves.
-
-**Why no fix is possible.** In one history the lines with `hunter2` are deleted, and in the other those with `hunter3`. A node that starts with only the bucket must drop a retry of such a line in the one, and keep it in the other (P160, P161).
+**Why the selector stays until the lift.** In one history the lines with `hunter2` are deleted, and in the other those with `hunter3`. A node that starts with only the bucket must drop a retry of such a line in the one, and keep it in the other (P160, P161).
 So the bucket must hold what tells the two apart, and any key to it. A hash would do for a plain filter, but not for a regular expression, and a short password could be guessed from it. What rules have recorded is other rows, which P161 spares.

@@ -1,6 +1,6 @@
 # places-5: in a rolling upgrade, series that were just accepted are refused as new
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fix of [K7](k7-established-series-are-refused-as-new.md). 872a33df has it too.
 
@@ -12,6 +12,6 @@ A rolling restart of 872a33df alone had 163 such writes, and 20 faults with only
 **Attempt.** The keeper listed the stored series anew for each write that would lose one, and the marked test passed. But a tenant at its limit was then listed 60 times in a minute, and each write waited for that, which is [places-1](places-1-an-upgrade-lists-the-series-for-ever.md) again.
 Nor can any change to this build stop one judge of 872a33df from refusing what another has given.
 
-**Test.** internal/access/quota: `TestBugASeriesThatAnOldJudgeHasJustTakenIsNotRefused`.
+**Fix.** [Format 5](../format-version.md#format-5) is raised with all older nodes stopped, so no such judge runs beside this build. Its marked test went with the code for it.
 
-**Meanwhile.** For the upgrade, raise the limit of a tenant that is near it.
+**Test.** `TestNewNodesWriteNothingWhileOldOnesRunAndThenShutThemOut` in internal/store/migrate.

@@ -471,16 +471,14 @@ func TestALiftedDeletionLetsRowsInAgainAndBringsNoneBack(t *testing.T) {
 		}
 		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
 		s.sendRows(h, "default", rows) // a retry, which is still in the tails
-		for _, id := range []string{"1", "3"} {
+		for _, id := range []string{"1", "2", "3"} {
 			s.until("the deletion is lifted", func() bool {
 				return strings.Contains(string(s.must(h, "default", http.MethodDelete, "/api/v1/deletions/"+id)), "true")
 			})
 		}
-		ofLines, _, _ := s.insist(h, "default", http.MethodDelete, check.Request{Path: "/api/v1/deletions/2"})
-		require.Contains(t, ofLines.Text, "only once the other lines of its time have expired")
 		m.compare(h, "default", "though the cache had them")
 
-		m.deleted["default"] = m.deleted["default"][1:2]
+		m.deleted["default"] = nil
 		s.sendRows(h, "default", rows)
 		s.rest()
 		m.compare(h, "default", "once they are sent again")

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"net/http"
 	"testing"
@@ -124,20 +123,6 @@ func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testi
 		paused.Lift()
 		time.Sleep(time.Minute)
 		require.NoError(t, s.Fsck())
-	})
-}
-
-func TestBugADeletedPasswordIsInNoObject(t *testing.T) {
-	if known.Bug(t, "K32", `Should be false .*Messages: (deletions|catalog|witness|commits)`) {
-		return
-	}
-	play(t, func(s *stage) {
-		h := s.start(both)
-		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"} |= "hunter2"`)
-		s.until("the bytes have left", func() bool { return s.deletionsAreGone(h, "default") })
-		for key, object := range s.backUp("") {
-			require.False(t, bytes.Contains(object, []byte("hunter2")), key)
-		}
 	})
 }
 

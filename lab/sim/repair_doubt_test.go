@@ -378,7 +378,7 @@ func TestALaneIsRegisteredAgainAfterARestoreFromBetweenItsTwoRegistrations(t *te
 	})
 }
 
-// 872a33df merged the block from 108 lines, and a copy of 100 of them from which a deletion had taken 10.
+// A build of format 4 merged the block from 108 lines, and a copy of 100 of them from which a deletion had taken 10.
 func TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines(t *testing.T) {
 	doubled, err := os.ReadFile("testdata/doubled-block")
 	require.NoError(t, err)

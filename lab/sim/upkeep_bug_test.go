@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -36,20 +35,6 @@ func TestBugARowThatADeletionCoversIsKeptOrRefused(t *testing.T) {
 	})
 }
 
-func TestBugADeletionOfLinesIsLiftedBesideOtherLines(t *testing.T) {
-	if known.Bug(t, "W4", `can be lifted only once`) {
-		return
-	}
-	play(t, func(s *stage) {
-		h := s.start(both)
-		require.True(t, bucketPush(s, h, "secret") && bucketPush(s, h, "kept"))
-		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"} |= "secret"`)
-		s.rest()
-		var storedBy int64
-		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
-	})
-}
-
 func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
 	if known.Bug(t, "W8", `Should NOT be empty, but was \[\]`) {
 		return
@@ -73,32 +58,6 @@ func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
 		s.repair()
 		lines, exchange := bucketLines(s, s.start(querier))
 		require.NotEmpty(t, lines, exchange.Text)
-	})
-}
-
-// See TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines.
-func TestBugABlockInWhichAnEarlierReleaseDoubledLinesIsMendedUnasked(t *testing.T) {
-	if known.Bug(t, "doubles-1", `expected: int\(108\) actual : int64\(198\)`) {
-		return
-	}
-	doubled, err := os.ReadFile("testdata/doubled-block")
-	require.NoError(t, err)
-	playDamaged(t, func(s *stage) {
-		h := s.start(both)
-		client := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
-		defer client.Close()
-		id := block.ID{Lane: 0x7f08869b89342677, N: 6}
-		s.putBack(objects{id.Key(): doubled})
-		m, err := block.Describe(s.life, client, id, int64(len(doubled)))
-		require.NoError(t, err)
-		h.Kill()
-		remains, err := catalog.ReadRemains(s.life, client)
-		require.NoError(t, err)
-		found := catalog.Inventory{Blocks: []catalog.Block{{Meta: m, Arrived: time.Now().Unix()}}, Retention: remains.Stored.Retention, Now: time.Now()}
-		require.NoError(t, remains.Replace(s.life, client, remains.Rebuild(found, rand.New(rand.NewPCG(1, 1)).Uint64)))
-		s.start(both)
-		s.rest()
-		require.EqualValues(t, 108, slices.Collect(s.checkpoint().Blocks())[0].Rows)
 	})
 }
 

@@ -138,7 +138,7 @@ func (s *activeSeries) add(ids []uint64, written int64) {
 type savedSeries struct {
 	period        int64
 	recent, older []uint64
-	need          censusNeed // only in the additions, which 872a33df does not read
+	need          censusNeed // only in the additions
 }
 
 var seriesFormat = wire.Format{Magic: "PailSeries", Version: 1}

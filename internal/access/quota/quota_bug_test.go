@@ -23,16 +23,3 @@ func TestBugANewLimitIsNotPassedWhileTheShardsTakeLongerThanAWriteMay(t *testing
 		j.kill()
 	})
 }
-
-// A judge of 872a33df gives a place in memory, and saves it up to 30 s later.
-func TestBugASeriesThatAnOldJudgeHasJustTakenIsNotRefused(t *testing.T) {
-	if known.Bug(t, "places-5", `Should be empty, but was \[3\]`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		j := newJudge(t, bucket.NewMemory()).listing(nil, 0)
-		assert.Equal(t, []uint64{2}, j.refuses(1, 1, 2))
-		time.Sleep(time.Second)
-		assert.Empty(t, j.listing([]uint64{1, 3}, 0).refuses(1, 1, 3))
-	})
-}

@@ -391,24 +391,6 @@ func TestJudgesThatCannotReachEachOtherGiveEachPlaceOnce(t *testing.T) {
 	})
 }
 
-func TestWritesThroughOldAndNewNodesByTurnsHaveTheShardsAskedOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		j := newJudge(t, bucket.NewMemory())
-		require.Empty(t, j.refuses(1, 1))
-		var asked atomic.Int64
-		j.Stored = func(context.Context, string, time.Time) ([]uint64, error) {
-			asked.Add(1)
-			return nil, nil
-		}
-		for i := range 60 {
-			_, err := j.Grant(t.Context(), Request{Tenant: "a", MaxSeries: 1, Series: []uint64{2}, LimitedSince: []uint64{7, 0}[i%2]})
-			require.NoError(t, err)
-			time.Sleep(time.Second)
-		}
-		assert.EqualValues(t, 1, asked.Load())
-	})
-}
-
 // churn has a judge asked for a new series every 40 ms, by writes that wait 3 s. It returns how many were refused, of the last half.
 func (j judge) churn(first uint64, span time.Duration) int64 {
 	var late atomic.Int64

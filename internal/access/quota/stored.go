@@ -18,7 +18,7 @@ const (
 )
 
 // storedSeries is those that had samples lately, as of an account's first refusal under some limit. The account does not know them all
-// if the limit is new, if the last keeper ran 872a33df and crashed, or if its object was lost.
+// if the limit is new, or if its object was lost.
 // They take no places until they are written, since rules may have recorded them.
 type storedSeries struct {
 	limit  seriesLimit
@@ -34,14 +34,9 @@ type seriesLimit struct {
 	since uint64
 }
 
-// differsFrom goes by the number alone for a node of 872a33df, which does not say since when it holds.
-func (l seriesLimit) differsFrom(last seriesLimit) bool {
-	return l.most != last.most || l.since != 0 && l.since != last.since
-}
-
 // isOutdated reports whether the shards should be asked again. For some seconds after a change, nodes bring two limits by turns.
 func (s *storedSeries) isOutdated(limit seriesLimit) bool {
-	return s == nil || limit.differsFrom(s.limit) && time.Since(s.asked) > 2*askWait || s.failed.Load() && time.Since(s.asked) > period/2
+	return s == nil || limit != s.limit && time.Since(s.asked) > 2*askWait || s.failed.Load() && time.Since(s.asked) > period/2
 }
 
 // spare gives places, whatever the limit, to those of some refused series that are not new. It returns the others.

@@ -340,7 +340,7 @@ type orderCheck struct {
 	unsorted columns.Interner
 	last     group.Header // of the stream's groups that are in order, if it has Rows
 	recent   recentGroups
-	// doubled means that two copies of a group lie apart, as 872a33df could leave them.
+	// doubled means that two copies of a group lie apart, which a merge before format 5 could bring about.
 	doubled bool
 }
 

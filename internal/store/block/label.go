@@ -26,7 +26,7 @@ func encodeLabel(m Meta, body int64, footer []byte) []byte {
 }
 
 // Stop is the id of an object that is no block. It has only a label, of a version that no build reads.
-// It keeps the repair of b2bf69e, which knows of no formats, from rebuilding the catalog of a store that has moved on.
+// It keeps the repair of format 2, which knows of no formats, from rebuilding the catalog of a store that has moved on.
 var Stop = ID{}
 
 // PutStop stores Stop.

@@ -110,6 +110,8 @@ type Block struct {
 	Arrived, Expired int64
 	// Purged is a version of the deletions. The block has no row of those that stood then.
 	Purged uint64
+	// Unverified means that a migration doubts the block's writer. A merger reads it once, and rewrites it if it has rows twice.
+	Unverified bool
 }
 
 // Dated returns the Meta of b. If that is a log block which does not say when its rows came, it adds what the catalog knows.
@@ -229,6 +231,15 @@ func (c *Checkpoint) Compacted(id commit.ID) bool {
 
 // Blocks yields the live blocks, which must not be changed.
 func (c *Checkpoint) Blocks() iter.Seq[*Block] { return c.blocks.all() }
+
+// AmendBlocks changes every live block, in a candidate.
+func (c *Checkpoint) AmendBlocks(amend func(*Block), random func() uint64) {
+	c.blocks = list[Block]{inline: copies(c.Blocks())}
+	for i := range c.blocks.inline {
+		amend(&c.blocks.inline[i])
+	}
+	c.repage(random)
+}
 
 // Block returns a live block, or nil.
 func (c *Checkpoint) Block(id block.ID) *Block { return c.blocks.find(sortKey{id.Lane, id.N}) }

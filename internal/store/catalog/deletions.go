@@ -3,13 +3,11 @@ package catalog
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/signal"
-	"pail/internal/store/block"
 )
 
 // Deletions is the deletions that stand. Scans leave their rows out, and merges purge them from the blocks.
@@ -111,23 +109,6 @@ func (c *Checkpoint) DatedDeletions() []Deletion {
 // MayBeIn reports whether a live block may still hold rows of d.
 func (d *Deletion) MayBeIn(b *Block) bool { return b.Purged < d.ID && d.MayCover(b.Kind, &b.Contents) }
 
-// MayLinger is MayBeIn for a caller that must not trust the purges of 872a33df.
-// That release takes otel_scope_name for an ordinary label, and so notes blocks as purged that still have such rows.
-func (d *Deletion) MayLinger(b *Block) bool {
-	namesScope := func(selector string) bool { return strings.Contains(selector, "otel_scope_name") }
-	return d.MayBeIn(b) || d.Kind == signal.Metrics && slices.ContainsFunc(d.Selectors, namesScope) && d.MayCover(b.Kind, &b.Contents)
-}
-
-// SetPurged sets that of a block, in a candidate, if it is live.
-func (c *Checkpoint) SetPurged(id block.ID, version uint64) {
-	if live := c.Block(id); live != nil {
-		amended := *live
-		amended.Purged = version
-		c.Drop(id)
-		c.blocks.add(amended)
-	}
-}
-
 // Unpurged returns the deletions whose rows a live block may still hold.
 func (ds *Deletions) Unpurged(b *Block) (found []signal.Deletion) {
 	for i := range ds.Standing {
@@ -142,7 +123,7 @@ func (ds *Deletions) Unpurged(b *Block) (found []signal.Deletion) {
 func (c *Checkpoint) Hidden(tenant string, kind signal.Kind, blocks []*Block) (found []signal.Hidden) {
 	for _, d := range c.Deletions.Standing {
 		if d.Tenant == tenant && d.Concerns(kind, keys.All) {
-			mayHold := func(b *Block) bool { return d.MayLinger(b) && d.MayLinger(c.Block(b.ID)) }
+			mayHold := func(b *Block) bool { return d.MayBeIn(b) && d.MayBeIn(c.Block(b.ID)) }
 			found = append(found, signal.Hidden{Deletion: d.Deletion, InBlocks: slices.ContainsFunc(blocks, mayHold)})
 		}
 	}
@@ -159,12 +140,16 @@ func (ds *Deletions) purgedOf(b *Block) uint64 {
 	return ds.Version
 }
 
-// spare notes that a purge has found nothing to take out of its input.
+// spare notes that a purge or a verification has found nothing to take out of its input.
 func (c *Checkpoint) spare(p Proposal) error {
 	if len(p.Inputs) != 1 || len(p.Outputs) > 0 || c.Block(p.Inputs[0]) == nil {
 		return errors.New("it does not spare one live block")
 	}
-	c.SetPurged(p.Inputs[0], max(c.Block(p.Inputs[0]).Purged, p.Purged))
+	spared := *c.Block(p.Inputs[0])
+	spared.Purged = max(spared.Purged, p.Purged)
+	spared.Unverified = spared.Unverified && !p.Verified
+	c.Drop(spared.ID)
+	c.blocks.add(spared)
 	return nil
 }
 

@@ -53,7 +53,7 @@ func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
 	var notes Notes
 	var listing round.Group
 	listing.Go(func() (err error) {
-		notes, _, err = readNotes(ctx, c.client, cp.Deletions.precedesLift)
+		notes, err = readNotes(ctx, c.client, cp.Deletions.precedesLift)
 		return err
 	})
 	copied, _, err := readDeletionsCopy(ctx, c.client)

@@ -189,19 +189,30 @@ func decodeEpoch(r *wire.Reader) epoch { return epoch{r.Uint(), commit.DecodeFro
 
 func (b Block) sortKey() sortKey { return sortKey{b.ID.Lane, b.ID.N} }
 
-// A block's Purged shares a number with its Level, above so many bits. So pages keep their format.
-const levelBits = 16
+// A block's Level, Unverified and Purged share a number, in that order from its lowest bit.
+const (
+	unverifiedBit = 1 << 15
+	purgedShift   = 16
+)
 
 func (b Block) encode(w *wire.Writer) {
 	b.Encode(w)
-	w.Uint(b.Purged<<levelBits | uint64(uint16(b.Level)))
+	state := b.Purged<<purgedShift | uint64(b.Level%unverifiedBit)
+	if b.Unverified {
+		state |= unverifiedBit
+	}
+	w.Uint(state)
 	w.Int(b.Arrived)
 	w.Int(b.Expired)
 }
 
 func decodeBlock(r *wire.Reader) Block {
-	meta, both := block.DecodeMeta(r), r.Uint()
-	return Block{Meta: meta, Level: int(uint16(both)), Purged: both >> levelBits, Arrived: r.Int(), Expired: r.Int()}
+	meta := block.DecodeMeta(r)
+	state := r.Uint()
+	return Block{
+		Meta: meta, Level: int(state % unverifiedBit), Unverified: state&unverifiedBit != 0, Purged: state >> purgedShift,
+		Arrived: r.Int(), Expired: r.Int(),
+	}
 }
 
 func (l retiredLane) sortKey() sortKey { return sortKey{uint64(l.lane)} }

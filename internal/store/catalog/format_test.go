@@ -42,6 +42,7 @@ var (
 		p.Kind, p.Keys = anyKind.Draw(t, "kind"), anyRange.Draw(t, "keys")
 		p.Inputs, p.Outputs = listOf(rapid.Make[block.ID](), 4).Draw(t, "inputs"), listOf(anyMeta, 4).Draw(t, "outputs")
 		p.Holes = anyHoles.Draw(t, "holes")
+		p.outdated = false
 		return p
 	})
 	anyCheckpoint = rapid.Custom(func(t *rapid.T) *Checkpoint {
@@ -76,7 +77,7 @@ var (
 		}
 		for i, m := range listOf(anyMeta, 4).Draw(t, "blocks") {
 			m.ID.N = uint64(i)
-			c.blocks.add(Block{m, i, m.Size, m.Rows, uint64(i)})
+			c.blocks.add(Block{m, i, m.Size, m.Rows, uint64(i), i%2 == 1})
 		}
 		return c
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -50,21 +49,6 @@ func (l Lift) NoteAnew(ctx context.Context, client *bucket.Client) error {
 	return err
 }
 
-// NoteEarlierLifts puts one note for all the lifts before a stored checkpoint, since 872a33df put none.
-// Its number is the version of the last of them, which is no deletion's ID. The note 0 shows only that lifts get notes.
-func NoteEarlierLifts(ctx context.Context, client *bucket.Client, cp *Checkpoint) error {
-	if cp.Deletions.Version == 0 {
-		return nil
-	}
-	if cp.Deletions.LastLift() == 0 {
-		cp = First(0)
-	}
-	if _, err := client.Get(ctx, liftKey(cp.Deletions.LastLift()), bucket.GetOptions{Length: 1}); !errors.Is(err, bucket.ErrNotFound) {
-		return err
-	}
-	return Lift{Deletion{ID: cp.Deletions.LastLift()}, cp}.Note(ctx, client)
-}
-
 // LastLift returns the version in which any deletion was last lifted, or 0.
 func (ds *Deletions) LastLift() uint64 { return slices.Max(ds.Lifted[:]) }
 
@@ -108,7 +92,7 @@ func (d Deletion) withoutSelectors() string {
 	return fmt.Sprintf("%q %d %d %d", d.Tenant, d.Kind, d.Start, d.End)
 }
 
-// mayBeNoteOf reports whether the note with a deletion's ID may be about that one. 872a33df leaves the newest undated in the copy of the deletions.
+// mayBeNoteOf reports whether the note with a deletion's ID may be about that one. Format 4 may have left the newest undated in the copy of the deletions.
 func (c *Checkpoint) mayBeNoteOf(d Deletion) bool {
 	if d.Since > c.surveyed {
 		return false
@@ -122,57 +106,48 @@ func (c *Checkpoint) mayBeNoteOf(d Deletion) bool {
 	return true
 }
 
-// copies returns a list's items in order.
-func copies[T interface{ sortKey() sortKey }](items iter.Seq[*T]) (all []T) {
-	for item := range items {
-		all = append(all, *item)
-	}
-	slices.SortFunc(all, func(a, b T) int { return a.sortKey().compare(b.sortKey()) })
-	return all
-}
-
 // precedesLift reports whether ds may be from before the lift of a deletion.
 func (ds *Deletions) precedesLift(id uint64) bool { return id > ds.Version || ds.Find(id) != nil }
 
 // Notes has some notes of lifts, by their numbers. One that is corrupt is nil.
 type Notes map[uint64]*Checkpoint
 
-// readNotes reads the notes whose numbers are wanted, and reports whether there are any at all.
-func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64) bool) (notes Notes, found bool, err error) {
+// readNotes reads the notes whose numbers are wanted.
+func readNotes(ctx context.Context, client *bucket.Client, wanted func(id uint64) bool) (notes Notes, err error) {
 	entries, err := client.ListTwice(ctx, LiftsFolder)
 	if err != nil {
-		return nil, false, fmt.Errorf("list the lifts: %w", err)
+		return nil, fmt.Errorf("list the lifts: %w", err)
 	}
 	notes = Notes{}
 	for _, e := range entries {
 		id, ok := ParseLiftKey(e.Key)
-		if found = found || ok; !ok || !wanted(id) {
+		if !ok || !wanted(id) {
 			continue
 		}
 		object, err := client.GetSound(ctx, e.Key, bucket.GetOptions{}, wire.Sealed)
 		if errors.Is(err, bucket.ErrNotFound) { // only the listing had it
 			continue
 		} else if err != nil {
-			return nil, false, fmt.Errorf("read the note of a lift: %w", err)
+			return nil, fmt.Errorf("read the note of a lift: %w", err)
 		}
 		notes[id] = nil
 		if note, corrupt := decodeCheckpoint(object.Data); corrupt == nil && note.validate() == nil {
 			notes[id] = note
 		}
 	}
-	return notes, found, nil
+	return notes, nil
 }
 
 // readLifts reads the notes of the lifts that came after any of the remains, and AfterLift.
 func (r *Remains) readLifts(ctx context.Context, client *bucket.Client) (err error) {
-	r.Noted, r.NotesLifts, err = readNotes(ctx, client, func(id uint64) bool {
+	r.Noted, err = readNotes(ctx, client, func(id uint64) bool {
 		return r.copiedDeletions.precedesLift(id) || slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.precedesLift(id) })
 	})
 	if err != nil || r.Stored == nil || r.Stored.Whole || r.Stored.Deletions.LastLift() == 0 {
 		return err
 	}
 	last := r.Stored.Deletions.LastLift()
-	notes, _, err := readNotes(ctx, client, func(id uint64) bool { return id == last })
+	notes, err := readNotes(ctx, client, func(id uint64) bool { return id == last })
 	if note := notes[last]; note != nil && note.Rebuilt == r.Stored.Rebuilt && r.Stored.SurelyDescends(note.Version()) {
 		r.AfterLift = &Remnant{note, true}
 	}

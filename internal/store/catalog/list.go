@@ -258,3 +258,12 @@ func (l *list[T]) pageIOs(earlier *list[T], decode func(*wire.Reader) T) (ios []
 	}
 	return ios
 }
+
+// copies returns a list's items in order.
+func copies[T interface{ sortKey() sortKey }](items iter.Seq[*T]) (all []T) {
+	for item := range items {
+		all = append(all, *item)
+	}
+	slices.SortFunc(all, func(a, b T) int { return a.sortKey().compare(b.sortKey()) })
+	return all
+}

@@ -39,6 +39,10 @@ type Proposal struct {
 	// Spared means that its one input had none, and stays as it is.
 	Purged uint64
 	Spared bool
+	// Verified means that the outputs, or the input that is spared, have no row twice.
+	Verified bool
+	// outdated means that a build from before FormatServed has made it. Its work is done again, since the migration has not seen it.
+	outdated bool
 }
 
 // Encode returns p as an entry.
@@ -59,10 +63,10 @@ func (p Proposal) Encode() []byte {
 	if p.Mends != nil {
 		p.Mends.Encode(&w)
 	}
-	if p.Purged != 0 || p.Spared {
-		w.Uint(p.Purged)
-		w.Bool(p.Spared)
-	}
+	w.Uint(p.Purged)
+	w.Bool(p.Spared)
+	w.Bool(p.Verified)
+	w.Uint(uint64(FormatServed))
 	return w.B
 }
 
@@ -87,12 +91,21 @@ func DecodeProposal(entry []byte) (Proposal, error) {
 	if len(r.B) > 0 {
 		p.Purged, p.Spared = r.Uint(), r.Bool()
 	}
+	var format Format
+	if len(r.B) > 0 {
+		p.Verified = r.Bool()
+		format = Format(r.Uint())
+	}
+	p.outdated = format < FormatServed
 	return p, r.Done()
 }
 
 // accept applies a proposal from a lane to the candidate c, or says why not.
 // at is the lane's position before the record, and now the bucket's clock in Unix seconds.
 func (c *Checkpoint) accept(at commit.Position, p Proposal, now int64) error {
+	if p.outdated {
+		return errors.New("it was made before the store was upgraded")
+	}
 	if p.Basis.Generation == c.Generation || !c.SurelyDescends(p.Basis) {
 		return errors.New("it was made from a checkpoint that this one does not follow from")
 	}
@@ -155,6 +168,7 @@ func (c *Checkpoint) removeInputs(p Proposal, now int64) (made Block, err error)
 	made.Expired = now
 	purged := c.Deletions.Version
 	lagging := false
+	unverified := false
 	for i, id := range p.Inputs {
 		in := c.Block(id)
 		switch {
@@ -168,12 +182,14 @@ func (c *Checkpoint) removeInputs(p Proposal, now int64) (made Block, err error)
 		made = Block{Level: max(made.Level, in.Level+1), Arrived: max(made.Arrived, in.Arrived), Expired: min(made.Expired, in.Expired)}
 		purged = min(purged, c.Deletions.purgedOf(in))
 		lagging = lagging || c.lag.dates(in)
+		unverified = unverified || in.Unverified
 	}
 	if lagging { // a later date is from before the bucket's clock went back, and would not be moved on
 		made.Arrived = min(made.Arrived, c.lag.to)
 	}
 	made.Expired = max(made.Expired, p.Expired)
 	made.Purged = max(purged, p.Purged)
+	made.Unverified = unverified && !p.Verified
 	for _, id := range p.Inputs {
 		c.blocks.remove(sortKey{id.Lane, id.N})
 	}

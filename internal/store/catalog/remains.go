@@ -55,9 +55,7 @@ type Remains struct {
 	Noted Notes
 	// AfterLift, which may be nil, is the note for all lifts so far, if Stored lacks a page and surely follows from that.
 	// It shows some of what Stored would call garbage, and among that all which has rows of those deletions.
-	AfterLift *Remnant
-	// NotesLifts means that a build which puts such notes has seen the store with a deletion.
-	NotesLifts      bool
+	AfterLift       *Remnant
 	copiedDeletions Deletions
 	etag            string
 }

@@ -18,7 +18,7 @@ const RetentionKey = "retention"
 // its checkpoint, so a command that is killed between the two leaves no other trace of that version.
 const reservedKey = "retention-reserved"
 
-// lineageKey holds the marked version and its checkpoint. It is apart from RetentionKey, which 872a33df must go on reading.
+// lineageKey holds the marked version and its checkpoint.
 const lineageKey = "retention-lineage"
 
 var retentionFormat = wire.Format{Magic: "PailRetention", Version: 1}
@@ -67,7 +67,7 @@ func readRetentionMark(ctx context.Context, client *bucket.Client, key string) (
 }
 
 // readMarkAndLineage returns the mark, with its checkpoint if that is known. A lineage follows its mark,
-// so an earlier one is of a history that was undone before 872a33df came to the same version.
+// so an earlier one is of a history that was undone before a build without lineages came to the same version.
 func readMarkAndLineage(ctx context.Context, client *bucket.Client) (RetentionMark, error) {
 	marked, _, err := readRetentionMark(ctx, client, RetentionKey)
 	if err != nil || marked.Version == 0 {

@@ -58,6 +58,11 @@ func (m Migration) Objects(ctx context.Context, c *catalog.Catalog, to catalog.F
 			return err
 		}
 	}
+	if to == catalog.FormatFifth {
+		if err := m.noteEarlierLifts(ctx, c.Current()); err != nil {
+			return err
+		}
+	}
 	return m.rewrite(ctx, to)
 }
 

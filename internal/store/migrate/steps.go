@@ -18,10 +18,12 @@ type rewrite struct {
 
 // rewrites has what must be rewritten to reach each format, in order.
 var rewrites = map[catalog.Format][]rewrite{
-	catalog.FormatFifth: {},
+	catalog.FormatFifth: {
+		{"the credentials and limits", rewritePolicy},
+	},
 }
 
 // amendments has the changes to the checkpoint that reaches each format. They are stored exactly once, together with the format.
 var amendments = map[catalog.Format][]func(Migration, *catalog.Checkpoint){
-	catalog.FormatFifth: {},
+	catalog.FormatFifth: {dropStarRetention, doubtBlocks},
 }
