@@ -28,6 +28,8 @@ type commands struct {
 	Doctor    doctorCommand    `cmd:"" help:"Try all that Pail needs of a bucket, measure its delays, and recommend settings. Exits non-zero if Pail cannot run there."`
 	Fsck      fsckCommand      `cmd:"" help:"Check every reference, checksum and row count. Exits non-zero on damage."`
 	Repair    repairCommand    `cmd:"" help:"Say how a damaged store would be mended and what would be lost. With --apply, do that."`
+	Backup    backupCommand    `cmd:"" help:"Copy a live store to another bucket, and only what the last backup there lacks."`
+	Restore   restoreCommand   `cmd:"" help:"Make a new store from a backup. With --salvage, make it from a torn copy or a damaged store."`
 	Status    statusCommand    `cmd:"" help:"Show zones, lanes, shards, backlog, blocks and the month's bill."`
 	Usage     usageCommand     `cmd:"" help:"Show what each tenant and service has lately written, read and been refused."`
 	Queries   queriesCommand   `cmd:"" help:"List or stop the queries that are running on any node."`

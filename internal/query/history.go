@@ -19,6 +19,8 @@ var errBehindCursor = refusal.Unavailable.Errorf("this node has yet to read the 
 
 var errExpiredCursor = refusal.Invalid.Errorf("the tail cannot go on without a gap, since its cursor is older than the retention: start a new one")
 
+var errOtherStore = refusal.Invalid.Errorf("the tail cannot go on without a gap, since its cursor is from another store, or from before a restore: start a new one")
+
 // errUnproven makes a read start again as a strong one.
 var errUnproven = refusal.Unavailable.Errorf("this node has yet to hear of some commits that the tail has read: try again")
 
@@ -31,17 +33,19 @@ var errOtherCheckpoint = refusal.Unavailable.Errorf("this node's checkpoint does
 // It is not signed, and so never becomes a part of the snapshot of a read: a false one misleads only the client that sent it.
 type cursor struct {
 	catalog.Snapshot
-	time int64 // see signal.Flushed
+	store uint64 // a restored store has the same lanes and epochs, up to a point
+	time  int64  // see signal.Flushed
 	// counted is the checkpoint that numbered the epochs. If an older one is put back, they are numbered anew.
 	counted catalog.Version
 	anchor  anchor // of that checkpoint
 }
 
-const cursorVersion = 3
+const cursorVersion = 4
 
 func (c cursor) encode() signal.Cursor {
 	w := &wire.Writer{}
 	w.Byte(cursorVersion)
+	w.Fixed(c.store)
 	c.EncodeCommits(w)
 	w.Int(c.time)
 	w.Uint(c.counted.Generation)
@@ -57,7 +61,7 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 	if err == nil && version > 0 && version < cursorVersion { // it does not say enough to show that its store was restored
 		return cursor{}, signal.ErrGap
 	}
-	c := cursor{Snapshot: catalog.DecodeCommits(r), time: r.Int()}
+	c := cursor{store: r.Fixed(), Snapshot: catalog.DecodeCommits(r), time: r.Int()}
 	c.counted = catalog.Version{Generation: r.Uint(), Term: r.Fixed()}
 	c.anchor = decodeAnchor(r)
 	if err != nil || version != cursorVersion || r.Done() != nil || c.counted == (catalog.Version{}) {
@@ -69,14 +73,20 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 // open decodes a cursor whose epochs are those of the session's checkpoint.
 func (s *session) open(text signal.Cursor) (cursor, error) {
 	c, err := decodeCursor(text)
-	if err == nil && !s.cp.Descends(c.counted) {
+	switch {
+	case err != nil:
+		return c, err
+	case c.store != s.store:
+		return c, errOtherStore
+	case !s.cp.Descends(c.counted):
 		return c, errOtherCheckpoint
 	}
-	return c, err
+	return c, nil
 }
 
 // dated counts c's epochs by the checkpoint. It gives c the time of that, if c holds all that its blocks do.
 func (s *session) dated(c cursor) cursor {
+	c.store = s.store
 	c.counted = s.cp.Version()
 	c.anchor = s.anchors.of(s.cp)
 	c.Epoch = max(c.Floor, min(c.Epoch, s.cp.Epoch))

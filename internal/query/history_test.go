@@ -36,7 +36,7 @@ func TestACursorWithoutAnAnchorGoesOnOnlyWhereItNeedsNone(t *testing.T) {
 }
 
 func TestACursorOfAnEarlierVersionIsAGap(t *testing.T) {
-	for version := range byte(2) {
+	for version := range byte(cursorVersion - 1) {
 		w := &wire.Writer{B: []byte{version + 1}}
 		catalog.Snapshot{Epoch: 7}.Encode(w)
 		_, err := decodeCursor(signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B)))

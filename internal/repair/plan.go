@@ -73,9 +73,8 @@ func (p *Plan) Losses() (all []Loss) {
 	return all
 }
 
-// WriteText writes the plan for a person.
-func (p *Plan) WriteText(out io.Writer) error {
-	w := report.NewPrinter(out)
+// PrintSteps prints each step with its losses, and the damage that cannot be mended.
+func (p *Plan) PrintSteps(w *report.Printer) {
 	for _, s := range p.Steps {
 		w.Line("DAMAGED %s: %s\n  mend: %s", s.Key, s.Why, s.Action)
 		for _, loss := range s.Losses {
@@ -88,12 +87,24 @@ func (p *Plan) WriteText(out io.Writer) error {
 	for _, s := range p.Unmendable {
 		w.Line("CANNOT MEND %s: %s\n  %s", s.Key, s.Why, s.Action)
 	}
-	losses := "No loss was found"
+}
+
+// Summary says in a few words what the steps lose.
+func (p *Plan) Summary() string {
 	if n := len(p.Losses()); n > 0 {
-		losses = fmt.Sprintf("Losses: %d", n)
-	} else if slices.ContainsFunc(p.Steps, func(s Step) bool { return s.UnknownLosses }) {
-		losses = "Nothing is left to show whether rows are missing"
+		return fmt.Sprintf("Losses: %d", n)
 	}
+	if slices.ContainsFunc(p.Steps, func(s Step) bool { return s.UnknownLosses }) {
+		return "Nothing is left to show whether rows are missing"
+	}
+	return "No loss was found"
+}
+
+// WriteText writes the plan for a person.
+func (p *Plan) WriteText(out io.Writer) error {
+	w := report.NewPrinter(out)
+	p.PrintSteps(w)
+	losses := p.Summary()
 	switch {
 	case len(p.Steps) > 0 && p.Applied:
 		w.Line("Steps taken: %d. %s. Running nodes recover by themselves. Start again any that have exited.", len(p.Steps), losses)

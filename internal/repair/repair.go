@@ -48,9 +48,26 @@ type Options struct {
 // before which the damage is as it was, so it may be killed and run again. It
 // checks the store anew after each pass, until one finds nothing to do.
 func Run(ctx context.Context, client *bucket.Client, opt Options) (*Plan, error) {
+	return newRepairer(client, opt).run(ctx)
+}
+
+// Salvage makes a sound store of whatever a bucket holds, and changes the bucket to that end.
+// So it is for a private view of a torn copy, on which no node runs.
+//
+// It rebuilds the catalog even if that looks sound, since the bucket may have rows that it does not name.
+func Salvage(ctx context.Context, client *bucket.Client, signals func(*keys.Hasher) signal.Set, random func() uint64) (*Plan, error) {
+	r := newRepairer(client, Options{Apply: true, Signals: signals, Random: random})
+	r.salvaging = true
+	return r.run(ctx)
+}
+
+func newRepairer(client *bucket.Client, opt Options) *repairer {
+	return &repairer{Options: opt, client: client, sound: map[string]bool{}, plan: Plan{Applied: opt.Apply, Steps: []Step{}}}
+}
+
+func (r *repairer) run(ctx context.Context) (*Plan, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &repairer{Options: opt, client: client, sound: map[string]bool{}, plan: Plan{Applied: opt.Apply, Steps: []Step{}}}
 	for range maxPasses {
 		r.acted = false
 		r.plan.Unmendable = []Step{}
@@ -79,10 +96,12 @@ func (r *repairer) awaitObjections(ctx context.Context) {
 
 type repairer struct {
 	Options
-	client *bucket.Client
-	plan   Plan
-	acted  bool            // in this pass
-	sound  map[string]bool // the blocks that need not be read again
+	client    *bucket.Client
+	plan      Plan
+	salvaging bool
+	rebuilt   bool            // whether a new catalog has been stored
+	acted     bool            // in this pass
+	sound     map[string]bool // the blocks that need not be read again
 }
 
 // take adds a step to the plan, and does it if the plan is to be applied.
@@ -140,6 +159,9 @@ func (r *repairer) pass(ctx context.Context) error {
 	// A writer went on where a fence was lost, and only a new catalog can open its lane again.
 	if i := slices.IndexFunc(c.report.Damaged, func(f commit.Flaw) bool { return f.Why == errUnfenced.Error() }); i >= 0 {
 		flaws = append(flaws, c.report.Damaged[i])
+	}
+	if r.salvaging && !r.rebuilt {
+		flaws = append(flaws, commit.Flaw{Key: catalog.CheckpointKey, Why: "it may not name all rows"})
 	}
 	if r.Apply && store.Format < catalog.FormatServed && len(flaws)+len(c.report.Damaged) > 0 {
 		r.acted = true
@@ -254,7 +276,7 @@ func ignoreFlaws(err error) error {
 // a plan that is not applied goes on with the candidate.
 func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals signal.Set, flaw commit.Flaw) error {
 	inv, err := r.takeInventory(ctx, signals, flaw)
-	if err == nil && r.Apply && !r.foreign(inv.unreadable) {
+	if err == nil && r.Apply && !r.salvaging && !r.foreign(inv.unreadable) {
 		inv, err = r.haltAndTakeInventory(ctx, signals, flaw)
 	}
 	if err != nil {
@@ -279,6 +301,7 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 		if err := remains.Replace(ctx, r.client, next); err != nil && !errors.Is(err, bucket.ErrConflict) {
 			return err
 		}
+		r.rebuilt = true
 		cat, err := catalog.OpenAs(ctx, r.client, store)
 		if err == nil {
 			err = cat.AnnounceRebuild(ctx)

@@ -170,7 +170,7 @@ func Make(ctx context.Context, c *bucket.Client, random func() uint64) (Store, e
 		return Store{}, err
 	}
 	won := decodeWitness(held)
-	if errors.Is(won.damage, ErrNewer) {
+	if isNoDamage(won.damage) {
 		return Store{}, won.damage
 	}
 	if !won.isFirst() {
@@ -197,10 +197,13 @@ func Make(ctx context.Context, c *bucket.Client, random func() uint64) (Store, e
 // requireIdentity is for a bucket that is in use. Either a rival has been quick, or a new secret would orphan every row.
 func requireIdentity(ctx context.Context, c *bucket.Client) (Store, error) {
 	s, err := ReadStore(ctx, c)
-	if errors.Is(err, ErrNoStore) {
-		return s, commit.Damage(StoreKey, errors.New("it is missing, though the bucket is in use"))
+	if !errors.Is(err, ErrNoStore) {
+		return s, err
 	}
-	return s, err
+	if _, err := readWitness(ctx, c, new(witness)); err != nil { // it may be a claim
+		return s, err
+	}
+	return s, commit.Damage(StoreKey, errors.New("it is missing, though the bucket is in use"))
 }
 
 // Exists reports whether the bucket holds a store, even one that has lost its identity.

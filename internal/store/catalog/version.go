@@ -90,7 +90,7 @@ func StoredFormat(ctx context.Context, client *bucket.Client) (Format, error) {
 			return 0, fmt.Errorf("read the store's format: %w", err)
 		}
 		f, err := formatOf(key, object.Data)
-		if err != nil && !errors.Is(err, ErrNewer) {
+		if err != nil && !isNoDamage(err) {
 			return 0, nil
 		}
 		return f, err

@@ -41,12 +41,15 @@ func readWitness(ctx context.Context, client *bucket.Client, known *witness) (*w
 		return nil, fmt.Errorf("read the witness: %w", err)
 	}
 	w := decodeWitness(object.Data)
-	if errors.Is(w.damage, ErrNewer) {
+	if isNoDamage(w.damage) {
 		return nil, w.damage
 	}
 	w.etag = object.ETag
 	return w, nil
 }
+
+// isNoDamage reports whether an object could not be decoded because this build has no business with the prefix.
+func isNoDamage(err error) bool { return errors.Is(err, ErrNewer) || errors.Is(err, ErrClaimed) }
 
 func encodeWitness(store Store, cp *Checkpoint) []byte {
 	return witnessFormat.Seal(func(w *wire.Writer) {
@@ -56,6 +59,9 @@ func encodeWitness(store Store, cp *Checkpoint) []byte {
 }
 
 func decodeWitness(object []byte) *witness {
+	if claim, err := decodeClaim(object); err == nil {
+		return &witness{damage: fmt.Errorf("%w: %s", ErrClaimed, claim.Says)}
+	}
 	w := new(witness)
 	var identity, encoded []byte
 	var err error

@@ -3,8 +3,10 @@ package segment
 import (
 	"slices"
 
+	"pail/internal/base/refusal"
 	"pail/internal/base/wire"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
@@ -70,4 +72,17 @@ func tenantsIn(chunks []byte) (tenants []string) {
 		}
 	}
 	return tenants
+}
+
+// Check fails if any byte of a whole segment does not fit its index.
+func Check(object []byte, x Index) error {
+	whole := run{sections: x.Sections, span: bucket.GetOptions{Offset: int64(len(header))}}
+	for _, s := range x.Sections {
+		whole.span.Length += s.Length
+	}
+	data, unreadable := whole.unwrap(object)
+	if p := whole.decode(data, unreadable, Everything); len(p.lost) > 0 {
+		return refusal.Damaged.Errorf("%s", p.why)
+	}
+	return nil
 }

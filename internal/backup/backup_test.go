@@ -1,0 +1,277 @@
+package backup_test
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/backup"
+	"pail/internal/base/keys"
+	"pail/internal/base/round"
+	"pail/internal/compact/compacttest"
+	"pail/internal/store/block"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+func TestABackupHasEveryAcknowledgedWriteAndLeavesTheStoreAlone(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		for range 60 { // enough epochs for a page
+			r.write()
+			r.Checkpoint()
+		}
+		r.Flush() // which no checkpoint has judged
+		want := r.write()
+		before := contents(r.Node)
+		require.NotEmpty(t, r.Keys(catalog.PagesFolder))
+		r.backUp(backup.Options{})
+		assert.Equal(t, before, contents(r.Node))
+		r.write()
+
+		restored := r.restore(backup.RestoreOptions{})
+		assert.Equal(t, want, restored.Rows())
+		assert.NotEqual(t, r.Catalog.ID, restored.Catalog.ID)
+		assert.Equal(t, r.Catalog.Secret, restored.Catalog.Secret)
+
+		restored.Write(r.written[len(want)])
+		restored.Compact()
+		restored.Sweep()
+		assert.Equal(t, r.written, r.open(restored).Rows())
+		assert.Empty(t, restored.Keys(segment.Folder))
+	})
+}
+
+func TestABackupCopiesOnlyWhatTheLastOneLacks(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		first := r.backUp(backup.Options{})
+		assert.Equal(t, first.Size, first.Copied)
+		assert.Zero(t, r.backUp(backup.Options{}).Copied)
+		r.write()
+		assert.Equal(t, 2, r.backUp(backup.Options{}).Copied.Objects, "a segment and its record")
+	})
+}
+
+// overtaking returns a way to the store on which compaction sweeps the next few objects of a folder just before they are read.
+func (r *rig) overtaking(folder string, times int64) *compacttest.Node {
+	var left atomic.Int64
+	left.Store(times)
+	turn := make(chan struct{}, 1)
+	return r.connect(watched{r.Bucket, func(op, key string) {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		if strings.HasPrefix(key, folder) && len(r.Keys(key)) > 0 && left.Add(-1) >= 0 {
+			r.Compact()
+			r.Propose(catalog.Proposal{Kind: compacttest.Kind, Keys: keys.All, Inputs: r.Blocks()}, r.written)
+			require.Empty(r.t, r.Checkpoint())
+			r.Sweep()
+			r.write()
+		}
+	}})
+}
+
+func TestABackupGoesOnWhenCompactionSweepsWhatItIsAboutToCopy(t *testing.T) {
+	for _, folder := range []string{segment.Folder, block.Folder} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.fill()
+			rounds := 0
+			_, err := r.tryBackUp(t.Context(), r.overtaking(folder, 3), r.backups, backup.Options{Progress: func(p backup.Progress) { rounds = p.Round }})
+			require.NoError(t, err)
+			assert.Equal(t, 4, rounds)
+			assert.Equal(t, r.written, r.restore(backup.RestoreOptions{}).Rows())
+		})
+	}
+}
+
+func TestABackupThatCannotKeepUpSaysSo(t *testing.T) {
+	for _, folder := range []string{segment.Folder, block.Folder} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.fill()
+			_, err := r.tryBackUp(t.Context(), r.overtaking(folder, 1000), r.backups, backup.Options{})
+			require.ErrorIs(t, err, backup.ErrOutrun)
+			_, err = r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{})
+			assert.ErrorIs(t, err, backup.ErrNoBackup)
+		})
+	}
+}
+
+func TestNoBackupIsMadeOfADamagedObject(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		r.Checkpoint()
+		last := commit.ID{Lane: r.Ingest.Lane}.Key()
+		for _, key := range append(append(r.Keys(block.Folder), r.Keys(segment.Folder)...), last) {
+			sound := r.Object(key)
+			spoil := []func(){func() { erase(t, r.Node, key) }, func() { r.Plant(key, sound[:len(sound)-1]) }}
+			for _, at := range []int{0, len(sound) / 2, len(sound) - 1} {
+				spoil = append(spoil, func() {
+					flipped := slices.Clone(sound)
+					flipped[at] ^= 1
+					r.Plant(key, flipped)
+				})
+			}
+			for _, damage := range spoil {
+				damage()
+				to := r.empty()
+				_, err := r.tryBackUp(t.Context(), r.Node, to, backup.Options{})
+				require.ErrorContains(t, err, key)
+				require.ErrorContains(t, err, "pail repair")
+				require.Empty(t, to.Keys("manifests/"))
+			}
+			r.Plant(key, sound)
+		}
+	})
+}
+
+func TestABackupThatIsKilledAnywhereSpoilsNoEarlierOneAndGoesOn(t *testing.T) {
+	for changes, finished := int64(0), false; !finished; changes++ {
+		withRig(t, func(t *testing.T, r *rig) {
+			earlier := r.fill()
+			r.backUp(backup.Options{})
+			later := r.fill()
+			ctx, to := r.killedAfter(changes, r.backups)
+			_, _ = r.tryBackUp(ctx, r.Node, to, backup.Options{KeepLast: 1})
+			finished = ctx.Err() == nil
+			require.Contains(t, [][]compacttest.Row{earlier, later}, r.restore(backup.RestoreOptions{}).Rows())
+
+			left := len(r.backups.Keys("objects/0000000000000002/"))
+			again := r.backUp(backup.Options{KeepLast: 1})
+			require.Equal(t, later, r.restore(backup.RestoreOptions{}).Rows())
+			require.LessOrEqual(t, again.Copied.Objects, again.Size.Objects-left)
+			require.Len(t, r.backups.Keys("objects/"), again.Size.Objects)
+			require.Len(t, r.backups.Keys("manifests/"), 1)
+		})
+	}
+}
+
+func TestEachKeptBackupRestoresAndTheOthersAreDropped(t *testing.T) {
+	for kept, opt := range map[int]backup.Options{
+		8: {}, 3: {KeepLast: 3}, 2: {KeepFor: 90 * time.Minute}, 4: {KeepLast: 2, KeepFor: 200 * time.Minute}, 5: {KeepLast: 5, KeepFor: time.Minute},
+	} {
+		withRig(t, func(t *testing.T, r *rig) {
+			var points []backup.Point
+			var rows [][]compacttest.Row
+			for range 8 {
+				time.Sleep(time.Hour)
+				rows = append(rows, r.fill())
+				points = append(points, r.backUp(opt).Backup)
+			}
+			for i, point := range points {
+				if i < len(points)-kept {
+					_, err := r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{At: point.Time})
+					require.ErrorIs(t, err, backup.ErrNoBackup)
+					continue
+				}
+				for _, at := range []time.Time{point.Time, point.Time.Add(time.Hour)} {
+					require.Equal(t, rows[i], r.restore(backup.RestoreOptions{At: at}).Rows())
+				}
+			}
+			require.Len(t, r.backups.Keys("manifests/"), kept)
+			require.Len(t, keysWith(r.backups, segment.Folder), 2*kept)
+		})
+	}
+}
+
+func TestABackupThatWasPausedBeforeItsManifestDoesNotRelyOnWhatRivalsHaveDropped(t *testing.T) {
+	for rivals := 1; rivals <= 3; rivals++ {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.fill()
+			r.backUp(backup.Options{})
+			r.write()
+			slow := r.connect(r.backups.Bucket)
+			hold := slow.HoldPuts("manifests/")
+			var paused round.Group
+			var result *backup.Result
+			paused.Go(func() (err error) {
+				result, err = r.tryBackUp(t.Context(), r.connect(r.Bucket), slow, backup.Options{KeepLast: 1})
+				return err
+			})
+			hold.Reached()
+			for range rivals {
+				r.fill()
+				r.backUp(backup.Options{KeepLast: 1})
+			}
+			hold.Release()
+			require.NoError(t, paused.Wait())
+			assert.Equal(t, r.written, r.restore(backup.RestoreOptions{At: result.Backup.Time}).Rows())
+			assert.Len(t, r.backups.Keys("objects/"), result.Size.Objects)
+		})
+	}
+}
+
+func TestDeletionsThatLandLateTakeNothingFromLaterBackups(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		r.backUp(backup.Options{})
+		r.fill()
+		reached, released := make(chan struct{}), make(chan struct{})
+		slow := r.connect(watched{r.backups.Bucket, func(op, _ string) {
+			if op == "delete" {
+				close(reached)
+				<-released
+			}
+		}})
+		var paused round.Group
+		paused.Go(func() error {
+			_, err := r.tryBackUp(t.Context(), r.connect(r.Bucket), slow, backup.Options{KeepLast: 1})
+			return err
+		})
+		<-reached
+		r.fill()
+		r.backUp(backup.Options{})
+		close(released)
+		require.NoError(t, paused.Wait())
+		assert.Equal(t, r.written, r.restore(backup.RestoreOptions{}).Rows())
+	})
+}
+
+func TestTheNextBackupIsWholeThoughTheLastHasBeenDamaged(t *testing.T) {
+	for _, part := range []string{block.Folder, segment.Folder, commit.CommitsFolder, "manifests/"} {
+		for _, verify := range []bool{false, true} {
+			withRig(t, func(t *testing.T, r *rig) {
+				want := r.fill()
+				r.backUp(backup.Options{})
+				r.backUp(backup.Options{})
+				victim := slices.Max(keysWith(r.backups, part))
+				if verify || part == "manifests/" {
+					flip(r.backups, victim)
+				} else {
+					erase(t, r.backups, victim)
+				}
+				result := r.backUp(backup.Options{Verify: verify, KeepLast: 2})
+				assert.NotEmpty(t, result.Notes)
+				assert.Less(t, result.Copied.Objects, 3)
+				assert.Equal(t, want, r.restore(backup.RestoreOptions{}).Rows())
+				assert.Empty(t, r.backUp(backup.Options{Verify: true}).Notes)
+			})
+		}
+	}
+}
+
+func TestADestinationTakesOnlyOneStoresBackups(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		r.backUp(backup.Options{})
+		cluttered := r.empty()
+		cluttered.Plant("notes.txt", []byte("mine"))
+		restored := r.restore(backup.RestoreOptions{})
+		for why, pair := range map[string][2]*compacttest.Node{
+			"it holds a store":    {r.Node, restored},
+			"it holds notes.txt":  {r.Node, cluttered},
+			"a prefix of its own": {restored, r.backups},
+		} {
+			before := contents(pair[1])
+			_, err := r.tryBackUp(t.Context(), pair[0], pair[1], backup.Options{})
+			require.ErrorContains(t, err, why)
+			require.Equal(t, before, contents(pair[1]))
+		}
+		require.ErrorIs(t, r.backups.Join(), catalog.ErrClaimed)
+	})
+}
