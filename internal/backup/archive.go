@@ -52,7 +52,7 @@ func (a archive) claim(ctx context.Context, store uint64) error {
 func requireEmpty(ctx context.Context, client *bucket.Client, folders ...string) error {
 	folders = append(folders, compact.ProbesFolder)
 	for after := ""; ; {
-		page, err := client.List(ctx, "", after)
+		page, err := client.ListPageTwice(ctx, "", after)
 		if err != nil {
 			return fmt.Errorf("list the prefix: %w", err)
 		}
@@ -75,9 +75,9 @@ func hasAnyPrefix(key string, prefixes []string) bool {
 
 // numbers returns those of the stored manifests, in order.
 func (a archive) numbers(ctx context.Context) (numbers []uint64, err error) {
-	entries, err := a.client.ListTwice(ctx, manifestsFolder)
+	entries, err := list(ctx, a.client, manifestsFolder)
 	if err != nil {
-		return nil, fmt.Errorf("list the backups: %w", err)
+		return nil, err
 	}
 	for _, e := range entries {
 		if number, ok := parseManifestKey(e.Key); ok {
@@ -122,14 +122,6 @@ func (a archive) read(ctx context.Context, number uint64) (*manifest, error) {
 	return m, nil
 }
 
-func (a archive) listObjects(ctx context.Context) ([]bucket.Entry, error) {
-	entries, err := a.client.ListAll(ctx, objectsFolder, "")
-	if err != nil {
-		return nil, fmt.Errorf("list the backups' objects: %w", err)
-	}
-	return entries, nil
-}
-
 // add stores a manifest, or returns errOvertaken.
 func (a archive) add(ctx context.Context, m *manifest) error {
 	encoded := m.encode()
@@ -157,7 +149,7 @@ func (a archive) prune(ctx context.Context, oldest, newest *manifest) error {
 			garbage = append(garbage, manifestKey(number))
 		}
 	}
-	stored, err := a.listObjects(ctx)
+	stored, err := list(ctx, a.client, objectsFolder)
 	if err != nil {
 		return err
 	}

@@ -127,7 +127,7 @@ func (b *backer) attempt(ctx context.Context) (*Result, error) {
 
 // reusable returns the objects that backup number need not copy: those of the last one, and those that a killed run has left.
 func (b *backer) reusable(ctx context.Context, last *manifest, number uint64) (*pool, error) {
-	stored, err := b.to.listObjects(ctx)
+	stored, err := list(ctx, b.to.client, objectsFolder)
 	if err != nil {
 		return nil, err
 	}

@@ -117,9 +117,9 @@ func (r *restorer) choose(ctx context.Context, from archive, points []Point, new
 	if len(points) == 0 {
 		return nil, nil, errNoneBefore(r.At, newest)
 	}
-	stored, err := from.client.ListTwice(ctx, objectsFolder)
+	stored, err := list(ctx, from.client, objectsFolder)
 	if err != nil {
-		return nil, nil, fmt.Errorf("list the backups' objects: %w", err)
+		return nil, nil, err
 	}
 	var passed []string
 	for _, point := range slices.Backward(points) {
@@ -159,9 +159,9 @@ func (r *restorer) claimFor(ctx context.Context, m *manifest, earlier *catalog.C
 
 // copyFrom copies what an image needs and the target lacks, and returns the objects that could not be read.
 func (r *restorer) copyFrom(ctx context.Context, source *bucket.Client, image *catalog.Image) (flaws map[string]error, err error) {
-	stored, err := r.to.ListAll(ctx, "", "")
+	stored, err := list(ctx, r.to, "")
 	if err != nil {
-		return nil, fmt.Errorf("list the target: %w", err)
+		return nil, err
 	}
 	c := newCopier(source, r.to, sameKeys(stored), r.meter)
 	err = c.copyAll(ctx, image)

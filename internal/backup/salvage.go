@@ -92,9 +92,9 @@ func (r *restorer) viewOf(ctx context.Context, source *bucket.Client) (*view, er
 	if !r.At.IsZero() {
 		return nil, errors.New("the source holds a store and no backups, so --at has nothing to choose from")
 	}
-	entries, err := source.ListTwice(ctx, "")
+	entries, err := list(ctx, source, "")
 	if err != nil {
-		return nil, fmt.Errorf("list the source: %w", err)
+		return nil, err
 	}
 	v := newView()
 	v.versioned = source
@@ -114,9 +114,9 @@ func (r *restorer) viewOfBackup(ctx context.Context, from archive, newest *manif
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot be salvaged, so choose another with --at: %w", r.result.Backup, err)
 	}
-	stored, err := from.client.ListTwice(ctx, objectsFolder)
+	stored, err := list(ctx, from.client, objectsFolder)
 	if err != nil {
-		return nil, fmt.Errorf("list the backups' objects: %w", err)
+		return nil, err
 	}
 	// An object of the wrong size counts too, since some of a segment's sections may be intact.
 	v := from.open(m, slices.DeleteFunc(stored, func(e bucket.Entry) bool { return !m.names(e.Key) }))
@@ -156,9 +156,9 @@ func (r *restorer) dropStrayBlocks(ctx context.Context, image *catalog.Image) er
 }
 
 func (r *restorer) deleteFromTarget(ctx context.Context, folder string, unwanted func(key string) bool) error {
-	entries, err := r.to.ListTwice(ctx, folder)
+	entries, err := list(ctx, r.to, folder)
 	if err != nil {
-		return fmt.Errorf("list the target: %w", err)
+		return err
 	}
 	var garbage []string
 	for _, e := range entries {
