@@ -2,8 +2,8 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"math"
+	"slices"
 
 	"pail/internal/base/round"
 	"pail/internal/store/bucket"
@@ -37,30 +37,61 @@ func (s *Survey) probe(ctx context.Context, sighting *Sighting) error {
 	}
 	sighting.Fenced = false
 	search := endSearch{survey: s, sighting: sighting, empty: noSlot}
-	if err := search.take(ctx, first.Seq, found); err != nil || sighting.Fenced {
+	if err := search.take(ctx, first.Seq, found); err != nil {
 		return err
 	}
-	last, err := s.lastListed(ctx, first, later)
+	if !search.ended() { // most lanes have moved by one slot at most
+		if err := search.read(ctx, sighting.Position.Next); err != nil {
+			return err
+		}
+	}
+	switch {
+	case sighting.Fenced:
+	case search.ended():
+		err = search.passGap(ctx, later)
+	default:
+		err = search.skip(ctx)
+	}
 	if err != nil {
 		return err
-	}
-	if last > first.Seq {
-		if err := search.read(ctx, last, last+1); err != nil {
-			return err
-		}
-	}
-	if errors.Is(found.err, bucket.ErrNotFound) && sighting.Position.Next > first.Seq {
-		// An empty slot lies before one that is taken. Its record may be lost, or the checkpoint may be an old one.
-		if err := s.Catalog.checkSlots(ctx, later.Entries); err != nil {
-			return err
-		}
 	}
 	return search.finish(ctx)
 }
 
+func (e *endSearch) ended() bool { return e.sighting.Fenced || e.sighting.Position.Next == e.empty }
+
+// skip lists a lane that is on the move from its position on, and reads where that ends.
+func (e *endSearch) skip(ctx context.Context) error {
+	passed := commit.ID{Lane: e.sighting.Lane, Seq: e.sighting.Position.Next - 1}
+	later, err := e.survey.Catalog.slotsAfter(ctx, passed)
+	if err != nil {
+		return err
+	}
+	return e.readListedEnd(ctx, passed, later)
+}
+
+// passGap goes on from an empty slot if a later one is taken. Its record may be lost, or the checkpoint may be an old one.
+func (e *endSearch) passGap(ctx context.Context, later bucket.Page) error {
+	empty := commit.ID{Lane: e.sighting.Lane, Seq: e.empty}
+	later.Entries = slices.DeleteFunc(later.Entries, func(entry bucket.Entry) bool { return entry.Key <= empty.Key() })
+	if err := e.readListedEnd(ctx, empty, later); err != nil || e.sighting.Position.Next == empty.Seq {
+		return err
+	}
+	return e.survey.Catalog.checkSlots(ctx, later.Entries)
+}
+
+// readListedEnd reads the last slot that is listed, if any is, and the next.
+func (e *endSearch) readListedEnd(ctx context.Context, after commit.ID, later bucket.Page) error {
+	last, err := e.survey.lastListed(ctx, after, later)
+	if err != nil || last == after.Seq {
+		return err
+	}
+	return e.read(ctx, last, last+1)
+}
+
 // finish reads ever further ahead until it meets an empty slot, and then halves the distance. So it overtakes any writer.
 func (e *endSearch) finish(ctx context.Context) error {
-	for ahead := uint64(0); !e.sighting.Fenced && e.sighting.Position.Next < e.empty; ahead = 2*ahead + 1 {
+	for ahead := uint64(0); !e.ended(); ahead = 2*ahead + 1 {
 		next := e.sighting.Position.Next
 		if err := e.read(ctx, next+min(ahead, (e.empty-next)/2)); err != nil {
 			return err

@@ -3,6 +3,7 @@ package catalog_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -91,7 +92,11 @@ func TestNoDamagedListingMisleadsASurvey(t *testing.T) {
 func TestASurveyNeedsNoListingAtAll(t *testing.T) {
 	for name, edit := range map[string]func(first, now []bucket.Entry) []bucket.Entry{
 		"empty": func(_, _ []bucket.Entry) []bucket.Entry { return nil },
-		"old":   func(first, _ []bucket.Entry) []bucket.Entry { return first },
+		"without new keys": func(first, now []bucket.Entry) []bucket.Entry {
+			return slices.DeleteFunc(slices.Clone(now), func(e bucket.Entry) bool {
+				return !slices.ContainsFunc(first, func(old bucket.Entry) bool { return old.Key == e.Key })
+			})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withRig(t, func(t *testing.T, r *rig) {
