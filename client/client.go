@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -20,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"pail/internal/base/outgoing"
 )
 
 const (
@@ -79,22 +80,7 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-var defaultHTTP = sync.OnceValue(func() *http.Client { return withoutHTTP2(*http.DefaultClient) })
-
-// withoutHTTP2 returns a client in which an attempt that is given up takes its connection with it.
-func withoutHTTP2(client http.Client) *http.Client {
-	if usual, ok := cmp.Or(client.Transport, http.DefaultTransport).(*http.Transport); ok {
-		transport := usual.Clone()
-		transport.Protocols = new(http.Protocols)
-		transport.Protocols.SetHTTP1(true)
-		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, math.MaxInt // as many as there were calls at once
-		if transport.TLSClientConfig != nil {
-			transport.TLSClientConfig.NextProtos = nil
-		}
-		client.Transport = transport
-	}
-	return &client
-}
+var defaultHTTP = sync.OnceValue(func() *http.Client { return outgoing.WithoutHTTP2(nil) })
 
 // Error is a node's refusal.
 type Error struct {

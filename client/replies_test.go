@@ -15,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/outgoing"
 )
 
 func answering(t *testing.T, body string) *Client {
@@ -61,7 +63,7 @@ func TestAnAttemptThatIsGivenUpTakesItsConnectionAlong(t *testing.T) {
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	defer server.Close()
-	c, err := New(Config{URLs: []string{server.URL}, HTTP: withoutHTTP2(*server.Client())})
+	c, err := New(Config{URLs: []string{server.URL}, HTTP: outgoing.WithoutHTTP2(server.Client())})
 	require.NoError(t, err)
 	_, err = c.Get(ctx, Logs, "/", nil)
 	require.ErrorIs(t, err, context.Canceled)
@@ -143,7 +145,7 @@ func TestAnAttemptThatHangsTakesTheIdleConnectionsAlong(t *testing.T) {
 			}()
 			return near, nil
 		}}
-		c, err := New(Config{URLs: []string{"http://balancer"}, HTTP: withoutHTTP2(http.Client{Transport: transport})})
+		c, err := New(Config{URLs: []string{"http://balancer"}, HTTP: outgoing.WithoutHTTP2(&http.Client{Transport: transport})})
 		require.NoError(t, err)
 		defer c.config.HTTP.CloseIdleConnections()
 		var calls sync.WaitGroup

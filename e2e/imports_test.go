@@ -67,6 +67,7 @@ func productImports(t *testing.T, tree fs.FS) map[string][]string {
 }
 
 func TestImportsRunDownward(t *testing.T) {
+	const outgoing = "internal/base/outgoing"
 	tree := os.DirFS("..")
 	layers, used := readLayers(t, tree), map[string]bool{}
 	for pkg, imports := range productImports(t, tree) {
@@ -81,8 +82,9 @@ func TestImportsRunDownward(t *testing.T) {
 				assert.True(t, to == from || layers[to] > layers[from], "%s imports %s, which is not on a lower layer", pkg, ours)
 				assert.False(t, strings.HasSuffix(ours, "test"), "%s imports %s, which is for tests", pkg, ours)
 				assert.False(t, to == "lab" && from != "lab" && pkg != "cmd/pail-lab", "%s imports the test bench", pkg)
-			} else if imported == "net/http" || imported == "google.golang.org/grpc" {
-				assert.True(t, layers[from] <= layers["rules"] || from == "store/bucket", "%s imports %s", pkg, imported)
+			}
+			if imported == "net/http" || imported == "google.golang.org/grpc" || imported == "pail/"+outgoing {
+				assert.True(t, layers[from] <= layers["rules"] || from == "store/bucket" || pkg == outgoing, "%s imports %s", pkg, imported)
 			}
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"pail/client"
 	"pail/client/render"
+	"pail/internal/base/outgoing"
 )
 
 // reachFlags is shared by the commands that call a running node.
@@ -58,7 +58,10 @@ func (f *reachFlags) dial(config client.Config) (*client.Client, error) {
 		if !roots.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", f.CA)
 		}
-		config.HTTP = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: &tls.Config{RootCAs: roots}}}
+		transport := outgoing.Long.Transport()
+		transport.TLSClientConfig = &tls.Config{RootCAs: roots}
+		outgoing.OnlyHTTP1(transport)
+		config.HTTP = outgoing.Client(transport, 0)
 	}
 	return client.New(config)
 }

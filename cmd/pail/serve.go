@@ -131,6 +131,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Bucket:          b,
 		Addr:            cmp.Or(c.Advertise, reachableAddr(addr)),
 		Exposed:         exposed,
+		Insecure:        c.Insecure && !addr.IP.IsLoopback(),
 		Local:           !c.Insecure,
 		BeyondLoopback:  !addr.IP.IsLoopback(),
 		TLS:             secure,

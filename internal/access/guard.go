@@ -53,6 +53,10 @@ type Caller struct {
 // Guard checks requests against a node's copy of the policy.
 // A nil Guard asks for no credentials and sets no limits.
 type Guard struct {
+	// Insecure, which is set before Run, means that the node serves the network while authentication is off.
+	// Then it too stops once its copy is old, since authentication may have been turned on meanwhile.
+	Insecure bool
+
 	client  *bucket.Client
 	exposed bool
 	log     *slog.Logger
@@ -236,7 +240,7 @@ func (g *Guard) Run(ctx context.Context) {
 			continue
 		}
 		g.log.Warn("cannot read the access policy", "err", err)
-		if v := *g.view.Load(); v.Authentication && g.Age() > trustFor {
+		if v := *g.view.Load(); (v.Authentication || g.Insecure) && g.Age() > trustFor {
 			v.refusal = errStale
 			g.view.Store(&v)
 		}

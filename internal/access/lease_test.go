@@ -121,3 +121,25 @@ func TestAReadThatTimesOutInAPauseIsNoFailureOfTheBucket(t *testing.T) {
 		assert.False(t, g.failing())
 	})
 }
+
+func TestAnOpenNodeBeyondLoopbackStopsOnceItsPolicyIsOld(t *testing.T) {
+	for _, insecure := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			g, way, _ := severableGuard(t, limitAcme)
+			g.Insecure = insecure
+			go g.Run(t.Context())
+			way.cut.Store(true)
+			time.Sleep(trustFor - time.Second)
+			_, err := g.Identify("")
+			require.NoError(t, err)
+			time.Sleep(3 * PollInterval)
+			_, err = g.Identify("")
+			require.Equal(t, insecure, err != nil, err)
+
+			way.cut.Store(false)
+			time.Sleep(3 * PollInterval)
+			_, err = g.Identify("")
+			require.NoError(t, err)
+		})
+	}
+}

@@ -23,6 +23,7 @@ const (
 
 var (
 	errCutOff   = refusal.Unavailable.Errorf("this node is cut off from nearly all the others: try another")
+	errShutOut  = refusal.Unavailable.Errorf("this ingester cannot reach the bucket, and other nodes can: try another")
 	errStranded = refusal.Unavailable.Errorf("this node reaches neither the bucket nor another node: try another")
 )
 
@@ -51,10 +52,14 @@ func (c *Cluster) CutOffFromCrew() error {
 }
 
 // Stranded returns an error if this node has nothing to offer a client: it refuses both reads and writes for being cut off,
-// or it reaches neither the bucket nor a peer. A store's only node still answers from its shards, and no other could.
+// or it reaches neither the bucket nor a peer, or it is an ingester that lacks the bucket while others have it.
+// A store's only node still answers from its shards, and no other could.
 func (c *Cluster) Stranded() error {
 	if err := c.CutOffFromCrew(); err != nil || !c.lacksBucket() {
 		return err
+	}
+	if c.Writer != nil && c.aloneLacksBucket() {
+		return errShutOut
 	}
 	sample, _ := sampleOf(c.Catalog.Roster().Members, c.Self.Node, reachSample)
 	reached := func(m catalog.Member) bool { return c.Health.State(m.Node) != health.Dead }

@@ -1,17 +1,21 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"pail/internal/base/outgoing"
 	"pail/internal/base/round"
 )
 
 // maxSilence is well above the 2 minutes that Prometheus, Thanos and Mimir give a query by default.
 const maxSilence = 5 * time.Minute
+
+var usualTransport = outgoing.Long.Transport()
 
 var errSilent = fmt.Errorf("the source has sent nothing for %s", maxSilence)
 
@@ -20,7 +24,7 @@ var errSilent = fmt.Errorf("the source has sent nothing for %s", maxSilence)
 func send(transport http.RoundTripper, request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer setAlarm(cancel)()
-	reply, err := (&http.Client{Transport: transport}).Do(request.WithContext(ctx))
+	reply, err := outgoing.Client(cmp.Or[http.RoundTripper](transport, usualTransport), 0).Do(request.WithContext(ctx))
 	if err != nil {
 		cancel(nil)
 		return nil, err

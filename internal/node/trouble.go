@@ -18,6 +18,9 @@ import (
 // reopenEvery is how often a node that is starting asks a store that has denied it.
 const reopenEvery = time.Second
 
+// shutOutAfter is how long a node may be without credentials for the bucket, and still say that it is ready.
+const shutOutAfter = 30 * time.Second
+
 const waitingForOldNodes = "this node is waiting for the nodes of an older Pail to stop, and will then upgrade the store: stop them all"
 
 // awaitStore opens the store, and waits for whatever can be mended without restarting the node.
@@ -100,6 +103,22 @@ func logTrouble(ctx context.Context, watch *bucket.Watch, log *slog.Logger) {
 		diagnosis := bucket.Diagnose(t)
 		log.Warn("cannot use the bucket, and will go on trying", "problem", diagnosis.Problem, "advice", diagnosis.Advice, "err", t)
 	})
+}
+
+// Stranded returns why a node that has been ready should get no clients now, or nil. In an outage of the
+// bucket it stays ready, since no other node could do more. But credentials are each node's own.
+func (n *Node) Stranded() error {
+	shutOut := n.client.LacksCredentials()
+	if t := n.cfg.Watch.Trouble(); t != nil && errors.Is(t, bucket.ErrDenied) {
+		shutOut = true
+	}
+	switch {
+	case shutOut && n.catalog.Unread() > shutOutAfter:
+		return notReady(n.cfg.Watch, "this node has no credentials that the bucket accepts")
+	case n.guard.Stale():
+		return notReady(n.cfg.Watch, "this node has long been unable to read the access policy")
+	}
+	return n.cluster.Stranded()
 }
 
 // notReady is the refusal of a node that is waiting for the bucket. Anyone may see it.

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"pail/internal/base/outgoing"
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 // Alertmanager is a receiver of alerts that speaks Alertmanager's API, version 2.
 type Alertmanager struct {
 	url, status *url.URL
-	client      http.Client
+	client      *http.Client
 	sends       tenantLocks
 	holds       sync.Map    // a knownHold for each tenant, since a proxy may give each an Alertmanager of its own
 	starts      sync.Map    // a knownStart for each tenant
@@ -47,8 +49,12 @@ func NewAlertmanager(base string) (*Alertmanager, error) {
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("an Alertmanager's URL must be like http://host:9093")
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxSends, MaxIdleConnsPerHost: maxSends, IdleConnTimeout: 2 * resendEvery}
-	client := http.Client{Transport: transport, Timeout: sendTimeout, CheckRedirect: sameMethod}
+	transport := outgoing.Brief.Transport()
+	transport.MaxConnsPerHost = maxSends
+	transport.MaxIdleConnsPerHost = maxSends
+	transport.IdleConnTimeout = 2 * resendEvery
+	client := outgoing.Client(transport, sendTimeout)
+	client.CheckRedirect = sameMethod
 	return &Alertmanager{url: u.JoinPath("api/v2/alerts"), status: u.JoinPath("api/v2/status"), client: client, asking: newLock(1)}, nil
 }
 

@@ -47,7 +47,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
-- [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passes the probe
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
@@ -55,10 +54,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores can take over a minute to serve after they all restart
 - [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
-- [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
-- [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passes the probe
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
 - [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
@@ -124,6 +121,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
 - [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
+- [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
@@ -388,6 +386,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [lines-6](lines-6-a-hidden-attribute-counts-twice.md): a record of 700 kB is rejected if its long attribute has a field's name
 - [lines-7](lines-7-arithmetic-on-an-array.md): TraceQL's arithmetic on an array takes a node past its memory
 - [links-1](links-1-a-rollback-purges-one-copy.md): after a rollback, a line that was deleted by `flags_2` comes back, and is reported as gone
+- [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passed the probe
 - [links-3](links-3-etags-with-a-suffix.md): behind a link that adds a suffix to ETags, commands still never ended
 - [links-4](links-4-each-survey-read-all-blocks.md): each look at a deletion by scope read all its blocks again
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
@@ -473,6 +472,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [outside-5](outside-5-anonymous-for-good.md): a node that starts without its source of credentials stays anonymous
 - [outside-6, outside-3](outside-6-one-error-ends-a-page-of-deletions.md): on Google and Azure, one error ends a page of deletions
 - [outside-7](outside-7-a-waiting-write-holds-the-connection.md): a refused tenant's writes hold up another's on one HTTP/2 connection
+- [outside-9, outside-10](outside-9-a-409-was-taken-for-proof.md): a 409 was taken for an unfit store, or for an object
 - [OVE-2](ove-2-one-signal-took-the-others-room.md): one commit could take a stuck signal into the room of the others, whose reads were then refused
 - [OVE-3](ove-3-cores-that-other-processes-have.md): on a crowded machine a read was charged for the time that other processes had its core
 - [OVE-4](ove-4-short-reads-through-many-nodes.md): an overload of short reads through many nodes was hardly refused, and starved the reads that had begun
@@ -672,6 +672,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [shippers-8](shippers-8-deltas-that-begin-at-their-first-event.md): `irate` is too high for deltas that begin at their first event
 - [sides-2](sides-2-a-delta-over-failed-scrapes-counts-twice.md): a pair's delta over failed scrapes counts beside the other server's
 - [sides-5](sides-5-deltas-through-either-server.md): deltas that go through only one server of a pair can be lost
+- [stress-2, stress-1](stress-2-a-silent-connection.md): one silent connection stopped a node's writes, or its alerts, for a quarter of an hour
+- [stress-4, stress-3](stress-4-a-damaged-listing.md): one flipped bit in a listing made a strong read stale, or damaged the store
 - [TAI-1](tai-1-null-in-otlp-json.md): a `null` in OTLP JSON got its whole batch refused, or became a zero
 - [TAI-10](tai-10-an-old-cursor-after-a-restore.md): after the whole bucket was restored, a live tail with a cursor of c82c954 skipped lines in silence
 - [TAI-11](tai-11-a-tail-between-two-builds.md): in an upgrade from c82c954, a live tail stands still between nodes of the two builds, and Follow can end
@@ -687,6 +689,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-1](tally-1-another-zone-stood-in-late.md): groups whose zone could not commit were taken over only after minutes
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
+- [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passed the probe
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
 - [team-2](team-2-a-limit-for-every-tenant.md): a limit or a retention for `'*'` was accepted, and applied to nobody
 - [team-7](team-7-a-year-of-daily-steps.md): a graph of a year with daily steps gets 422

@@ -1,6 +1,6 @@
 # RES-3: a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -19,6 +19,9 @@ A node that can read the bucket goes by that alone, so a leader with an old copy
 **Limit.** A node that reaches neither the bucket nor a leader that has heard of the policy stays open. BUC-9 closed two more cases.
 
 **What is left.** An open node that reaches neither the bucket nor a leader goes on serving strangers after a credential is added. It cannot tell that from an outage in which nothing has changed, and there it must answer `any` reads (P39). `TestBugAnOpenNodeWithoutTheBucketServesNoStrangerOnceACredentialIsAdded` shows it.
+
+**Bound.** A node that serves beyond loopback with `--insecure` now stops after 5 minutes without the policy, as one with authentication does (P172). That bounds the leak and does not close it.
+It costs such a node its `any` reads in a longer outage. `TestAnOpenNodeBeyondLoopbackStopsOnceItsPolicyIsOld` failed without it.
 
 **Why no fix is possible.** A store has one node and no credentials, and from some moment none of the node's requests to the bucket is answered. In one history the bucket is down, and P39 says that a stranger's `any` read is answered.
 In the other only the node's link is cut, and `pail access add` returns elsewhere, so P93 says that the same read is refused. The node sees the same in both.

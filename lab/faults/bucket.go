@@ -11,7 +11,7 @@ import (
 var faultErrors = [...]error{
 	InternalError: errors.New("the store had an internal error"),
 	SlowDown:      bucket.ErrSlowDown,
-	Conflict:      bucket.ErrConflict,
+	Conflict:      bucket.ErrBusy,
 	Dropped:       errors.New("the store closed the connection"),
 	Cut:           io.ErrUnexpectedEOF,
 }

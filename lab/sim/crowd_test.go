@@ -63,7 +63,7 @@ func (c *crowd) leader() *Host {
 func TestACrowdStartsAndLosesItsLeaderWithoutAllSurveying(t *testing.T) {
 	play(t, func(s *stage) {
 		c := s.crowd()
-		assert.Less(s.t, c.bill("starting", 0)["get"], 20**crowdSize)
+		assert.Less(s.t, c.bill("starting", 0)["get"], 23**crowdSize)
 		c.bill("settling", 10*time.Second)
 		c.bill("idle", 10*time.Second)
 

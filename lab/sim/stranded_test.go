@@ -47,3 +47,16 @@ func TestNodesStayReadyInAnOutageOfTheBucket(t *testing.T) {
 		})
 	}
 }
+
+func TestAnIngesterThatAloneLacksTheBucketIsNotReady(t *testing.T) {
+	onStage(t, func(s *stage) {
+		other, h := s.start(both), s.start(ingester)
+		cut := s.Obstruct(Lose, requests(h, "", ""))
+		time.Sleep(30 * time.Second)
+		require.Error(t, h.Node().Stranded())
+		require.NoError(t, other.Node().Stranded())
+		cut.Lift()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, h.Node().Stranded())
+	})
+}

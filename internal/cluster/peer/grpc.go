@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
+	connections "pail/internal/base/outgoing"
 	"pail/internal/base/round"
 	"pail/internal/sched"
 	"pail/internal/store/commit"
@@ -217,7 +218,9 @@ func (c *caller) closeIdle(idle time.Duration) {
 }
 
 func dial(ctx context.Context, addr string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
+	dialer := connections.Long.Dialer()
+	dialer.Timeout = dialTimeout
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

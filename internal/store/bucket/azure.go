@@ -22,6 +22,8 @@ import (
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/bloberror"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/blockblob"
 	"github.com/Azure/azure-sdk-for-go/sdk/storage/azblob/container"
+
+	"pail/internal/base/outgoing"
 )
 
 // azureService is a container of Azure Blob Storage. Objects are block blobs.
@@ -42,16 +44,18 @@ func openAzure(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	client, err := newAzureClient(ctx, account, endpoint.JoinPath(u.Host))
+	b := &cloudBucket{prefix: prefixOf(u)}
+	client, err := newAzureClient(ctx, account, endpoint.JoinPath(u.Host), &b.renewals)
 	if err != nil {
 		return nil, fmt.Errorf("find Azure credentials (set AZURE_STORAGE_KEY, or give this machine an identity): %w", err)
 	}
-	return &cloudBucket{azureService{client}, prefixOf(u)}, nil
+	b.service = azureService{client}
+	return b, nil
 }
 
-func newAzureClient(ctx context.Context, account string, address *url.URL) (*container.Client, error) {
+func newAzureClient(ctx context.Context, account string, address *url.URL, renewals *renewals) (*container.Client, error) {
 	options := new(container.ClientOptions)
-	options.Transport = &http.Client{Transport: newPools()}
+	options.Transport = outgoing.Client(newPools(), 0)
 	options.PerCallPolicies = []policy.Policy{startFrom{}}
 	options.Retry.MaxRetries = -1                                      // Client retries, and must see every attempt
 	options.ExpectContinueBehavior.Mode = azblob.ExpectContinueModeOff // it would cost a round trip
@@ -65,7 +69,7 @@ func newAzureClient(ctx context.Context, account string, address *url.URL) (*con
 	if address.Scheme != "https" { // a token must never travel in the clear
 		return container.NewClientWithNoCredential(address.String(), options)
 	}
-	identity, err := azidentity.NewDefaultAzureCredential(nil)
+	identity, err := azidentity.NewDefaultAzureCredential(&azidentity.DefaultAzureCredentialOptions{ClientOptions: azcore.ClientOptions{Transport: newRenewer()}})
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +78,17 @@ func newAzureClient(ctx context.Context, account string, address *url.URL) (*con
 	if _, err := identity.GetToken(ctx, policy.TokenRequestOptions{Scopes: []string{"https://storage.azure.com/.default"}}); err != nil {
 		return nil, err
 	}
-	return container.NewClient(address.String(), identity, options)
+	return container.NewClient(address.String(), azureTokens{identity, renewals}, options)
+}
+
+type azureTokens struct {
+	source   azcore.TokenCredential
+	renewals *renewals
+}
+
+func (a azureTokens) GetToken(ctx context.Context, options policy.TokenRequestOptions) (azcore.AccessToken, error) {
+	token, err := a.source.GetToken(ctx, options)
+	return token, a.renewals.note(ctx, err)
 }
 
 var azureCodes = map[bloberror.Code]string{

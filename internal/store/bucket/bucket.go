@@ -14,11 +14,15 @@ import (
 // effect unknown: it may have happened, and it may still happen later.
 var (
 	ErrNotFound    = errors.New("no such object")
-	ErrConflict    = errors.New("the write's condition did not hold") // 412, 409, or If-Match on nothing
+	ErrConflict    = errors.New("the write's condition did not hold") // 412, or If-Match on nothing
 	ErrNotModified = errors.New("the object has not changed")
 	ErrSlowDown    = errors.New("the store asks to slow down")
 	ErrDenied      = errors.New("the store refuses the request") // credentials, or no such bucket
 )
+
+// ErrBusy is S3's 409, and Google's 429 about one object: another put of the key is under way, or has just ended.
+// It shows neither that an object exists nor that a condition fails, so a Client waits and tries again.
+var ErrBusy = errors.New("the key is busy with another put")
 
 // ErrDeleted is ErrNotFound from a bucket with versions, which knows that the key has been deleted.
 var ErrDeleted = fmt.Errorf("%w: it has been deleted", ErrNotFound)

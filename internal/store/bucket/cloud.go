@@ -3,12 +3,15 @@ package bucket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"pail/internal/base/outgoing"
 )
 
 // service is the requests of one vendor's SDK, which must not retry. Names include the bucket's prefix.
@@ -34,8 +37,9 @@ var errIncomplete = errors.New("the store's reply is incomplete")
 
 // cloudBucket is a Bucket under a prefix in Google Cloud Storage or Azure Blob Storage. See journal/clouds.md.
 type cloudBucket struct {
-	service service
-	prefix  string // empty, or ends in a slash
+	service  service
+	prefix   string // empty, or ends in a slash
+	renewals renewals
 }
 
 func (b *cloudBucket) Get(ctx context.Context, key string, opt GetOptions) (Object, error) {
@@ -60,8 +64,8 @@ func (b *cloudBucket) Put(ctx context.Context, key string, data []byte, cond Con
 	switch _, code := refusalOf(err); {
 	case cond != (Condition{}) && (code == "PreconditionFailed" || code == "NoSuchKey"):
 		return "", ErrConflict
-	case cond.IfAbsent && code == codeBusyKey: // as after S3's 409, the caller reads what is there
-		return "", ErrConflict
+	case code == codeBusyKey:
+		return "", fmt.Errorf("%w: %w", ErrBusy, err)
 	case err == nil && etag == "":
 		return "", errIncomplete
 	}
@@ -149,8 +153,7 @@ type pools struct {
 }
 
 func newPools() *pools {
-	p := &pools{others: http.DefaultTransport.(*http.Transport).Clone()}
-	p.others.TLSClientConfig = nil // the default's offers HTTP/2
+	p := &pools{others: outgoing.Long.Transport()}
 	tuneTransport(p.others)
 	for load := range loads {
 		p.reads[load] = p.others.Clone()

@@ -84,7 +84,7 @@ func TestRepliesOfCloudsAreClassified(t *testing.T) {
 		{google, 401, "", denied, denied, denied, "denies access"},
 		{google, 403, "", denied, denied, denied, "denies access"},
 		{google, 408, "", nil, nil, nil, ""},
-		{google, 429, busy, nil, conflict, nil, ""},
+		{google, 429, busy, nil, bucket.ErrBusy, bucket.ErrBusy, ""},
 		{google, 429, "", slowDown, slowDown, slowDown, "overloaded"},
 		{google, 500, "", nil, nil, nil, "errors of its own"},
 		{google, 503, "", slowDown, slowDown, slowDown, "overloaded"},
@@ -115,7 +115,7 @@ func TestRepliesOfCloudsAreClassified(t *testing.T) {
 		want := []error{c.get, c.create, c.replace}
 		for i, err := range []error{getErr, createErr, replaceErr} {
 			require.Error(t, err, "%v", c)
-			for _, meaning := range []error{notFound, conflict, denied, slowDown} {
+			for _, meaning := range []error{notFound, conflict, bucket.ErrBusy, denied, slowDown} {
 				assert.Equal(t, meaning == want[i], errors.Is(err, meaning), "request %d of %v: %v", i, c, err)
 			}
 			assert.Contains(t, bucket.Diagnose(err).Problem, c.problem)

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,4 +82,42 @@ func TestRequestsAreSignedByTheRoleWhateverItsSourceDidBefore(t *testing.T) {
 			assert.NoError(t, err)
 		})
 	}
+}
+
+func TestANodeStartsWhileItsMachinesRoleCannotBeFetched(t *testing.T) {
+	var well atomic.Bool
+	metadata := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case !well.Load():
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case r.Method == http.MethodPut:
+			w.Header().Set("X-Aws-Ec2-Metadata-Token-Ttl-Seconds", "60")
+			_, _ = fmt.Fprint(w, "token")
+		case strings.HasSuffix(r.URL.Path, "/"):
+			_, _ = fmt.Fprint(w, "role")
+		default:
+			_, _ = fmt.Fprint(w, `{"Code": "Success", "AccessKeyId": "role", "SecretAccessKey": "s", "Expiration": "2100-01-01T00:00:00Z"}`)
+		}
+	}))
+	defer metadata.Close()
+	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		assert.Contains(t, r.Header.Get("Authorization"), "Credential=role/")
+	}))
+	defer store.Close()
+	none := filepath.Join(t.TempDir(), "none")
+	for name, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": "", "AWS_CONFIG_FILE": none, "AWS_SHARED_CREDENTIALS_FILE": none,
+		"AWS_EC2_METADATA_DISABLED": "false", "AWS_EC2_METADATA_SERVICE_ENDPOINT": metadata.URL, "AWS_ENDPOINT_URL_S3": store.URL,
+	} {
+		t.Setenv(name, value)
+	}
+	client := newClient(t, open(t, "s3://pail"), bucket.ClientOptions{NoHedging: true})
+	_, err := client.Put(bucket.WithLimit(t.Context(), bucket.Limit{Failures: 1}), "key", nil, always)
+	require.Error(t, err)
+	assert.True(t, client.LacksCredentials())
+
+	well.Store(true)
+	_, err = client.Put(t.Context(), "key", nil, always)
+	require.NoError(t, err)
+	assert.False(t, client.LacksCredentials())
 }

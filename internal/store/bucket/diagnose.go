@@ -26,6 +26,9 @@ func Diagnose(err error) Diagnosis {
 	if t, ok := errors.AsType[*Trouble](err); ok {
 		err = t.Err
 	}
+	if errors.Is(err, ErrBusy) {
+		return Diagnosis{Problem: "the store says that another put of the key is under way", Advice: "wait for that to end, and if it does not, check the store's health"}
+	}
 	if status, code := refusalOf(err); status >= http.StatusMultipleChoices {
 		return diagnoseReply(status, code)
 	}

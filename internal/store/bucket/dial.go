@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"pail/internal/base/outgoing"
 	"pail/internal/base/socket"
 )
 
@@ -42,8 +43,7 @@ func tuneTransport(t *http.Transport) {
 	t.MaxConnsPerHost = maxConnections
 	t.IdleConnTimeout = 15 * time.Second // so that those of a burst do not stay for long
 	t.DisableCompression = true
+	outgoing.Long.Apply(t)
 	t.DialContext = dialWhileWanted(t.DialContext)
-	// A hedge needs a connection of its own, which HTTP/2 would not give it.
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP1(true)
+	outgoing.OnlyHTTP1(t) // a hedge needs a connection of its own
 }

@@ -6,9 +6,9 @@ import (
 )
 
 // Examine is Probe for someone who can wait. It gives no check up, and also fails
-// if the credentials do not allow deletions or multipart uploads, or if reads come from a cache.
+// if the credentials do not allow deletions or multipart uploads.
 func Examine(ctx context.Context, c *Client, prefix string) error {
-	return probeWith(ctx, c, prefix, func(ctx context.Context, check func(context.Context) error) error { return check(ctx) }, probe.checkUncached)
+	return probeWith(ctx, c, prefix, func(ctx context.Context, check func(context.Context) error) error { return check(ctx) })
 }
 
 // TakesDamagedUploads reports whether the store takes a put whose checksum is wrong. It may write key.

@@ -14,11 +14,11 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/oauth2"
-	"golang.org/x/oauth2/google"
 	"google.golang.org/api/googleapi"
 	"google.golang.org/api/option"
 	"google.golang.org/api/storage/v1"
+
+	"pail/internal/base/outgoing"
 )
 
 const (
@@ -46,32 +46,21 @@ func openGoogle(ctx context.Context, u *url.URL) (*cloudBucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := &http.Client{Transport: newPools()}
+	b := &cloudBucket{prefix: prefixOf(u)}
+	var transport http.RoundTripper = newPools()
 	if endpoint.Scheme == "https" { // a token must never travel in the clear
-		tokens, err := googleTokens(ctx)
-		if err != nil {
+		if transport, err = newGoogleSigner(transport, defaultTokens(ctx), &b.renewals); err != nil {
 			return nil, fmt.Errorf("find Google credentials (set GOOGLE_APPLICATION_CREDENTIALS, or give this machine a service account): %w", err)
 		}
-		client.Transport = &oauth2.Transport{Source: tokens, Base: client.Transport}
 	}
 	const root = "storage/v1/" // which an endpoint may or may not name
 	base := strings.TrimSuffix(strings.TrimSuffix(endpoint.String(), "/")+"/", root) + root
-	api, err := storage.NewService(ctx, option.WithHTTPClient(client), option.WithEndpoint(base))
+	api, err := storage.NewService(ctx, option.WithHTTPClient(outgoing.Client(transport, 0)), option.WithEndpoint(base))
 	if err != nil {
 		return nil, err
 	}
-	return &cloudBucket{&googleService{api.Objects, u.Host, prefixOf(u)}, prefixOf(u)}, nil
-}
-
-// googleTokens returns the Application Default Credentials, once they have given a token.
-func googleTokens(ctx context.Context) (oauth2.TokenSource, error) {
-	// They keep this context for each renewal.
-	ctx = context.WithValue(context.WithoutCancel(ctx), oauth2.HTTPClient, &http.Client{Timeout: renewalTimeout})
-	tokens, err := google.DefaultTokenSource(ctx, storage.DevstorageReadWriteScope)
-	if err == nil {
-		_, err = tokens.Token()
-	}
-	return tokens, err
+	b.service = &googleService{api.Objects, u.Host, b.prefix}
+	return b, nil
 }
 
 // googleError gives a refusal its code. Only the wording of a 404 says what is absent, so the caller says what is likely.
@@ -107,6 +96,7 @@ func isGoogles(err error) bool {
 func (g *googleService) errorAbout(ctx context.Context, name string, refusal error) error {
 	err := googleError(refusal, "NoSuchKey")
 	if e, ok := errors.AsType[*serviceError](err); ok && e.status == http.StatusNotFound && e.code == "" && (e.message == "Not Found" || isGoogles(refusal)) {
+		meterExtra(ctx, opList)
 		listed, next, failure := g.list(ctx, name, "", "", 1)
 		if why, ok := errors.AsType[*serviceError](failure); ok && why.code == "NoSuchBucket" {
 			return failure
@@ -145,6 +135,7 @@ func (g *googleService) get(ctx context.Context, name string, opt GetOptions) (*
 	reply, err := call.Download()
 	// Google says only that the condition fails for an absent object. So a 304 shows that there is one only if it names it.
 	if refused, ok := errors.AsType[*googleapi.Error](err); ok && opt.IfNoneMatch != "" && refused.Code == http.StatusNotModified && refused.Header.Get("X-Goog-Generation") == "" {
+		meterExtra(ctx, opGet)
 		first, _, failure := g.get(ctx, name, GetOptions{Length: 1})
 		if failure == nil {
 			_ = first.Body.Close()

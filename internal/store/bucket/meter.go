@@ -66,6 +66,16 @@ func (m *meter) record(took time.Duration, bytes int64, err error) {
 	}
 }
 
+// metersKey has a Client's meters in the context of each attempt.
+type metersKey struct{}
+
+// meterExtra counts a request that a Bucket makes beside the one that it was called for.
+func meterExtra(ctx context.Context, op operation) {
+	if meters, ok := ctx.Value(metersKey{}).(*[operations]*meter); ok {
+		meters[op].requests.Add(1)
+	}
+}
+
 // definite reports whether a request that ended with err was answered, so
 // that sending it again would tell nothing more.
 func definite(err error) bool {

@@ -28,12 +28,12 @@ const ProbeLifetime = 30 * time.Second
 const (
 	probeText = "pail probe: "
 	rivals    = 3
-	// maxRounds bounds the races that nobody wins. A good store may answer 409 to all rivals.
+	// maxRounds bounds the races that nobody wins. A good store may answer 409 to all rivals, but only in the first, since they then wait.
 	maxRounds = 20
 )
 
 // Probe checks all that Pail relies on of a store: conditional writes, also when they race, reads and listings
-// that show the last write, and on a server the order of listings, deletions and multipart uploads. What the Client can make up
+// that show the last write, also behind a cache, and on a server the order of listings, deletions and multipart uploads. What the Client can make up
 // for it does from then on, and Workarounds says so. For the rest the error is ErrUnfit.
 // It uses random keys that start with prefix, and deletes them in the background.
 //
@@ -46,15 +46,12 @@ func Probe(ctx context.Context, c *Client, prefix string) error {
 // patience runs a check whose requests are never hedged.
 type patience func(ctx context.Context, check func(context.Context) error) error
 
-func probeWith(ctx context.Context, c *Client, prefix string, await patience, more ...func(probe, context.Context) error) error {
+func probeWith(ctx context.Context, c *Client, prefix string, await patience) error {
 	for {
 		start := time.Now()
 		var all round.Group
-		all.Go(func() error { return probe{c, prefix + rand.Text()}.run(ctx) })
-		all.Go(func() error { return probe{c, prefix + rand.Text()}.checkAbsent(ctx) })
-		for _, check := range more {
-			all.Go(func() error { return check(probe{c, prefix + rand.Text()}, ctx) })
-		}
+		all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.run(ctx) })
+		all.Go(func() error { return probe{client: c, key: prefix + rand.Text()}.checkAbsent(ctx) })
 		if isRemote(c.bucket) {
 			all.Go(func() error { return probeServer(ctx, c, prefix, await) })
 		}
@@ -88,13 +85,21 @@ func (c *Client) discard(ctx context.Context, keys ...string) {
 type probe struct {
 	client *Client
 	key    string
+	// waits means that a put which finds the key busy is sent again. Otherwise it has lost, which shows nothing about the store.
+	waits bool
 }
 
 func (p probe) run(ctx context.Context) error {
 	defer p.client.discard(ctx, p.key)
+	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
+		return err
+	}
 	create := Condition{IfAbsent: true}
 	first, err := p.contest(ctx, create)
 	if err != nil {
+		return err
+	}
+	if err := p.checkUncached(ctx, create); err != nil {
 		return err
 	}
 	replace := Condition{IfMatch: first}
@@ -105,6 +110,7 @@ func (p probe) run(ctx context.Context) error {
 	checks := []func() error{ // a store that fails the first may fail the others for that reason
 		func() error { return p.checkLateWrites(ctx, create, replace) },
 		func() error { return p.checkRead(ctx, first, last) },
+		func() error { return p.checkUncached(ctx, replace) },
 		func() error { return p.checkRange(ctx) },
 		func() error { return blameIfAlways(func() error { return p.checkListing(ctx, first) }) },
 		func() error {
@@ -139,26 +145,14 @@ func (p probe) exists(ctx context.Context) bool {
 	return err == nil
 }
 
-// checkUncached reads a key before and after each of two writes, so that a cache before the store has something old to show.
-func (p probe) checkUncached(ctx context.Context) error {
-	defer p.client.discard(ctx, p.key)
-	if _, err := p.client.getOnce(ctx, p.key, GetOptions{}); err != nil && !errors.Is(err, ErrNotFound) {
-		return err
+// checkUncached reads the key after a write, whose condition names the version before it. The key
+// has been read before that write too, so that a cache before the store has something old to show.
+func (p probe) checkUncached(ctx context.Context, cond Condition) error {
+	object, err := p.client.getOnce(ctx, p.key, GetOptions{})
+	if errors.Is(err, ErrNotFound) || err == nil && !cond.IfAbsent && object.ETag == cond.IfMatch {
+		return fmt.Errorf("%w: a read does not show the last write, as behind a cache", ErrUnfit)
 	}
-	for cond, writes := (Condition{IfAbsent: true}), 0; writes < 2; writes++ {
-		etag, err := p.contest(ctx, cond)
-		if err != nil {
-			return err
-		}
-		object, err := p.client.getOnce(ctx, p.key, GetOptions{})
-		if errors.Is(err, ErrNotFound) || err == nil && object.ETag == cond.IfMatch {
-			return fmt.Errorf("%w: a read does not show the last write, as behind a cache", ErrUnfit)
-		} else if err != nil {
-			return err
-		}
-		cond = Condition{IfMatch: etag}
-	}
-	return nil
+	return err
 }
 
 // checkRead reads the key as a node does that has its first version.
@@ -221,6 +215,7 @@ func (c Condition) header() string {
 func (p probe) contest(ctx context.Context, cond Condition) (string, error) {
 	conds := slices.Repeat([]Condition{cond}, rivals)
 	for round := range maxRounds {
+		p.waits = round > 0
 		winners, err := p.putAll(ctx, fmt.Sprint(cond.header(), round), conds...)
 		switch {
 		case err != nil:
@@ -252,7 +247,7 @@ func (p probe) putAll(ctx context.Context, name string, conds ...Condition) ([]w
 	group, ctx := round.NewGroup(ctx)
 	for i, cond := range conds {
 		group.Go(func() error {
-			etag, err := p.client.putUntilAnswered(ctx, p.key, fmt.Appendf(nil, "%s%s, rival %d\n", probeText, name, i), cond)
+			etag, err := p.put(ctx, fmt.Appendf(nil, "%s%s, rival %d\n", probeText, name, i), cond)
 			if err == nil {
 				won <- winner{cond, etag}
 			} else if errors.Is(err, ErrConflict) {
@@ -268,4 +263,15 @@ func (p probe) putAll(ctx context.Context, name string, conds ...Condition) ([]w
 		winners = append(winners, w)
 	}
 	return winners, err
+}
+
+func (p probe) put(ctx context.Context, data []byte, cond Condition) (etag string, err error) {
+	put := p.client.put(p.key, data, newChecksums(data), cond)
+	return repeat(ctx, p.client, call{op: opPut, key: p.key, size: int64(len(data))}, func(ctx context.Context) (string, int64, error) {
+		etag, bytes, err := put(ctx)
+		if errors.Is(err, ErrBusy) && !p.waits {
+			err = ErrConflict
+		}
+		return etag, bytes, err
+	})
 }

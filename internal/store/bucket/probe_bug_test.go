@@ -28,10 +28,3 @@ func TestBugProbeRefusesAStoreThatIgnoresOneConditionInAThousand(t *testing.T) {
 		assert.Error(t, bucket.Probe(t.Context(), c, "probes/"))
 	})
 }
-
-func TestBugProbeRefusesAStoreBehindACache(t *testing.T) {
-	if known.Bug(t, "tally-6, links-2", `unfit for Pail" in chain but got nil`) {
-		return
-	}
-	refusesCaches(t, bucket.Probe)
-}

@@ -124,6 +124,7 @@ func refusesCaches(t *testing.T, probe func(context.Context, *bucket.Client, str
 	}
 }
 
+func TestProbeRefusesAStoreBehindACache(t *testing.T)   { refusesCaches(t, bucket.Probe) }
 func TestExamineRefusesAStoreBehindACache(t *testing.T) { refusesCaches(t, bucket.Examine) }
 
 func TestExamineAcceptsAGoodStore(t *testing.T) {

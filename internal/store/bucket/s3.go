@@ -24,7 +24,8 @@ type s3Bucket struct {
 	name    string
 	prefix  string // empty, or ends in a slash
 	// expired has the credentials fetched again.
-	expired func()
+	expired  func()
+	renewals renewals
 	// verifiesCRC is set once the server has been seen to verify a CRC-32C.
 	verifiesCRC atomic.Bool
 	// deletesSingly is set once it has been seen to lack DeleteObjects.

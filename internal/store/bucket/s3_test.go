@@ -51,7 +51,7 @@ func TestS3RequestsAreLean(t *testing.T) {
 }
 
 func TestS3RepliesAreClassified(t *testing.T) {
-	meanings := []error{bucket.ErrNotFound, bucket.ErrConflict, bucket.ErrDenied, bucket.ErrSlowDown}
+	meanings := []error{bucket.ErrNotFound, bucket.ErrConflict, bucket.ErrBusy, bucket.ErrDenied, bucket.ErrSlowDown}
 	for _, c := range []struct {
 		status   int
 		code     string
@@ -62,7 +62,7 @@ func TestS3RepliesAreClassified(t *testing.T) {
 		{404, "", nil, nil},
 		{403, "AccessDenied", bucket.ErrDenied, bucket.ErrDenied},
 		{400, "RequestTimeout", nil, nil},
-		{409, "ConditionalRequestConflict", nil, bucket.ErrConflict},
+		{409, "ConditionalRequestConflict", nil, bucket.ErrBusy},
 		{400, "ThrottlingException", bucket.ErrSlowDown, bucket.ErrSlowDown},
 		{400, "KMS.ThrottlingException", bucket.ErrSlowDown, bucket.ErrSlowDown},
 		{400, "KMS.DisabledException", bucket.ErrDenied, bucket.ErrDenied},

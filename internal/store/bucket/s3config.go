@@ -1,13 +1,14 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -21,18 +22,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
 	"golang.org/x/time/rate"
+
+	"pail/internal/base/outgoing"
 )
 
 const (
 	defaultRegion  = "us-east-1"
 	maxConnections = 512 // of each client
-	// credentialsTimeout bounds the first search for credentials, which may ask a service that is out of reach.
-	credentialsTimeout = 20 * time.Second
-	// renewalTimeout bounds each request to a source of credentials. All calls share one renewal, which their own deadlines do not end.
-	renewalTimeout = 5 * time.Second
 )
-
-var errNoCredentials = errors.New("fetch credentials")
 
 func openS3(ctx context.Context, u *url.URL) (*s3Bucket, error) {
 	query, err := parametersOf(u, "endpoint", "region", "addressing")
@@ -52,7 +49,8 @@ func openS3(ctx context.Context, u *url.URL) (*s3Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &s3Bucket{client: newS3Client(cfg, endpoint, byPath), name: u.Host, prefix: prefixOf(u), expired: forgetter(cfg.Credentials)}
+	b := &s3Bucket{name: u.Host, prefix: prefixOf(u), expired: forgetter(cfg.Credentials)}
+	b.client = newS3Client(cfg, endpoint, byPath, &b.renewals)
 	if err := b.objects.connect(ctx, b.name, b.client.Options(), func() aws.HTTPClient { return ownConnections(cfg) }); err != nil {
 		return nil, err
 	}
@@ -91,13 +89,13 @@ func ownConnections(cfg aws.Config) aws.HTTPClient {
 	return cfg.HTTPClient.(*awshttp.BuildableClient).WithTimeout(0).WithTransportOptions(tuneTransport)
 }
 
-func newS3Client(cfg aws.Config, endpoint *string, byPath bool) *s3.Client {
+func newS3Client(cfg aws.Config, endpoint *string, byPath bool, renewals *renewals) *s3.Client {
 	return s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.HTTPClient = ownConnections(cfg)
 		o.BaseEndpoint = endpoint
 		o.UsePathStyle = byPath
 		if cache, ok := cfg.Credentials.(*aws.CredentialsCache); ok {
-			o.Credentials = fetchedCredentials{cache}
+			o.Credentials = fetchedCredentials{cache, renewals}
 		}
 		o.Retryer = aws.NopRetryer{}        // Client retries, and must see every attempt
 		o.ContinueHeaderThresholdBytes = -1 // it would cost a round trip
@@ -108,22 +106,22 @@ func newS3Client(cfg aws.Config, endpoint *string, byPath bool) *s3.Client {
 	})
 }
 
-// fetchedCredentials keeps only the text of its source's errors, or a refusal by the token service would be taken for the store's answer.
-type fetchedCredentials struct{ source aws.CredentialsProvider }
+type fetchedCredentials struct {
+	source   aws.CredentialsProvider
+	renewals *renewals
+}
 
 func (f fetchedCredentials) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	credentials, err := f.source.Retrieve(ctx)
-	if err != nil {
-		err = cmp.Or(ctx.Err(), fmt.Errorf("%w: %v", errNoCredentials, err))
-	}
-	return credentials, err
+	return credentials, f.renewals.note(ctx, err)
 }
 
 // unsignedPayload spares a request the SHA-256 of its body.
 var unsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 
 func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error) {
-	renewer := awshttp.NewBuildableClient().WithTimeout(renewalTimeout)
+	// The SDK obeys AWS_CA_BUNDLE only with a client of its own kind.
+	renewer := awshttp.NewBuildableClient().WithTimeout(renewalTimeout).WithTransportOptions(outgoing.Brief.Apply)
 	options := []func(*config.LoadOptions) error{
 		config.WithRegion(region),
 		config.WithDefaultRegion(defaultRegion),
@@ -148,13 +146,14 @@ func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, credentialsTimeout)
 	defer cancel()
-	_, err = cfg.Credentials.Retrieve(ctx)
+	var answered atomic.Bool // so there is a source, though it may fail
+	_, err = cfg.Credentials.Retrieve(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { answered.Store(true) }}))
 	// The machine's role is what the SDK falls back on when nothing names a source.
 	named := !aws.IsCredentialsProvider(cfg.Credentials, (*ec2rolecreds.Provider)(nil))
 	_, isDown := errors.AsType[*retry.MaxAttemptsError](err)
 	switch {
 	case err == nil:
-	case named && (isDown || errors.Is(err, context.DeadlineExceeded)): // each request asks it again
+	case (named || answered.Load()) && (isDown || errors.Is(err, context.DeadlineExceeded)): // each request asks it again
 	case !named && elsewhere:
 		cfg.Credentials = aws.AnonymousCredentials{}
 	default:

@@ -165,9 +165,11 @@ func (b *s3Bucket) Put(ctx context.Context, key string, data []byte, cond Condit
 	if err == nil {
 		return etag, nil
 	}
-	status, code := refusalOf(err)
-	if cond != (Condition{}) && (status == http.StatusPreconditionFailed || status == http.StatusConflict || code == "NoSuchKey") {
+	switch status, code := refusalOf(err); {
+	case cond != (Condition{}) && (status == http.StatusPreconditionFailed || code == "NoSuchKey"):
 		return "", ErrConflict
+	case status == http.StatusConflict:
+		return "", fmt.Errorf("%w: %w", ErrBusy, err)
 	}
 	return "", b.classify(err)
 }
