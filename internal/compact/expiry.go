@@ -32,7 +32,7 @@ func newExpiry(cp *catalog.Checkpoint) expiry {
 		// Any block may hold a tenant that has no rule of its own.
 		tenants := map[time.Duration]signal.TenantSet{retention.Default: signal.AnyTenant}
 		for tenant, keep := range retention.Tenants {
-			tenants[keep] |= signal.TenantOf(tenant)
+			tenants[keep] |= signal.OwnedBy(tenant, kind)
 		}
 		for _, keep := range slices.SortedFunc(maps.Keys(tenants), func(a, b time.Duration) int { return cmp.Compare(b, a) }) {
 			e.rules[kind] = append(e.rules[kind], rule{keep.Milliseconds(), tenants[keep]})

@@ -103,7 +103,7 @@ func (r *runner) publish(ctx context.Context, g *Group, c *record) error {
 
 // isExpiring reports whether a group's state line must be renewed, because the store would drop it before the next evaluation.
 func (r *runner) isExpiring(g *Group) bool {
-	keep := r.Members.Current().Retention.Of(stateTenant, signal.Logs)
+	keep := r.Members.Current().Retention.Of(g.Tenant, signal.Logs)
 	return keep > 0 && !g.deleted && r.state.Stamp != 0 && r.untilDue(g) > 0 && r.now().Sub(time.UnixMilli(r.state.Stamp)) > max(keep/2, time.Minute)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/wire"
 	"pail/internal/logs"
@@ -45,7 +46,7 @@ func (r *rig) storeAsFirstVersion(tenant, file, text string, pairs ...string) (f
 	line, err := json.Marshal(map[string]any{"version": 1, "at": at, "listened_at": at, "rules": map[string]Result{g.Rules[0].key: {Alerts: []Alert{alert}}}})
 	require.NoError(r.t, err)
 	push := fmt.Sprintf(`{"streams": [{"stream": {"service_name": "%x"}, "values": [["%s", %q]]}]}`, g.id, nanos(at), fmt.Sprintf(lineHeader, 1, 0)+string(line))
-	w, err := logs.DecodeLokiJSON(store{r}.source(stateTenant, signal.Logs), []byte(push))
+	w, err := logs.DecodeLokiJSON(store{r}.source(oldStatesTenant, signal.Logs), []byte(push))
 	require.NoError(r.t, err)
 	shown := chunk.NewBuilder(store{r}.source(tenant, signal.Metrics))
 	shown.Series(alert.series())
@@ -84,6 +85,29 @@ func TestAnAlertOutlastsAnUpgradeAndAnotherTenantsGroupWithItsID(t *testing.T) {
 	})
 }
 
+func (r *rig) storeLines(name string, stream any) {
+	push, err := json.Marshal(map[string]any{"streams": []any{stream}})
+	require.NoError(r.t, err)
+	w, err := logs.DecodeLokiJSON(store{r}.source(name, signal.Logs), push)
+	require.NoError(r.t, err)
+	r.accept(w)
+}
+
+// oldStream is stream as formats 2 to 4 had it.
+func oldStream(g *Group, values [][]string) any {
+	return map[string]any{"stream": map[string]string{"service_name": fmt.Sprintf("%x", g.id), ownerLabel: fmt.Sprintf("%x", g.key)}, "values": values}
+}
+
+// linesOf returns a state in so many lines.
+func (r *rig) linesOf(s *state, count int) (values [][]string) {
+	text, err := json.Marshal(s)
+	require.NoError(r.t, err)
+	for part := range slices.Chunk(text, len(text)/count+1) {
+		values = append(values, []string{nanos(s.Stamp), fmt.Sprintf(lineHeader, xxh3.Hash(text), len(values)) + string(part)})
+	}
+	return values
+}
+
 // A flush may end a block between two lines of a state, and a repair may give up one of the blocks.
 func TestAStateThatHasLostALineDoesNotStopItsGroup(t *testing.T) {
 	for _, kept := range [][]int{{0}, {2}, {0, 1}, {1, 2}, {0, 2}} {
@@ -101,11 +125,8 @@ func TestAStateThatHasLostALineDoesNotStopItsGroup(t *testing.T) {
 			for _, i := range kept {
 				values = append(values, []string{nanos(at), fmt.Sprintf(lineHeader, 1, i) + lines[i]})
 			}
-			push, err := json.Marshal(map[string]any{"streams": []any{stream(g, stateStream(g), values)}})
-			require.NoError(r.t, err)
-			w, err := logs.DecodeLokiJSON(store{r}.source(stateTenant, signal.Logs), push)
-			require.NoError(r.t, err)
-			r.accept(w)
+			r.storeLines(signal.StatesOf(tenant), stream(g, values))
+			r.storeLines(oldStatesTenant, oldStream(g, values))
 			until(t0, 55)
 			r.start()
 			until(t0, 205)

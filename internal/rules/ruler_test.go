@@ -173,9 +173,8 @@ func TestAnAlertThatOnlyOneRivalSawIsResolved(t *testing.T) {
 			if name != "" {
 				result.Alerts = []Alert{{Labels: labels.FromStrings("alertname", name), ActiveAt: t0.UnixMilli(), FiredAt: t0.UnixMilli()}}
 			}
-			w, err := store{r}.stateWrite(g, &state{Version: 1, Stamp: t0.UnixMilli(), At: t0.UnixMilli(), Rules: map[string]Result{g.Rules[0].key: result}})
-			require.NoError(r.t, err)
-			require.NoError(r.t, r.Commit(r.t.Context(), w))
+			first := &state{Version: 1, Stamp: t0.UnixMilli(), At: t0.UnixMilli(), Rules: map[string]Result{g.Rules[0].key: result}}
+			r.storeLines(oldStatesTenant, oldStream(g, r.linesOf(first, 1)))
 		}
 		r.start()
 		until(t0, 30)

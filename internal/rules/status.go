@@ -48,8 +48,8 @@ type shownState struct {
 	readAt int64
 }
 
-// Status returns those of a tenant's groups that pass a test. It reads what is
-// committed, so every node gives the same answer, whoever evaluates them.
+// Status returns those of a tenant's groups that pass a test, which it makes once for each, in order.
+// It reads what is committed, so every node gives the same answer, whoever evaluates them.
 func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) bool) ([]Status, error) {
 	reader := store{showing{r.store.Backend, tenant}}
 	var caughtUp round.Group
@@ -67,28 +67,28 @@ func (r *Ruler) Status(ctx context.Context, tenant string, wanted func(*Group) b
 	defer release()
 	groups, now, latest := shelf.Groups(), time.Now(), r.latestNow()
 	states, edited := r.shown.get(tenant, groups), shelf.lastEdit()
-	lookups, ctx := round.NewGroup(ctx)
-	lookups.SetLimit(lookupsAtOnce)
+	var chosen []int
+	var stale []*sought
 	for i, g := range groups {
-		if wanted(g) && mayHaveChanged(g, states[i], edited, latest) {
-			lookups.Go(func() error {
-				found, err := reader.latest(ctx, g, states[i].state)
-				if err == nil {
-					states[i] = shownState{&state{At: found.At, Evaluated: found.Evaluated, Stamp: found.Stamp, Rules: found.Rules, WrittenOff: found.WrittenOff}, now.UnixMilli()}
-				}
-				return err
-			})
+		if !wanted(g) {
+			continue
+		}
+		chosen = append(chosen, i)
+		if mayHaveChanged(g, states[i], edited, latest) {
+			stale = append(stale, &sought{Group: g, known: states[i].state, place: i})
 		}
 	}
-	if err := lookups.Wait(); err != nil {
+	if err := reader.latestOfMany(ctx, stale); err != nil {
 		return nil, fmt.Errorf("read the rules' state: %w", err)
 	}
+	for _, g := range stale {
+		found := g.known
+		states[g.place] = shownState{&state{At: found.At, Evaluated: found.Evaluated, Stamp: found.Stamp, Rules: found.Rules, WrittenOff: found.WrittenOff}, now.UnixMilli()}
+	}
 	r.shown.put(tenant, groups, states)
-	var all []Status
-	for i, g := range groups {
-		if wanted(g) {
-			all = append(all, statusOf(g, states[i].state, now))
-		}
+	all := make([]Status, len(chosen))
+	for i, place := range chosen {
+		all[i] = statusOf(groups[place], states[place].state, now)
 	}
 	return all, nil
 }
@@ -110,7 +110,7 @@ func (s *Shelf) lastEdit() (at int64) {
 }
 
 func statusOf(g *Group, s *state, now time.Time) Status {
-	status := Status{Group: g}
+	status := Status{Group: g, Results: make([]Result, 0, len(g.Rules))}
 	if s.At != 0 {
 		status.Evaluated = time.UnixMilli(s.Evaluated).UTC()
 	}

@@ -6,13 +6,62 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"pail/internal/logs/logql"
 	"pail/internal/metrics/query"
 )
+
+// Up to format 4, all tenants' state lines were stored under one name, with a service for each group's id. In formats 1 and 2 they were
+// all that a group had. They are rows of the store, which only a node that serves can read, so the migration cannot rewrite them.
+// Instead they are read here, for as long as a group has no line of format 5. The first node that evaluates the group writes one.
+const oldStatesTenant = "/rules"
+
+// latestOfOldFormats returns a group's last state from before format 5, or known if there is none as late as that.
+func (s store) latestOfOldFormats(ctx context.Context, g *Group, known *state) (*state, error) {
+	// Lines without an owner were written before groups had keys, and a group reads none from before it was created.
+	selector := fmt.Sprintf(`{%s="%x", %s=~"%x|"}`, logql.ServiceLabel, g.id, ownerLabel, g.key)
+	old := stateStream{oldStatesTenant, selector, func(entries []logql.Entry) (*state, error) { return s.decodeOld(ctx, g, entries) }}
+	found, err := s.lastSince(ctx, old, max(known.Stamp, g.created))
+	if err != nil {
+		return nil, err
+	}
+	return cmp.Or(found, known), nil
+}
+
+// hasOldStates reports whether any of some groups may have a state from before format 5 that is not older than some time.
+func (s store) hasOldStates(ctx context.Context, groups []*Group, since int64) (bool, error) {
+	ids := make([]string, len(groups))
+	for i, g := range groups {
+		ids[i] = fmt.Sprintf("%x", g.id)
+	}
+	entries, err := s.lines(ctx, oldStatesTenant, fmt.Sprintf(`{%s=~%q}`, logql.ServiceLabel, strings.Join(ids, "|")), newestSince(since, 1))
+	return len(entries) > 0, err
+}
+
+// decodeOld is decodeStates for lines that may be of the first version.
+func (s store) decodeOld(ctx context.Context, g *Group, entries []logql.Entry) (newest *state, err error) {
+	err = eachState(entries, func(one *state, text []byte) error {
+		if one.Version == 1 && one.upgrade(g, text) != nil || one.Version != stateVersion {
+			return errStateVersion
+		}
+		switch {
+		case newest == nil || one.Seq > newest.Seq:
+			newest = one
+		case newest.Seq == 0:
+			newest.adopt(one)
+		}
+		return nil
+	})
+	if err == nil && newest != nil && ownerOf(entries[0]) == "" {
+		err = s.keepOwn(ctx, g, newest)
+	}
+	return newest, err
+}
 
 // firstState is what a state of the first version has and the present one has not. Its times are those of evaluations.
 type firstState struct {

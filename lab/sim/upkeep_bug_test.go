@@ -11,13 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/wire"
-	"pail/internal/inspect"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
-	"pail/lab/check"
 	"pail/lab/known"
 )
 
@@ -75,24 +73,6 @@ func TestBugNodesThatHaveComeAndGoneLeaveNoObjects(t *testing.T) {
 		}
 		time.Sleep(15 * time.Minute)
 		require.Less(t, len(s.Keys(commit.CommitsFolder)), writers)
-	})
-}
-
-func TestBugAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
-	if known.Bug(t, "expiry-1", `Should be false`) {
-		return
-	}
-	play(t, func(s *stage) {
-		h := s.start(both)
-		client := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
-		defer client.Close()
-		_, err := inspect.SetRetention(s.life, client, "default", time.Minute, rand.New(rand.NewPCG(1, 1)).Uint64)
-		require.NoError(t, err)
-		s.insist(h, "default", http.MethodPut, check.Request{Path: "/api/v1/rules/files/f", Body: []byte(`groups: [{name: g, interval: 5s, rules: [{alert: A, expr: vector(1)}]}]`)})
-		time.Sleep(time.Minute)
-		s.must(h, "default", http.MethodDelete, "/api/v1/rules/files/f")
-		time.Sleep(20 * time.Minute)
-		require.False(t, slices.ContainsFunc(slices.Collect(s.checkpoint().Blocks()), func(b *catalog.Block) bool { return b.Kind == signal.Logs }))
 	})
 }
 

@@ -29,6 +29,7 @@ type Retention struct {
 
 // Of returns how long a tenant's rows of a signal are kept.
 func (r Retention) Of(tenant string, kind signal.Kind) time.Duration {
+	tenant = signal.OwnerOf(tenant)
 	return cmp.Or(r.Signals[kind][tenant], r.Tenants[tenant], r.Signals[kind][""], r.Default)
 }
 
@@ -48,7 +49,7 @@ func (r Retention) Shortest(tenants signal.TenantSet, kind signal.Kind) time.Dur
 	r = r.For(kind)
 	shortest := r.Default
 	for tenant, d := range r.Tenants {
-		if tenants&signal.TenantOf(tenant) != 0 {
+		if tenants&signal.OwnedBy(tenant, kind) != 0 {
 			shortest = min(shortest, d)
 		}
 	}
@@ -75,7 +76,7 @@ func (r Retention) Lengthens(old Retention, kind signal.Kind) bool {
 func (r Retention) Shortened(old Retention, tenants signal.TenantSet, kind signal.Kind) (least time.Duration, found bool) {
 	for _, tenant := range tenantsIn(kind, r, old) {
 		keep := r.Of(tenant, kind)
-		if keep < old.Of(tenant, kind) && (tenant == "" || tenants&signal.TenantOf(tenant) != 0) {
+		if keep < old.Of(tenant, kind) && (tenant == "" || tenants&signal.OwnedBy(tenant, kind) != 0) {
 			least = min(cmp.Or(least, keep), keep)
 		}
 	}
