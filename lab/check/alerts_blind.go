@@ -32,11 +32,35 @@ func (h History) blindnessOf(at time.Duration, labels, annotations map[string]st
 	return b
 }
 
-// accountsFor reports whether it gives up an evaluation of the trip's rule, at a time when the trip was high.
-func (b Blindness) accountsFor(trip Trip) bool {
-	ofItsRule := b.Group == groupName(trip.ID%alertGroups) && (b.Rule == trippedRule || b.Rule == "")
-	ofItsTime := b.Times != nil && b.Times.Start < trip.High.End && b.Times.End >= trip.High.Start
-	return ofItsRule && ofItsTime && slices.Contains(writeOffReasons, b.Reason)
+// givesUp reports whether it gives up a rule's evaluations for any time from one up to, but without, another.
+func (b Blindness) givesUp(group int, rule string, during Span) bool {
+	ofTheRule := b.Group == groupName(group) && (b.Rule == rule || b.Rule == "")
+	ofTheTime := b.Times != nil && b.Times.Start < during.End && b.Times.End >= during.Start
+	return ofTheRule && ofTheTime && slices.Contains(writeOffReasons, b.Reason)
+}
+
+// checkBrokenRule wants each time for which a group was evaluated during the trips to be in a built-in alert, since one of its rules always fails.
+func (r *Report) checkBrokenRule(h History, group int) {
+	var end time.Duration
+	for _, trip := range h.Trips {
+		end = max(end, trip.High.End)
+	}
+	var covered time.Duration // each alert names a longer time than the one before, so few are looked for
+	for _, tick := range h.Ticks[group] {
+		at := h.timeOf(tick)
+		if at <= covered || at > end {
+			continue
+		}
+		for _, b := range h.Blind {
+			if b.givesUp(group, brokenRule, Span{at, at + rounding}) {
+				covered = max(covered, b.Times.End)
+			}
+		}
+		if at > covered {
+			r.fail(AlertLost, fmt.Sprintf("no %s says that the rule %s of group %d failed for %s\n", blindAlert, brokenRule, group, clock(at))+h.tellEvents(Span{at, at}))
+			return
+		}
+	}
 }
 
 // calmUntil returns the time up to which nothing had failed.

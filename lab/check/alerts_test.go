@@ -120,6 +120,27 @@ func TestADuePageIsSentOrItsTimeIsInABuiltInAlert(t *testing.T) {
 	}
 }
 
+func TestEveryFailedEvaluationIsInABuiltInAlert(t *testing.T) {
+	for name, c := range map[string]struct {
+		named []Span
+		want  Rule
+	}{
+		"in one":         {[]Span{{1, 1}, {1, 3}}, ""},
+		"in two":         {[]Span{{1, 1}, {2, 3}}, ""},
+		"in none":        {nil, AlertLost},
+		"but the first":  {[]Span{{2, 3}}, AlertLost},
+		"but one inside": {[]Span{{1, 1}, {3, 3}}, AlertLost},
+		"but the last":   {[]Span{{1, 2}}, AlertLost},
+	} {
+		h := withTrip(0, Trip{Shape: Quiet, High: Span{End: 3 * time.Second}})
+		h.Ticks[5] = []Tick{{1001, 1001}, {1002, 1002}, {1003, 1003}, {1004, 1004}}
+		for _, seconds := range c.named {
+			h.Blind = append(h.Blind, Blindness{Group: "g5", Rule: brokenRule, Reason: "failed", Times: &Span{seconds.Start * time.Second, seconds.End * time.Second}})
+		}
+		assert.Equal(t, c.want, brokenBy(h), name)
+	}
+}
+
 func TestWhileNothingFailsNoPageIsSpareOrMissing(t *testing.T) {
 	held := Trip{Shape: Held, High: Span{time.Second, 10 * time.Second}, Acknowledged: 5 * time.Second}
 	blip := Trip{Shape: Blip, High: Span{time.Second, 2 * time.Second}, Acknowledged: 3 * time.Second}
@@ -223,6 +244,7 @@ func TestVerifyRules(t *testing.T) {
 		for g := range h.Ticks {
 			h.Ticks[g] = []Tick{{1001.1, 1001.1}, {1002.1, 1002.1}}
 		}
+		h.Blind = []Blindness{{Group: "g3", Rule: brokenRule, Reason: "failed", Times: &Span{0, time.Minute}}}
 		c.plant(&h)
 		assert.Equal(t, c.want, brokenBy(h), name)
 	}

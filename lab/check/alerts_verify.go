@@ -63,6 +63,7 @@ func (r *Report) checkAlerts(h History) {
 	}
 	for g, ticks := range h.Ticks {
 		r.checkTicks(h, g, ticks)
+		r.checkBrokenRule(h, g)
 	}
 }
 
@@ -72,7 +73,7 @@ func (r *Report) checkTrip(trip Trip, told []Notification, blind []Blindness, ca
 	// The first few are dated from before the rules were loaded.
 	blipIsDue := trip.Shape == Blip && trip.wait() == 0 && trip.Acknowledged != 0 && trip.ID >= int(alertInterval/tripEvery)
 	due := must || blipIsDue && trip.Acknowledged < calmUntil-replayWithin
-	accounted := slices.ContainsFunc(blind, func(b Blindness) bool { return b.accountsFor(trip) })
+	accounted := len(told) == 0 && slices.ContainsFunc(blind, func(b Blindness) bool { return b.givesUp(trip.ID%alertGroups, trippedRule, trip.High) })
 	first := slices.IndexFunc(told, func(n Notification) bool { return n.Firing })
 	end := slices.IndexFunc(told, func(n Notification) bool { return !n.Firing })
 	for what, is := range map[string]bool{
