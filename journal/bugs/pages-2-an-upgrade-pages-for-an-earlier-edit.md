@@ -1,6 +1,6 @@
 # pages-2: an upgrade pages again for an edit that was made under 872a33df
 
-Status: fixed
+Status: limit
 
 **Found by** a model that tested the fixes to rules.
 
@@ -8,9 +8,14 @@ Status: fixed
 
 **Cause.** Bridges and replays are derived for edits that the earlier build played otherwise.
 
-**Fix.** A node that takes a group over from 872a33df notes that time in its state (`previous.go`). An edit from before it keeps the effects that it has under that build: no division, seam, new bridge or replay of an ancestor.
-At first only the edits that the group had gone past were left out. But a slow group and a quick one then disagreed about one edit.
+**Attempt.** A node that took a group over from 872a33df noted that time in its state, and an edit from before it kept the effects that it had under that build. That ended the pages: 22 of 150 upgrades had gone wrong before.
+It took 111 lines and 14 branches all over the engine, and what 872a33df had lost at such an edit stayed lost.
 
-**Test.** `TestAnUpgradePagesForNoEarlierEdit`, on a store that 872a33df wrote. Both engines were also run in one process, on the worlds of the plain reference: 22 of 150 upgrades went wrong before the fix.
+**Why it stays.** Pages now come at least once, and that code only spared a page, so it was deleted with format 5. An upgrade from 9c8b5b76 is not affected, unless that had itself just replaced 872a33df.
 
-**Cost.** One more put for each group at the upgrade, and an optional field in its state. What 872a33df lost at an edit stays lost, and so do late rows from before a move that it made.
+A split in the last 5 minutes before the upgrade is worse. 872a33df ended the alert in one group and began it in the other, and that end is repeated for 5 minutes, which cuts the other's alert short.
+It did so with the deleted code too. In the marked test the alert was then missing for 60 s, and is now for 120 s, since the two groups' repeats come in another order.
+
+**Test.** `TestAnUpgradePagesAtMostOnceMoreForAnEarlierEdit`, `TestAnUpgradeKeepsTheAlertsOfAnEarlierEdit` and the marked `TestBugAnUpgradeKeepsTheAlertsOfAnEditJustBefore`, on stores that 872a33df wrote.
+
+**Cost.** One more page for each alert of a rule that was split or moved in the day before the upgrade.

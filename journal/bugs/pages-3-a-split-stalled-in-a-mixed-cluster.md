@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** It waited for a mark that the earlier build never writes.
 
-**Fix.** If that build has the other group, the rule takes nothing from it and does not wait. [Such an edit is now refused](pages-6-edits-during-an-upgrade.md) where that can be told.
+**Fix.** The rule took nothing from a group of that build, and did not wait. Since format 5 [no node of it can run](pages-6-edits-during-an-upgrade.md), so that code and its test are gone.
 
-**Test.** `TestANamesakeDoesNotWaitForTheEarlierBuildToDivide`.
+**Test.** `TestAnUpgradeKeepsTheAlertsOfAnEarlierEdit`.
 
 **Cost.** None.

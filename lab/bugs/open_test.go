@@ -8,13 +8,6 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugAnEditThroughAnOldNodeLosesNoAlert(t *testing.T) {
-	t.Parallel()
-	if !known.Flaky(t, "pages-6", `BUG: `) {
-		script(t, "pages-6-an-edit-through-an-old-node.py")
-	}
-}
-
 func TestBugADeletionBeforeTheUpgradeStopsNoOtherReplay(t *testing.T) {
 	t.Parallel()
 	if !known.Bug(t, "drills-6", `BUG: `) {

@@ -17,6 +17,7 @@ import (
 
 	"pail/internal/signal"
 	"pail/internal/store/bucket"
+	"pail/lab/known"
 )
 
 var (
@@ -121,33 +122,70 @@ func TestAnUpgradeChangesNothingForAlertsThatFireOrArePending(t *testing.T) {
 	}
 }
 
-// 872a33df has split one rule, and relabelled another as it moved to a shorter offset. Their cause has ended since.
-// This build goes over that edit again, so each alert may page once more. That page must be brief, and no other alert may come.
-func TestAnUpgradePagesAtMostOnceMoreForAnEarlierEdit(t *testing.T) {
-	t.Parallel()
-	const path = "testdata/872a33df/edits.gob.gz"
+// afterAnEarlierEdit plays this build on a store in which 872a33df has split one rule, and relabelled another as it moved
+// to a shorter offset. It was stopped at some second, and the cause of their alerts lasts until another.
+// It returns nil if it has only saved that store.
+func afterAnEarlierEdit(t *testing.T, name string, stopped, causeEnds time.Duration) *run {
+	path := filepath.Join("testdata/872a33df", name+".gob.gz")
 	heatOf := func(name, ovens, tag string) rule {
 		return rule{name: name, alerts: true, form: above, x: input{someHeat, ovens}, tag: tag}
 	}
 	first := file{groupOf("g", 10, 0, heatOf("Split", "12", "")), groupOf("k", 10, 40, heatOf("Moved", "12", "old"))}
-	w := edited(slices.Concat(cause("1", 5, 90), cause("2", 5, 90)), first,
+	w := edited(slices.Concat(cause("1", 5, causeEnds), cause("2", 5, causeEnds)), first,
 		editAt(70, groupOf("g", 10, 0, heatOf("Split", "1", "")), groupOf("h", 10, 0, heatOf("Split", "2", "")), groupOf("l", 10, 0, heatOf("Moved", "12", "new"))))
 	if *save {
-		upgrade{world: w, at: 130 * second}.save(t, path)
-		return
+		upgrade{world: w, at: stopped * second}.save(t, path)
+		return nil
 	}
 	saved := readStore(t, path)
-	w.begins, w.lasts = 133*second, lateTime
-	r := play(t, w, savedStore{Effects: saved.Effects}.restore, func(r *run) {
-		r.until(131 * second) // an edit is no later than its shelf
+	w.begins, w.lasts = (stopped+3)*second, lateTime
+	return play(t, w, savedStore{Effects: saved.Effects}.restore, func(r *run) {
+		r.until((stopped + 1) * second) // an edit is no later than its shelf
 		savedStore{Objects: saved.Objects}.restore(r)
 	})
+}
+
+func keepsTheAlertsOfAnEarlierEdit(t *testing.T, name string, stopped, causeEnds time.Duration) {
+	r := afterAnEarlierEdit(t, name, stopped, causeEnds)
+	if r == nil {
+		return
+	}
+	for _, name := range []string{"{alertname=Split,oven=1}", "{alertname=Split,oven=2}", "{alertname=Moved,oven=1,tag=new}", "{alertname=Moved,oven=2,tag=new}"} {
+		pages := r.pagesOf(name)
+		lastsThrough := func(p page) bool {
+			return p.from < stopped*second && p.until >= causeEnds*second && p.until < (causeEnds+20)*second
+		}
+		assert.True(t, slices.ContainsFunc(pages, lastsThrough), "%s has %v", name, pages)
+	}
+}
+
+func TestAnUpgradeKeepsTheAlertsOfAnEarlierEdit(t *testing.T) {
+	t.Parallel()
+	keepsTheAlertsOfAnEarlierEdit(t, "firing-long", 460, 600)
+}
+
+// 872a33df has ended an alert in one group and begun it in the other, and that end is still being repeated.
+func TestBugAnUpgradeKeepsTheAlertsOfAnEditJustBefore(t *testing.T) {
+	t.Parallel()
+	if !known.Bug(t, "pages-2", `\{alertname=Split,oven=2\} has`) {
+		keepsTheAlertsOfAnEarlierEdit(t, "firing", 130, 250)
+	}
+}
+
+// The cause has ended since. This build goes over the edit again, so each alert may page once more. That page must be brief, and no other alert may come.
+func TestAnUpgradePagesAtMostOnceMoreForAnEarlierEdit(t *testing.T) {
+	t.Parallel()
+	r := afterAnEarlierEdit(t, "edits", 130, 90)
+	if r == nil {
+		return
+	}
+	const upgradedAt = 133 * second
 	require.Len(t, r.alerts, 6)
 	for name, a := range r.alerts {
-		require.Less(t, a.pages[0].from, w.begins, "%s has %v", name, a.pages)
+		require.Less(t, a.pages[0].from, upgradedAt, "%s has %v", name, a.pages)
 		last := len(a.pages) - 1
-		assert.Less(t, a.pages[max(last-1, 0)].from, w.begins, "%s has %v", name, a.pages)
-		assert.Less(t, a.pages[last].until, w.begins+time.Minute, "%s has %v", name, a.pages)
+		assert.Less(t, a.pages[max(last-1, 0)].from, upgradedAt, "%s has %v", name, a.pages)
+		assert.Less(t, a.pages[last].until, upgradedAt+time.Minute, "%s has %v", name, a.pages)
 	}
 }
 
