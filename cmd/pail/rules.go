@@ -12,6 +12,7 @@ import (
 	"pail/internal/inspect"
 	"pail/internal/rules"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 )
 
 type rulesCommand struct {
@@ -28,14 +29,21 @@ type libraryFlags struct {
 	Tenant string `default:"default" help:"Whose rules (${default})."`
 }
 
-// with gives use the library, and the tenant's files as they are before.
-func (f *libraryFlags) with(ctx context.Context, use func(context.Context, *rules.Library, *rules.Shelf) error) error {
+// open gives use the store's bucket and its library.
+func (f *libraryFlags) open(ctx context.Context, use func(context.Context, *bucket.Client, *rules.Library) error) error {
 	if err := access.CheckName("--tenant", f.Tenant); err != nil {
 		return err
 	}
-	return f.open(ctx, needStore, func(ctx context.Context, client *bucket.Client) error {
+	return f.bucketFlag.open(ctx, needStore, func(ctx context.Context, client *bucket.Client) error {
 		library := rules.NewLibrary(ctx, client, random)
-		library.Behind = func(ctx context.Context) time.Duration { return inspect.ClockBehindStore(ctx, client) }
+		library.Behind = func(ctx context.Context) (time.Duration, bool) { return inspect.ClockBehindStore(ctx, client) }
+		return use(ctx, client, library)
+	})
+}
+
+// with gives use the library, and the tenant's files as they are before.
+func (f *libraryFlags) with(ctx context.Context, use func(context.Context, *rules.Library, *rules.Shelf) error) error {
+	return f.open(ctx, func(ctx context.Context, _ *bucket.Client, library *rules.Library) error {
 		shelf, err := library.Shelf(ctx, f.Tenant)
 		if err != nil {
 			return err
@@ -55,33 +63,44 @@ func describeGroups(file string, groups []*rules.Group) {
 }
 
 type rulesCheckCommand struct {
+	LogQL bool     `name:"logql" help:"Take an expression that is valid as PromQL and as LogQL for LogQL. It is otherwise refused."`
 	Files []string `arg:"" type:"existingfile" help:"Files in Prometheus's format."`
 }
 
-// read checks the files, and returns their texts by base name.
-func (c *rulesCheckCommand) read() (map[string][]byte, error) {
-	texts := map[string][]byte{}
+func (c *rulesCheckCommand) reading() rules.Reading { return rules.Reading{LogQL: c.LogQL} }
+
+// read checks the files, and returns their texts by base name, and their groups.
+func (c *rulesCheckCommand) read() (texts map[string][]byte, all []*rules.Group, err error) {
+	texts = map[string][]byte{}
 	for _, path := range c.Files {
 		name := filepath.Base(path)
 		text, err := os.ReadFile(path)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if texts[name] != nil {
-			return nil, fmt.Errorf("two files are named %s: rename one", name)
+			return nil, nil, fmt.Errorf("two files are named %s: rename one", name)
 		}
-		groups, err := rules.Parse("", name, text)
+		groups, err := c.reading().Parse("", name, text)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		texts[name] = text
+		all = append(all, groups...)
 		describeGroups(name, groups)
 	}
-	return texts, nil
+	return texts, all, nil
 }
 
 func (c *rulesCheckCommand) Run() error {
-	_, err := c.read()
+	_, groups, err := c.read()
+	warnOfRules(rules.Checked(groups).Warnings(nil, nil))
 	return err
+}
+
+func warnOfRules(warnings []string) {
+	for _, warning := range warnings {
+		fmt.Fprintln(os.Stderr, "warning:", render.Plain(warning, ""))
+	}
 }
 
 type rulesLoadCommand struct {
@@ -90,12 +109,21 @@ type rulesLoadCommand struct {
 }
 
 func (c *rulesLoadCommand) Run(ctx context.Context) error {
-	texts, err := c.read()
+	texts, _, err := c.read()
 	if err != nil {
 		return err
 	}
-	return c.with(ctx, func(ctx context.Context, library *rules.Library, _ *rules.Shelf) error {
-		return library.Change(ctx, c.Tenant, texts)
+	return c.open(ctx, func(ctx context.Context, client *bucket.Client, library *rules.Library) error {
+		loaded, err := library.Load(ctx, c.Tenant, texts, c.reading())
+		if err != nil {
+			return err
+		}
+		if cat, err := catalog.Open(ctx, client); err == nil {
+			warnOfRules(loaded.Warnings(cat.Current(), cat.Roster()))
+		} else {
+			warnOfRules(append(loaded.Warnings(nil, nil), fmt.Sprint("the rules are stored, but it is not known whether a node has an Alertmanager: ", err)))
+		}
+		return nil
 	})
 }
 

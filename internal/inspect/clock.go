@@ -9,32 +9,28 @@ import (
 	"pail/internal/store/catalog"
 )
 
-// ClockBehind returns how far this machine's clock is behind those of most query nodes. It asks them only
-// if the last checkpoint's date is in the future, which may as well be the bucket's fault. It is 0 if none answers.
-func ClockBehind(ctx context.Context, cat *catalog.Catalog, meter Meter) time.Duration {
-	if !cat.Current().Stored.After(time.Now()) {
-		return 0
-	}
+// ClockBehind returns how far this machine's clock is behind those of most query nodes, and whether any has answered.
+func ClockBehind(ctx context.Context, cat *catalog.Catalog, meter Meter) (by time.Duration, answered bool) {
 	return takeSample(ctx, cat, meter).clockBehind()
 }
 
 // ClockBehindStore is ClockBehind for a program that is no member.
-func ClockBehindStore(ctx context.Context, client *bucket.Client) time.Duration {
+func ClockBehindStore(ctx context.Context, client *bucket.Client) (by time.Duration, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, 3*meterTimeout)
 	defer cancel()
 	cat, err := catalog.Open(ctx, client)
 	if err != nil {
-		return 0
+		return 0, false
 	}
 	meter, err := meterOf(ctx, cat)
 	if err != nil {
-		return 0
+		return 0, false
 	}
 	return ClockBehind(ctx, cat, meter)
 }
 
 // clockBehind errs towards too little, since a rule that begins too late misses alerts.
-func (s sample) clockBehind() time.Duration {
+func (s sample) clockBehind() (by time.Duration, answered bool) {
 	var ahead []time.Duration
 	for m, v := range s.vitals {
 		if m.Query && v.Now != 0 {
@@ -42,8 +38,8 @@ func (s sample) clockBehind() time.Duration {
 		}
 	}
 	if len(ahead) == 0 {
-		return 0
+		return 0, false
 	}
 	slices.Sort(ahead)
-	return max(ahead[(len(ahead)-1)/2], 0)
+	return max(ahead[(len(ahead)-1)/2], 0), true
 }

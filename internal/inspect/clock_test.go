@@ -22,7 +22,9 @@ func TestAClockIsBehindOnlyAsFarAsMostQueryNodesSay(t *testing.T) {
 			for i, by := range ahead {
 				s.vitals[catalog.Member{Writer: commit.Writer{Node: commit.NodeID(i + 1)}, Query: true}] = &calls.Vitals{Now: time.Now().Add(by).UnixMilli()}
 			}
-			return s.clockBehind()
+			by, answered := s.clockBehind()
+			assert.Equal(t, len(ahead) > 0, answered)
+			return by
 		}
 		assert.Zero(t, behind())
 		assert.Zero(t, behind(-time.Minute))

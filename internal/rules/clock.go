@@ -1,8 +1,14 @@
 package rules
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
+
+	"pail/internal/base/refusal"
+	"pail/internal/store/bucket"
 )
 
 const (
@@ -92,4 +98,19 @@ func (o *outbox) followClock(s *state, now time.Time) {
 			}
 		}
 	}
+}
+
+var errSlowClock = errors.New("no query node answers to say which is right, so the rules are not changed: put the clocks right, or start a query node")
+
+// checkClock fails if the bucket has dated an object, which was just stored, in this machine's future. An edit by a slow
+// clock would apply to the past, and one by a fast bucket's would leave out the present. Only a third clock can tell which it is.
+func (l *Library) checkClock(ctx context.Context, key string) error {
+	object, err := l.client.Get(ctx, key, bucket.GetOptions{Length: 1})
+	if err != nil {
+		return fmt.Errorf("read the bucket's clock: %w", err)
+	}
+	if lag := time.Until(object.Modified); lag > maxAhead {
+		return refusal.Invalid.Errorf("this machine's clock is %s behind the bucket's, and %w", lag.Truncate(time.Second), errSlowClock)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/base/refusal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
@@ -208,8 +210,32 @@ func TestAnEditFromASlowClockIsDatedByTheStores(t *testing.T) {
 		client := bucket.NewClient(fastBucket{r.bucket}, bucket.ClientOptions{})
 		r.t.Cleanup(client.Close)
 		r.library = NewLibrary(r.t.Context(), client, func() uint64 { return 1 })
-		r.library.Behind = func(context.Context) time.Duration { return time.Minute }
+		r.library.Behind = func(context.Context) (time.Duration, bool) { return time.Minute, true }
 		edited := time.Now().Add(time.Minute)
 		assert.WithinRange(r.t, r.load(hot), edited, plus(edited, 10))
+	})
+}
+
+// The cause ended 30 s ago by the bucket's clock, and is still to come by the editor's.
+func TestAnEditFromASlowClockIsRefusedIfNoNodeTellsTheTime(t *testing.T) {
+	withRig(t, func(r *rig) {
+		client := bucket.NewClient(fastBucket{r.bucket}, bucket.ClientOptions{})
+		r.t.Cleanup(client.Close)
+		r.library = NewLibrary(r.t.Context(), client, rand.Uint64)
+		r.library.Behind = func(context.Context) (time.Duration, bool) { return 0, false }
+		r.heat("1", plus(time.Now(), 15), plus(time.Now(), 30))
+		err := change(r, r.library, "f", withOffset(0, "{"+hot+"}"))
+		require.ErrorContains(r.t, err, "1m0s behind the bucket's")
+		assert.Equal(r.t, refusal.Invalid, refusal.Of(err))
+		shelves, err := r.client.ListAll(r.t.Context(), shelvesFolder, "")
+		require.NoError(r.t, err)
+		assert.Empty(r.t, shelves)
+		r.start()
+		time.Sleep(2 * time.Minute)
+		assert.Empty(r.t, r.story())
+
+		r.library.Behind = func(context.Context) (time.Duration, bool) { return 0, true } // so it is the bucket that is wrong
+		edited := time.Now()
+		assert.WithinRange(r.t, r.load(hot), edited, plus(edited, 11))
 	})
 }

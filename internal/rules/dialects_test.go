@@ -69,7 +69,8 @@ func TestGroupsThatAreSetAtOnceAreAllKept(t *testing.T) {
 		for i := range 8 {
 			library := NewLibrary(r.t.Context(), r.client, rand.New(rand.NewPCG(uint64(i), 0)).Uint64)
 			all.Go(func() {
-				assert.NoError(r.t, library.SetGroup(r.t.Context(), tenant, Mimir.File("n"), fmt.Appendf(nil, "name: g%d", i)))
+				_, err := library.SetGroup(r.t.Context(), tenant, Mimir.File("n"), fmt.Appendf(nil, "name: g%d", i))
+				assert.NoError(r.t, err)
 			})
 		}
 		all.Wait()
@@ -103,7 +104,8 @@ func TestAChangePaysForItsRegularExpressions(t *testing.T) {
 	withRig(t, func(r *rig) {
 		ctx := PaidBy(r.t.Context(), func(int64) error { return errDown })
 		for _, expr := range []string{`up{job=~"a.{900}"}`, `count_over_time({service_name="a"} |~ "a.{900}" [1m])`} {
-			assert.Equal(r.t, errDown, r.library.SetGroup(ctx, tenant, Mimir.File("n"), []byte("{name: g, rules: [{alert: A, expr: '"+expr+"'}]}")))
+			_, err := r.library.SetGroup(ctx, tenant, Mimir.File("n"), []byte("{name: g, rules: [{alert: A, expr: '"+expr+"'}]}"))
+			assert.Equal(r.t, errDown, err)
 		}
 	})
 }

@@ -10,14 +10,22 @@ import (
 	"pail/internal/base/refusal"
 )
 
+func parseFile(tenant, file string, text []byte) (File, error) {
+	return parseNewFile(tenant, file, text, &growth{room: math.MaxInt64}, Reading{})
+}
+
 func TestARuleThatMayMeanEitherLanguageIsRefusedUnlessItIsStored(t *testing.T) {
 	for _, expr := range []string{
-		`absent_over_time({job="shop"}[5m])`, `sum(rate({namespace="prod"}[5m])) == 0`,
+		`absent_over_time({job="shop"}[5m])`, `absent_over_time({service_name="shop"}[5m])`, `sum(rate({namespace="prod"}[5m])) == 0`,
 		`rate({service_name="a"}[1m]) / rate({job="a"}[1m])`, `rate({__name__="a"}[1m]) / rate({job="a"}[1m])`,
 	} {
 		_, err := Parse("t", "f", fileWith(expr))
 		require.ErrorIs(t, err, errAmbiguous, expr)
 		assert.Equal(t, refusal.Invalid, refusal.Of(err))
+
+		named, err := Reading{LogQL: true}.Parse("t", "f", fileWith(expr))
+		require.NoError(t, err)
+		assert.Equal(t, "logql", named[0].Rules[0].Language())
 
 		stored, err := parseRules("t", "f", fileWith(expr), math.MaxInt64)
 		require.NoError(t, err)

@@ -74,11 +74,9 @@ func (r *rig) downgrade() {
 	s, err := store{r}.latest(r.t.Context(), g, new(state))
 	require.NoError(r.t, err)
 	s.Version, s.Seq = 1, 0
-	line, err := store{r}.stateWrite(g, s)
-	require.NoError(r.t, err)
 	r.forget(signal.Logs)
 	require.NoError(r.t, r.client.Delete(r.t.Context(), r.recordKeys()))
-	r.accept(line)
+	r.storeLines(oldStatesTenant, oldStream(g, r.linesOf(s, 1)))
 }
 
 // Few stands for a rule that was written for a build which counted both servers.

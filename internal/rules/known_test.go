@@ -115,19 +115,6 @@ func TestBugARepairBringsNoDeletedFileBack(t *testing.T) {
 	})
 }
 
-func TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL(t *testing.T) {
-	if known.Bug(t, "K31", `Should be empty, but was \[Gone true\]`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Gone, expr: 'absent_over_time({service_name="shop"}[5m])'`)
-		r.write(plus(t0, -5), 1, "up", "service_name", "shop")
-		r.start()
-		until(t0, 30)
-		assert.Empty(r.t, r.story())
-	})
-}
-
 // Oven 2 had kept the mean down.
 func TestBugADeletionPagesNoGroupThatIsBehind(t *testing.T) {
 	if known.Bug(t, "alerts-1", `Should be empty, but was \[Hot true Hot false\]`) {
@@ -165,24 +152,6 @@ func TestBugALateRowCorrectsARecordedSeries(t *testing.T) {
 		r.write(t0, 1, "heat", "oven", "2")
 		until(t0, 1500)
 		assert.Equal(r.t, []float64{1}, r.values("max_over_time(coolest[1h])"))
-	})
-}
-
-// The file is loaded 30 s after the cause has ended, by a clock that is 50 s behind.
-func TestBugASlowClockDoesNotBackdateAnEdit(t *testing.T) {
-	if known.Bug(t, "keeper-4", `Should be empty, but was \[Hot true Hot false\]`) {
-		return
-	}
-	withRig(t, func(r *rig) {
-		r.heat("1", plus(time.Now(), -45), plus(time.Now(), -30))
-		f, err := parseFile(tenant, "f", []byte(withOffset(0, "{"+hot+"}")))
-		require.NoError(r.t, err)
-		shelf, _ := new(Shelf).with([]File{f}, plus(time.Now(), -50))
-		_, won, err := r.library.replace(r.t.Context(), index{}, tenant, shelf)
-		require.True(r.t, won, err)
-		r.start()
-		time.Sleep(time.Minute)
-		assert.Empty(r.t, r.story())
 	})
 }
 

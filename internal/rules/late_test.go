@@ -54,11 +54,11 @@ func TestALateLinesAlertComesSoonAndIsShownForItsWholeWindow(t *testing.T) {
 
 func TestANewExpressionIsNotAskedOfThePast(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} [10s]) > 5'`)
+		t0 := r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} |= "" [10s]) > 5'`)
 		r.log(plus(t0, 200), "oops")
 		r.start()
 		until(t0, 230)
-		r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} [10s]) > 0'`)
+		r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} |= "" [10s]) > 0'`)
 		until(t0, 600)
 		assert.Empty(r.t, r.story())
 	})

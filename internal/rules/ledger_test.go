@@ -36,7 +36,7 @@ func TestAnAlertWhoseSeriesARepairGaveUpDoesNotPageAgain(t *testing.T) {
 		for _, late := range []int{0, 200} {
 			t.Run(fmt.Sprint(window, late), func(t *testing.T) {
 				withRig(t, func(r *rig) {
-					t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'count_over_time({service_name="shop"}[`+window+`]) > 0'}]}]`)
+					t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'count_over_time({service_name="shop"} |= "" [`+window+`]) > 0'}]}]`)
 					node := r.newRuler()
 					checkpoint := new(atomic.Pointer[catalog.Checkpoint])
 					checkpoint.Store(new(catalog.Checkpoint))

@@ -35,8 +35,9 @@ const (
 // changes, and the index, which is replaced with If-Match, names those objects.
 // So one conditional GET tells a node that no tenant's rules have changed.
 type Library struct {
-	// Behind, unless it is nil, tells how far this machine's clock is behind the store's. It is set before the first change.
-	Behind func(context.Context) time.Duration
+	// Behind, unless it is nil, tells how far this machine's clock is behind the query nodes', and whether any has answered.
+	// It is set before the first change.
+	Behind func(context.Context) (by time.Duration, answered bool)
 
 	client     *bucket.Client
 	random     func() uint64
@@ -63,6 +64,7 @@ type Shelf struct {
 	past      []pastText // in the order of the edits
 	undated   bool       // it does not say when its groups were edited
 	reduced   bool       // it is not stored yet, and only lacks some files of the one that is
+	settled   bool       // it is not stored yet, and is dated by the query nodes' clocks
 	linkBytes int64      // what the sources of its rules take once it is loaded
 }
 
@@ -277,21 +279,37 @@ var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_. -]*$`)
 
 const maxNameLength = 200
 
-// Change stores files, by name, in place of any that have those names, and
-// deletes those whose text is nil. It does all of that or none.
+// Reading says how to read files that are being loaded.
+type Reading struct {
+	// LogQL says that expressions which are valid in both languages are LogQL. They are otherwise refused, unless an API says which.
+	LogQL bool
+}
+
+// Change is Load for files that leave no doubt of their language.
 func (l *Library) Change(ctx context.Context, tenant string, texts map[string][]byte) error {
+	_, err := l.Load(ctx, tenant, texts, Reading{})
+	return err
+}
+
+// Load stores files, by name, in place of any that have those names, and
+// deletes those whose text is nil. It does all of that or none.
+func (l *Library) Load(ctx context.Context, tenant string, texts map[string][]byte, how Reading) (Loaded, error) {
 	var files []File
 	for name, text := range texts {
-		f, err := newFile(ctx, tenant, name, text)
+		f, err := newFile(ctx, tenant, name, text, how)
 		if err != nil {
-			return err
+			return Loaded{}, err
 		}
 		files = append(files, f)
 	}
-	return l.change(ctx, tenant, func(*Shelf) ([]File, error) { return files, nil })
+	shelf, err := l.change(ctx, tenant, func(*Shelf) ([]File, error) { return files, nil })
+	if err != nil {
+		return Loaded{}, err
+	}
+	return shelf.loaded(ctx, func(g *Group) bool { return texts[g.File] != nil }), nil
 }
 
-func newFile(ctx context.Context, tenant, name string, text []byte) (File, error) {
+func newFile(ctx context.Context, tenant, name string, text []byte, how Reading) (File, error) {
 	namespace := Namespace(name)
 	switch short := utf8.RuneCountInString(namespace) <= maxNameLength; {
 	case namespace == name && (!short || !validName.MatchString(name)):
@@ -301,17 +319,15 @@ func newFile(ctx context.Context, tenant, name string, text []byte) (File, error
 	}
 	grown := growth{room: math.MaxInt64}
 	grown.pay, _ = ctx.Value(payerKey{}).(func(int64) error)
-	f, err := parseNewFile(tenant, name, text, &grown)
+	f, err := parseNewFile(tenant, name, text, &grown, how)
 	return f, cmp.Or(grown.refused, err)
 }
 
-// change stores the files that a function makes of the tenant's latest shelf. It may call that several times.
-func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) ([]File, error)) error {
+// change stores the files that a function makes of the tenant's latest shelf, and returns the new one. It may call that several times.
+func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) ([]File, error)) (*Shelf, error) {
 	l.emptyUntil.Store(0)
 	var behind time.Duration
-	if l.Behind != nil { // or the edit would apply to the past
-		behind = l.Behind(ctx)
-	}
+	var settled bool
 	// After an unclear reply the change is made again, and then changes nothing.
 	for in, err := l.refresh.Join(ctx); ; {
 		var old *Shelf
@@ -319,26 +335,32 @@ func (l *Library) change(ctx context.Context, tenant string, edit func(*Shelf) (
 			in, old, err = l.shelfIn(ctx, in, tenant)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 		var files []File
 		if files, err = edit(old); err != nil {
-			return err
+			return nil, err
 		}
 		old = l.withParsed(tenant, old, files)
 		next, changed := old.with(files, time.Now().Add(behind))
 		if !changed {
-			return nil
+			return next, nil
 		}
 		if l.admitGroups != nil && old.addsGroups(files) {
 			if err := l.admitGroups(tenant); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		next.deleted = append(next.deleted, l.unended(ctx, old, next)...)
+		next.settled = settled
 		var won bool
 		if in, won, err = l.replace(ctx, in, tenant, next); won {
-			return nil
+			return next, nil
+		}
+		if errors.Is(err, errSlowClock) && l.Behind != nil {
+			if behind, settled = l.Behind(ctx); settled {
+				err = nil
+			}
 		}
 	}
 }
@@ -441,7 +463,12 @@ func (l *Library) putShelf(ctx context.Context, tenant string, shelf *Shelf) (ke
 		return "", refusal.Invalid.Errorf("the tenant would pass the limit of %d rules or %d MiB of rule files, once expanded", maxTenantRules, maxTenantBytes>>20)
 	}
 	key = fmt.Sprintf("%s%016x%016x", shelvesFolder, l.random(), l.random())
-	_, err = l.client.Put(ctx, key, shelf.encode(tenant), bucket.Condition{})
+	if _, err = l.client.Put(ctx, key, shelf.encode(tenant), bucket.Condition{}); err != nil || shelf.settled {
+		return key, err
+	}
+	if err = l.checkClock(ctx, key); err != nil {
+		_ = l.client.Delete(ctx, []string{key}) // no index will name it
+	}
 	return key, err
 }
 

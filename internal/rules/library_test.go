@@ -25,7 +25,7 @@ func fileWith(expr string) []byte {
 func TestEachExpressionFindsItsLanguage(t *testing.T) {
 	for expr, language := range map[string]string{
 		`up == 0`: "promql", `1`: "promql", `{job="a"} > 1`: "promql", `rate({__name__="a"}[1m])`: "promql", `rate(a{b="c"}[1m])`: "promql",
-		`rate({service_name="a"}[1m]) > 1`: "logql", `sum(count_over_time({service_name="a"} |= "x" [1m]))`: "logql",
+		`rate({service_name="a"} |= "" [1m]) > 1`: "logql", `sum(count_over_time({service_name="a"} |= "x" [1m]))`: "logql",
 	} {
 		groups, err := Parse(tenant, "f", fileWith(expr))
 		require.NoError(t, err, expr)

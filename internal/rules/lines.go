@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	jsoniter "github.com/json-iterator/go"
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/base/refusal"
@@ -39,7 +40,7 @@ const (
 	ownerLabel = "owner"
 	// A tenant's streams are divided among so many services. The streams of one lie together, so that one search
 	// reads them all, and one group's search passes over few others. It is a part of the stored format.
-	stateServices = 64
+	stateServices = 16
 )
 
 func stateService(g *Group) string { return strconv.Itoa(int(g.key[0]) % stateServices) }
@@ -197,7 +198,7 @@ func eachState(entries []logql.Entry, visit func(*state, []byte) error) error {
 	for _, hash := range slices.Sorted(maps.Keys(byHash)) {
 		text := textOf(byHash[hash])
 		one := new(state)
-		if err := json.Unmarshal(text, one); err != nil && json.Valid(text) {
+		if err := jsoniter.Unmarshal(text, one); err != nil && json.Valid(text) {
 			return errStateVersion
 		} else if err != nil {
 			continue

@@ -2,10 +2,13 @@ package rules
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"pail/internal/base/refusal"
 	"pail/internal/base/round"
@@ -17,10 +20,10 @@ import (
 // for all of a service's groups at once, newest line first, and then again for those that the limit has left out.
 // A group whose lines such a search does not show whole is looked up alone. See journal/listing-rules.md.
 
-// maxSought bounds the groups of one search, so that its selector is matched as a set of words, and its answer is small.
-const maxSought = 256
+// maxNamed bounds the groups that one search names, so that its selector is matched as a set of words.
+const maxNamed = 256
 
-// sought is a group and the latest of its states that is known.
+// sought is a group and the latest of its states that has been read from its lines, or an empty one.
 type sought struct {
 	*Group
 	known *state
@@ -33,20 +36,8 @@ func (s store) latestOfMany(ctx context.Context, groups []*sought) error {
 	for _, g := range groups {
 		byService[stateService(g.Group)] = append(byService[stateService(g.Group)], g)
 	}
-	var batches [][]*sought
-	for _, alike := range byService {
-		batches = slices.AppendSeq(batches, slices.Chunk(alike, maxSought))
-	}
-	searches, searching := round.NewGroup(ctx)
-	searches.SetLimit(lookupsAtOnce)
-	left := make([][]*sought, len(batches))
-	for i, batch := range batches {
-		searches.Go(func() (err error) {
-			left[i], err = s.searchTogether(searching, batch)
-			return err
-		})
-	}
-	if err := searches.Wait(); err != nil {
+	left, err := round.Map(ctx, slices.Collect(maps.Values(byService)), s.searchService)
+	if err != nil {
 		return err
 	}
 	return round.Each(ctx, slices.Concat(left...), lookupsAtOnce, func(ctx context.Context, g *sought) (err error) {
@@ -55,31 +46,37 @@ func (s store) latestOfMany(ctx context.Context, groups []*sought) error {
 	})
 }
 
-// searchTogether finds the states of groups that have one service, and returns those that must be looked up alone.
-func (s store) searchTogether(ctx context.Context, missing []*sought) (alone []*sought, err error) {
-	for depth := 0; len(missing) > 0; {
-		from, isOldest := earliestStart(missing, depth)
-		search := newestSince(from, len(missing)+len(missing)/4+fewLines)
-		entries, err := s.lines(ctx, signal.StatesOf(missing[0].Tenant), selectorOfAll(missing), search)
-		if err != nil && refusal.Of(err) == refusal.OverLimit {
-			return append(alone, missing...), nil
-		} else if err != nil {
+// searchService finds the states of groups that have one service, and returns those that must be looked up alone.
+func (s store) searchService(ctx context.Context, missing []*sought) (alone []*sought, err error) {
+	if len(missing) > maxNamed { // most are found by a search of the whole service
+		from, _ := earliestStart(missing, 1)
+		found, err := s.search(ctx, missing, from, "")
+		if err != nil {
 			return nil, err
 		}
-		isCut := len(entries) == search.Limit
-		byOwner := newestByOwner(entries)
-		var unseen []*sought
-		for _, g := range missing {
-			own := byOwner[fmt.Sprintf("%x", g.key)]
-			if len(own) == 0 {
-				unseen = append(unseen, g)
-			} else if mayGoOn := isCut && own[0].Time == entries[len(entries)-1].Time; mayGoOn || !g.take(own) {
-				alone = append(alone, g)
-			}
+		missing, alone = found.unseen, found.unclear
+	}
+	for batch := range slices.Chunk(missing, maxNamed) {
+		left, err := s.searchByName(ctx, batch)
+		if err != nil {
+			return nil, err
 		}
-		missing = unseen
+		alone = append(alone, left...)
+	}
+	return alone, nil
+}
+
+// searchByName searches ever further back for the groups that are still missing, and returns those that must be looked up alone.
+func (s store) searchByName(ctx context.Context, missing []*sought) (alone []*sought, err error) {
+	for depth := 0; len(missing) > 0; {
+		from, isOldest := earliestStart(missing, depth)
+		found, err := s.search(ctx, missing, from, matcherOf(missing))
+		if err != nil {
+			return nil, err
+		}
+		missing, alone = found.unseen, append(alone, found.unclear...)
 		switch {
-		case isCut: // it has shown at least one group, which the next leaves out
+		case found.isCut: // it has shown at least one group, which the next leaves out
 		case !isOldest:
 			depth++
 		default:
@@ -88,6 +85,36 @@ func (s store) searchTogether(ctx context.Context, missing []*sought) (alone []*
 		}
 	}
 	return alone, nil
+}
+
+// shortfall is the groups whose states a search has not found.
+type shortfall struct {
+	// The search has no line of those that are unseen, and perhaps only some of those that are unclear.
+	unseen, unclear []*sought
+	isCut           bool // by its limit
+}
+
+// search gives groups of one service their states, from a few more of its newest lines than there are groups.
+func (s store) search(ctx context.Context, groups []*sought, from int64, matcher string) (left shortfall, err error) {
+	search := newestSince(from, min(len(groups)+len(groups)/8+fewLines, logql.MaxEntries))
+	selector := fmt.Sprintf(`{%s=%q%s}`, logql.ServiceLabel, stateService(groups[0].Group), matcher)
+	entries, err := s.lines(ctx, signal.StatesOf(groups[0].Tenant), selector, search)
+	if err != nil && refusal.Of(err) == refusal.OverLimit {
+		return shortfall{unclear: groups}, nil
+	} else if err != nil {
+		return left, err
+	}
+	left.isCut = len(entries) == search.Limit
+	byOwner := newestByOwner(entries)
+	for _, g := range groups {
+		own := byOwner[hex.EncodeToString(g.key[:])]
+		if len(own) == 0 {
+			left.unseen = append(left.unseen, g)
+		} else if mayGoOn := left.isCut && own[0].Time == entries[len(entries)-1].Time; mayGoOn || !g.take(own) {
+			left.unclear = append(left.unclear, g)
+		}
+	}
+	return left, nil
 }
 
 // withOldStates returns all of some groups if any may have a state from before format 5, and otherwise none.
@@ -107,6 +134,9 @@ func (s store) withOldStates(ctx context.Context, groups []*sought, since int64)
 
 // take makes the state in a group's newest lines the known one. It reports whether that is whole, and as late as the known one.
 func (g *sought) take(lines []logql.Entry) bool {
+	if len(lines) == 1 && lines[0].Time == time.UnixMilli(g.known.Stamp).UnixNano() { // it was read from this one
+		return true
+	}
 	found, err := decodeStates(lines)
 	if err != nil || found == nil || found.Stamp < max(g.known.Stamp, g.created) {
 		return false
@@ -126,12 +156,13 @@ func earliestStart(groups []*sought, depth int) (from int64, isOldest bool) {
 	return from, from == oldest
 }
 
-func selectorOfAll(groups []*sought) string {
+// matcherOf returns what a selector needs besides their service, to select only some groups.
+func matcherOf(groups []*sought) string {
 	owners := make([]string, len(groups))
 	for i, g := range groups {
-		owners[i] = fmt.Sprintf("%x", g.key)
+		owners[i] = hex.EncodeToString(g.key[:])
 	}
-	return fmt.Sprintf(`{%s=%q, %s=~%q}`, logql.ServiceLabel, stateService(groups[0].Group), ownerLabel, strings.Join(owners, "|"))
+	return fmt.Sprintf(`, %s=~%q`, ownerLabel, strings.Join(owners, "|"))
 }
 
 // newestByOwner returns each group's lines that have its latest time, given lines of which the newest come first.

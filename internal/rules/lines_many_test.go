@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,7 +42,7 @@ func (r *rig) loadGroups(count int, interval func() int) []*Group {
 
 func TestListingRulesTakesFarFewerSearchesThanThereAreGroups(t *testing.T) {
 	withRig(t, func(r *rig) {
-		groups := r.loadGroups(1500, func() int { return 60 })
+		groups := r.loadGroups(stateServices*(maxNamed+50), func() int { return 60 })
 		node, searches := r.newRuler(), new(atomic.Int64)
 		node.store = store{searchCounter{r, searches}}
 		list := func(evaluated int64) {
@@ -52,7 +53,7 @@ func TestListingRulesTakesFarFewerSearchesThanThereAreGroups(t *testing.T) {
 			for _, s := range statuses {
 				require.Equal(r.t, evaluated, max(s.Evaluated.UnixMilli(), 0))
 			}
-			assert.LessOrEqual(r.t, searches.Load(), int64(4*stateServices))
+			assert.LessOrEqual(r.t, searches.Load(), int64(8*stateServices))
 		}
 		list(0)
 		time.Sleep(time.Second)
@@ -72,6 +73,9 @@ func TestSearchingForManyGroupsFindsWhatSearchingForEachDoes(t *testing.T) {
 		withRig(t, func(r *rig) {
 			random := rand.New(rand.NewPCG(seed, 1))
 			groups := r.loadGroups(400, func() int { return oneOf(random, 1, 10, 600) })
+			if seed%2 == 0 { // more than a search can name have one service
+				groups = slices.DeleteFunc(r.loadGroups(stateServices*(maxNamed+100), func() int { return oneOf(random, 1, 10, 600) }), func(g *Group) bool { return stateService(g) != "0" })
+			}
 			time.Sleep(time.Hour)
 			var all []*sought
 			for _, g := range groups {

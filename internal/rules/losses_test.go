@@ -31,7 +31,7 @@ func TestAReplayDoesNotFireForRowsThatHaveExpired(t *testing.T) {
 	for name, rules := range map[string]string{
 		"range":  "{alert: A, expr: 'absent_over_time(backup[1d])'}",
 		"offset": "{alert: A, expr: 'absent_over_time(backup[1h] offset 23h) unless on() backup'}",
-		"lines":  `{alert: A, expr: 'absent_over_time({service_name="shop"}[1d])', for: 1m}`,
+		"lines":  `{alert: A, expr: 'absent_over_time({service_name="shop"} |= "" [1d])', for: 1m}`,
 		"source": "{record: a, expr: 'count_over_time(backup[1d])'}, {alert: A, expr: absent(a)}",
 	} {
 		t.Run(name, func(t *testing.T) {

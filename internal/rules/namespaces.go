@@ -61,24 +61,30 @@ func (f File) GroupTexts() ([]GroupText, error) {
 func (f File) TextsBytes() int64 { return ParseBytes(f.Text) + 2*(int64(len(f.Text))+f.growth) }
 
 // SetGroup stores a group in a file, in place of any with its name.
-func (l *Library) SetGroup(ctx context.Context, tenant, file string, text []byte) error {
+func (l *Library) SetGroup(ctx context.Context, tenant, file string, text []byte) (Loaded, error) {
 	grown := growth{room: math.MaxInt64}
 	roots, err := documents(text, &grown)
 	if roots = slices.DeleteFunc(roots, isNull); err != nil || grown.bytes > maxInlined {
-		return refusal.Invalid.Errorf("rule group: %w", cmp.Or(err, errInlined))
+		return Loaded{}, refusal.Invalid.Errorf("rule group: %w", cmp.Or(err, errInlined))
 	} else if len(roots) != 1 || field(roots[0], "name").Value == "" {
-		return refusal.Invalid.Errorf("the request's body must be one rule group, with its name")
+		return Loaded{}, refusal.Invalid.Errorf("the request's body must be one rule group, with its name")
 	}
 	g := GroupText{inlined(roots[0])}
-	return l.editGroups(ctx, tenant, file, g.Name(), g)
+	name := g.Name()
+	shelf, err := l.editGroups(ctx, tenant, file, name, g)
+	if err != nil {
+		return Loaded{}, err
+	}
+	return shelf.loaded(ctx, func(g *Group) bool { return g.File == file && g.Name == name }), nil
 }
 
 // DeleteGroup takes a group from a file, and deletes the file with its last.
 func (l *Library) DeleteGroup(ctx context.Context, tenant, file, name string) error {
-	return l.editGroups(ctx, tenant, file, name)
+	_, err := l.editGroups(ctx, tenant, file, name)
+	return err
 }
 
-func (l *Library) editGroups(ctx context.Context, tenant, file, name string, instead ...GroupText) error {
+func (l *Library) editGroups(ctx context.Context, tenant, file, name string, instead ...GroupText) (*Shelf, error) {
 	return l.change(ctx, tenant, func(s *Shelf) ([]File, error) {
 		old, _ := s.File(file)
 		groups, err := old.GroupTexts()
@@ -94,7 +100,7 @@ func (l *Library) editGroups(ctx context.Context, tenant, file, name string, ins
 		if err != nil {
 			return nil, err
 		}
-		f, err := newFile(ctx, tenant, file, text)
+		f, err := newFile(ctx, tenant, file, text, Reading{})
 		return []File{f}, err
 	})
 }

@@ -14,7 +14,8 @@ func TestDeepYAMLIsRefusedBeforeItIsWrittenOut(t *testing.T) {
 		"a:\n" + nested + nested + "x\n",
 		"a: &a\n" + nested + "x\nb:\n" + nested + "*a\n",
 	} {
-		require.ErrorContains(t, new(Library).SetGroup(t.Context(), "t", Mimir.File("n"), []byte("name: g\n"+deep)), "levels of nesting")
+		_, refused := new(Library).SetGroup(t.Context(), "t", Mimir.File("n"), []byte("name: g\n"+deep))
+		require.ErrorContains(t, refused, "levels of nesting")
 		_, err := Parse("t", "f", []byte("namespace: n\ngroups: []\n"+deep))
 		require.ErrorContains(t, err, "levels of nesting")
 	}

@@ -87,7 +87,7 @@ func playLostSuccessor(r *rig) []sent {
 // The repair gives up the ALERTS and the states, and the line that was the alert's cause is still there.
 func TestAnAlertWhoseSeriesAndStatesARepairGaveUpDoesNotPageAgain(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'count_over_time({service_name="shop"}[1m]) > 0'}]}]`)
+		t0 := loadFile(r, `groups: [{name: g, interval: 1m, rules: [{alert: A, expr: 'count_over_time({service_name="shop"} |= "" [1m]) > 0'}]}]`)
 		r.log(plus(t0, 101), "oops")
 		node := r.newRuler()
 		checkpoint := new(atomic.Pointer[catalog.Checkpoint])

@@ -161,7 +161,7 @@ type Rule struct {
 	queries bool
 	// broken says why a rule that is stored cannot be evaluated.
 	broken error
-	// ambiguous says that its author may have meant either language. It cannot be loaded, and if it is stored it is LogQL.
+	// ambiguous says that its author may have meant either language. It is loaded only as LogQL, by name, and if it is stored it is LogQL.
 	ambiguous bool
 	// repeatable is as isRepeatable gives it, and reach is how far back the rule reads.
 	repeatable bool
@@ -240,16 +240,17 @@ func (s selector) maySelect(names map[string]bool) bool {
 
 // Parse checks a file in Prometheus's format, and returns its groups.
 func Parse(tenant, file string, text []byte) ([]*Group, error) {
-	f, err := parseFile(tenant, file, text)
+	return Reading{}.Parse(tenant, file, text)
+}
+
+// Parse is the function Parse, for a file that is read in this way.
+func (how Reading) Parse(tenant, file string, text []byte) ([]*Group, error) {
+	f, err := parseNewFile(tenant, file, text, &growth{room: math.MaxInt64}, how)
 	return f.Groups, err
 }
 
-// parseFile refuses a file with any fault.
-func parseFile(tenant, file string, text []byte) (File, error) {
-	return parseNewFile(tenant, file, text, &growth{room: math.MaxInt64})
-}
-
-func parseNewFile(tenant, file string, text []byte, grown *growth) (File, error) {
+// parseNewFile refuses a file with any fault.
+func parseNewFile(tenant, file string, text []byte, grown *growth, how Reading) (File, error) {
 	f, err := parseGroups(tenant, file, text, grown)
 	if err != nil {
 		return File{}, err
@@ -259,7 +260,7 @@ func parseNewFile(tenant, file string, text []byte, grown *growth) (File, error)
 		errs = append(errs, err)
 	}
 	for _, g := range f.Groups {
-		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil || r.ambiguous }); i >= 0 && len(errs) < maxComplaints {
+		if i := slices.IndexFunc(g.Rules, func(r *Rule) bool { return r.broken != nil || r.ambiguous && !how.LogQL }); i >= 0 && len(errs) < maxComplaints {
 			errs = append(errs, fmt.Errorf("group %q: rule %q: %w", g.Name, g.Rules[i].Name, cmp.Or(g.Rules[i].broken, errAmbiguous)))
 		}
 	}
@@ -368,16 +369,11 @@ func newGroup(tenant, file string, from rulefmt.RuleGroup, grown *growth) (*Grou
 // identity is what rules have in common if they write the same series, or send the same alerts, for the same answer.
 func (r *Rule) identity() string { return fmt.Sprintf("%t%q%q", r.Alerting, r.Name, r.Labels) }
 
-var errAmbiguous = errors.New(`it is valid as PromQL and as LogQL: for metrics, add __name__=~".+" to each selector that names no metric, and for logs, put |= "" after a selector`)
-
-// namesNoService reports whether a selector says nothing of service_name, which every stream of logs has, and metrics seldom do.
-func namesNoService(selector []*labels.Matcher) bool {
-	return !slices.ContainsFunc(selector, func(m *labels.Matcher) bool { return m.Name == "service_name" })
-}
+var errAmbiguous = errors.New(`it is valid as PromQL and as LogQL: for metrics, add __name__=~".+" to each selector that names no metric, and for logs, put |= "" after a selector, or load the file with --logql or ?language=logql`)
 
 // compile finds the expression's language. The few expressions that are valid in both, such as
 // count_over_time({job="a"}[5m]), are PromQL if every selector says something of the metric's
-// name, LogQL if every selector names a service, and otherwise ambiguous. A file may also settle that, by its language.
+// name, and otherwise ambiguous. A file may also settle that, by its language.
 func (r *Rule) compile(grown *growth, language string) error {
 	if err := query.CheckText(grown.regexps(), r.Expr); err != nil {
 		return err
@@ -406,7 +402,7 @@ func (r *Rule) compile(grown *growth, language string) error {
 		}
 		if _, lines := logs.(*syntax.LogQuery); logsErr == nil && !lines {
 			r.logs, r.reads = logs, nil
-			r.ambiguous = language == "" && slices.ContainsFunc(selectors, namesNoService)
+			r.ambiguous = language == "" && err == nil
 			r.repeatable, r.reach = isRepeatableInLogs(logs)
 			return nil
 		} else if err != nil && logsErr == nil {

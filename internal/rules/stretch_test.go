@@ -83,7 +83,7 @@ func TestAGroupCatchesUpRightAfterItsIntervalChanged(t *testing.T) {
 
 func TestOnlyTheReadsThatEvaluateAreInTheClassOfRules(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := r.load(`alert: Hot, expr: heat, annotations: {top: '{{ query "max(heat)" }}'}`, `record: n, expr: 'rate({service_name="shop"}[1m])'`)
+		t0 := r.load(`alert: Hot, expr: heat, annotations: {top: '{{ query "max(heat)" }}'}`, `record: n, expr: 'rate({service_name="shop"} |= "" [1m])'`)
 		r.write(t0, 9, "heat")
 		as := func(rulesOf string) *Ruler {
 			node := r.newRuler()
@@ -109,7 +109,7 @@ func TestAStretchGivesWhatSingleEvaluationsWould(t *testing.T) {
 			"heat > 5": true, "time()": true, "absent(heat > 8)": true, "sum(rate(heat[3m]))": true, "sort(heat offset 1m)": true,
 			"max_over_time(sum(heat)[2m:7s])": true, "timestamp(heat) unless cold": true, `heat{info="", end!="step("}`: true,
 			`abs({__name__=~"heat|cold"})`: true, "heat / on() cold": true,
-			"heat @ end()": true, "heat @ START ()": true, "topk by (a) (1, heat)": true, "info(heat)": true, `rate({service_name="a"}[1m])`: true,
+			"heat @ end()": true, "heat @ START ()": true, "topk by (a) (1, heat)": true, "info(heat)": true, `rate({service_name="a"} |= "" [1m])`: true,
 			"out + 1": false, `{__name__=~"o.*"}`: false,
 		} {
 			groups, err := Parse(tenant, "f", fmt.Appendf(nil, "groups: [{name: g, interval: 10s, query_offset: 3s, rules: [{record: out, expr: '%s'}]}]", text))

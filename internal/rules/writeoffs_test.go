@@ -217,7 +217,7 @@ func TestAGroupThatCannotKeepUpSendsOrWritesOffEachAlert(t *testing.T) {
 func TestARuleWhoseQueriesStayRefusedSaysSoAndLosesNothing(t *testing.T) {
 	withRig(t, func(r *rig) {
 		r.allowBlind(reasonOverdue)
-		t0 := r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"}[10s])'`)
+		t0 := r.load(`alert: Oops, expr: 'count_over_time({service_name="shop"} |= "" [10s])'`)
 		r.log(plus(t0, 5), "oops")
 		r.noLogs.Store(true)
 		kill := r.start()

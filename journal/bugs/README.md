@@ -8,7 +8,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
-- [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
@@ -40,12 +39,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
-- [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
-- [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
@@ -119,7 +116,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval
 - [MET-23](met-23-info-and-colliding-senders.md): `info` gives colliding senders the attributes of one of them
 - [MET-4](met-4-two-pods-one-series.md): OTLP points of two pods became one sample, and the reply said that all was stored
-- [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
+- [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
@@ -321,6 +318,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-5](drills-5-a-rollback-spares-rows-deleted-by-scope.md): after a rollback, rows that were deleted by scope were never purged, and were reported as gone
 - [drills-7](drills-7-the-alert-missed-dropped-rows.md): PailTailMemoryShort stayed quiet while a node dropped its cached rows every minute
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
+- [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
 - [flaps-1](flaps-1-a-bucket-that-is-seldom-up.md): a bucket that is up for only a few seconds at a time stops all rules
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
@@ -348,6 +346,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K24](k24-evaluations-that-are-left-out.md): an evaluation that is left out loses its alert
 - [K25](k25-texts-that-are-not-kept.md): after over 32 edits, a late evaluation has the wrong text
 - [K3](k3-a-bare-not-found-on-google.md): a proxy's bare 404 counts as an absent object on Google's store
+- [K31](k31-a-rule-about-metrics-runs-as-logql.md): a rule about a service's metrics can run as LogQL
 - [K33](k33-a-deleted-tenants-rules-write.md): a deleted tenant's rules went on writing
 - [K34, W66, W67](k34-a-tenants-admin-sees-all-tenants.md): a tenant's admin sees all tenants, and the scraper's secret can delete
 - [K36](k36-many-tenants-scans-pass-memory.md): the scans of many tenants took a node past its memory
@@ -363,6 +362,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
 - [keeper-3](keeper-3-an-alert-outlasted-a-corrected-clock.md): an alert that fired under a fast clock was not resolved
+- [keeper-4](keeper-4-a-slow-clock-backdates-an-edit.md): an edit from a machine with a slow clock applies to the past
 - [keeper-5](keeper-5-a-slow-node-showed-old-alerts.md): a node with a slow clock listed old alerts
 - [keeper-6](keeper-6-swept-commits-count-as-lost.md): after a recent backup is copied over the bucket, repair takes swept commits for lost
 - [keeper-7](keeper-7-a-cursor-past-the-retention.md): a live tail whose cursor is older than the retention skips lines in silence
@@ -493,10 +493,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
 - [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
 - [pages-1](pages-1-a-flood-resolved-cut-alerts.md): a growing flood resolved the alerts whose values had been cut
-- [pages-2](pages-2-an-upgrade-pages-for-an-earlier-edit.md): an upgrade pages again for an edit that was made under 872a33df
 - [pages-3](pages-3-a-split-stalled-in-a-mixed-cluster.md): a split stalled its rule in a cluster that still had 872a33df
 - [pages-4](pages-4-an-edit-after-a-deletion-paged.md): an edit just after a deletion paged for the deleted time
 - [pages-5](pages-5-a-renamed-rule-beside-others-with-its-expression.md): a renamed rule lost rows beside others with its expression
+- [pages-6](pages-6-edits-during-an-upgrade.md): rules that are reorganised during an upgrade lose alerts, or page twice
 - [PAT-1](pat-1-minus-before-a-power.md): `-2 ^ 2` was 4 in LogQL
 - [PAT-2](pat-2-parser-failed-after-a-flush.md): a row with much metadata could pass `| logfmt` in the tail, and fail it in a block
 - [PAT-3](pat-3-refused-form-spoiled-its-connection.md): after one refused query, every request on the same connection got 503
@@ -517,6 +517,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
+- [public-7](public-7-the-list-of-rules-passes-over-match.md): `/api/v1/rules` passes over `match[]`
 - [REA-1, REA-8, WRI-16](rea-1-requests-waited-for-each-other.md): a query waited for memory that would never be free
 - [REA-10](rea-10-the-age-of-a-read-that-had-failed.md): an `any` search of traces also stated the age of an attempt that had failed
 - [REA-2, PRO-3](rea-2-a-replica-without-the-bucket.md): one query node that lost the bucket hung half of all reads of blocks, which then got 422
@@ -692,6 +693,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passed the probe
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
 - [team-2](team-2-a-limit-for-every-tenant.md): a limit or a retention for `'*'` was accepted, and applied to nobody
+- [team-5](team-5-nobody-is-told-of-an-alert.md): nothing says that no node has an Alertmanager
 - [team-7](team-7-a-year-of-daily-steps.md): a graph of a year with daily steps gets 422
 - [TES-10](tes-10-tests-that-starved-each-other.md): CI failed on a machine that got a third of the cores that it showed
 - [TES-11](tes-11-a-test-of-the-machines-speed.md): one core does not bear the overload scenario's first load when its host withholds time

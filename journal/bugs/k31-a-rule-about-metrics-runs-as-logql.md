@@ -1,6 +1,6 @@
 # K31: a rule about a service's metrics can run as LogQL
 
-Status: open
+Status: fixed
 
 **Found by** a review of what the manual and the journal admit.
 
@@ -8,10 +8,11 @@ Status: open
 
 **Cause.** It is valid in both languages, and `service_name` chooses LogQL.
 
-**Attempt.** Such a text was refused as ambiguous. `TestEachExpressionFindsItsLanguage` and `TestAReplayDoesNotFireForRowsThatHaveExpired` failed, since they load rules on logs as the manual says.
+**Fix.** Nothing in the text tells what its author means, so Pail no longer guesses. Loading refuses it, and names the three ways to say which: `__name__=~".+"`, `|= ""`, and `--logql` or `?language=logql`. Mimir's and Loki's APIs name a language as before.
+A stored text of that kind has always been LogQL, and stays so. That is why the flag can only name LogQL: to name PromQL, each stored file and earlier text would need a field for it.
 
-**Why no fix is possible.** Two users load this text, for a service that has samples and no logs. One means its silent logs and must be paged, and the other must not. Adding `__name__=~".+"`, or loading it through Mimir's API, makes it PromQL.
+**Attempt.** The same refusal was once tried and dropped, since the manual's own way to write a rule on logs then failed. The flag is what makes it cheap to follow.
 
-**Test.** `TestBugARuleAboutAServicesMetricsIsNotTakenForLogQL`.
+**Test.** `TestARuleThatMayMeanEitherLanguageIsRefusedUnlessItIsStored`.
 
-**Cost.** None.
+**Cost.** A file with a rule such as `count_over_time({service_name="shop"}[5m])` needs the flag when it is next loaded. A stored rule that was meant for metrics runs as LogQL until then.

@@ -521,7 +521,7 @@ func TestADeletionEndsAlertsOnItsRowsAndFiresNoneForThePast(t *testing.T) {
 		pushShopLine(s, h, "oops")
 		status, reply := askHost(s, h, http.MethodPut, "/api/v1/rules/files/f", `groups: [{name: g, interval: 10s, rules: [
   {alert: Oops, expr: 'count_over_time({service_name="shop"} |= "oops" [3h])'},
-  {alert: Silent, expr: 'absent_over_time({service_name="shop"}[1m])'}]}]`)
+  {alert: Silent, expr: 'absent_over_time({service_name="shop"} |= "" [1m])'}]}]`)
 		require.Equal(t, http.StatusOK, status, reply)
 		chatter := func(d time.Duration) {
 			for range d / (10 * time.Second) {

@@ -38,3 +38,27 @@ func TestAnAlertsStateGoesByItsTenantsRetention(t *testing.T) {
 		require.Equal(t, signal.TenantOf(signal.StatesOf("lasting")), left&^probes)
 	})
 }
+
+func TestANodeWithoutAnAlertmanagerSaysThatNobodyIsTold(t *testing.T) {
+	onStage(t, func(s *stage) {
+		h := s.start(both)
+		const nobody = "nobody is told of alerts"
+		const group = `{name: g, interval: 5s, rules: [{alert: A, expr: 'absent_over_time({service_name="shop"}[1m])'}]}`
+		status, reply := askHost(s, h, "PUT", "/api/v1/rules/files/f", "groups: ["+group+"]")
+		require.Equal(t, http.StatusBadRequest, status, reply)
+		status, reply = askHost(s, h, "PUT", "/api/v1/rules/files/f?language=logql", "groups: ["+group+"]")
+		require.Equal(t, http.StatusOK, status, reply)
+		require.Contains(t, reply, `"warnings":["`+nobody)
+		status, reply = askHost(s, h, "POST", "/loki/api/v1/rules/n", group)
+		require.Equal(t, http.StatusAccepted, status, reply)
+		require.Contains(t, reply, `"warnings":["`+nobody)
+		_, reply = askHost(s, h, "PUT", "/api/v1/rules/files/records", "groups: [{name: g, rules: [{record: a, expr: up}]}]")
+		require.JSONEq(t, `{"status": "success", "data": null}`, reply)
+
+		time.Sleep(time.Minute)
+		_, reply = askHost(s, h, "GET", "/api/v1/rules?group_limit=1", "")
+		require.Contains(t, reply, `"state":"firing"`)
+		require.Contains(t, reply, `"undelivered":"`+nobody)
+		require.Contains(t, reply, `"groupNextToken":"`)
+	})
+}

@@ -123,15 +123,15 @@ const lateLineRules = `groups:
 - name: plain
   interval: 5s
   rules:
-  - {alert: Awaited, expr: 'sum by (case) (count_over_time({service_name="plain"}[10s])) > 0'}
+  - {alert: Awaited, expr: 'sum by (case) (count_over_time({service_name="plain"} |= "" [10s])) > 0'}
 - name: held
   interval: 5s
   rules:
-  - {alert: Awaited, for: 5s, expr: 'sum by (case) (count_over_time({service_name="held"}[20s])) > 0'}
+  - {alert: Awaited, for: 5s, expr: 'sum by (case) (count_over_time({service_name="held"} |= "" [20s])) > 0'}
 - name: recorded
   interval: 5s
   rules:
-  - {record: lines, expr: 'sum by (case) (count_over_time({service_name="recorded"}[10s]))'}
+  - {record: lines, expr: 'sum by (case) (count_over_time({service_name="recorded"} |= "" [10s]))'}
   - {alert: Awaited, expr: 'lines > 0'}
 `
 

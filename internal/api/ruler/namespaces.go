@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
@@ -17,8 +18,8 @@ const (
 	errNoGroup  = notFound("group does not exist")
 )
 
-// accepted is the reply to a change, which has the status 202.
-type accepted struct{}
+// accepted is the reply to a deletion.
+var accepted = changed{status: http.StatusAccepted}
 
 // namespaces is a request to Mimir's or Loki's ruler API.
 type namespaces struct {
@@ -106,16 +107,17 @@ func (n namespaces) setGroup(ctx context.Context) (any, error) {
 	if _, err := n.groups(ctx); err != nil { // which pays for those that are stored with it
 		return nil, err
 	}
-	return accepted{}, n.Library.SetGroup(ctx, n.tenant, n.file(), body)
+	loaded, err := n.Library.SetGroup(ctx, n.tenant, n.file(), body)
+	return changed{http.StatusAccepted, n.warnings(loaded)}, err
 }
 
 func (n namespaces) deleteGroup(ctx context.Context) (any, error) {
 	if _, err := n.getGroup(ctx); err != nil {
 		return nil, err
 	}
-	return accepted{}, n.Library.DeleteGroup(ctx, n.tenant, n.file(), n.r.PathValue("group"))
+	return accepted, n.Library.DeleteGroup(ctx, n.tenant, n.file(), n.r.PathValue("group"))
 }
 
 func (n namespaces) deleteAll(ctx context.Context) (any, error) {
-	return accepted{}, n.Library.Change(ctx, n.tenant, map[string][]byte{n.file(): nil})
+	return accepted, n.Library.Change(ctx, n.tenant, map[string][]byte{n.file(): nil})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"pail/internal/api"
@@ -33,6 +34,12 @@ type call struct {
 
 // text is a reply that is not JSON.
 type text []byte
+
+// changed is the reply to a change of the rules.
+type changed struct {
+	status   int
+	warnings []string
+}
 
 // listing is data that may be long, and so writes itself in pieces.
 type listing func(*api.JSONWriter)
@@ -100,8 +107,12 @@ func reply(w http.ResponseWriter, data any, err error) {
 		}
 		body = map[string]any{"status": "error", "errorType": kind, "error": err.Error()}
 		w.WriteHeader(status)
-	} else if _, ok := data.(accepted); ok {
-		w.WriteHeader(http.StatusAccepted)
+	} else if change, ok := data.(changed); ok {
+		body["data"] = nil
+		if len(change.warnings) > 0 {
+			body["warnings"] = change.warnings
+		}
+		w.WriteHeader(change.status)
 	}
 	_ = json.NewEncoder(w).Encode(body) // the client has gone
 }
@@ -142,11 +153,20 @@ func (c call) body() ([]byte, error) {
 }
 
 func (c call) putFile(ctx context.Context) (any, error) {
+	language := strings.ToLower(c.r.URL.Query().Get("language"))
+	if language != "" && language != "logql" {
+		return nil, refusal.Invalid.Errorf(`language is %q, and can only be logql: for PromQL, add __name__=~".+" to each selector that names no metric`, language)
+	}
 	body, err := c.body()
 	if err != nil {
 		return nil, err
 	}
-	return nil, c.Library.Change(ctx, c.tenant, map[string][]byte{c.r.PathValue("name"): body})
+	loaded, err := c.Library.Load(ctx, c.tenant, map[string][]byte{c.r.PathValue("name"): body}, rules.Reading{LogQL: language != ""})
+	return changed{http.StatusOK, c.warnings(loaded)}, err
+}
+
+func (c call) warnings(loaded rules.Loaded) []string {
+	return loaded.Warnings(c.Members.Current(), c.Members.Roster())
 }
 
 func (c call) deleteFile(ctx context.Context) (any, error) {

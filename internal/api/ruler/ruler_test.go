@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ func TestRulesAreShownAsPrometheusShowsThem(t *testing.T) {
 	shown := func(r *rules.Rule, result rules.Result) string {
 		var text strings.Builder
 		w := api.NewJSONWriter(&text)
-		filter{}.writeRule(w, r, result, time.UnixMilli(60_000).UTC())
+		view{}.writeRule(w, r, result, timeText(time.UnixMilli(60_000)))
 		require.NoError(t, w.Flush())
 		return text.String()
 	}
@@ -36,7 +37,8 @@ func TestRulesAreShownAsPrometheusShowsThem(t *testing.T) {
 			{Labels: labels.FromStrings("job", "b"), ActiveAt: 2000, Value: "0e+00"},
 		}}))
 
-	failing := ruleOf(down, rules.Result{Error: "no"}, time.Now())
+	var failing struct{ Health, LastError, State string }
+	require.NoError(t, json.Unmarshal([]byte(shown(down, rules.Result{Error: "no"})), &failing))
 	assert.Equal(t, []string{"err", "no", "unknown"}, []string{failing.Health, failing.LastError, failing.State}, "it must not look quiet")
 }
 

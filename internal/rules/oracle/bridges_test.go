@@ -13,7 +13,7 @@ import (
 func TestARuleThatMovesToLaterRowsSkipsNone(t *testing.T) {
 	t.Parallel()
 	// Its rows come 30 s late, so it would fire if its group went on ahead of its offset.
-	silent := rule{name: "Silent", alerts: true, form: `absent_over_time({service_name="shop"}[10s])%.0[1]s`, x: input{reading: lines}}
+	silent := rule{name: "Silent", alerts: true, form: `absent_over_time({service_name="shop"} |= "" [10s])%.0[1]s`, x: input{reading: lines}}
 	rows := cause("1", 160, 180)
 	for at := -80*second + second/2; at < playTime+settleTime; at += 5 * second {
 		rows = append(rows, row{at: at, oven: "2", kind: line, late: 30 * second})
