@@ -164,7 +164,7 @@ func (w *Writer) flushWhenDue(ctx context.Context) {
 
 // step flushes if that is due, and returns the time until it should be called again. w.mu must be held.
 func (w *Writer) step() time.Duration {
-	grounded, full := w.grounded(), w.flights >= maxFlights
+	grounded, full := !w.heedLifts() || w.grounded(), w.flights >= maxFlights
 	if grounded || full && w.stuckFor() > 0 {
 		w.unboard()
 	}

@@ -65,7 +65,7 @@ func (w *Writer) send() {
 // But all may be, so it reaches past them slowly.
 // While it is starved, those that are silent or late count too, until they fail or are dead. w.mu must be held.
 func (w *Writer) offer() (mayFlush bool) {
-	if w.unsent.empty() || w.life.Err() != nil {
+	if !w.heedLifts() || w.unsent.empty() || w.life.Err() != nil {
 		return false
 	}
 	if w.draining || w.sender.alone() {

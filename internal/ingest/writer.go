@@ -69,6 +69,8 @@ type Config struct {
 	Events func(segment.Slice) int
 	// BufferBytes bounds the memory of the writes that are not yet committed.
 	BufferBytes int64
+	// Lifted, unless it is nil, returns the lifts that this node knows, and whether those are surely all.
+	Lifted func() (_ Lifts, current bool)
 	// Pack, unless it is nil, is signal.Pack for the chunks of one segment and signal.
 	Pack       func(signal.Kind, []signal.Chunk) []signal.Chunk
 	Feed       Feed // may be nil
@@ -132,6 +134,8 @@ type write struct {
 	filled bool
 	// acknowledged means that it is buffered, and its client has been answered.
 	acknowledged bool
+	// lifts is those that were known when it was acknowledged.
+	lifts Lifts
 
 	in       *queue // or nil
 	queuedAt time.Time
@@ -202,6 +206,7 @@ func (w *Writer) admit(wr *write, buffered bool) error {
 	}
 	if buffered && w.owedBytes+wr.size <= mostOwed {
 		wr.acknowledged = true
+		wr.lifts, _ = w.lifts()
 		w.owedBytes += wr.size
 	}
 	w.admitted.add(wr.size)

@@ -8,6 +8,7 @@ import (
 
 	"pail/internal/base/round"
 	"pail/internal/cluster/calls"
+	"pail/internal/ingest"
 	"pail/internal/store/catalog"
 )
 
@@ -34,4 +35,10 @@ func (n *Node) oldestBuffered(ctx context.Context, tenant string) (time.Duration
 		return answer.BufferedNanoseconds, nil
 	})
 	return time.Duration(slices.Max(append(ages, n.answerInquiry(inquiry).BufferedNanoseconds))), err
+}
+
+// lifts is ingest.Config's Lifted.
+func (n *Node) lifts() (_ ingest.Lifts, current bool) {
+	current = n.catalog.KnowsLifts()
+	return n.catalog.Current().Deletions.Lifted, current
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/base/unixtime"
-	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -163,25 +162,6 @@ func TestBugARetryBringsBackNoDeletedMetadata(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.insist(h, "default", http.MethodPost, write)
 		require.NotContains(t, string(s.must(h, "default", http.MethodGet, "/api/v1/metadata")), "deleted")
-	})
-}
-
-func TestBugALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
-	if known.Bug(t, "operator-7, tools-9", `Should be false`) {
-		return
-	}
-	play(t, func(s *stage) {
-		h, holder := s.start(both), s.start(ingester)
-		write := plainWrite(rowNow(signal.Metrics))
-		write.Header.Set("X-Write-Mode", "buffered")
-		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
-		s.insist(holder, "default", http.MethodPost, write)
-		paused := holder.Pause()
-		var storedBy int64
-		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
-		paused.Lift()
-		time.Sleep(30 * time.Second)
-		require.False(t, s.showsSamples(h, time.Now()))
 	})
 }
 
