@@ -58,6 +58,7 @@ func TestDoctorSaysWhatAStoreLacks(t *testing.T) {
 	const careless = "does not verify checksums"
 	assert.Contains(t, s.pail("doctor", "--duration", "0s", "--bucket", dropping("Content-MD5", "X-Amz-Checksum-Crc32c")), careless)
 	assert.NotContains(t, s.pail("doctor", "--duration", "0s", "--bucket", dropping()), careless)
+	assert.Contains(t, s.pail("doctor", "--duration", "0s", "--bucket", dropping()), "versioning is off")
 }
 
 func TestDoctorLeavesAnOlderStoreAsItWas(t *testing.T) {

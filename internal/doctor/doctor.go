@@ -52,6 +52,12 @@ func Examine(ctx context.Context, b bucket.Bucket, c *bucket.Client, prefix stri
 	} else if takes {
 		r.Notes = append(r.Notes, "the store does not verify checksums, so an upload that is damaged on its way is found only when it is read")
 	}
+	if hides, err := bucket.HidesDeletions(ctx, c, prefix+"deleted"); err != nil {
+		return nil, err
+	} else if hides {
+		r.Notes = append(r.Notes, "versioning is off, or this store does not show its delete markers, so a write can be lost unnoticed if another program "+
+			"deletes its record: turn versioning on, and deny deletions to all but Pail")
+	}
 	trials, err := measure(ctx, b, prefix, d)
 	if err != nil {
 		return nil, err
@@ -70,7 +76,7 @@ func clean(ctx context.Context, c *bucket.Client, prefix string) error {
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), cleanWithin)
 		defer cancel()
 	}
-	entries, err := c.ListAll(ctx, prefix, "")
+	entries, err := c.ListTwice(ctx, prefix)
 	var keys []string
 	for _, e := range entries {
 		keys = append(keys, e.Key)

@@ -26,3 +26,25 @@ func TakesDamagedUploads(ctx context.Context, c *Client, key string) (bool, erro
 		return true, bytes, err
 	})
 }
+
+// HidesDeletions reports whether a server's store shows no difference between a key that was deleted and one that was never written.
+// One that keeps versions does, by the marker that Pail goes by. It writes key, and deletes it.
+func HidesDeletions(ctx context.Context, c *Client, key string) (bool, error) {
+	if !isRemote(c.bucket) {
+		return false, nil
+	}
+	if _, err := c.Put(ctx, key, []byte(key), Condition{}); err != nil {
+		return false, err
+	}
+	for range soundTries { // a copy of the put may land after the deletion
+		if err := c.Delete(ctx, []string{key}); err != nil {
+			return false, err
+		}
+		if _, err := c.getOnce(ctx, key, GetOptions{}); errors.Is(err, ErrNotFound) {
+			return !errors.Is(err, ErrDeleted), nil
+		} else if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}

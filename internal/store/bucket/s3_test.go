@@ -134,3 +134,21 @@ func BenchmarkSmallS3Requests(b *testing.B) {
 		require.NoError(b, errors.Join(putErr, getErr))
 	}
 }
+
+func TestAStoreWithoutVersionsIsSeenToHideDeletions(t *testing.T) {
+	for _, versions := range []bool{false, true} {
+		c := newClient(t, served(t, func(w http.ResponseWriter, r *http.Request) {
+			switch r.Method {
+			case http.MethodGet:
+				w.Header().Set("X-Amz-Delete-Marker", fmt.Sprint(versions))
+				w.WriteHeader(http.StatusNotFound)
+				_, _ = fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+			case http.MethodPost:
+				_, _ = fmt.Fprint(w, "<DeleteResult></DeleteResult>")
+			}
+		}), bucket.ClientOptions{})
+		hides, err := bucket.HidesDeletions(t.Context(), c, "key")
+		require.NoError(t, err)
+		assert.Equal(t, !versions, hides)
+	}
+}
