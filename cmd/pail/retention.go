@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -22,9 +23,19 @@ type retentionCommand struct {
 	Keep   string  `arg:"" optional:"" help:"How long to keep rows, such as 12h, 30d or 1y. For a tenant or a signal, 0 takes its own rule away. Without it, nothing is changed."`
 	// Apply has no variable, so that no environment can turn a slip into a loss.
 	Apply bool `env:"-" help:"Set a shorter retention though it removes stored rows, which cannot be undone. Without it they are only counted."`
+	// AcceptClock has no variable either.
+	AcceptClock bool `env:"-" help:"Accept a jump of the clocks of over a day, or so long a time without nodes. Rows then expire by the present time, which cannot be undone."`
 }
 
 func (c *retentionCommand) Run(ctx context.Context) error {
+	if c.AcceptClock {
+		if c.Keep != "" || c.Tenant != nil || c.Signal != nil {
+			return errors.New("--accept-clock is for the whole store: give it no retention, tenant or signal")
+		}
+		return c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
+			return inspect.AcceptClock(ctx, client, random)
+		})
+	}
 	var tenant string
 	if c.Tenant != nil {
 		tenant = *c.Tenant

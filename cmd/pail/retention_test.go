@@ -1,10 +1,15 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/catalog"
 )
 
 // A script runs `pail retention --tenant "$TENANT" 1d` with the variable unset. The other commands refuse an empty tenant.
@@ -54,4 +59,16 @@ func TestAWholeTenantIsNotChosenByTheEnvironment(t *testing.T) {
 	out, _ := cmd.CombinedOutput()
 	assert.Contains(t, string(out), "give --tenant")
 	s.pail(append(args, "--tenant", "acme")...)
+}
+
+func TestATimeOfOverADayWithoutNodesMustBeAccepted(t *testing.T) {
+	s := newSite(t)
+	s.serve()
+	s.cluster.Nodes()[0].Kill()
+	require.NoError(t, os.Chtimes(filepath.Join(s.dir(), catalog.CheckpointKey), time.Time{}, time.Now().Add(-3*24*time.Hour)))
+	s.pail("retention", "7d")
+	assert.Contains(t, s.pail("retention"), "--accept-clock")
+	assert.Contains(t, s.refused("retention", "1d", "--accept-clock"), "whole store")
+	assert.Contains(t, s.pail("retention", "--accept-clock"), "jump of 3d is accepted")
+	assert.NotContains(t, s.pail("retention"), "--accept-clock")
 }

@@ -84,6 +84,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The bucket does not delete Pail's garbage, and is growing."
+      - alert: PailClockJumped
+        expr: max(pail_unaccepted_clock_jump_seconds{job="pail"}) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clocks have jumped by over a day, and rows are kept past their retention until that is accepted."
       - alert: PailCatalogDamaged
         expr: max(pail_catalog_damaged{job="pail"}) > 0
         labels: {severity: page}

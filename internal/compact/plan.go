@@ -159,7 +159,7 @@ func (p Planner) Plan(cp *catalog.Checkpoint) (plan []Merge) {
 	}
 	slices.SortFunc(order, group.compare)
 	for _, g := range order {
-		at := moment{now: cp.Steady(), caughtUp: cp.Shards[g.kind][g.first].Watermark == cp.Epoch, retention: rules.longest[g.kind]}
+		at := moment{now: cp.Present(), caughtUp: cp.Shards[g.kind][g.first].Watermark == cp.Epoch, retention: rules.longest[g.kind]}
 		for _, inputs := range p.Tiers.merges(groups[g], at) {
 			for _, part := range p.divide(inputs) {
 				plan = append(plan, Merge{Kind: g.kind, Inputs: part, Reason: Grow})

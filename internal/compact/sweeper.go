@@ -279,7 +279,7 @@ func (s *Sweeper) moveCursor(ctx context.Context, b *broom, folder string, cp *c
 		if err := s.catalog.RegisterStrays(ctx, page.Entries); err != nil {
 			return err
 		}
-		if err := s.catalog.RegisterOrphans(ctx, page.Entries, cp.Passed().Add(-landsWithin)); err != nil {
+		if err := s.catalog.RegisterOrphans(ctx, page.Entries, cp.Present().Add(-landsWithin)); err != nil {
 			return err
 		}
 		batch, err := s.garbageIn(ctx, cp, page.Entries)

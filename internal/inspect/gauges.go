@@ -12,6 +12,7 @@ import (
 var (
 	checkpointAge  = prometheus.NewDesc("pail_checkpoint_age_seconds", "Since a checkpoint last took in the lanes' new records, as far as this node has read.", nil, nil)
 	backlogEpochs  = prometheus.NewDesc("pail_compaction_backlog_epochs", "Epochs that some shard has not flushed. Past 1,800, writes to that shard are refused.", nil, nil)
+	clockJump      = prometheus.NewDesc("pail_unaccepted_clock_jump_seconds", "A jump of the clocks of over a day, for which no row expires until an operator accepts it, or 0.", nil, nil)
 	holes          = prometheus.NewDesc("pail_holes", "Commits whose damaged segments flushes have had to leave out, counted for each signal.", nil, nil)
 	members        = prometheus.NewDesc("pail_members", "Nodes in the roster that have a role.", []string{"role"}, nil)
 	shards         = prometheus.NewDesc("pail_shards", "Shards in the checkpoint.", []string{"signal"}, nil)
@@ -39,6 +40,7 @@ func (g Gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	gauge(checkpointAge, max(time.Since(cp.Surveyed()).Seconds(), 0))
 	gauge(backlogEpochs, float64(cp.Epoch-cp.LowWatermark()))
+	gauge(clockJump, cp.UnacceptedJump().Seconds())
 	gauge(holes, float64(len(cp.Holes)))
 	gauge(members, count(roster.Members, func(m catalog.Member) bool { return m.Ingest }), "ingest")
 	gauge(members, count(roster.Members, func(m catalog.Member) bool { return m.Query }), "query")

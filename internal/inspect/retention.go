@@ -22,6 +22,8 @@ type Rules struct {
 	Tenants map[string]model.Duration `json:"tenants"`
 	// Signals has the rules that are for one signal alone. Their Default is zero unless it has been set.
 	Signals map[string]Rules `json:"signals,omitempty"`
+	// UnacceptedJump is by how much expiry lags, until an operator accepts a jump of the clocks.
+	UnacceptedJump model.Duration `json:"unaccepted_clock_jump,omitempty"`
 }
 
 func rulesOf(r catalog.Retention) Rules {
@@ -49,7 +51,13 @@ func Retention(ctx context.Context, client *bucket.Client) (Rules, error) {
 	if err != nil {
 		return Rules{}, err
 	}
-	return rulesOf(cat.Current().Retention), nil
+	return rulesIn(cat.Current()), nil
+}
+
+func rulesIn(cp *catalog.Checkpoint) Rules {
+	rules := rulesOf(cp.Retention)
+	rules.UnacceptedJump = model.Duration(cp.UnacceptedJump().Round(time.Minute))
+	return rules
 }
 
 // SetRetention sets how long a tenant's rows are kept, or with no tenant the
@@ -123,7 +131,7 @@ func (rule Rule) Set(ctx context.Context, client *bucket.Client, random func() u
 	for base := cat.Current(); ; {
 		r := base.Retention
 		if rule.putIn(&r) == rule.Keep && r.Version >= reserved {
-			return rulesOf(r), repair.MarkRetention(ctx, cat, base)
+			return rulesIn(base), repair.MarkRetention(ctx, cat, base)
 		}
 		r.Version = max(r.Version, reserved) + 1
 		r.Changed = base.Steady().Unix()

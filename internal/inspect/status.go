@@ -107,7 +107,7 @@ func describe(store uint64, w window) *State {
 	roster := w.last().roster
 	s := &State{
 		Store: fmt.Sprintf("%016x", store), Generation: cp.Generation, Stored: cp.Stored, Epoch: cp.Epoch,
-		Retention: rulesOf(cp.Retention), Shards: shardsOf(cp, roster), Blocks: blockTotals(cp),
+		Retention: rulesIn(cp), Shards: shardsOf(cp, roster), Blocks: blockTotals(cp),
 		Backlog: Backlog{Epochs: cp.Epoch - cp.LowWatermark(), Merges: len(compact.Planner{Tiers: compact.DefaultTiers}.Plan(cp))},
 	}
 	for _, m := range roster.Members {

@@ -30,7 +30,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Partly fixed
 
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
-- [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
 - [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
 - [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
@@ -45,7 +44,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
-- [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [places-6](places-6-new-series-wait-for-the-bucket.md): under a series limit, a write with a new series waits for the bucket, even if it is buffered
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
@@ -55,7 +53,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
-- [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 
 ## Unexplained
 
@@ -79,6 +76,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-1](buc-1-node-of-a-replaced-store.md): a node of an emptied store stopped the new one, and acknowledged writes that nobody could read
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
+- [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
@@ -145,6 +143,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [waits-3](waits-3-a-restore-pages-again.md): a restore pages again, unmarked, for alerts that have ended
 - [WRI-20](wri-20-a-drain-shorter-than-its-puts.md): SIGTERM loses buffered writes if the bucket takes no puts, or takes 10 s or more for each
 - [WRI-21](wri-21-a-record-that-cannot-be-recalled.md): a damaged record whose contents cannot be proven fails every read until it is repaired
+- [WRI-4, BUC-7](wri-4-wrong-clock-deletes-rows.md): a wrong clock at the bucket deleted every row, or had a block rewritten without end
 - [WRI-9](wri-9-damaged-record-stops-all.md): one damaged record stopped all reads and flushes of all tenants
 
 ## Fixed
@@ -467,6 +466,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [operator-4](operator-4-deleting-a-long-trace.md): deleting a long trace takes twice the node's memory
 - [operator-5, restore-2, restore-6](operator-5-a-woken-node-brings-back-deletions.md): a node that slept through a restore brought back undone deletions
 - [operator-6](operator-6-an-orphan-holds-up-every-wait.md): one orphan segment held up every wait and lift
+- [operator-7, restore-5, tools-9](operator-7-a-lift-shows-an-earlier-write.md): a lift shows a buffered write from before it
 - [outside-1](outside-1-a-lost-renewal-of-credentials.md): one unanswered renewal of credentials stops a node for good
 - [outside-2](outside-2-the-token-goes-to-the-bucket.md): with `?endpoint=`, a pod's identity token is posted to the bucket's server
 - [outside-5](outside-5-anonymous-for-good.md): a node that starts without its source of credentials stays anonymous

@@ -1,6 +1,6 @@
 # BUC-15: rows older than the retention go early if both clocks were behind when they came
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 
@@ -34,6 +34,7 @@ So it ages only while a leader runs. A node that believes the jump before the le
 
 **Limit.** Rows whose timestamps agree with the wrong clocks, to within a day, look like any timely rows, and go by those timestamps. So do rows that are merged into a block with such a one as its newest.
 
-**What is left.** That limit is `TestBugABlockIsNotDatedEarlyThoughItsRowsAgreeWithClocksThatAreBehind`, which is marked.
+**What is left.** Clocks that are put right by over a day are a far jump, and nothing expires for it until an operator accepts it ([WRI-4](wri-4-wrong-clock-deletes-rows.md)). `TestABlockDoesNotAgeWhenClocksThatWereFarBehindArePutRight` took the place of the marked test.
+Once it is accepted, such rows go by their timestamps.
 
-**Why no fix is possible.** In one history timely rows arrive and the machine then sleeps for a year. In the other the clocks are a year behind, rows of a year ago arrive, and the clocks are put right. Every clock, row and object reads the same. P64 and P249 have the rows go in the first, and P63 has them kept in the second.
+**Why no fix is possible.** In one history timely rows arrive and the machine then sleeps for a year. In the other the clocks are a year behind, rows of a year ago arrive, and the clocks are put right. Every clock, row and object reads the same.

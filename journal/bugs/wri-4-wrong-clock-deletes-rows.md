@@ -1,6 +1,6 @@
 # WRI-4, BUC-7: a wrong clock at the bucket deleted every row, or had a block rewritten without end
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -18,8 +18,11 @@ internal/store/catalog/clock_test.go sets the node's wall clock, the bucket's an
 **Cost.** After a time in which no node ran, expiry lags by that time, for up to an hour. A node whose clock is behind expires late. A checkpoint has format version 4 while it carries the clock, which is while in doubt or while its
 writer's clock is over a minute ahead of the bucket's. Older builds cannot read those. All other checkpoints keep version 3.
 
-**What is left.** If all clocks are wrong together for over an hour of running, they are believed: nothing tells that from a store that was switched off for so long.
+**A far jump.** At first any jump was believed after an hour, so clocks that were all a year ahead for that long deleted every row. Now one of over a day is believed only after `pail retention --accept-clock`, and PailClockJumped fires meanwhile.
+The command raises a count in the checkpoint, and a node that sees it rise forgets its doubt. A stored time would not do: if the clocks went back, it would cover the next jump too.
+The steady clock goes on meanwhile, since a row that is too old by it is so in either history. Merges go by the clock that dates their blocks, so that a doubt of months does not leave them undone.
+`TestClocksThatAreAllFarAheadExpireNothingUntilTheyAreAccepted` took the place of the marked test.
 
-**Test of what is left.** `TestBugClocksThatAreAllAheadForHoursExpireNothing` is marked.
+**What is left.** Clocks that are all ahead by up to a day, for over an hour, expire rows early by as much. A store that was off for over a day keeps its expired rows until the command is given.
 
-**Why no fix is possible.** In one history the machines are off for a year, and in the other all their clocks are set a year ahead while they restart. Every clock and object reads the same afterwards. P64 and P249 have the rows go within an hour in the first, and P62 has them kept in the second.
+**Why no fix is possible.** In one history the machines are off for a year, and in the other all their clocks are set a year ahead while they restart. Every clock and object reads the same afterwards. Only an operator knows which it was.

@@ -216,7 +216,7 @@ func TestLateRowsAreKeptFromTheirArrivalWhateverTheClockDid(t *testing.T) {
 				require.True(t, exchange.OK(), exchange.Text)
 				s.rest()
 				s.SetBucketClock(0)
-				time.Sleep(75 * time.Minute)
+				s.runAndAcceptClock(h, 75*time.Minute)
 				require.Equal(t, []string{"33 days old"}, writeLinesAround(s, h, "backlog", at, token))
 			})
 		})
@@ -228,14 +228,52 @@ func TestExpiredRowsGoThoughNodesRunOnlyNowAndThen(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		require.True(t, bucketPush(s, s.start(writeCalm()), "expires"))
 		s.rest()
+		_, err := inspect.SetRetention(s.life, bucket.NewClient(s.Store, bucket.ClientOptions{}), "", 20*time.Hour, rand.Uint64)
+		require.NoError(t, err)
 		s.killAll()
-		time.Sleep(31 * writeDay)
+		time.Sleep(12 * time.Hour)
 		for range 5 {
 			s.start(writeCalm())
 			time.Sleep(20 * time.Minute)
 			s.killAll()
 			time.Sleep(3 * time.Hour)
 		}
+		require.Empty(t, s.Keys(block.Folder))
+	})
+}
+
+// acceptClock is an operator's pail retention --accept-clock.
+func (s *stage) acceptClock(h *Host) {
+	operator := bucket.NewClient(newLink(h), bucket.ClientOptions{NoHedging: true})
+	defer operator.Close()
+	_, err := inspect.AcceptClock(s.life, operator, rand.Uint64)
+	require.NoError(s.t, err)
+}
+
+// runAndAcceptClock lets time pass. An operator accepts the clocks after an hour, which is when a jump of up to a day is believed.
+func (s *stage) runAndAcceptClock(h *Host, d time.Duration) {
+	time.Sleep(time.Hour)
+	s.acceptClock(h)
+	time.Sleep(d - time.Hour)
+}
+
+func TestAMonthWithoutNodesExpiresNothingUntilItIsAccepted(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(writeCalm()), "expires"))
+		s.rest()
+		old := s.Keys(block.Folder)
+		s.killAll()
+		time.Sleep(31 * writeDay)
+		s.start(writeCalm())
+		time.Sleep(70 * time.Minute)
+		s.killAll()
+		h := s.start(writeCalm())
+		s.start(querier)
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, old, s.Keys(block.Folder))
+
+		s.acceptClock(h)
+		time.Sleep(3 * time.Minute)
 		require.Empty(t, s.Keys(block.Folder))
 	})
 }
@@ -255,7 +293,7 @@ func TestLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind(t *testing
 		require.True(t, exchange.OK(), exchange.Text)
 		s.rest()
 		s.SetBucketClock(0)
-		time.Sleep(75 * time.Minute)
+		s.runAndAcceptClock(h, 75*time.Minute)
 		require.Equal(t, []string{"33 days old"}, writeLinesAround(s, h, "backlog", at, token))
 	})
 }
@@ -294,14 +332,14 @@ func TestLateRowsAreKeptHoweverTheBucketsClockCatchesUp(t *testing.T) {
 					if c.restart {
 						h = s.start(writeCalm())
 					}
-					time.Sleep(75 * time.Minute)
+					s.runAndAcceptClock(h, 75*time.Minute)
 					require.ElementsMatch(t, []string{"one", "two"}, writeLinesAround(s, h, "backlog", at))
 				}
 
 				s.killAll()
 				time.Sleep(31 * writeDay)
 				h = s.start(writeCalm())
-				time.Sleep(75 * time.Minute)
+				s.runAndAcceptClock(h, 75*time.Minute)
 				require.Len(t, writeLinesAround(s, h, "backlog", at), 2, "for all that shows, the clocks were behind")
 
 				// Leaders have run for over two hours since the last step.

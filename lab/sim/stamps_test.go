@@ -109,8 +109,7 @@ func TestAStampIsSweptOnceItsRowsHaveExpired(t *testing.T) {
 		stampsAfter := func(d time.Duration) []string {
 			s.killAll()
 			time.Sleep(d)
-			s.start(writeCalm())
-			time.Sleep(90 * time.Minute) // so long a gap in the checkpoints is doubted for an hour, and an idle sweeper rests
+			s.runAndAcceptClock(s.start(writeCalm()), 90*time.Minute) // an idle sweeper rests
 			return s.Keys(stamp.Folder)
 		}
 		require.Len(t, stampsAfter(29*writeDay), 1)

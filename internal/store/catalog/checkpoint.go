@@ -63,6 +63,8 @@ type Checkpoint struct {
 	// Stored is when the bucket stored this checkpoint, by its own clock.
 	Stored time.Time
 	etag   string
+	// acceptances counts the times that an operator has accepted the clocks. A node that sees it rise forgets its own doubt.
+	acceptances uint64
 	// storedClock is the steady clock of the checkpoint's writer, if that was worth storing, and clock is this node's.
 	storedClock, clock steadyClock
 	read               time.Time // by this node's wall clock

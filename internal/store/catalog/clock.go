@@ -12,6 +12,8 @@ const (
 	leastJump = time.Minute
 	// longestDoubt is how long a larger jump must last, unless it has lasted as long as it was large.
 	longestDoubt = time.Hour
+	// farJump is the largest that is believed without an operator. A store that was off for longer looks just like clocks that are all wrong.
+	farJump = 24 * time.Hour
 )
 
 // moment is a reading of the node's two clocks.
@@ -23,8 +25,8 @@ func thisMoment() moment {
 }
 
 // steadyClock follows the bucket's clock from checkpoint to checkpoint, but
-// not over a jump ahead until that has lasted. Meanwhile it goes on by the
-// monotonic clock. A time in which no node ran looks like a jump, and is treated as one.
+// not over a jump ahead until that has lasted, or if it is far, until an operator has accepted it.
+// Meanwhile it goes on by the monotonic clock. A time in which no node ran looks like a jump, and is treated as one.
 type steadyClock struct {
 	shows time.Time
 	// doubted is how long the bucket's clock has been further ahead than is believed.
@@ -64,7 +66,7 @@ func (s steadyClock) follow(reading time.Time, now moment) steadyClock {
 		return steadyClock{shows: reading, read: now.monotonic}
 	case jump < 0 && s.shows.Sub(now.wall) <= leastJump: // the reading is an old one, or the bucket's clock alone went back
 		return steadyClock{shows: s.shows, read: now.monotonic}
-	case jump <= leastJump, s.doubted >= min(jump, longestDoubt):
+	case jump <= leastJump, jump <= farJump && s.doubted >= min(jump, longestDoubt):
 		return steadyClock{shows: reading, read: now.monotonic}
 	}
 	s.inDoubt = true
@@ -94,11 +96,15 @@ func decodeSteadyClock(r *wire.Reader) steadyClock {
 // setTime notes when the bucket stored a checkpoint that has just been read, after known.
 func (c *Checkpoint) setTime(stored time.Time, known *Checkpoint, now moment) {
 	c.Stored = stored
-	c.clock = known.clock.at(now).earlier(c.storedClock).follow(stored, now)
+	own := known.clock
+	if c.acceptances > known.acceptances {
+		own = steadyClock{}
+	}
+	c.clock = own.at(now).earlier(c.storedClock).follow(stored, now)
 	c.read = now.wall
 }
 
-// Steady returns Stored, less any jump of the bucket's clock that has not lasted yet.
+// Steady returns Stored, less any jump of the bucket's clock that is not believed yet.
 func (c *Checkpoint) Steady() time.Time {
 	if c.clock.inDoubt {
 		return c.clock.shows
@@ -118,9 +124,9 @@ func (c *Checkpoint) Passed() time.Time {
 	return c.Steady()
 }
 
-// arrival returns the time from which rows that are flushed now are kept. Too early a time would cut that short,
-// so it takes in a jump ahead that both clocks show, and no jump back of the bucket's alone.
-func (c *Checkpoint) arrival() time.Time {
+// Present returns the time for all that deletes nothing by its age. Rows that are flushed now are kept from then. Too early a time would
+// cut that short, so it takes in a jump ahead that both clocks show, and no jump back of the bucket's alone.
+func (c *Checkpoint) Present() time.Time {
 	agreed := c.Stored
 	if !c.read.IsZero() && c.read.Before(agreed) {
 		agreed = c.read

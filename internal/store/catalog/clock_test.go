@@ -77,6 +77,52 @@ func (m *machine) run(d time.Duration) (ahead time.Duration) {
 	return ahead
 }
 
+// accept is an operator's command, which runs beside the leader.
+func (m *machine) accept() {
+	cp, err := decodeCheckpoint(m.object)
+	require.NoError(m.t, err)
+	cp.setTime(m.stored, new(Checkpoint), m.now())
+	believed, next := cp.acceptClock(func() uint64 { return 1 })
+	next.storedClock = believed.clock.worthStoring(m.now())
+	m.object = next.Encode()
+	m.read()
+}
+
+func TestClocksThatAreAllFarAheadExpireNothingUntilTheyAreAccepted(t *testing.T) {
+	for _, off := range []time.Duration{25 * time.Hour, aYear} {
+		m := newMachine(t)
+		m.setClocks(off)
+		for range 6 {
+			require.Zero(t, m.run(5*time.Hour))
+			m.restart()
+		}
+		require.InDelta(t, off, m.known.UnacceptedJump(), float64(time.Minute))
+		sleeper := m.known
+
+		m.accept()
+		m.run(10 * time.Second)
+		require.Equal(t, m.right.Add(off), m.known.Passed())
+		m.known = sleeper // it has missed the command's own checkpoint
+		m.read()
+		require.Zero(t, m.known.UnacceptedJump())
+
+		m.setClocks(2 * off)
+		require.Equal(t, off, m.run(2*time.Hour), "an acceptance covers no later jump")
+	}
+}
+
+func TestABlockDoesNotAgeWhenClocksThatWereFarBehindArePutRight(t *testing.T) {
+	m := newMachine(t)
+	m.setClocks(-aYear)
+	m.run(2 * time.Second)
+	m.restart()
+	date := m.flushRowsOf(m.right.Add(-aYear))
+	flushed := m.right
+	m.setClocks(0)
+	m.run(30 * time.Hour)
+	require.InDelta(t, m.right.Sub(flushed), m.known.Passed().Sub(date()), float64(time.Minute))
+}
+
 func TestOneWrongClockNeverMakesTimePass(t *testing.T) {
 	for _, off := range [][2]time.Duration{{aYear, 0}, {0, aYear}, {-aYear, 0}, {0, -aYear}} {
 		m := newMachine(t)
@@ -86,7 +132,12 @@ func TestOneWrongClockNeverMakesTimePass(t *testing.T) {
 		m.restart()
 		assert.Zero(t, m.run(time.Minute), off)
 		m.setClocks(0)
-		m.run(2 * time.Hour)
+		assert.Zero(t, m.run(2*time.Hour), off)
+		require.Equal(t, off[0] < 0, m.known.UnacceptedJump() > 0, "only a bucket's clock that was behind has jumped ahead")
+		if off[0] < 0 {
+			m.accept()
+			m.run(2 * time.Second)
+		}
 		assert.Equal(t, m.right, m.known.Passed(), off)
 	}
 }
@@ -105,7 +156,7 @@ func TestAJumpOfAllClocksIsNotBelievedThoughNodesRestart(t *testing.T) {
 }
 
 func TestTimeInWhichNoNodeRanIsBelievedOnceItHasLasted(t *testing.T) {
-	for down, wait := range map[time.Duration]time.Duration{50 * time.Second: 0, 5 * time.Minute: 5 * time.Minute, aYear: time.Hour} {
+	for down, wait := range map[time.Duration]time.Duration{50 * time.Second: 0, 5 * time.Minute: 5 * time.Minute, 23 * time.Hour: time.Hour} {
 		m := newMachine(t)
 		m.right = m.right.Add(down)
 		for range 10 {
@@ -118,7 +169,7 @@ func TestTimeInWhichNoNodeRanIsBelievedOnceItHasLasted(t *testing.T) {
 }
 
 // flush has the next checkpoint take in a block, and returns a function that gives its date.
-func (m *machine) flush() (date func() time.Time) { return m.flushRowsOf(m.known.arrival()) }
+func (m *machine) flush() (date func() time.Time) { return m.flushRowsOf(m.known.Present()) }
 
 func (m *machine) flushRowsOf(at time.Time) (date func() time.Time) {
 	meta := block.Meta{ID: block.ID{Lane: 1, N: uint64(m.right.Unix())}}
@@ -148,6 +199,9 @@ func TestABlockIsNotDatedEarlyThoughBothClocksWereBehind(t *testing.T) {
 				m.run(2 * time.Second)
 				if i%700 == 0 {
 					m.restart()
+				}
+				if i == 1800 && m.known.UnacceptedJump() > 0 {
+					m.accept()
 				}
 				require.LessOrEqual(t, m.known.Passed().Sub(date()), m.right.Sub(flushed)+time.Minute, "%s behind, %s", behind, name)
 			}

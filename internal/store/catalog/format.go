@@ -48,6 +48,9 @@ func (c *Checkpoint) Encode() []byte {
 		c.epochs.encode(w)
 		c.blocks.encode(w)
 		c.retired.encode(w)
+		if c.Format >= FormatFifth {
+			w.Uint(c.acceptances)
+		}
 		w.Bool(lagging)
 		if lagging {
 			c.lag.encode(w)
@@ -99,6 +102,9 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		c.epochs = decodeList(r, decodeEpoch)
 		c.blocks = decodeList(r, decodeBlock)
 		c.retired = decodeList(r, decodeRetiredLane)
+		if c.Format >= FormatFifth {
+			c.acceptances = r.Uint()
+		}
 		if format == laggingFormat || !c.Unnumbered && r.Bool() {
 			c.lag = decodeLag(r)
 		}

@@ -27,9 +27,9 @@ func (l lag) encode(w *wire.Writer) {
 
 func decodeLag(r *wire.Reader) lag { return lag{r.Int(), r.Int(), r.Int(), r.Int()} }
 
-// lead returns by how many seconds the node's clock was ahead of arrival, or 0 if that is too little to matter.
+// lead returns by how many seconds the node's clock was ahead of Present, or 0 if that is too little to matter.
 func (c *Checkpoint) lead() int64 {
-	if lead := c.read.Sub(c.arrival()); lead > leastJump {
+	if lead := c.read.Sub(c.Present()); lead > leastJump {
 		return int64(lead / time.Second)
 	}
 	return 0
@@ -37,7 +37,7 @@ func (c *Checkpoint) lead() int64 {
 
 // dateBlock returns the date of rows that a candidate takes in. Its clocks are still those of its base.
 func (c *Checkpoint) dateBlock() int64 {
-	now := c.arrival().Unix()
+	now := c.Present().Unix()
 	switch lead := c.lead(); {
 	case c.lag.by > 0:
 		c.lag = lag{min(c.lag.from, now), max(c.lag.to, now), max(c.lag.by, lead), c.lag.seen}
@@ -56,7 +56,7 @@ func (c *Checkpoint) noteLead() {
 
 // clocksAgree reports whether the node's clock shows what the bucket's does, and what rows are dated by.
 func (c *Checkpoint) clocksAgree() bool {
-	return c.read.Sub(c.Stored).Abs() <= leastJump && c.read.Sub(c.arrival()).Abs() <= leastJump
+	return c.read.Sub(c.Stored).Abs() <= leastJump && c.read.Sub(c.Present()).Abs() <= leastJump
 }
 
 // gain returns how much of the lag has been made up. Another leader with another wrong clock makes up none.
@@ -81,7 +81,7 @@ func (c *Checkpoint) catchUp() {
 	if gain == 0 {
 		return
 	}
-	now := max(c.arrival().Unix(), c.lag.seen)
+	now := max(c.Present().Unix(), c.lag.seen)
 	moved := func(date int64) int64 { return max(date, min(date+gain, now)) }
 	c.redate(func(b *Block) int64 {
 		if c.lag.dates(b) {

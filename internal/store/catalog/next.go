@@ -80,7 +80,7 @@ func Next(base *Checkpoint, leader commit.NodeID, sightings []Sighting, random f
 		if lane.Kind == commit.Ingest {
 			lane.Position = lane.Join(s.Position)
 		} else {
-			rejected = append(rejected, c.foldProposals(lane, s.Records, base.arrival().Unix())...)
+			rejected = append(rejected, c.foldProposals(lane, s.Records, base.Present().Unix())...)
 		}
 		// A swept slot lies below the checkpoint's own position, so this fence is not in one.
 		if s.Fenced && s.Position.Next == lane.Next {
