@@ -114,6 +114,9 @@ func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 		return err
 	}
 	r.outbox.accepted(to, batch, r.latestNow())
+	if complaint, rejected := errors.AsType[invalidAlerts](err); rejected {
+		r.outbox.noteUntold(to, batch, &loss{reason: reasonRejected, err: fmt.Errorf("some of its alerts were rejected by Alertmanager: %w", complaint)})
+	}
 	return nil
 }
 
@@ -162,7 +165,7 @@ func (r *runner) noteDelivery(p *pass) {
 	if len(r.Alertmanagers) > 0 {
 		r.outbox.followClock(s, time.UnixMilli(p.now))
 		s.SenderAt = p.now
-		r.outbox.writeOffUnverified(p)
+		r.outbox.writeOffUntold(p)
 	} else if p.now-s.SenderAt < giveUpOnAll.Milliseconds() && room && alertBytes(s.Resolved) < maxEndBytes/2 {
 		return // the ends are kept for a node that can send them
 	}

@@ -43,6 +43,7 @@ func TestAnAlertThatCameAndWentWhileNoNodeHadAnAlertmanagerIsSent(t *testing.T) 
 
 func TestARuleWhoseAlertIsRejectedShowsAsFailing(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonRejected)
 		t0 := r.load("alert: A, expr: vector(1)", "alert: Dotted, expr: heat > 5, labels: {in.valid: x}", "alert: Z, expr: vector(1)")
 		r.heat("1", t0, plus(t0, 100))
 		r.start()

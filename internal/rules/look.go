@@ -2,6 +2,7 @@ package rules
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -242,6 +243,7 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 	if found, failed, err = f.lookAt(ctx, own, w, recent); err != nil {
 		return nil, failed, err
 	}
+	failed = append(failed, own.withoutText(w)...)
 	earlier, missed, err := f.lookAtAncestors(ctx, r, w, floor, recent)
 	earlier = slices.DeleteFunc(earlier, func(e finding) bool { return slices.ContainsFunc(found, e.isPartOf) })
 	if slices.ContainsFunc(earlier, func(e finding) bool { return e.cut }) && err == nil && w.to == w.done && w.to < result.Last {
@@ -259,6 +261,18 @@ func (f follower) look(ctx context.Context, r *Rule, w window, recent bool) (fou
 		found[i].results = nil
 	}
 	return found, append(failed, missed...), err
+}
+
+var errReplayTextGone = errors.New("its group has been edited so often that the text of that time is no longer kept")
+
+// withoutText returns the loss of those replays in a window whose text is no longer kept.
+func (s stint) withoutText(w window) []loss {
+	first, until := max(w.from, s.floor)+1, min(w.to, s.last, s.group.seenBy(s.rule.key).keptAfter())
+	if first > until || s.group.oldest().edited == 0 {
+		return nil
+	}
+	count := 1 + (until-first)/s.group.Interval.Milliseconds()
+	return []loss{{reason: reasonReplay, from: first, to: until, count: count, err: errReplay(errReplayTextGone)}}
 }
 
 // lookAt is look for one stint.

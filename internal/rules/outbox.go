@@ -73,8 +73,8 @@ type receipt struct {
 	asked bool
 	// doubted says that it was given the alert again, though it may have announced it.
 	doubted bool
-	// unverified says that it was sent the end of the alert, and hides whether it has restarted since it got that.
-	unverified bool
+	// untold, unless it is nil, says why the Alertmanager may have told nobody of the alert.
+	untold *loss
 	// owesWhole says that the Alertmanager has forgotten an earlier episode that the alert stands for.
 	owesWhole bool
 }
@@ -392,6 +392,9 @@ func (o *outbox) accepted(by int, alerts []Alert, now time.Time) {
 		if r.lost {
 			r.again = now
 			r.holds++
+		}
+		if a.ResolvedAt == 0 { // it may have rejected the alert before
+			r.untold = nil
 		}
 		r.lost = false
 		r.last = now

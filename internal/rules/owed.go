@@ -55,7 +55,7 @@ func (p *pass) makeUp(ctx context.Context) error {
 				return err
 			}
 			if !p.hasText(at) && !p.latest.hadPassed(r.key, at) && !r.removed && p.state.Rules[r.key].Owed != at {
-				p.writeOff(r.Name, lossAt(at, reasonTextGone, errTextGone))
+				p.writeOff(r.Name, p.lossOfText(at))
 			}
 		}
 		p.state.dropSuperseded()
@@ -87,7 +87,11 @@ func earlier(a, b int64) int64 {
 
 // owedAfter returns a rule's first evaluation after a time, if the group has gone past that, or 0.
 func (p *pass) owedAfter(key string, t int64) int64 {
-	if next := p.latest.nextOf(key, t); next <= p.state.At || p.latest.hadPassed(key, next) {
+	next := p.latest.nextOf(key, t)
+	if from := p.latest.newcomers[key].from; t < from && from < next { // it was removed, and has come back with times of its own
+		next = p.latest.nextOf(key, from)
+	}
+	if next <= p.state.At || p.latest.hadPassed(key, next) {
 		return next
 	}
 	return 0
@@ -212,7 +216,8 @@ func (p *pass) newBudget() *timeBudget {
 }
 
 func (b *timeBudget) left() bool {
-	return b.times == 0 || !b.pass.full() && time.Since(b.start)-(b.pass.wasted-b.wasted) < passTime
+	hasTime := time.Since(b.start)-(b.pass.wasted-b.wasted) < passTime
+	return b.times == 0 || !b.pass.full() && (hasTime || b.pass.hasCostlyAnswers())
 }
 
 // used notes the end of one time's evaluations.

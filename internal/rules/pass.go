@@ -141,11 +141,11 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 	p.templates = p.newExpander()
 	kept := p.hasText(at)
 	if !kept && len(rules) == 0 {
-		p.writeOff("", lossAt(at, reasonTextGone, errTextGone))
+		p.writeOff("", p.lossOfText(at))
 	}
 	for _, r := range rules {
 		if !kept {
-			p.writeOff(r.Name, lossAt(at, reasonTextGone, errTextGone))
+			p.writeOff(r.Name, p.lossOfText(at))
 		}
 		if p.state.Rules[r.key].Owed != 0 {
 			p.turns++
@@ -164,6 +164,11 @@ func (p *pass) evaluate(ctx context.Context, at int64) error {
 
 // hasText reports whether the text of some time is kept.
 func (p *pass) hasText(at int64) bool { return at > p.latest.keptAfter() }
+
+// lossOfText returns the loss of an evaluation whose text is not kept. That may have had other times, so it lasts until the next.
+func (p *pass) lossOfText(at int64) loss {
+	return loss{reason: reasonTextGone, from: at, to: min(p.latest.next(at)-1, p.latest.keptAfter()), count: 1, err: errTextGone}
+}
 
 // turn evaluates one rule for one time, and notes the outcome. Its error is the pass's.
 func (p *pass) turn(ctx context.Context, r *Rule, at int64) error {

@@ -210,6 +210,7 @@ func TestEarlierTextsTakeNoRoomFromThePresent(t *testing.T) {
 // The heat was never over 5 by the expression of its time.
 func TestAReplayDoesNotAskARecordingRuleOfTheTimeBeforeAnOlderBuildEditedIt(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonReplay)
 		const file = "groups: [{name: g, interval: 1m, rules: [{record: a, expr: '%s'}, {alert: Hot, expr: 'max_over_time(a[30m]) > 5'}]}]"
 		t0 := loadFile(r, fmt.Sprintf(file, "heat / 10"))
 		r.giveCause(plus(t0, 101))

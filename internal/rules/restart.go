@@ -26,7 +26,7 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 		r.outbox.mark(to, alerts, again)
 	}
 	if !sure && m.hidesStart.Load() {
-		r.outbox.noteUnverified(to, ends)
+		r.outbox.noteUntold(to, ends, &loss{reason: reasonHidden, err: errHiddenStatus})
 	}
 	alerts, unconfirmed := r.confirm(ctx, p)
 	if err := cmp.Or(r.send(ctx, to, alerts), unconfirmed); err != nil || sure {
@@ -42,30 +42,6 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 }
 
 var errHiddenStatus = errors.New("Alertmanager does not say when it started, so it may have restarted unseen and told nobody of a short alert: let /api/v2/status through its proxy") //nolint:staticcheck // it begins with a name
-
-// noteUnverified notes that an Alertmanager is about to get some ends, and does not say whether it has kept their alerts.
-func (o *outbox) noteUnverified(to int, ends []Alert) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, a := range ends {
-		if r := o.receipts[to][a.episode()]; r != nil && a.Rule != blindRule {
-			r.unverified = true
-		}
-	}
-}
-
-// writeOffUnverified writes off the episodes of those ends. It must come before the pass notes that they were accepted.
-func (o *outbox) writeOffUnverified(p *pass) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, a := range p.state.Resolved {
-		for _, receipts := range o.receipts {
-			if r := receipts[a.episode()]; r != nil && r.unverified {
-				p.writeOff(a.name(), loss{reason: reasonHidden, from: a.Row, to: a.Row + a.hold().Milliseconds(), err: errHiddenStatus})
-			}
-		}
-	}
-}
 
 // findRestart marks as lost those of some alerts that an Alertmanager was given
 // before it last started. It reports whether there are any, and whether it could tell.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -83,7 +84,9 @@ type Ruler struct {
 
 	mu      sync.Mutex
 	shelves map[string]*loadedShelf // by tenant; never changed, only replaced
-	polled  round.Broadcast
+	// unread has the tenants whose rules the node has never read, and since when it has tried. It too is only replaced.
+	unread map[string]time.Time
+	polled round.Broadcast
 	// outdated has the rules polled at once.
 	outdated round.Broadcast
 }
@@ -236,7 +239,7 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 		}
 		return err
 	}
-	shelves := map[string]*loadedShelf{}
+	shelves, unread := map[string]*loadedShelf{}, map[string]time.Time{}
 	for tenant := range in.shelves {
 		loaded := r.shelves[tenant]
 		by, shelf, problem := r.Library.shelfIn(ctx, in, tenant)
@@ -248,11 +251,14 @@ func (r *Ruler) poll(ctx context.Context) (err error) {
 		if loaded != nil {
 			loaded.notePoll(began, problem)
 			shelves[tenant] = loaded
+		} else {
+			unread[tenant] = cmp.Or(r.unread[tenant], began)
 		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.shelves = shelves
+	r.unread = unread
 	return err
 }
 

@@ -103,6 +103,7 @@ func TestAnAlertThatCameAndWentUnheardIsAnnouncedBeforeItsEnd(t *testing.T) {
 
 func TestAnAlertThatAlertmanagerRefusesDoesNotHoldUpTheOthers(t *testing.T) {
 	withRig(t, func(r *rig) {
+		r.allowBlind(reasonRejected)
 		t0 := r.load(hot)
 		r.write(t0, 9, "heat", "in.valid", "x")
 		r.write(t0, 9, "heat")

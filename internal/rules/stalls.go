@@ -38,9 +38,15 @@ type stall struct {
 	dueAt int64
 }
 
-// overdue returns the groups that are late by blindAfter.
-func (d *duties) overdue(now time.Time) []stall {
+// overdue returns the groups that are late by blindAfter. One without a name stands for all of a tenant whose rules cannot be read.
+func (r *Ruler) overdue() []stall {
+	d, now := cmp.Or(r.duties.Load(), new(duties)), r.now()
 	var all []stall
+	r.mu.Lock()
+	for tenant, since := range r.unread {
+		all = append(all, stall{namedGroup(tenant, "", ""), since.UnixMilli()})
+	}
+	r.mu.Unlock()
 	for _, n := range d.runners {
 		if !n.moved.Load() {
 			all = append(all, stall{n.group.Load(), n.dueAt.Load()})
@@ -59,7 +65,7 @@ func (r *Ruler) reportStalls(ctx context.Context, m *Alertmanager) {
 	for round.Sleep(ctx, stallsEvery) {
 		isOverdue := map[groupKey]bool{}
 		stalls := map[string][]stall{}
-		for _, s := range cmp.Or(r.duties.Load(), new(duties)).overdue(r.now()) {
+		for _, s := range r.overdue() {
 			isOverdue[s.group.key] = true
 			if wasOverdue[s.group.key] {
 				stalls[s.group.Tenant] = append(stalls[s.group.Tenant], s)
@@ -107,14 +113,16 @@ func (r *Ruler) stallAlert(stalls []stall, firedAt, now int64) Alert {
 	var names []string
 	for _, s := range stalls {
 		w.From = min(w.From, s.group.dueBy(s.dueAt-s.group.delay().Milliseconds()))
-		if len(names) < maxNamedGroups {
+		if s.group.File == "" {
+			names = append(names, "all, since their files cannot be read")
+		} else if len(names) < maxNamedGroups {
 			names = append(names, fmt.Sprintf("%.*q in %.*q", shortTextBytes, s.group.Name, shortTextBytes, s.group.File))
 		}
 	}
-	w.Detail = fmt.Sprintf("the node has not committed their evaluations, and will make them when it can: see its log. The groups include %s", strings.Join(names, ", "))
+	w.Detail = fmt.Sprintf("the node has not committed their evaluations, and will make them when it can: see its log. The groups that are furthest behind are %s", strings.Join(names, ", "))
 	return Alert{
 		Labels:      labels.NewBuilder(blindLabels(reasonStalled)).Set("node", r.Node.String()).Labels(),
-		Annotations: w.annotations(fmt.Sprintf("%d of the tenant's rule groups are overdue, and", len(stalls))),
+		Annotations: w.annotations("Some rule groups are overdue, and"),
 		FiredAt:     firedAt,
 	}
 }

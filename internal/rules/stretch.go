@@ -32,6 +32,7 @@ const (
 type stretch struct {
 	from, to, step int64
 	answers        map[int64]promql.Vector // by evaluation time; nil if the query was of no use
+	sideBySide     bool                    // it took a query for each
 }
 
 func (s *stretch) has(at int64) bool {
@@ -78,7 +79,7 @@ func (p *pass) answer(ctx context.Context, r *Rule, at int64) (promql.Vector, er
 
 // readRange answers a rule's expression for several evaluations.
 func (p *pass) readRange(ctx context.Context, r *Rule, s *stretch) (promql.Matrix, error) {
-	if p.needsInstants(r) {
+	if s.sideBySide {
 		return p.readSideBySide(ctx, r, s)
 	}
 	asked := query.Query{Text: r.Expr, Start: s.from, End: s.to, Step: s.step}
@@ -114,6 +115,17 @@ func (p *pass) readSideBySide(ctx context.Context, r *Rule, s *stretch) (promql.
 	return matrix, err
 }
 
+// hasCostlyAnswers reports whether the next evaluation needs no query, and has an answer that took one of its own. The next pass would ask that again.
+func (p *pass) hasCostlyAnswers() (costly bool) {
+	for key, s := range p.ahead {
+		if !s.has(p.latest.nextOf(key, p.state.Rules[key].Last)) {
+			return false
+		}
+		costly = costly || s.sideBySide && !p.stuck[key]
+	}
+	return costly
+}
+
 // readStretch leaves any error to the single evaluations, since it may belong to only some of them.
 func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	step, shares := p.group.Interval.Milliseconds(), len(p.group.Rules)
@@ -126,14 +138,14 @@ func (p *pass) readStretch(ctx context.Context, r *Rule, from int64) *stretch {
 	if more < 1 {
 		return nil
 	}
-	instants := p.needsInstants(r)
-	if instants {
+	s := &stretch{from: from, step: step, sideBySide: p.needsInstants(r)}
+	if s.sideBySide {
 		more = min(more, maxSideBySide-1)
 	}
-	s := &stretch{from: from, to: from + more*step, step: step}
+	s.to = from + more*step
 	matrix, err := p.readRange(ctx, r, s)
 	samples, bytes := matrix.TotalSamples(), matrixBytes(matrix)
-	if err != nil || !instants && slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
+	if err != nil || !s.sideBySide && slices.ContainsFunc(matrix, isOfOneSender) || samples > 2*room || bytes > stretchBytes/shares || !p.memory.take(int64(bytes+samples*sampleBytes)) {
 		p.reach[r.key] = max(more/2, 1)
 		return s
 	} else if time.Since(began) < quickStretch {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -161,4 +163,32 @@ func TestAGroupThatIsSlowerThanItsIntervalLosesNoAlert(t *testing.T) {
 		until(t0, 3000)
 		assert.Equal(r.t, 100, episodesIn(r.take()))
 	})
+}
+
+// The group is an hour behind, and each read takes longer than a pass should.
+func TestAnswersThatWereReadSideBySideAreAllUsed(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
+		t0 := r.load("record: top, expr: 'topk(1, heat)'")
+		until(t0, 3600)
+		node, reads := r.newRuler(), new(atomic.Int64)
+		node.store = store{counted{faulty{Backend: r, readTakes: 2 * passTime}, reads}}
+		r.run(node)
+		until(t0, 4009)
+		assert.EqualValues(r.t, 401, testutil.ToFloat64(node.meters.evaluations))
+		assert.EqualValues(r.t, 401, reads.Load())
+	})
+}
+
+// counted is a Backend that counts the reads of the tenant's rows.
+type counted struct {
+	Backend
+	reads *atomic.Int64
+}
+
+func (c counted) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
+	if q.Tenant == tenant {
+		c.reads.Add(1)
+	}
+	return c.Backend.Read(ctx, q, run)
 }

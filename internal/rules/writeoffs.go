@@ -42,6 +42,7 @@ const (
 	reasonTextGone reason = "text_gone"
 	reasonDamaged  reason = "damaged"
 	reasonReplay   reason = "replay_failed"
+	reasonRejected reason = "rejected"
 	reasonHidden   reason = "status_hidden"
 	// With these two the evaluations are still owed. The first is of one rule, and the second of a node (stalls.go).
 	reasonOverdue reason = "overdue"
@@ -226,6 +227,37 @@ func (r *runner) logWriteOffs(p *pass) {
 	for _, w := range p.state.writtenOffSince(r.state) {
 		r.Log.Warn("a rule may have missed alerts", "tenant", g.Tenant, "file", g.File, "group", g.Name, "rule", w.Rule,
 			"reason", w.Reason, "from", timeText(w.From), "to", timeText(w.To), "err", w.Detail)
+	}
+}
+
+// noteUntold notes why an Alertmanager may tell nobody of some alerts that it has been sent.
+func (o *outbox) noteUntold(to int, alerts []Alert, why *loss) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range alerts {
+		if r := o.receipts[to][a.episode()]; r != nil && a.Rule != blindRule {
+			r.untold = why
+		}
+	}
+}
+
+// writeOffUntold writes off the episodes of those alerts so far. It must come before the pass drops the ends that were accepted.
+func (o *outbox) writeOffUntold(p *pass) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, a := range append(p.state.firing(), p.state.Resolved...) {
+		for _, receipts := range o.receipts {
+			r := receipts[a.episode()]
+			if r == nil || r.untold == nil {
+				continue
+			}
+			l := *r.untold
+			l.from, l.to = a.Row, max(a.Row, p.state.At)
+			if a.ResolvedAt != 0 {
+				l.to = a.Row + a.hold().Milliseconds()
+			}
+			p.writeOff(a.name(), l)
+		}
 	}
 }
 

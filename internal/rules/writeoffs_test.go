@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/bucket"
 )
 
 // logbook keeps what a node logs.
@@ -277,5 +279,57 @@ func TestANodeThatCannotCommitSaysSoFromMemory(t *testing.T) {
 		all := r.builtInAlerts()
 		assert.Equal(r.t, len(all)-1, slices.IndexFunc(all, func(s sent) bool { return !s.firing() }), "it fires without a break, and ends once")
 		assert.Equal(r.t, 1, episodesIn(r.take()))
+	})
+}
+
+// The group is on time, and its late rows come after its text of that time is gone.
+func TestReplaysWhoseTextIsGoneAreWrittenOff(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonReplay)
+		t0 := r.load(hot)
+		r.start()
+		for i := range maxPastTexts + 1 {
+			until(t0, 101+10*i)
+			r.load(fmt.Sprint("alert: Hot, expr: heat > ", 10+i))
+		}
+		r.heat("1", plus(t0, 5), plus(t0, 25))
+		until(t0, 1200)
+		assert.Empty(r.t, r.story())
+		assert.True(r.t, r.wasBlindAt(plus(t0, 10)))
+		assert.False(r.t, r.wasBlindAt(plus(t0, 110)))
+	})
+}
+
+func TestAnAlertThatAlertmanagerRejectsIsWrittenOff(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonRejected)
+		t0 := r.load(hot+", labels: {in.valid: a}", "alert: Warm, expr: heat > 1")
+		r.heatFor(t0, 50)
+		r.start()
+		until(t0, 21)
+		assert.Equal(r.t, []string{"Hot rejected"}, r.blind())
+		until(t0, 900)
+		assert.True(r.t, r.wasBlindAt(plus(t0, 10)) && r.wasBlindAt(plus(t0, 50)))
+		all := r.builtInAlerts()
+		assert.False(r.t, all[len(all)-1].firing())
+	})
+}
+
+func TestANodeThatHasNeverReadATenantsRulesSaysSoFromMemory(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonStalled)
+		t0 := r.load(hot)
+		shelf := r.library.known(tenant)
+		require.NoError(r.t, r.client.Delete(r.t.Context(), []string{shelf.key}))
+		r.start()
+		until(t0, 280)
+		require.Empty(r.t, r.blind())
+		until(t0, 400)
+		require.Equal(r.t, []string{"stalled"}, r.blind())
+		_, err := r.client.Put(r.t.Context(), shelf.key, shelf.encode(tenant), bucket.Condition{})
+		require.NoError(r.t, err)
+		until(t0, 500)
+		all := r.builtInAlerts()
+		assert.False(r.t, all[len(all)-1].firing())
 	})
 }
