@@ -46,9 +46,11 @@ Two rare kinds of rule do speak in a calm history. One has a `query` in its labe
 
 - The lag of replays was counted where a replay is made. A group with no time to spare makes none, and so never counted any. The pass now does that.
 - That count took a daily group's followers for 12 hours behind, and passed over its evaluations. The first follower made up for it, so it showed only when it would have fired an alert.
+- Side by side, a pass at first read 8 answers, ran out of time after using one, and threw the rest away. It made 702 queries for 401 evaluations, which would have slowed a group that lacks cores. It now uses them all.
 - The tests' Alertmanager did not say when it started, so nearly every test would have fired `status_hidden`. It now does, and the three tests about a hidden start ask for that.
 
 ## The judge
 
 A page that is due must be sent, or its time must be in a built-in alert. That alert may fire only for a hidden status, or for faults that span minutes. The package's own tests fail on any built-in alert whose reason they do not name.
 The oracle's nodes now wait for senders as real ones do. After an outage the judge allows as long again, up to 50 s, and 10 s more. It had allowed 70 s after any outage.
+The real wait showed one fault, in seed 48: a rule that was removed and came back while it owed evaluations took a time of its group's in place of its own.
