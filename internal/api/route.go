@@ -49,7 +49,7 @@ func (s *Server) HandleWith(pattern string, need Need, refuse func(http.Response
 		defer task.End()
 		f := &form{http.MaxBytesReader(w.ResponseWriter, r.Body, maxQueryBytes), w, account{sched: s.sched, task: task, limit: max(s.sched.TaskBytes(), formCost*maxQueryBytes)}}
 		if denied == nil && need != Public {
-			denied = cmp.Or(checkHeaders(r.Header), f.charge(formCost*int64(len(r.URL.RawQuery))))
+			denied = cmp.Or(checkPolicy(r.Header), f.charge(formCost*int64(len(r.URL.RawQuery))))
 		}
 		if denied != nil {
 			refuse(w, denied)

@@ -1,22 +1,95 @@
 package api
 
 import (
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"pail/internal/base/refusal"
 )
 
+// A parameter or a header that would change an answer is obeyed or refused by its name, and is never passed over.
+// Every request has headers that mean nothing to Pail, so this file lists the headers to refuse.
+// A parameter is there because someone meant it, so each API lists those that it takes, and all others are refused.
+
 // HeaderLabelPolicy is how a gateway confines a reader of Loki or Mimir to some streams or series.
 const HeaderLabelPolicy = "X-Prom-Label-Policy"
 
-// checkHeaders refuses a header that would change an answer, and that Pail does not obey.
-func checkHeaders(h http.Header) error {
-	if has(h, HeaderLabelPolicy) {
+// checkPolicy is for every route but those that write rows, or that are public.
+func checkPolicy(h http.Header) error {
+	if hasValue(h.Values(HeaderLabelPolicy)) {
 		return refusal.Invalid.Errorf("the header %s is not supported, and without it the answer could show too much: give each team its own tenant", HeaderLabelPolicy)
 	}
 	return nil
 }
 
-// has reports whether any of a header's lines has a value.
-func has(h http.Header, name string) bool { return strings.Join(h.Values(name), "") != "" }
+var (
+	// boundingHeaders narrow what a query of Loki may read, and how old an answer of Mimir may be.
+	boundingHeaders = []string{"X-Loki-Query-Limits", "X-Read-Consistency-Max-Delay"}
+	// tenantHeaders choose the tenant in Jaeger, Thanos and VictoriaLogs.
+	tenantHeaders = []string{"X-Tenant", "Thanos-Tenant", "AccountID"}
+)
+
+func checkHeaders(h http.Header) error {
+	for _, name := range boundingHeaders {
+		if hasValue(h.Values(name)) {
+			return refusal.Invalid.Errorf("the header %s is not supported: leave it out", name)
+		}
+	}
+	for _, name := range tenantHeaders {
+		// If the request or its credential names a tenant in Pail's way too, a gateway has obeyed the other header.
+		if hasValue(h.Values(name)) && !hasValue(h[tenantKey]) {
+			return refusal.Invalid.Errorf("the header %s is not supported: name the tenant in %s", name, HeaderTenant)
+		}
+	}
+	return nil
+}
+
+func hasValue(values []string) bool {
+	return slices.ContainsFunc(values, func(value string) bool { return value != "" })
+}
+
+// Parameters are those that an API's reads take. A route obeys each to which the API's own documents give a meaning there.
+type Parameters struct {
+	// Obeyed has their names.
+	Obeyed []string
+	// Harmless has those that clients send, and that ask for nothing but what Pail does anyway. One that is harmless with only one value is NAME=VALUE.
+	Harmless []string
+	// Also, unless it is nil, reports whether a name that follows a pattern is one of either.
+	Also func(name string) bool
+	// Advice ends a refusal.
+	Advice string
+}
+
+// everywhere has the parameters of all APIs. With the second, browsers' scripts get past caches.
+var everywhere = []string{"commit_token", "_"}
+
+// Check refuses a read that has another parameter with a value, or a header that Pail would have to pass over. It comes after Query.
+func (p *Parameters) Check(r *http.Request) error {
+	const mostNamed = 5
+	var unknown []string
+	for name, values := range r.Form {
+		if slices.ContainsFunc(values, func(value string) bool { return !p.takes(name, value) }) {
+			unknown = append(unknown, name)
+		}
+	}
+	if len(unknown) == 0 {
+		return checkHeaders(r.Header)
+	}
+	slices.Sort(unknown)
+	var named []string
+	for _, name := range unknown[:min(len(unknown), mostNamed)] {
+		named = append(named, fmt.Sprintf("%.60q", name))
+	}
+	return refusal.Invalid.Errorf("the parameter %s is not supported, and could change the answer: %s", strings.Join(named, " or "), p.Advice)
+}
+
+func (p *Parameters) takes(name, value string) bool {
+	isHarmless := func(listed string) bool {
+		listedName, only, hasOnly := strings.Cut(listed, "=")
+		return listedName == name && (!hasOnly || strings.EqualFold(only, value))
+	}
+	return value == "" || slices.Contains(p.Obeyed, name) || slices.Contains(everywhere, name) ||
+		slices.ContainsFunc(p.Harmless, isHarmless) || p.Also != nil && p.Also(name)
+}

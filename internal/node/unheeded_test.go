@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -16,6 +18,9 @@ import (
 func askWith(s *api.Server, pattern, parameters string, headers http.Header) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(pattern, " ")
 	r := httptest.NewRequest(method, strings.TrimSuffix(wildcard.ReplaceAllString(path, "1"), "{$}")+"?"+parameters, nil)
+	if path == "/api/v1/read" {
+		r.Body = io.NopCloser(strings.NewReader("\x00")) // an empty request in snappy
+	}
 	r.Header.Set("Authorization", "Bearer "+secretFor(access.Admin))
 	for name, values := range headers {
 		r.Header[name] = values
@@ -34,5 +39,31 @@ func TestNoRoutePassesOverALabelPolicy(t *testing.T) {
 			refused := w.Code == http.StatusBadRequest && strings.Contains(w.Body.String(), api.HeaderLabelPolicy)
 			assert.Equal(t, route.Need != api.Public && route.Need != api.Write, refused, "%s answers %d", route.Pattern, w.Code)
 		}
+	}
+}
+
+func TestNoReadPassesOverAParameterOrAHeaderThatCouldChangeItsAnswer(t *testing.T) {
+	s := guardedRoutes(t)
+	ofRules := regexp.MustCompile(`/rules|/alerts$`)
+	for _, route := range s.Routes() {
+		if route.Need != api.Read || ofRules.MatchString(route.Pattern) {
+			continue
+		}
+		requireRefusal := func(w *httptest.ResponseRecorder, name string) {
+			assert.Equal(t, http.StatusBadRequest, w.Code, "%s with %s", route.Pattern, name)
+			assert.Contains(t, w.Body.String(), name, route.Pattern)
+		}
+		for _, parameter := range []string{
+			"strat=1", "namespace=shop", "service.name=shop", "extra_label=team%3Dweb", "max_series=1", "dedup=true&dedup=false",
+			"regexp=error", "shards=0_of_2", "mode=blocks", "blockStart=1", "offset=20",
+		} {
+			name, _, _ := strings.Cut(parameter, "=")
+			requireRefusal(askWith(s, route.Pattern, parameter, nil), name)
+		}
+		for _, name := range []string{"X-Loki-Query-Limits", "X-Read-Consistency-Max-Delay"} {
+			requireRefusal(askWith(s, route.Pattern, "", http.Header{name: {"1"}}), name)
+		}
+		w := askWith(s, route.Pattern, "_=1700000000&regexp=", http.Header{"X-Tenant": {"which the credential overrules"}})
+		assert.NotRegexp(t, "the (parameter|header) .* is not supported", w.Body.String(), route.Pattern)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"net/url"
+	"slices"
 	"time"
 
 	"pail/internal/api"
@@ -27,11 +28,14 @@ func parseMillisWindow(form url.Values) (traces.Window, error) {
 	return traces.Window{Start: (end - min(end, lookback)) * milli, End: (end+1)*milli - 1}, cmp.Or(endErr, lookbackErr)
 }
 
+// calls returns those from and to the request's service, or all if it names none.
 func (c *call) calls() ([]traces.Dependency, error) {
 	c.query.OverRange = true
-	return read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Dependency, error) {
+	all, err := read(c, func(ctx context.Context, sc signal.Scanner) ([]traces.Dependency, error) {
 		return traces.Dependencies(ctx, sc, c.window)
 	})
+	service := c.r.Form.Get("service")
+	return slices.DeleteFunc(all, func(d traces.Dependency) bool { return service != "" && d.Parent != service && d.Child != service }), err
 }
 
 func (c *call) dependencies() error {

@@ -23,7 +23,7 @@ var ErrNotFound = errors.New("trace not found")
 
 // Register adds Jaeger's routes to s.
 func Register(s *api.Server) {
-	register(s, refuse, map[string]func(*call) error{
+	register(s, refuse, &parameters, map[string]func(*call) error{
 		"GET /api/traces":                        (*call).search,
 		"GET /api/traces/{id}":                   (*call).trace,
 		"GET /api/services":                      (*call).services,
@@ -31,7 +31,7 @@ func Register(s *api.Server) {
 		"GET /api/operations":                    (*call).operations,
 		dependenciesRoute:                        (*call).dependencies,
 	})
-	register(s, refuseV3, map[string]func(*call) error{
+	register(s, refuseV3, &parametersV3, map[string]func(*call) error{
 		"GET /api/v3/traces":          (*call).searchV3,
 		"GET /api/v3/traces/{id}":     (*call).traceV3,
 		"GET /api/v3/services":        (*call).servicesV3,
@@ -41,11 +41,11 @@ func Register(s *api.Server) {
 	})
 }
 
-func register(s *api.Server, refuse func(http.ResponseWriter, error), routes map[string]func(*call) error) {
+func register(s *api.Server, refuse func(http.ResponseWriter, error), known *api.Parameters, routes map[string]func(*call) error) {
 	for pattern, serve := range routes {
 		s.HandleWith(pattern, api.Read, refuse, func(w http.ResponseWriter, r *http.Request) {
 			c, err := newCall(s, w, r)
-			if err == nil {
+			if err = cmp.Or(err, known.Check(r)); err == nil {
 				err = serve(c)
 			}
 			if err != nil {

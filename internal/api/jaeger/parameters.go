@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
 	"pail/internal/traces"
@@ -22,6 +23,13 @@ const (
 	// maxTags bounds the work of matching one tag of a span.
 	maxTags = 1000
 )
+
+var parameters = api.Parameters{
+	Obeyed:   strings.Fields("service operation tag tags minDuration maxDuration start end lookback endTs limit traceID traceId spanKind span_kind"),
+	Harmless: strings.Fields("raw prettyPrint offset=0"),
+	Also:     func(name string) bool { return strings.HasPrefix(name, "ui") }, // Jaeger's page passes its own settings on
+	Advice:   "leave it out, or put it in tags",
+}
 
 // parseID accepts an id without its leading zeros.
 func parseID(text string) (id traces.ID, err error) {

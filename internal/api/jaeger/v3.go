@@ -22,6 +22,15 @@ import (
 
 // Version 3 of the API asks the same questions under other names, and gives traces as OTLP.
 
+var parametersV3 = api.Parameters{
+	Obeyed: strings.Fields("service start end lookback startTime start_time endTime end_time spanKind span_kind"),
+	// A search refuses those of its own that it does not know.
+	Also: func(name string) bool {
+		return strings.HasPrefix(name, "query.") || strings.HasPrefix(name, "attributes[") || nameInV1(name) != ""
+	},
+	Advice: "use query.service_name and its like",
+}
+
 func refuseV3(w http.ResponseWriter, err error) {
 	status := statusOf(w, err)
 	api.WriteJSON(w, status, map[string]any{"error": map[string]any{"httpCode": status, "message": err.Error()}})
@@ -114,6 +123,10 @@ var searchNames = map[string]string{
 	"rawtraces": "raw", // which they always are
 }
 
+func nameInV1(name string) string {
+	return searchNames[strings.ToLower(strings.ReplaceAll(name, "_", ""))]
+}
+
 // searchFormOf returns a search in the parameters of version 1. It refuses a condition that it would have to ignore.
 func searchFormOf(v3 url.Values) (url.Values, error) {
 	form := url.Values{}
@@ -124,9 +137,9 @@ func searchFormOf(v3 url.Values) (url.Values, error) {
 			form.Add("tags", string(tag))
 			continue
 		}
-		v1 := searchNames[strings.ToLower(strings.ReplaceAll(name, "_", ""))]
+		v1 := nameInV1(name)
 		switch {
-		case v1 == "" && (name != sent || slices.Contains([]string{"service", "operation", "tag", "tags", "start", "end", "limit"}, sent)):
+		case v1 == "" && (name != sent || slices.Contains(parametersV3.Obeyed, sent)):
 			return nil, refusal.Invalid.Errorf("parameter %.60q is not supported: use query.service_name and its like", sent)
 		case v1 == "" || value == "":
 		case v1 == "start" || v1 == "end":

@@ -63,6 +63,7 @@ type call struct {
 func newCall(s *api.Server, w http.ResponseWriter, r *http.Request) *call {
 	c := &call{params: newParams(r), server: s, writer: w}
 	c.snapshot, c.err = s.QueryAcross(r, signal.Logs)
+	c.fail(parameters.Check(r))
 	return c
 }
 

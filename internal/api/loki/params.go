@@ -17,6 +17,12 @@ import (
 	"pail/internal/sched/regex"
 )
 
+var parameters = api.Parameters{
+	// The search refuses any interval but zero.
+	Obeyed: strings.Fields("query time start end since step interval limit direction match[] match targetLabels aggregateBy line_limit field_limit delay_for cursor"),
+	Advice: "leave it out, and put any filter in the query",
+}
+
 // params reads a request's parameters. It remembers the first that is wrong, so
 // a handler reads them all and checks once. Times are in Unix nanoseconds.
 type params struct {

@@ -76,7 +76,7 @@ func newTailer(c *call, turns *turns) *tailer {
 	c.snapshot.Payer = sched.TailsOf(c.snapshot.Tenant)
 	t := &tailer{call: c, delay: time.Duration(delay) * time.Second, turns: turns, resumable: cursor != ""}
 	if cursor == "" || cursor == firstCursor {
-		t.follower = logql.Follow(q, c.time("start", c.now-int64(time.Hour)), c.limit("limit", 100))
+		t.follower = logql.Follow(q, c.time("start", max(c.now-c.duration("since", time.Hour), 0)), c.limit("limit", 100))
 	} else {
 		t.follower = logql.Resume(q, signal.Cursor(cursor))
 		t.lagging = true

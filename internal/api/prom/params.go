@@ -6,15 +6,24 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"pail/internal/api"
 	"pail/internal/base/refusal"
 	"pail/internal/base/unixtime"
 	"pail/internal/metrics/query"
 )
+
+var parameters = api.Parameters{
+	Obeyed: strings.Fields("query time start end step timeout limit lookback_delta match[] match metric limit_per_metric selector count_method label_names[]"),
+	// All but the first two are what the clients of Thanos and VictoriaMetrics send. Pail's answers are whole, raw and never stale.
+	Harmless: strings.Fields("stats cost=false dedup=true dedup=1 partial_response deny_partial_response max_source_resolution engine analyze=false explain=false nocache"),
+	Advice:   "leave it out, and put any condition on labels in the query",
+}
 
 // refuse notes a problem, if there is one, with a parameter.
 func (c *call) refuse(name string, problem error) {

@@ -3,6 +3,7 @@
 package prom
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -63,8 +64,14 @@ func newCall(s *api.Server, w http.ResponseWriter, r *http.Request) *call {
 	return &call{server: s, w: w, r: r, regexps: regex.Budget{Pay: api.Payer(r)}}
 }
 
-func (c *call) run(serve func(*call) (any, error)) (data any, err error) {
-	if c.snapshot, err = c.server.QueryAcross(c.r, signal.Metrics); err != nil {
+// open reads what the request asks of its snapshot.
+func (c *call) open() (err error) {
+	c.snapshot, err = c.server.QueryAcross(c.r, signal.Metrics)
+	return cmp.Or(err, parameters.Check(c.r))
+}
+
+func (c *call) run(serve func(*call) (any, error)) (any, error) {
+	if err := c.open(); err != nil {
 		return nil, err
 	}
 	return serve(c)

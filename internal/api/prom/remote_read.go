@@ -45,7 +45,7 @@ func (c *call) samples() ([]byte, error) {
 		return nil, err
 	}
 	c.r.Form = c.r.URL.Query() // the body is no form
-	if c.snapshot, err = c.server.QueryAcross(c.r, signal.Metrics); err != nil {
+	if err := c.open(); err != nil {
 		return nil, err
 	}
 	var all query.Match

@@ -50,7 +50,7 @@ func (c *call) metricAtInstant() error {
 }
 
 func (c *call) measure(window traces.Window, grid traceql.Grid, writePoints func(*api.JSONWriter, []traceql.Point)) error {
-	q := c.parse(cmp.Or(c.get("q"), c.get("query")))
+	q := c.parse(c.text())
 	var all []traceql.Series
 	err := c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
 		all, err = traces.Measure(ctx, sc, q, window, grid)

@@ -3,7 +3,9 @@ package tempo
 import (
 	"cmp"
 	"math"
+	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -21,6 +23,24 @@ const (
 	forever uint64 = math.MaxUint64
 	anHour         = uint64(time.Hour)
 )
+
+var parameters = api.Parameters{
+	Obeyed: strings.Fields("q query tags minDuration maxDuration start end since time step limit spss scope"),
+	// The first two only allow an answer to have less, or more.
+	Harmless: strings.Fields("maxStaleValues exemplars mode=all"),
+	Advice:   "leave it out, or put it in q or in tags",
+}
+
+// checkParameters passes over a tag that only repeats the one in the path, as Grafana sends it.
+func checkParameters(r *http.Request) error {
+	if r.PathValue("tagAndValues") != "" {
+		r.Form.Del("tag")
+	}
+	return parameters.Check(r)
+}
+
+// text returns the request's TraceQL.
+func (c *call) text() string { return cmp.Or(c.get("q"), c.get("query")) }
 
 func (c *call) get(name string) string { return c.r.Form.Get(name) }
 

@@ -24,7 +24,7 @@ const (
 )
 
 func (c *call) search() error {
-	text, byTags := strings.TrimSpace(c.get("q")), c.searchByTags()
+	text, byTags := strings.TrimSpace(c.text()), c.searchByTags()
 	if text != "" && byTags != "" {
 		c.fail(refusal.Invalid.Errorf("tags, minDuration and maxDuration are not supported together with q: put them in the query"))
 	}
@@ -107,7 +107,8 @@ func conditionOf(key, value string) string {
 }
 
 func writeMatch(w *api.JSONWriter, m traces.Match) {
-	w.Raw(fmt.Sprintf(`{"traceID":"%s","startTimeUnixNano":"%d","durationMs":%d,"rootServiceName":`, m.ID, m.Start, m.Duration.Milliseconds()))
+	millis := min(m.Duration.Milliseconds(), math.MaxUint32) // the field has 32 bits, and a client fails the whole search for more
+	w.Raw(fmt.Sprintf(`{"traceID":"%s","startTimeUnixNano":"%d","durationMs":%d,"rootServiceName":`, m.ID, m.Start, millis))
 	w.String(cmp.Or(m.RootService, "<root span not yet received>"))
 	w.Raw(`,"rootTraceName":`)
 	w.String(m.RootName)

@@ -17,7 +17,7 @@ const intrinsicScope = "intrinsic"
 
 // valuesOf returns the values of some fields, in the spans that the request's query yields.
 func (c *call) valuesOf(fields ...traceql.Field) (lists [][]traceql.Value, err error) {
-	q, err := traceql.ParseUnfinished(c.get("q"), c.budget())
+	q, err := traceql.ParseUnfinished(c.text(), c.budget())
 	c.fail(err)
 	window := c.window(traces.AllTime.End, anHour)
 	err = c.read(func(ctx context.Context, sc signal.Scanner) (err error) {
@@ -108,7 +108,7 @@ func (c *call) valuesOfTag(fieldsNamed func(tag string) []traceql.Field) ([]trac
 		return nil, c.unsupported()
 	}
 	fields := fieldsNamed(tag)
-	if all := strings.Trim(c.get("q"), "{ }") == ""; all && fields[0] == traceql.Service {
+	if all := strings.Trim(c.text(), "{ }") == ""; all && fields[0] == traceql.Service {
 		return c.services()
 	}
 	lists, err := c.valuesOf(fields...)

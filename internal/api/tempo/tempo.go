@@ -2,6 +2,7 @@
 package tempo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func Register(s *api.Server) {
 	} {
 		s.Handle("GET /tempo/api/"+path, api.Read, func(w http.ResponseWriter, r *http.Request) {
 			q, err := s.QueryAcross(r, signal.Traces)
-			if err == nil {
+			if err = cmp.Or(err, checkParameters(r)); err == nil {
 				err = serve(&call{server: s, w: w, r: r, query: q})
 			}
 			switch {

@@ -54,21 +54,39 @@ func (t *Table) addToContrast(start uint64, s *Sample) (err error) {
 }
 
 // commonest takes sorted groups, and keeps the largest of each attribute and side. An attribute that loses some gets a group with no side.
+// Each side of an attribute also gets a group with no value, which is the total of all its values.
 func (c *contrast) commonest(groups []Group) (kept []Group) {
 	by := func(i int) func(a, b Group) int { return func(a, b Group) int { return Order(a.By[i], b.By[i]) } }
 	for attribute := range runs(groups, by(0)) {
-		before := len(kept)
+		losesSome := false
 		for side := range runs(attribute, by(1)) {
 			slices.SortFunc(side, func(a, b Group) int {
 				return cmp.Or(cmp.Compare(countOf(b.Cells), countOf(a.Cells)), Order(a.By[2], b.By[2]))
 			})
 			kept = append(kept, side[:min(uint64(len(side)), c.most)]...)
+			kept = append(kept, totalOf(side))
+			losesSome = losesSome || uint64(len(side)) > c.most
 		}
-		if len(kept)-before < len(attribute) {
+		if losesSome {
 			kept = append(kept, Group{By: []Value{attribute[0].By[0], {}, {}}})
 		}
 	}
 	return kept
+}
+
+// totalOf adds up the groups of one attribute and side.
+func totalOf(side []Group) Group {
+	counts := map[int]float64{}
+	for _, g := range side {
+		for _, cell := range g.Cells {
+			counts[cell.Point] += cell.Count
+		}
+	}
+	total := Group{By: []Value{side[0].By[0], StringOf(side[0].By[1].Text + "_total"), {}}}
+	for point, count := range counts {
+		total.Cells = append(total.Cells, Cell{Point: point, Count: count})
+	}
+	return total
 }
 
 func contrastLabels(g Group) []Label {
