@@ -42,9 +42,11 @@ type Backend interface {
 	Hasher() *keys.Hasher
 	// Cuts returns the shard boundaries of a signal, as last seen.
 	Cuts(signal.Kind) keys.Cuts
+	// Standing returns what the node last saw of the store, for a tenant's writes of a signal.
+	Standing(tenant string, kind signal.Kind) signal.Standing
 	// Room returns the error that a tenant's write would get now, if that is already known.
 	Room(tenant string) error
-	// Admit charges w to its tenant's limits, and returns the part of it that may be stored.
+	// Admit charges w to its tenant's limits, and returns the part of it that may be stored. src has the Standing with which w was decoded.
 	Admit(ctx context.Context, src signal.Source, w signal.Write) (signal.Write, error)
 	// Write stores w. Unless buffered, it returns w's token once w is durable.
 	Write(ctx context.Context, w signal.Write, buffered bool) (token string, err error)

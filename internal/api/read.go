@@ -92,7 +92,11 @@ func (s *Server) Read(ctx context.Context, w http.ResponseWriter, q signal.Query
 		return warnings, err // the handler may read again, and the age of that answer is another
 	}
 	for _, warning := range warnings {
-		w.Header().Add("Warning", "110 pail "+strconv.Quote(warning))
+		addWarning(w, warning)
 	}
 	return warnings, nil
+}
+
+func addWarning(w http.ResponseWriter, text string) {
+	w.Header().Add("Warning", "110 pail "+strconv.QuoteToASCII(text))
 }

@@ -68,6 +68,9 @@ func (s *Server) HandleWrite(pattern string, route WriteRoute) {
 		if token != "" {
 			w.Header().Set(HeaderToken, token)
 		}
+		if err == nil && write.Rejected == 0 && write.Reason != "" {
+			addWarning(w, write.Reason) // Loki's protocol and remote write have no other place for it
+		}
 		if refusal.Of(err) == refusal.Busy {
 			// Prometheus drops a write that gets 429, so that status is kept for a limit that was set for the tenant.
 			err = refusal.Unavailable.Errorf("%w", err)
@@ -108,6 +111,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute
 		Arrival: time.Now(),
 		Tenant:  tenant, IdempotencyKey: r.Header.Get(HeaderIdempotencyKey),
 		Hasher: s.Backend.Hasher(), Memory: memory.yielding(ctx),
+		Context: ctx, Standing: s.Backend.Standing(tenant, route.Kind),
 	}
 	write, err = s.decode(ctx, w, r, route, src, memory)
 	ahead.release()
@@ -116,7 +120,7 @@ func (s *Server) write(w http.ResponseWriter, r *http.Request, route *WriteRoute
 	}
 	memory.release(memory.charged)
 	// Cutting a write down to its tenant's limits takes memory, as decoding it did.
-	src = signal.Source{Tenant: tenant, Hasher: src.Hasher, Cuts: s.Backend.Cuts(write.Kind), Memory: memory.yielding(ctx)}
+	src = signal.Source{Tenant: tenant, Hasher: src.Hasher, Cuts: s.Backend.Cuts(write.Kind), Memory: memory.yielding(ctx), Standing: src.Standing}
 	sched.Pause(ctx)
 	deadline := time.Now().Add(storeTimeout)
 	admitting, cancel := context.WithDeadlineCause(ctx, deadline, errStoreSlow)

@@ -48,7 +48,7 @@ func TestOTLPMapping(t *testing.T) {
 		"k8s_pod_name":   "own", "scope_name": "lib", "scope_version": "1.2", "key_1st": "true",
 		"severity_number": "17", "severity_text": "ERROR", "flags": "1", "event_name": "paid",
 		"trace_id": "4bf92f3577b34da6a3ce929d0e0e4736", "span_id": "00f067aa0ba902b7",
-		"http_status_code": "-503", "http_peer__": "0.25", "list": `["a\"\n",null,"NaN"]`, "raw": "AQI=",
+		"http_status_code": "-503", "http_peer__": "0.25", "http_peer_é": "0.25", "list": `["a\"\n",null,"NaN"]`, "raw": "AQI=",
 	}, 5, "hello"})
 }
 
@@ -112,7 +112,7 @@ func TestInvalidRowsAreRejectedAndTheRestStored(t *testing.T) {
 	require.Equal(t, []int{1, 2}, []int{w.Rows, w.Rejected})
 	s := newStore(t, nil)
 	s.commit(w, err)
-	s.requireEverywhere(always(), lineOf("unknown_service", 1, "a\ufffd\ufffd"))
+	s.requireEverywhere(always(), line{service("unknown_service"), map[string]string{"pail_base64": "Yf/+"}, 1, "a\ufffd\ufffd"})
 }
 
 func field(number protowire.Number, parts ...[]byte) []byte {

@@ -61,11 +61,14 @@ var levelPairs = func() (pairs [derive.Fatal + 1][]byte) {
 // add is group.Builder.Add for a row with an OTLP severity number, or zero. The
 // decoder has put in l.own what the row's metadata states.
 func (l *labeller) add(r group.Row, severity int32) error {
-	if level, needed := l.level(severity, r.Line); needed {
-		l.pairs = append(append(l.pairs[:0], r.Pairs...), levelPairs[level]...)
+	if inID, better, needed := l.level(severity, r.Line); needed {
+		l.pairs = append(append(l.pairs[:0], r.Pairs...), levelPairs[inID]...)
 		r.Pairs = l.pairs
-		if numbered := l.numbered(severity); numbered != level && numbered != derive.Unknown {
-			r.Extra = append(r.Extra, levelPairs[numbered]...)
+		if l.builder.MayBeOld(r.Time) {
+			better = inID // or a filter would find the line's two copies under two levels
+		}
+		if level := cmp.Or(l.numbered(severity), better); level != inID {
+			r.Extra = append(r.Extra, levelPairs[level]...)
 		}
 	}
 	return l.builder.Add(r)
@@ -79,23 +82,24 @@ func (l *labeller) numbered(severity int32) derive.Level {
 	return cmp.Or(l.own.Numbered, l.ofStream.Numbered)
 }
 
-// level returns a row's level, and whether to add that to its metadata. A
-// detected_level that was sent is kept, but in the usual spelling if there is one.
-func (l *labeller) level(severity int32, line []byte) (level derive.Level, needed bool) {
+// level returns a row's level as the write's id has it, its level by the spellings of more loggers, and whether to add one to its
+// metadata. A detected_level that was sent is kept, but in the usual spelling if there is one.
+func (l *labeller) level(severity int32, line []byte) (inID, better derive.Level, needed bool) {
 	if len(l.ofStream.Sent) > 0 {
-		return derive.Unknown, false
+		return derive.Unknown, derive.Unknown, false
 	}
 	sent := l.own.Sent
 	if len(sent) == 0 {
 		sent = l.shared.Sent
 	}
 	if len(sent) > 0 {
-		level = derive.ParseLevel(sent)
-		return level, level != derive.Unknown && level.String() != string(sent)
+		inID = derive.ParseLevel(sent)
+		return inID, inID, inID != derive.Unknown && inID.String() != string(sent)
 	}
-	level = cmp.Or(l.ofStream.Level, l.own.Level, derive.LevelOfSeverity(severity), l.shared.Level)
-	if level == derive.Unknown {
-		level = derive.LevelOfLine(line)
+	inID = cmp.Or(l.ofStream.Level, l.own.Level, derive.LevelOfSeverity(severity), l.shared.Level)
+	if inID != derive.Unknown {
+		return inID, inID, true
 	}
-	return level, true
+	better, inID = derive.LevelOfLine(line)
+	return inID, cmp.Or(l.ofStream.OfLoggers, l.own.OfLoggers, l.shared.OfLoggers, better), true
 }

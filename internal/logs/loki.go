@@ -22,6 +22,10 @@ type pushDecoder struct {
 	speller                         speller
 	// tooLong says that some were left out of pairs.
 	tooLong bool
+
+	originals originals
+	// afterStream is their height once the current stream's labels have been read.
+	afterStream height
 }
 
 func newPushDecoder(b *group.Builder) *pushDecoder {
@@ -33,20 +37,32 @@ func (d *pushDecoder) addLabel(name, value []byte) {
 	if d.name = group.AppendName(d.name[:0], name); len(name) == 0 {
 		d.refused = "a stream has a label without a name"
 	}
-	d.gather(value, spellingOf(asSent, name, d.name))
+	d.gather(name, value)
 }
 
 func (d *pushDecoder) addMetadata(name, value []byte) {
 	d.name = group.AppendName(d.name[:0], name)
-	d.gather(value, spellingOf(asSent, name, d.name))
+	d.gather(name, value)
 }
 
-// gather adds a pair whose name is d.name.
-func (d *pushDecoder) gather(value []byte, sent spelling) {
+// gather adds a pair whose key has become d.name.
+func (d *pushDecoder) gather(key, value []byte) {
 	var err error
-	d.pairs, err = d.speller.gather(d.pairs, d.name, value, sent)
+	d.pairs, err = d.speller.gather(d.pairs, d.name, value, spellingOf(asSent, key, d.name))
 	d.tooLong = d.tooLong || err != nil
+	if !d.tooLong {
+		d.originals.note(key, value)
+	}
 }
+
+// openStream comes before a stream's labels are gathered.
+func (d *pushDecoder) openStream() {
+	d.refused = ""
+	d.originals.returnTo(height{})
+}
+
+// openRow comes before a row's metadata is gathered.
+func (d *pushDecoder) openRow() { d.originals.returnTo(d.afterStream) }
 
 func (d *pushDecoder) dropPairs() {
 	d.pairs = d.pairs[:0]
@@ -67,6 +83,7 @@ func (d *pushDecoder) takePairs() []byte {
 
 // beginStream makes the gathered pairs the labels of the rows that follow.
 func (d *pushDecoder) beginStream() error {
+	d.afterStream = d.originals.height()
 	repeated, clashes := d.speller.repeats()
 	if clashes && !repeated {
 		if err := d.keepApart(); err != nil {
@@ -118,6 +135,10 @@ func (d *pushDecoder) addRow(time int64, line []byte) error {
 	if err := d.builder.Hold(2 * cap(d.list) * group.PairBytes); err != nil {
 		return err
 	}
+	originals, err := d.originals.forRow(d.builder)
+	if err != nil {
+		return err
+	}
 	d.labeller.own.Set(d.list)
-	return d.labeller.add(group.Row{Time: uint64(time), Line: line, Pairs: pairs}, 0)
+	return d.labeller.add(group.Row{Time: uint64(time), Line: line, Pairs: pairs, Originals: originals}, 0)
 }

@@ -109,7 +109,7 @@ func (d *pushDecoder) jsonStream(stream []byte, kind jsonparser.ValueType) error
 	if kind != jsonparser.Object {
 		return errors.New(`each of "streams" must be an object`)
 	}
-	d.refused = ""
+	d.openStream()
 	if labels, kind, _, _ := jsonparser.Get(stream, "stream"); kind != jsonparser.NotExist {
 		if err := d.jsonPairs(labels, kind, d.addLabel); err != nil {
 			d.refused = "a stream's labels are malformed: " + err.Error()
@@ -156,6 +156,7 @@ func (d *pushDecoder) jsonEntry(entry []byte, kind jsonparser.ValueType) error {
 	var at int64
 	var line []byte
 	items := 0
+	d.openRow()
 	err := walkArray(entry, kind, func(item []byte, kind jsonparser.ValueType) (err error) {
 		switch items++; {
 		case items == 3:

@@ -25,7 +25,8 @@ func (d *pushDecoder) protoStream(message []byte) error {
 	if err := eachField(message, 1, func(b []byte) error { selector = b; return nil }); err != nil {
 		return err
 	}
-	if d.refused = ""; !d.addSelector(string(selector)) {
+	d.openStream()
+	if !d.addSelector(string(selector)) {
 		d.refused = fmt.Sprintf(`the labels %.100q are not of the form {name="value", ...}`, selector)
 	}
 	if err := d.beginStream(); err != nil {
@@ -69,6 +70,7 @@ func cutQuoted(s string, ok *bool) (text, rest string) {
 
 func (d *pushDecoder) protoEntry(message []byte) error {
 	var timestamp, line []byte
+	d.openRow()
 	f := pack.Message(message)
 	for f.Next() {
 		switch f.Num {

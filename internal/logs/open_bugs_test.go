@@ -180,12 +180,3 @@ func TestBugALineThatIsDeletedByItsLevelLeavesItsOtherCopyToo(t *testing.T) {
 	s.merge()
 	require.Empty(t, s.search(ofS))
 }
-
-func TestBugALineThatIsNotUnicodeComesBackAsItWasSent(t *testing.T) {
-	if known.Bug(t, "W16", `actual : \[\]string\{"caf`) {
-		return
-	}
-	s := newQueried(t)
-	s.push("", line{service("s"), nil, epoch, "caf\xe9"})
-	require.Equal(t, []string{"caf\xe9"}, s.search(ofS))
-}

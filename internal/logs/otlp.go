@@ -38,11 +38,12 @@ var otlpDecoders = sync.Pool{New: func() any { return new(otlpDecoder) }}
 func (d *otlpDecoder) release() {
 	const maxPooledBytes = 128 << 10
 	pairs := cap(d.list) + cap(d.ofResource.hashes) + cap(d.ofScope.hashes) + cap(d.ofRecord.hashes)
-	if pairs*speltBytes+cap(d.pairs)+cap(d.sorted)+cap(d.name)+cap(d.line)+cap(d.text) > maxPooledBytes {
+	if pairs*speltBytes+cap(d.pairs)+cap(d.sorted)+cap(d.name)+cap(d.line)+cap(d.text)+cap(d.path)+d.originals.size() > maxPooledBytes {
 		return
 	}
 	d.builder, d.labeller.builder = nil, nil
 	d.plain.forget()
+	d.originals.lost = ""
 	d.hidden = nil
 	d.scopeFields = [2][]byte{}
 	otlpDecoders.Put(d)
@@ -79,6 +80,11 @@ type otlpDecoder struct {
 	hiddenInScope int
 	// scopeFields has the values of scopeFieldNames.
 	scopeFields [2][]byte
+	// path is name as it was sent.
+	path      []byte
+	originals originals
+	// The heights of originals after the current resource, and after the current scope.
+	afterResource, afterScope height
 }
 
 // gatherFor begins the pairs of a resource, a scope or a record.
@@ -100,6 +106,7 @@ func (d *otlpDecoder) keepApart(failure error) (err error) {
 
 func (d *otlpDecoder) resourceLogs(message []byte) error {
 	d.gatherFor(&d.ofResource, nil)
+	d.originals.returnTo(height{})
 	err := eachField(message, 1, func(resource []byte) error { return eachField(resource, 1, d.attribute) })
 	err = d.keepApart(err)
 	if errors.Is(err, group.ErrLongRow) {
@@ -112,6 +119,7 @@ func (d *otlpDecoder) resourceLogs(message []byte) error {
 		return err
 	}
 	d.divideResource()
+	d.afterResource = d.originals.height()
 	return eachField(message, pack.ScopesField(message), d.scopeLogs)
 }
 
@@ -149,10 +157,12 @@ func (d *otlpDecoder) takePromotion() func(name string) bool {
 
 func (d *otlpDecoder) scopeLogs(message []byte) error {
 	d.gatherFor(&d.ofScope, &d.ofResource)
+	d.originals.returnTo(d.afterResource)
 	d.hidden = nil
 	d.scopeFields = [2][]byte{}
 	err := d.keepApart(eachField(message, 1, d.scope))
 	d.hiddenInScope = len(d.hidden)
+	d.afterScope = d.originals.height()
 	if err == nil {
 		err = d.ofScope.share(d.pairs, d.builder)
 	}
@@ -222,6 +232,7 @@ type record struct {
 
 func (d *otlpDecoder) record(message []byte) error {
 	var r record
+	d.originals.returnTo(d.afterScope)
 	if pairs, ok := d.plain.read(message, &r, &d.labeller.own); ok {
 		if body, err := readValue(r.body); err == nil {
 			return d.addRow(&r, body, pairs, nil)
@@ -300,6 +311,9 @@ func (d *otlpDecoder) addRow(r *record, body value, pairs, extra []byte) error {
 		return err
 	}
 	row := group.Row{Time: cmp.Or(r.time, r.observed), Observed: r.observed, Line: line, Pairs: pairs, Extra: extra}
+	if row.Originals, err = d.originals.forRow(d.builder); err != nil {
+		return err
+	}
 	return d.labeller.add(row, int32(r.severity))
 }
 
@@ -326,9 +340,17 @@ func (r *record) set(f *pack.Fields) {
 	}
 }
 
-func (d *otlpDecoder) add(name string, value []byte) (err error) {
+func (d *otlpDecoder) add(name string, value []byte) error {
 	d.noteHidden(name, d.speller.sentAs(d.pairs, name), value)
-	d.pairs, err = d.speller.gather(d.pairs, []byte(name), value, asSent)
+	return d.gather([]byte(name), []byte(name), value, asSent)
+}
+
+// gather adds a pair whose name was sent as key.
+func (d *otlpDecoder) gather(key, name, value []byte, sent spelling) (err error) {
+	d.pairs, err = d.speller.gather(d.pairs, name, value, sent)
+	if err == nil {
+		d.originals.note(key, value)
+	}
 	return err
 }
 
@@ -355,10 +377,13 @@ func (d *otlpDecoder) addID(name string, id []byte, size int) error {
 
 func isSet(id []byte) bool { return slices.ContainsFunc(id, func(c byte) bool { return c != 0 }) }
 
-func (d *otlpDecoder) attribute(message []byte) error { return d.flatten(message, 0, asSent, 0) }
+func (d *otlpDecoder) attribute(message []byte) error {
+	d.path = d.path[:0]
+	return d.flatten(message, 0, asSent, 0)
+}
 
 // flatten adds a KeyValue as one pair, or a map as a pair for each of its
-// leaves. The first prefix bytes of d.name are the name of the enclosing maps, and outer is its spelling.
+// leaves. The first prefix bytes of d.name are the name of the enclosing maps, d.path has their keys, and outer is their spelling.
 func (d *otlpDecoder) flatten(message []byte, prefix int, outer spelling, depth int) error {
 	key, v, err := readKeyValue(message)
 	if err != nil {
@@ -368,23 +393,26 @@ func (d *otlpDecoder) flatten(message []byte, prefix int, outer spelling, depth 
 		return group.ErrLongRow
 	}
 	d.name = group.AppendName(d.name[:prefix], key)
+	d.path = append(d.path, key...)
 	if v.kind == mapValue {
 		if depth == maxDepth {
 			return errTooDeep
 		}
 		d.name = append(d.name, '_')
-		prefix := len(d.name)
+		d.path = append(d.path, 0) // which no key is likely to have
+		prefix, path := len(d.name), len(d.path)
 		outer := spellingOf(outer, key, d.name)
 		return eachField(v.bytes, 1, func(entry []byte) error {
-			if err := d.builder.Spend(prefix); err != nil {
+			if err := d.builder.Spend(path); err != nil {
 				return err
 			}
+			d.path = d.path[:path]
 			return d.flatten(entry, prefix, outer, depth+1)
 		})
 	}
 	text, err := v.text(&d.text)
-	if err == nil {
-		d.pairs, err = d.speller.gather(d.pairs, d.name, text, spellingOf(outer, key, d.name))
+	if err != nil {
+		return err
 	}
-	return err
+	return d.gather(d.path, d.name, text, spellingOf(outer, key, d.name))
 }

@@ -12,6 +12,7 @@ import (
 	"pail/internal/columns"
 	"pail/internal/logs/derive"
 	"pail/internal/logs/group"
+	"pail/internal/logs/logql/pipeline"
 	"pail/internal/signal/pack"
 )
 
@@ -30,7 +31,7 @@ var fieldNames = []string{"severity_text", "severity_number", "trace_id", "span_
 var scopeFieldNames = []string{"scope_name", "scope_version"}
 
 // plainReader reads in one pass the records that need no repair, as nearly all are: they are short and
-// well formed, no attribute is a map, and no name hides another. It cleans and hashes a key when it first meets it.
+// well formed, no attribute is a map, and no name is in another script or hides another. It cleans and hashes a key when it first meets it.
 //
 // Its pairs are part of a write's id, so they must be those of otlpDecoder.anyRecord, byte for byte.
 type plainReader struct {
@@ -131,7 +132,7 @@ func (p *plainReader) addAttribute(message []byte) bool {
 	}
 	name := p.nameOf(key)
 	if name.clearIn != p.scope {
-		if name.text == "" || p.outer.isHiddenBy(name.hash, name.spelling) || slices.Contains(fieldNames, name.text) || slices.Contains(scopeFieldNames, name.text) {
+		if name.text == "" || !pipeline.IsASCII(key) || p.outer.isHiddenBy(name.hash, name.spelling) || slices.Contains(fieldNames, name.text) || slices.Contains(scopeFieldNames, name.text) {
 			return false
 		}
 		name.clearIn = p.scope

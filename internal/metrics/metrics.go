@@ -36,7 +36,7 @@ func memoryOf(ctx context.Context) int64 { return sched.From(ctx).TaskBytes() / 
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.
 func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
-	return chunk.DecodeOTLP(src, protobuf)
+	return Decode(src, protobuf, chunk.DecodeOTLP)
 }
 
 type metrics struct {

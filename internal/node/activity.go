@@ -12,6 +12,9 @@ import (
 // wrote is told how each write has ended.
 func (n *Node) wrote(tenant string, w signal.Write, err error) {
 	n.recent.Wrote(tenant, w, err)
+	if w.AlwaysNew {
+		n.refusals.alwaysNew.Inc()
+	}
 	if tenant != "" {
 		n.book.Wrote(tenant, w, err)
 	}

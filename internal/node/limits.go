@@ -17,7 +17,11 @@ import (
 
 // refusalMeter counts what tenants' limits refuse. It names only tenants that an
 // operator has given a limit, so no client can add to its series.
-type refusalMeter struct{ rows, series *prometheus.CounterVec }
+type refusalMeter struct {
+	rows, series *prometheus.CounterVec
+	// alwaysNew counts the writes that are stored, but that their senders cannot retry safely.
+	alwaysNew prometheus.Counter
+}
 
 func newRefusalMeter(registry prometheus.Registerer) refusalMeter {
 	factory := promauto.With(registry)
@@ -28,11 +32,17 @@ func newRefusalMeter(registry prometheus.Registerer) refusalMeter {
 		series: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "pail_tenant_refused_series_total", Help: "New series refused for a tenant's series limit, each once for every write that has it.",
 		}, []string{"tenant"}),
+		alwaysNew: factory.NewCounter(prometheus.CounterOpts{
+			Name: "pail_untimed_writes_total", Help: "Writes of logs with neither a timestamp nor an Idempotency-Key. A retry of one counts again.",
+		}),
 	}
 }
 
 // Admit implements api.Backend. It costs a tenant without limits one map lookup.
 func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ signal.Write, err error) {
+	if err := n.confirmDeletions(ctx, src.Standing, w); err != nil {
+		return w, err
+	}
 	limits := n.guard.Limits(src.Tenant)
 	req := quota.Request{Tenant: src.Tenant, MaxRate: limits.RowsPerSecond, MaxSeries: limits.Series, Rows: int64(w.Rows)}
 	if limits.Series > 0 && w.Kind == signal.Metrics {
@@ -75,11 +85,7 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	if len(replicas) > 0 {
 		reason += fmt.Sprintf("; its series may have %d values of a replica label on average, and a further value counts as a new series", replicasPerPlace)
 	}
-	if w.Rejected > 0 {
-		reason += fmt.Sprintf("; and %d rows are invalid: %s", w.Rejected, w.Reason)
-	}
-	w.Rejected += dropped.Rejected
-	w.Reason = reason
+	w.Reject(dropped.Rejected, reason)
 	return w, nil
 }
 

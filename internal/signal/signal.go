@@ -67,7 +67,24 @@ type Source struct {
 	Arrival time.Time
 	// Memory is what Charge calls, unless it is nil.
 	Memory func(bytes int64) error
+	// Context is that of the request. It may be nil if there are no Deletions.
+	Context context.Context
+	Standing
 }
+
+// Standing is what a node last saw of its store, as far as that bears on one tenant's writes of one signal.
+type Standing struct {
+	// Deletions are those that stand. The rows that they cover are rejected.
+	Deletions []Deletion
+	// Version is that of the store's deletions.
+	Version uint64
+	// Upgraded is when the store reached format 5, in Unix nanoseconds, or 0 if it began in that.
+	Upgraded int64
+}
+
+// MayBeOld reports whether a row of this time, in Unix nanoseconds, may be the retry of one that was stored before format 5.
+// Such a row must get the labels that it got then, or the two copies would count apart. See journal/read-back-as-sent.md.
+func (s *Standing) MayBeOld(nanos int64) bool { return 0 < nanos && nanos <= s.Upgraded }
 
 // Charge accounts for memory that decoding takes, which a body's size does not
 // bound. The decoder must return its error.
@@ -85,14 +102,43 @@ type Write struct {
 	Rows   int
 	// Services is not stored.
 	Services Services
-	// Rejected counts the rows that can never be valid, or are of series past their
-	// tenant's limit, and Reason explains the first.
+	// Rejected counts the rows that can never be valid, that a deletion covers, or that are of series past
+	// their tenant's limit, and Reason explains the first of each. With none rejected, Reason is a warning.
 	Rejected int
 	Reason   string
+	// MetDeletion says that a deletion covers some of the rows that were sent.
+	MetDeletion bool
+	// AlwaysNew says that nothing tells a retry of the write from a new one, so that both count.
+	AlwaysNew bool
+	// MinTime and MaxTime enclose the samples and exemplars of a write of metrics, in Unix milliseconds.
+	MinTime, MaxTime int64
 	// Sent is what the decoder wants the reply to know, and the chunks do not say. It is not stored.
 	Sent any
 	// Stamp is nil unless the write has rows without a time, and an idempotency key or a row with one.
 	Stamp *Stamp
+}
+
+// Reject counts some more rows as rejected, and puts their reason first.
+func (w *Write) Reject(rows int, reason string) {
+	if w.Rejected > 0 {
+		reason += fmt.Sprintf("; and %d other rows are rejected: %s", w.Rejected, w.Reason)
+	}
+	w.Rejected += rows
+	w.Reason = reason
+}
+
+// RejectDeleted is Reject for rows that a deletion covers. It does not name the selector, which may hold the very secret that was deleted.
+func (w *Write) RejectDeleted(rows int, first string) {
+	w.MetDeletion = true
+	w.Reject(rows, fmt.Sprintf("a standing deletion covers %d rows, such as %.300s: see pail delete --list", rows, first))
+}
+
+// Warn adds to what the sender is told.
+func (w *Write) Warn(text string) {
+	if w.Reason != "" && text != "" {
+		text = "; " + text
+	}
+	w.Reason += text
 }
 
 // Stamp is the time that a decoder gave to rows which had none. The copies of a

@@ -71,6 +71,8 @@ var (
 type canonicalizer struct {
 	malformed bool   // the request is not protobuf
 	flaw      string // why the current span cannot be valid
+	// replaced says that some bytes were not UTF-8.
+	replaced bool
 	// sortsPairs puts attributes in the order of their keys too.
 	sortsPairs bool
 }
@@ -109,13 +111,13 @@ func (c *canonicalizer) appendField(b []byte, f *pack.Fields, d *field) []byte {
 	case fixed64:
 		number = f.Fixed64()
 	case text:
-		value = validText(f.Bytes())
+		value = c.text(f.Bytes())
 	case traceIDBytes:
 		value = c.id(f.Bytes(), len(ID{}), "a link's trace id is not 16 bytes")
 	case spanIDBytes:
 		value = c.id(f.Bytes(), 8, "a link's span id is not 8 bytes")
 	case texts:
-		return appendBytes(b, d.num, validText(f.Bytes()))
+		return appendBytes(b, d.num, c.text(f.Bytes()))
 	case pairs:
 		return c.appendPair(b, d.num, f.Bytes(), 0)
 	default:
@@ -146,6 +148,15 @@ func (c *canonicalizer) id(id []byte, size int, flaw string) []byte {
 		}
 	}
 	return nil
+}
+
+// text is validText, and notes whether that has replaced any bytes.
+func (c *canonicalizer) text(b []byte) []byte {
+	if utf8.Valid(b) {
+		return b
+	}
+	c.replaced = true
+	return validText(b)
 }
 
 func validText(b []byte) []byte {
@@ -214,7 +225,7 @@ func (c *canonicalizer) rewritePair(b []byte, num protowire.Number, src []byte, 
 	}
 	c.finish(&f)
 	return appendMessage(b, num, func(b []byte) []byte {
-		return c.appendValue(appendBytes(b, pairKey, validText(key)), pairValue, value, depth)
+		return c.appendValue(appendBytes(b, pairKey, c.text(key)), pairValue, value, depth)
 	})
 }
 
@@ -226,7 +237,7 @@ func (c *canonicalizer) appendValue(b []byte, num protowire.Number, src []byte, 
 		for f.Next() {
 			switch num := f.Num; num {
 			case valueString:
-				b = appendBytes(b[:start], num, validText(f.Bytes()))
+				b = appendBytes(b[:start], num, c.text(f.Bytes()))
 			case valueBytes:
 				b = appendBytes(b[:start], num, f.Bytes())
 			case valueBool:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -50,6 +51,22 @@ type request struct {
 	encoder chunkEncoder
 
 	checkTimes func(start, end uint64) error
+	deleted    idSet
+	// covered is the spans of deleted traces, and altered those that are stored with other bytes than were sent.
+	covered, altered someSpans
+}
+
+// someSpans counts spans, and names the first.
+type someSpans struct {
+	count int
+	first string
+}
+
+func (some *someSpans) add(s *Span) {
+	some.count++
+	if some.count == 1 {
+		some.first = fmt.Sprintf("span %016x of trace %s", s.ID, s.Trace)
+	}
 }
 
 // placed is a span's place among the chunks.
@@ -71,6 +88,12 @@ func decodeOTLP(src signal.Source, protobuf []byte, checkTimes func(start, end u
 	r := requests.Get().(*request)
 	defer r.release(len(protobuf))
 	r.checkTimes = checkTimes
+	r.deleted = idSet{}
+	for _, d := range src.Deletions {
+		if err := r.deleted.add(d.Selectors); err != nil {
+			return signal.Write{}, err
+		}
+	}
 	r.arena = slices.Grow(r.arena, len(protobuf)) // spans would keep every outgrown arena alive
 	seed := src.Hasher.Seed(src.Tenant)
 	f := pack.Message(protobuf)
@@ -86,6 +109,12 @@ func decodeOTLP(src signal.Source, protobuf []byte, checkTimes func(start, end u
 		return signal.Write{}, refusal.TooLarge.Errorf("the request passes the limit of %d spans: send smaller batches", maxSpansPerWrite)
 	}
 	r.write.Kind, r.write.Rows = signal.Traces, len(r.spans)
+	if r.covered.count > 0 {
+		r.write.RejectDeleted(r.covered.count, r.covered.first)
+	}
+	if r.altered.count > 0 {
+		r.write.Warn(fmt.Sprintf("%d spans, such as %s, have text that is not UTF-8, and are stored with U+FFFD in its place: send it as a bytesValue", r.altered.count, r.altered.first))
+	}
 	if err := r.cut(src, len(protobuf)); err != nil {
 		return signal.Write{}, err
 	}
@@ -129,13 +158,16 @@ func (r *request) keep(src []byte, fields []field) []byte {
 
 func (r *request) addResource(src []byte, seed uint64) {
 	r.flaw = ""
+	r.replaced = false
 	origin := Origin{resource: r.keep(src, resourceFields)}
 	origin.Service = serviceOf(origin.resource)
 	resourceFlaw, scopes := r.flaw, pack.ScopesField(src)
+	inResource := r.replaced
 	f := pack.Message(src)
 	for f.Next() {
 		if f.Num == scopes {
 			r.flaw = resourceFlaw
+			r.replaced = inResource
 			r.addScope(f.Bytes(), origin, seed)
 		}
 	}
@@ -158,17 +190,26 @@ func (r *request) addScope(src []byte, origin Origin, seed uint64) {
 		r.flaw = "service.name passes the limit of 1024 bytes"
 	}
 	originFlaw, firstSpan := r.flaw, int32(len(r.spans))
+	inOrigin := r.replaced
 	f := pack.Message(src)
 	for f.Next() && len(r.spans) <= maxSpansPerWrite {
 		if f.Num != listField {
 			continue
 		}
 		r.flaw = originFlaw
+		r.replaced = inOrigin
 		s := Span{Origin: origin}
 		if r.parseSpan(&s, f.Bytes()); r.flaw != "" {
 			r.write.Rejected++
 			r.write.Reason = cmp.Or(r.write.Reason, r.flaw)
 			continue
+		}
+		if r.deleted[s.Trace] {
+			r.covered.add(&s)
+			continue
+		}
+		if r.replaced {
+			r.altered.add(&s)
 		}
 		r.placed = append(r.placed, placed{s.Trace.key(seed), firstSpan, int32(len(r.spans))})
 		r.spans = append(r.spans, s)
@@ -192,7 +233,7 @@ func (r *request) parseSpan(s *Span, src []byte) {
 		case spanParent:
 			s.Parent = spanNumber(r.id(f.Bytes(), 8, "a parent span id is not 8 bytes"))
 		case spanName:
-			s.Name = validText(f.Bytes())
+			s.Name = r.text(f.Bytes())
 		case spanKind:
 			s.Kind = int32(f.Uint())
 		case spanStart:
@@ -244,7 +285,7 @@ func (r *request) addAttribute(src []byte) {
 		r.arena = shorten(r.arena, canonical)
 		return
 	}
-	r.arena = appendKey(r.arena, key)
+	r.arena = appendKey(r.arena, r.text(key))
 	if text, ok := plainText(anyValue); ok {
 		r.arena = appendString(r.arena, text)
 		return
@@ -266,7 +307,7 @@ func (r *request) parseStatus(s *Span, src []byte) {
 	for f.Next() {
 		switch f.Num {
 		case statusMessage:
-			s.statusMessage = validText(f.Bytes())
+			s.statusMessage = r.text(f.Bytes())
 		case statusCode:
 			s.Status = int32(f.Uint())
 		}

@@ -48,7 +48,7 @@ func (s *stage) showsSamples(h *Host, at time.Time) bool {
 
 func TestADeletionIsLiftedThoughItsRowsKeepComing(t *testing.T) {
 	play(t, func(s *stage) {
-		usual := both
+		usual := unaware(both)
 		usual.Sweep = compact.DefaultSweepTimes
 		h := s.start(usual)
 		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", fmt.Sprint("end=", time.Now().Add(time.Hour).Unix()))
@@ -67,7 +67,7 @@ func TestADeletionIsLiftedThoughItsRowsKeepComing(t *testing.T) {
 }
 
 func liftDuringStall(s *stage, stall, search time.Duration) {
-	slow := both
+	slow := unaware(both)
 	slow.CompactInterval = 30 * time.Second
 	h := s.start(slow)
 	write := plainWrite(rowNow(signal.Metrics))
@@ -158,7 +158,7 @@ func TestATenantsDeletionsAreBoundedByWhatTheyCompileTo(t *testing.T) {
 
 func TestAScanPaysForTheDeletionsThatItCompiles(t *testing.T) {
 	play(t, func(s *stage) {
-		small := both
+		small := unaware(both)
 		small.Memory = 256 << 20
 		h := s.start(small)
 		noFlushes := s.Obstruct(Refuse, requests(nil, "put", "blocks/"))
@@ -398,7 +398,7 @@ func TestAMissingObjectHoldsUpADeletionUntilItIsBack(t *testing.T) {
 func TestALostRecordIsNotMadeAgainOfASegmentFromBeforeALift(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		s.ExpectDamage()
-		h := s.start(both)
+		h := s.start(unaware(both))
 		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
 		s.sendRows(h, "default", rowNow(signal.Metrics))
 		early := s.backUp(segment.Folder)

@@ -165,6 +165,23 @@ func (m *naiveStore) left(tenant string) []plainRow {
 	})
 }
 
+// send requires that just the rows which a deletion covers are rejected, unless the host is unaware of those.
+func (m *naiveStore) send(h *Host, tenant string, rows []plainRow) {
+	for kind := range signal.Kinds {
+		own := slices.DeleteFunc(slices.Clone(rows), func(r plainRow) bool { return r.kind != kind })
+		covered := slices.DeleteFunc(slices.Clone(own), func(r plainRow) bool {
+			return !slices.ContainsFunc(m.deleted[tenant], func(covers func(plainRow) bool) bool { return covers(r) })
+		})
+		if h.Unaware || len(covered) == 0 {
+			m.sendRows(h, tenant, own)
+			continue
+		}
+		e, header, body := m.insist(h, tenant, http.MethodPost, plainWrite(own))
+		require.Contains(m.t, e.Text+string(body), fmt.Sprintf("a standing deletion covers %d rows", storedRows(covered)))
+		require.NotEmpty(m.t, header.Get(api.HeaderToken))
+	}
+}
+
 // plainDeletion is the parameters of a deletion, and the rows that they mean.
 type plainDeletion struct {
 	params []string

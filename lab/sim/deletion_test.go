@@ -39,15 +39,23 @@ func neighbourOf(tenant string) string {
 	}
 }
 
+// unaware is for the tests of what becomes of covered rows that are stored all the same.
+func unaware(spec Spec) Spec {
+	spec.Unaware = true
+	return spec
+}
+
 func TestDeletionsAgreeWithANaiveModelOnEveryRoute(t *testing.T) {
 	parallel(t)
 	for seed := range *deletionSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, func(s *stage) { deleteByChance(s, seed) }) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { play(t, func(s *stage) { deleteByChance(s, seed, true) }) })
+		t.Run(fmt.Sprint(seed, " with rejections"), func(t *testing.T) { play(t, func(s *stage) { deleteByChance(s, seed, false) }) })
 	}
 }
 
-func deleteByChance(s *stage, seed uint64) {
+func deleteByChance(s *stage, seed uint64, isUnaware bool) {
 	spec := both
+	spec.Unaware = isUnaware
 	spec.CompactInterval = 6 * time.Second
 	hosts := []*Host{s.start(spec), s.start(spec)}
 	m := s.newNaiveStore(seed)
@@ -60,9 +68,9 @@ func deleteByChance(s *stage, seed uint64) {
 		case move < 3 || len(left) == 0:
 			rows := m.newRows(tenant, 90)
 			writes[tenant] = append(writes[tenant], rows)
-			s.sendRows(h, tenant, rows)
+			m.send(h, tenant, rows)
 		case move < 6:
-			s.sendRows(h, tenant, writes[tenant][m.chance.IntN(len(writes[tenant]))])
+			m.send(h, tenant, writes[tenant][m.chance.IntN(len(writes[tenant]))])
 			if move == 5 {
 				m.compare(h, tenant, fmt.Sprint("after a retry in step ", step))
 			}
@@ -125,7 +133,7 @@ func TestHazard38ADeletionRacesARetryAFlushAMergeACacheAndAPausedNode(t *testing
 	play(t, func(s *stage) {
 		wide := querier
 		wide.Cores = 4 // so that it merges all signals at once
-		door, first := s.start(ingester), s.start(wide)
+		door, first := s.start(unaware(ingester)), s.start(wide)
 		m := s.newNaiveStore(1)
 		var writes [][]plainRow
 		var tokens []string
@@ -239,7 +247,7 @@ func TestAReplicaWithAnOldCheckpointShowsNoDeletedRow(t *testing.T) {
 
 func TestALiveTailSendsNoDeletedLineAndNoOtherTwice(t *testing.T) {
 	play(t, func(s *stage) {
-		h := s.start(withGrace(both))
+		h := s.start(withGrace(unaware(both)))
 		m := s.newNaiveStore(1)
 		tail := s.openTail(h)
 		writes := [][]plainRow{m.newRows("default", 600)}
@@ -462,7 +470,7 @@ func TestEachSignalAndTenantKeepsItsRowsForItsOwnTime(t *testing.T) {
 
 func TestALiftedDeletionLetsRowsInAgainAndBringsNoneBack(t *testing.T) {
 	play(t, func(s *stage) {
-		h := s.start(both)
+		h := s.start(unaware(both))
 		m := s.newNaiveStore(1)
 		rows := m.newRows("default", 300)
 		s.sendRows(h, "default", rows)

@@ -33,6 +33,8 @@ type Spec struct {
 	Costs Costs
 	// Store, unless it is nil, is its bucket in place of the world's.
 	Store *bucket.Memory
+	// Unaware has a host without Costs take writes as an ingester does that has not yet read the tenant's deletions: it stores the rows that they cover.
+	Unaware bool
 }
 
 // Host is one run of one process.
@@ -77,6 +79,8 @@ func (w *World) Start(spec Spec) *Host {
 	if h.Costs != (Costs{}) {
 		h.WrapSignals = h.costlySignals
 		h.WrapDecoder = h.costlyDecoder
+	} else if h.Unaware {
+		h.WrapDecoder = unawareDecoder
 	}
 	h.event(check.Started, fmt.Sprintf("at %s, ingest %t, query %t, memory %d", h.Addr, h.Ingest, h.Query, h.Memory))
 	go h.run()

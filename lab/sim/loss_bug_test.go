@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"pail/internal/base/unixtime"
 	"pail/internal/store/block"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
@@ -123,13 +122,6 @@ func TestBugANodeThatSleptThroughTheRepairOfASoundSnapshotNeedsNoSecond(t *testi
 		time.Sleep(time.Minute)
 		require.NoError(t, s.Fsck())
 	})
-}
-
-func TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo(t *testing.T) {
-	if known.Bug(t, "K8", `An error is expected but got nil\.`) {
-		return
-	}
-	require.Error(t, unixtime.Check(time.Now().Truncate(10*time.Minute).UnixNano()/10, time.Nanosecond))
 }
 
 func TestBugAMissingBlockFailsNoReadOfATenantThatSharesOnlyItsBit(t *testing.T) {

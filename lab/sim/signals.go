@@ -50,6 +50,14 @@ func (h *Host) costlyDecoder(decode api.Decoder) api.Decoder {
 	}
 }
 
+// unawareDecoder is a node.Config.WrapDecoder.
+func unawareDecoder(decode api.Decoder) api.Decoder {
+	return func(src signal.Source, header http.Header, body []byte) (signal.Write, error) {
+		src.Deletions = nil
+		return decode(src, header, body)
+	}
+}
+
 // costlySignals is a node.Config.WrapSignals.
 func (h *Host) costlySignals(set signal.Set) signal.Set {
 	for kind, inner := range set {

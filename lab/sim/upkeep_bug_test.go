@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"testing"
 	"time"
 
@@ -16,20 +15,6 @@ import (
 	"pail/internal/store/commit"
 	"pail/lab/known"
 )
-
-func TestBugARowThatADeletionCoversIsKeptOrRefused(t *testing.T) {
-	if known.Bug(t, "W3", `expected: \[\]string\{"later"\} actual : \[\]string\(nil\)`) {
-		return
-	}
-	play(t, func(s *stage) {
-		h := s.start(both)
-		s.must(h, "default", http.MethodPost, deletionsPath, "signal=logs", `match[]={service_name="shop"}`, "end=4e9")
-		if bucketPush(s, h, "later") {
-			lines, _ := bucketLines(s, h)
-			require.Equal(t, []string{"later"}, lines)
-		}
-	})
-}
 
 func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
 	if known.Bug(t, "W8", `Should NOT be empty, but was \[\]`) {

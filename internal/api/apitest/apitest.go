@@ -22,6 +22,8 @@ func (backend) Hasher() *keys.Hasher { return signaltest.Hasher }
 
 func (backend) Cuts(signal.Kind) keys.Cuts { return nil }
 
+func (backend) Standing(string, signal.Kind) signal.Standing { return signal.Standing{} }
+
 func (backend) Room(string) error { return nil }
 
 func (backend) Admit(_ context.Context, _ signal.Source, w signal.Write) (signal.Write, error) {

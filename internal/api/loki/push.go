@@ -28,7 +28,9 @@ func pushType(h http.Header) string {
 func decodePush(src signal.Source, h http.Header, body []byte) (signal.Write, error) {
 	switch pushType(h) {
 	case api.JSON:
-		return logs.DecodeLokiJSON(src, api.WithoutByteOrderMark(body))
+		w, err := logs.DecodeLokiJSON(src, api.WithoutByteOrderMark(body))
+		w.Warn(api.HalfSurrogate(body))
+		return w, err
 	case api.Protobuf:
 		if api.IsOtherMessage(body, 1, 2) { // the streams, and their format
 			return signal.Write{}, refusal.Invalid.Errorf("the body is not a Loki push in protobuf: check the path")

@@ -39,8 +39,25 @@ func TestPushedLinesAreReadBackOnce(t *testing.T) {
 	w = send("POST", "push", api.JSON, `{"streams":[{"stream":{"a":"b"},"values":[["-1","never"],["6000000000","two"]]}]}`)
 	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Contains(t, w.Body.String(), "1 lines were rejected and 1 stored")
+	w = send("POST", "push", api.JSON, `{"streams":[{"stream":{"a":"c"},"values":[["0","whenever"]]}]}`)
+	require.Equal(t, http.StatusNoContent, w.Code)
+	require.Contains(t, w.Header().Get("Warning"), "a retry of this write would count again")
+	w = send("POST", "push", api.JSON, `{"streams":[{"stream":{"a":"c"},"values":[["7","caf\udce9"]]}]}`)
+	require.Contains(t, w.Header().Get("Warning"), "half of a character")
 	require.Equal(t, http.StatusUnsupportedMediaType, send("POST", "push", "text/plain", "x").Code)
 
 	w = send("GET", "query_range?start=1&end=9&query="+url.QueryEscape(`{a="b"}`), "", "")
 	require.Contains(t, w.Body.String(), `[["6000000000","two"],["5000000000","one"]]`)
+}
+
+func TestAnotherSystemsHeaderForTheTenantIsNotPassedOver(t *testing.T) {
+	server := apitest.NewServer(map[signal.Kind]*signaltest.Store{signal.Logs: signaltest.New(logs.New(), nil)})
+	Register(server)
+	for tenant, status := range map[string]int{"": http.StatusBadRequest, "red": http.StatusOK} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", prefix+"labels", nil)
+		r.Header.Set("AccountID", "7")
+		r.Header.Set(api.HeaderTenant, tenant)
+		server.ServeHTTP(w, r)
+		require.Equal(t, status, w.Code, w.Body.String())
+	}
 }

@@ -5,7 +5,6 @@
 package otlp
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -71,8 +70,11 @@ func (e exporter) decodeJSON(src signal.Source, body []byte) (signal.Write, erro
 		return signal.Write{}, err
 	}
 	w, err := e.decode(src, t.out)
-	w.Rejected += t.rejected
-	w.Reason = cmp.Or(t.reason, w.Reason, t.warning)
+	if t.reason != "" {
+		w.Reject(t.rejected, t.reason)
+	}
+	w.Warn(t.warning)
+	w.Warn(api.HalfSurrogate(body))
 	return w, err
 }
 

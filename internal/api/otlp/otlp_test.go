@@ -33,6 +33,8 @@ type recorder struct {
 	err      error
 }
 
+func (*recorder) Standing(string, signal.Kind) signal.Standing { return signal.Standing{} }
+
 func (*recorder) Room(string) error { return nil }
 
 func (*recorder) Hasher() *keys.Hasher       { return nil }

@@ -9,6 +9,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/base/refusal"
+	"pail/internal/metrics"
 	"pail/internal/metrics/chunk"
 	"pail/internal/signal"
 )
@@ -35,9 +36,9 @@ func decodeWrite(src signal.Source, h http.Header, body []byte) (signal.Write, e
 		return signal.Write{}, refusal.Invalid.Errorf("the body is not a remote write request in protobuf: check the path")
 	}
 	if api.FirstField(body, series1, metadata1, symbols2, series2) >= symbols2 {
-		return chunk.DecodeRemoteWrite2(src, body)
+		return metrics.Decode(src, body, chunk.DecodeRemoteWrite2)
 	}
-	return chunk.DecodeRemoteWrite(src, body)
+	return metrics.Decode(src, body, chunk.DecodeRemoteWrite)
 }
 
 // version returns the major version of remote write that a request's content type names, or 0 if it names another message.

@@ -53,15 +53,19 @@ func Check(n int64, wanted time.Duration) error {
 	return check(n, wanted)
 }
 
+// WasTaken reports whether Check passes a time in Unix nanoseconds, or did before format 5. It then took the whole minutes of the 1970s.
+func WasTaken(nanos int64) bool {
+	isPastMinute := nanos%int64(time.Minute) == 0 && nanos/int64(time.Second) < firstRecent
+	return isPastMinute && meant(nanos, time.Nanosecond) == time.Nanosecond || Check(nanos, time.Nanosecond) == nil
+}
+
 // check is apart so that Check, which every row passes through, is inlined.
 func check(n int64, wanted time.Duration) error {
 	if unit := meant(n, wanted); unit != wanted {
 		return fmt.Errorf("the time %d seems to be in %s: send Unix %s", n, nameOf(unit), nameOf(wanted))
 	}
-	perSecond := int64(time.Second / wanted)
-	seconds := n / perSecond
-	// What was really measured in the 1970s, and is imported now, has whole minutes.
-	isShort := seconds > 0 && seconds < firstRecent && n%(60*perSecond) != 0
+	seconds := n / int64(time.Second/wanted)
+	isShort := seconds > 0 && seconds < firstRecent
 	for _, factor := range []int64{10, 100} {
 		if isShort && IsRecent(seconds*factor) || IsRecent(seconds/factor) {
 			return fmt.Errorf("the time %d seems to be wrong by a factor of %d: send Unix %s", n, factor, nameOf(wanted))

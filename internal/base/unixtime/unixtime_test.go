@@ -42,6 +42,9 @@ func TestARowsTimeWithADigitOrTwoAmissIsRefused(t *testing.T) {
 	assert.ErrorContains(t, Check(nanos/10, time.Nanosecond), "factor of 10:")
 	assert.ErrorContains(t, Check(nanos/100, time.Nanosecond), "factor of 100:")
 	for at := time.Date(1970, time.March, 1, 0, 0, 0, 0, time.UTC); at.Year() < 1980; at = at.Add(61 * time.Minute) {
-		assert.NoError(t, Check(at.UnixMilli(), time.Millisecond), "history may be imported")
+		lacksDigits := IsRecent(at.Unix()*10) || IsRecent(at.Unix()*100)
+		assert.Equal(t, lacksDigits, Check(at.UnixMilli(), time.Millisecond) != nil, "only what could be a recent time is refused: %s", at)
+		assert.True(t, WasTaken(at.UnixNano()), at)
+		assert.Equal(t, lacksDigits, !WasTaken(at.UnixNano()+1), at)
 	}
 }

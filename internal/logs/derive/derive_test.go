@@ -60,8 +60,32 @@ var linesByLevel = map[Level][]string{
 func TestLevelOfLine(t *testing.T) {
 	for want, lines := range linesByLevel {
 		for _, line := range lines {
-			assert.Equal(t, want.String(), LevelOfLine([]byte(line)).String(), line)
+			level, inID := LevelOfLine([]byte(line))
+			assert.Equal(t, want.String(), level.String(), line)
+			assert.Equal(t, want.String(), inID.String(), line)
 		}
+	}
+}
+
+func TestTheLevelsOfCommonLoggersAreReadAndStayOutOfTheID(t *testing.T) {
+	for line, want := range map[string][2]Level{
+		`{"level":"SEVERE","message":"could not load the account info"}`: {Error, Info},
+		`10-Jan-2027 04:00:00.000 SEVERE [main] no info`:                 {Error, Info},
+		`level=FINEST msg="an error"`:                                    {Trace, Error},
+		`{"levelname": "WARNING", "message": "x"}`:                       {Warn, Warn},
+		`{"message": "no error", "levelname": "INFO"}`:                   {Info, Error},
+		`{"@l":"Verbose"}`:                                               {Trace, Unknown},
+		`{"log": {"level": "dpanic"}}`:                                   {Error, Unknown},
+		`{"log": {"level": "fine"}, "level": "warn"}`:                    {Warn, Warn},
+		`level=ERROR+4 msg=info`:                                         {Error, Unknown},
+		`level="WRN " msg=x`:                                             {Warn, Unknown},
+		`level=E`:                                                        {Error, Unknown},
+		`[04:00:00 WRN] an error`:                                        {Warn, Error},
+		`a severe storm, but all is fine`:                                {Unknown, Unknown},
+		`{"level": 30} level=e level=-1 level=error-prone`:               {Unknown, Unknown},
+	} {
+		level, inID := LevelOfLine([]byte(line))
+		assert.Equal(t, want, [2]Level{level, inID}, line)
 	}
 }
 

@@ -3,8 +3,8 @@
 //
 // Everything here is a pure function of one stream or one row. The results are
 // part of a write's id and of its keys, so a retry gets the same on any node.
-// For the same reason, a retry that straddles a change of these rules may be
-// counted twice.
+// For the same reason those rules must not change. What loggers.go adds to them
+// is kept out of the id.
 package derive
 
 import "pail/internal/logs/logql"

@@ -88,6 +88,8 @@ type Stated struct {
 	Level Level
 	// Numbered is that of an OTLP severity number among them, as a shipper passes it on.
 	Numbered Level
+	// OfLoggers is the first that a field has by the names and spellings of loggers.go.
+	OfLoggers Level
 	// Sent is the detected_level that they already have, if any.
 	Sent []byte
 }
@@ -96,6 +98,7 @@ type Stated struct {
 func (s *Stated) Reset() {
 	s.Level = Unknown
 	s.Numbered = Unknown
+	s.OfLoggers = Unknown
 	s.Sent = s.Sent[:0]
 }
 
@@ -109,11 +112,14 @@ func (s *Stated) Note(name, value []byte) {
 		number, _ := strconv.ParseInt(string(value), 10, 32) // zero is no level
 		s.Numbered = LevelOfSeverity(int32(number))
 	}
+	if s.Level == Unknown && s.OfLoggers == Unknown {
+		s.OfLoggers = levelOfLoggersField(name, value)
+	}
 }
 
 // MayState reports whether Note has any use for a pair of that name.
 func MayState(name []byte) bool {
-	return string(name) == LevelName || isLevelField(name) || isNumberField(name)
+	return string(name) == LevelName || isLevelField(name) || isLoggersField(name) || isNumberField(name)
 }
 
 func isNumberField(name []byte) bool {

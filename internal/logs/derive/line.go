@@ -12,30 +12,63 @@ const maxJSONDepth = 2
 
 // LevelOfLine returns the level that a field of a JSON or logfmt line states, or
 // else the first that the line has as a word. It takes time in proportion to the line.
-func LevelOfLine(line []byte) Level {
+// inID is the level that it has without the names and spellings of loggers.go.
+func LevelOfLine(line []byte) (level, inID Level) {
+	r := lineReader{knowsLoggers: true}
+	level = r.levelOf(line)
+	if !r.neededLoggers {
+		return level, level
+	}
+	return level, new(lineReader).levelOf(line)
+}
+
+// lineReader looks for the level of one line.
+type lineReader struct{ knowsLoggers, neededLoggers bool }
+
+func (r *lineReader) levelOfField(name, value []byte) (level Level) {
+	if isLevelField(name) {
+		level = ParseLevel(value)
+	}
+	if level == Unknown && r.knowsLoggers {
+		level = levelOfLoggersField(name, value)
+		r.neededLoggers = r.neededLoggers || level != Unknown
+	}
+	return level
+}
+
+func (r *lineReader) levelOfWord(word []byte) Level {
+	level := levelOfPlainWord(word)
+	if level == Unknown && r.knowsLoggers {
+		level = levelOfLoggersWord(word)
+		r.neededLoggers = r.neededLoggers || level != Unknown
+	}
+	return level
+}
+
+func (r *lineReader) levelOf(line []byte) Level {
 	level := Unknown
 	if bytes.HasPrefix(bytes.TrimLeft(line, " \t\r\n"), []byte("{")) {
-		level = levelOfJSON(line, maxJSONDepth)
+		level = r.levelOfJSON(line, maxJSONDepth)
 	} else if bytes.IndexByte(line, '=') >= 0 {
-		level = levelOfLogfmt(line)
+		level = r.levelOfLogfmt(line)
 	}
 	if level != Unknown {
 		return level
 	}
-	return levelOfWords(line)
+	return r.levelOfWords(line)
 }
 
 var errFound = errors.New("found")
 
 // levelOfJSON prefers an object's own field to that of an object within it.
-func levelOfJSON(object []byte, depth int) Level {
+func (r *lineReader) levelOfJSON(object []byte, depth int) Level {
 	var own, nested Level
 	// A line that is cut short still counts up to where it breaks.
 	_ = jsonparser.ObjectEach(object, func(key, value []byte, kind jsonparser.ValueType, _ int) error {
-		if kind == jsonparser.String && isLevelField(key) {
-			own = ParseLevel(value)
+		if kind == jsonparser.String {
+			own = r.levelOfField(key, value)
 		} else if kind == jsonparser.Object && depth > 1 && nested == Unknown {
-			nested = levelOfJSON(value, depth-1)
+			nested = r.levelOfJSON(value, depth-1)
 		}
 		if own != Unknown {
 			return errFound
@@ -48,7 +81,7 @@ func levelOfJSON(object []byte, depth int) Level {
 	return nested
 }
 
-func levelOfLogfmt(line []byte) Level {
+func (r *lineReader) levelOfLogfmt(line []byte) Level {
 	for {
 		equals := bytes.IndexByte(line, '=')
 		if equals < 0 {
@@ -61,10 +94,7 @@ func levelOfLogfmt(line []byte) Level {
 		key := line[start:equals]
 		var value []byte
 		value, line = cutValue(line[equals+1:])
-		if !isLevelField(key) {
-			continue
-		}
-		if level := ParseLevel(value); level != Unknown {
+		if level := r.levelOfField(key, value); level != Unknown {
 			return level
 		}
 	}
@@ -102,7 +132,7 @@ var separates = func() (separates [256]bool) {
 	return separates
 }()
 
-func levelOfWords(line []byte) Level {
+func (r *lineReader) levelOfWords(line []byte) Level {
 	for start := 0; start < len(line); {
 		if separates[line[start]] {
 			start += max(1, colourLength(line[start:]))
@@ -112,7 +142,7 @@ func levelOfWords(line []byte) Level {
 		for end < len(line) && !separates[line[end]] {
 			end++
 		}
-		level := levelOfWord(line[start:end])
+		level := r.levelOfWord(line[start:end])
 		if level != Unknown && !bytes.HasPrefix(line[end:], []byte(`":`)) { // not a key in JSON
 			return level
 		}
@@ -121,8 +151,8 @@ func levelOfWords(line []byte) Level {
 	return Unknown
 }
 
-// levelOfWord knows fewer spellings than ParseLevel: in prose, "alert" and "notice" are not levels.
-func levelOfWord(word []byte) Level {
+// levelOfPlainWord knows fewer spellings than ParseLevel: in prose, "alert" and "notice" are not levels.
+func levelOfPlainWord(word []byte) Level {
 	var buffer [longestSpelling]byte
 	switch string(lowerCase(&buffer, word)) {
 	case "trace", "debug", "info", "warn", "warning", "err", "error", "crit", "critical", "fatal", "panic":

@@ -3,6 +3,7 @@ package group
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/base64"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -46,6 +47,9 @@ type Row struct {
 	// Extra has more pairs, which override those. It is no part of the write's id, so what a
 	// decoder adds here does not make a retry of what an earlier release stored into a new write.
 	Extra []byte
+	// Originals has pairs that keep what the others have lost of a name or a value: see IsOriginal. They are no part of
+	// the id either, and are left out with a warning if there is no room for them.
+	Originals []byte
 }
 
 // span locates bytes in a Builder's content.
@@ -98,6 +102,8 @@ type Builder struct {
 	annexes         bool // see Annex
 	annex           []span
 
+	screen screen
+
 	encoder encoder
 	stream  Stream
 	chunks  []signal.Chunk // by piece
@@ -117,6 +123,7 @@ func Build(src signal.Source, fill func(*Builder) error) (signal.Write, error) {
 	b.shipped = false
 	b.annexes = false
 	b.annex = nil
+	b.screen = screen{}
 	b.content.Byte(byte(signal.Logs))
 	b.content.Text(src.Tenant)
 	b.content.Text(src.IdempotencyKey)
@@ -140,6 +147,8 @@ func (b *Builder) release() {
 	}
 	b.content.B, b.origins, b.rows, b.write = b.content.B[:0], b.origins[:0], b.rows[:0], signal.Write{}
 	b.extras = b.extras[:0]
+	b.src = signal.Source{}
+	b.screen = screen{}
 	clear(b.byText)
 	clear(b.byStream)
 	builders.Put(b)
@@ -222,13 +231,12 @@ func (b *Builder) Add(r Row) error {
 	}
 	line, o := validText(r.Line), &b.origins[b.current]
 	size := len(line) + len(r.Pairs)
-	if err := b.Spend(size + len(r.Extra)); err != nil {
+	if err := b.Spend(size + len(r.Extra) + len(r.Originals)); err != nil {
 		return err
 	}
-	wrongUnit := unixtime.Check(int64(r.Time), time.Nanosecond)
 	switch size += int(o.shared.end - o.stream.start); {
-	case wrongUnit != nil:
-		b.Reject(wrongUnit.Error())
+	case !unixtime.WasTaken(int64(r.Time)): // for the other wrong times, see screen
+		b.Reject(unixtime.Check(int64(r.Time), time.Nanosecond).Error())
 	case r.Time > math.MaxInt64:
 		b.Reject("a line's time is before 1970 or after 2262")
 	case size > MaxRowBytes, size+len(r.Extra) > maxColumnBytes-hiddenBytes:
@@ -238,8 +246,12 @@ func (b *Builder) Add(r Row) error {
 		b.content.Byte('r')
 		b.content.Fixed(r.Time)
 		b.content.Fixed(r.Observed)
-		extra := span{uint32(len(b.extras)), uint32(len(b.extras) + len(r.Extra))}
-		b.extras = append(b.extras, r.Extra...)
+		extra := span{start: uint32(len(b.extras))}
+		b.extras = append(append(b.extras, r.Extra...), r.Originals...)
+		if len(line) != len(r.Line) { // U+FFFD is longer than the byte that it replaces
+			b.extras = AppendPair(b.extras, []byte(BytesName), base64.StdEncoding.AppendEncode(nil, r.Line))
+		}
+		extra.end = uint32(len(b.extras))
 		b.rows = append(b.rows, row{time: int64(r.Time), origin: b.current, extra: extra, pairs: b.keep(r.Pairs), line: b.keep(line)})
 		b.noteAnnex(start)
 		b.timeless = b.timeless || r.Time == 0
@@ -254,6 +266,9 @@ func (b *Builder) Reject(reason string) {
 		b.write.Reason = reason
 	}
 }
+
+// MayBeOld is signal.Standing.MayBeOld.
+func (b *Builder) MayBeOld(nanos uint64) bool { return b.src.MayBeOld(int64(nanos)) }
 
 // Ship says that the rows may come again in another write, and then count once. An Idempotency-Key says that they will not.
 func (b *Builder) Ship() { b.shipped = b.src.IdempotencyKey == "" }
@@ -308,6 +323,15 @@ func (b *Builder) finish() error {
 				rows[i].time = stamp(rows[i])
 			}
 		}
+		kept, err := b.screenGroup(rows)
+		if err != nil {
+			return err
+		}
+		if kept == 0 {
+			continue
+		}
+		b.write.Rows += kept
+		b.write.Services.Next(serviceOf(b.origins[rows[0].origin].stream.bare(b.content.B))).Rows += kept
 		at, err := b.encode(id, rows, untimed)
 		if err != nil {
 			return err
@@ -321,7 +345,13 @@ func (b *Builder) finish() error {
 	if b.needsStamp() {
 		b.write.Stamp = newStamp(stampID, arrival, byPiece, places)
 	}
-	b.write.Rows = len(b.rows)
+	if b.screen.covered > 0 {
+		b.write.RejectDeleted(b.screen.covered, b.screen.first)
+	}
+	if b.timeless && !b.knowsRetries() {
+		b.write.AlwaysNew = true
+		b.Warn("the lines have no times, so a retry of this write would count again: send timestamps, or an Idempotency-Key")
+	}
 	return nil
 }
 
@@ -362,7 +392,6 @@ func (b *Builder) encode(id ID, rows []row, untimed bool) (place, error) {
 	if b.shipped && !untimed && slices.ContainsFunc(rows, func(r row) bool { return !IsCoarse(r.time) }) {
 		id.Key = shippedKey(o.stream.bare(b.content.B))
 	}
-	b.write.Services.Next(serviceOf(o.stream.bare(b.content.B))).Rows += len(rows)
 	id.Key |= o.keys.Lo
 	sharedExtras := b.fitExtras(rows)
 	g := Group{Header{id, rows[0].time, rows[len(rows)-1].time, len(rows)}, b.encoder.encode(b.content.B, b.extras, o.shared, sharedExtras, rows, b.src.Arrival)}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/pipeline"
 )
 
 // fitExtras makes the extras of a group's rows fit in its columns, and returns those that the rows then share.
@@ -25,7 +26,7 @@ func (b *Builder) fitExtras(rows []row) (shared []byte) {
 	}
 	for _, r := range rows {
 		for p, encoded := range b.extrasOf(r) {
-			if !isNumbered(p.Name) { // it overrides one of the row's own, and is short
+			if !mayBeExtra(p.Name) { // it overrides one of the row's own, and is short
 				room -= len(encoded)
 			}
 		}
@@ -36,11 +37,11 @@ func (b *Builder) fitExtras(rows []row) (shared []byte) {
 		own := b.extras[r.extra.start:r.extra.start]
 		for p, encoded := range b.extrasOf(r) {
 			switch value, isShared := sharedValues[string(p.Name)]; {
-			case !isNumbered(p.Name):
+			case !mayBeExtra(p.Name):
 				own = append(own, encoded...)
 			case value == string(p.Value):
 			case len(encoded) > room:
-				b.Warn(fmt.Sprintf("some lines are stored without their attribute %s, since those with a field's name take megabytes: rename it, or send smaller batches", stemOf(p.Name)))
+				b.Warn(fmt.Sprintf("some lines are stored without their attribute %.100s, since what Pail adds to them takes megabytes: send smaller batches", stemOf(p.Name)))
 			case !isShared && isCommon(p):
 				room -= len(encoded)
 				sharedValues[string(p.Name)] = string(p.Value)
@@ -58,11 +59,13 @@ func (b *Builder) fitExtras(rows []row) (shared []byte) {
 // commonExtras returns a test of whether an extra is true of all rows: each has it, or it only renames a pair of their origin.
 func (b *Builder) commonExtras(rows []row, ofOrigin []byte) func(logql.Pair) bool {
 	hash := func(name, value []byte) uint64 { return xxh3.HashSeed(value, xxh3.Hash(name)) }
-	rowsWith := map[uint64]int{}
+	rowsWith := map[uint64]int{} // from the first on, without a gap
 	isOfOrigin := map[uint64]bool{}
-	for _, r := range rows {
+	for i, r := range rows {
 		for p := range b.extrasOf(r) {
-			rowsWith[hash(p.Name, p.Value)]++
+			if pair := hash(p.Name, p.Value); rowsWith[pair] == i {
+				rowsWith[pair]++
+			}
 			isOfOrigin[hash(stemOf(p.Name), p.Value)] = false
 		}
 	}
@@ -104,16 +107,28 @@ func stemOf(name []byte) []byte {
 
 func isNumbered(name []byte) bool { return len(stemOf(name)) < len(name) }
 
+// BytesName is that of the metadata which has a line in base64, if that is not UTF-8. Followed by _ and another name, it has that one's value.
+const BytesName = "pail_base64"
+
+// IsOriginal reports whether a pair of this name keeps what another pair, or the line, has lost: bytes that are not UTF-8, or a name in another script.
+// No row had such pairs before format 5.
+func IsOriginal(name []byte) bool {
+	return bytes.HasPrefix(name, []byte(BytesName)) || !pipeline.IsASCII(name)
+}
+
+// mayBeExtra reports whether another copy of a row may lack a pair of this name.
+func mayBeExtra(name []byte) bool { return isNumbered(name) || IsOriginal(name) }
+
 // WithoutExtras returns a batch without the names that another copy of it may lack, or nil if it has none.
 func WithoutExtras(b *logql.Batch) *logql.Batch {
-	mayBeExtra := func(p logql.Pair) bool { return isNumbered(p.Name) }
-	if !slices.ContainsFunc(b.Shared, mayBeExtra) && !slices.ContainsFunc(b.Pairs, mayBeExtra) {
+	isExtra := func(p logql.Pair) bool { return mayBeExtra(p.Name) }
+	if !slices.ContainsFunc(b.Shared, isExtra) && !slices.ContainsFunc(b.Pairs, isExtra) {
 		return nil
 	}
-	plain := &logql.Batch{Stream: b.Stream, Times: b.Times, Lines: b.Lines, Shared: slices.DeleteFunc(slices.Clone(b.Shared), mayBeExtra)}
+	plain := &logql.Batch{Stream: b.Stream, Times: b.Times, Lines: b.Lines, Shared: slices.DeleteFunc(slices.Clone(b.Shared), isExtra)}
 	for row := range b.Times {
 		for _, p := range b.Metadata(row) {
-			if !mayBeExtra(p) {
+			if !isExtra(p) {
 				plain.Pairs = append(plain.Pairs, p)
 			}
 		}

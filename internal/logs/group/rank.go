@@ -66,13 +66,13 @@ func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
 	return r
 }
 
-// worthOfExtra grows with each numbered name, and is different for each level.
+// worthOfExtra grows with each name that a copy may lack, and is different for each level.
 func worthOfExtra(sel *logql.Selection, pairs []logql.Pair) (worth uint32) {
 	var level byte
 	for _, p := range pairs {
 		if string(p.Name) == derive.LevelName && len(p.Value) > 0 && sel.Needs(derive.LevelName) {
 			level = p.Value[0] % letters
-		} else if isNumbered(p.Name) && sel.Needs(string(p.Name)) {
+		} else if mayBeExtra(p.Name) && sel.Needs(string(p.Name)) {
 			worth += letters
 		}
 	}

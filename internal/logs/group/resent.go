@@ -39,6 +39,7 @@ func (id ID) MayShareLines(other ID) bool {
 
 // Fingerprints appends for each whole row of a shipped group a hash of its stream, time, line and metadata.
 // It is zero for a row with a coarse time, whose equals may be real repeats.
+// It is the same in a copy from before format 5, which lacks the row's originals.
 func Fingerprints(dst []uint64, id ID, b *logql.Batch) []uint64 {
 	return fingerprints(dst, b.Stream.Hash()^id.Key, b, IsCoarse)
 }
@@ -60,7 +61,7 @@ func fingerprints(dst []uint64, ofStream uint64, b *logql.Batch, getsZero func(t
 		slices.SortStableFunc(pairs, func(x, y logql.Pair) int { return bytes.Compare(x.Name, y.Name) })
 		for i, p := range pairs {
 			isReplaced := i+1 < len(pairs) && bytes.Equal(p.Name, pairs[i+1].Name)
-			if !isReplaced && !pipeline.IsHidden(string(p.Name)) {
+			if !isReplaced && !pipeline.IsHidden(string(p.Name)) && !IsOriginal(p.Name) {
 				sum = xxh3.HashSeed(p.Value, xxh3.HashSeed(p.Name, sum))
 			}
 		}

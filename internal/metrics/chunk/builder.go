@@ -77,6 +77,8 @@ type Builder struct {
 	stale     staleHistograms
 	// fingerprints is how many of the points are those. No sender sent them, so they count towards none of its limits on rows.
 	fingerprints int
+	// minTime and maxTime enclose the points that are no metadata.
+	minTime, maxTime int64
 
 	expanded int // bytes of labels read
 	stored   int // and those of every series, which is what a flush writes
@@ -122,7 +124,7 @@ func NewBuilder(src signal.Source) *Builder {
 		src: src, seed: src.Hasher.Seed(src.Tenant), symbols: b.symbols, labels: b.labels[:0], blob: b.blob,
 		entries: b.entries[:0], pairs: b.pairs[:0], points: b.points[:0], values: b.values[:0], described: b.described, scratch: b.scratch,
 		sections: b.sections[:0], byKey: b.byKey, place: sectionKey{job: absent}, service: src.Hasher.Service(src.Tenant, ""),
-		origin: origin{sender: absent},
+		origin: origin{sender: absent}, minTime: math.MaxInt64, maxTime: math.MinInt64,
 	}
 	return b
 }
@@ -261,6 +263,10 @@ func (b *Builder) add(stream series.Stream, t int64, start int) {
 		b.values = b.values[:start]
 		b.reject(b.problem)
 		return
+	}
+	if stream != series.Metadata {
+		b.minTime = min(b.minTime, t)
+		b.maxTime = max(b.maxTime, t)
 	}
 	e, at := &b.current, uint32(len(b.points))
 	b.points = append(b.points, point{t, span{uint32(start), uint32(len(b.values))}})

@@ -30,7 +30,7 @@ func (b *Builder) Finish() (signal.Write, error) {
 	if b.full() {
 		return signal.Write{}, cmp.Or(b.refused, errTooLarge)
 	}
-	w := signal.Write{Kind: signal.Metrics, Rows: b.rows(), Rejected: b.rejected, Reason: b.reason, Sent: b.stale}
+	w := signal.Write{Kind: signal.Metrics, Rows: b.rows(), Rejected: b.rejected, Reason: b.reason, Sent: b.stale, MinTime: b.minTime, MaxTime: b.maxTime}
 	b.scratch.labels.symbols = &b.symbols
 	b.scratch.labels.chunk = 0
 	slices.SortFunc(b.sections, func(x, y section) int {

@@ -77,17 +77,17 @@ type Dropped struct {
 	First    string // the start of one of the series' labels
 }
 
-// dataPoints lists the Identities of the series that each valid OTLP data point has become.
+// dataPoints lists the samples that each valid OTLP data point has become.
 type dataPoints struct {
-	identities []uint64
-	ends       []uint32
+	samples []sampleKey // by their series' Identities
+	ends    []uint32
 }
 
-// countWith counts the points that have any of some series.
-func (d *dataPoints) countWith(identities map[uint64]struct{}) (count int) {
+// countWith counts the points that have any of some samples.
+func (d *dataPoints) countWith(samples map[sampleKey]struct{}) (count int) {
 	var start uint32
 	for _, end := range d.ends {
-		if slices.ContainsFunc(d.identities[start:end], func(id uint64) bool { _, has := identities[id]; return has }) {
+		if slices.ContainsFunc(d.samples[start:end], func(key sampleKey) bool { _, has := samples[key]; return has }) {
 			count++
 		}
 		start = end
@@ -98,37 +98,25 @@ func (d *dataPoints) countWith(identities map[uint64]struct{}) (count int) {
 // Without returns w without the series that have the given Identities or those of ReplicaWholes, and without
 // the metadata of those metrics of which it then has no series left.
 func Without(src signal.Source, w signal.Write, identities []uint64) (signal.Write, Dropped, error) {
-	f := filter{refused: make(map[uint64]struct{}, len(identities)), lost: map[uint64]struct{}{}, survives: map[uint64]bool{}, marks: replicaMarks{}, seed: src.Hasher.Seed(src.Tenant)}
+	f := newFilter(src)
 	for _, id := range identities {
 		f.refused[id] = struct{}{}
 	}
 	f.dropped.Series = len(f.refused)
-	for _, c := range w.Chunks {
-		if err := walk(c, &f.cursor, f.noteFamily); err != nil {
-			return signal.Write{}, Dropped{}, err
-		}
+	if err := f.walk(w, f.noteFamily); err != nil {
+		return signal.Write{}, Dropped{}, err
 	}
-	f.out = NewBuilder(src)
-	for _, c := range w.Chunks {
-		if err := walk(c, &f.cursor, f.copySeries); err != nil {
-			return signal.Write{}, Dropped{}, err
-		}
-	}
-	f.dropped.Rejected = f.dropped.Rows
-	if points, isOTLP := w.Sent.(*dataPoints); isOTLP {
-		f.dropped.Rejected = points.countWith(f.lost)
-	}
-	kept, err := f.out.Finish()
-	w.Chunks = kept.Chunks
-	w.Rows = kept.Rows
-	w.Services = append(kept.Services, f.services...)
+	w, err := f.copyWrite(w)
 	return w, f.dropped, err
 }
 
-// filter copies the series of a write that are not refused.
+// filter copies a write, but for the series that are refused and the points that are deleted.
 type filter struct {
+	src     signal.Source
 	refused map[uint64]struct{}
-	lost    map[uint64]struct{} // the Identities of the series that have lost rows
+	deleted series.Deleted
+	// lost has the rows that were left out, if the write's rows were made of data points.
+	lost map[sampleKey]struct{}
 	// survives says, for each name under which the write's series may be described, whether any of them is kept.
 	survives map[uint64]bool
 	seed     uint64
@@ -138,6 +126,40 @@ type filter struct {
 	out      *Builder
 	dropped  Dropped
 	services signal.Services // of the dropped rows
+}
+
+func newFilter(src signal.Source) *filter {
+	return &filter{src: src, refused: map[uint64]struct{}{}, survives: map[uint64]bool{}, marks: replicaMarks{}, seed: src.Hasher.Seed(src.Tenant)}
+}
+
+func (f *filter) walk(w signal.Write, visit func(job []byte, s *Section, identity uint64) error) error {
+	for _, c := range w.Chunks {
+		if err := walk(c, &f.cursor, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *filter) copyWrite(w signal.Write) (signal.Write, error) {
+	points, isOTLP := w.Sent.(*dataPoints)
+	if isOTLP {
+		f.lost = map[sampleKey]struct{}{}
+	}
+	f.out = NewBuilder(f.src)
+	if err := f.walk(w, f.copySeries); err != nil {
+		return signal.Write{}, err
+	}
+	f.dropped.Rejected = f.dropped.Rows
+	if isOTLP {
+		f.dropped.Rejected = points.countWith(f.lost)
+	}
+	kept, err := f.out.Finish()
+	refusedBefore := slices.DeleteFunc(slices.Clone(w.Services), func(s signal.ServiceRows) bool { return s.Refused == 0 })
+	w.Chunks = kept.Chunks
+	w.Rows = kept.Rows
+	w.Services = slices.Concat(kept.Services, refusedBefore, f.services)
+	return w, err
 }
 
 // refuses looks at the cursor's series.
@@ -170,17 +192,25 @@ func (f *filter) copySeries(job []byte, s *Section, identity uint64) error {
 		if survives, sent := f.survives[familyHash(job, s.Name, f.seed)]; sent && !survives {
 			return nil
 		}
-	} else if f.refuses(identity) {
-		f.lost[identity] = struct{}{}
-		f.drop(job, s)
-		return nil
 	}
-	b := f.out
-	b.expanded = 0 // the whole write has passed that limit already
-	set, source := f.labels(job, s)
-	b.from(source)
-	b.Series(set)
+	refused := s.Stream != series.Metadata && f.refuses(identity)
+	by, err := f.deletionsOf(job, s)
+	if err != nil {
+		return err
+	}
+	b, isNamed := f.out, false
 	for t, value := f.cursor.Point(); value != nil; t, value = f.cursor.Point() {
+		if refused || covers(by, t) {
+			f.drop(job, s, sampleKey{identity, t}, value)
+			continue
+		}
+		if !isNamed {
+			isNamed = true
+			b.expanded = 0 // the whole write has passed that limit already
+			set, source := f.labels(job, s)
+			b.from(source)
+			b.Series(set)
+		}
 		start := len(b.values)
 		b.values = append(b.values, value...)
 		b.add(s.Stream, t, start)
@@ -188,15 +218,19 @@ func (f *filter) copySeries(job []byte, s *Section, identity uint64) error {
 	return b.refused
 }
 
-func (f *filter) drop(job []byte, s *Section) {
-	rows := 0
-	for _, value := f.cursor.Point(); value != nil; _, value = f.cursor.Point() {
-		if !series.IsFingerprint(value) {
-			rows++
-		}
+// drop counts a point of the cursor's series.
+func (f *filter) drop(job []byte, s *Section, key sampleKey, value []byte) {
+	const entryBytes = 32
+	if series.IsFingerprint(value) {
+		return
 	}
-	f.dropped.Rows += rows
-	f.services.Next(job).Refused += rows
+	f.dropped.Rows++
+	f.services.Next(job).Refused++
+	if f.lost != nil {
+		f.lost[key] = struct{}{}
+		f.out.besides += entryBytes
+		f.out.pay()
+	}
 	if f.dropped.First == "" {
 		set, _ := f.labels(job, s)
 		f.dropped.First = fmt.Sprintf("%.300s", set)

@@ -29,6 +29,9 @@ var translation = translator.Settings{
 	LabelNamePreserveMultipleUnderscores: true,
 }
 
+// maxPointBytes bounds a point's labels. The name and the job may each be as long as all the others.
+const maxPointBytes = 3 * maxLabelBytes
+
 var errNoValue = errors.New("an exemplar has no value")
 
 // DecodeOTLP decodes an OTLP export request, naming its series as Prometheus does.
@@ -54,6 +57,7 @@ func DecodeOTLP(src signal.Source, protobuf []byte) (signal.Write, error) {
 	}
 	w, err := d.Finish()
 	w.Sent = d.valid
+	w.Warn(d.warning)
 	return w, err
 }
 
@@ -70,6 +74,10 @@ type otlpDecoder struct {
 	carrier single
 	// identityBytes is the size of the resource in single.
 	identityBytes int
+	// job and instance are the labels that the translator makes of that resource.
+	job, instance string
+	// warning is the first thing to tell the sender that has cost no point.
+	warning string
 	// source is the current scope of the current resource.
 	source series.Source
 	// work is about how many bytes have been translated since the request last gave way.
@@ -106,6 +114,10 @@ func (d *otlpDecoder) addResource(resource pmetric.ResourceMetrics) {
 	moveIdentity(others, d.single.resource)
 	d.promote(promoted, others)
 	d.identityBytes = spelledBytes(d.single.resource)
+	d.job, d.instance = "", ""
+	if d.identityBytes <= maxPointBytes { // or else every point is rejected
+		d.job, d.instance = targetOf(d.single.resource)
+	}
 	d.resourceID = resourceID(d.single.resource, others)
 	d.times = d.times[:0]
 	othersHash := hashAttributes(others)
@@ -184,7 +196,7 @@ func addEach[Slice pointSlice[Slice, Point], Point dataPoint[Point]](d *otlpDeco
 		d.point = skipped{}
 		prepare(only)
 		d.span(only.StartTimestamp(), only.Timestamp())
-		d.addPoint(only.Attributes())
+		d.addPoint(only.Attributes(), only.Timestamp())
 		d.endPoint(d.rejected == before)
 		d.rejected = min(d.rejected, before+1)
 	}
@@ -194,7 +206,8 @@ func addEach[Slice pointSlice[Slice, Point], Point dataPoint[Point]](d *otlpDeco
 // point's start, which is the same until its sender restarts, is part of its source.
 func (d *otlpDecoder) span(start, end pcommon.Timestamp) {
 	const second, millisecond = pcommon.Timestamp(time.Second), pcommon.Timestamp(time.Millisecond)
-	if start == 0 || start > end || unixtime.Check(int64(start), time.Nanosecond) != nil {
+	isSound := unixtime.Check(int64(start), time.Nanosecond) == nil || d.src.MayBeOld(int64(end)) && unixtime.WasTaken(int64(start))
+	if start == 0 || start > end || !isSound {
 		start = end
 	}
 	source := d.source
@@ -289,15 +302,14 @@ func (d *otlpDecoder) mend(exemplars pmetric.ExemplarSlice) {
 	})
 }
 
-func (d *otlpDecoder) addPoint(attributes pcommon.Map) {
-	// The name and the job may each be as long as all the other labels.
-	const most = 3 * maxLabelBytes
+func (d *otlpDecoder) addPoint(attributes pcommon.Map, at pcommon.Timestamp) {
 	m := d.single.metric
 	size := len(m.Name()) + len(m.Unit()) + d.identityBytes + spelledBytes(attributes)
-	if size > most || attributes.Len() > maxAttributes || d.single.resource.Len() > maxAttributes {
+	if size > maxPointBytes || attributes.Len() > maxAttributes || d.single.resource.Len() > maxAttributes {
 		d.rejectPoint(errLabelsMax)
 		return
 	}
+	d.keepOverwritten(attributes, at)
 	before := d.expanded
 	d.translate(d.single)
 	d.expanded = max(d.expanded, before+size)

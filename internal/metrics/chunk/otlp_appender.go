@@ -107,8 +107,8 @@ func (a *appender) addSample(t int64, f float64, h *histogram.Histogram) {
 	if a.point.whole != 0 && adds(f, h) {
 		a.fingerprint(t, a.point.whole, h)
 	}
-	a.valid.identities = append(a.valid.identities, a.identity())
-	a.besides += 12
+	a.valid.samples = append(a.valid.samples, sampleKey{a.identity(), t})
+	a.besides += 20
 	if len(a.times) == 0 || a.times[len(a.times)-1] != t {
 		a.times = append(a.times, t)
 		a.besides += 8
@@ -128,11 +128,11 @@ func (a *appender) endPoint(counts bool) {
 	v := a.valid
 	switch {
 	case counts:
-		v.ends = append(v.ends, uint32(len(v.identities)))
+		v.ends = append(v.ends, uint32(len(v.samples)))
 	case len(v.ends) > 0:
-		v.identities = v.identities[:v.ends[len(v.ends)-1]]
+		v.samples = v.samples[:v.ends[len(v.ends)-1]]
 	default:
-		v.identities = v.identities[:0]
+		v.samples = v.samples[:0]
 	}
 }
 

@@ -16,6 +16,7 @@ var (
 	errEmptyPoint = errors.New("a point has neither asDouble nor asInt")
 	errOldLabels  = errors.New("a point has labels, which OTLP has replaced with attributes: upgrade its sender to OTLP 1.0")
 	errBounds     = errors.New("a histogram's explicitBounds must rise, and be one fewer than its bucketCounts")
+	errOverfull   = errors.New("a histogram's bucketCounts add up to more than its count: send each bucket's own count, and no running totals")
 )
 
 // checkPoint refuses a point that the translator would put in 1970, take for a zero, or give wrong buckets.
@@ -31,6 +32,8 @@ func checkPoint[Point dataPoint[Point]](point Point) error {
 	}
 	if p, ok := any(point).(pmetric.HistogramDataPoint); ok && !hasSoundBounds(p) {
 		return errBounds
+	} else if ok && !holdsItsBuckets(p) {
+		return errOverfull
 	}
 	return unixtime.Check(int64(point.Timestamp()), time.Nanosecond)
 }
@@ -44,4 +47,19 @@ func hasSoundBounds(p pmetric.HistogramDataPoint) bool {
 		}
 	}
 	return p.BucketCounts().Len() <= bounds.Len()+1
+}
+
+// holdsItsBuckets allows a count that is absent, and one that is greater. The last bucket is made from the count, so that loses nothing.
+func holdsItsBuckets(p pmetric.HistogramDataPoint) bool {
+	if p.Count() == 0 || p.Flags().NoRecordedValue() {
+		return true
+	}
+	left := p.Count()
+	for _, count := range p.BucketCounts().All() {
+		if count > left {
+			return false
+		}
+		left -= count
+	}
+	return true
 }

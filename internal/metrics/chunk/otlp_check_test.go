@@ -2,6 +2,7 @@ package chunk
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -53,6 +54,13 @@ func TestAHistogramsBucketsAreKeptOrReported(t *testing.T) {
 		require.Empty(t, got)
 		require.Equal(t, 1, rejected)
 	}
+	for _, counts := range [][]uint64{{1, 3, 6}, {1, 2, 4}, {7}, {math.MaxUint64, 2, 3}} {
+		got, rejected = decode(6, []float64{1, 2}, counts...)
+		require.Empty(t, got, "the buckets hold more than the count")
+		require.Equal(t, 1, rejected)
+	}
+	got, _ = decode(6, []float64{1, 2}, 1, 2)
+	require.Equal(t, want, got, "the last bucket is what the count leaves")
 }
 
 func TestADeltasStartInAnotherUnitIsAsIfAbsent(t *testing.T) {

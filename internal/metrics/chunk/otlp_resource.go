@@ -19,7 +19,9 @@ import (
 )
 
 const (
-	instanceKey = "service.instance.id"
+	namespaceKey = "service.namespace"
+	nameKey      = "service.name"
+	instanceKey  = "service.instance.id"
 	// resourceLabel holds a resource's id in the series that have an instance of their own.
 	resourceLabel = "otel_resource_id"
 	// infoInterval is half of PromQL's usual lookback, in milliseconds.
@@ -27,7 +29,7 @@ const (
 )
 
 // identityKeys are the attributes of which the translator makes job and instance.
-var identityKeys = []string{"service.namespace", "service.name", instanceKey}
+var identityKeys = []string{namespaceKey, nameKey, instanceKey}
 
 // moveIdentity leaves in to only the identifying attributes of from, and in from only the others.
 func moveIdentity(from, to pcommon.Map) {
@@ -157,7 +159,7 @@ func (d *otlpDecoder) addTargetInfo(attributes pcommon.Map) {
 	before := d.rejected
 	for _, t := range infoTimes(d.times) {
 		point.SetTimestamp(pcommon.Timestamp(t * time.Millisecond.Nanoseconds()))
-		d.addPoint(point.Attributes())
+		d.addPoint(point.Attributes(), point.Timestamp())
 		d.endPoint(false)
 		if d.rejected > before || d.full() {
 			return

@@ -247,7 +247,8 @@ func TestOTLPPointsThatBecomeOneSampleAreReported(t *testing.T) {
 		rejected int
 	}{
 		"equal deltas":        {func(pmetric.NumberDataPoint) {}, 1},
-		"an overridden job":   {func(p pmetric.NumberDataPoint) { p.Attributes().PutStr("job", "backup") }, 1},
+		"the resource's job":  {func(p pmetric.NumberDataPoint) { p.Attributes().PutStr("job", "shop") }, 1},
+		"a job of its own":    {func(p pmetric.NumberDataPoint) { p.Attributes().PutStr("job", "backup") }, 0},
 		"one millisecond":     {func(p pmetric.NumberDataPoint) { p.SetTimestamp(p.Timestamp() + 1) }, 0},
 		"another millisecond": {func(p pmetric.NumberDataPoint) { p.SetTimestamp(p.Timestamp() + 1e6) }, 0},
 		"another attribute":   {func(p pmetric.NumberDataPoint) { p.Attributes().PutStr("instance", "db") }, 0},

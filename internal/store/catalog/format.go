@@ -39,6 +39,9 @@ func (c *Checkpoint) Encode() []byte {
 		if c.Format >= FormatFourth {
 			w.Uint(c.Heir)
 		}
+		if c.Format >= FormatFifth {
+			w.Int(c.Upgraded)
+		}
 		wire.WriteList(w, c.Lanes, Lane.encode)
 		for _, shards := range c.Shards {
 			wire.WriteList(w, shards, Shard.encode)
@@ -92,6 +95,9 @@ func decodeCheckpoint(object []byte) (*Checkpoint, error) {
 		c.Rebuilt = r.Uint()
 		if c.Format >= FormatFourth {
 			c.Heir = r.Uint()
+		}
+		if c.Format >= FormatFifth {
+			c.Upgraded = r.Int()
 		}
 		c.Lanes = wire.ReadList(r, decodeLane)
 		for kind := range c.Shards {

@@ -51,6 +51,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 	c.Format = max(found.Format, FormatUnnumbered)
 	for _, old := range slices.Backward(r.All()) {
 		c.Format = old.Format
+		c.Upgraded = old.Upgraded
 		c.Shards = old.Shards
 		c.lag = old.lag
 	}

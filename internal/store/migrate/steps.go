@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"time"
 
 	"pail/internal/store/catalog"
 )
@@ -25,5 +26,8 @@ var rewrites = map[catalog.Format][]rewrite{
 
 // amendments has the changes to the checkpoint that reaches each format. They are stored exactly once, together with the format.
 var amendments = map[catalog.Format][]func(Migration, *catalog.Checkpoint){
-	catalog.FormatFifth: {dropStarRetention, doubtBlocks},
+	catalog.FormatFifth: {dropStarRetention, doubtBlocks, noteUpgrade},
 }
+
+// noteUpgrade runs when no older build can store a row any more, so each row that one has stored was sent before the time that it notes.
+func noteUpgrade(_ Migration, next *catalog.Checkpoint) { next.Upgraded = time.Now().UnixNano() }

@@ -170,9 +170,10 @@ func (r *Row) Failed() bool {
 	return i >= 0 && r.labels[i].Origin == Parsed && r.labels[i].Value != ""
 }
 
-// Labels returns all the row's labels, sorted by name.
+// Labels returns the labels that an answer shows of the row, sorted by name.
 func (r *Row) Labels() []Label {
 	r.load()
+	r.labels = withoutBlankTwins(r.labels)
 	slices.SortFunc(r.labels, func(a, b Label) int { return strings.Compare(a.Name, b.Name) })
 	return r.labels
 }

@@ -51,7 +51,7 @@ func (p *parser) labelReplace() Expr {
 		}
 	}
 	p.compiled(p.regexps.AddWhole(r.Regexp))
-	if !IsLabelName(r.Target) {
+	if !isName(r.Target) {
 		p.fail("label_replace cannot set a label named %.40q", r.Target)
 	}
 	p.expect(")")

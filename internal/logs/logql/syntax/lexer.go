@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
@@ -35,8 +36,8 @@ func lex(query string, pos int) token {
 	switch {
 	case rest == "":
 		kind, n = tokenEnd, 0
-	case isLetter(rest[0]):
-		kind, n = tokenWord, span(rest, 1, "")
+	case !isDigit(rest[0]) && nameLength(rest) > 0:
+		kind, n = tokenWord, nameLength(rest)
 	case len(rest) > 2 && rest[:2] == "--" && isLetter(rest[2]):
 		kind, n = tokenWord, span(rest, 2, "-")
 	case isDigit(rest[0]) || len(rest) > 1 && rest[0] == '.' && isDigit(rest[1]):
@@ -89,8 +90,18 @@ func isLetter(c byte) bool { return c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z' }
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
-// IsLabelName reports whether a query can spell this label's name.
+// IsLabelName reports whether a name is one that Loki allows, as those of streams' labels and of parsed labels are.
 func IsLabelName(s string) bool { return s != "" && isLetter(s[0]) && span(s, 1, "") == len(s) }
+
+// isName reports whether a query can spell a name. That of metadata may be in any script.
+func isName(s string) bool { return s != "" && !isDigit(s[0]) && nameLength(s) == len(s) }
+
+// InName reports whether a character can be part of such a name.
+func InName(c rune) bool {
+	return c == '_' || unicode.IsLetter(c) || unicode.IsNumber(c) || unicode.IsMark(c)
+}
+
+func nameLength(s string) int { return len(s) - len(strings.TrimLeftFunc(s, InName)) }
 
 // ParseDuration reads a duration as Go writes it (1.5s) or as Prometheus does (2d).
 func ParseDuration(s string) (time.Duration, error) {

@@ -150,7 +150,7 @@ func (p *parser) expect(text string) {
 func (p *parser) since(start int) string { return p.query[start:max(start, p.lastEnd)] }
 
 func (p *parser) name() string {
-	if !IsLabelName(p.token.text) {
+	if !isName(p.token.text) {
 		p.unexpected("a label's name")
 	}
 	return p.next()

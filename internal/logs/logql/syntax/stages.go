@@ -15,6 +15,9 @@ func (p *parser) selector() *LogQuery {
 	q, start := &LogQuery{}, p.token.pos
 	p.expect("{")
 	for more := !p.at("}"); more; more = p.accept(",") && !p.at("}") {
+		if name := p.token.text; isName(name) && !IsLabelName(name) {
+			p.fail("a stream's labels have names in ASCII, so %.60s is metadata: put it in a filter after the selector", name)
+		}
 		q.Matchers = append(q.Matchers, p.matcher(p.name()))
 	}
 	p.expect("}")

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/api"
+	"pail/internal/signal"
+	"pail/lab/check"
+)
+
+func TestRowsThatADeletionCoversAreRejectedUntilItIsLifted(t *testing.T) {
+	covered := plainRow{number: 2}
+	for kind, c := range map[signal.Kind]struct{ match, says, read, shows string }{
+		signal.Metrics: {"m0", `1 rows are refused, and the other 1 are stored: a standing deletion covers 1 rows, such as those of {__name__="m0"`, "/api/v1/label/__name__/values", `"m%d"`},
+		signal.Logs:    {`{service_name="s0"} |= "w0"`, "1 lines were rejected and 1 stored: a standing deletion covers 1 rows", "/loki/api/v1/query_range?query={}", "word=w%d"},
+		signal.Traces:  {covered.traceID(), `"errorMessage":"a standing deletion covers 1 rows, such as span 0000000000000002 of trace`, "/api/traces?service=s0", "op0-%d"},
+	} {
+		t.Run(kind.String(), func(t *testing.T) {
+			play(t, func(s *stage) {
+				h := s.start(both)
+				deletion := []string{"signal=" + kind.String(), "match[]=" + c.match}
+				if kind != signal.Traces {
+					deletion = append(deletion, "end=4e9")
+				}
+				s.must(h, "default", http.MethodPost, deletionsPath, deletion...)
+				at := time.Now().Add(-time.Second)
+				rows := []plainRow{{kind: kind, number: 2, at: at}, {kind: kind, choice: 1, number: 4, at: at.Add(1)}}
+				shows := func(times ...int) {
+					_, _, body := s.insist(h, "default", http.MethodGet, check.Request{Path: c.read})
+					for choice, want := range times {
+						require.Equal(t, want, strings.Count(string(body), fmt.Sprintf(c.shows, choice)), "%s", body)
+					}
+				}
+
+				exchange, header, body := s.insist(h, "default", http.MethodPost, plainWrite(rows))
+				require.Contains(t, exchange.Text+string(body), c.says)
+				require.NotEmpty(t, header.Get(api.HeaderToken))
+				shows(0, 1)
+				exchange, _, body = s.insist(h, "another", http.MethodPost, plainWrite(rows))
+				require.NotContains(t, exchange.Text+string(body), "deletion")
+
+				s.awaitLift(h, 1)
+				shows(0, 1)
+				exchange, _, body = s.insist(h, "default", http.MethodPost, plainWrite(rows))
+				require.NotContains(t, exchange.Text+string(body), "deletion")
+				shows(1, 1)
+			})
+		})
+	}
+}
+
+func TestOnlyTheOTLPPointsInADeletionsTimeAreRejected(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		end := time.Now().Truncate(time.Second)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", `match[]={__name__=~"wait_.+"}`, fmt.Sprint("end=", end.Unix()))
+		const point = `{"timeUnixNano":"%d","count":1,"explicitBounds":[1],"bucketCounts":[1,0]}`
+		write := check.Request{Path: "/v1/metrics", Header: http.Header{"Content-Type": {"application/json"}}}
+		write.Body = fmt.Appendf(nil, `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"wait","histogram":{"aggregationTemporality":1,"dataPoints":[`+point+","+point+`]}}]}]}]}`,
+			end.UnixNano(), end.Add(time.Millisecond).UnixNano())
+		_, _, body := s.insist(h, "default", http.MethodPost, write)
+		require.Contains(t, string(body), `"rejectedDataPoints":"1"`)
+		require.Contains(t, string(s.must(h, "default", http.MethodGet, "/api/v1/query", "query=sum_over_time(wait_count[1h])")), `,"1"]`)
+	})
+}
+
+func TestSeriesThatADeletionCoversTakeNoPlaceUnderTheLimit(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		s.limitSeries(50)
+		s.must(h, "few", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
+		pods := func(choice, count int) (rows []plainRow) {
+			for pod := range count {
+				rows = append(rows, plainRow{kind: signal.Metrics, choice: choice, pod: pod, at: time.Now()})
+			}
+			return rows
+		}
+		exchange, _, _ := s.insist(h, "few", http.MethodPost, plainWrite(pods(0, 200)))
+		require.Contains(t, exchange.Text, "a standing deletion covers 200 rows")
+		s.sendRows(h, "few", pods(1, 10))
+	})
+}
