@@ -6,14 +6,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
-- [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
-- [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
@@ -22,8 +20,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
-- [W3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 
@@ -86,6 +82,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
+- [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
 - [K12](k12-equal-deltas-of-two-processes.md): equal deltas of two processes with equal resources count once
 - [K13](k13-two-remote-writers-go-unnoticed.md): two remote writers of one series go unnoticed
@@ -130,10 +127,12 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
+- [upgrade-1](upgrade-1-rows-dated-around-the-upgrade.md): rows that are dated before the upgrade to format 5 keep their old labels
 - [W1](w1-a-real-repeat-counts-once.md): a real repeat of a line counts once if it looks like one that was sent again
 - [W106](w106-some-flags-are-no-variables.md): `--apply`, and the flags that choose what to delete, are no variables
 - [W107](w107-too-many-steps-get-400.md): a PromQL query of over 11,000 steps gets 400, and not 422
 - [W15](w15-a-second-value-for-one-time.md): of two values for one series and time, one is acknowledged and never shown
+- [W16](w16-text-that-is-not-unicode.md): bytes that are not Unicode text are replaced
 - [W26](w26-a-colliding-sender-restarts.md): a colliding sender that restarts counts twice for one interval
 - [W29](w29-a-valid-time-is-rejected.md): a valid time is rejected if it would be recent in another unit
 - [W31](w31-an-alert-of-a-pair-starts-anew.md): an alert with a replica label starts anew at the upgrade from b2bf69e
@@ -357,6 +356,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K57](k57-a-state-expired-between-evaluations.md): a group's state could expire between two evaluations
 - [K58](k58-fsck-and-digests.md): fsck passed a wrong digest, and a missing second registration
 - [K62](k62-flushes-that-were-bound-to-be-rejected.md): a flush of a backlog went on after another had won, and all its parts were rejected
+- [K8](k8-a-wrong-time-on-a-whole-minute.md): a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 - [K9](k9-two-series-with-one-id.md): two series with equal ids are taken for one
 - [keeper-1](keeper-1-an-end-in-the-future.md): an end that lay in Alertmanager's future resolved nothing
 - [keeper-2](keeper-2-a-corrected-clock-stopped-rules.md): a clock that was set back stopped rules
@@ -517,6 +517,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [PRO-4](pro-4-the-age-of-an-any-read.md): an `any` read said that it was under a second old, and lacked older writes
 - [PRO-5](pro-5-check-failed-a-healthy-cluster.md): `pail-lab check` failed a healthy cluster
 - [PRO-7](pro-7-one-deadline-for-a-write.md): a keyed log write without timestamps was refused only after the client's 20 s
+- [public-1, public-2, public-3](public-1-what-logql-makes-of-failed-and-parsed-lines.md): LogQL passes failed lines through typed filters, cannot count them, and misnames parsed fields
+- [public-4, public-9, public-10, page-6](public-4-what-a-decoder-overwrote-or-misread.md): an attribute is overwritten, a level is misread, a name is unreadable, and a wrong histogram is taken
+- [public-5, public-6](public-5-what-grafana-reads-of-traces.md): a long trace fails a search in Grafana, and compare() has no totals
 - [public-7](public-7-the-list-of-rules-passes-over-match.md): `/api/v1/rules` passes over `match[]`
 - [REA-1, REA-8, WRI-16](rea-1-requests-waited-for-each-other.md): a query waited for memory that would never be free
 - [REA-10](rea-10-the-age-of-a-read-that-had-failed.md): an `any` search of traces also stated the age of an attempt that had failed
@@ -692,6 +695,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
 - [tally-6](tally-6-the-probe-passed-a-cache.md): a store behind a cache of reads passed the probe
 - [tally-7](tally-7-a-group-that-moved-in-an-outage-went-silent.md): nobody repeated the alerts of a group that moved during an outage
+- [team-1, public-8](team-1-parameters-and-headers-were-passed-over.md): a header or a parameter that would narrow an answer is passed over
 - [team-2](team-2-a-limit-for-every-tenant.md): a limit or a retention for `'*'` was accepted, and applied to nobody
 - [team-5](team-5-nobody-is-told-of-an-alert.md): nothing says that no node has an Alertmanager
 - [team-7](team-7-a-year-of-daily-steps.md): a graph of a year with daily steps gets 422
@@ -728,6 +732,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TRA-2](tra-2-a-span-with-a-nan-counted-twice.md): a span with a NaN counted twice if it was sent as protobuf and as JSON
 - [W12](w12-a-retention-deletes-at-once.md): a mistyped retention deleted nearly everything
 - [W14](w14-an-import-leaves-out-downsampled-blocks.md): an import exited 0 without the time that only downsampled blocks have
+- [W3, team-3](w3-a-deletion-takes-later-rows.md): a deletion drops later rows, and their sender is not told
 - [W4, team-4](w4-a-deletion-of-lines-cannot-be-lifted.md): a deletion of log lines cannot be lifted until their neighbours expire
 - [W49](w49-fsck-stops-at-the-checkpoint.md): if the checkpoint is damaged, fsck checks nothing else
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant

@@ -1,6 +1,6 @@
 # K10: a retried log write with neither times nor a key counts twice
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it. A model that tested the core showed it on a real node (core-10).
 
@@ -15,4 +15,6 @@ Status: open
 
 The first needs one line and the second two. Pail keeps both, since to drop one would lose an acknowledged line in the second. A time or an `Idempotency-Key` tells them apart.
 
-**Test.** `TestBugARetryWithNeitherTimesNorAKeyCountsOnce` in internal/logs.
+The reply to such a write says so, and `pail_untimed_writes_total` counts it.
+
+**Tests.** `TestBugARetryWithNeitherTimesNorAKeyCountsOnce` in internal/logs is marked. `TestPushedLinesAreReadBackOnce` in internal/api/loki has the warning.

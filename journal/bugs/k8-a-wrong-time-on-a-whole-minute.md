@@ -1,18 +1,15 @@
 # K8: a time that lacks a digit is stored in the 1970s if it falls on a whole minute
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal and the manual.
 
-**How it showed.** The row is acknowledged, and no query of the present finds it.
+**How it showed.** The row was acknowledged, and no query of the present found it.
 
-**Cause.** Real measurements of the 1970s have whole minutes, and are taken.
+**Cause.** Whole minutes of the 1970s were taken for imported history. The time 179999940000 ms may be 07:50 on 15 January 2027 without its last digit, or 07:59 on 15 September 1975.
 
-**Why no fix is possible.** These two histories send the same sample, with the time 179999940000 ms:
+**Fix.** Both are rejected with the reason, since a refusal can be seen and a misplaced row cannot. Such a line still counts towards its write's id: see [the journal](../read-back-as-sent.md).
 
-1. A sender drops the last digit of 1799999400000, which is 07:50 on 15 January 2027.
-2. Someone imports a measurement of 07:59 on 15 September 1975.
+**Tests.** `TestARowsTimeWithADigitOrTwoAmissIsRefused` in internal/base/unixtime, and `TestEveryRowIsStoredOrReported` in internal/api/otlp.
 
-P129 wants the first refused, and the manual promises that the second is taken. Pail takes both, since the row can still be read at the time that it states. Refusing both would make [W29](w29-a-valid-time-is-rejected.md) worse.
-
-**Test.** `TestBugATimeThatLacksADigitIsRefusedOnAWholeMinuteToo` in lab/sim.
+**Cost.** Real rows of January 1974 to October 1975, and of two months of 1970, are rejected too, which widens [W29](w29-a-valid-time-is-rejected.md).

@@ -1,17 +1,22 @@
 # W16: bytes that are not Unicode text are replaced
 
-Status: open
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 
-**How it shows.** A log line or a span in Latin-1 is acknowledged, and comes back with U+FFFD for its other bytes. That is against P43.
-Logs also lose attributes' types and empty values, since LogQL has only texts and takes an empty one for none.
+**How it showed.** A log line or a span in Latin-1 was acknowledged without a word, and came back with U+FFFD for its other bytes. `caf\xe9` and `caf\xe8` could not be told apart.
 
-A metric's start time is no part of an answer either. PromQL and remote read have no place for one, and Prometheus drops it by default too.
+**Cause.** Replies are JSON and blocks are Parquet, whose strings hold only Unicode text.
 
-**Cause.** The decoders replace such bytes.
+**What was mended.** A line keeps its bytes in base64 as the metadata `pail_base64`, and a label or an attribute as `pail_base64_NAME`. The sender is warned of all that is not kept. See [the journal](../read-back-as-sent.md).
 
-**Why no fix is possible** that keeps the promises. Loki's and Jaeger's replies are JSON, and a JSON string holds only Unicode text. Whatever stood for the byte E9 would also be the answer for a line that had that very text.
-The other way is to refuse the row. That loses all of a line for one byte, and shippers that work today would start to lose lines.
+**What remains.**
 
-**Test.** `TestBugALineThatIsNotUnicodeComesBackAsItWasSent` in internal/logs.
+- A span is identified by its stored content, so nothing can be added to it without making its retry a second span. The reply names the span.
+- Half of a surrogate pair in JSON stands for no bytes at all. The reply warns of it, as it does of such bytes in an attribute's name.
+- Two log writes that differ only in such bytes, to the nanosecond, have one id, and count once.
+- Logs lose attributes' types and empty values, since LogQL has only texts and takes an empty one for none.
+
+**Tests.** `TestBytesThatAreNotUnicodeAreKept` and `TestWhatCannotBeKeptIsNamedAndCostsNoLine` in internal/logs, and `TestEveryRowIsStoredOrReported` in internal/api/otlp.
+
+**Cost.** Such a line is stored a second time, a third larger.

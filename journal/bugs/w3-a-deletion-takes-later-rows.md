@@ -1,16 +1,16 @@
-# W3: a deletion drops later rows, and their sender is not told
+# W3, team-3: a deletion drops later rows, and their sender is not told
 
-Status: open
+Status: fixed
 
-**Found by** a reading of the journal and the manual.
+**Found by** a reading of the journal and the manual. A model that ran a store for several teams found team-3.
 
-**How it shows.** A line that a standing deletion covers gets 204 and a token, and no read shows it.
+**How it showed.** A line that a standing deletion covers got 204 and a token, and no read showed it. Series that a deletion dropped still filled the tenant's series limit, so another service's new pod was refused.
 
-**Cause.** A deletion names rows by their content, so that it covers their retries.
+**Cause.** Only scans and purges knew of deletions.
 
-**Why no fix is possible.** In one history a write is stored, its reply is lost, its rows are deleted, and the sender retries. In the other the first try never arrived. Once the bytes are purged, the store is the same in both.
-P160 and P161 have the row dropped, and P1 has it kept or refused. To refuse it would also refuse the other rows of its request, and no ingester can know of a deletion that is being made as it acknowledges.
+**Fix.** The decoders reject the covered rows, before any limit is charged, and the rest of the write is stored. An ingester that has not read the deletion yet still says nothing. That is the 3 s for which `pail delete --apply` waits, or longer if it cannot read the bucket. See [the journal](../read-back-as-sent.md).
 
-**Test.** `TestBugARowThatADeletionCoversIsKeptOrRefused` is marked.
+**Tests.** `TestRowsThatADeletionCoversAreRejectedUntilItIsLifted`, `TestSeriesThatADeletionCoversTakeNoPlaceUnderTheLimit` and `TestDeletionsAgreeWithANaiveModelOnEveryRoute` in lab/sim.
+The older tests of what becomes of covered rows that are stored, such as those of a lift during a stall, now send them through an ingester that is unaware of the deletion. The script that showed operator-7 demands 204 for a covered sample, so it can no longer set its scene, and `TestALiftShowsNoBufferedWriteFromBeforeIt` stands for it.
 
-**Cost.** None.
+**Cost.** Senders of remote write and of Loki pushes log a 400. A write whose times and keys meet a deletion compiles its selector.
