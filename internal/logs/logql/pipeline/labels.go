@@ -41,7 +41,7 @@ func asksForErrors(m syntax.Match) bool {
 	if m.Name != ErrorLabel && m.Name != DetailsLabel {
 		return false
 	}
-	passesOthers, _ := m.Matcher.Matches(context.Background(), "") // only its context can fail it
+	passesOthers, _ := m.Matches(context.Background(), "") // only its context can fail it
 	return !passesOthers
 }
 
