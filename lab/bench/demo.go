@@ -29,7 +29,7 @@ type Demo struct {
 // Run sends until the duration has passed or the context ends.
 func (d Demo) Run(ctx context.Context) error {
 	now := time.Now()
-	f := fleet.New(fleet.Config{Scale: d.Scale, Seed: rand.Uint64(), Start: now.Add(-d.Backfill)})
+	f := fleet.New(fleet.Config{Scale: d.Scale, Seed: rand.Uint64(), Start: now.Add(-d.Backfill), LinkErrors: true})
 	_, _ = fmt.Fprintf(d.Progress, "sending %d services on %d hosts to %s: the last %s, then live for %s\n", f.Services(), f.Hosts(), d.URL, d.Backfill, d.Duration)
 	var m meters
 	c, node := newClient("", &m), newPool([]string{d.URL})

@@ -44,6 +44,9 @@ type Config struct {
 	Largest float64 `json:",omitempty"`
 	// Copy, if not zero, makes another fleet of the same size, whose rows no query of the original selects.
 	Copy int `json:",omitempty"`
+	// LinkErrors ties each error line to a failed span, or to none, as a reader of the demo expects.
+	// It is off so that the benchmark's load stays the same. See journal/bugs/page-8-the-demos-errors.md.
+	LinkErrors bool `json:",omitempty"`
 }
 
 // Fleet is a set of services placed on hosts. Services are numbered from the busiest.
@@ -54,6 +57,8 @@ type Fleet struct {
 	hosts    []*host
 	flows    []*flow
 	interest []float64 // the cumulative weight of services among queries
+	// linkErrors is Config.LinkErrors.
+	linkErrors bool
 }
 
 type service struct {
@@ -95,7 +100,7 @@ type host struct {
 
 // New builds a fleet.
 func New(c Config) *Fleet {
-	f := &Fleet{seed: rng(c.Seed).with(c.Copy), startMs: c.Start.Unix() * secondMillis}
+	f := &Fleet{linkErrors: c.LinkErrors, seed: rng(c.Seed).with(c.Copy), startMs: c.Start.Unix() * secondMillis}
 	prefix := ""
 	if c.Copy > 0 {
 		prefix = fmt.Sprintf("copy%d_", c.Copy)

@@ -170,3 +170,37 @@ func BenchmarkRequest(b *testing.B) {
 		})
 	}
 }
+
+func TestTheDemosErrorLinesLeadToFailedSpans(t *testing.T) {
+	f := New(Config{Scale: 0.0005, Seed: 4, Start: testStart, LinkErrors: true})
+	failed := map[pcommon.SpanID]bool{}
+	var named []pcommon.SpanID
+	for i := range f.Hosts() * (60 + lateSeconds) {
+		host, second := i%f.Hosts(), i/f.Hosts()
+		body, _ := f.Append(nil, Write{Traces, host, second})
+		traces, err := new(ptrace.ProtoUnmarshaler).UnmarshalTraces(body)
+		require.NoError(t, err)
+		for _, r := range traces.ResourceSpans().All() {
+			for _, span := range r.ScopeSpans().At(0).Spans().All() {
+				failed[span.SpanID()] = span.Status().Code() == ptrace.StatusCodeError
+			}
+		}
+		if second >= 60 { // the spans of later lines may not have been sent by the end
+			continue
+		}
+		body, _ = f.Append(nil, Write{Logs, host, second})
+		logs, err := new(plog.ProtoUnmarshaler).UnmarshalLogs(body)
+		require.NoError(t, err)
+		for _, r := range logs.ResourceLogs().All() {
+			for _, line := range r.ScopeLogs().At(0).LogRecords().All() {
+				if line.SeverityNumber() >= plog.SeverityNumberError && !line.SpanID().IsEmpty() {
+					named = append(named, line.SpanID())
+				}
+			}
+		}
+	}
+	require.Greater(t, len(named), 20)
+	for _, id := range named {
+		require.True(t, failed[id], id)
+	}
+}

@@ -64,7 +64,9 @@ func (f *Fleet) appendLines(m *message, in *instance, second int) int {
 			for _, a := range t.attributes {
 				m.attribute(6, a.key, a.value, v)
 			}
-			if len(in.hops) > 0 && v.intn(2) == 0 {
+			if f.linkErrors && t.level >= errorLevel {
+				f.appendFailedTraceContext(m, in, second, &v.rng)
+			} else if len(in.hops) > 0 && v.intn(2) == 0 {
 				f.appendTraceContext(m, pick(&v.rng, in.hops), second, &v.rng)
 			}
 			m.fixed64(11, uint64(ns+int64(v.tailed(40_000))))
@@ -77,9 +79,35 @@ func (f *Fleet) appendLines(m *message, in *instance, second int) int {
 // appendTraceContext ties a line to a trace that passes through a hop in this second, if there is one.
 func (f *Fleet) appendTraceContext(m *message, h *hop, second int, r *rng) {
 	if n := h.flow.traces(second); n > 0 {
-		t := trace{h.flow, second, r.intn(n)}
-		id := f.traceID(t)
-		m.id(9, id[0], id[1])
-		m.id(10, t.spanID(h.index, 0))
+		f.appendSpanContext(m, trace{h.flow, second, r.intn(n)}, h)
 	}
+}
+
+// errorLevel is OTLP's lowest severity of an error.
+const errorLevel = 17
+
+// appendFailedTraceContext ties a line to a request that has failed at an instance in this second, if there is one.
+func (f *Fleet) appendFailedTraceContext(m *message, in *instance, second int, r *rng) {
+	type request struct {
+		trace
+		*hop
+	}
+	var failed []request
+	for _, h := range in.hops {
+		for n := range h.flow.traces(second) {
+			if t := (trace{h.flow, second, n}); t.failsAt(h.index) {
+				failed = append(failed, request{t, h})
+			}
+		}
+	}
+	if len(failed) > 0 {
+		chosen := pick(r, failed)
+		f.appendSpanContext(m, chosen.trace, chosen.hop)
+	}
+}
+
+func (f *Fleet) appendSpanContext(m *message, t trace, h *hop) {
+	id := f.traceID(t)
+	m.id(9, id[0], id[1])
+	m.id(10, t.spanID(h.index, 0))
 }

@@ -193,7 +193,11 @@ func (f *Fleet) appendHop(m *message, t trace, h *hop) int {
 		if i == 0 {
 			m.textAttribute(9, "http.route", h.route)
 		}
-		m.outcome(op, v, start+duration)
+		fails := v.intn(100) == 0
+		if f.linkErrors {
+			fails = i == 0 && t.failsAt(h.index)
+		}
+		m.outcome(op, v, start+duration, fails)
 		m.close(span)
 	}
 	return len(h.spans)
@@ -201,10 +205,13 @@ func (f *Fleet) appendHop(m *message, t trace, h *hop) int {
 
 var exceptionMessage = parsePattern("read tcp {peer}:{port}: i/o timeout after {ms} ms")
 
-// outcome ends a span. One in a hundred fails, with an exception event.
-func (m *message) outcome(op operation, v *variables, endNs int64) {
+// failsAt says whether a hop's request fails, under Config.LinkErrors.
+func (t trace) failsAt(hop int) bool { return t.key().with(5).with(hop).unit() < 0.03 }
+
+// outcome ends a span. One that fails has an exception event.
+func (m *message) outcome(op operation, v *variables, endNs int64, fails bool) {
 	code := 200
-	if v.intn(100) == 0 {
+	if fails {
 		code = 503
 	}
 	if op.spanStyle == serverStyle || op.spanStyle == callStyle {
