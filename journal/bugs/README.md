@@ -480,17 +480,22 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [OVE-6](ove-6-long-reads-ended-too-late.md): in an overload through many nodes, the long reads that were let in all ended after their clients had left
 - [OVE-7](ove-7-standbys-slowed-the-leader.md): after a restart of all nodes, every standby read the lanes of the dead, so the leader could not close them
 - [page-1](page-1-live-view-leaves-lines-out.md): the live view leaves lines out in silence
+- [page-1, page-2](page-1-the-live-view-began-anew.md): the live view missed lines after a break, and views lost the reader's place
 - [page-10](page-10-cluster-hides-refusals.md): Cluster says that no write was refused while all are
 - [page-11](page-11-graphs-that-mislead.md): some graphs mislead
 - [page-12](page-12-a-limit-of-zero.md): `pail logs --limit 0` prints 100 lines
 - [page-13](page-13-a-busier-metric-hides-errors.md): a busier metric without a status hides a service's errors
 - [page-2](page-2-wrong-context.md): "Lines around this" shows the wrong lines
+- [page-3](page-3-a-frozen-node.md): the page said that a frozen node was answering
 - [page-3](page-3-the-box-misses-ids.md): the box finds nothing where the API finds the id
+- [page-4](page-4-services-hid-failures.md): Services showed no errors for services that failed
 - [page-4](page-4-the-form-cannot-compare.md): the form of traces answers "No traces" to a comparison
+- [page-5, page-7](page-5-ids-in-lines.md): lines did not link to their traces, and longer ids hid the one that was sought
 - [page-5](page-5-the-histogram-counts-outside.md): the histogram of logs counts lines outside the range
 - [page-6](page-6-a-click-misses-lines.md): clicking a value misses matching lines
 - [page-7](page-7-smaller-faults.md): a restart loses the reader's place, and smaller faults of the page
 - [page-8](page-8-signing-out-leaves-a-tenant.md): signing out leaves one tenant's names and queries for the next
+- [page-8](page-8-the-demos-errors.md): the demo's error lines led to traces without a failure
 - [page-9](page-9-services-shows-no-errors.md): Services shows 0% errors for a service that fails half its requests
 - [pages-1](pages-1-a-flood-resolved-cut-alerts.md): a growing flood resolved the alerts whose values had been cut
 - [pages-3](pages-3-a-split-stalled-in-a-mixed-cluster.md): a split stalled its rule in a cluster that still had 872a33df

@@ -3,11 +3,12 @@ import { Alerts } from './alerts/Alerts';
 import { Cluster } from './cluster/Cluster';
 import { Find, FindBox } from './find/Find';
 import icon from './icon.svg';
-import { get, rejections, secret, staleness } from './lib/api';
+import { get, overdue, rejections, secret, staleness } from './lib/api';
 import { useKeys } from './lib/keys';
 import { useLoad } from './lib/load';
 import { endVisit, go, href, refresh, route, visit } from './lib/route';
 import { kept, theme, useStore, zone } from './lib/store';
+import { clock } from './lib/time';
 import { Logs } from './logs/Logs';
 import { CallMap } from './map/CallMap';
 import { Metrics } from './metrics/Metrics';
@@ -70,6 +71,7 @@ export const App = () => <Visit key={useStore(visit)} />;
 function Visit() {
   const { path, params } = useStore(route);
   const [credential, stale] = [useStore(secret), useStore(staleness)];
+  const [waitingSince] = useStore(overdue);
   useStore(zone);
   const asked = useLoad((signal) => get<Identity>('api/v1/whoami', {}, signal), [credential, useStore(rejections)]);
   const identity = useRef<Identity | undefined>(undefined);
@@ -123,6 +125,11 @@ function Visit() {
         )}
       </header>
       <main>
+        {waitingSince && (
+          <p class="caveat" role="status">
+            The node has not answered a request of {clock(waitingSince)}. What is shown may be older than that.
+          </p>
+        )}
         {stale && <p class="note">{stale}</p>}
         {me ? <Content key={`${path} ${params.tenant}`} path={path} /> : <Await of={asked}>{() => null}</Await>}
       </main>

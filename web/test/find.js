@@ -120,3 +120,16 @@ pageTest("the box finds a trace's lines however the id is written or pasted", as
     await texts(page.locator('.entry .text'), ['line 0', 'line 1', 'line 2', 'line 3']);
   }
 });
+
+pageTest('an id comes before the longer ones that begin with it', async (page, open) => {
+  const at = Date.now() - 60_000;
+  const longer = Array.from({ length: 300 }, (_, i) => ({ line: `done req-77${i}`, at: at + 1 + i }));
+  await writeLogs('gate', [{ line: 'done req-77.', at }, ...longer], { 'X-Scope-OrgID': 'prefixes' });
+  await open('alerts', { tenant: 'prefixes', consistency: 'strong' });
+  await find(page, 'req-77', ['The newest 50 lines']);
+  const first = page.locator('.entry:nth-child(-n+2) .text');
+  await texts(first, ['done req-77.', 'done req-77299']);
+  await page.getByRole('link', { name: 'Open in Logs' }).click();
+  await page.getByRole('heading', { name: '301 lines, in bars of' }).waitFor();
+  await texts(first, ['done req-77.', 'done req-77299']);
+});

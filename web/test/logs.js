@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { pageTest, parameter, send, texts, writeLogs } from './harness.js';
+import { eventually, pageTest, parameter, send, texts, writeLogs } from './harness.js';
 
 const lines = (page) => page.locator('.entry .text');
 
@@ -75,24 +75,36 @@ pageTest("the live tail shows the tenant's new lines, and holds still while one 
   await page.getByText('The request is not valid').waitFor();
 });
 
-pageTest('the live tail says that it may have missed lines after a break', async (page, open) => {
-  await open('logs', { token: await writeLogs('valve', [{ line: 'first' }]), q: '{service_name="valve"}' });
-  await page.evaluate(() => {
-    window.WebSocket = class extends WebSocket {
-      constructor(...args) {
-        super(...args);
-        window.lastSocket = this;
-      }
-    };
-  });
-  await page.getByRole('button', { name: 'Live' }).click();
-  await page.getByText('Following').waitFor();
-  assert.equal(await page.getByText('may have missed').count(), 0);
-  await page.evaluate(() => window.lastSocket.close());
-  await writeLogs('valve', [{ line: 'second' }]);
-  await page.getByText('may have missed').waitFor();
-  await texts(lines(page), ['second', 'first']);
-});
+pageTest(
+  'the live tail says that it may have missed lines only if it cannot go on from its cursor',
+  async (page, open) => {
+    await open('logs', { token: await writeLogs('valve', [{ line: 'first' }]), q: '{service_name="valve"}' });
+    await page.evaluate(() => {
+      window.WebSocket = class extends WebSocket {
+        constructor(...args) {
+          super(...args);
+          window.lastSocket = this;
+        }
+      };
+    });
+    await page.getByRole('button', { name: 'Live' }).click();
+    await page.getByText('Following').waitFor();
+    assert.equal(await page.getByText('may have missed').count(), 0);
+    await texts(lines(page), ['first']);
+    await page.evaluate(() => window.lastSocket.close());
+    await writeLogs('valve', [{ line: 'second' }]);
+    await texts(lines(page), ['second', 'first']);
+    assert.equal(await page.getByText('may have missed').count(), 0);
+
+    await page.evaluate(() => {
+      window.lastSocket.onmessage({ data: '{"streams": [], "cursor": "of-another-store"}' });
+      window.lastSocket.close();
+    });
+    await writeLogs('valve', [{ line: 'third' }]);
+    await page.getByText('may have missed').waitFor();
+    await texts(lines(page), ['third', 'second', 'first']);
+  },
+);
 
 pageTest('the live view says how many lines it leaves out, and shows a late one', async (page, open) => {
   await open('logs', { token: await writeLogs('hose', [{ line: 'first' }]), q: '{service_name="hose"}', live: 1 });
@@ -273,4 +285,54 @@ pageTest('an id of 64 bits that is padded to 128 is found in the text', async (p
   const token = await writeLogs('padded', [{ line: 'served 7a3f9c2e5b1d4086' }]);
   await open('logs', { token, q: '{}', find: '7a3f9c2e5b1d4086'.padStart(32, '0') });
   await texts(lines(page), ['served 7a3f9c2e5b1d4086']);
+});
+
+pageTest("a line links to its trace, however it writes the trace's id", async (page, open) => {
+  const [id, span, at] = ['7c'.repeat(16), '00f067aa0ba902b7', Date.now() - 60_000];
+  const linked = [
+    { line: 'in a field', fields: { traceId: id } },
+    { line: 'in a dotted field', fields: { 'trace.id': id } },
+    { line: `{"message":"flat","trace.id":"${id}"}` },
+    { line: `{"message":"nested","trace": {"id": "${id}"}}` },
+    { line: `INFO [shop,${id},${span}] 1 --- paid` },
+    { line: `INFO [shop,${id},${span},true] 1 --- paid` },
+    { line: `INFO 1 --- [shop] [main] [${id}-${span}] paid` },
+    { line: `traceparent: 00-${id}-${span}-01` },
+  ];
+  const all = [...linked, { line: `a checksum [${id}] of trace_id=${id}00` }].map((one, i) => ({ ...one, at: at - i }));
+  await open('logs', { token: await writeLogs('ids', all), q: '{service_name="ids"}' });
+  await texts(
+    lines(page),
+    all.map(({ line }) => line),
+  );
+  const traces = await page
+    .locator('.entry .head')
+    .evaluateAll((heads) => heads.map((h) => h.querySelector('a')?.hash.slice(8, 40)));
+  assert.deepEqual(traces, [...linked.map(() => id), undefined]);
+});
+
+pageTest('going back from a trace shows the same lines in the same place', async (page, open) => {
+  const headers = { 'X-Scope-OrgID': 'places' };
+  const batch = (name) =>
+    Array.from({ length: 150 }, (_, i) => ({
+      line: `${name} ${i}`,
+      at: Date.now() - 150 + i,
+      traceId: '8d'.repeat(16),
+    }));
+  await writeLogs('scroll', batch('old'), headers);
+  for (const live of ['1', '']) {
+    await writeLogs('scroll', batch(`before${live}`), headers);
+    await open('logs', { tenant: 'places', consistency: 'strong', q: '{service_name="scroll"}', live });
+    const row = page.locator('.entry', { hasText: `before${live} 95` });
+    await row.waitFor();
+    await page.getByRole('progressbar').waitFor({ state: 'detached' });
+    await row.scrollIntoViewIfNeeded();
+    await page.evaluate(() => new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve))));
+    const { y } = await row.boundingBox();
+    await row.getByRole('link').click();
+    await row.waitFor({ state: 'detached' });
+    await writeLogs('scroll', batch('meanwhile'), headers);
+    await page.goBack();
+    await eventually(async () => assert.equal((await row.boundingBox()).y, y));
+  }
 });

@@ -45,6 +45,7 @@ pageTest('rules show as failing, firing, pending or quiet, with their history', 
     ]);
   });
   await card('Active alerts').getByText('fridge is at 12').waitFor();
+  await page.getByText('Nobody is told of these alerts').waitFor();
   await card('Rules').getByRole('link', { name: 'Leaking' }).click();
   await page.getByLabel('LogQL query').waitFor();
   assert.match(parameter(page, 'q'), /drip/);

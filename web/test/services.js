@@ -22,6 +22,7 @@ const server = 2;
 const list = (page) => page.locator('.servicelist');
 const panels = (page) => page.locator('.panels header');
 
+// In a longer range, PromQL counts such a counter for 395 s: its samples span 390, and it adds half a scrape.
 const counter = (service, name, perSecond, labels) =>
   gauge(
     service,
@@ -82,13 +83,13 @@ pageTest('the page opens on the services, each measured by the best signal that 
   await writeShop(headers);
   await page.keyboard.press('r');
   const [web, pay, odd, cron] = [
-    'web | 20/s | 10% | 99 ms | metrics',
-    'pay | 0.1/s | 20% | 250 ms | traces',
-    `${hostile} | 0.01/s | 0% | 1 ms | traces`,
-    'cron | 0.1 lines/s | 50% | – | logs',
+    'web | 20/s | 10% | 790 | 99 ms | metrics',
+    'pay | 0.1/s | 20% | 6 | 250 ms | traces',
+    `${hostile} | 0.01/s | 0% | 0 | 1 ms | traces`,
+    'cron | 0.1 lines/s | 50% | 15 | – | logs',
   ];
   await rows(list(page), [web, pay, odd, cron]);
-  await page.getByRole('button', { name: 'Errors' }).click();
+  await page.getByRole('button', { name: 'Latency' }).click();
   await rows(list(page), [pay, web, odd, cron]);
   await page.getByLabel('Filter the services').fill('<IMG');
   await rows(list(page), [odd]);
@@ -138,16 +139,16 @@ pageTest("all of a service's request metrics count, and no request twice", async
   ];
   await send('/v1/metrics', { resourceMetrics }, { headers });
   const want = [
-    ['untold', 100, 50],
-    ['both', 50, 50],
-    ['split', 20, 50],
-    ['moved', 10, 40],
-    ['cut', 4, 25],
+    ['untold', 100, 50, '395'],
+    ['both', 50, 50, '9,875'],
+    ['split', 20, 50, '3,950'],
+    ['moved', 10, 40, '1,580'],
+    ['cut', 4, 25, '395'],
   ];
   await open('services', params);
   await rows(
     list(page),
-    want.map(([name, rate, errors]) => `${name} | ${rate}/s | ${errors}% | – | metrics`),
+    want.map(([name, rate, errors, failed]) => `${name} | ${rate}/s | ${errors}% | ${failed} | – | metrics`),
   );
   for (const [name, rate, errors] of want) {
     await open('service', { ...params, name });
@@ -213,9 +214,9 @@ pageTest('a tenant with only metrics, or only logs, sees only those', async (pag
   await send('/v1/metrics', { resourceMetrics }, { headers });
   await open('services', params);
   await rows(list(page), [
-    'native | 4/s | – | 993 ms | metrics',
-    'rpc | 2/s | 50% | – | metrics',
-    'exporter 1 of 3 down | – | – | – | no requests seen',
+    'native | 4/s | – | – | 993 ms | metrics',
+    'rpc | 2/s | 50% | 395 | – | metrics',
+    'exporter 1 of 3 down | – | – | – | – | no requests seen',
   ]);
   await page.getByLabel('Find anything').fill('exporter-2');
   await page.keyboard.press('Enter');
@@ -293,13 +294,13 @@ pageTest('of 30,000 services, only those shown are measured until the user asks 
   await page.getByRole('heading', { name: '30,000 services' }).waitFor();
   await texts(list(page).locator('td:nth-child(2)'), Array(100).fill('0.0167/s'));
   await page.getByLabel('Filter the services').fill('12345');
-  await rows(list(page), ['service-12345 | 0.0167/s | 0% | 1 ms | traces']);
+  await rows(list(page), ['service-12345 | 0.0167/s | 0% | 0 | 1 ms | traces']);
   await page.getByRole('link', { name: 'Map' }).click();
   await card(page, 'The calls in the newest 200 traces').getByText('Only the busiest 15 of the 200 pairs').waitFor();
   assert((await page.locator('option').count()) < 100);
   assert.deepEqual(
     queries.map((q) => q.match(/service-\d+/g)?.length),
-    [100, 100, 1, 1],
+    [100, 100, 100, 1, 1, 1],
   );
 
   await page.getByRole('button', { name: 'Count every call' }).click();
@@ -371,4 +372,35 @@ pageTest('a service with a slash keeps its own errors when all of many are ranke
   await list(page)
     .locator('tbody tr', { hasText: /@shop\/cart.*100%/ })
     .waitFor();
+});
+
+pageTest('no failing service is hidden, and those with the most failures come first', async (page, open) => {
+  const [headers, params] = of('failing');
+  const resourceMetrics = [
+    counter('worker', 'http_requests_total', 0.1, { code: '200' }),
+    counter('busy', 'http_requests_total', 900, { code: '200' }),
+    counter('busy', 'http_requests_total', 100, { code: '500' }),
+    counter('tiny', 'http_requests_total', 0.2, { code: '500' }),
+  ];
+  await send('/v1/metrics', { resourceMetrics }, { headers });
+  const spans = (count, from, more) =>
+    Array.from({ length: count }, (_, i) => ({ id: 1 + i, name: 'do', at: from + 100 * i, kind: 5, ...more(i) }));
+  const failed = () => ({ failed: true });
+  await writeSpans('worker', 'b1'.repeat(16), spans(3000, end - 299_950, failed), headers);
+  // These were sampled for their errors, so their share says nothing.
+  await writeSpans('busy', 'b2'.repeat(16), spans(30, end - 60_000, failed), headers);
+  await writeSpans('healed', 'b3'.repeat(16), spans(600, end - 800_000, failed), headers);
+  await writeSpans(
+    'healed',
+    'b4'.repeat(16),
+    spans(30, end - 60_000, () => ({})),
+    headers,
+  );
+  await open('services', { ...params, order: 'errors' });
+  await rows(list(page), [
+    'busy | 1k/s | 10% | 39,500 | – | metrics',
+    'worker | 0.1/s | 100% | 3,000 | – | metrics',
+    'healed | 0.1/s | 0% | 600 | 1 ms | traces',
+    'tiny | 0.2/s | 100% | 79 | – | metrics',
+  ]);
 });

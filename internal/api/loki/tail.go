@@ -24,6 +24,7 @@ import (
 const (
 	pollEvery      = 500 * time.Millisecond
 	pingEvery      = 20 * time.Second
+	repeatEvery    = 5 * time.Second  // the cursor, since a browser sees no pings
 	tailTimeout    = 30 * time.Second // of a poll, or for the client to read a window
 	outageAfter    = 10 * time.Second // of failed polls, so that a stall of the bucket moves no client
 	maxDelayFor    = 5                // seconds
@@ -49,6 +50,7 @@ type tailer struct {
 	// A resumable tail tells its client the cursors, and the group of each line.
 	resumable bool
 	told      signal.Cursor
+	toldAt    time.Time
 	waiting   []*polled // oldest first
 }
 
@@ -277,10 +279,14 @@ func (t *tailer) send(ctx context.Context, client *pacer, entries []logql.Entry)
 		}
 	}
 	cursor := t.follower.Cursor()
-	if !t.resumable || cursor == "" || cursor == t.told {
+	if !t.resumable || cursor == "" {
+		return nil
+	}
+	if cursor == t.told && len(entries) == 0 && (time.Since(t.toldAt) < repeatEvery || !t.failing.IsZero()) {
 		return nil
 	}
 	t.told = cursor
+	t.toldAt = time.Now()
 	if err := json.NewEncoder(to).Encode(map[string]any{"streams": []any{}, "cursor": cursor}); err != nil {
 		return err
 	}

@@ -39,8 +39,15 @@ function Overview({ groups }: { groups: Group[] }) {
   const alerts = all.flatMap((rule) => rule.alerts ?? []);
   const [firing, pending] = ['firing', 'pending'].map((state) => alerts.filter((a) => a.state === state).length);
   const failing = all.filter((rule) => stateOf(rule) === 'failing').length;
+  const undelivered = new Set(all.flatMap((rule) => rule.undelivered ?? []));
   return (
     <>
+      {[...undelivered].map((why) => (
+        <div class="failure mild" role="status">
+          <strong>Nobody is told of these alerts</strong>
+          <p>{why}</p>
+        </div>
+      ))}
       <div class="stats">
         <Stat name="Firing" value={whole(firing)} detail="alerts" tone={firing > 0 && 'bad'} />
         <Stat

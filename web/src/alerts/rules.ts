@@ -20,6 +20,8 @@ export interface Rule {
   duration?: number;
   health: string;
   lastError?: string;
+  /** Why nobody is told of its alerts. */
+  undelivered?: string;
   lastEvaluation: string;
   alerts?: Alert[];
 }

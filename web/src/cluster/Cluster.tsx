@@ -1,6 +1,7 @@
-import { get } from '../lib/api';
+import { get, overdue } from '../lib/api';
 import { bytes, count, dollars, duration, perSecond, whole } from '../lib/format';
 import { useLoad } from '../lib/load';
+import { useStore } from '../lib/store';
 import { Card, Stat, Table } from '../parts/bits';
 import { Await } from '../parts/states';
 import { date, Id, rate } from './cells';
@@ -14,12 +15,13 @@ const reloadEvery = 5;
 
 export function Cluster() {
   const loaded = useLoad((signal) => get<ClusterState>('api/v1/cluster', {}, signal), [], reloadEvery);
+  const old = useStore(overdue).length > 0;
   return (
     <Await of={loaded}>
       {(state) => (
         <>
-          <Verdict {...state} />
-          <Summary {...state} />
+          {!old && <Verdict {...state} />}
+          {!old && <Summary {...state} />}
           <div class="halves">
             <Tenants {...state} />
             <TopServices />

@@ -12,6 +12,12 @@ export const staleness = new Store('');
 route.listen(() => staleness.set(''));
 refreshes.listen(() => staleness.set(''));
 
+/** The times at which the requests were sent that have been under way for long, the oldest first. */
+export const overdue = new Store<number[]>([]);
+const overdueAfter = 10_000;
+/** A node ends a query after 2 minutes, so one that says nothing for longer has stopped. */
+const timeout = 150_000;
+
 export class Refusal extends Error {
   constructor(
     readonly status: number,
@@ -57,7 +63,22 @@ function reason(body: string): string {
 }
 
 export async function get<T>(path: string, args: Arguments = {}, signal?: AbortSignal): Promise<T> {
-  const reply = await send(address(path, args), { signal }).catch((err: Error) => {
+  const sent = Date.now();
+  let late = false;
+  const timer = setTimeout(() => {
+    late = true;
+    overdue.set([...overdue.value, sent]);
+  }, overdueAfter);
+  try {
+    return await ask(address(path, args), AbortSignal.any([AbortSignal.timeout(timeout), ...(signal ? [signal] : [])]));
+  } finally {
+    clearTimeout(timer);
+    if (late) overdue.set(overdue.value.toSpliced(overdue.value.indexOf(sent), 1));
+  }
+}
+
+async function ask<T>(url: URL, signal: AbortSignal): Promise<T> {
+  const reply = await send(url, { signal }).catch((err: Error) => {
     throw new Refusal(0, err.message);
   });
   if (reply.status === 401) rejections.set(rejections.value + 1);

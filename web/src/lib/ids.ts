@@ -33,3 +33,18 @@ export function traceIDsIn(text: string): string[] {
 
 /** A sender of 64-bit ids logs them without the zeros that make them 128. */
 export const unpadded = (id: string) => id.replace(/^0{16}(?=.{16}$)/, '');
+
+const traceID = '([0-9a-f]{32}|[0-9a-f]{16})(?![0-9a-z])';
+const tracesInLines = [
+  // After its name, in logfmt or in flat or nested JSON.
+  `trace(?:[_.-]?|"\\s*:\\s*\\{\\s*")id["'=:\\s]+${traceID}`,
+  // Spring's [app,trace,span] and [trace-span], and a traceparent.
+  `\\[(?:[^,[\\]]*,)?${traceID}[,-][0-9a-f]{16}[,\\]]`,
+  `\\b00-${traceID}-[0-9a-f]{16}-0`,
+].map((pattern) => new RegExp(pattern, 'i'));
+
+/** The id of a line's trace. */
+export function traceOf(fields: Labels, line: string): string | undefined {
+  const field = Object.keys(fields).find((name) => /^trace[_.]?id$/i.test(name));
+  return field ? fields[field] : tracesInLines.map((pattern) => pattern.exec(line)?.[1]).find(Boolean);
+}

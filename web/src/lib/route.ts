@@ -6,6 +6,8 @@ export type Params = Record<string, string | undefined>;
 export interface Route {
   path: string;
   params: Params;
+  /** Whether the reader has come by the Back or Forward button. */
+  returned: boolean;
 }
 
 /** The parameters that stay the same from view to view. */
@@ -15,9 +17,10 @@ const shared = ['from', 'to', 'token', 'consistency', 'tenant'];
 export const visit = kept('sessionStorage', 'visit');
 
 function current(): Route {
-  if (history.state !== visit.value) history.replaceState(visit.value, '', history.state === null ? undefined : '#/');
+  const returned = history.state === visit.value;
+  if (!returned) history.replaceState(visit.value, '', history.state === null ? undefined : '#/');
   const [path, ...search] = location.hash.replace(/^#\/?/, '').split('?');
-  return { path: path || 'services', params: Object.fromEntries(new URLSearchParams(search.join('?'))) };
+  return { path: path || 'services', params: Object.fromEntries(new URLSearchParams(search.join('?'))), returned };
 }
 
 export const route = new Store(current());

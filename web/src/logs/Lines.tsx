@@ -2,6 +2,7 @@
 // Content-Security-Policy makes any attempt to parse a string as HTML throw.
 import { useMemo, useState } from 'preact/hooks';
 import { escapeRegExp } from '../lib/format';
+import { traceOf } from '../lib/ids';
 import { service as serviceLink, serviceMetrics, serviceTraces, trace } from '../lib/links';
 import { useParams } from '../lib/route';
 import { around, clock, stamp } from '../lib/time';
@@ -11,10 +12,6 @@ import { Filter } from './Fields';
 import { soughtTexts } from './logql';
 
 const maxPreview = 500;
-
-function traceOf({ fields, line }: Entry): string | undefined {
-  return fields.trace_id ?? fields.traceID ?? /trace_?id["=:\s]+([0-9a-f]{32}|[0-9a-f]{16})\b/i.exec(line)?.[1];
-}
 
 function moveFocus(event: KeyboardEvent) {
   const row = (event.target as Element).closest('.entry');
@@ -72,7 +69,7 @@ interface RowProps {
 }
 
 function Row({ entry, query, sought, mixed, open, toggle }: RowProps) {
-  const [level, traceID] = [levelOf(entry.fields), traceOf(entry)];
+  const [level, traceID] = [levelOf(entry.fields), traceOf(entry.fields, entry.line)];
   const preview = entry.line
     .slice(0, maxPreview)
     .replace(/\r?\n$/, '')

@@ -6,19 +6,21 @@ import { mayBeID } from '../lib/ids';
 import { useKeys } from '../lib/keys';
 import { serviceLogs } from '../lib/links';
 import { useLoad } from '../lib/load';
+import { comeBack, keepingPlace, leave } from '../lib/place';
 import { href, update, useParams } from '../lib/route';
 import { logSteps } from '../lib/series';
-import { currentRange, iso, setRange } from '../lib/time';
+import { clock, currentRange, iso, setRange } from '../lib/time';
 import { Card } from '../parts/bits';
 import { Editor } from '../parts/Editor';
 import { OverTime } from '../parts/Graph';
 import { Names } from '../parts/Names';
 import { Await, Empty, Failure, NothingYet } from '../parts/states';
-import { queryLines, useTail, type Entry, type Tail } from './entries';
+import { queryLines, type Entry } from './entries';
 import { Fields } from './Fields';
 import { Lines } from './Lines';
 import { asQuery, isLogQL, logQL, selectsLines } from './logql';
 import { findLines, searchedIn } from './mentions';
+import { useTail, type Tail } from './tail';
 import { Volume } from './Volume';
 
 const limits = [200, 1000, 5000];
@@ -114,7 +116,10 @@ function Columns({ query, entries, children }: { query: string; entries: Entry[]
 }
 
 function Found({ query, limit, find }: Props & { find: string }) {
-  const answer = useLoad(async (signal) => findLines(query, find, currentRange(), limit, signal), [query, find, limit]);
+  const answer = useLoad(
+    (signal) => keepingPlace('lines', () => findLines(query, find, currentRange(), limit, signal), signal),
+    [query, find, limit],
+  );
   const counted = find ? answer.data?.queries : [query];
   return (
     <>
@@ -171,9 +176,16 @@ function Older({ entries }: { entries: Entry[] }) {
   );
 }
 
+function stateOf({ open, trouble, silentSince }: Tail): string {
+  if (trouble) return `Reconnecting: ${trouble}`;
+  if (silentSince) return `No answer since ${clock(silentSince)}`;
+  return open ? 'Following' : 'Connecting';
+}
+
 function Live({ query, limit }: Props) {
   const tail = useTail(query, limit);
-  const [held, hold] = useState<Tail>();
+  const [held, hold] = useState(() => comeBack<Tail>('live'));
+  useEffect(() => leave('live', held ?? tail), [held, tail]);
   // A browser does not say why a websocket was refused, but the same query over HTTP does.
   const check = useLoad(
     !!tail.trouble && ((signal) => queryLines(query, { from: Date.now() - 1000, to: Date.now() }, 1, signal)),
@@ -181,21 +193,16 @@ function Live({ query, limit }: Props) {
   );
   const { entries, received } = held ?? tail;
   if (check.error && !entries.length) return <Failure error={check.error} />;
-  const title = held
-    ? 'Paused'
-    : tail.open
-      ? 'Following'
-      : tail.trouble
-        ? `Reconnecting: ${tail.trouble}`
-        : 'Connecting';
+  const title = held ? 'Paused' : stateOf(tail);
   const pause = <button onClick={() => hold(held ? undefined : tail)}>{held ? 'Resume' : 'Pause'}</button>;
   return (
     <Columns query={query} entries={entries}>
       <Card title={title} aside={pause}>
         {tail.restarted && (
           <p class="note">
-            The tail broke off, and began again from the newest lines at {new Date(tail.restarted).toLocaleTimeString()}
-            . It may have missed some before then: turn Live off to search for them.
+            The tail could not go on where it broke off, and began again from the newest lines at{' '}
+            {new Date(tail.restarted).toLocaleTimeString()}. It may have missed some before then: turn Live off to
+            search for them.
           </p>
         )}
         {received > entries.length && (

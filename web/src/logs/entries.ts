@@ -1,7 +1,5 @@
-import { useEffect, useState } from 'preact/hooks';
-import { getData, socket } from '../lib/api';
+import { getData } from '../lib/api';
 import { seriesName, type Labels } from '../lib/format';
-import { useParams } from '../lib/route';
 import { iso, type Range } from '../lib/time';
 import { beforeRewriting } from './logql';
 
@@ -17,7 +15,7 @@ export interface Entry {
   fields: Labels;
 }
 
-interface Stream {
+export interface Stream {
   stream: Labels;
   values: [string, string, { structuredMetadata?: Labels; parsed?: Labels }?][];
 }
@@ -36,7 +34,7 @@ export function levelOf(labels: Labels): (typeof levels)[number] {
   return /^(debug|trace)/i.test(text) ? 'debug' : 'other';
 }
 
-function entriesOf(streams: Stream[]): Entry[] {
+export function entriesOf(streams: Stream[]): Entry[] {
   return streams.flatMap(({ stream, values }) =>
     values.map(([time, line, more]) => {
       const fields = { ...stream, ...more?.structuredMetadata, ...more?.parsed };
@@ -99,64 +97,4 @@ export async function queryNeighbours(asked: string, entry: Entry, each: number,
   const [first, last] = [all.findIndex(({ id }) => marked.has(id)), all.findLastIndex(({ id }) => marked.has(id))];
   if (first < 0) throw new Error(`The line is not among the first ${mostOfOneTime} of its time.`);
   return { entries: all.slice(Math.max(first - each, 0), last + each + 1), marked };
-}
-
-export interface Tail {
-  entries: Entry[];
-  /** How many lines have come, including those that later ones have pushed out. */
-  received: number;
-  open: boolean;
-  /** Why the socket closed, while waiting to open another. */
-  trouble?: string;
-  /** When it last began again after a break, in Unix milliseconds. */
-  restarted?: number;
-}
-
-const backlog = 5 * 60_000;
-const drawEvery = 400;
-const reopenAfter = 3000;
-
-/** Follows a query, keeping the lines that came last. After a break it begins again from the newest that are stored. */
-export function useTail(query: string, limit: number): Tail {
-  const { token, consistency } = useParams();
-  const [tail, setTail] = useState<Tail>({ entries: [], received: 0, open: false });
-  useEffect(() => {
-    // The entries are in the order of their coming, the last first, so that a late line is shown as long as any other.
-    let [entries, received, changed] = [[] as Entry[], 0, false];
-    const lines = () => ({ entries: newestFirst([...entries]), received });
-    let connection: WebSocket;
-    let reopening: number | undefined;
-    let wasOpen = false;
-    const open = () => {
-      connection = socket('loki/api/v1/tail', { query, limit, start: iso(Date.now() - backlog) });
-      connection.onopen = () => {
-        [entries, received] = [[], 0];
-        setTail({ ...lines(), open: true, restarted: wasOpen ? Date.now() : undefined });
-        wasOpen = true;
-      };
-      connection.onmessage = (message) => {
-        const come = newestFirst(entriesOf(JSON.parse(message.data).streams).reverse());
-        entries = [...come, ...entries].slice(0, limit);
-        received += come.length;
-        changed = true;
-      };
-      connection.onclose = ({ reason }) => {
-        setTail({ ...lines(), open: false, trouble: reason || 'the connection failed' });
-        reopening = setTimeout(open, reopenAfter);
-      };
-    };
-    const drawing = setInterval(() => {
-      if (changed) setTail((last) => ({ ...last, ...lines() }));
-      changed = false;
-    }, drawEvery);
-    setTail({ ...lines(), open: false });
-    open();
-    return () => {
-      clearInterval(drawing);
-      clearTimeout(reopening);
-      connection.onclose = null;
-      connection.close();
-    };
-  }, [query, limit, token, consistency]);
-  return tail;
 }

@@ -1,5 +1,5 @@
-import { oneOf, quote } from '../lib/format';
-import { likelyFields, unpadded } from '../lib/ids';
+import { escapeRegExp, oneOf, quote } from '../lib/format';
+import { likelyFields, mayBeID, unpadded } from '../lib/ids';
 import type { Range } from '../lib/time';
 import { newestFirst, queryLines } from './entries';
 
@@ -30,19 +30,25 @@ async function placesOf(query: string, text: string, range: Range, signal: Abort
 /**
  * The newest of a query's lines, or of those that have a text in the line or as a field's value. An `or` of the
  * places would read every line, so each has a query that the indexes can answer. No line matches two of them.
+ * The lines that have an id only as part of a longer word come after the others, so that they cannot crowd those out.
  */
 export async function findLines(query: string, text: string, range: Range, limit: number, signal: AbortSignal) {
   const places = text ? await placesOf(query, text, range, signal) : [];
   const id = unpadded(text);
   const texts = [...new Set(isHexID(text) ? [id, id.toLowerCase(), id.toUpperCase()] : [text])].map(quote);
-  const queries = [text ? `${query}\n|= ${texts.join(' or ')}` : query];
+  const containing = text ? `${query}\n|= ${texts.join(' or ')}` : query;
+  const word = mayBeID(text) && !isHexID(text) && quote(`(^|[^[:alnum:]])${escapeRegExp(text)}($|[^[:alnum:]])`);
+  const queries = [word ? `${containing} |~ ${word}` : containing];
+  const partly = word ? [`${containing} !~ ${word}`] : [];
   let others = texts.map((one) => `!= ${one}`).join(' ');
   for (const { name, matching } of places) {
     queries.push(`${query}\n| ${name}${matching} ${others}`);
     others += ` | ${name}!${matching.replace(/^=~/, '~')}`;
   }
-  const parts = await Promise.all(queries.map((part) => queryLines(part, range, limit, signal)));
-  return { queries, fields: places.map((place) => place.name), entries: newestFirst(parts.flat()).slice(0, limit) };
+  const newestOf = async (some: string[]) =>
+    newestFirst((await Promise.all(some.map((part) => queryLines(part, range, limit, signal)))).flat());
+  const entries = (await Promise.all([queries, partly].map(newestOf))).flat().slice(0, limit);
+  return { queries: [...queries, ...partly], fields: places.map((place) => place.name), entries };
 }
 
 export const searchedIn = (fields: string[]) => ['the text', ...fields].join(', ');

@@ -7,16 +7,16 @@ import { currentRange } from '../lib/time';
 import { Card, Table, Tabs } from '../parts/bits';
 import { Await, Empty, Failure, Notes, Progress } from '../parts/states';
 import { few, listServices, type Service } from './directory';
-import { measure, type Figures } from './figures';
+import { countFailures, measure, type Figures } from './figures';
 
 const typingPause = 250;
 
 /** The share that failed. */
 const failing = (figures?: Figures) => (figures?.judged ? figures.errors / figures.judged : undefined);
 
-const orders: Record<string, (figures?: Figures) => number | undefined> = {
+const orders: Record<string, (figures?: Figures, failures?: number) => number | undefined> = {
   '': (figures) => figures?.rate,
-  errors: failing,
+  errors: (_, failures) => failures,
   latency: (figures) => figures?.p99,
 };
 
@@ -63,10 +63,19 @@ function Filter({ filter }: { filter: string }) {
 }
 
 /** Highest first. Lines are not requests, so the services that have only those come after the others. */
-function ranked(services: Service[], figures: Map<string, Figures> | undefined, order: string): Service[] {
+function ranked(
+  services: Service[],
+  figures: Map<string, Figures> | undefined,
+  failures: Map<string, number> | undefined,
+  order: string,
+): Service[] {
   if (!figures || !Object.hasOwn(orders, order)) return services;
-  const requests = (s: Service) => Number(figures.get(s.name)?.source.unit === 'requests');
-  const value = (s: Service) => orders[order](figures.get(s.name)) ?? -1;
+  const requests = (s: Service) =>
+    Number(
+      figures.get(s.name)?.source.unit === 'requests' ||
+        (order === 'errors' && !figures.has(s.name) && !!failures?.get(s.name)),
+    );
+  const value = (s: Service) => orders[order](figures.get(s.name), failures?.get(s.name)) ?? -1;
   return services.toSorted((a, b) => requests(b) - requests(a) || value(b) - value(a));
 }
 
@@ -81,15 +90,24 @@ function List({ services }: { services: Service[] }) {
     async (signal) => measure(asked, crowded, currentRange(), signal),
     [all ? services.length : asked],
   );
-  const { figures, instances, notes = [] } = measured.data ?? {};
+  // This reads all of the range, so the other figures do not wait for it.
+  const counted = useLoad(
+    async (signal) => countFailures(asked, currentRange(), signal),
+    [all ? services.length : asked],
+  );
+  const { figures, instances } = measured.data ?? {};
+  const failures = counted.data?.failures;
+  const notes = [...new Set([measured, counted].flatMap(({ data }) => data?.notes ?? []))];
+  const error = measured.error ?? counted.error;
   const shown = useMemo(
-    () => ranked(all ? found : found.slice(0, few), figures, order).slice(0, few),
-    [found, figures, order],
+    () => ranked(all ? found : found.slice(0, few), figures, failures, order).slice(0, few),
+    [found, figures, failures, order],
   );
 
   const rows = shown.map(({ name }) => {
     const [own, scraped] = [figures?.get(name), instances?.get(name)];
     const share = failing(own) ?? 0;
+    const failed = failures?.get(name);
     return [
       <>
         <a href={serviceLink(name)}>{name}</a>{' '}
@@ -103,6 +121,7 @@ function List({ services }: { services: Service[] }) {
       </>,
       own ? `${perSecond(own.rate)}${own.source.unit === 'lines' ? ' lines' : ''}/s` : '–',
       <span class={share >= 0.05 ? 'bad' : share >= 0.01 ? 'warn' : undefined}>{percent(failing(own))}</span>,
+      <span class={failed ? 'warn' : undefined}>{failed === undefined ? '–' : whole(failed)}</span>,
       duration(own?.p99),
       <span class="dim" title={own?.source.name}>
         {own?.source.view ?? (figures && !notes.length && 'no requests seen')}
@@ -122,8 +141,8 @@ function List({ services }: { services: Service[] }) {
   );
   return (
     <>
-      {measured.busy && <Progress />}
-      {measured.error && <Failure error={measured.error} />}
+      {(measured.busy || counted.busy) && <Progress />}
+      {error && <Failure error={error} />}
       <Notes notes={notes} />
       <Card title={count(found.length, 'service')} aside={aside}>
         {found.length > few && (
@@ -139,11 +158,11 @@ function List({ services }: { services: Service[] }) {
           </p>
         )}
         <div class="servicelist">
-          <Table head={['Service', '>Rate', '>Errors', '>p99', '~From']} rows={rows} />
+          <Table head={['Service', '>Rate', '>Errors', '>Failed', '>p99', '~From']} rows={rows} />
         </div>
         <footer>
-          Over the range's last 5 minutes{crowded && ', or its last minute for traces and logs'}. Traces count only the
-          requests that were sampled.
+          Failed counts all of the range. The rest is over its last 5 minutes
+          {crowded && ', or its last minute for traces and logs'}. Traces count only the requests that were sampled.
         </footer>
       </Card>
     </>

@@ -55,25 +55,69 @@ async function countInstances(services: Service[], scope: Scope, range: Range, s
   return counts;
 }
 
+const scopeOf = (some: Service[]) => (some.length > few ? undefined : some);
+
+const without = (notes: string[], what: string) => (error: Error) => {
+  notes.push(`The figures from ${what} are left out: ${error.message}`);
+  return [];
+};
+
 /**
- * Measures services at the end of a range, each by the best source that knows of it. A later source is asked only
- * about those that are left. If they are too many to name, it is asked about all.
+ * The services that a source is asked about. Spans may show failures that the request metrics do not count, as those
+ * of a queue's consumer. Lines are no requests, and count only for a service that has nothing else.
+ */
+const askedOf = (source: Source, services: Service[], known: Map<string, unknown>) =>
+  services.filter((service) => source.has(service) && (source.unit === 'requests' || !known.has(service.name)));
+
+/**
+ * Measures services at the end of a range, each by the best source that knows of it. The share that fails is the most
+ * failures of any source over the most requests of any, since traces may be sampled. If the services are too many to
+ * name, a source is asked about all.
  */
 export async function measure(services: Service[], crowded: boolean, range: Range, signal: AbortSignal) {
   const notes: string[] = [];
-  const without = (what: string) => (error: Error) => {
-    notes.push(`The figures from ${what} are left out: ${error.message}`);
-    return [];
-  };
-  const scopeOf = (some: Service[]) => (some.length > few ? undefined : some);
   const recent = { from: range.to - secondsOf('metrics', crowded) * 1000, to: range.to };
-  const counting = countInstances(services, scopeOf(services), range, signal).catch(without('up'));
+  const counting = countInstances(services, scopeOf(services), range, signal).catch(without(notes, 'up'));
   const figures = new Map<string, Figures>();
   for (const source of await sourcesOf(scopeOf(services), recent, signal, services)) {
-    const left = services.filter((service) => source.has(service) && !figures.has(service.name));
-    if (!left.length) continue;
-    const asking = fromSource(source, scopeOf(left), range, secondsOf(source.view, crowded), signal);
-    for (const [name, own] of await asking.catch(without(source.name))) if (!figures.has(name)) figures.set(name, own);
+    const asked = askedOf(source, services, figures);
+    if (!asked.length) continue;
+    const asking = fromSource(source, scopeOf(asked), range, secondsOf(source.view, crowded), signal);
+    for (const [name, own] of await asking.catch(without(notes, source.name))) {
+      const better = figures.get(name);
+      if (!better) {
+        figures.set(name, own);
+      } else if (source.unit === 'requests' && own.errors > better.errors) {
+        better.errors = own.errors;
+        better.judged = Math.max(better.judged, own.judged);
+      }
+    }
   }
   return { figures, instances: new Map(await counting), notes };
+}
+
+/** Counts each service's failures in all of a range, by the source that has the most. */
+export async function countFailures(services: Service[], range: Range, signal: AbortSignal) {
+  const notes: string[] = [];
+  const seconds = Math.ceil((range.to - range.from) / 1000);
+  const failures = new Map<string, number>();
+  for (const source of await sourcesOf(scopeOf(services), range, signal, services)) {
+    const asked = askedOf(source, services, failures);
+    if (!asked.length) continue;
+    const query = (source.onlyFailures ?? source.failures ?? source.traffic)(scopeOf(asked), seconds);
+    const rates = await valuesAt(source.ask, query, range, seconds, signal).catch((error: Error) => {
+      without(notes, source.name)(error);
+    });
+    if (!rates) continue;
+    // No span has failed, unless the answer says so.
+    const own = new Map(source.onlyFailures ? asked.map(({ name }) => [name, 0]) : []);
+    for (const { labels, value } of judged(source, rates)) {
+      const name = source.serviceOf(labels);
+      own.set(name, (own.get(name) ?? 0) + (source.failed(labels) ? value * seconds : 0));
+    }
+    for (const { name } of asked.filter(({ name }) => own.has(name))) {
+      failures.set(name, Math.max(failures.get(name) ?? 0, Math.round(own.get(name)!)));
+    }
+  }
+  return { failures, notes };
 }

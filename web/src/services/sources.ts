@@ -22,6 +22,8 @@ export interface Source {
   traffic: (scope: Scope, seconds: number) => string;
   /** Like traffic, for the share that fails. It is absent where traffic tells all that is known of that. */
   failures?: Source['traffic'];
+  /** Like failures, but it may leave out what has not failed, and so read less. */
+  onlyFailures?: Source['traffic'];
   /** A query of a quantile by service, in seconds. */
   latency?: (scope: Scope, seconds: number, quantile: number) => string;
   serviceOf: (labels: Labels) => string;
@@ -138,8 +140,8 @@ function metricSource(stored: string[], known: string[]): Source[] {
 const spanService = 'resource.service.name';
 
 /** The spans in which services take a request. */
-const requests = (scope: Scope) =>
-  `{ ${scope ? `${spanService}${oneOf(namesOf(scope))} && ` : ''}(kind=server || kind=consumer || span:parentID=nil) }`;
+const requests = (scope: Scope, condition = '') =>
+  `{ ${scope ? `${spanService}${oneOf(namesOf(scope))} && ` : ''}(kind=server || kind=consumer || span:parentID=nil)${condition} }`;
 
 const spans: Source = {
   view: 'traces',
@@ -148,6 +150,7 @@ const spans: Source = {
   ask: spanSteps,
   has: (service) => service.traces,
   traffic: (scope) => `${requests(scope)} | rate() by (${spanService}, status)`,
+  onlyFailures: (scope) => `${requests(scope, ' && status=error')} | rate() by (${spanService}, status)`,
   latency: (scope, _, quantile) => `${requests(scope)} | quantile_over_time(duration, ${quantile}) by (${spanService})`,
   serviceOf: (labels) => labels[spanService],
   failed: (labels) => labels.status === 'error',

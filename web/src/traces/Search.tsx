@@ -4,6 +4,7 @@ import { count, duration } from '../lib/format';
 import { fieldsOf, submitted, useKeys } from '../lib/keys';
 import { trace } from '../lib/links';
 import { useLoad } from '../lib/load';
+import { keepingPlace } from '../lib/place';
 import { go, href, submit, update, useParams, type Params } from '../lib/route';
 import { matchTraces, measuresSpans, spanSteps, type Summary } from '../lib/tempo';
 import { currentRange } from '../lib/time';
@@ -31,7 +32,10 @@ export function Search() {
 }
 
 function ByQuery({ query }: { query: string }) {
-  const found = useLoad(async (signal) => matchTraces(query, currentRange(), limit, signal), [query]);
+  const found = useLoad(
+    (signal) => keepingPlace('traces', () => matchTraces(query, currentRange(), limit, signal), signal),
+    [query],
+  );
   return (
     <Await of={found}>
       {(traces) =>
@@ -53,7 +57,10 @@ function useNames(path?: string) {
 function ByForm() {
   const { service, operation, tags = '', min = '', max = '', errors } = useParams();
   const conditions = { service, operation, tags, min, max, errors };
-  const found = useLoad((signal) => searchTraces(conditions, limit, signal), [conditions]);
+  const found = useLoad(
+    (signal) => keepingPlace('traces', () => searchTraces(conditions, limit, signal), signal),
+    [conditions],
+  );
   const services = useNames('api/services');
   const operations = useNames(service && `api/services/${encodeURIComponent(service)}/operations`);
   const tagsInput = useRef<HTMLInputElement>(null);
