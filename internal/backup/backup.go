@@ -184,7 +184,7 @@ func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest
 	if err := c.copyRules(ctx); err != nil {
 		return nil, err
 	}
-	image, err := b.catalog.Image(ctx, b.Random)
+	image, err := persist(ctx, func() (*catalog.Image, error) { return b.catalog.Image(ctx, b.Random) })
 	if err != nil {
 		return nil, err
 	}
@@ -195,9 +195,18 @@ func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest
 	return &manifest{kept: []Point{own}, image: image, policy: policy, objects: sortedEntries(objects.needed)}, nil
 }
 
+// persist repeats a read of the catalog that has timed out, as it does when this process is paused. The client's other calls go on by themselves.
+func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	for {
+		if value, err := read(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return value, err
+		}
+	}
+}
+
 // judge returns the flawed objects that compaction has not swept. It fails if the round before could not read one of them either.
 func (b *backer) judge(ctx context.Context, flaws, earlier map[string]error) (suspects map[string]error, err error) {
-	cp, err := b.catalog.Refresh(ctx)
+	cp, err := persist(ctx, func() (*catalog.Checkpoint, error) { return b.catalog.Refresh(ctx) })
 	if err != nil {
 		return nil, err
 	}

@@ -32,10 +32,10 @@ type repurger struct {
 
 // repurge changes what an inventory has found. Unless the repair is applied, it only finds the losses.
 func (r *repairer) repurge(ctx context.Context, inv *inventory) error {
-	if len(inv.lifts) == 0 {
+	if len(inv.lifts) == 0 && (!r.salvaging || len(inv.found.Holes) == 0) {
 		return nil
 	}
-	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: inv.lifts[0].By}, inv: inv, ownLane: ownLane{signals: inv.signals, lane: commit.LaneID(r.Random())}}
+	p := &repurger{mender: &mender{repairer: r, checker: newChecker(r.client, inv.signals), cp: &catalog.Checkpoint{Retention: inv.found.Retention}}, inv: inv, ownLane: ownLane{signals: inv.signals, lane: commit.LaneID(r.Random())}}
 	p.checker.sound = r.sound
 	p.findTenants(ctx)
 	if err := p.dropDamaged(ctx); err != nil {
@@ -177,7 +177,7 @@ func (p *repurger) takeCommits(lane *catalog.FoundLane) (slots []commit.ID) {
 	spent.Next, spent.Done = min(spent.Next, lane.Next), min(spent.Done, lane.Done)
 	var seqs []uint64
 	p.inv.found.Holes = slices.DeleteFunc(p.inv.found.Holes, func(h segment.Hole) bool {
-		taken := h.Commit.Lane == spent.Lane && h.Commit.Seq < spent.Next
+		taken := h.Commit.Lane == spent.Lane && (p.salvaging || h.Commit.Seq < spent.Next)
 		if taken {
 			seqs = append(seqs, h.Commit.Seq)
 		}

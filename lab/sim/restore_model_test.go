@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -19,15 +20,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/backup"
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/inspect"
-	"pail/internal/node"
 	"pail/internal/repair"
 	"pail/internal/signal"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
@@ -82,27 +84,38 @@ type operator struct {
 	*stage
 	ledger
 	chance  *rand.Rand
-	client  *bucket.Client
 	hosts   [2]*Host
 	written []owned
 	ordered []order
-	// admitted has the steps of the repairs since the last check.
+	token   string // of the last write
+	// admitted has the steps of the salvages since the last check.
 	admitted []repair.Step
 }
 
-func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
+func TestBackupsAndRestoresLoseNothing(t *testing.T) {
+	operate(t, (*operator).backUpAndRestore)
+}
+
+func TestSalvagesLoseOnlyWhatTheySay(t *testing.T) {
+	operate(t, (*operator).rollBackAndSalvage)
+}
+
+// operate plays, for each seed, two histories that each end in a new store.
+func operate(t *testing.T, history func(*operator) harm) {
 	for i := range *restoreSeeds {
 		seed := *firstSeed - 1 + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
 				s.ExpectDamage()
 				o := &operator{stage: s, ledger: ledger{map[int]bool{}, map[order]bool{}}, chance: rand.New(rand.NewPCG(seed, 1))}
-				o.client = bucket.NewClient(faults.Wrap(s.Store, s.Model), bucket.ClientOptions{})
-				defer o.client.Close()
 				o.restart(0)
 				o.restart(1)
 				for range 2 {
-					o.check(o.backUpAndRestore())
+					harmed := history(o)
+					o.restart(0)
+					o.restart(1)
+					o.refusesOldToken()
+					o.check(harmed)
 					o.push()
 					time.Sleep(time.Minute)
 					o.check(harm{})
@@ -113,6 +126,106 @@ func TestRestoresAndRepairsLoseOnlyWhatTheySay(t *testing.T) {
 	}
 }
 
+func (o *operator) refusesOldToken() {
+	if o.token == "" {
+		return
+	}
+	e, _, _ := o.insist(o.anyHost(), "default", http.MethodGet, check.Request{Path: withParams("/api/v1/query", "query=m0", "commit_token="+o.token)})
+	require.Equal(o.t, http.StatusBadRequest, e.Status, e.Text)
+}
+
+// backUpAndRestore makes some backups while the store goes on, and restores one of those that are kept.
+func (o *operator) backUpAndRestore() harm {
+	backups := bucket.NewMemory()
+	ledgers := map[backup.Point]ledger{}
+	var kept []backup.Point
+	for range 1 + o.chance.IntN(3) {
+		o.doSome(o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.delete, o.liftOne)
+		result, then := o.backUpMeanwhile(backups)
+		ledgers[result.Backup], kept = then, result.Kept
+	}
+	o.doSome(o.push, o.wait, o.restartOne, o.delete, o.liftOne, o.liftOne)
+	if o.chance.IntN(3) == 0 {
+		o.blunder()
+	}
+	kept = slices.DeleteFunc(kept, func(p backup.Point) bool { return ledgers[p].rows == nil }) // those of killed runs
+	point := kept[o.chance.IntN(len(kept))]
+	o.ledger = ledgers[point]
+	o.restoreAt(backups, point)
+	return harm{}
+}
+
+// unlucky returns a command that is killed at some request, or paused for long enough that compaction overtakes it.
+func (o *operator) unlucky(killed bool) *command {
+	c := o.newCommand(o.chance.Uint64())
+	pause := time.Duration(o.chance.IntN(150)) * time.Second
+	c.mishap, c.mishapAt = func() { time.Sleep(pause) }, 1+o.chance.Int64N(70)
+	if killed {
+		c.mishap = c.kill
+	}
+	return c
+}
+
+// backUpMeanwhile returns a backup, and what that must and may have. Another run beside it may be killed.
+func (o *operator) backUpMeanwhile(to bucket.Bucket) (result *backup.Result, then ledger) {
+	opt := backup.Options{KeepLast: o.chance.IntN(4), Verify: o.chance.IntN(4) == 0}
+	then = o.clone()
+	var running round.Group
+	if o.chance.IntN(2) == 0 {
+		rival := o.unlucky(true)
+		running.Go(func() error {
+			_, err := rival.backUp(o.Store, to, backup.Options{})
+			if rival.requests.Load() >= rival.mishapAt {
+				return nil
+			}
+			return err
+		})
+	}
+	c := o.unlucky(false)
+	o.t.Log("back up")
+	running.Go(func() (err error) {
+		result, err = c.backUp(o.Store, to, opt)
+		return err
+	})
+	for deeds := []func(){o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.liftOne}; c.ctx.Err() == nil; {
+		deeds[o.chance.IntN(len(deeds))]()
+		then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)}
+	}
+	require.NoError(o.t, running.Wait())
+	o.t.Log("made", result.Backup, result.Notes)
+	require.Empty(o.t, result.Notes)
+	return result, then
+}
+
+// restoreAt makes a new store, in a new bucket or in the emptied old one. Frozen nodes of the old store wake afterwards.
+func (o *operator) restoreAt(backups bucket.Bucket, point backup.Point) {
+	sleeper := o.hosts[0]
+	o.hosts[1].Kill()
+	paused := sleeper.Pause()
+	o.hosts = [2]*Host{}
+	time.Sleep(10 * time.Second) // for the requests that have stalled
+	inPlace := o.chance.IntN(2) == 0
+	if inPlace {
+		o.erase(o.Keys("")...)
+	} else {
+		o.Store = bucket.NewMemory()
+	}
+	o.t.Log("restore", point, "in the old bucket:", inPlace)
+	if _, err := o.unlucky(true).restore(backups, o.Store, point.Time); err != nil {
+		time.Sleep(10 * time.Second)
+		if _, err = o.newCommand(o.chance.Uint64()).restore(backups, o.Store, point.Time); err != nil {
+			require.ErrorContains(o.t, err, "it holds a store") // its last put had landed
+		}
+	}
+	require.NoError(o.t, o.Fsck())
+	paused.Lift()
+	time.Sleep(30 * time.Second)
+	if inPlace {
+		require.ErrorIs(o.t, sleeper.Node().Ousted(), catalog.ErrReplaced)
+	}
+	sleeper.Kill()
+}
+
 // harm is what is not Pail's to prevent, and may have cost rows.
 type harm struct {
 	// torn means that the bucket was replaced by a copy of a live one.
@@ -121,7 +234,7 @@ type harm struct {
 	struck objects
 }
 
-// explains reports whether a row may be lost, given what the repairs have said. Only after a torn copy may they fail to name it.
+// explains reports whether a row may be lost, given what the salvage has said. Only after a torn copy may it fail to name it.
 func (h harm) explains(r owned, admitted []repair.Step) bool {
 	names := func(l repair.Loss) bool {
 		inTime := l.Oldest.IsZero() || !r.at.Before(l.Oldest) && r.at.Before(l.Newest.Add(time.Millisecond))
@@ -151,10 +264,11 @@ func (h harm) struckRow(r owned) bool {
 	return false
 }
 
-func (o *operator) backUpAndRestore() harm {
+// rollBackAndSalvage copies the bucket as another tool would, puts that back later, and salvages the outcome.
+func (o *operator) rollBackAndSalvage() harm {
 	o.doSome(o.push, o.push, o.push, o.wait, o.restartOne, o.delete, o.delete, o.liftOne)
 	then, written, ordered := o.clone(), len(o.written), len(o.ordered)
-	backup, atOnce := o.copyBucket(func() { then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)} })
+	copied, atOnce := o.copyBucket(func() { then = ledger{either(then.rows, o.rows), either(then.standing, o.standing)} })
 	o.doSome(o.push, o.wait, o.restartOne, o.delete, o.liftOne, o.liftOne)
 	over := o.chance.IntN(3) == 0
 	if over {
@@ -179,7 +293,7 @@ func (o *operator) backUpAndRestore() harm {
 		o.rows = either(o.rows, nil)
 		maps.Copy(o.rows, now.rows)
 	}
-	return harm{torn: !atOnce && !over, struck: o.restore(backup, over)}
+	return harm{torn: !atOnce && !over, struck: o.rollBack(copied, over)}
 }
 
 // hides reports whether a deletion covers a row that stands surely, or else perhaps.
@@ -230,9 +344,10 @@ func (o *operator) pushTo(host func() *Host) {
 		r := owned{ledgerTenants[o.chance.IntN(4)/3], row}
 		o.written = append(o.written, r)
 		o.t.Log("push", r.number, r.tenant, r.kind, r.choice)
-		sent, _, _ := o.insist(host(), r.tenant, http.MethodPost, plainWrite([]plainRow{row}))
+		sent, header, _ := o.insist(host(), r.tenant, http.MethodPost, plainWrite([]plainRow{row}))
 		_, closed := o.standing[order{kind: signal.WholeTenant}]
 		require.True(o.t, sent.OK() || closed && r.tenant == "default", sent.Text)
+		o.token = cmp.Or(header.Get("X-Commit-Token"), o.token)
 		if sent.OK() && !o.hides(r, true) {
 			o.rows[r.number] = !o.hides(r, false)
 		}
@@ -278,7 +393,7 @@ func (o *operator) listed() map[order]uint64 {
 
 // liftOne lifts the oldest deletion that can be.
 func (o *operator) liftOne() {
-	i := slices.IndexFunc(o.ordered, func(d order) bool { return o.standing[d] && d.kind != signal.Logs })
+	i := slices.IndexFunc(o.ordered, func(d order) bool { return o.standing[d] })
 	if i < 0 {
 		return
 	}
@@ -295,9 +410,11 @@ func (o *operator) liftOne() {
 
 // blunder sets too short a retention, and may put it right.
 func (o *operator) blunder() {
+	client := bucket.NewClient(faults.Wrap(o.Store, o.Model), bucket.ClientOptions{})
+	defer client.Close()
 	for _, keep := range []time.Duration{time.Second, 0}[:1+o.chance.IntN(2)] {
 		o.t.Log("keep for", keep)
-		_, err := inspect.SetRetention(o.life, o.client, "default", keep, o.chance.Uint64)
+		_, err := inspect.SetRetention(o.life, client, "default", keep, o.chance.Uint64)
 		require.NoError(o.t, err)
 		o.wait()
 	}
@@ -322,10 +439,10 @@ func (o *operator) copyBucket(beforeEach func()) (copied objects, atOnce bool) {
 	return copied, false
 }
 
-// restore puts a copy in the bucket's place, or over it, under nodes that run, are stopped or are frozen. It then repairs.
+// rollBack puts a copy in the bucket's place, or over it, under nodes that run, are stopped or are frozen. It then salvages.
 // It returns the restored objects that were lost to a sweeper's deletion which was on its way.
-func (o *operator) restore(backup objects, over bool) (struck objects) {
-	var stopped, awake []int
+func (o *operator) rollBack(backup objects, over bool) (struck objects) {
+	var stopped []int
 	var frozen []func()
 	var lands [len(o.hosts)]atomic.Int64 // until when a deletion may have been asked for before the restore
 	for i, h := range o.hosts {
@@ -338,9 +455,7 @@ func (o *operator) restore(backup objects, over bool) (struck objects) {
 		case 1:
 			paused := h.Pause()
 			frozen = append(frozen, func() { onItsWay(); paused.Lift() })
-			continue
 		}
-		awake = append(awake, i)
 	}
 	hosts := o.hosts
 	var mu sync.Mutex
@@ -364,40 +479,18 @@ func (o *operator) restore(backup objects, over bool) (struck objects) {
 	if o.chance.IntN(2) == 0 {
 		o.wait()
 	}
-	o.repairPatiently()
-	for _, i := range stopped {
-		o.restart(i)
-	}
 	for _, wake := range frozen {
 		o.wait()
-		if len(awake) > 0 && o.hosts[awake[0]].Node().Ousted() == nil {
-			o.pushTo(func() *Host { return o.hosts[awake[0]] })
-		}
 		o.t.Log("wake a node")
 		wake()
-		time.Sleep(time.Minute)
-		o.repairPatiently()
+		o.wait()
 	}
-	time.Sleep(30 * time.Second)
-	for i, h := range o.hosts {
-		if h.Node().Ousted() != nil {
-			o.restart(i)
-		}
-	}
-	time.Sleep(30 * time.Second)
+	o.admitted = o.salvage().Steps
+	o.hosts = [2]*Host{}
+	o.Deleting.Store(nil)
 	mu.Lock()
 	defer mu.Unlock()
 	return maps.Clone(struck)
-}
-
-func (o *operator) repairPatiently() {
-	plan, err := repair.Run(o.life, o.client, repair.Options{Apply: true, Signals: node.Signals, Random: o.chance.Uint64, Patience: repair.DefaultPatience})
-	var text strings.Builder
-	require.NoError(o.t, plan.WriteText(&text))
-	o.t.Log(&text)
-	require.NoError(o.t, err)
-	require.Empty(o.t, plan.Unmendable)
-	o.admitted = append(o.admitted, plan.Steps...)
 }
 
 // numbersAt returns those of the rows that a node shows to strong reads.
@@ -435,7 +528,7 @@ func (o *operator) check(harmed harm) {
 		for number, must := range o.rows {
 			if must && !shown[number] {
 				require.True(o.t, harmed.explains(o.written[number-1], o.admitted), "a row is lost: %d", number)
-				o.t.Log("a repair has owned up to", number)
+				o.t.Log("a salvage has owned up to", number)
 			}
 		}
 		o.rows, o.admitted = shown, nil

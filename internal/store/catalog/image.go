@@ -38,6 +38,12 @@ func (c *Catalog) Image(ctx context.Context, random func() uint64) (*Image, erro
 		lane, _ := base.Lane(s.Lane)
 		ends[s.Lane] = Sighting{Registration: s.Registration, Position: lane.Join(s.Position), Fenced: true}
 	}
+	for b := range base.Blocks() { // a rebuilt catalog may have blocks of a lane that it has yet to list
+		id := commit.LaneID(b.ID.Lane)
+		if lane, known := base.Lane(id); !known {
+			ends[id] = Sighting{Registration: commit.Registration{Lane: id, Kind: commit.Compaction}, Position: lane.Position, Fenced: true}
+		}
+	}
 	closed, _ := Next(base, 0, slices.Collect(maps.Values(ends)), random)
 	closed.storedClock = base.clock.worthStoring(thisMoment())
 	store := c.Store.at(closed.Format)
