@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -62,6 +63,8 @@ type Removal struct {
 	Gone         bool `json:"gone"`
 	SegmentsLeft int  `json:"segments_left"`
 	BlocksLeft   int  `json:"blocks_left"`
+	// DamagedLeft has the keys of the copies of damaged blocks that may hold its rows. A repair keeps those for a week.
+	DamagedLeft []string `json:"damaged_left,omitempty"`
 }
 
 const (
@@ -124,6 +127,9 @@ func (c *Client) awaitRemoval(ctx context.Context, id uint64, storedBy int64, wa
 			return fmt.Errorf("the tenant has no deletion %d", id)
 		case now.Deletions[0].Gone:
 			return nil
+		case now.Deletions[0].SegmentsLeft+now.Deletions[0].BlocksLeft == 0:
+			return fmt.Errorf("the rows have left the store, but may still be in the copies of damaged blocks that a repair has kept: %s. "+
+				"Delete those from the bucket, or wait until they expire within a week, and then ask again", strings.Join(now.Deletions[0].DamagedLeft, ", "))
 		default:
 			waiting(now.Deletions[0])
 		}

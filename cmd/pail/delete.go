@@ -140,7 +140,11 @@ func describeRemoval(r client.Removal) string {
 	if r.Gone {
 		return "its bytes have left the bucket"
 	}
-	return fmt.Sprintf("its bytes may still be in %d segments and %d blocks", r.SegmentsLeft, r.BlocksLeft)
+	text := fmt.Sprintf("its bytes may still be in %d segments and %d blocks", r.SegmentsLeft, r.BlocksLeft)
+	if len(r.DamagedLeft) > 0 {
+		text += ", and in " + strings.Join(r.DamagedLeft, ", ")
+	}
+	return text
 }
 
 func describeDeletion(d client.Deletion) string {

@@ -81,6 +81,8 @@ func aged(cp *catalog.Checkpoint) func(bucket.Entry) bool {
 			return cp.Steady().Sub(e.Modified) > partLife
 		case strings.HasPrefix(e.Key, ProbesFolder):
 			return cp.Steady().Sub(e.Modified) > probeLife
+		case strings.HasPrefix(e.Key, catalog.DamagedFolder):
+			return cp.Passed().Sub(e.Modified) > catalog.DamagedLife
 		}
 		return stamp.Expired(e, cp.Passed(), retention) && !slices.ContainsFunc(overdue(), func(b *catalog.Block) bool { return stamp.MayDate(e, &b.Contents) })
 	}

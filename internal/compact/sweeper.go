@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -90,7 +91,9 @@ type Sweeper struct {
 	newest *catalog.Checkpoint
 	// lastGarbage is when the sweeper last deleted something, or began.
 	lastGarbage time.Time
-	deleted     *prometheus.CounterVec
+	// damagedListed is when it last looked for copies of damaged blocks, which are kept for days.
+	damagedListed time.Time
+	deleted       *prometheus.CounterVec
 	// refused is the first deletion that failed in this pass. A cursor will meet its keys again.
 	refused error
 	// spared is one more than the last rebuild after which the identity was seen to have its spare copy.
@@ -237,7 +240,12 @@ func (s *Sweeper) sweep(ctx context.Context, b *broom, cp *catalog.Checkpoint) e
 	if time.Since(s.lastGarbage) > restlessFor && time.Since(b.listed) < restingGap {
 		return nil
 	}
-	for _, folder := range b.folders {
+	folders := b.folders
+	if b == s.brooms[0] && time.Since(s.damagedListed) >= time.Hour {
+		s.damagedListed = time.Now()
+		folders = append(slices.Clip(folders), catalog.DamagedFolder)
+	}
+	for _, folder := range folders {
 		if err := s.moveCursor(ctx, b, folder, cp); err != nil {
 			return err
 		}

@@ -33,10 +33,12 @@ type Progress struct {
 	catalog.Deletion
 	// Segments and Blocks count objects that may hold some. Once any is known to, the others may not be counted.
 	Segments, Blocks int
+	// Damaged has the keys of the copies of damaged blocks that may hold some.
+	Damaged []string
 }
 
 // Gone reports whether nothing does.
-func (p Progress) Gone() bool { return p.Segments+p.Blocks == 0 }
+func (p Progress) Gone() bool { return p.Segments+p.Blocks+len(p.Damaged) == 0 }
 
 // Report is what Survey found.
 type Report struct {
@@ -102,7 +104,29 @@ func (s *Deleter) Survey(ctx context.Context, tenant string, storedBy int64, wan
 			report.Deletions[i].Blocks = s.countOld(cp, question{cp.Rebuilt, p.ID, storedBy}, found[i], len(segments) == 0)
 		}
 	}
-	return report, err
+	if err != nil {
+		return report, err
+	}
+	return report, s.findDamaged(ctx, report.Deletions)
+}
+
+// findDamaged must follow the search of the blocks, since a repair copies a damaged one before it lets that be swept.
+func (s *Deleter) findDamaged(ctx context.Context, all []Progress) error {
+	copies, err := s.Client.ListTwice(ctx, catalog.DamagedFolder)
+	if err == nil {
+		copies, err = s.Client.Stored(ctx, copies)
+	}
+	if err != nil {
+		return fmt.Errorf("list the copies of damaged blocks: %w", err)
+	}
+	for i := range all {
+		for _, e := range copies {
+			if all[i].MayBeInDamaged(e.Key) {
+				all[i].Damaged = append(all[i].Damaged, e.Key)
+			}
+		}
+	}
+	return nil
 }
 
 // oldestUnflushed returns when the oldest commit that is not in blocks was stored, in Unix seconds, or 0 if its record is missing.

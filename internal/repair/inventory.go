@@ -49,6 +49,8 @@ type inventory struct {
 	found      catalog.Inventory
 	step       Step
 	unreadable []commit.Flaw
+	// damaged has the blocks that are left out, since they cannot be read.
+	damaged []setAside
 }
 
 // laneObjects is what a listing shows of one lane.
@@ -235,6 +237,7 @@ func (v *inventory) takeBlock(ctx context.Context, id block.ID) error {
 	case err == nil:
 		v.found.Blocks = append(v.found.Blocks, catalog.Block{Meta: m, Arrived: e.Modified.Unix()})
 	case refusal.Of(err) == refusal.Damaged:
+		v.damaged = append(v.damaged, setAside{e, catalog.UnknownDamagedKey(id)})
 		v.unreadable = append(v.unreadable, commit.Flaw{Key: e.Key, Why: err.Error()})
 		v.step.Losses = append(v.step.Losses, Loss{What: e.Key + ", whose label is damaged", Bytes: e.Size, Written: e.Modified, OtherTenants: true})
 	case !errors.Is(err, bucket.ErrNotFound):

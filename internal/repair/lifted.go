@@ -102,6 +102,9 @@ func (p *repurger) dropDamaged(ctx context.Context) error {
 			p.inv.found.Blocks = append(p.inv.found.Blocks, b)
 		default:
 			p.inv.step.Losses = append(p.inv.step.Losses, p.lossOf(&b))
+			if e, stored := p.inv.blocks[b.ID]; stored {
+				p.inv.damaged = append(p.inv.damaged, setAside{e, catalog.DamagedKey(&b)})
+			}
 		}
 	}
 	return nil

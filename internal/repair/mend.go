@@ -108,11 +108,17 @@ func (m *mender) findTenants(ctx context.Context) {
 
 // name sets the tenants of a loss to the known ones, and the guesses, that pass a filter.
 func (m *mender) name(loss *Loss, filter signal.TenantSet, guesses ...string) {
-	var named signal.TenantSet
+	var named, shared signal.TenantSet
 	for _, tenant := range plausible(slices.Concat(m.tenants, guesses)) {
 		if filter&signal.TenantOf(tenant) != 0 {
 			loss.Tenants = append(loss.Tenants, tenant)
+			shared |= named & signal.TenantOf(tenant)
 			named |= signal.TenantOf(tenant)
+		}
+	}
+	for _, tenant := range loss.Tenants {
+		if shared&signal.TenantOf(tenant) != 0 && !slices.Contains(guesses, tenant) {
+			loss.Indistinct = append(loss.Indistinct, tenant)
 		}
 	}
 	loss.OtherTenants = named != filter
@@ -138,11 +144,23 @@ func (m *mender) mendBlock(ctx context.Context, step Step, id block.ID) error {
 	}
 	step.Action = "drop it from the catalog"
 	step.Losses = []Loss{m.lossOf(live)}
+	damaged, err := m.toSetAside(ctx, step.Key, catalog.DamagedKey(live))
+	if err != nil {
+		return err
+	}
+	for _, b := range damaged {
+		step.Advice = append(step.Advice, b.advice())
+	}
 	drop := func(c *catalog.Checkpoint) {
 		c.Drop(id)
 		c.NoteLoss()
 	}
-	return m.take(step, func() error { return m.edit(ctx, drop) })
+	return m.take(step, func() error {
+		if err := copyAll(ctx, m.client, damaged); err != nil {
+			return err
+		}
+		return m.edit(ctx, drop)
+	})
 }
 
 func (m *mender) lossOf(live *catalog.Block) Loss {

@@ -40,8 +40,10 @@ type Loss struct {
 	// Tenants may be affected, and with OtherTenants so may some that cannot be named.
 	Tenants      []string `json:"tenants,omitempty"`
 	OtherTenants bool     `json:"other_tenants,omitempty"`
-	Rows         int64    `json:"rows,omitempty"`
-	Bytes        int64    `json:"bytes,omitempty"`
+	// Indistinct are those of Tenants that look like another of them to the catalog's filter of 64 bits, so that any may never have written.
+	Indistinct []string `json:"indistinct_tenants,omitempty"`
+	Rows       int64    `json:"rows,omitempty"`
+	Bytes      int64    `json:"bytes,omitempty"`
 	// Oldest and Newest are the rows' own times, and Written is when the bucket stored them.
 	Oldest  time.Time `json:"oldest,omitzero"`
 	Newest  time.Time `json:"newest,omitzero"`
@@ -60,7 +62,9 @@ func (l Loss) String() string {
 	add(l.Signal != "", "of %s with keys %s", l.Signal, l.Keys)
 	add(!l.Oldest.IsZero(), "from %s to %s", l.Oldest.UTC().Format(time.RFC3339), l.Newest.UTC().Format(time.RFC3339))
 	add(!l.Written.IsZero(), "written at about %s", l.Written.UTC().Format(time.RFC3339))
-	add(len(l.Tenants) > 0, "tenants %s", strings.Join(l.Tenants, " "))
+	distinct := slices.DeleteFunc(slices.Clone(l.Tenants), func(tenant string) bool { return slices.Contains(l.Indistinct, tenant) })
+	add(len(distinct) > 0, "tenants %s", strings.Join(distinct, " "))
+	add(len(l.Indistinct) > 0, "perhaps of %s, which the catalog cannot tell apart", strings.Join(l.Indistinct, " or "))
 	add(l.OtherTenants, "perhaps of tenants that cannot be named")
 	return strings.Join(parts, ", ")
 }

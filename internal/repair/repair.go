@@ -291,7 +291,16 @@ func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals sig
 	}
 	inv.found.Format = store.Format
 	next := remains.Rebuild(inv.found, r.Random)
+	if r.salvaging {
+		inv.damaged = nil
+	}
+	for _, b := range inv.damaged {
+		inv.advise("%s", b.advice())
+	}
 	err = r.take(inv.step, func() error {
+		if err := copyAll(ctx, r.client, inv.damaged); err != nil {
+			return err
+		}
 		if err := catalog.ReserveRetention(ctx, r.client, next); err != nil {
 			return err
 		}

@@ -20,7 +20,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [tally-2](tally-2-a-restarted-node-never-finds-its-side.md): a node that restarts on the smaller side of a partition is never found by that side
 - [TES-1](tes-1-200-ingesters-on-two-cores.md): 200 ingesters that each flush alone collapse on two cores
 - [TES-7](tes-7-checks-on-crowded-cores.md): short of CPU, a calm cluster refuses reads, and service can take over a minute to return
-- [W8](w8-a-damaged-block-is-given-up-whole.md): a repair gives up a whole block for one damaged page
 - [W88](w88-a-slow-leader-stays.md): a slow leader stays while many lanes are silent
 
 ## Partly fixed
@@ -125,6 +124,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [sides-3](sides-3-a-pairs-short-deltas-count-twice.md): a healthy pair's short deltas count twice
 - [TAI-6](tai-6-each-tail-held-megabytes.md): each live tail came to hold megabytes that were in no account
 - [TAI-8](tai-8-a-tail-closes-at-rows-without-an-origin.md): a live tail that is behind closes if rows are flushed without their commits
+- [team-6](team-6-tenants-that-never-wrote.md): a repair named tenants that never wrote as the owners of a lost block
 - [tools-15](tools-15-a-rebuild-brings-back-expired-rows.md): a rebuild from the bucket alone brings back rows that had just expired
 - [tools-8](tools-8-metadata-across-a-deletion.md): a retry brings back a deleted metric's metadata
 - [upgrade-1](upgrade-1-rows-dated-around-the-upgrade.md): rows that are dated before the upgrade to format 5 keep their old labels
@@ -743,6 +743,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W5](w5-strangers-can-delete.md): anyone who reached an open store could delete any tenant
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
+- [W8](w8-a-damaged-block-is-given-up-whole.md): a repair destroyed a whole block for one damaged page
 - [waits-1](waits-1-a-later-sample-proved-nothing.md): after an outage, a Collector's newest sample was taken as proof of its held ones
 - [waits-2](waits-2-a-flooded-rule-did-not-wait.md): a rule with too many alerts left out the evaluations of an outage
 - [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders

@@ -1,18 +1,20 @@
-# W8: a repair gives up a whole block for one damaged page
+# W8: a repair destroyed a whole block for one damaged page
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the journal and the manual.
 
-**How it shows.** One byte of a block is changed. Repair names all its rows as a loss, and the nodes then delete it.
+**How it showed.** One byte of a block was changed. Repair named all its rows as a loss, and within a minute the nodes deleted the only copy.
 
-**Cause.** A signal reads a block whole or not at all. Its indexes and summaries span the row groups.
+**Cause.** A signal reads a block whole or not at all, since its indexes and summaries span the row groups. A block that leaves the catalog is garbage.
 
-**Attempt.** For logs, repair wrote a new block of the row groups that could be read. With one byte changed in each of two blocks, that saved 400 to 1,400 of 3,000 lines.
-It saved none if the byte was near the end, or if the block had only 100 lines, since a column of a row group is decoded whole. So the marked test still failed. Metrics and spans would each need a reader of their own, and the plan could no longer say which rows go. It was not kept.
+**Fix.** Before a repair drops a damaged block, or leaves one out of a new catalog, it copies the bytes to `damaged/`. The sweeper deletes that copy after a week.
+The copy's key holds what the catalog knew of its rows. So a deletion that may cover them is not reported as gone, and `pail delete --wait` names the copy and fails, while other tenants' deletions go on.
+Queries still lose the whole block.
 
-Copy the block before you apply the plan: DuckDB may read its intact row groups.
+**A try that failed.** For logs, repair wrote a new block of the row groups that could be read. With one byte changed in each of two blocks, that saved 400 to 1,400 of 3,000 lines.
+It saved none if the byte was near the end, or if the block had only 100 lines, since a column of a row group is decoded whole. Metrics and spans would each need a reader of their own, and the plan could no longer say which rows go.
 
-**Test.** `TestBugRepairKeepsTheIntactRowsOfADamagedBlock` is marked.
+**Test.** lab/sim: `TestTheBytesOfADamagedBlockOutlastItsRepair` and `TestADeletionNamesTheCopyOfADamagedBlockThatMayHaveItsRows`. internal/repair: `TestTheCopyOfADamagedBlockIsKeptForAWeek`.
 
-**Cost.** None.
+**Cost.** A repair reads a damaged block three more times, since no checksum can vouch for one reply. The leader lists `damaged/` once an hour.

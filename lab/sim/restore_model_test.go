@@ -224,6 +224,11 @@ func (o *operator) restoreAt(backups bucket.Bucket, point backup.Point) {
 		require.ErrorIs(o.t, sleeper.Node().Ousted(), catalog.ErrReplaced)
 	}
 	sleeper.Kill()
+	if inPlace { // a block that it was uploading may have landed in the new store
+		for _, step := range o.repair().Steps {
+			require.Equal(o.t, "register the lane again", step.Action)
+		}
+	}
 }
 
 // harm is what is not Pail's to prevent, and may have cost rows.

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -15,32 +13,6 @@ import (
 	"pail/internal/store/commit"
 	"pail/lab/known"
 )
-
-func TestBugRepairKeepsTheIntactRowsOfADamagedBlock(t *testing.T) {
-	if known.Bug(t, "W8", `Should NOT be empty, but was \[\]`) {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		writer, chance := s.start(ingester), rand.New(rand.NewPCG(1, 1))
-		for range 100 {
-			var line []byte
-			for range 200 {
-				line = fmt.Appendf(line, "%x", chance.Uint64())
-			}
-			require.True(t, bucketPush(s, writer, string(line)))
-		}
-		s.start(querier)
-		s.rest()
-		s.killAll()
-		s.spoil(s.Keys(block.Folder), func(object []byte) []byte {
-			object[len(object)/4] ^= 0xff
-			return object
-		})
-		s.repair()
-		lines, exchange := bucketLines(s, s.start(querier))
-		require.NotEmpty(t, lines, exchange.Text)
-	})
-}
 
 func TestBugNodesThatHaveComeAndGoneLeaveNoObjects(t *testing.T) {
 	if known.Bug(t, "K56", `is not less than "10"`) {

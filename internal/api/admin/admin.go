@@ -147,13 +147,14 @@ func (c *call) list() (any, error) {
 	report, err := c.deleter.Survey(c.Context(), c.tenant, storedBy, func(d catalog.Deletion) bool { return id == 0 || d.ID == uint64(id) })
 	type progress struct {
 		described
-		Gone     bool `json:"gone"`
-		Segments int  `json:"segments_left"`
-		Blocks   int  `json:"blocks_left"`
+		Gone     bool     `json:"gone"`
+		Segments int      `json:"segments_left"`
+		Blocks   int      `json:"blocks_left"`
+		Damaged  []string `json:"damaged_left,omitempty"`
 	}
 	all := []progress{}
 	for _, p := range report.Deletions {
-		all = append(all, progress{describe(p.Deletion), p.Gone(), p.Segments, p.Blocks})
+		all = append(all, progress{describe(p.Deletion), p.Gone(), p.Segments, p.Blocks, p.Damaged})
 	}
 	return map[string]any{"deletions": all, "stored_by": report.Newest}, err
 }
