@@ -45,6 +45,8 @@ type Preview struct {
 	// Deletion has the End that was counted to.
 	Deletion Deletion  `json:"deletion"`
 	Signals  []Counted `json:"signals"`
+	// AfterEnd counts the rows that match and are kept, because they are dated after now. It is only counted if no End was given.
+	AfterEnd Counted `json:"after_end,omitzero"`
 }
 
 // Counted is the rows of a signal or, among its Examples, of a series, a stream or a trace.

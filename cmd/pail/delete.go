@@ -180,5 +180,10 @@ func describePreview(p client.Preview) string {
 			text += fmt.Sprintf("%12s  others\n", humanize.Comma(others))
 		}
 	}
+	if later := p.AfterEnd; later.Rows > 0 {
+		end := time.UnixMilli(later.Newest).Truncate(time.Second).Add(time.Second).UTC().Format(time.RFC3339)
+		text += fmt.Sprintf("Kept: %s more %s match, but are dated after now. A sender's clock may be ahead. To delete them too, give --end %s.\n",
+			humanize.Comma(later.Rows), units[later.Name], end)
+	}
 	return text
 }

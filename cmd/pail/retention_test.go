@@ -1,8 +1,12 @@
 package main
 
 import (
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +75,25 @@ func TestATimeOfOverADayWithoutNodesMustBeAccepted(t *testing.T) {
 	assert.Contains(t, s.refused("retention", "1d", "--accept-clock"), "whole store")
 	assert.Contains(t, s.pail("retention", "--accept-clock"), "jump of 3d is accepted")
 	assert.NotContains(t, s.pail("retention"), "--accept-clock")
+}
+
+func TestADeletionWithoutAnEndCountsTheRowsThatItKeepsAndGivesTheEndThatTakesThem(t *testing.T) {
+	s := newSite(t)
+	node := s.serve()
+	const ahead = 5 * time.Minute
+	line := func(at time.Time, text string) string { return fmt.Sprintf(`["%d",%q]`, at.UnixNano(), text) }
+	lines := []string{line(s.epoch, "secret"), line(s.epoch.Add(ahead+time.Microsecond), "secret"), line(s.epoch.Add(ahead), "other")}
+	require.Equal(t, http.StatusNoContent, s.send(node+"/loki/api/v1/push", `{"streams":[{"stream":{"app":"a"},"values":[`+strings.Join(lines, ",")+`]}]}`).status)
+	require.Equal(t, "{}", s.send(node+"/v1/metrics", s.metrics(point{"a", 0, 1}, point{"a", ahead, 2}, point{"b", ahead, 3})).body)
+
+	for kept, what := range map[string][]string{"1 more lines": {"--logs", `{app="a"} |= "secret"`}, "2 more samples": {"--metrics", "queue_depth"}} {
+		args := append([]string{"delete", "--url", node}, what...)
+		assert.Contains(t, s.pail(args...), "Kept: "+kept)
+		said := s.pail(append(args, "--apply")...)
+		assert.Contains(t, said, "Kept: "+kept)
+		end := regexp.MustCompile(`--end (\S+Z)`).FindStringSubmatch(said)
+		require.NotNil(t, end, said)
+		s.pail(append(args, "--apply", "--end", end[1])...)
+		assert.NotContains(t, s.pail(args...), "Kept")
+	}
 }

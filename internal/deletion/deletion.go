@@ -139,6 +139,17 @@ func (s *Deleter) Preview(ctx context.Context, d signal.Deletion, pay Payer) (ta
 	return tallies, err
 }
 
+// Spared counts the acknowledged rows that a deletion would remove but for its end. A sender whose clock is ahead has some after now.
+func (s *Deleter) Spared(ctx context.Context, d signal.Deletion, pay Payer) (signal.Covered, error) {
+	if d.End == math.MaxInt64 || d.Kind == signal.WholeTenant {
+		return signal.Covered{}, nil
+	}
+	d.Start = d.End + 1
+	d.End = math.MaxInt64
+	tallies, err := s.Preview(ctx, d, pay)
+	return tallies[d.Kind].Total, err
+}
+
 // Delete makes a deletion stand, unless an equal one does. After an error that allows a retry it may stand or not.
 func (s *Deleter) Delete(ctx context.Context, d signal.Deletion, pay Payer) (catalog.Deletion, error) {
 	if err := s.check(ctx, &d, pay); err != nil {

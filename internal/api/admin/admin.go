@@ -135,7 +135,15 @@ func (c *call) preview() (any, error) {
 			signals = append(signals, total)
 		}
 	}
-	return map[string]any{"deletion": describe(catalog.Deletion{Deletion: d}), "signals": signals}, err
+	reply := map[string]any{"deletion": describe(catalog.Deletion{Deletion: d}), "signals": signals}
+	if err != nil || c.Form.Has("end") { // whoever gives an end means to spare the rest, and that may be too much to count
+		return reply, err
+	}
+	later, err := c.deleter.Spared(c.Context(), d, api.Payer(c.Request))
+	if later.Rows > 0 {
+		reply["after_end"] = counted{Name: d.Kind.String(), Rows: later.Rows, Oldest: later.MinTime, Newest: later.MaxTime}
+	}
+	return reply, err
 }
 
 func (c *call) list() (any, error) {
