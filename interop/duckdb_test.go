@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -21,7 +22,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/lab/fleet"
-	"pail/lab/known"
 	"pail/lab/launch"
 	"pail/lab/launch/launchtest"
 )
@@ -59,8 +59,18 @@ func TestDuckDBCountsTheSameRows(t *testing.T) {
 	awaitCounts(t, cluster, more)
 }
 
-// countInSQL sends each of some requests, and a sample, and returns what the documented views count once the blocks have so many lines and spans.
-func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []string) (got counts) {
+// countInSQL returns what the documented views count in the blocks of storeBlocks.
+func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []string) counts {
+	return countIn(t, storeBlocks(t, storedLines, storedSpans, pushes, spans))
+}
+
+func countIn(t *testing.T, dir string) (got counts) {
+	require.NoError(t, json.Unmarshal([]byte(run(t, nil, python(t), "testdata/count.py", dir)), &got))
+	return got
+}
+
+// storeBlocks sends each of some requests, and a sample of each server of a pair. It returns a copy of the blocks, once they have so many lines and spans.
+func storeBlocks(t *testing.T, storedLines, storedSpans int, pushes, spans []string) (dir string) {
 	cluster := launchtest.Start(t, launch.Config{Ingesters: 1, Queriers: 1, NodeArgs: []string{"--compact-interval", "1s", "--flush-interval", "10ms"}})
 	second := strconv.FormatInt(time.Now().Unix(), 10)
 	send := func(path, form string, parts ...string) {
@@ -75,11 +85,13 @@ func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []stri
 			require.Less(t, response.StatusCode, 300)
 		}
 	}
-	send("/v1/metrics", `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[%s]}]}]}`, `{"name":"m","gauge":{"dataPoints":[{"timeUnixNano":"NOW000000000","asInt":1}]}}`)
+	const point = `{"timeUnixNano":"NOW000000000","asInt":1,"attributes":[{"key":"prometheus_replica","value":{"stringValue":%q}}]}`
+	send("/v1/metrics", `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[%s]}]}]}`, `{"name":"m","gauge":{"dataPoints":[`+fmt.Sprintf(point, "a")+","+fmt.Sprintf(point, "b/1")+`]}}`)
 	send("/loki/api/v1/push", `{"streams":[{"stream":{"app":"a"},"values":[%s]}]}`, pushes...)
 	send("/v1/traces", `{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"`+strings.Repeat("1", 32)+`","spanId":"1111111111111111","startTimeUnixNano":"NOW000000000"%s}]}]}]}`, spans...)
 	await(t, "the blocks held every row", func() bool {
-		dir, ok := copyLiveBlocks(t, cluster)
+		var ok bool
+		dir, ok = copyLiveBlocks(t, cluster)
 		list, err := os.ReadFile(filepath.Join(dir, "files.json"))
 		require.NoError(t, err)
 		var files []struct {
@@ -91,12 +103,9 @@ func countInSQL(t *testing.T, storedLines, storedSpans int, pushes, spans []stri
 		for _, f := range files {
 			rows[f.Signal] += f.Rows
 		}
-		if ok = ok && rows["logs"] == storedLines && rows["traces"] == storedSpans; ok {
-			require.NoError(t, json.Unmarshal([]byte(run(t, nil, python(t), "testdata/count.py", dir)), &got))
-		}
-		return ok
+		return ok && rows["logs"] == storedLines && rows["traces"] == storedSpans
 	})
-	return got
+	return dir
 }
 
 func TestDuckDBCountsLinesThatAShipperSendsAgainOnce(t *testing.T) {
@@ -147,7 +156,7 @@ func awaitCounts(t *testing.T, cluster *launch.Cluster, want counts) {
 	var got counts
 	await(t, "the blocks held every row", func() bool {
 		if dir, ok := copyLiveBlocks(t, cluster); ok {
-			require.NoError(t, json.Unmarshal([]byte(run(t, nil, python(t), "testdata/count.py", dir)), &got))
+			got = countIn(t, dir)
 		}
 		return got.Samples >= want.Samples && got.Logs >= want.Logs && got.Spans >= want.Spans
 	})
@@ -176,15 +185,55 @@ func copyLiveBlocks(t *testing.T, cluster *launch.Cluster) (dir string, ok bool)
 	return dir, len(signals) == len(fleet.Signals)
 }
 
-func TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute(t *testing.T) {
-	if known.Bug(t, "K19", `expected: 2 actual : 1`) {
-		return
-	}
-	spans := []string{"", `,"attributes":[{"key":"try","value":{"intValue":2}}]`}
-	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, spans).Spans)
+func TestDuckDBKeepsSpansThatDifferOnlyInAnAttributeOrAnEventAndDropsTheirRetries(t *testing.T) {
+	const a, b = `{"key":"a","value":{"intValue":1}}`, `{"key":"b","value":{"intValue":2}}`
+	spans := []string{`,"attributes":[` + a + "," + b + "]", `,"attributes":[` + a + "]", `,"attributes":[` + a + `],"events":[{"name":"e"}]`, `,"attributes":[` + b + "," + a + "]"}
+	require.Equal(t, 3, countInSQL(t, 1, 4, []string{`["NOW000000000","x"]`}, spans).Spans)
 }
 
 func TestDuckDBKeepsTheSpansOfOneWriteThatDifferOnlyInAnAttribute(t *testing.T) {
 	second := `},{"traceId":"` + strings.Repeat("1", 32) + `","spanId":"1111111111111111","startTimeUnixNano":"NOW000000000","attributes":[{"key":"try","value":{"intValue":2}}]`
 	require.Equal(t, 2, countInSQL(t, 1, 2, []string{`["NOW000000000","x"]`}, []string{second}).Spans)
+}
+
+const oneLine = `["NOW000000000","x"]`
+
+func TestDuckDBCountsASpanOnceThoughOnlyItsRetryHasAHash(t *testing.T) {
+	dir := storeBlocks(t, 1, 1, []string{oneLine}, []string{""})
+	withHash, err := filepath.Glob(filepath.Join(dir, "traces*"))
+	require.NoError(t, err)
+	old := filepath.Join(dir, "old")
+	run(t, nil, python(t), "testdata/count.py", dir, fmt.Sprintf("COPY (SELECT * EXCLUDE content_hash FROM read_parquet('%s')) TO '%s' (FORMAT parquet)", withHash[0], old))
+	for _, listed := range []string{fmt.Sprintf(`%q`, old), fmt.Sprintf(`%q, "signal": "traces"}, {"location": %q`, old, withHash[0])} {
+		assert.Equal(t, 1, countIn(t, withList(t, dir, strconv.Quote(withHash[0]), listed)).Spans, listed)
+	}
+}
+
+// withList returns a directory whose list of files differs from that of dir by one replacement.
+func withList(t *testing.T, dir, old, replacement string) string {
+	list, err := os.ReadFile(filepath.Join(dir, "files.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(list), old)
+	other := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(other, "files.json"), bytes.Replace(list, []byte(old), []byte(replacement), 1), 0o600))
+	return other
+}
+
+func refusalOfViews(t *testing.T, dir string) string {
+	said, err := exec.CommandContext(t.Context(), python(t), "testdata/count.py", dir).CombinedOutput()
+	require.Error(t, err, string(said))
+	return string(said)
+}
+
+func TestDuckDBNamesEachSamplesReplicaAndRefusesFilesWithDeletedRows(t *testing.T) {
+	dir := storeBlocks(t, 1, 1, []string{oneLine}, []string{""})
+	assert.JSONEq(t, `[["a"], ["b/1"]]`, run(t, nil, python(t), "testdata/count.py", dir, "SELECT replica FROM samples ORDER BY ALL"))
+	for _, signal := range []string{`"metrics"`, `"logs"`, `"traces"`} {
+		assert.Contains(t, refusalOfViews(t, withList(t, dir, signal, signal+`, "unpurged": true`)), "may hold deleted rows", signal)
+	}
+}
+
+func TestDuckDBRefusesBlocksThatSpellAColumnDifferently(t *testing.T) {
+	pushes := []string{`["NOW000000000","x",{"userId":"1"}]`, `["NOW000000000","later",{"userID":"2"}]`}
+	assert.Contains(t, refusalOfViews(t, storeBlocks(t, 2, 1, pushes, []string{""})), "[meta_userID, meta_userId]")
 }

@@ -4,16 +4,13 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"go.opentelemetry.io/collector/pdata/plog"
 
-	"pail/internal/columns"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
 	"pail/internal/logs/logql/syntax"
@@ -107,26 +104,6 @@ func TestBugAnIPFilterFindsAnIPv6AddressWhoseNeighboursCouldBePartOfIt(t *testin
 	s := newQueried(t)
 	s.push("", line{service("s"), nil, epoch, "to 2001:db8::1:80"}, line{service("s"), nil, epoch, "add:2001:db8::1"})
 	require.Len(t, s.search(ofS+` |= ip("2001:db8::1")`), 2)
-}
-
-func TestBugSQLCanTellTheColumnsOfTwoBlocksApart(t *testing.T) {
-	if known.Bug(t, "LOG-17", `these are one column to DuckDB`) {
-		return
-	}
-	s := newStore(t, nil)
-	for _, name := range []string{"userId", "userID"} {
-		s.push("", line{service("cart"), map[string]string{name: "1"}, epoch, "x"})
-		s.flush()
-	}
-	names := map[string]string{}
-	for _, b := range s.Blocks() {
-		f, err := columns.Open(t.Context(), b, nil)
-		require.NoError(t, err)
-		for _, c := range f.Columns {
-			assert.Contains(t, []string{"", c.Name}, names[strings.ToLower(c.Name)], "these are one column to DuckDB")
-			names[strings.ToLower(c.Name)] = c.Name
-		}
-	}
 }
 
 func TestBugAStackTraceWithEqualFramesKeepsItsOrderWhenItIsSentAgain(t *testing.T) {

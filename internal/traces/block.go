@@ -20,7 +20,7 @@ import (
 // A block has a row for each span, in order of tenant, cluster, minute, key and start.
 // Nearly all rows have no cluster, so a trace lies together, and a row group covers little time.
 // The row groups that a merge has copied come last, each in that order by itself. The columns
-// below come first, then one for each of the commonest attributes.
+// below come first, then one for each of the commonest attributes, and last hashColumn.
 const (
 	tenantColumn = iota
 	traceColumn
@@ -64,6 +64,10 @@ var schema = []columns.Column{
 	orderColumn:           {Name: "attribute_order", Type: columns.Bytes, Encoding: columns.Dictionary},
 	otherAttributesColumn: {Name: "other_attributes", Type: columns.Bytes, Encoding: columns.Dictionary},
 }
+
+// hashColumn tells apart the spans that have the same ids, name and times, which is why 32 bits are enough. Only SQL reads it.
+// It is null in row groups from before format 5, and their blocks may lack it.
+var hashColumn = columns.Column{Name: "content_hash", Type: columns.Int, Encoding: columns.Split, Shape: columns.Optional}
 
 var headColumns = []int{tenantColumn, traceColumn, serviceColumn, nameColumn, startColumn, durationColumn}
 
@@ -128,9 +132,13 @@ func readLayout(file columns.File) (*blockLayout, error) {
 	if !partsCover(l.Origins, len(file.Groups)) || !partsCover(l.Operations, len(file.Groups)) {
 		return nil, refusal.Damaged.Errorf("a directory of a block of spans does not match its row groups")
 	}
-	for _, c := range file.Columns[fixedColumns:] {
+	ofAttributes := file.Columns[fixedColumns:]
+	if last := len(ofAttributes) - 1; last >= 0 && ofAttributes[last].Name == hashColumn.Name {
+		ofAttributes = ofAttributes[:last]
+	}
+	for _, c := range ofAttributes {
 		a, ok := attributeOf(c)
-		if !ok || len(l.Uses) != len(file.Columns)-fixedColumns {
+		if !ok || len(l.Uses) != len(ofAttributes) {
 			return nil, refusal.Damaged.Errorf("a block of spans has the unknown column %q", c.Name)
 		}
 		l.attributes = append(l.attributes, attributeColumn{a, appendKey(nil, []byte(a.key))})

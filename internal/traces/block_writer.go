@@ -79,6 +79,7 @@ type blockWriter struct {
 	spare      []columns.Vector // in the pipeline, or empty
 	groupRows  int
 	shredder   *shredder
+	identifier identifier
 	manifest   manifest
 	contents   signal.Contents
 	operations directoryWriter
@@ -108,6 +109,7 @@ func newBlockWriter(out signal.BlockWriter, attributes []attribute, groupBytes i
 	for _, a := range attributes {
 		all = append(all, a.column())
 	}
+	all = append(all, hashColumn)
 	file := columns.NewWriter(out, all, level)
 	file.SheetBytes = groupBytes / 4
 	return &blockWriter{
@@ -179,6 +181,9 @@ func (w *blockWriter) add(r *row) {
 	v[originColumn].AppendInt(int64(w.origins.place(&r.Origin)))
 	v[restColumn].AppendBytes(r.rest)
 	attributes := w.shredder.shred(r.attributes, v, int(w.group.Rows), &w.tags.terms)
+	hashes := &v[len(v)-1]
+	hashes.AppendInt(int64(w.identifier.hashForSQL(r.Span)))
+	hashes.EndRow()
 
 	w.addTrace(r.key)
 	w.addNames(r)

@@ -24,6 +24,7 @@ func (w *writer) copyGroups(ctx context.Context, in *mergeInput, c *cursor) erro
 			renumbered[fixedColumns+i] = byte(fixedColumns + place)
 		}
 	}
+	renumbered[fixedColumns+len(in.attributes)] = byte(fixedColumns + len(w.attributes)) // hashColumn
 	var tags columns.SieveWalker
 	for {
 		ok, err := c.nextGroup(ctx)
@@ -90,7 +91,7 @@ func (w *blockWriter) copyGroup(ctx context.Context, g copiedGroup) error {
 		if err != nil {
 			return err
 		}
-		if to >= fixedColumns {
+		if to >= fixedColumns && all[to].Name != hashColumn.Name {
 			w.manifest.Uses[to-fixedColumns] += int64(stored.Values(column))
 		}
 	}

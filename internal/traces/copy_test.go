@@ -81,8 +81,15 @@ func TestCopiedRowGroupsAnswerAsTheirFlushesDid(t *testing.T) {
 			continue
 		}
 		want := [][]string{answers(t, s, "b", AllTime), answers(t, s, "c", AllTime)}
+		var hashes []int64
+		for _, b := range s.Blocks() {
+			hashes = append(hashes, hashesIn(t, b)...)
+		}
+		slices.Sort(hashes)
 		b := mergeAll(t, s, keepAll)
 		require.Equal(t, flush+1, b.Copied)
+		require.Len(t, hashesIn(t, b.Block), int(b.Block.Contents().Rows))
+		require.True(t, slices.Equal(slices.Compact(hashes), slices.Compact(hashesIn(t, b.Block))))
 		require.Len(t, b.Groups, b.Copied+2, "the small row groups of each tenant are joined")
 		require.True(t, slices.Equal(want[0], answers(t, s, "b", AllTime)) && slices.Equal(want[1], answers(t, s, "c", AllTime)))
 		for tenant, count := range map[string]int{"a": 0, "b": 3 * (flush + 1), "c": 3} {

@@ -27,10 +27,11 @@ func (r *groupReader) release() {
 func (r *groupReader) start(b *block, pages columns.Pages) error {
 	r.Pages, r.layout, r.hasRest = pages, b.blockLayout, false
 	shrink(r.vectors[:cap(r.vectors)], b.Groups[pages.Group].Size)
-	for r.vectors = r.vectors[:cap(r.vectors)]; len(r.vectors) < len(b.Columns); {
+	read := fixedColumns + len(b.attributes) // all but hashColumn
+	for r.vectors = r.vectors[:cap(r.vectors)]; len(r.vectors) < read; {
 		r.vectors = append(r.vectors, columns.Vector{})
 	}
-	r.vectors = r.vectors[:len(b.Columns)]
+	r.vectors = r.vectors[:read]
 	return r.decode(0, len(headColumns))
 }
 

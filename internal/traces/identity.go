@@ -12,30 +12,56 @@ import (
 // A span is stored as it came, so blocks may hold it in several orders. It reuses its memory.
 type identifier struct {
 	otlp, sorted []byte
-	// The origin of the last span, which the next often has too.
-	resource, scope []byte
-	ofOrigin        uint64
+	// origins has the hashes of the origins that were met lately, by a hash of their bytes as they came.
+	origins map[uint64]uint64
 }
+
+const maxKnownOrigins = 4096
 
 var attributeFields = []field{{num: spanAttributes, kind: pairs}}
 
-// hash must be given the same seed each time.
 func (i *identifier) hash(seed uint64, s *Span) uint64 {
-	if i.ofOrigin == 0 || !bytes.Equal(i.resource, s.resource) || !bytes.Equal(i.scope, s.scope) {
-		i.resource = append(i.resource[:0], s.resource...)
-		i.scope = append(i.scope[:0], s.scope...)
-		i.ofOrigin = i.add(i.add(seed, s.resource, resourceFields), s.scope, scopeFields)
-	}
 	head := *s
 	head.attributes = nil
 	head.rest = nil
 	i.otlp = head.appendOTLP(i.otlp[:0])
-	sum := xxh3.HashSeed(i.otlp, i.ofOrigin)
+	sum := xxh3.HashSeed(i.otlp, i.ofOrigin(seed, s))
 	i.otlp = i.otlp[:0]
 	for r := (pairReader{rest: s.attributes}); r.next(); {
 		i.otlp = r.appendOTLP(i.otlp)
 	}
 	return i.add(i.add(sum, i.otlp, attributeFields), s.rest, restFields)
+}
+
+// hashForSQL is the value of hashColumn. It stands for what SQL cannot compare of a span: its parent, origin, attributes, events and links.
+// Every span that is flushed needs one, so it adds up the attributes' hashes, where hash sorts them.
+func (i *identifier) hashForSQL(s *Span) uint32 {
+	sum := i.ofOrigin(0, s) + s.Parent
+	for r := (pairReader{rest: s.attributes}); r.next(); {
+		switch r.kind {
+		case valueString, valueUUID:
+			sum += xxh3.HashSeed(r.bytes, xxh3.HashSeed(r.key, uint64(r.kind)))
+		case valueInt:
+			sum += xxh3.HashSeed(r.key, r.number)
+		default: // a map's pairs may come in any order, and a NaN with any bits
+			i.otlp = r.appendOTLP(i.otlp[:0])
+			sum += i.add(0, i.otlp, attributeFields)
+		}
+	}
+	return uint32(i.add(sum, s.rest, restFields))
+}
+
+func (i *identifier) ofOrigin(seed uint64, s *Span) uint64 {
+	raw := xxh3.HashSeed(s.scope, xxh3.HashSeed(s.resource, seed))
+	sum, known := i.origins[raw]
+	if !known {
+		if i.origins == nil || len(i.origins) == maxKnownOrigins {
+			i.origins = map[uint64]uint64{}
+		}
+		sum = i.add(i.add(seed, s.resource, resourceFields), s.scope, scopeFields)
+		i.origins[raw] = sum
+	}
+	return sum
 }
 
 func (i *identifier) add(sum uint64, message []byte, fields []field) uint64 {

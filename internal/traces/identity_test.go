@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"pail/internal/base/keys"
+	"pail/internal/columns"
 	"pail/internal/signal"
 	"pail/internal/signal/signaltest"
 )
@@ -48,6 +49,46 @@ func TestASpanCountsOnceWhateverTheOrderOfItsAttributes(t *testing.T) {
 		require.NoError(t, s.Flush(t.Context()))
 		s.Trim()
 	}
+	hashes := hashesIn(t, s.Blocks()[0])
+	require.Greater(t, len(hashes), 1, "the block has the span in several orders")
+	require.Len(t, slices.Compact(hashes), 1, "and SQL takes those for one")
+}
+
+// hashesIn returns the values of a block's hashColumn, in order of size.
+func hashesIn(t *testing.T, b signal.Block) (hashes []int64) {
+	opened, err := openBlock(t.Context(), b)
+	require.NoError(t, err)
+	last := len(opened.Columns) - 1
+	require.Equal(t, hashColumn.Name, opened.Columns[last].Name)
+	for group := range opened.Groups {
+		pages, err := opened.Read(t.Context(), []int{group}, []int{last})
+		require.NoError(t, err)
+		var v columns.Vector
+		require.NoError(t, pages[0].Decode(last, &v))
+		hashes = append(hashes, v.Ints...)
+	}
+	slices.Sort(hashes)
+	return hashes
+}
+
+func TestSpansThatDifferInAnythingHaveDifferentHashesForSQL(t *testing.T) {
+	s := newStore()
+	number := func(n uint64) []byte {
+		return nest(spanAttributes, nest(pairKey, []byte("a")), nest(pairValue, appendNumber(nil, valueInt, protowire.VarintType, n)))
+	}
+	differences := [][]byte{
+		nil, textPair(spanAttributes, "a", "1"), textPair(spanAttributes, "a", "2"), textPair(spanAttributes, "b", "1"), number(1), number(2),
+		slices.Concat(number(1), number(1)), nest(spanEvents, textPair(eventAttributes, "a", "1")), nest(spanLinks, textPair(linkAttributes, "a", "1")),
+	}
+	for _, difference := range differences {
+		commitSpans(t, s, spanOf(1, 1, difference))
+	}
+	w, err := DecodeOTLP(source, nest(dataResources, nest(headField, textPair(resourceAttributes, "host", "h")), nest(listField, spanOf(1, 1))))
+	require.NoError(t, err)
+	_, err = s.Commit(w)
+	require.NoError(t, err)
+	require.NoError(t, s.Flush(t.Context()))
+	require.Len(t, slices.Compact(hashesIn(t, s.Blocks()[0])), len(differences)+1)
 }
 
 func TestASpanWhoseNaNAnEarlierReleaseStoredWithOtherBitsCountsOnce(t *testing.T) {

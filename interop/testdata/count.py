@@ -1,4 +1,4 @@
-"""Runs the examples of docs/sql.md on the files.json in a directory, and prints the rows of each view."""
+"""Runs the examples of docs/sql.md on the files.json in a directory, and prints the rows of each view, or the result of a further query."""
 
 import json
 import os
@@ -15,4 +15,7 @@ for language, example in re.findall(r"```(sql|python)\n(.*?)```", page, re.DOTAL
         duckdb.execute(example).fetchall()
     else:
         exec(example)
-print(json.dumps({view: duckdb.execute(f"SELECT count(*) FROM {view}").fetchone()[0] for view in ("samples", "logs", "spans")}))
+if len(sys.argv) > 2:
+    print(json.dumps(duckdb.execute(sys.argv[2]).fetchall()))
+else:
+    print(json.dumps({view: duckdb.execute(f"SELECT count(*) FROM {view}").fetchone()[0] for view in ("samples", "logs", "spans")}))

@@ -34,11 +34,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
-- [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
-- [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
-- [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [places-6](places-6-new-series-wait-for-the-bucket.md): under a series limit, a write with a new series waits for the bucket, even if it is buffered
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
@@ -89,6 +86,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K15](k15-a-false-warning-of-two-senders.md): samples at random times can get a warning of two senders
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
+- [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
@@ -103,8 +101,10 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K56](k56-fences-stay.md): some small objects stay in the bucket for ever
 - [K6](k6-buffered-writes-across-an-upgrade.md): a node that is cut off through a rise of the format loses its buffered writes
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
+- [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [lasts-2](lasts-2-short-stalls-page-falsely.md): stalls of puts of 9 s page for the rows that they held up
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
+- [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
 - [MET-14](met-14-remote-read-for-a-rate.md): remote read for a rate does not give the stored samples
 - [MET-16](met-16-a-longer-hole-when-both-servers-fail.md): when both servers of a pair fail a scrape, the hole is a whole interval

@@ -1,6 +1,6 @@
 # K19: the documented SQL does not count every row as Pail does
 
-Status: partly fixed
+Status: limit
 
 **Found by** reading the manual, which admitted it.
 
@@ -18,16 +18,12 @@ A line's metadata is compared as one sorted list, whichever names have columns i
 
 **Cost.** The view of logs has four windows in place of one and a list for each line, and that of spans two and a join.
 
-**Why no fix is possible** for spans of different row groups that differ only in their resource. These two histories give SQL the same columns:
+**Spans of different row groups.** A retry, and a span that differs only in its resource, gave SQL the same columns. A hash of the attributes' columns in the view failed too: a retry then counted twice if its attribute had a column in only one of the blocks.
+So since format 5 a block has the column `content_hash`. It has 32 bits, since it only tells apart spans with the same ids, name and times. If any such span lacks it, the view keeps to the old rule, or a retry across the upgrade would count twice.
 
-1. A span is sent, flushed, and sent again.
-2. A span is sent and flushed, and another process of its service sends one that differs only in its resource.
+In `BenchmarkShard` a span takes 61.3 bytes where it took 57.3. With the hash by which scans drop copies, a flush took 7.8 and 9.2 µs a span for 4.5, most of it to sort attributes. Adding up the attributes' hashes gave 5.0 and 6.2 for 4.9 and 4.3, on a busy machine.
 
-The first has one span and the second two. A hash of each span in a new column would tell them apart, but only in new blocks.
-Nor can a view know of the part of a write that is not yet in a block.
+The views also fail on a file that is marked `unpurged`, and that of samples has the column `replica`.
+The tests are `TestSpansThatDifferInAnythingHaveDifferentHashesForSQL` in internal/traces, and in interop `TestDuckDBKeepsSpansThatDifferOnlyInAnAttributeOrAnEventAndDropsTheirRetries`, `TestDuckDBCountsASpanOnceThoughOnlyItsRetryHasAHash` and `TestDuckDBNamesEachSamplesReplicaAndRefusesFilesWithDeletedRows`.
 
-**Attempt** for spans of two row groups that differ in an attribute, which count as one. `TestBugDuckDBKeepsSpansThatDifferOnlyInAnAttribute` in interop shows it, and passed with a hash of the attributes' columns in the view.
-But a span that was sent again then counted twice if its attribute had a column in only one of the blocks, as with 70 commoner keys in the other. There it lies among protobuf fields, which SQL cannot read. That case is the likelier, so the view stays.
-
-**What is left besides.** No fix was tried for these.
-The view of samples keeps both servers of a pair, and one of several deltas of a millisecond. All views see deleted rows until they are purged.
+**What is left.** The view of samples keeps both servers of a pair, and one of several deltas of a millisecond. Spans from before format 5 have no hash. No view can know of the part of a write that is not yet in a block.

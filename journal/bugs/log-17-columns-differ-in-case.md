@@ -1,6 +1,6 @@
 # LOG-17: SQL could not find metadata whose names differed only in case
 
-Status: partly fixed
+Status: limit
 
 **Found by** the review of 6aee70d that opened the round of fixes.
 
@@ -23,4 +23,4 @@ Blocks are written independently and never change, and those of 872a33df may hav
 **Attempt.** A view joined `parquet_schema`, which gives each file's spelling, and made a column of each. It parted the values of two files correctly.
 But DuckDB 2.0.0 renamed the second column to `meta_userID_1`, and `SELECT "meta_userID"` gave the values of `userId`. So the documented name still gives a wrong answer, and the view was not taken.
 
-`TestBugSQLCanTellTheColumnsOfTwoBlocksApart` in internal/logs shows it.
+So the documented views now fail, and name both spellings, if their files have two. `TestDuckDBRefusesBlocksThatSpellAColumnDifferently` in interop shows that. It replaces a marked test that asked two blocks to choose one spelling.
