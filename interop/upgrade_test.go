@@ -217,9 +217,13 @@ func TestWhatTheLastReleaseStoredCountsOnceWhenItIsSentAgain(t *testing.T) {
 	u.start(pail, bucket, "--compact-interval", "10s")
 	require.Equal(t, want, u.rows(), "before the retries")
 	for _, r := range requests {
-		for _, again := range append(r.singly, r) {
-			u.send(again)
+		for _, single := range r.singly {
+			u.send(single)
 		}
+	}
+	require.Equal(t, want, u.rows(), "after a shipper's lines in other batches")
+	for _, r := range requests {
+		u.send(r)
 	}
 	require.Equal(t, want, u.rows(), "just after the retries")
 	u.awaitBlocks(pail, bucket)
