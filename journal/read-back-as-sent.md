@@ -16,6 +16,7 @@ An ingester reads no stored rows, so it cannot know whether the last release has
 | a span | all its content | all of it |
 
 The test came first. `TestWhatTheLastReleaseStoredCountsOnceWhenItIsSentAgain` has 9c8b5b76 store 400 random requests and make five deletions. This build then gets the requests again, in other encodings and batches, and must show the same rows.
+It fails if rows from before the upgrade get the new labels, or if a line of 1975 is rejected before the hash. At first it missed a change to the shipper's hash, because the whole write was sent again too and its fuller copy counted. It now looks in between.
 
 ## What a line gains is stored beside what it had
 
@@ -66,3 +67,12 @@ A rejection is final for the sender, so an ingester that may have missed a lift 
 ## What it costs
 
 A write pays for a deletion of lines or samples only if its times and keys meet that. With the default end, which is now, new rows never do. The ids of deleted traces are read for each write of their tenant's spans.
+
+These are the least and the median of five runs by turns, on a machine that was heavily loaded, with no deletion standing:
+
+| | Before | After |
+|---|---|---|
+| Decoding the fleet's OTLP logs, ms | 32.6, 34.2 | 33.9, 37.1 |
+| Remote write, ms | 0.236, 0.245 | 0.246, 0.263 |
+| OTLP metrics, ms | 11.4, 12.3 | 11.4, 11.5 |
+| The level of a line that has none, ns | 283, 307 | 362, 379 |

@@ -11,6 +11,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/signal"
+	"pail/internal/store/catalog"
 	"pail/lab/check"
 )
 
@@ -84,5 +85,17 @@ func TestSeriesThatADeletionCoversTakeNoPlaceUnderTheLimit(t *testing.T) {
 		exchange, _, _ := s.insist(h, "few", http.MethodPost, plainWrite(pods(0, 200)))
 		require.Contains(t, exchange.Text, "a standing deletion covers 200 rows")
 		s.sendRows(h, "few", pods(1, 10))
+	})
+}
+
+func TestANodeThatMissedALiftRejectsNoRowForGood(t *testing.T) {
+	play(t, func(s *stage) {
+		h, cutOff := s.start(both), s.start(ingester)
+		s.must(cutOff, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
+		defer s.Obstruct(Refuse, requests(cutOff, "get", catalog.CheckpointKey)).Lift()
+		s.awaitLift(h, 1)
+		sent, _, _ := s.Client.Do(s.life, cutOff.Door(), http.MethodPost, plainWrite(rowNow(signal.Metrics)))
+		require.Equal(t, http.StatusServiceUnavailable, sent.Status)
+		require.Contains(t, sent.Text, "whether the tenant's deletions still stand")
 	})
 }

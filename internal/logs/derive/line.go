@@ -38,7 +38,7 @@ func (r *lineReader) levelOfField(name, value []byte) (level Level) {
 
 func (r *lineReader) levelOfWord(word []byte) Level {
 	level := levelOfPlainWord(word)
-	if level == Unknown && r.knowsLoggers {
+	if isCapital := word[0]-'A' < 26; isCapital && level == Unknown && r.knowsLoggers {
 		level = levelOfLoggersWord(word)
 		r.neededLoggers = r.neededLoggers || level != Unknown
 	}
