@@ -54,3 +54,15 @@ Two rare kinds of rule do speak in a calm history. One has a `query` in its labe
 A page that is due must be sent, or its time must be in a built-in alert. That alert may fire only for a hidden status, or for faults that span minutes. The package's own tests fail on any built-in alert whose reason they do not name.
 The oracle's nodes now wait for senders as real ones do. After an outage the judge allows as long again, up to 50 s, and 10 s more. It had allowed 70 s after any outage.
 The real wait showed one fault, in seed 48: a rule that was removed and came back while it owed evaluations took a time of its group's in place of its own.
+
+## What was measured
+
+Each is one run, on a busy machine.
+
+| Run | Before | After |
+|---|---|---|
+| The reference's seeds from 200000, under the strict judge | 1 of 200 lost pages, and so did seed 33249 | None of 1,000 disagreed |
+| 2,000 more, from 300000 | | None lost a page or fired the built-in alert. Five [disagreed in other ways](bugs/reference-7-rare-worlds-that-disagree.md), as they did before |
+| A real node and Alertmanager: a sample, a kill, 33 edits and another kill | Silence | `text_gone` and `replay_failed`, in Alertmanager, the log and the status |
+| The same node without its bucket | | `stalled` after 351 s, and its end 30 s after the bucket was back |
+| A real node whose bucket is up for 4 s in 44, and a rule that waits for senders | No page within 7 minutes of the sample | `overdue` after 309 s, and the page after 354 s |

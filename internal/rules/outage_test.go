@@ -175,27 +175,34 @@ func TestAnAlertThatFiresAfterAnOutageMakesNoOtherLonger(t *testing.T) {
 	})
 }
 
-// The bucket takes no puts from 12 s to 57 s, and the sender retries at 65 s. The node has nothing to put meanwhile.
+// playHeldUpSender stops checkpoints from 12 s to 57 s, and if asked all commits too. The sender retries at 65 s. The node has nothing to put meanwhile.
+func playHeldUpSender(r *rig, noCommits bool) (t0 time.Time) {
+	t0 = loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
+	node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
+	checkpoint.Store(new(catalog.Checkpoint))
+	node.Members, node.RetryWait = ingesting{repaired{node.Members, checkpoint}}, SendersRetry
+	r.write(plus(t0, -1), 1, "orders")
+	r.run(node)
+	for s := 1; s < 200; s += 2 {
+		until(t0, s)
+		down := s >= 12 && s < 57
+		r.noCommits.Store(down && noCommits)
+		if !down {
+			checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
+		}
+		if s == 65 {
+			r.write(plus(t0, 55), 1, "orders")
+		}
+		if s < 12 || s >= 65 {
+			r.write(plus(t0, s), 1, "orders")
+		}
+	}
+	return t0
+}
+
 func TestAnOutageOfPutsBetweenTwoEvaluationsStartsNoAlert(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
-		node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
-		checkpoint.Store(new(catalog.Checkpoint))
-		node.Members, node.RetryWait = ingesting{repaired{node.Members, checkpoint}}, SendersRetry
-		r.write(plus(t0, -1), 1, "orders")
-		r.run(node)
-		for s := 1; s < 200; s += 2 {
-			until(t0, s)
-			if r.noCommits.Store(s >= 12 && s < 57); !r.noCommits.Load() {
-				checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
-			}
-			if s == 65 {
-				r.write(plus(t0, 55), 1, "orders")
-			}
-			if s < 12 || s >= 65 {
-				r.write(plus(t0, s), 1, "orders")
-			}
-		}
+		playHeldUpSender(r, true)
 		assert.Empty(r.t, r.story())
 	})
 }
@@ -579,27 +586,10 @@ func TestAnOutageHoldsUpAnAggregateWhoseRowsHaveComeOnlyForTheSendersWait(t *tes
 	})
 }
 
-// Only checkpoints stop, from 12 s to 57 s, and the sender's rows of that time come at 65 s. The node's own writes
-// work, so this is no outage to it. The rule pages as it would in Prometheus: once, until its next evaluation.
+// The node's own writes work, so this is no outage to it. The rule pages as it would in Prometheus: once, until its next evaluation.
 func TestASenderThatIsHeldUpWhileTheStoreTakesWritesPagesOnceAtMost(t *testing.T) {
 	withRig(t, func(r *rig) {
-		t0 := loadFile(r, ruleFile(groupWith("g", 60, 0, "{alert: Gone, expr: 'absent_over_time(orders[30s])'}")))
-		node, checkpoint := r.newRuler(), new(atomic.Pointer[catalog.Checkpoint])
-		checkpoint.Store(new(catalog.Checkpoint))
-		node.Members, node.RetryWait = ingesting{repaired{node.Members, checkpoint}}, SendersRetry
-		r.write(plus(t0, -1), 1, "orders")
-		r.run(node)
-		for s := 1; s < 200; s += 2 {
-			if until(t0, s); s < 12 || s >= 57 {
-				checkpoint.Store(&catalog.Checkpoint{Stored: time.Now()})
-			}
-			if s == 65 {
-				r.write(plus(t0, 55), 1, "orders")
-			}
-			if s < 12 || s >= 65 {
-				r.write(plus(t0, s), 1, "orders")
-			}
-		}
+		t0 := playHeldUpSender(r, false)
 		got := r.take()
 		require.Equal(r.t, 1, episodesIn(got))
 		end := got[len(got)-1]

@@ -24,6 +24,7 @@ Status: limit
 | 20096 | A first page has `pail_doubt` | Late rows, and a move and a relabelling within 6 s |
 | 30716, 31825, 31786 | A true page comes under a second before the reference allows, an alert pages twice, and a series gets no staleness marker | Not looked into. They are the 3 of 2,000 new seeds, from 30000, that disagreed after those fixes, and they did before |
 | 34055 | An alert is repeated after 73 s | Not looked into. It is the 1 of 300 from 34000. It agreed before those fixes, under the wider judge |
+| 300643, 301392, 301182, 300723, 301112 | In two an alert is not repeated for 2 to 3 minutes, in two it pages twice, and in one its page is late | Not looked into. They are the 5 of 3,000 new seeds that disagree with the strict judge, and did so before write-offs too |
 
 Seeds 20613 and 20789 page late, by the rig's doing. It refuses a node's reads until that follows an edit, and a node that has never committed takes that for an outage of unknown length.
 

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestTakingAwayASourcesLongerOffsetPagesNothingAgain`.
 
 **Cost.** None.
+
+**Since then.** [No alert is dropped for doubt](../saying-when-blind.md), so this one is sent with `pail_doubt`. The test is `TestTakingAwayASourcesLongerOffsetMarksWhatItPagesAgain`.

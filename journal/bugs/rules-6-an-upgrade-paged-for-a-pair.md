@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `TestAnUpgradePagesForNothingThatAPairHadSentBefore`.
 
 **Cost.** For such a rule, a late row from before the upgrade fires nothing. That is counted as a missed replay.
+
+**Since then.** [No alert is dropped for doubt](../saying-when-blind.md), so this one is sent with `pail_doubt`. The test is `TestAnUpgradeMarksWhatItFindsInWhatAPairHadSentBefore`.

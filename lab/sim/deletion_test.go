@@ -522,7 +522,7 @@ func TestADeletionIsPurgedFromRowGroupsThatMergesCopy(t *testing.T) {
 	})
 }
 
-func TestADeletionEndsAlertsOnItsRowsAndFiresNoneForThePast(t *testing.T) {
+func TestADeletionEndsAlertsOnItsRowsAndOnlyAReplayFiresForThePast(t *testing.T) {
 	parallel(t)
 	onStage(t, func(s *stage) {
 		h := s.start(both)
@@ -547,6 +547,8 @@ func TestADeletionEndsAlertsOnItsRowsAndFiresNoneForThePast(t *testing.T) {
 		fired := string(s.must(h, "default", http.MethodGet, "/api/v1/label/alertname/values", fmt.Sprint("start=", began.Unix())))
 		require.Contains(t, fired, "Oops")
 		require.NotContains(t, fired, "Silent")
+		late := string(s.must(h, "default", http.MethodGet, "/api/v1/query", `query=count_over_time(ALERTS{alertname="Silent", pail_late="true"}[2h])`))
+		require.Contains(t, late, "Silent")
 	})
 }
 
