@@ -88,8 +88,12 @@ func TestNoTenantSeesOrAffectsAnother(t *testing.T) {
 				assert.Equal(t, http.StatusForbidden, s.send(nodes[i%2]+path, "", bearer(secret, tricks...)...).status, path)
 			}
 			for _, tricks := range [][]string{{"X-Scope-OrgID", tenant}, {"X-Commit-Token", tokens[victim]}} {
-				got := s.send(nodes[i%2]+path+"&tenant="+victim+"&commit_token="+tokens[victim], "", bearer(secret, tricks...)...)
+				withToken := nodes[i%2] + path + "&commit_token=" + tokens[victim]
+				got := s.send(withToken, "", bearer(secret, tricks...)...)
 				assert.Contains(t, got.body, tenant, path)
+				assert.NotContains(t, got.body, victim, path)
+				got = s.send(withToken+"&tenant="+victim, "", bearer(secret, tricks...)...)
+				assert.Equal(t, http.StatusBadRequest, got.status, path)
 				assert.NotContains(t, got.body, victim, path)
 			}
 			basic := "Basic " + base64.StdEncoding.EncodeToString([]byte(victim[:1]+":"+secret))

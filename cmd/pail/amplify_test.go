@@ -48,7 +48,11 @@ func TestWhatIsMadeOfLinesAndQueriesIsBounded(t *testing.T) {
 		"exact products":       {loki + "query_range", format("{{mulf" + times(" 1e308", 500) + "}}"), "work in templates"},
 		"formatting":           {"/api/v1/format_query", times("abs(", 200) + `up{a="` + times("x", 50_000) + `"}` + times(")", 200), "work to format"},
 	} {
-		got := s.sendForm(node+c.path, url.Values{"query": {c.query}, "limit": {"1000"}, "since": {"24h"}})
+		form := url.Values{"query": {c.query}, "limit": {"1000"}}
+		if strings.HasPrefix(c.path, loki) {
+			form.Set("since", "24h")
+		}
+		got := s.sendForm(node+c.path, form)
 		assert.Equal(t, 4, got.status/100, name)
 		assert.Contains(t, got.body[:min(len(got.body), 500)], c.limit, name)
 	}

@@ -205,7 +205,7 @@ func (d dataset) readRules(r *rig) {
   interval: 3s
   rules:
   - alert: Stream
-    expr: sum by (pod) (count_over_time({namespace="prod", service_name="service-1"}[6h]))
+    expr: sum by (pod) (count_over_time({namespace="prod", service_name="service-1"} |= "" [6h]))
     annotations: {summary: "{{ $labels.pod }}"}
 `, d.timeOf(1, d.samples).Unix()+1)
 	var want []string
