@@ -16,7 +16,7 @@ import (
 	"pail/internal/signal"
 )
 
-// A search for one group's line unpacks a page that holds the lines of hundreds of others. So a list of many groups searches
+// A search for one group's line unpacks a part of a block that holds the lines of hundreds of others. So a list of many groups searches
 // for all of a service's groups at once, newest line first, and then again for those that the limit has left out.
 // A group whose lines such a search does not show whole is looked up alone. See journal/listing-rules.md.
 
