@@ -1,1 +1,32 @@
 # A listing is a hint
+
+**The problem.** Every object has a checksum, and a reply that fails it is read again. A listing has none, and Pail believed it.
+One flipped bit in one listing of a lane [made a strong read stale, and another damaged the store](bugs/stress-4-a-damaged-listing.md). The model in `spec/` had no such fault, because its reader reads every slot and lists nothing. The code had left the model there.
+
+**The rule.** A listing only says which keys to read. Whoever acts on a listed key reads it first, and whoever acts on the absence of a key reads that key. Where its name cannot be known, Pail lists twice, and reads the keys on which the two differ.
+
+| Who lists | What a damaged listing did | Now |
+|---|---|---|
+| A survey, for a silent writer's lane | ended the lane too early, or too late | The lane ends at a slot that was read and found empty, just after one that was read and found taken. If the listing misleads, the survey reads ever further ahead, and then halves the distance |
+| A survey, for the registrations | called an open lane's registration missing | It reads those that the listing lacks. A new lane is on the roll |
+| The search for gaps, and a fence | called a sound catalog an old one, and kept a dead lane open | They read the later slot too |
+| The sweeper | deleted a stamp or a part by another key's date, and registered a lane that never was | Garbage goes by the key alone, so it is right about any key. What goes by its age is read first |
+| Recalling a lost record | could make its hole too small, or endless | It lists twice |
+| A new store, and the rules' index | took an empty bucket for one that had lost its identity, or its index | They read a listed key |
+| A deletion's wait, and the notes of lifts | could miss an object | They list twice |
+| fsck and repair | named slots that never were, and put them in the rebuilt checkpoint | fsck reads each lane's last slot, and repair lists twice |
+| The client and the probe | called the store unfit for one listing out of order | They list up to six times first |
+
+**Options that lost.**
+
+- *Read the roll in every survey,* in place of trusting the ETag that the listing gives for it. That would also outlast a listing that is whole but old. But it is a third request in each survey: 6,000 strong reads added 147 requests, where their test allows 120.
+  No damage turns a new ETag into the known one, so the listing's will do. An old listing breaks the store's contract, and can hide a lane that no checkpoint has yet.
+- *Use the first listing to skip.* A survey lists beside its first read, and lists again if the lane has moved by two slots. With only the first, a busy lane took two or three round trips, and not four.
+  It passed every test here. But the scripts of the two bugs find their listing by the second request, and could then show nothing. The gain is only for strong reads while a writer is silent, so the order of requests stayed.
+- *List nothing.* Reading ahead alone finds any end in about twice the logarithm of the distance. But only a listing shows the slots beyond a record that another program has deleted.
+
+**Cost.** COSTS
+
+**What is left.** Each of these needs a second fault beside the listing's.
+A lane whose writer could not put it on the roll within 2 s rests on its two registrations until a checkpoint has it, and a listing that lacks both hides it.
+A listing that lacks the slots beyond a deleted record hides that loss. Two listings that are damaged in the same way are believed, where Pail lists twice.

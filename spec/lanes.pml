@@ -3,6 +3,8 @@
  * Every process may pause for ever between two bucket requests (a crash), every
  * reply to a commit may be lost, and every PUT may land again arbitrarily late.
  * Each -D switch below drops one rule; ./check shows that each drop breaks a promise.
+ * The reader believes only slots that it has read. The code skips ahead by a listing, and then reads the last
+ * slot and the empty one after it. That shows the same, since records won all slots before one that is taken.
  * Not modelled: shards, block merges, the counting of retried writes, the witness, rebuilding
  * the catalog, retired lanes, formats, deleted slots, and the early sweep of losing copies.
  * docs/architecture.md names their tests. */

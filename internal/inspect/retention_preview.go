@@ -67,7 +67,7 @@ func (rule Rule) Losses(ctx context.Context, client *bucket.Client) (losses []re
 
 // unflushedBytes adds up the sections of segments that would expire. They count as new, since rows are kept for the retention from their arrival.
 func unflushedBytes(ctx context.Context, client *bucket.Client, cp *catalog.Checkpoint, expires func(signal.Kind, signal.TenantSet, time.Time) bool) (bytes [signal.Kinds]int64, err error) {
-	slots, err := client.ListAll(ctx, commit.CommitsFolder, "")
+	slots, err := client.ListTwice(ctx, commit.CommitsFolder)
 	if err != nil {
 		return bytes, fmt.Errorf("list the commits: %w", err)
 	}

@@ -47,7 +47,7 @@ type exporter struct {
 func (e *exporter) files(ctx context.Context) (map[string][]byte, error) {
 	var lacking []string
 	for last := ""; ; {
-		shelves, err := e.client.List(ctx, shelvesFolder, "") // the index is put before any shelf
+		shelves, err := e.client.ListPageTwice(ctx, shelvesFolder, "") // the index is put before any shelf
 		if err != nil {
 			return nil, fmt.Errorf("list the rules: %w", err)
 		}

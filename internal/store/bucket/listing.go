@@ -85,7 +85,8 @@ func (c *Client) ListAll(ctx context.Context, prefix, after string) ([]Entry, er
 	}
 }
 
-// ListTwice returns, in order, all that either of two listings has. So one that wrongly lacks a key decides nothing.
+// ListTwice returns, in order, the keys that two listings both have, and those that only one has and a read finds.
+// So a listing that wrongly lacks a key, or has one, decides nothing.
 func (c *Client) ListTwice(ctx context.Context, folder string) ([]Entry, error) {
 	first, err := c.ListAll(ctx, folder, "")
 	if err != nil {
@@ -95,7 +96,7 @@ func (c *Client) ListTwice(ctx context.Context, folder string) ([]Entry, error) 
 	if err != nil {
 		return nil, err
 	}
-	return union(second, first), nil
+	return c.reconcile(ctx, second, first)
 }
 
 // ListPageTwice is ListTwice for one page, which ends where the shorter of the two does.
@@ -106,7 +107,10 @@ func (c *Client) ListPageTwice(ctx context.Context, prefix, after string) (Page,
 	if err != nil {
 		return Page{}, err
 	}
-	both := Page{Entries: union(pages[0].Entries, pages[1].Entries)}
+	var both Page
+	if both.Entries, err = c.reconcile(ctx, pages[0].Entries, pages[1].Entries); err != nil {
+		return Page{}, err
+	}
 	for _, page := range pages {
 		if page.More {
 			end := page.Entries[len(page.Entries)-1].Key
@@ -114,21 +118,35 @@ func (c *Client) ListPageTwice(ctx context.Context, prefix, after string) (Page,
 			both.More = true
 		}
 	}
+	if both.More && len(both.Entries) == 0 { // they have all been deleted meanwhile
+		return c.ListPageTwice(ctx, prefix, after)
+	}
 	return both, nil
 }
 
-// union takes the entry of a key that both listings have from the first, with the later of its dates.
-func union(first, second []Entry) (all []Entry) {
+// reconcile takes the entry of a key that two listings have from the first, with the later of its dates. It reads the other keys.
+func (c *Client) reconcile(ctx context.Context, first, second []Entry) ([]Entry, error) {
+	byKey := func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) }
 	both := slices.Concat(first, second)
-	slices.SortStableFunc(both, func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
-	for _, e := range both {
-		if last := len(all) - 1; last >= 0 && all[last].Key == e.Key {
-			all[last].notBefore(e.Modified)
-		} else {
-			all = append(all, e)
+	slices.SortStableFunc(both, byKey)
+	var agreed, disputed []Entry
+	for i := 0; i < len(both); i++ {
+		e := both[i]
+		if i+1 == len(both) || both[i+1].Key != e.Key {
+			disputed = append(disputed, e)
+			continue
 		}
+		i++
+		e.notBefore(both[i].Modified)
+		agreed = append(agreed, e)
 	}
-	return all
+	stored, err := c.Stored(ctx, disputed)
+	if err != nil {
+		return nil, err
+	}
+	agreed = append(agreed, stored...)
+	slices.SortFunc(agreed, byKey)
+	return agreed, nil
 }
 
 func (e *Entry) notBefore(date time.Time) {

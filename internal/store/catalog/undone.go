@@ -64,8 +64,7 @@ func (c *Catalog) endsBefore(ctx context.Context, p commit.Position) (bool, erro
 	if err != nil {
 		return false, fmt.Errorf("list lane %s: %w", p.Lane, err)
 	}
-	taken, err := c.client.AnyStored(ctx, later.Entries)
-	return !taken && err == nil, err
+	return len(later.Entries) == 0, nil
 }
 
 // CountUndone has the checkpoint count the commits that this node remembers of other nodes' lanes, if neither it nor the bucket has a trace of them.

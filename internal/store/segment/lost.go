@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"pail/internal/base/keys"
 	"pail/internal/base/refusal"
@@ -53,15 +52,9 @@ func lastStored(ctx context.Context, c *bucket.Client, lane commit.LaneID) (last
 	if err != nil {
 		return 0, fmt.Errorf("list %s%s: %w", Folder, lane, err)
 	}
-	for _, e := range slices.Backward(entries) {
-		_, n, ok := commit.ParseKey(Folder, e.Key)
-		if !ok || Original(n) <= last {
-			continue
-		}
-		if stored, err := c.AnyStored(ctx, []bucket.Entry{e}); err != nil {
-			return 0, err
-		} else if stored {
-			last = Original(n)
+	for _, e := range entries {
+		if _, n, ok := commit.ParseKey(Folder, e.Key); ok {
+			last = max(last, Original(n))
 		}
 	}
 	return last, nil
