@@ -25,7 +25,17 @@ One flipped bit in one listing of a lane [made a strong read stale, and another 
   It passed every test here. But the scripts of the two bugs find their listing by the second request, and could then show nothing. The gain is only for strong reads while a writer is silent, so the order of requests stayed.
 - *List nothing.* Reading ahead alone finds any end in about twice the logarithm of the distance. But only a listing shows the slots beyond a record that another program has deleted.
 
-**Cost.** COSTS
+**Cost.** Two simulated nodes on `stalls` had ten writes and ten strong reads a second for five minutes, three times each:
+
+| | Strong read, p50 | p99 | Gets a second | Listings a second |
+|---|---|---|---|---|
+| The writer answers: 9c8b5b76 | 146 to 148 ms | 272 to 279 | 49 | 15.5 |
+| Now | 147 to 148 | 274 to 278 | 49 | 15.6 |
+| The writer is cut off: 9c8b5b76 | 285 to 286 | 453 to 464 | 101 | 42 |
+| Now | 304 to 306 | 503 to 520 | 111 | 42 |
+
+So it costs nothing while writers answer. A writer that is cut off has often taken the next slot by the time it is read, and then costs one more round trip.
+Real nodes at scale 0.01 made 44 to 45 puts, 27 to 28 gets and under 2 listings a second, before and after.
 
 **What is left.** Each of these needs a second fault beside the listing's.
 A lane whose writer could not put it on the roll within 2 s rests on its two registrations until a checkpoint has it, and a listing that lacks both hides it.

@@ -11,6 +11,6 @@ If it named a later slot, the next checkpoint counted records that never were, a
 
 **Fix.** A lane ends at a slot that was read and found empty, just after one that was read and found taken. Every other user of a listing was gone through too. [The decision](../listings.md) lists them.
 
-**Tests.** internal/store/catalog/listings_test.go, `TestSweeperDeletesNothingByADateThatOnlyAListingHas`, the simulation's seeds from 4,000,000 on, and the checker's fault `listings`.
+**Tests.** listings_test.go in internal/store/catalog and internal/repair, `TestSweeperDeletesNothingByADateThatOnlyAListingHas`, the simulation's seeds from 4,000,000 on, and the checker's fault `listings`.
 
-**Cost.** One more GET, beside another, for a silent writer's lane that has moved by over two slots. Nothing while writers answer.
+**Cost.** Nothing while writers answer. While one is cut off and goes on writing, a tenth more gets, and 50 ms on a strong read's p99.
