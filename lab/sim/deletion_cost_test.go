@@ -251,7 +251,7 @@ func TestAnUploadThatASpareLaneNeverCommitsHoldsUpNoDeletion(t *testing.T) {
 
 func TestAnIdleStoreIsSearchedAnewForEachWait(t *testing.T) {
 	play(t, func(s *stage) {
-		lingering := both
+		lingering := unaware(both)
 		lingering.Sweep.BlockGrace = 45 * time.Second
 		h := s.start(lingering)
 		late := rowNow(signal.Metrics)

@@ -328,7 +328,7 @@ func (o *operator) restart(i int) {
 	if o.hosts[i] != nil {
 		o.hosts[i].Kill()
 	}
-	usual := both
+	usual := unaware(both)
 	usual.Sweep = compact.DefaultSweepTimes
 	usual.CompactInterval = 10 * time.Second
 	h := o.start(usual)
