@@ -94,12 +94,12 @@ test-web: $(PAGE) build chromium
 	cd web && npm run -s check && npm test
 
 # The scripts that show open bugs on real processes. The tag "bugs" is off because they need other programs, and take minutes.
-test-bugs: $(INTEROP_TOOLS) .tools/b2bf69e/pail .tools/872a33df/pail
-	OLD_BIN="$(CURDIR)/.tools/b2bf69e" LAST_BIN="$(CURDIR)/.tools/872a33df" DUCKDB_PYTHON="$(CURDIR)/.tools/venv/bin/python" PAIL_SOURCE="$(CURDIR)" \
+test-bugs: $(INTEROP_TOOLS) .tools/872a33df/pail
+	LAST_BIN="$(CURDIR)/.tools/872a33df" DUCKDB_PYTHON="$(CURDIR)/.tools/venv/bin/python" PAIL_SOURCE="$(CURDIR)" \
 		go test -count=1 -v -timeout 1h -parallel 12 -tags bugs ./lab/bugs
 
-# The builds that wrote formats 2 and 4, from this repository's history.
-.tools/b2bf69e/pail .tools/872a33df/pail .tools/9c8b5b76/pail:
+# The builds that wrote format 4, from this repository's history.
+.tools/872a33df/pail .tools/9c8b5b76/pail:
 	source=$$(mktemp -d) && git archive $(notdir $(@D)) | tar -x -C $$source && go build -C $$source -o "$(CURDIR)/$(@D)/" ./cmd/... && rm -r $$source
 
 # Model-checks the commit protocol.
