@@ -86,18 +86,25 @@ func (t *tail) Cover(ctx context.Context, v signal.View, d signal.Deletion, foun
 	}))
 }
 
-// withErasers gives each goroutine of a scan its own, which cost as much as those that it is given.
-func withErasers(deletions []signal.Deletion, like logql.Erasers, loan *signal.Loan, newConsumer func(logql.Erasers) logql.Consumer) func() logql.Consumer {
+// erasersLike returns a function that gives each goroutine of a scan its own erasers, which cost as much as those that it is given.
+func erasersLike(like logql.Erasers, deletions []signal.Deletion, loan *signal.Loan) func() (logql.Erasers, error) {
 	var bytes int64
 	for _, e := range like {
 		bytes += e.Bytes
 	}
-	return func() logql.Consumer {
-		var own logql.Erasers
-		err := loan.Borrow(bytes)
-		if err == nil {
-			own, err = logql.NewErasers(deletions...)
+	return func() (logql.Erasers, error) {
+		if err := loan.Borrow(bytes); err != nil {
+			return nil, err
 		}
+		return logql.NewErasers(deletions...)
+	}
+}
+
+// withErasers gives each consumer of a scan its own.
+func withErasers(deletions []signal.Deletion, like logql.Erasers, loan *signal.Loan, newConsumer func(logql.Erasers) logql.Consumer) func() logql.Consumer {
+	newErasers := erasersLike(like, deletions, loan)
+	return func() logql.Consumer {
+		own, err := newErasers()
 		if err != nil {
 			return func(context.Context, *logql.Batch) error { return err }
 		}
@@ -197,6 +204,9 @@ func (m mask) Scan(ctx context.Context, sel *logql.Selection, newConsumer func()
 	for _, e := range erasers {
 		plain.Lines = plain.Lines || e.Selection.Lines
 		plain.AllMetadata = plain.AllMetadata || e.Selection.AllMetadata
+	}
+	if m.of.view.Deleted[0].BesideLift {
+		plain.NewErasers = erasersLike(erasers, deletions, loan)
 	}
 	return m.rows.Scan(ctx, plain, withErasers(deletions, erasers, loan, func(own logql.Erasers) logql.Consumer {
 		consume := newConsumer()

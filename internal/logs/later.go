@@ -42,9 +42,9 @@ func (sc *scan) visitFirst(ctx context.Context, read, again func(context.Context
 }
 
 // keep returns those of some rows of a group that count at this visit, or nil.
-func (sc *scan) keep(v *visit, h *group.Header, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
+func (sc *scan) keep(v *visit, h *group.Header, rank group.Rank, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
 	if sc.once.later == nil {
-		kept, putOff, err := sc.once.keep(sc.sel, h, b, prints)
+		kept, putOff, err := sc.once.keep(sc.sel, h, rank, b, prints)
 		if putOff {
 			v.putOff = append(v.putOff, h.Serial)
 			v.span = v.with(h)
@@ -54,7 +54,7 @@ func (sc *scan) keep(v *visit, h *group.Header, b *logql.Batch, prints []uint64)
 	if _, found := slices.BinarySearch(v.putOff, h.Serial); !found || len(prints) == 0 {
 		return nil, nil
 	}
-	return sc.once.keepLater(sc.sel, h, b, prints)
+	return sc.once.keepLater(sc.sel, h, rank, b, prints)
 }
 
 // visitAgain has some scans hand over the lines that o has put off.
@@ -149,10 +149,10 @@ func (o *once) cuts() (cuts []lineKey) {
 }
 
 // keepLater is keep for the lines that o has put off, and that are due.
-func (o *once) keepLater(sel *logql.Selection, h *group.Header, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
+func (o *once) keepLater(sel *logql.Selection, h *group.Header, rank group.Rank, b *logql.Batch, prints []uint64) (*logql.Batch, error) {
 	later := o.later
 	// One visit to the tail may meet a retry too.
-	if first, err := o.isFirstOfGroup(&later.groups, h.ID, group.RankWithin(sel, h.ID, b)); !first || err != nil {
+	if first, err := o.isFirstOfGroup(&later.groups, h.ID, rank); !first || err != nil {
 		return nil, err
 	}
 	return later.only(b, func(row int) bool {

@@ -64,12 +64,12 @@ func (s *source) newOnce(ctx context.Context) *once {
 }
 
 // keep returns those of some rows of a group that count, or nil, and whether it has put off any. Prints is empty, or has their group.Fingerprints.
-func (o *once) keep(sel *logql.Selection, h *group.Header, b *logql.Batch, prints []uint64) (kept *logql.Batch, putOff bool, err error) {
+func (o *once) keep(sel *logql.Selection, h *group.Header, rank group.Rank, b *logql.Batch, prints []uint64) (kept *logql.Batch, putOff bool, err error) {
 	o.size.Add(int64(1 + len(prints)))
 	if err := o.compareLevels(sel, h, b); err != nil {
 		return nil, false, err
 	}
-	if first, err := o.isFirstOfGroup(&o.groups, h.ID, group.RankWithin(sel, h.ID, b)); !first || err != nil {
+	if first, err := o.isFirstOfGroup(&o.groups, h.ID, rank); !first || err != nil {
 		return nil, false, err
 	}
 	if len(prints) == 0 {

@@ -50,6 +50,7 @@ type worker struct {
 	piece    int // bytes handed over since it last gave way
 	prints   []uint64
 	visit    *visit
+	erasers  logql.Erasers // of Selection.NewErasers, once they are needed
 	*decoders
 	// charged is the most memory that a group of the tail has taken.
 	charged int64
@@ -179,11 +180,27 @@ func (sc *scan) offer(ctx context.Context, w *worker, h *group.Header, b *logql.
 	if sc.wanted != nil && !sc.wanted(h.ID) {
 		return nil
 	}
-	b, err := sc.keep(w.visit, h, b, prints)
+	rank, err := sc.rank(ctx, w, h.ID, b)
+	if err != nil {
+		return err
+	}
+	b, err = sc.keep(w.visit, h, rank, b, prints)
 	if b == nil || err != nil {
 		return err
 	}
 	return w.consume(ctx, b)
+}
+
+func (sc *scan) rank(ctx context.Context, w *worker, id group.ID, b *logql.Batch) (_ group.Rank, err error) {
+	if sc.sel.NewErasers == nil {
+		return group.RankWithin(sc.sel, id, b), nil
+	}
+	if w.erasers == nil {
+		if w.erasers, err = sc.sel.NewErasers(); err != nil {
+			return group.Rank{}, err
+		}
+	}
+	return group.RankBeside(ctx, w.erasers, sc.sel, id, b)
 }
 
 // work calls f with a worker, once one is free.

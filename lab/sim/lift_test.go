@@ -64,8 +64,10 @@ func (s *stage) requireLines(h *Host, want []string, when string) {
 	require.Equal(s.t, fmt.Sprint(len(want)), count, when)
 }
 
+var keysOfPushes = map[string]string{"from a shipper": "", "with a key": "key"}
+
 func TestLinesThatWereDeletedByMistakeAreBackWhenSentAgainAfterALift(t *testing.T) {
-	for name, key := range map[string]string{"from a shipper": "", "with a key": "key"} {
+	for name, key := range keysOfPushes {
 		t.Run(name, func(t *testing.T) {
 			play(t, func(s *stage) {
 				h := s.start(both)
@@ -137,5 +139,34 @@ func playLifts(s *stage, chance *rand.Rand) {
 		slices.Sort(shown)
 		shown = slices.DeleteFunc(slices.Compact(shown), covered)
 		s.requireLines(h, shown, fmt.Sprint("step ", step))
+	}
+}
+
+// The retry loses more lines to the second deletion than the first copy has lost to the first. Its block is purged first, and is then the smaller copy.
+func TestLinesThatWereSentAgainAfterALiftStayWhileAnotherDeletionIsPurged(t *testing.T) {
+	for name, key := range keysOfPushes {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				h := s.start(both)
+				push := pushOf(key, time.Now(), "mistake", "kept", "secret 1", "secret 2")
+				s.push(h, push)
+				s.awaitLift(h, s.deleteLines(h, "mistake"))
+				cut := slices.Collect(s.checkpoint().Blocks())[0].ID
+				s.killAll()
+
+				h = s.start(both)
+				unreadable := s.Obstruct(Refuse, requests(h, "get", cut.Key()))
+				s.push(h, push)
+				s.deleteLines(h, "secret")
+				time.Sleep(time.Minute)
+				unreadable.Lift()
+				require.NotNil(t, s.checkpoint().Block(cut), "the first copy has yet to be purged")
+				for range 100 {
+					s.requireLines(h, []string{"mistake", "kept"}, "until it is")
+					time.Sleep(time.Second)
+				}
+				require.Nil(t, s.checkpoint().Block(cut))
+			})
+		})
 	}
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/zeebo/xxh3"
 
@@ -64,6 +65,22 @@ func RankWithin(sel *logql.Selection, id ID, b *logql.Batch) (r Rank) {
 	}
 	r.Worth = h.Worth() + min(extra, 1<<extraBits-1)
 	return r
+}
+
+// RankBeside is RankWithin, but counts no row that some erasers cover.
+//
+// Blocks are purged one by one. Until all are, a copy that has yet to lose the rows of a standing deletion may be larger than
+// one that has lost them, and yet lack the rows of a deletion that was lifted. The erasers do not see the extras,
+// or a copy would gain by lacking the name that a deletion goes by.
+func RankBeside(ctx context.Context, erasers logql.Erasers, sel *logql.Selection, id ID, b *logql.Batch) (Rank, error) {
+	const ofExtras = 1<<extraBits - 1
+	shown, err := erasers.Spare(ctx, cmp.Or(WithoutExtras(b), b))
+	if err != nil {
+		return Rank{}, err
+	}
+	r := RankWithin(sel, id, b)
+	r.Worth = RankWithin(sel, id, shown).Worth&^ofExtras | r.Worth&ofExtras
+	return r, nil
 }
 
 // worthOfExtra grows with each name that a copy may lack, and is different for each level.

@@ -74,6 +74,9 @@ type Selection struct {
 	// SomeLabels says that a stream's labels are needed only as metadata of the
 	// same names is. Batch.Stream may then lack the others.
 	SomeLabels bool
+
+	// NewErasers, unless it is nil, gives a goroutine those by which it must rank the copies of a group.
+	NewErasers func() (Erasers, error)
 }
 
 // Matches reports whether a stream is selected.
