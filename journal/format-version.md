@@ -51,3 +51,34 @@ raises `store`, fences the lanes and raises the checkpoint. `store` rises to the
 
 **Run with the real 8170ebf0,** on a directory. A new node waited beside an old one for 14 s and said so, while the old one took writes. It served 9 s after that was frozen. The old one was woken with a write waiting:
 it did not acknowledge it, and exited with "this store needs a newer Pail". Its `serve`, `fsck`, `repair --apply` and `retention` said the same, and changed no object.
+
+## Format 5
+
+**The problem.** Format 4 had two releases that ran side by side. Fixes for [W4](bugs/w4-a-deletion-of-lines-cannot-be-lifted.md), [doubles-1](bugs/doubles-1-a-doubled-block-waits-for-a-repair.md) and
+[expiry-1](bugs/expiry-1-rows-outlive-a-short-retention.md) had been built and undone for the sake of the first, and twenty files of the product named old builds. So the format is raised once more with all older nodes stopped,
+and the package `migrate` does once what serving code did on every pass. The leader still runs a migration when all members know the next format, so later upgrades can roll.
+
+| What serving code allowed for | What the migration does instead |
+|---|---|
+| Revocations stored as tenants, and a second list of credentials, which old commands would keep | It rewrites the policy. A command that only reads an old store sees it through the same function |
+| Lifts without a note, which each sweeper and each change of the deletions looked for | It puts one note for all of them |
+| Purges that missed a deletion by scope, for which every survey searched purged blocks, with a cache | It marks those blocks as unpurged |
+| Blocks with doubled lines, which waited for a repair | It marks every block of logs as unverified |
+
+**Doubled blocks.** To read all logs inside the migration would make the downtime grow with the store. To rewrite them all would write every byte again for a fault that few stores have.
+So the mark is one bit of a block's entry, and mergers clear it after their other work. The price is that a doubled block counts twice until its turn.
+
+**Proposals from before the upgrade.** The migration fenced only the lanes of writes. An old node's purge or merge could lie in its lane, be taken after the marks were set, and clear one.
+To fence those lanes and take their records in first would leave a paused node that opens another. So a proposal now states its format, and one from before is rejected. That only wastes its work.
+
+**Slow nodes.** Several new nodes may migrate at once, and a slow one may still be at it while a quick one serves. It must not take a new default limit for [an old limit of `*`](bugs/team-2-a-limit-for-every-tenant.md).
+So a rewrite knows old bytes by themselves, and puts with If-Match, and all changes to the checkpoint share the put that raises its format.
+
+**What still knows old formats elsewhere.** Old objects are decoded where they are read, since a migration that rewrote every block would take days. The code for retries across format 3 stays, or such writes would count twice.
+The states of rules are rows, which only a serving node can read, so `rules/upgrade.go` reads the old ones.
+
+**Tests.** Five stores of old builds are upgraded with a kill after every put, and by four racing nodes with twenty seeds. Each must leave the same objects as an undisturbed upgrade.
+
+**Run with the real 9c8b5b76,** twice, on a directory and a busy machine. Two old nodes took writes from six clients, and two new ones waited beside them for 16 s. They served 13 s after the old ones were frozen.
+Woken with writes waiting, both old nodes exited at once and acknowledged none. Each of 1,724 and 1,647 acknowledged lines was there once. The old commands refused the store. They removed two drafts, and `serve` left a probe.
+Stores that each of the five old builds had been killed on were read whole, with their tokens, credentials and alerts. From 6aee70d two kinds of retry count twice, as they did before.

@@ -10,7 +10,7 @@ import (
 	"pail/internal/logs/group"
 )
 
-// The serials are those that b2bf69e gave. With others, a retry of a write that it stored would count twice.
+// The serials are those that format 2 gave. With others, a retry of a write that it stored would count twice.
 func TestAWriteKeepsTheIdentityThatItHadInFormat2(t *testing.T) {
 	for stream, want := range map[string]uint64{
 		`{"stream":{"a":"b"},"values":[["1","b"],["1","a"]]}`:                        0x4940b56613455553,

@@ -110,7 +110,7 @@ func (s *state) upgrade(g *Group, text []byte) error {
 				s.Edition = replay.Edition
 			}
 			s.RepairedAt = max(s.RepairedAt, replay.LostAt)
-		} else if r := g.rule(key); r != nil && r.Alerting { // 6aee70d made no replays
+		} else if r := g.rule(key); r != nil && r.Alerting { // format 1 made no replays
 			result.Followers.raiseFloor(min(max(g.keptAfter(), result.Last-MaxLateness.Milliseconds()), result.Last))
 		}
 		s.Rules[key] = result

@@ -1,4 +1,5 @@
 // Package migrate brings a store of an earlier format to the one that this build serves. Serving code may assume that it has run.
+// It leaves segments and blocks as they are, so their decoders still read every format.
 //
 // An upgrade goes through these steps:
 //
