@@ -55,10 +55,8 @@ type SweeperOptions struct {
 	Mine func(*catalog.Checkpoint) bool
 	// LongestScan, which may be nil, returns the age of the oldest scan that is running anywhere.
 	LongestScan func() time.Duration
-	// Random, unless it is nil, lets each pass begin with catalog.Catalog.CountUndone.
-	Random     func() uint64
-	Log        *slog.Logger
-	Registerer prometheus.Registerer
+	Log         *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // blockGrace spares the blocks that a running scan may have planned on. Half of
@@ -150,11 +148,6 @@ func (s *Sweeper) Pass(ctx context.Context) (err error) {
 	s.refused = nil
 	if err := s.catalog.Testify(ctx); err != nil {
 		return err
-	}
-	if s.opt.Random != nil {
-		if err := s.catalog.CountUndone(ctx, s.opt.Random); err != nil {
-			return errors.Join(err, s.catalog.Testify(ctx))
-		}
 	}
 	cp := s.catalog.Current()
 	mine := s.opt.Mine == nil || s.opt.Mine(cp)

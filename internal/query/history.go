@@ -37,7 +37,6 @@ type cursor struct {
 	time  int64  // see signal.Flushed
 	// counted is the checkpoint that numbered the epochs. If an older one is put back, they are numbered anew.
 	counted catalog.Version
-	anchor  anchor // of that checkpoint
 }
 
 const cursorVersion = 4
@@ -50,7 +49,6 @@ func (c cursor) encode() signal.Cursor {
 	w.Int(c.time)
 	w.Uint(c.counted.Generation)
 	w.Fixed(c.counted.Term)
-	c.anchor.encode(w)
 	return signal.Cursor(base64.RawURLEncoding.EncodeToString(w.B))
 }
 
@@ -63,7 +61,6 @@ func decodeCursor(text signal.Cursor) (cursor, error) {
 	}
 	c := cursor{store: r.Fixed(), Snapshot: catalog.DecodeCommits(r), time: r.Int()}
 	c.counted = catalog.Version{Generation: r.Uint(), Term: r.Fixed()}
-	c.anchor = decodeAnchor(r)
 	if err != nil || version != cursorVersion || r.Done() != nil || c.counted == (catalog.Version{}) {
 		return c, refusal.Invalid.Errorf("the cursor is not one that a tail has sent")
 	}
@@ -88,7 +85,6 @@ func (s *session) open(text signal.Cursor) (cursor, error) {
 func (s *session) dated(c cursor) cursor {
 	c.store = s.store
 	c.counted = s.cp.Version()
-	c.anchor = s.anchors.of(s.cp)
 	c.Epoch = max(c.Floor, min(c.Epoch, s.cp.Epoch))
 	_, high := s.cp.Watermarks(s.request.Kind, s.request.Keys)
 	if s.cp.Inside(high, c.Snapshot) {
@@ -135,19 +131,15 @@ func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err e
 }
 
 // recount leaves c only those epochs that are known to be the checkpoint's too. It holds the same lines as before.
+// A store has one history, so a rebuilt catalog has the same flushed epochs. It numbers the others anew.
 func (s *session) recount(c cursor) (cursor, error) {
-	if s.cp.SurelyDescends(c.counted) {
-		if c.Epoch < s.cp.Rebuilt { // its last epochs may have been counted twice
-			c.Epoch = c.Floor
-		}
-		return c, nil
-	}
-	floor, ok := c.anchor.floorIn(s.cp, c.Floor) // if the bucket was restored, even its floor was counted twice
-	if !ok || s.hasLostPartOf(c) {
+	forgotten := !s.cp.SurelyDescends(c.counted)
+	if forgotten && s.hasLostPartOf(c) {
 		return c, signal.ErrGap
 	}
-	c.Floor = floor
-	c.Epoch = floor
+	if forgotten || c.Epoch < s.cp.Rebuilt {
+		c.Epoch = c.Floor
+	}
 	return c, nil
 }
 

@@ -71,9 +71,11 @@ func (v *inventory) take(ctx context.Context) error {
 		v.complete = !v.remains.PutBack() && v.hasBlocksOf(v.base)
 	}
 	v.settled = v.remains.AfterLift
-	if stored := v.remains.Stored; stored != nil && stored.Whole && (v.hasBlocksOf(stored) || stored.Deletions.LastLift() > 0) {
-		v.settled = stored
-	} else if stored != nil && stored.Deletions.LastLift() > 0 && v.settled == nil && !v.complete {
+	own := v.remains.Own()
+	lifted := own != nil && own.Deletions.LastLift() > 0
+	if own != nil && own.Whole && (lifted || own == v.remains.Stored && v.hasBlocksOf(own)) {
+		v.settled = own
+	} else if lifted && v.settled == nil && !v.complete {
 		v.advise("Deletions have been lifted. If the bucket has objects again from before that, their deleted rows show again.")
 	}
 	if newest, err := v.witnessIsNewest(ctx); err != nil {

@@ -14,7 +14,6 @@ import (
 	"pail/internal/base/keys"
 	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
-	"pail/internal/repair"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -26,7 +25,7 @@ func TestACopyThatShowsALiftOnlyInItsDeletionsBringsNoDeletedRowBack(t *testing.
 		backup, kept := liftAndWrite(t, n)
 		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
 		backup.take(n, catalog.DeletionsKey).putBack(t, n)
-		mend(t, n)
+		salvage(t, n)
 		if n = compacttest.Start(t, n.Bucket, 2); len(n.Refresh().Deletions.Standing) == 0 {
 			require.Equal(t, kept[:1], n.Rows())
 		}
@@ -55,7 +54,7 @@ func TestACopyAcrossALiftHidesTheDeletedRowsOfBlocksThatNoCheckpointNames(t *tes
 		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
 		require.NoError(t, n.Catalog.CopyDeletions(t.Context(), n.Refresh()))
 		copied.take(n, catalog.DeletionsKey).putBack(t, n)
-		assert.Contains(t, textOf(t, mend(t, n)), "stands though it may have been lifted")
+		assert.Contains(t, textOf(t, salvage(t, n)), "stands though it may have been lifted")
 		assert.Len(t, compacttest.Start(t, n.Bucket, 2).Refresh().Deletions.Standing, 1)
 	})
 }
@@ -102,20 +101,15 @@ func TestTheLineageOfAnUndoneRetentionStopsNoUpgrade(t *testing.T) {
 	})
 }
 
-// lateSpoiler spoils all blocks alike, once anything has been put under lifts/.
+// lateSpoiler spoils all blocks alike, once it has given some sound replies for them.
 type lateSpoiler struct {
 	bucket.Bucket
-	begun atomic.Bool
-}
-
-func (b *lateSpoiler) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
-	b.begun.CompareAndSwap(false, strings.HasPrefix(key, catalog.LiftsFolder))
-	return b.Bucket.Put(ctx, key, data, cond)
+	sound atomic.Int64
 }
 
 func (b *lateSpoiler) Get(ctx context.Context, key string, opt bucket.GetOptions) (bucket.Object, error) {
 	object, err := b.Bucket.Get(ctx, key, opt)
-	if err == nil && b.begun.Load() && strings.HasPrefix(key, block.Folder) {
+	if err == nil && strings.HasPrefix(key, block.Folder) && b.sound.Add(-1) < 0 {
 		object.Data = make([]byte, len(object.Data))
 	}
 	return object, err
@@ -127,25 +121,31 @@ func TestARestoredBlockThatWasReadSoundlyIsNotGivenUpDuringItsPurge(t *testing.T
 		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
-		operator := compacttest.Connect(t, &lateSpoiler{Bucket: n.Bucket}, 2)
-		_, err := repair.Run(t.Context(), operator.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random})
-		require.ErrorContains(t, err, "nothing is given up")
-		assert.NotContains(t, textOf(t, mend(t, n)), "LOSES: the block")
+		var target *bucket.Memory
+		for sound, refused := int64(0), false; !refused; sound++ {
+			link := &lateSpoiler{Bucket: n.Bucket}
+			link.sound.Store(sound)
+			target = bucket.NewMemory()
+			_, err := trySalvage(t.Context(), t, link, target)
+			require.Negative(t, link.sound.Load(), "the link never turned bad during the purge")
+			refused = err != nil && strings.Contains(err.Error(), "nothing is given up")
+		}
+		assert.NotContains(t, textOf(t, salvageTo(t, n, target)), "LOSES: the block")
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
 }
 
-func TestAPlanAndItsRepairGiveUpTheSameRestoredBlock(t *testing.T) {
+func TestTwoSalvagesGiveUpTheSameRestoredBlock(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, _ := liftAndWrite(t, n)
 		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
 		flip(n, n.Keys(block.Folder)[0])
-		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Signals: signals, Random: n.Random})
+		plan, err := trySalvage(t.Context(), t, n.Bucket, bucket.NewMemory())
 		require.NoError(t, err)
 		require.Contains(t, textOf(t, plan), "LOSES: the block")
-		assert.Equal(t, plan.Losses(), mend(t, n).Losses())
+		assert.Equal(t, plan.Losses(), salvage(t, n).Losses())
 	})
 }
 
@@ -192,8 +192,8 @@ func TestAnUndatedDeletionIsLiftedOnlyByItsOwnNote(t *testing.T) {
 	}
 }
 
-// repairPagelessCopy repairs a bucket that has its objects from before a purge again, and has lost its pages since the lift.
-func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
+// salvagePagelessCopy salvages a bucket that has its objects from before a purge again, and has lost its pages since the lift.
+func salvagePagelessCopy(t *testing.T, note func(*testing.T, *compacttest.Node, catalog.Deletion), alsoLost ...string) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		kept := []compacttest.Row{{Tenant: "other", Key: 2, Time: time.Now().UnixMilli()}}
 		n.Write(row(1), kept[0])
@@ -204,8 +204,11 @@ func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
 		n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: 1}, kept)
 		require.Empty(t, n.Checkpoint())
 		n.Sweep()
+		lifted := n.Refresh().Deletions.Standing[0]
 		n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(1) })
-		noteLifts(t, n)
+		if note != nil {
+			note(t, n, lifted)
+		}
 		for key := range uint64(60) { // enough epochs for a page
 			kept = append(kept, row(10+key))
 			n.Write(row(10 + key))
@@ -214,30 +217,26 @@ func repairPagelessCopy(t *testing.T, noted bool, alsoLost ...string) {
 		n.Sweep()
 		early.copyOver(n)
 		erase(t, n, append(n.Keys(catalog.PagesFolder), alsoLost...)...)
-		if !noted {
-			erase(t, n, n.Keys(catalog.LiftsFolder)...)
-		}
-		assert.Equal(t, !noted, strings.Contains(textOf(t, mend(t, n)), "their deleted rows show again"))
-		n = compacttest.Start(t, n.Bucket, 2)
+		assert.Equal(t, note == nil, strings.Contains(textOf(t, salvage(t, n)), "their deleted rows show again"))
 		n.Compact()
 		assert.ElementsMatch(t, kept, slices.Compact(n.Rows()))
 	})
 }
 
 func TestACopyThatLacksAPageBringsNoRowOfALiftedDeletionBack(t *testing.T) {
-	repairPagelessCopy(t, true)
+	ofTheLift := func(t *testing.T, n *compacttest.Node, d catalog.Deletion) {
+		require.NoError(t, catalog.Lift{Deletion: d, By: n.Refresh()}.Note(t.Context(), n.Client))
+	}
+	ofAllLifts := func(t *testing.T, n *compacttest.Node, _ catalog.Deletion) { noteLifts(t, n) }
+	for _, alsoLost := range [][]string{nil, {catalog.CheckpointKey}} {
+		salvagePagelessCopy(t, ofTheLift, alsoLost...)
+		salvagePagelessCopy(t, ofAllLifts, alsoLost...)
+	}
 }
 
 func TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack(t *testing.T) {
 	if known.Bug(t, "drills-3", `extra elements in list B`) {
 		return
 	}
-	repairPagelessCopy(t, false)
-}
-
-func TestBugACopyThatHasOnlyTheWitnessBringsNoRowOfALiftedDeletionBack(t *testing.T) {
-	if known.Bug(t, "links-5", `extra elements in list B`) {
-		return
-	}
-	repairPagelessCopy(t, true, catalog.CheckpointKey)
+	salvagePagelessCopy(t, nil)
 }

@@ -42,7 +42,7 @@ type Options struct {
 	Patience time.Duration
 }
 
-// Run mends what Fsck finds, or only says how it would.
+// Run mends what Fsck finds, or only says how it would. It leaves a store alone whose checkpoint was put back, which is for Salvage.
 //
 // It deletes nothing, and keeps no state of its own. Each step ends in one put,
 // before which the damage is as it was, so it may be killed and run again. It
@@ -272,10 +272,17 @@ func ignoreFlaws(err error) error {
 	return err
 }
 
+const putBackAdvice = "An old checkpoint was put back, so the bucket may hold two histories. Stop the nodes, and make a new store with pail restore --salvage. " +
+	"Only if nothing but " + catalog.CheckpointKey + " was put back, you may instead delete that object and repair again."
+
 // rebuild replaces the catalog. The next pass mends what the new one names, so
 // a plan that is not applied goes on with the candidate.
 func (r *repairer) rebuild(ctx context.Context, store catalog.Store, signals signal.Set, flaw commit.Flaw) error {
 	inv, err := r.takeInventory(ctx, signals, flaw)
+	if err == nil && !r.salvaging && inv.remains.Superseded() {
+		r.giveUp(flaw, putBackAdvice)
+		return nil
+	}
 	if err == nil && r.Apply && !r.salvaging && !r.foreign(inv.unreadable) {
 		inv, err = r.haltAndTakeInventory(ctx, signals, flaw)
 	}

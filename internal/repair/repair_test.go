@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -227,7 +228,11 @@ func TestARebuiltCatalogExpiresNothingThatTheLostOneWouldHaveKept(t *testing.T) 
 			require.NoError(t, err)
 
 			c.damage(t, n, old)
-			mend(t, n)
+			if strings.HasPrefix(name, "old") {
+				salvage(t, n)
+			} else {
+				mend(t, n)
+			}
 			assert.Equal(t, c.want, n.Refresh().Retention.Of("default", compacttest.Kind), name)
 			time.Sleep(day)
 			n.Checkpoint()

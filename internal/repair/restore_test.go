@@ -100,7 +100,7 @@ func TestARestoreUndoesARetentionThatWasTooShort(t *testing.T) {
 
 				before.putBack(t, n)
 				testify(t, n)
-				plan := mend(t, n)
+				plan := salvage(t, n)
 				expire(n)
 				assert.Len(t, slices.Compact(n.Rows()), 2)
 				assert.Equal(t, !putRight, strings.Contains(textOf(t, plan), "It becomes 30d."))
@@ -121,7 +121,7 @@ func TestANodeThatSleptThroughARestoreBringsBackNoDeletion(t *testing.T) {
 		deleteTenant(t, n, "meant")
 
 		testify(t, sleeper)
-		assert.Contains(t, textOf(t, mend(t, n)), "has undone deletion 2 (all rows) of the tenant undone-too")
+		assert.Contains(t, textOf(t, salvage(t, n)), "has undone deletion 2 (all rows) of the tenant undone-too")
 		deletions := n.Refresh().Deletions
 		require.Len(t, deletions.Standing, 1)
 		assert.Equal(t, "meant", deletions.Standing[0].Tenant)
@@ -137,7 +137,7 @@ func TestRepairNamesADeletionThatOutlastsACheckpointWhichWasPutBack(t *testing.T
 		deleteTenant(t, n, "default")
 		n.Plant(catalog.CheckpointKey, old)
 		testify(t, n)
-		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: any restored rows of deletion 1")
+		assert.Contains(t, textOf(t, salvage(t, n)), "LOSES: any restored rows of deletion 1")
 		assert.Len(t, n.Refresh().Deletions.Standing, 1)
 	})
 }
@@ -155,7 +155,7 @@ func TestRepairNamesTheBlocksThatALiveCopyLacks(t *testing.T) {
 		restarted.Sweep()
 		copied.take(n, "segments/", catalog.StoreKey, catalog.WitnessKey).putBack(t, n)
 
-		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: the block, 3 rows")
+		assert.Contains(t, textOf(t, salvage(t, n)), "LOSES: the block, 3 rows")
 	})
 }
 
@@ -279,7 +279,7 @@ func TestAWriteAfterARestoreDoesNotCostTheRetention(t *testing.T) {
 		before.putBack(t, n)
 		testify(t, n)
 		n.Write(row(3))
-		mend(t, n)
+		salvage(t, n)
 		assert.Equal(t, 7*day, n.Refresh().Retention.Of("default", compacttest.Kind))
 	})
 }
@@ -294,16 +294,17 @@ func TestRepairRegistersALaneOfWhichACopyHasOnlyBlocks(t *testing.T) {
 	})
 }
 
-func TestARebuildCountsTheCommitsThatOnlyANodeRemembers(t *testing.T) {
+func TestASalvagedStoreTakesNoTokenOfACommitThatOnlyANodeRemembers(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		mint := func() commit.Mint { return commit.Mint{Store: n.Catalog.ID, Secret: n.Catalog.Secret} }
 		before := snapshot{}.take(n, "")
 		n.Checkpoint()
-		undone := n.Write(row(1))
-		n.Catalog.Remember(func() commit.Frontier { return n.Lanes.Positions(commit.Ingest) })
+		undone := mint().Sign(commit.Token{ID: n.Write(row(1))})
 		before.putBack(t, n)
 		testify(t, n)
-		mend(t, n)
-		assert.True(t, n.Refresh().Snapshot().Frontier.Holds(undone))
+		salvage(t, n)
+		_, err := mint().Parse(undone)
+		assert.ErrorContains(t, err, "is from store")
 	})
 }
 
@@ -340,7 +341,7 @@ func TestABackupThatIsCopiedOverAStoreDoesNotShortenItsRetention(t *testing.T) {
 			for key, object := range backup {
 				n.Plant(key, object)
 			}
-			mend(t, n)
+			salvage(t, n)
 			assert.GreaterOrEqual(t, n.Refresh().Retention.Of("default", compacttest.Kind), 400*day)
 		})
 	}
@@ -378,18 +379,17 @@ func TestALiftOutlastsARestoreAndNoDeletedRowComesBack(t *testing.T) {
 				}
 				later := row(3)
 				n.Write(later)
-				plan := textOf(t, mend(t, n))
+				plan := textOf(t, salvage(t, n))
 				assert.Equal(t, 2, strings.Count(plan, "has lifted deletion"))
 				assert.NotContains(t, plan, "rows that deletion")
 				assert.Empty(t, n.Refresh().Deletions.Standing)
 				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
 
-				repaired := snapshot{}.take(n, "") // with the deleted rows in its garbage
+				salvaged := snapshot{}.take(n, "")
 				n.Checkpoint()
-				repaired.putBack(t, n)
+				salvaged.putBack(t, n)
 				testify(t, n)
-				flip(n, n.Keys(catalog.LiftsFolder)[0])
-				mend(t, n)
+				salvage(t, n)
 				assert.Equal(t, []compacttest.Row{other, later}, slices.Compact(n.Rows()))
 			})
 		}
@@ -417,7 +417,7 @@ func copyBackupOverALift(t *testing.T, backedUp string) {
 			n.Plant(key, object)
 		}
 		testify(t, n)
-		mend(t, n)
+		salvage(t, n)
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 	})
 }
@@ -436,7 +436,7 @@ func TestAKilledChangeThatIsPutBackShortensNothingThoughItsReservationWasLost(t 
 		require.NoError(t, err)
 
 		redoChange()
-		tryRepair(t, n)
+		salvage(t, n)
 		rules, err := inspect.Retention(t.Context(), n.Client)
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Duration(rules.Default), 400*day)
@@ -476,7 +476,7 @@ func TestACopyThatWasMadeAcrossALiftBringsNoDeletedRowBack(t *testing.T) {
 		n.Checkpoint()
 		early.putBack(t, n)
 		testify(t, n)
-		assert.Contains(t, textOf(t, mend(t, n)), "LOSES: the block, 1 rows")
+		assert.Contains(t, textOf(t, salvage(t, n)), "LOSES: the block, 1 rows")
 		assert.NotContains(t, n.Rows(), deleted)
 	})
 }
@@ -511,16 +511,17 @@ func (s snapshot) copyOver(n *compacttest.Node) {
 	}
 }
 
-func TestARepairThatIsKilledAsItPurgesKeepsTheRowsSinceALift(t *testing.T) {
+func TestASalvageThatIsKilledAsItPurgesKeepsTheRowsSinceALift(t *testing.T) {
 	withNode(t, func(t *testing.T, n *compacttest.Node) {
 		backup, kept := liftAndWrite(t, n)
 		backup.copyOver(n)
 		testify(t, n)
+		target := bucket.NewMemory()
 		ctx, kill := context.WithCancel(t.Context())
 		defer kill()
-		_, err := repair.Run(ctx, n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Taking: func(repair.Step) { kill() }})
-		require.Error(t, err)
-		mend(t, n)
+		_, err := trySalvage(ctx, t, n.Bucket, afterBlockPut{target, kill})
+		require.ErrorIs(t, err, context.Canceled)
+		salvageTo(t, n, target)
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
 }
@@ -531,7 +532,7 @@ func TestALiftThatAnEarlierReleaseServedOutlastsABackup(t *testing.T) {
 		noteLifts(t, n)
 		n.Sweep()
 		backup.copyOver(n)
-		mend(t, n)
+		salvage(t, n)
 		assert.Empty(t, n.Refresh().Deletions.Standing)
 		assert.Equal(t, kept, slices.Compact(n.Rows()))
 	})
@@ -545,11 +546,11 @@ func TestARestoredBlockThatCannotBeReadDuringItsPurgeIsGivenUp(t *testing.T) {
 		backup.copyOver(n)
 		restored := n.Keys(block.Folder)[0]
 		flip(n, restored)
-		heal := func(repair.Step) { n.Plant(restored, backup[restored]) }
-		plan, err := repair.Run(t.Context(), n.Client, repair.Options{Apply: true, Signals: signals, Random: n.Random, Taking: heal})
+		target := bucket.NewMemory()
+		plan, err := trySalvage(t.Context(), t, n.Bucket, afterBlockPut{target, func() { n.Plant(restored, backup[restored]) }})
 		require.NoError(t, err)
 		assert.Contains(t, textOf(t, plan), "LOSES: the block")
-		assert.Equal(t, kept, slices.Compact(n.Rows()))
+		assert.Equal(t, kept, slices.Compact(compacttest.Start(t, target, 2).Rows()))
 	})
 }
 

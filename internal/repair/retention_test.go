@@ -47,6 +47,7 @@ func putBackARepair(t *testing.T, mend func(*testing.T, *compacttest.Node)) {
 
 				undoRepair()
 				if _, err := catalog.Open(t.Context(), n.Client); err != nil {
+					erase(t, n, catalog.CheckpointKey)
 					tryRepair(t, n)
 				}
 				_, err := inspect.SetRetention(t.Context(), n.Client, "", 400*day, n.Random)
@@ -54,7 +55,7 @@ func putBackARepair(t *testing.T, mend func(*testing.T, *compacttest.Node)) {
 
 				redoRepair()
 				if _, err := catalog.Open(t.Context(), n.Client); err != nil {
-					tryRepair(t, n)
+					salvage(t, n)
 				}
 				rules, err := inspect.Retention(t.Context(), n.Client)
 				require.NoError(t, err)
@@ -116,7 +117,7 @@ func TestTheCheckpointOfAKilledChangeThatIsPutBackDoesNotShortenTheRetention(t *
 
 				redoChange()
 				if _, err := catalog.Open(t.Context(), n.Client); err != nil {
-					tryRepair(t, n)
+					salvage(t, n)
 				}
 				rules, err := inspect.Retention(t.Context(), n.Client)
 				require.NoError(t, err)

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/backup"
@@ -97,6 +99,37 @@ func (c *command) restore(from, to bucket.Bucket, at time.Time) (*backup.Restore
 func (c *command) salvage(from, to bucket.Bucket) (*backup.Restored, error) {
 	defer c.end()
 	return backup.Salvage(c.ctx, c.connect(from), c.connect(to), node.Signals, backup.RestoreOptions{KeepCredentials: true, Random: c.random})
+}
+
+func TestNoRunningNodeTouchesWhatARestoreCopies(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		require.True(t, bucketPush(s, h, "kept"))
+		s.rest()
+		backups := bucket.NewMemory()
+		_, err := s.newCommand(1).backUp(s.Store, backups, backup.Options{})
+		require.NoError(t, err)
+		require.True(t, bucketPush(s, h, "later"))
+		time.Sleep(10 * time.Minute)
+		_, err = s.newCommand(2).restore(backups, s.Store, time.Time{})
+		require.ErrorContains(t, err, "it holds a store")
+
+		onTarget := both
+		onTarget.Store = bucket.NewMemory()
+		slow := s.newCommand(3)
+		slow.mishapAt = 14 // just after its claim
+		slow.mishap = func() {
+			early := s.Start(onTarget)
+			time.Sleep(15 * time.Minute)
+			assert.False(t, early.Ready())
+			early.Kill()
+		}
+		_, err = slow.restore(backups, onTarget.Store, time.Time{})
+		require.NoError(t, err)
+		require.Greater(t, slow.requests.Load(), slow.mishapAt)
+		lines, exchange := bucketLines(s, s.start(onTarget))
+		require.Equal(t, []string{"kept"}, lines, exchange.Text)
+	})
 }
 
 // salvage stops the nodes, salvages the bucket, and makes the new store the world's. It returns what the salvage had to mend.

@@ -217,8 +217,10 @@ func TestAClusterKeepsItsWritesThoughItsBucketIsCopiedOverAgainAndAgain(t *testi
 				}
 				require.Greater(t, len(w.ofCopy), 300)
 				s.killAll()
-				_, err := s.repairThrough(w.onCopy.Store, true, 1)
+				salvaged := bucket.NewMemory()
+				_, err := s.newCommand(1).salvage(w.onCopy.Store, salvaged)
 				require.NoError(t, err)
+				w.onCopy.Store = salvaged
 				lines, exchange := bucketLines(s, s.start(both))
 				require.Equal(t, w.ofLive, lines, exchange.Text)
 				lines, exchange = bucketLines(s, s.start(w.onCopy))

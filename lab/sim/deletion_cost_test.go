@@ -415,8 +415,7 @@ func TestALostRecordIsNotMadeAgainOfASegmentFromBeforeALift(t *testing.T) {
 		s.putBack(early)
 		s.erase(slices.Concat(s.Keys(block.Folder), s.Keys(commit.CommitsFolder))...) // they were copied first
 		time.Sleep(time.Minute)
-		s.repair()
-		s.killAll()
+		s.salvage()
 		require.False(t, s.showsSamples(s.start(both), time.Now()))
 	})
 }

@@ -342,8 +342,13 @@ func TestADeletionOutlastsALostOrOldCatalog(t *testing.T) {
 				report, err := repair.Fsck(s.life, operator, node.Signals)
 				require.NoError(t, err)
 				require.NotEmpty(t, report.Damaged)
-				_, err = repair.Run(s.life, operator, repair.Options{Apply: true, Signals: node.Signals, Random: rand.Uint64})
-				require.NoError(t, err)
+				if putBack {
+					s.salvage()
+					operator = bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+					defer operator.Close()
+				} else {
+					s.repair()
+				}
 				report, err = repair.Fsck(s.life, operator, node.Signals)
 				require.NoError(t, err)
 				require.Empty(t, report.Damaged)

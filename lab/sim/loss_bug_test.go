@@ -49,49 +49,6 @@ func TestBugAWriteThatIsUnderWayWhileTheBucketIsEmptiedIsNotAcknowledged(t *test
 	})
 }
 
-func TestBugARestoreUnderRunningNodesMayBringTheCheckpointLast(t *testing.T) {
-	if known.Bug(t, "BUC-4", `\[\]string\(nil\) does not contain "kept"`) {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		h := s.start(both)
-		require.True(t, bucketPush(s, h, "kept"))
-		s.rest()
-		snapshot, blocks := s.backUp(""), s.backUp(block.Folder)
-		require.True(t, bucketPush(s, h, "later"))
-		time.Sleep(10 * time.Minute)
-
-		s.putBack(blocks)
-		time.Sleep(15 * time.Minute)
-		for key := range blocks {
-			if len(s.Keys(key)) == 0 {
-				delete(snapshot, key)
-			}
-		}
-		s.reset(snapshot)
-		time.Sleep(time.Minute)
-		s.repair()
-		s.hasLines("kept")
-	})
-}
-
-func TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite(t *testing.T) {
-	if known.Bug(t, "BUC-21", `\[\]string\{"restored"\} does not contain "meanwhile"`) {
-		return
-	}
-	playDamaged(t, func(s *stage) {
-		require.True(t, bucketPush(s, s.start(both), "restored"))
-		s.killAll()
-		snapshot := s.backUp("")
-		s.reset(nil)
-		require.True(t, bucketPush(s, s.start(both), "meanwhile"))
-		s.killAll()
-		s.reset(snapshot)
-		s.repair()
-		s.hasLines("restored", "meanwhile")
-	})
-}
-
 func TestBugRepairNamesABlockThatWasLostWithTheCatalogAndTheWitness(t *testing.T) {
 	if known.Bug(t, "K1", `Should NOT be empty, but was \[\]`) {
 		return

@@ -158,7 +158,7 @@ func TestARebuildKeepsABlockWhoseBytesWereDamagedOnTheirWay(t *testing.T) {
 }
 
 // The whole bucket is put back from a snapshot. That has the record and the segment of a line which was not in a block yet.
-func TestRepairKeepsTheCommitsOfARestoredBucket(t *testing.T) {
+func TestASalvageKeepsTheCommitsOfARestoredBucket(t *testing.T) {
 	for _, nodes := range []string{"stopped", "running"} {
 		t.Run(nodes, func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
@@ -175,8 +175,7 @@ func TestRepairKeepsTheCommitsOfARestoredBucket(t *testing.T) {
 				s.erase(s.Keys("")...)
 				s.putBack(snapshot)
 				time.Sleep(time.Minute)
-				s.repair()
-				time.Sleep(time.Minute)
+				s.salvage()
 
 				lines, exchange := bucketLines(s, s.start(querier))
 				require.True(t, exchange.OK(), "%d %s", exchange.Status, exchange.Text)
@@ -301,7 +300,7 @@ func withLaterLabel(object []byte) []byte {
 	return object
 }
 
-func TestReadsRecoverWithinAMinuteOfARestoreOfManyCommits(t *testing.T) {
+func TestReadsWorkAtOnceAfterASalvageOfManyCommits(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		s.ExpectDamage()
 		writer := s.start(ingester)
@@ -312,14 +311,13 @@ func TestReadsRecoverWithinAMinuteOfARestoreOfManyCommits(t *testing.T) {
 		}
 		push(500)
 		snapshot := s.backUp("")
-		h := s.start(querier)
+		s.start(querier)
 		push(600)
 		s.rest()
 		s.reset(snapshot)
 		time.Sleep(15 * time.Second)
-		s.repair()
-		time.Sleep(time.Minute)
-		lines, exchange := bucketLines(s, h)
+		s.salvage()
+		lines, exchange := bucketLines(s, s.start(querier))
 		require.Len(t, lines, 500, exchange.Text)
 	})
 }
@@ -396,7 +394,7 @@ func TestRepairRewritesABlockInWhichAnEarlierReleaseDoubledLines(t *testing.T) {
 	})
 }
 
-func TestRepairTakesNoSweptCommitForLostBehindThoseOfARecentBackup(t *testing.T) {
+func TestASalvageTakesNoSweptCommitForLostBehindThoseOfARecentBackup(t *testing.T) {
 	for _, nodes := range []string{"stopped", "running"} {
 		t.Run(nodes, func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
@@ -417,9 +415,8 @@ func TestRepairTakesNoSweptCommitForLostBehindThoseOfARecentBackup(t *testing.T)
 				}
 				s.putBack(backup)
 				time.Sleep(15 * time.Second)
-				require.Len(t, s.repair().Steps, 1)
+				require.Len(t, s.salvage().Steps, 1)
 				h := s.start(querier)
-				time.Sleep(30 * time.Second)
 				lines, exchange := bucketLines(s, h)
 				require.Len(t, lines, 50, exchange.Text)
 			})

@@ -22,6 +22,9 @@ func TestRepairWhileAReaderHoldsOldCommits(t *testing.T) {
 				spec := seldomFlushing(querier, "a")
 				r.survives(s.Start(spec), nil)
 				d.do(r)
+				if d.putBack {
+					s.discardOldCheckpoint()
+				}
 				s.repair()
 				unflushed.Lift()
 				r.keepsAllBut(s.startIn("a", querier), d.lost)

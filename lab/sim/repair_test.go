@@ -124,12 +124,14 @@ func (r *ruin) fence() commit.ID { return slices.Collect(r.cp.RetiredLanes())[0]
 type damage struct {
 	do   func(*ruin)
 	lost []int
+	// putBack means that a repair may refuse the store until its checkpoint is deleted.
+	putBack bool
 }
 
 func damages() map[string]damage {
 	all := map[string]damage{
-		"an old checkpoint":        {do: func(r *ruin) { r.putBack(objects{catalog.CheckpointKey: r.old[catalog.CheckpointKey]}) }},
-		"an old catalog":           {do: func(r *ruin) { r.putBack(r.old) }},
+		"an old checkpoint":        {putBack: true, do: func(r *ruin) { r.putBack(objects{catalog.CheckpointKey: r.old[catalog.CheckpointKey]}) }},
+		"an old catalog":           {putBack: true, do: func(r *ruin) { r.putBack(r.old) }},
 		"no catalog":               {do: func(r *ruin) { r.erase(r.Keys("catalog/")...) }},
 		"no catalog or witness":    {do: func(r *ruin) { r.erase(append(r.Keys("catalog/"), catalog.WitnessKey)...) }},
 		"a corrupt witness":        {do: func(r *ruin) { r.corrupt(catalog.WitnessKey) }},
@@ -259,6 +261,9 @@ func TestRepairKilledAtEveryRequest(t *testing.T) {
 				require.NoError(t, s.Fsck())
 				d.do(r)
 				require.Error(t, s.Fsck())
+				if d.putBack {
+					s.discardOldCheckpoint()
+				}
 				damaged := s.backUp("")
 
 				plan, err := s.repairThrough(s.Store, false, 1)
@@ -289,6 +294,24 @@ func TestRepairKilledAtEveryRequest(t *testing.T) {
 	}
 }
 
+func TestASalvageLosesNoMoreThanARepair(t *testing.T) {
+	for name, d := range damages() {
+		t.Run(name, func(t *testing.T) {
+			playDamaged(t, func(s *stage) {
+				r := newRuin(s)
+				d.do(r)
+				require.Equal(t, len(d.lost) > 0, len(s.salvage().Losses()) > 0)
+				r.tokens = nil
+				r.survives(s.start(querier), d.lost)
+				s.rest()
+				s.killAll()
+				r.survives(s.start(querier), d.lost)
+				require.NoError(t, s.Fsck())
+			})
+		})
+	}
+}
+
 // The nodes start before the damage, or else as soon as they can, and are never restarted.
 func TestRepairBesideRunningNodes(t *testing.T) {
 	for name, d := range damages() {
@@ -305,6 +328,9 @@ func TestRepairBesideRunningNodes(t *testing.T) {
 					d.do(r)
 					early.Lift()
 					time.Sleep(wait)
+					if d.putBack {
+						s.discardOldCheckpoint()
+					}
 					s.repair()
 					for _, h := range hosts {
 						r.survives(h, d.lost)
@@ -372,6 +398,9 @@ func TestNoWriteIsLostToARepair(t *testing.T) {
 					s.erase(slices.Collect(maps.Keys(old))...)
 				}
 				time.Sleep(time.Duration(round) * 400 * time.Millisecond)
+				if round%2 == 0 {
+					s.erase(catalog.CheckpointKey) // as a repair allows, if no rows were put back
+				}
 				killed := &mortal{Bucket: faults.Wrap(s.Store, s.Model)}
 				killed.left.Store(int64(10 + 6*round))
 				_, err := s.repairThrough(killed, true, 1)

@@ -552,7 +552,7 @@ func (o *operator) check(harmed harm) {
 func TestReadsRecoverFromARestoreThatUndoesOnlyANewLane(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		s.ExpectDamage()
-		reader := s.start(querier)
+		s.start(querier)
 		time.Sleep(10 * time.Second)
 		held := s.Obstruct(Refuse, requests(nil, "list", commit.RegistrationsPrefix))
 		time.Sleep(time.Second)
@@ -564,9 +564,8 @@ func TestReadsRecoverFromARestoreThatUndoesOnlyANewLane(t *testing.T) {
 		s.reset(snapshot)
 		held.Lift()
 		time.Sleep(time.Minute)
-		s.repair()
-		time.Sleep(time.Minute)
-		for _, h := range []*Host{reader, s.start(querier)} {
+		s.salvage()
+		for _, h := range []*Host{s.start(querier), s.start(querier)} {
 			time.Sleep(10 * time.Second)
 			_, exchange := bucketLines(s, h)
 			require.True(t, exchange.OK(), exchange.Text)

@@ -154,7 +154,7 @@ func TestARollbackWithTheWitnessDoesNotShortenTheRetention(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		h := s.start(writeCalm())
 		at := time.Now().Add(-29 * writeDay)
-		exchange, token := writePush(s, h, "kept", "29 days old", at)
+		exchange, _ := writePush(s, h, "kept", "29 days old", at)
 		require.True(t, exchange.OK(), exchange.Text)
 		s.rest()
 		s.killAll()
@@ -165,14 +165,13 @@ func TestARollbackWithTheWitnessDoesNotShortenTheRetention(t *testing.T) {
 		_, err := inspect.SetRetention(s.life, operator, "", 365*writeDay, rand.Uint64)
 		require.NoError(t, err)
 		s.putBack(old)
-		if s.Fsck() != nil {
-			s.repair()
-		}
+		require.Error(t, s.Fsck())
+		s.salvage()
 
 		time.Sleep(2 * writeDay)
 		h = s.start(writeCalm())
 		time.Sleep(time.Minute)
-		require.Equal(t, []string{"29 days old"}, writeLinesAround(s, h, "kept", at, token))
+		require.Equal(t, []string{"29 days old"}, writeLinesAround(s, h, "kept", at))
 		require.GreaterOrEqual(t, s.checkpoint().Retention.Default, 365*writeDay, "or the line would go once the two days are believed")
 	})
 }

@@ -82,7 +82,18 @@ func (s *stage) repair() *repair.Plan {
 	return plan
 }
 
-func TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore(t *testing.T) {
+// discardOldCheckpoint deletes the checkpoint if a repair says that it was put back, as an operator may who knows that no rows were.
+func (s *stage) discardOldCheckpoint() {
+	time.Sleep(repair.DefaultPatience) // for which the command waits
+	plan, err := s.repairThrough(s.Store, false, 1)
+	require.NoError(s.t, err)
+	if len(plan.Unmendable) > 0 {
+		require.Contains(s.t, plan.Unmendable[0].Action, "delete that object")
+		s.erase(catalog.CheckpointKey)
+	}
+}
+
+func TestARepairStraightAfterARestoreUnderRunningNodesAsksForASalvage(t *testing.T) {
 	for _, idle := range []time.Duration{8 * time.Second, 11 * time.Second, 14 * time.Second} {
 		t.Run(idle.String(), func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
@@ -102,10 +113,12 @@ func TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore(t *testing.T
 				if idle == 8*time.Second { // something goes on from the old checkpoint, as a new node may
 					time.AfterFunc(500*time.Millisecond, func() { _, _ = inspect.SetRetention(s.life, client, "other", 1000*time.Hour, rand.Uint64) })
 				}
-				_, err := repair.Run(s.life, client, repair.Options{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: repair.DefaultPatience})
+				plan, err := repair.Run(s.life, client, repair.Options{Apply: true, Signals: node.Signals, Random: rand.Uint64, Patience: repair.DefaultPatience})
 				require.NoError(t, err)
-				time.Sleep(time.Minute)
-				lines, exchange := bucketLines(s, h)
+				require.NotEmpty(t, plan.Unmendable)
+				require.Contains(t, plan.Unmendable[0].Action, "--salvage")
+				s.salvage()
+				lines, exchange := bucketLines(s, s.start(usual))
 				require.Equal(t, []string{"kept"}, lines, exchange.Text)
 			})
 		})
@@ -139,15 +152,17 @@ func TestHazard26AnOldCheckpointIsPutBack(t *testing.T) {
 	for what, prefixes := range map[string][]string{"alone": {catalog.CheckpointKey}, "with its pages and witness": {"catalog/", catalog.WitnessKey}} {
 		for _, nodes := range []string{"down", "running", "paused before", "paused after"} {
 			for _, busy := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/%s/busy=%t", what, nodes, busy), func(t *testing.T) {
-					playDamaged(t, func(s *stage) { rollBack(s, prefixes, nodes, busy) })
-				})
+				for _, salvaged := range []bool{false, true} {
+					t.Run(fmt.Sprintf("%s/%s/busy=%t/salvaged=%t", what, nodes, busy, salvaged), func(t *testing.T) {
+						playDamaged(t, func(s *stage) { rollBack(s, prefixes, nodes, busy, salvaged) })
+					})
+				}
 			}
 		}
 	}
 }
 
-func rollBack(s *stage, prefixes []string, nodes string, busy bool) {
+func rollBack(s *stage, prefixes []string, nodes string, busy, salvaged bool) {
 	settle := func() {
 		if !busy {
 			s.rest()
@@ -212,8 +227,14 @@ func rollBack(s *stage, prefixes []string, nodes string, busy bool) {
 	require.Subset(s.t, s.Keys(""), before, "nothing is deleted")
 	require.Error(s.t, s.Fsck())
 
-	require.Empty(s.t, s.repair().Losses())
-	if nodes != "down" {
+	if salvaged {
+		require.Empty(s.t, s.salvage().Losses())
+		tokens = nil
+	} else {
+		s.discardOldCheckpoint()
+		require.Empty(s.t, s.repair().Losses())
+	}
+	if nodes != "down" && !salvaged {
 		s.recovers(survivor, slots, tokens)
 	}
 	fresh := s.start(both)
@@ -267,14 +288,10 @@ func TestHazard26APausedNodeWakesOnAnotherBranch(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Subset(t, s.Keys(""), before, "nothing is deleted")
 
-		require.Empty(t, s.repair().Losses())
-		for _, h := range []*Host{sleeper, usurper} {
-			s.recovers(h, 7, tokens)
-		}
-		s.until("all is in blocks", func() bool { return s.checkpoint().LowWatermark() == s.checkpoint().Epoch })
-		sleeper.Kill() // which would sweep only after an hour
+		require.Empty(t, s.salvage().Losses())
+		s.recovers(s.start(both), 7, nil)
 		s.rest()
 		s.killAll()
-		s.recovers(s.start(querier), 7, tokens)
+		s.recovers(s.start(querier), 7, nil)
 	})
 }

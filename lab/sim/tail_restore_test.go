@@ -26,10 +26,11 @@ func (s *stage) retire(writer *Host) {
 	time.Sleep(time.Minute)
 }
 
+// restore makes a new store of a snapshot.
 func (s *stage) restore(copied objects) {
 	s.killAll()
-	s.erase(s.Keys("")...)
-	s.putBack(copied)
+	s.reset(copied)
+	s.salvage()
 }
 
 // The cursor names no commit that is lost, since their lane has been retired.
@@ -44,7 +45,7 @@ func TestALiveTailOfAnIdleStoreSkipsNoLineInSilenceLongAfterARestore(t *testing.
 // Each of these moves a tail's epochs past the copy, and gives it no line that the copy lacks.
 var lostWithoutLines = map[string]func(*stage){
 	"metrics": func(s *stage) {
-		s.killAll() // so that the anchor's lane ends as it does in the copy
+		s.killAll()
 		s.start(querier)
 		writer := s.start(ingester)
 		for slot := range 3 {
@@ -56,7 +57,7 @@ var lostWithoutLines = map[string]func(*stage){
 	"a repair": forgettings["a repair"],
 }
 
-func TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes(t *testing.T) {
+func TestALiveTailThatLostNoLineToARestoreSaysThatItCannotGoOn(t *testing.T) {
 	for name, lost := range lostWithoutLines {
 		t.Run(name, func(t *testing.T) {
 			playDamaged(t, func(s *stage) {
@@ -74,8 +75,9 @@ func TestALiveTailThatLostNoLineToARestoreSendsAllTheNewOnes(t *testing.T) {
 				s.rest()
 				forgettings["a repair"](s)
 				tail.resume()
-				tail.catchUp(s.start(both))
-				require.Equal(t, []string{"0", "1"}, tail.lines)
+				h := s.start(both)
+				require.ErrorContains(t, tail.poll(h, signal.Strong), "from before a restore")
+				require.Equal(t, []string{"0"}, tail.lines)
 			})
 		})
 	}

@@ -103,9 +103,7 @@ func tailAfterARestore(s *stage, beforeItReads func(writer *Host), forget func(*
 	}
 	beforeItReads(writer)
 	tail.catchUp(reader)
-	s.killAll()
-	s.erase(s.Keys("")...)
-	s.putBack(old)
+	s.restore(old)
 
 	s.sendTailed(s.start(both), 3, at)
 	s.rest()
@@ -151,6 +149,7 @@ func tailsAcrossARollback(s *stage, prefixes []string) {
 	c.writeFor(5 * time.Second)
 	s.killAll()
 	s.putBack(old)
+	s.discardOldCheckpoint()
 	require.Empty(s.t, s.repair().Losses())
 	c.startPair(0)
 	c.startPair(1)

@@ -42,7 +42,6 @@ type Catalog struct {
 
 	remembered atomic.Pointer[func() commit.Frontier]
 	tended     atomic.Pointer[commit.Lanes]
-	testified  atomic.Value  // the Version of the last witness that has been through withUndone
 	heeded     atomic.Uint64 // see HeedRebuild
 
 	roll          atomic.Pointer[roll]

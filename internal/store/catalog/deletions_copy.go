@@ -78,7 +78,7 @@ func (c *Catalog) checkDeletions(ctx context.Context, cp *Checkpoint) error {
 // and a node that remembered it has put it there.
 func (r *Remains) Deletions(again []Deletion) Deletions {
 	kept := r.copiedDeletions
-	if own := cmp.Or(r.Stored, r.Witness); own != nil && own.Deletions.Version > kept.Version {
+	if own := r.Own(); own != nil && own.Deletions.Version > kept.Version {
 		kept = own.Deletions
 	}
 	highest, differs := kept.Version, false

@@ -143,13 +143,22 @@ func (r *Remains) readLifts(ctx context.Context, client *bucket.Client) (err err
 	r.Noted, err = readNotes(ctx, client, func(id uint64) bool {
 		return r.copiedDeletions.precedesLift(id) || slices.ContainsFunc(r.All(), func(c *Remnant) bool { return c.Deletions.precedesLift(id) })
 	})
-	if err != nil || r.Stored == nil || r.Stored.Whole || r.Stored.Deletions.LastLift() == 0 {
+	own := r.Own()
+	if err != nil || own == nil || own.Whole || own.Deletions.LastLift() == 0 {
 		return err
 	}
-	last := r.Stored.Deletions.LastLift()
-	notes, err := readNotes(ctx, client, func(id uint64) bool { return id == last })
-	if note := notes[last]; note != nil && note.Rebuilt == r.Stored.Rebuilt && r.Stored.SurelyDescends(note.Version()) {
-		r.AfterLift = &Remnant{note, true}
+	notes, err := readNotes(ctx, client, func(uint64) bool { return true })
+	for _, id := range slices.Sorted(maps.Keys(notes)) {
+		note := notes[id]
+		if note == nil || note.Deletions.LastLift() != own.Deletions.LastLift() || note.Rebuilt != own.Rebuilt || !own.SurelyDescends(note.Version()) {
+			continue
+		}
+		if listsAll := id == note.Deletions.LastLift(); listsAll {
+			r.AfterLift = &Remnant{note, true}
+		} else if own.blocks.loaded() {
+			note.blocks = own.blocks
+			r.AfterLift = &Remnant{note, true}
+		}
 	}
 	return err
 }

@@ -92,6 +92,11 @@ func (l *list[T]) find(key sortKey) *T {
 	}
 }
 
+// loaded reports whether the list has all its pages.
+func (l *list[T]) loaded() bool {
+	return !slices.ContainsFunc(l.pages, func(p page[T]) bool { return p.items == nil })
+}
+
 // add inserts an item whose key the list does not hold.
 func (l *list[T]) add(v T) {
 	i, _ := search(l.inline, v.sortKey())

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,8 +54,8 @@ type Remains struct {
 	ReservedVersion uint64
 	// Noted has the note of each lift that may have come after any of these.
 	Noted Notes
-	// AfterLift, which may be nil, is the note for all lifts so far, if Stored lacks a page and surely follows from that.
-	// It shows some of what Stored would call garbage, and among that all which has rows of those deletions.
+	// AfterLift, which may be nil, is made from the note of the last lift, if Own lacks a page and surely follows from that.
+	// It shows some of what Own would call garbage, and among that all which has rows of those deletions.
 	AfterLift       *Remnant
 	copiedDeletions Deletions
 	etag            string
@@ -113,6 +114,9 @@ func loadRemnant(ctx context.Context, client *bucket.Client, cp *Checkpoint) (*R
 	return &Remnant{cp, err == nil && cp.validate() == nil}, nil
 }
 
+// Own returns the stored checkpoint, or the witness if that is lost, or nil.
+func (r *Remains) Own() *Remnant { return cmp.Or(r.Stored, r.Witness) }
+
 // All returns the remnants, the one that the sweeper last went by, or a successor, first.
 func (r *Remains) All() []*Remnant {
 	all := slices.DeleteFunc([]*Remnant{r.Witness, r.Stored}, func(c *Remnant) bool { return c == nil })
@@ -125,6 +129,16 @@ func (r *Remains) All() []*Remnant {
 // PutBack reports whether the stored checkpoint does not follow from the witness.
 func (r *Remains) PutBack() bool {
 	return r.Stored != nil && r.Witness != nil && !r.Stored.Descends(r.Witness.Version())
+}
+
+// Superseded reports whether the witness or a mark shows that the store has had a later checkpoint than the stored one.
+// Then that was put back, and other objects may have been too.
+func (r *Remains) Superseded() bool {
+	if r.Stored == nil {
+		return false
+	}
+	cp := r.Stored.Checkpoint
+	return r.PutBack() || !r.Retention.Allows(cp) || r.copiedDeletions.Version > cp.Deletions.Version || r.Noted.objectTo(cp) != nil
 }
 
 // Undone reports whether the witness has had a deletion or a retention of which the rest of the bucket knows nothing.

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"pail/internal/base/refusal"
 	"pail/internal/store/bucket"
 	"pail/internal/store/commit"
 )
 
-// ErrUndone means that this node remembers commits which a restore has taken from the bucket, and of which the repair after it
-// knew nothing. Its lanes would go on behind a gap, and it would tell the other nodes of rows that they cannot find.
+// ErrUndone means that this node remembers commits which a rollback has taken from the bucket.
+// Its lanes would go on behind a gap, and it would tell the other nodes of rows that they cannot find.
 var ErrUndone = errors.New("the bucket was restored while this node was away, and lacks commits or deletions that it remembers: start the node again")
 
 // Remember tells the Catalog how to find the commits that this node knows of beyond its checkpoint.
@@ -23,85 +22,6 @@ func (c *Catalog) recall() commit.Frontier {
 		return (*commits)()
 	}
 	return nil
-}
-
-// withUndone returns a checkpoint for the witness, with the writes that only this node's memory still shows.
-// A rebuilt catalog then accounts for them, or else other nodes would look for them in vain.
-func (c *Catalog) withUndone(ctx context.Context, cp *Checkpoint) (*Checkpoint, error) {
-	var proposing commit.Frontier
-	if lanes := c.tended.Load(); lanes != nil {
-		proposing = lanes.Positions(commit.Compaction)
-	}
-	for _, p := range c.Current().Snapshot().Frontier.Join(c.recall()) {
-		i, listed := cp.laneIndex(p.Lane)
-		if p.Next == 0 || proposing.Lists(p.Lane) || listed && (cp.Lanes[i].Closed || cp.Lanes[i].Next >= p.Next) {
-			continue
-		}
-		if undone, err := c.endsBefore(ctx, p); err != nil {
-			return nil, err
-		} else if !undone {
-			continue
-		}
-		cp = new(*cp)
-		cp.Lanes = slices.Clone(cp.Lanes)
-		if !listed {
-			cp.Lanes = slices.Insert(cp.Lanes, i, Lane{Kind: commit.Ingest})
-		}
-		cp.Lanes[i].Position = p
-	}
-	return cp, nil
-}
-
-// endsBefore reports whether a lane has neither the last commit before a position, nor any later slot.
-func (c *Catalog) endsBefore(ctx context.Context, p commit.Position) (bool, error) {
-	last := commit.ID{Lane: p.Lane, Seq: p.Next - 1}
-	if _, err := c.client.Get(ctx, last.Key(), bucket.GetOptions{Length: 1}); err == nil {
-		return false, nil
-	} else if !errors.Is(err, bucket.ErrNotFound) {
-		return false, fmt.Errorf("read slot %s: %w", last, err)
-	}
-	later, err := c.client.ListPageTwice(ctx, commit.CommitsFolder+p.Lane.String()+"/", last.Key())
-	if err != nil {
-		return false, fmt.Errorf("list lane %s: %w", p.Lane, err)
-	}
-	return len(later.Entries) == 0, nil
-}
-
-// CountUndone has the checkpoint count the commits that this node remembers of other nodes' lanes, if neither it nor the bucket has a trace of them.
-// A restore does that unseen if it puts back the newest checkpoint. Reads then fail for a lost record, and a repair must be able to find which.
-func (c *Catalog) CountUndone(ctx context.Context, random func() uint64) error {
-	var own commit.Frontier
-	if lanes := c.tended.Load(); lanes != nil {
-		own = lanes.Positions(commit.Ingest, commit.Compaction)
-	}
-	for _, p := range c.recall() {
-		if _, known := c.Current().Lane(p.Lane); known || p.Next == 0 || own.Lists(p.Lane) || c.Damage() != nil {
-			continue
-		}
-		undone, err := c.endsBefore(ctx, p)
-		if err == nil && undone {
-			err = c.count(ctx, p, random)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// count returns once the stored checkpoint knows an ingest lane.
-func (c *Catalog) count(ctx context.Context, p commit.Position, random func() uint64) error {
-	lane := Sighting{Registration: commit.Registration{Lane: p.Lane, Kind: commit.Ingest}, Position: p}
-	base, err := c.Refresh(ctx)
-	for err == nil {
-		if _, known := base.Lane(p.Lane); known {
-			return nil
-		}
-		if err = commit.Register(ctx, c.client, lane.Registration); err == nil {
-			base, err = c.Replace(ctx, base, Amend(base, base.Leader, random, lane))
-		}
-	}
-	return err
 }
 
 // checkRebuilt ousts a node that saw no trouble before a rebuilt catalog, if the store has lost commits that it remembers.

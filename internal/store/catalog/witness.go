@@ -163,24 +163,11 @@ func (c *Catalog) Testify(ctx context.Context) error {
 	own := c.Current()
 	newer := !w.contradicts(own) && !w.covers(own)
 	unnoticed := trouble.usurper != nil && !trouble.usurper.Descends(own.Version()) && !w.contradicts(trouble.usurper)
-	told := w.checkpoint
-	if newer || unnoticed {
-		told = own
+	if !newer && !unnoticed {
+		return nil
 	}
-	firstTime := errors.Is(trouble.err, ErrStale) && c.testified.Load() != told.Version()
-	if firstTime {
-		if told, err = c.withUndone(ctx, told); err != nil {
-			return err
-		}
-	}
-	if told != w.checkpoint {
-		_, err = w.replace(ctx, c.client, c.Store, told)
-	}
-	if errors.Is(err, bucket.ErrConflict) {
+	if _, err = w.replace(ctx, c.client, c.Store, own); errors.Is(err, bucket.ErrConflict) {
 		return nil // another has, and the next call sees what
-	}
-	if err == nil && firstTime {
-		c.testified.Store(told.Version())
 	}
 	return err
 }
