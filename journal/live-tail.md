@@ -9,7 +9,7 @@ A [live tail](../docs/logs.md#live-tail) reads by commit. Its **cursor** is the 
 A replica takes those from its tail or, if they are flushed, from its blocks, which list the commit and the epoch of each group.
 The checkpoint forgets which commits a flushed epoch had, so a cursor that is far behind moves by epochs until it reaches those that are not flushed.
 A poll whose cursor has commits that its node has not heard of is made as a `strong` read, so that their retries are known.
-A restored bucket numbers its epochs a second time, so a cursor names the checkpoint that counted them. For when that is forgotten, it also has an **anchor**: the last epoch
+A checkpoint that is put back numbers its epochs a second time, so a cursor names the checkpoint that counted them. It also names its store, since [a restored one](backup.md) has the same lanes and epochs up to a point. An anchor in the cursor once stood in for that: see [TAI-9](bugs/tai-9-a-cursor-from-before-a-restore.md).
 that has lines in a block, and how far the lane that wrote that block had come. A store that has those records has the same epochs up to there, and the cursor keeps no later one.
 
 ## Where a group came from

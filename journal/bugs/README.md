@@ -12,8 +12,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
 - [K55](k55-a-query-that-would-fit-is-refused.md): a query that would fit gets 422
 - [K69](k69-a-trickle-overrates-a-shaped-link.md): after a trickle of small puts, a link that allows bursts is overrated
-- [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
-- [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
 - [OVE-1](ove-1-forty-nodes-on-three-cores.md): forty nodes on three cores do not all serve within a minute of the last fault
 - [review-3](review-3-tenants-share-a-bit.md): one tenant in 64 is taken to own another's blocks
 - [SEC-20](sec-20-random-hostile-requests.md): random hostile requests take a node past its memory
@@ -25,23 +23,15 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Partly fixed
 
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
-- [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
-- [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
-- [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
-- [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
-- [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
-- [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
-- [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
 - [places-6](places-6-new-series-wait-for-the-bucket.md): under a series limit, a write with a new series waits for the bucket, even if it is buffered
 - [recovery-3](recovery-3-a-long-backlog-keeps-reads-out.md): after ten minutes without query nodes, reads stay refused for minutes
 - [recovery-5](recovery-5-hundreds-restart-slowly.md): under load, 208 nodes on six cores can take over a minute to serve after they all restart
 - [relays-5](relays-5-a-margin-passes-the-memory-limit.md): a query over a pair, or across a restart, passes the memory limit
-- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [tally-4](tally-4-one-cut-link-stopped-all-ingesters-reads.md): when only the leader could not reach the query nodes, every ingester refused every read
 - [TES-15](tes-15-two-scenarios-miss-their-targets.md): two simulated scenarios miss their targets of speed with some seeds
 - [WRI-3](wri-3-large-write-on-a-slow-link.md): one large write on a slow link was never committed, and shut every tenant out
@@ -69,11 +59,14 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-13](buc-13-a-last-record-that-vanishes-uncounted.md): a dead writer's last record that something deletes before it is counted is missed without a word
 - [BUC-14](buc-14-both-registrations-vanish.md): strong reads lack a new lane for a while if something deletes both its registrations
 - [BUC-15](buc-15-both-clocks-behind.md): rows older than the retention go early if both clocks were behind when they came
+- [BUC-18](buc-18-a-node-that-slept-through-a-restore.md): a node that slept through a restore and its repair makes a second repair necessary
+- [BUC-23](buc-23-a-restore-took-the-credentials-unseen.md): after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 - [CHK-11](chk-11-each-side-of-a-partition-allows-the-rate.md): each side of a partition allows a tenant its whole rate
 - [CHK-5](chk-5-any-read-of-an-uncached-block.md): while the bucket is down, an `any` read is refused if it needs a block that no node has cached
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
+- [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
@@ -87,6 +80,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K17](k17-a-retry-that-two-builds-read-differently.md): a log write that an older build read differently counts twice if it is retried across the upgrade
 - [K18](k18-deltas-of-older-builds.md): deltas that were stored before format 3 have a wrong rate
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
+- [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
@@ -103,6 +97,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K7](k7-established-series-are-refused-as-new.md): at the series limit, established series are refused as new
 - [keeper-10](keeper-10-a-slow-clock-ends-a-deletion-early.md): a node whose clock is behind ends a deletion too early
 - [lasts-2](lasts-2-short-stalls-page-falsely.md): stalls of puts of 9 s page for the rows that they held up
+- [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
+- [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -233,11 +229,13 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [BUC-19](buc-19-a-node-on-a-copy-joined-the-original.md): a node on a copy of the bucket joined the original's cluster, which then lost acknowledged writes
 - [BUC-2](buc-2-delete-markers.md): with versioning on, delete markers kept every node from starting
 - [BUC-20](buc-20-a-repair-came-before-the-nodes-objected.md): a repair straight after a restore under running nodes found no damage, and the cluster stayed down
+- [BUC-21](buc-21-a-new-store-amid-a-restore.md): a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 - [BUC-22](buc-22-a-killed-repair-named-no-loss.md): a repair that was killed never said what it had given up
 - [BUC-24](buc-24-a-lane-with-only-its-second-registration.md): a lane with only its second registration stops a leader of c82c954
 - [BUC-25](buc-25-a-spoilt-reply-taken-for-damage.md): a reply that was damaged on its way was taken for a damaged object
 - [BUC-26](buc-26-throttling-by-kms-was-final.md): throttling by KMS was taken for a final refusal
 - [BUC-3](buc-3-vanished-registration.md): a lane whose registration vanished early was left out of strong reads
+- [BUC-4](buc-4-repair-after-a-restore.md): after a restore under running nodes, repair threw away commits that the snapshot held
 - [BUC-5](buc-5-full-disk.md): a full disk stopped a `file://` store, and Pail could not free any of it
 - [BUC-6](buc-6-a-hedged-part-under-kms.md): under SSE-KMS, one stalled reply failed a large upload
 - [BUC-8](buc-8-an-old-policy-opened-the-store.md): a policy from before authentication opened the store when it was put back
@@ -388,6 +386,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [links-2](links-2-a-cache-of-absences.md): a gateway that caches only 404s passed the probe
 - [links-3](links-3-etags-with-a-suffix.md): behind a link that adds a suffix to ETags, commands still never ended
 - [links-4](links-4-each-survey-read-all-blocks.md): each look at a deletion by scope read all its blocks again
+- [links-5](links-5-a-copy-with-only-the-witness.md): a backup that lacks `catalog/` brings back rows whose deletion was lifted
 - [LOG-1, LOG-4, RUL-18](log-1-live-tail-misses-lines.md): a live tail missed lines, and `Follow` missed more when its node restarted
 - [LOG-10](log-10-retries-that-counted-twice.md): two kinds of retried log write counted twice
 - [LOG-11](log-11-number-label.md): one label that was a number cost a Loki push all its streams
@@ -695,6 +694,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [TAI-4](tai-4-tail-closes-at-one-time.md): a live tail closed at a commit with more lines of one time than a query may return
 - [TAI-5](tai-5-a-rollback-hid-lines-from-a-tail.md): after a rollback that nobody could notice, a live tail skipped lines in silence
 - [TAI-7](tai-7-tails-that-caught-up-together-starved.md): tails that caught up all at once hardly got on
+- [TAI-9](tai-9-a-cursor-from-before-a-restore.md): long after the whole bucket was restored, a live tail with an older cursor skipped lines in silence
 - [tally-1](tally-1-another-zone-stood-in-late.md): groups whose zone could not commit were taken over only after minutes
 - [tally-3](tally-3-a-node-showed-an-earlier-state.md): a node showed an alert as pending for an interval after it had paged
 - [tally-5](tally-5-a-side-without-an-ingester-kept-the-rules.md): no rule was evaluated while the leader's side had a query node but no ingester
@@ -744,6 +744,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [W62](w62-an-end-after-a-day.md): an alert's end was never sent after a day's outage
 - [W72](w72-a-late-row-keeps-its-neighbours.md): a late row kept the rows of its time for another whole retention
 - [W8](w8-a-damaged-block-is-given-up-whole.md): a repair destroyed a whole block for one damaged page
+- [W89](w89-a-copy-of-a-live-store.md): no command made a backup, and a sync tool's copy lost old rows
 - [waits-1](waits-1-a-later-sample-proved-nothing.md): after an outage, a Collector's newest sample was taken as proof of its held ones
 - [waits-2](waits-2-a-flooded-rule-did-not-wait.md): a rule with too many alerts left out the evaluations of an outage
 - [waits-4](waits-4-one-groups-failure-passed-for-an-outage.md): one group's lasting failure made the node's other groups wait for senders

@@ -1,6 +1,6 @@
 # BUC-18: a node that slept through a restore and its repair makes a second repair necessary
 
-Status: partly fixed
+Status: limit
 
 **Found by** whom was not recorded.
 
@@ -27,3 +27,5 @@ It must find out before it acts. So the repair notes the rebuild in `store`, whi
 
 **Attempt.** A node exited instead of objecting if the stored checkpoint had gone on without it, and a new node would have accepted that. The marked test still failed: fsck found the stored checkpoint contradicted all the same.
 And `TestARepairStraightAfterARestoreUnderRunningNodesMendsTheStore` failed too, since a running node no longer recovered once something else had gone on from the restored checkpoint. It was undone.
+
+**With `pail restore`** the case does not arise, since the sleeper is of another store. After a rollback by hand, its objection now calls for a salvage.

@@ -1,6 +1,6 @@
 # BUC-21: a node that started amid a restore made a new store, whose writes the rest of the restore destroyed
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a tester of the operator's tools, who read the code, and a second who showed it on real processes.
 
@@ -15,6 +15,7 @@ Status: partly fixed
 **Cost.** One more listing when a store is made, and in fsck and repair. A bucket that is emptied under a running node must be emptied again if that node has put a block meanwhile.
 A bucket that is still wholly empty cannot be told from a new one.
 
-**What is left.** A node that starts on the empty target makes a new store, as it must on any empty bucket. `TestBugANodeThatStartsJustBeforeARestoreLosesNoWrite` is marked.
+**What that left.** A node that started on the empty target made a new store, as it must on any empty bucket. The rest of the restore then replaced its secret.
 
-**Why no fix is possible** while a node makes a store unasked. To demand a command for that would mend it, and break every documented first start. It was not tried. In one history the bucket is new, and in the other a restore into it begins a moment later. Both are empty. The node must make a store and take writes in the first. In the second, the restore then replaces its secret and may delete all that it has stored.
+**Second fix.** [`pail restore`](../backup.md) first claims `witness`, the key that decides which node makes a store. Either the node wins and the restore is refused, or the restore wins and the node does not start.
+internal/backup: `TestARestoreAndAFirstNodeNeverShareAPrefix` and `TestNoNodeOpensARestoreThatWasKilledAndItCanBeRunAgain`.

@@ -1,6 +1,6 @@
 # BUC-23: after a restore to before the first credential, running nodes refused everything, and new ones served without credentials
 
-Status: partly fixed
+Status: limit
 
 **Found by** a tester of the operator's tools, who read the code, and a second who showed it on real processes.
 
@@ -19,3 +19,5 @@ Status: partly fixed
 **Why no fix is possible.** In one history a store is backed up, its nodes stop, and one starts again. In the other a credential is added, or revoked, after the backup, the nodes stop, the backup is restored, and one starts again.
 The bucket is the only durable state, and has the same bytes in both. The first node must go by the backup's policy, and the second would have to refuse it.
 One more object would only help if that one were left out of the restore.
+
+**With `pail restore`** the case does not arise. The new store takes the policy of the newest backup, and without `--keep-credentials` none of its credentials. internal/backup: `TestARestoreBringsBackNoRevokedCredential`.

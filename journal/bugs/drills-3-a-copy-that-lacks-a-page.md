@@ -1,6 +1,6 @@
 # drills-3: a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested the operator's tools.
 
@@ -14,9 +14,12 @@ Status: partly fixed
 
 **Cost.** As for copies-1, such a rebuild saves fewer rows from a copy that is not whole.
 
-**What is left.** The rows still come back if the note is missing too, if the catalog was rebuilt since the lift, or if the leader has changed 32 times. The plan then warns of it. They also do, with no warning, if the copy lacks `catalog/current`: see [links-5](links-5-a-copy-with-only-the-witness.md).
+**What is left.** The rows still come back if the note is missing too, if the catalog was rebuilt since the lift, or if the leader has changed 32 times. The plan then warns of it.
 
 **Why no fix is possible** without the note. Take a block of a lane that is closed. In one history the lost page lists it as live. In the other a purge has replaced it before the lift, by a block that the copy lacks. Without the note the bucket is the same in both.
 The block must be kept in the first (P183), and not in the second (P160).
 
 **Not tried.** A note from before a rebuild, or before 32 changes of leader, is passed over, since it could be of a history that a restore has undone. Nothing was tried to tell the two apart, and that may be possible.
+
+**Since `pail backup`.** A plain restore takes only a backup with a manifest, which holds all the pages. The rest of this page applies to `--salvage`.
+The note of the last lift now serves as well as one for all lifts, as long as the list of blocks is whole.

@@ -1,6 +1,6 @@
 # K2: a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 
-Status: partly fixed
+Status: limit
 
 **Found by** a reading of the journal and the manual.
 
@@ -15,3 +15,5 @@ Status: partly fixed
 **Cost.** Such a node reads a slot of each lane that it knows to be ahead of the checkpoint.
 
 **Attempt.** That fix does not pass the marked test, whose rollback undoes no commit and no deletion. Only the terms could show that one. To keep them all needs a new format, and to refuse every forgotten term would stop any node that was merely paused through 16 deletions. Neither was built.
+
+**With `pail restore`** the case does not arise, since the new store has another id. After a rollback by hand that no node notices, a live tail's cursor has the same blind spot: see [TAI-9](tai-9-a-cursor-from-before-a-restore.md).

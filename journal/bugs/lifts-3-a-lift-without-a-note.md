@@ -1,6 +1,6 @@
 # lifts-3: a backup that is copied over a lift of 872a33df costs the rows since
 
-Status: partly fixed
+Status: limit
 
 **Found by** a model that tested the fix of [again-5](again-5-a-repair-deletes-rows-since-a-lift.md).
 

@@ -1,6 +1,6 @@
 # lifts-6: the notes of lifts stay in the bucket for ever
 
-Status: open
+Status: limit
 
 **Found by** a model that tested the core, by reading the sweeper.
 

@@ -1,6 +1,6 @@
 # links-5: a backup that lacks `catalog/` brings back rows whose deletion was lifted
 
-Status: open
+Status: fixed
 
 **Found by** a model that tested the fix of [drills-3](drills-3-a-copy-that-lacks-a-page.md).
 
@@ -8,11 +8,9 @@ Status: open
 
 **Cause.** That fix and its warning go only by the stored checkpoint.
 
-**Attempt.** The witness stood in for the missing checkpoint, and the marked test passed. But if the copy also lacked the block that the purge had written, another tenant's row of that block was then lost.
-Today's repair names that loss too, but saves the row from the older block. So the change was not kept. Leaving out only the garbage whose replacements are there was not tried.
+**Fix.** The witness stands in for a missing checkpoint. That was once tried and dropped: if the copy also lacks the block that the purge wrote, another tenant's row of that block is lost, which the older block could have saved.
+But that loss is named, and it is what a copy with its checkpoint has always had. A deleted row that came back was silent. And `pail backup` makes no such copy.
 
-**Meanwhile.** Delete those rows again after such a repair.
+**Test.** internal/repair: `TestACopyThatLacksAPageBringsNoRowOfALiftedDeletionBack`.
 
-**Test.** `TestBugACopyThatHasOnlyTheWitnessBringsNoRowOfALiftedDeletionBack` is marked.
-
-**Cost.** None.
+**Cost.** That named loss.
