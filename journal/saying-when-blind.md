@@ -66,3 +66,4 @@ Each is one run, on a busy machine.
 | A real node and Alertmanager: a sample, a kill, 33 edits and another kill | Silence | `text_gone` and `replay_failed`, in Alertmanager, the log and the status |
 | The same node without its bucket | | `stalled` after 351 s, and its end 30 s after the bucket was back |
 | A real node whose bucket is up for 4 s in 44, and a rule that waits for senders | No page within 7 minutes of the sample | `overdue` after 309 s, and the page after 354 s |
+| 320 new worlds of faults, from 400000, with the real wait for senders | | None disagreed with its calm run |
