@@ -12,11 +12,12 @@ import (
 
 func TestALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
 	play(t, func(s *stage) {
-		h, holder := s.start(both), s.start(ingester)
+		h, holder := s.start(both), s.start(unaware(ingester))
 		write := plainWrite(rowNow(signal.Metrics))
 		write.Header.Set("X-Write-Mode", "buffered")
 		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
-		s.insist(holder, "default", http.MethodPost, write)
+		reply, _, body := s.insist(holder, "default", http.MethodPost, write)
+		require.True(t, reply.OK(), "%s", body)
 		paused := holder.Pause()
 		var storedBy int64
 		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
