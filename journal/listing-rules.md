@@ -16,8 +16,9 @@ At 90,000 rules the evaluations alone fill nine tenths of those cores, and the r
 |---|---|---|---|---|
 | A search for each group | 9.4 s | no answer | | |
 | A tenant's states in 64 services, and a search for each | | 7.0 s | 5.5 to 6.0 s | about 1.8, 1.2 and 0.5 s |
-| **16 services, json-iterator, no decoding of a line that is known, and a reply written field by field** | **0.7 s** | **4.5 and 5.1 s** | **3.6 to 3.8 s** | about 0.9, 0.3 and 0.3 s |
-| The same, but one search of the whole tenant first | | 6.6 s | 3.7 to 4.3 s | about 0.6, 0.2 and 0.3 s |
+| 16 services, json-iterator, no decoding of a line that is known, and a reply written field by field | 0.7 s | 4.5 and 5.1 s | 3.6 to 3.8 s | about 0.9, 0.3 and 0.3 s |
+| **The same, with a first search of one interval and not two** | | **3.5 s** | | |
+| That, but one search of the whole tenant first | | 6.6 s | 3.7 to 4.3 s | about 0.6, 0.2 and 0.3 s |
 
 The last saved some CPU, but no time that could be measured. It also asks every shard of logs, and needs the whole answer in one query's memory. So it was undone.
 One service for each tenant would unpack least. But a node that takes groups over looks each up alone, and would then pass over all of the tenant's streams each time.

@@ -23,6 +23,9 @@ import (
 // maxNamed bounds the groups that one search names, so that its selector is matched as a set of words.
 const maxNamed = 256
 
+// commitWithin is about how long an evaluation takes to be committed. Until then its group has only the line of the one before.
+const commitWithin = 5 * time.Second
+
 // sought is a group and the latest of its states that has been read from its lines, or an empty one.
 type sought struct {
 	*Group
@@ -49,8 +52,8 @@ func (s store) latestOfMany(ctx context.Context, groups []*sought) error {
 // searchService finds the states of groups that have one service, and returns those that must be looked up alone.
 func (s store) searchService(ctx context.Context, missing []*sought) (alone []*sought, err error) {
 	if len(missing) > maxNamed { // most are found by a search of the whole service
-		from, _ := earliestStart(missing, 1)
-		found, err := s.search(ctx, missing, from, "")
+		from, _ := earliestStart(missing, 0)
+		found, err := s.search(ctx, missing, from-commitWithin.Milliseconds(), "")
 		if err != nil {
 			return nil, err
 		}
