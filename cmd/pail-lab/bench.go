@@ -59,6 +59,12 @@ type benchCommand struct {
 	RollingRestart bool          `group:"Faults" help:"SIGTERM and replace each node in turn."`
 	KillAll        bool          `group:"Faults" help:"SIGKILL every node and peer as the load ends, and count the acknowledged rows lost."`
 
+	// These show what backups cost the main job, and whether they are whole. They are off because the standard figures are without
+	// them. Give them after a change to backups or sweeping. See journal/backup.md.
+	BackupTo    string        `group:"Backups" and:"backup" placeholder:"URL" help:"Back the store up to this empty prefix while the load is measured."`
+	RestoreTo   string        `group:"Backups" and:"backup" placeholder:"URL" help:"In the end, restore the last backup to this empty prefix, and audit it."`
+	BackupEvery time.Duration `group:"Backups" help:"How often a backup begins." default:"30s"`
+
 	Peers peerFlags `group:"Peers" embed:""`
 
 	Ingesters int `group:"Launched nodes" help:"How many ingesters. By default 200 times the scale."`
@@ -186,6 +192,7 @@ func (c *benchCommand) config() (bench.Config, error) {
 		Ingesters: c.IngestURLs, Queriers: c.QueryURLs, Store: c.S3URL, Progress: os.Stderr, RulesPerMinute: c.RulesPerMinute,
 		KillEvery: c.KillEvery, KillQueriersAt: c.KillQueriersAt, RollingRestart: c.RollingRestart, KillAll: c.KillAll,
 		PauseEvery: c.PauseEvery, PauseFor: c.PauseFor, Aims: c.Aim, HealthChecks: c.HealthChecks,
+		Backups:     bench.Backups{To: c.BackupTo, RestoreTo: c.RestoreTo, Every: c.BackupEvery},
 		AnswerBytes: c.AnswersMB * 1e6, Zones: c.Nodes.Zones, TrafficURLs: c.TrafficURLs,
 	}
 	for _, signal := range fleet.Signals {

@@ -1,6 +1,9 @@
 package backup_test
 
 import (
+	"bytes"
+	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -15,9 +18,11 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/compact/compacttest"
 	"pail/internal/store/block"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
+	"pail/lab/faults"
 )
 
 func TestABackupHasEveryAcknowledgedWriteAndLeavesTheStoreAlone(t *testing.T) {
@@ -274,4 +279,64 @@ func TestADestinationTakesOnlyOneStoresBackups(t *testing.T) {
 		}
 		require.ErrorIs(t, r.backups.Join(), catalog.ErrClaimed)
 	})
+}
+
+func TestABlockOfSeveralPartsIsCopiedWholeOrNotAtAll(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		for key := range uint64(200) {
+			r.written = append(r.written, compacttest.Row{Tenant: strings.Repeat("t", 100<<10), Key: key})
+		}
+		r.Write(r.written...)
+		r.Compact()
+		key := r.Blocks()[0].Key()
+		sound := r.Object(key)
+		require.Greater(t, len(sound), 16<<20)
+
+		flip(r.Node, key)
+		_, err := r.tryBackUp(t.Context(), r.Node, r.backups, backup.Options{})
+		require.ErrorContains(t, err, key)
+		require.Empty(t, keysWith(r.backups, block.Folder))
+		r.Plant(key, sound)
+		r.backUp(backup.Options{})
+		require.Empty(t, r.backUp(backup.Options{Verify: true}).Notes)
+		require.True(t, bytes.Equal(sound, r.restore(backup.RestoreOptions{}).Object(key)))
+	})
+}
+
+// misListing is a bucket that damages one of its listings.
+type misListing struct {
+	bucket.Bucket
+	left *atomic.Int64
+	seed uint64
+}
+
+func (m misListing) List(ctx context.Context, prefix, after string) (bucket.Page, error) {
+	page, err := m.Bucket.List(ctx, prefix, after)
+	if m.left.Add(-1) == 0 {
+		page.Entries = faults.DamageListing(prefix, after, page.Entries, rand.New(rand.NewPCG(m.seed, 1)))
+	}
+	return page, err
+}
+
+func TestOneDamagedListingSpoilsNoBackupOrRestore(t *testing.T) {
+	for seed := range uint64(6) {
+		for nth, met := int64(1), true; met; nth++ {
+			withRig(t, func(t *testing.T, r *rig) {
+				var left atomic.Int64
+				left.Store(nth)
+				r.fill()
+				r.backUp(backup.Options{})
+				want := r.fill()
+				r.backups = r.connect(misListing{r.backups.Bucket, &left, seed})
+				result, err := r.tryBackUp(t.Context(), r.connect(misListing{r.Bucket, &left, seed}), r.backups, backup.Options{KeepLast: 1})
+				require.NoError(t, err, "seed %d, listing %d", seed, nth)
+				require.Empty(t, result.Notes)
+				to := r.empty()
+				_, err = r.tryRestore(t.Context(), r.connect(misListing{to.Bucket, &left, seed}), backup.RestoreOptions{})
+				require.NoError(t, err, "seed %d, listing %d", seed, nth)
+				met = left.Load() <= 0
+				require.Equal(t, want, r.open(to).Rows())
+			})
+		}
+	}
 }

@@ -65,6 +65,8 @@ type Config struct {
 	RollingRestart       bool
 	// KillAll kills every node and peer as the load ends, and counts the acknowledged rows that are gone.
 	KillAll bool
+	// Backups, if it has a To, backs the store up under load, and audits the last backup.
+	Backups Backups
 	// Settle is how long to wait after the load before counting what is left in the store.
 	Settle time.Duration
 
@@ -99,6 +101,8 @@ type run struct {
 	faults                    Faults
 	loss                      *Loss
 	rules                     *Rules
+	backups                   []period
+	backupReport              *BackupReport
 	audited                   bool
 	nodeTotals                nodeTotals
 	recorder                  *recorder // nil without a scenario
@@ -173,6 +177,9 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	if r.Part == 0 {
 		r.background.Go(func() { r.watchActivity(load) })
 	}
+	if r.Backups.To != "" {
+		r.background.Go(func() { r.backUpRepeatedly(ctx) })
+	}
 	r.startFaults(ctx)
 	r.slowHosts(load)
 	if r.scenario != nil {
@@ -190,7 +197,12 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 	for _, system := range append(r.peers, r) {
 		system.audited = system.audit(ctx)
 		if r.KillAll && ctx.Err() == nil {
-			system.loss = system.countLoss(ctx)
+			system.loss = system.countLoss(ctx, r.closes)
+		}
+	}
+	if r.Backups.To != "" && ctx.Err() == nil {
+		if err := r.auditBackup(ctx); err != nil {
+			r.violation(audit, err.Error())
 		}
 	}
 	return r.report(ctx, samples, settled), nil
@@ -203,8 +215,8 @@ func (c Config) hasFaults() bool {
 func (c Config) validate() error {
 	if len(c.Ingesters) == 0 || len(c.Queriers) == 0 {
 		return errors.New("the benchmark needs an ingester and a query node")
-	} else if c.Cluster == nil && (c.hasFaults() || c.Uneven != nil) {
-		return errors.New("only nodes that the benchmark started itself can be killed, paused, slowed or restarted")
+	} else if c.Cluster == nil && (c.hasFaults() || c.Uneven != nil || c.Backups.To != "") {
+		return errors.New("only nodes that the benchmark started itself can be killed, paused, slowed, restarted or backed up")
 	} else if err := c.Uneven.validate(len(c.Queriers)); err != nil {
 		return err
 	}

@@ -12,6 +12,8 @@ const visibleWithin = 10 * time.Second
 
 // ledger records when each write was first sent and first acknowledged.
 type ledger struct {
+	// frozen, unless it is nil, is when the backup was made that is now being read.
+	frozen      *period
 	start       time.Time
 	seconds     int
 	hosts       int
@@ -60,6 +62,9 @@ func (l *ledger) owedBefore(d demand, sent time.Time) int32 {
 // history returns what a read that was sent and answered at these times must
 // and may see. Events in the same millisecond count in the answer's favour.
 func (l *ledger) history(d demand, sent, answered time.Time) fleet.History {
+	if l.frozen != nil {
+		sent, answered = l.frozen.began, l.frozen.ended
+	}
 	owedBefore, last := l.owedBefore(d, sent), l.stamp(answered)
 	return func(w fleet.Write) fleet.Presence {
 		if w.Second < l.first[w.Signal] || w.Second >= l.seconds || w.Second > int(last)/1000+1 {

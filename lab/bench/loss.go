@@ -49,13 +49,13 @@ func (r *run) killAll(ctx context.Context) {
 	}
 }
 
-// countLoss reads back every sample and line of the load's last seconds. It returns nil if it could not.
-func (r *run) countLoss(ctx context.Context) *Loss {
+// countLoss reads back every sample and line of the last seconds before some time. It returns nil if it could not.
+func (r *run) countLoss(ctx context.Context, end time.Time) *Loss {
 	var mu sync.Mutex
 	var loss Loss
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
-	for _, q := range r.fleet.Census(r.Fleet.Start.Truncate(time.Second).Add(r.closes.Sub(r.start))) {
+	for _, q := range r.fleet.Census(r.Fleet.Start.Truncate(time.Second).Add(end.Sub(r.start))) {
 		if !r.takes(fleet.SignalOf(q)) {
 			continue
 		}
@@ -76,7 +76,7 @@ func (r *run) countLoss(ctx context.Context) *Loss {
 		r.meters.errors.note("loss", err.Error())
 		return nil
 	} else if loss.Missing > 0 {
-		r.violation(audit, fmt.Sprintf("%d of %d acknowledged rows are missing after the kill", loss.Missing, loss.Acknowledged))
+		r.violation(audit, fmt.Sprintf("%d of %d acknowledged rows are missing after the kill or the restore", loss.Missing, loss.Acknowledged))
 	}
 	return &loss
 }

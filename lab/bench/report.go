@@ -73,6 +73,7 @@ type Report struct {
 	Rules      *Rules                   `json:"rules,omitempty"`
 	Settled    *Settled                 `json:"settled,omitempty"`
 	AfterKill  *Loss                    `json:"after_kill,omitempty"`
+	Backups    *BackupReport            `json:"backups,omitempty"`
 	Peers      map[string]PeerReport    `json:"peers,omitempty"`
 	Timeline   []Point                  `json:"timeline"`
 	Phases     []Phase                  `json:"phases,omitempty"`
@@ -182,6 +183,7 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 	out.Zones, out.Uneven = r.Zones, r.Uneven
 	out.SegmentReads = to.store.segmentReadsSince(from.store)
 	out.Bill = billBetween(from, to)
+	out.Backups = r.backupReport
 	out.AfterKill, out.Peers = r.loss, map[string]PeerReport{}
 	for _, p := range r.peers {
 		out.Peers[p.peer.Name] = p.peerReport(ctx)

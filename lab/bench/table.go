@@ -58,6 +58,10 @@ func (out *Report) Table() string {
 	t.faults(out.Faults)
 	t.rules(out.Rules)
 	t.loss(out.AfterKill)
+	if b := out.Backups; b != nil && b.Restored != nil {
+		t.line("backups took %.1f s; the last was restored in %.1f s, and lacked %d of the %d rows from just before it",
+			b.Seconds, b.RestoreSeconds, b.Restored.Missing, b.Restored.Acknowledged)
+	}
 	t.notes("retried", out.RetryNotes)
 	t.notes("error", out.ErrorNotes)
 	t.notes("VIOLATION", out.ViolationNotes)

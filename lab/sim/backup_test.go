@@ -3,6 +3,8 @@ package sim
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,4 +148,38 @@ func (s *stage) salvage() *repair.Plan {
 	s.Store = target
 	require.NoError(s.t, s.Fsck())
 	return &repair.Plan{Steps: result.Salvage}
+}
+
+func TestRulesGoOnFromWhereABackupLeftThem(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		h := s.start(both)
+		const file = "groups: [{name: g, interval: 10s, rules: [{record: ticks, expr: time()}, {alert: Always, expr: vector(1), for: 1m}]}]"
+		status, reply := askHost(s, h, http.MethodPut, "/api/v1/rules/files/f", file)
+		require.Equal(t, http.StatusOK, status, reply)
+		firingSince := func(h *Host) string {
+			alerts := string(s.must(h, "default", http.MethodGet, "/api/v1/alerts"))
+			require.Contains(t, alerts, `"firing"`)
+			return regexp.MustCompile(`"activeAt":"[^"]+"`).FindString(alerts)
+		}
+		time.Sleep(5 * time.Minute)
+		since := firingSince(h)
+
+		backups, target := bucket.NewMemory(), bucket.NewMemory()
+		slow := s.newCommand(1)
+		slow.mishap, slow.mishapAt = func() { time.Sleep(15 * time.Second) }, 22
+		_, err := slow.backUp(s.Store, backups, backup.Options{})
+		require.NoError(t, err)
+		time.Sleep(3 * time.Minute)
+		s.killAll()
+		_, err = s.newCommand(2).restore(backups, target, time.Time{})
+		require.NoError(t, err)
+		s.Store = target
+		h = s.start(both)
+		time.Sleep(2 * time.Minute)
+
+		require.NotEmpty(t, since)
+		require.Equal(t, since, firingSince(h))
+		ticks := s.must(h, "default", http.MethodGet, "/api/v1/query", "query=count_over_time(ticks[8m] offset 1m)")
+		require.Contains(t, string(ticks), `,"48"]`, "each evaluation is there once")
+	})
 }
