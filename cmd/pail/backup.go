@@ -49,6 +49,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	opt := backup.RestoreOptions{At: c.At, KeepCredentials: c.KeepCredentials, Random: random, Progress: newProgress()}
 	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from, to *bucket.Client) (printable, error) {
 		if c.Salvage {
+			fmt.Fprintln(os.Stderr, "pail: reading every object of the source, before any is copied")
 			return backup.Salvage(ctx, from, to, node.Signals, opt)
 		}
 		return backup.Restore(ctx, from, to, opt)

@@ -87,6 +87,7 @@ type restorer struct {
 	meter  *meter
 	claim  *catalog.Claim
 	result Restored
+	listed []bucket.Entry // what a salvage found in a source that is a store
 }
 
 func (r *restorer) note(format string, args ...any) {

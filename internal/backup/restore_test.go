@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -251,5 +252,23 @@ func TestARestoredStoreKeepsItsDeletionsAndRetentionThoughItLosesItsCatalog(t *t
 		_, err := repair.Run(t.Context(), restored.Client, repair.Options{Apply: true, Signals: signals, Random: restored.Random})
 		require.NoError(t, err)
 		assert.Len(t, r.open(restored).Refresh().Deletions.Standing, 1)
+	})
+}
+
+func TestASalvageSaysThatNodesAreStillAtWorkOnItsSource(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		_, err := r.trySalvage(t.Context(), r.overtaking(block.Folder, 1), r.empty())
+		require.ErrorContains(t, err, "stop whatever writes to it")
+
+		var written atomic.Bool
+		writing := r.connect(watched{r.Bucket, func(_, key string) {
+			if strings.HasPrefix(key, block.Folder) && !written.Swap(true) {
+				r.write()
+			}
+		}})
+		result, err := r.trySalvage(t.Context(), writing, r.empty())
+		require.NoError(t, err)
+		assert.Contains(t, result.Notes[0], "still writes to the source")
 	})
 }

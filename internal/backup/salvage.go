@@ -19,6 +19,8 @@ import (
 	"pail/internal/store/stamp"
 )
 
+var errChanging = errors.New("the source has changed during the salvage, so stop whatever writes to it, and salvage again")
+
 // Salvage makes a new store from whatever a source holds: a torn copy, a bucket that was rolled back, a damaged store or a damaged backup.
 // It repairs a private view of the source, and restores that, so it never writes to the source.
 // It takes over the target from any restore that has not finished there.
@@ -45,6 +47,9 @@ func Salvage(ctx context.Context, source, target *bucket.Client, signals func(*k
 		return nil, fmt.Errorf("the source cannot be salvaged, because of its object %s: %s. %s", step.Key, step.Why, step.Action)
 	}
 	r.result.Salvage = plan.Steps
+	if err := r.checkStill(ctx, source, plan); err != nil {
+		return nil, err
+	}
 	cat, err := catalog.Open(ctx, mended)
 	if err != nil {
 		return nil, err
@@ -58,7 +63,7 @@ func Salvage(ctx context.Context, source, target *bucket.Client, signals func(*k
 		return nil, err
 	}
 	for key, why := range flaws {
-		return nil, fmt.Errorf("the source has changed during the salvage, so stop whatever writes to it, and salvage again: %s: %w", key, why)
+		return nil, fmt.Errorf("%w: %s: %w", errChanging, key, why)
 	}
 	if err := r.dropStrayBlocks(ctx, image); err != nil {
 		return nil, err
@@ -96,12 +101,38 @@ func (r *restorer) viewOf(ctx context.Context, source *bucket.Client) (*view, er
 	if err != nil {
 		return nil, err
 	}
+	r.listed = entries
 	v := newView()
 	v.versioned = source
 	for _, e := range entries {
 		v.show(e.Key, source, e)
 	}
 	return v, nil
+}
+
+// checkStill looks whether nodes are still at work on a source that is a store.
+// Their new commits are not salvaged, and what they have swept meanwhile looks lost.
+func (r *restorer) checkStill(ctx context.Context, source *bucket.Client, plan *repair.Plan) error {
+	if r.listed == nil {
+		return nil
+	}
+	now, err := list(ctx, source, "")
+	if err != nil {
+		return err
+	}
+	hasMore := func(some, others []bucket.Entry) bool {
+		return slices.ContainsFunc(some, func(e bucket.Entry) bool {
+			_, inBoth := findEntry(others, e.Key)
+			return !inBoth && hasAnyPrefix(e.Key, []string{commit.CommitsFolder, segment.Folder, block.Folder})
+		})
+	}
+	if hasMore(r.listed, now) && len(plan.Losses()) > 0 {
+		return errChanging
+	}
+	if hasMore(now, r.listed) {
+		r.note("Something still writes to the source. The new store lacks what was written after this salvage began.")
+	}
+	return nil
 }
 
 func (r *restorer) viewOfBackup(ctx context.Context, from archive, newest *manifest) (*view, error) {

@@ -284,7 +284,7 @@ func TestHazard26APausedNodeWakesOnAnotherBranch(t *testing.T) {
 		}
 		require.ErrorContains(t, s.Fsck(), catalog.CheckpointKey)
 		before := slices.Collect(maps.Keys(s.backUp("")))
-		tokens = append(tokens, s.write(usurper, 6)...)
+		s.write(usurper, 6)
 		time.Sleep(time.Minute)
 		require.Subset(t, s.Keys(""), before, "nothing is deleted")
 

@@ -32,11 +32,11 @@ const (
 )
 
 func openS3(ctx context.Context, u *url.URL) (*s3Bucket, error) {
-	query, err := parametersOf(u, "endpoint", "region", "addressing")
+	query, err := parametersOf(u, "endpoint", "region", "addressing", "profile")
 	if err != nil {
 		return nil, err
 	}
-	cfg, err := loadConfig(ctx, query.Get("endpoint"), query.Get("region"))
+	cfg, err := loadConfig(ctx, query.Get("endpoint"), query.Get("region"), query.Get("profile"))
 	if err != nil {
 		return nil, err
 	}
@@ -119,11 +119,12 @@ func (f fetchedCredentials) Retrieve(ctx context.Context) (aws.Credentials, erro
 // unsignedPayload spares a request the SHA-256 of its body.
 var unsignedPayload = s3.WithAPIOptions(v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware)
 
-func loadConfig(ctx context.Context, endpoint, region string) (aws.Config, error) {
+func loadConfig(ctx context.Context, endpoint, region, profile string) (aws.Config, error) {
 	// The SDK obeys AWS_CA_BUNDLE only with a client of its own kind.
 	renewer := awshttp.NewBuildableClient().WithTimeout(renewalTimeout).WithTransportOptions(outgoing.Brief.Apply)
 	options := []func(*config.LoadOptions) error{
 		config.WithRegion(region),
+		config.WithSharedConfigProfile(profile),
 		config.WithDefaultRegion(defaultRegion),
 		config.WithHTTPClient(renewer),
 		config.WithEndpointCredentialOptions(func(o *endpointcreds.Options) { o.HTTPClient = renewer }),

@@ -2,6 +2,8 @@ package bucket
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -32,4 +34,22 @@ func TestAURLChoosesItsAddressing(t *testing.T) {
 		_, err := Open(t.Context(), "s3://logs?"+parameters)
 		assert.ErrorContains(t, err, want)
 	}
+}
+
+// A backup needs other credentials for each of its two buckets.
+func TestAURLsProfileComesBeforeTheVariables(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(file, []byte("[west]\naws_access_key_id = of-the-profile\naws_secret_access_key = secret\n"), 0o600))
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	t.Setenv("AWS_ACCESS_KEY_ID", "of-the-variable")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	for parameters, want := range map[string]string{"": "of-the-variable", "?profile=west": "of-the-profile"} {
+		opened, err := Open(t.Context(), "s3://logs"+parameters)
+		require.NoError(t, err)
+		credentials, err := opened.(*s3Bucket).client.Options().Credentials.Retrieve(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, want, credentials.AccessKeyID)
+	}
+	_, err := Open(t.Context(), "s3://logs?profile=misspelt")
+	assert.ErrorContains(t, err, "misspelt")
 }

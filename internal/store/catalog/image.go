@@ -46,7 +46,7 @@ func (c *Catalog) Image(ctx context.Context, random func() uint64) (*Image, erro
 	}
 	closed, _ := Next(base, 0, slices.Collect(maps.Values(ends)), random)
 	closed.storedClock = base.clock.at(thisMoment()) // so the time until a restore counts as one in which no node ran
-	store := c.Store.at(closed.Format)
+	store := c.at(closed.Format)
 	store.rebuilt = 0
 	return &Image{store, closed}, nil
 }
