@@ -201,7 +201,7 @@ func (a *added) findRetries(ctx context.Context, sel *logql.Selection, found *ca
 		return found.addEarlier(h)
 	}
 	var cut int64 // how much earlier a copy may end that a purge has taken rows from
-	if len(a.view.Deleted) > 0 {
+	if len(a.view.Deleted) > 0 || a.view.Lifted {
 		cut = group.MaxSpan
 	}
 	for len(times) > 0 {

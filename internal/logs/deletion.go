@@ -205,7 +205,7 @@ func (m mask) Scan(ctx context.Context, sel *logql.Selection, newConsumer func()
 		plain.Lines = plain.Lines || e.Selection.Lines
 		plain.AllMetadata = plain.AllMetadata || e.Selection.AllMetadata
 	}
-	if m.of.view.Deleted[0].BesideLift {
+	if m.of.view.Lifted {
 		plain.NewErasers = erasersLike(erasers, deletions, loan)
 	}
 	return m.rows.Scan(ctx, plain, withErasers(deletions, erasers, loan, func(own logql.Erasers) logql.Consumer {

@@ -123,8 +123,6 @@ type Hidden struct {
 	Deletion
 	// InBlocks means that they may be in the view's blocks too.
 	InBlocks bool
-	// BesideLift means that some deletion of its signal has been lifted, so a retry may have rows that its first copy has lost.
-	BesideLift bool
 }
 
 // Covered is some rows that a Deletion covers, all of one series, stream or trace.

@@ -282,6 +282,8 @@ type View struct {
 	// Deleted has the tenant's deletions, whose rows are no part of the view. None is of the WholeTenant.
 	// No answer may come from a summary or a cached result that could have counted them.
 	Deleted []Hidden
+	// Lifted means that some deletion of the signal has been lifted, so a retry may have rows that its first copy has lost.
+	Lifted bool
 	// Charge accounts for memory that the scan is about to hold until it ends, or
 	// with a negative number gives some back. The scan must stop at an error.
 	// It is safe for concurrent use.

@@ -124,7 +124,7 @@ func (c *Checkpoint) Hidden(tenant string, kind signal.Kind, blocks []*Block) (f
 	for _, d := range c.Deletions.Standing {
 		if d.Tenant == tenant && d.Concerns(kind, keys.All) {
 			mayHold := func(b *Block) bool { return d.MayBeIn(b) && d.MayBeIn(c.Block(b.ID)) }
-			found = append(found, signal.Hidden{Deletion: d.Deletion, InBlocks: slices.ContainsFunc(blocks, mayHold), BesideLift: c.Deletions.Lifted[kind] > 0})
+			found = append(found, signal.Hidden{Deletion: d.Deletion, InBlocks: slices.ContainsFunc(blocks, mayHold)})
 		}
 	}
 	return found
