@@ -89,6 +89,14 @@ func (n *Node) Admit(ctx context.Context, src signal.Source, w signal.Write) (_ 
 	return w, nil
 }
 
+// querySize is query.Reader's MaxBytes. The states of rules are no tenant's query, so not even the default limit holds for them.
+func (n *Node) querySize(tenant string) int64 {
+	if signal.HoldsStates(tenant) {
+		return 0
+	}
+	return n.guard.Limits(tenant).QueryBytes
+}
+
 // replicasPerPlace is enough for a pair whose servers both get new names.
 const replicasPerPlace = 4
 

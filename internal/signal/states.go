@@ -9,6 +9,9 @@ const statesPrefix = "/rules/"
 // They have the labels of its alerts, so they are kept for as long as its own lines are.
 func StatesOf(tenant string) string { return statesPrefix + tenant }
 
+// HoldsStates reports whether a name is that of rules' states, in any format. No tenant's name begins with a slash.
+func HoldsStates(name string) bool { return strings.HasPrefix(name, "/") }
+
 // OwnerOf returns the tenant whose retention applies to the rows that are stored under a name.
 func OwnerOf(name string) string { return strings.TrimPrefix(name, statesPrefix) }
 

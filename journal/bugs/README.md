@@ -6,6 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
+- [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail does not send the lines that a retry brings back after a lift
 - [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
@@ -315,6 +316,8 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-7](drills-7-the-alert-missed-dropped-rows.md): PailTailMemoryShort stayed quiet while a node dropped its cached rows every minute
 - [E1](e1-a-new-rule-missed-its-offset.md): a rule that came with a higher offset missed the rows inside it
 - [expiry-1](expiry-1-rows-outlive-a-short-retention.md): rows and alerts' state outlive a tenant's shorter retention
+- [fifth-1](fifth-1-a-tail-repeats-a-write-after-a-lift.md): a live tail repeated the lines of a write that was sent again after a lift
+- [fifth-2](fifth-2-the-default-query-size-stops-rules.md): the default query size kept rules from their states
 - [flaps-1](flaps-1-a-bucket-that-is-seldom-up.md): a bucket that is up for only a few seconds at a time stops all rules
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere
