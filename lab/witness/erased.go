@@ -14,7 +14,7 @@ func (l *Ledger) askElsewhere(d dice) {
 	case len(l.deleted) == 0 || !n.current.Load():
 	case l.Signal == "metrics":
 		l.readRemotely(n)
-	case l.Signal == "logs" && now() > l.deletedAt+10_000: // the tail is a bounded read
+	case l.Signal == "logs" && l.deletionsAreRead(): // the tail is a bounded read
 		l.tailAfresh(n)
 	}
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -28,13 +29,17 @@ func (p parcel) deliver(ctx context.Context, d dice) string { return p.deliverAs
 
 func (p parcel) deliverAs(ctx context.Context, d dice, tenant string) string {
 	return retried(ctx, func() string {
-		patience := pick(d, 20*time.Second, 20*time.Second, 20*time.Second, d.between(10*time.Millisecond, 300*time.Millisecond))
-		e, h, reply := call(anyNode(d), patience, "POST", p.path, p.body, "Content-Type", p.kind, "Content-Encoding", p.coding, "X-Scope-OrgID", tenant)
+		e, h, reply := p.attempt(d, tenant)
 		if answered(e, "a write to "+p.path) {
 			hold("P29", !strings.Contains(string(reply), "rejected"), "valid rows for %s got %s", p.path, reply)
 		}
 		return h.Get("X-Commit-Token")
 	})
+}
+
+func (p parcel) attempt(d dice, tenant string) (Exchange, http.Header, []byte) {
+	patience := pick(d, 20*time.Second, 20*time.Second, 20*time.Second, d.between(10*time.Millisecond, 300*time.Millisecond))
+	return call(anyNode(d), patience, "POST", p.path, p.body, "Content-Type", p.kind, "Content-Encoding", p.coding, "X-Scope-OrgID", tenant)
 }
 
 // scatter delivers parcels in no order, over several flushes, and some of them twice. It returns no tokens if ctx ends.

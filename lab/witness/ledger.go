@@ -42,7 +42,7 @@ type Ledger struct {
 	written   []entry
 	tokens    map[string][]string
 	deleted   []func(entry) bool
-	deletedAt int64
+	deletedAt []int64
 	liftable  []uint64
 }
 
@@ -56,9 +56,24 @@ func (l *Ledger) service(pod int) string { return fmt.Sprint(l.Name, "-", pod%3)
 func (l *Ledger) trace(n int) string     { return fmt.Sprintf("d%015x%016x", n%ledgerTraces, l.id) }
 
 func (l *Ledger) rowsOf(tenant string) []entry {
-	return slices.DeleteFunc(slices.Clone(l.written), func(e entry) bool {
-		return tenant == eraseTenant && slices.ContainsFunc(l.deleted, func(covers func(entry) bool) bool { return covers(e) })
+	if tenant != eraseTenant {
+		return slices.Clone(l.written)
+	}
+	return notCovered(l.written, l.deleted)
+}
+
+func notCovered(rows []entry, deletions []func(entry) bool) []entry {
+	return where(rows, func(e entry) bool {
+		return !slices.ContainsFunc(deletions, func(covers func(entry) bool) bool { return covers(e) })
 	})
+}
+
+// stored returns how many rows Pail makes of some entries.
+func (l *Ledger) stored(rows []entry) int {
+	if l.Signal == "metrics" {
+		return 2 * len(rows) // a float and a histogram
+	}
+	return len(rows)
 }
 
 // batches are in order of time, but for a few that come late. Those have a stretch of time, or rows from all over it.
@@ -132,10 +147,8 @@ func where(rows []entry, is func(entry) bool) []entry {
 }
 
 func (l *Ledger) write(ctx context.Context, d dice, rows []entry) {
-	p := l.parcel(rows)
-	for _, tenant := range []string{eraseTenant, probeTenant} {
-		l.tokens[tenant] = append(l.tokens[tenant], p.deliverAs(ctx, d, tenant))
-	}
+	l.tokens[eraseTenant] = append(l.tokens[eraseTenant], l.writeUnderDeletions(ctx, d, rows))
+	l.tokens[probeTenant] = append(l.tokens[probeTenant], l.parcel(rows).deliver(ctx, d))
 	l.note("wrote %d rows from %d to %d", len(rows), rows[0].at, rows[len(rows)-1].at)
 }
 
@@ -196,10 +209,7 @@ func (l *Ledger) erase(ctx context.Context, d dice) {
 	if !admin(ctx, d, "POST", "/api/v1/deletions/preview", form, &preview) {
 		return
 	}
-	want := len(where(l.rowsOf(eraseTenant), covers))
-	if l.Signal == "metrics" {
-		want *= 2 // a float and a histogram
-	}
+	want := l.stored(where(l.rowsOf(eraseTenant), covers))
 	hold("P161", len(preview.Signals) == 1 && preview.Signals[0].Rows == want, "the preview of %v counted %v, not %d", form, preview.Signals, want)
 
 	path := "/api/v1/deletions"
@@ -217,7 +227,7 @@ func (l *Ledger) erase(ctx context.Context, d dice) {
 	if made.ID != 0 && l.Signal != "logs" {
 		l.liftable = append(l.liftable, made.ID)
 	}
-	l.deleted, l.deletedAt = append(l.deleted, covers), now()
+	l.deleted, l.deletedAt = append(l.deleted, covers), append(l.deletedAt, now())
 	l.note("deleted %v by %s as %d", form, path, made.ID)
 	count("deletions of " + l.Signal)
 }
@@ -268,6 +278,11 @@ func keepLedger(ctx context.Context, d dice, wg *sync.WaitGroup, signal string) 
 	locked(func() { atAudit = append(atAudit, func(d dice) bool { return ask(d, questions) }) })
 	count("ledgers of " + l.Signal)
 	wg.Go(func() {
+		if sleep(ctx, (deletionReach+1000)*time.Millisecond) { // now a healthy node must reject every deleted row
+			for _, batch := range batches {
+				l.writeUnderDeletions(ctx, d, batch)
+			}
+		}
 		// A write that was given up may be stored for as long as a node sleeps, and after a lift its rows would rightly be kept.
 		for quiet := now() + 100_000; sleep(ctx, 15*time.Second); ask(d, some(d)) {
 			if now() > quiet {

@@ -91,6 +91,7 @@ type History struct {
 	Settled                        int64 // when the wait for alerts ended
 	Books                          []*Book
 	Ledgers                        []*Ledger
+	Covered                        []CoveredWrite
 	Attempts                       []*Attempt
 	Reads                          []*Read
 	Others                         []Other
