@@ -27,8 +27,9 @@ func checkPolicy(h http.Header) error {
 var (
 	// boundingHeaders narrow what a query of Loki may read, and how old an answer of Mimir may be.
 	boundingHeaders = []string{"X-Loki-Query-Limits", "X-Read-Consistency-Max-Delay"}
-	// tenantHeaders choose the tenant in Jaeger, Thanos and VictoriaLogs.
-	tenantHeaders = []string{"X-Tenant", "Thanos-Tenant", "AccountID"}
+	// tenantHeaders choose the tenant in Jaeger, Thanos and VictoriaLogs. Each has a value that chooses none,
+	// which Thanos's query frontend adds to every request.
+	tenantHeaders = []struct{ name, none string }{{"X-Tenant", ""}, {"Thanos-Tenant", "default-tenant"}, {"AccountID", "0"}}
 )
 
 func checkHeaders(h http.Header) error {
@@ -37,10 +38,11 @@ func checkHeaders(h http.Header) error {
 			return refusal.Invalid.Errorf("the header %s is not supported: leave it out", name)
 		}
 	}
-	for _, name := range tenantHeaders {
+	for _, header := range tenantHeaders {
+		chooses := func(value string) bool { return value != "" && value != header.none }
 		// If the request or its credential names a tenant in Pail's way too, a gateway has obeyed the other header.
-		if hasValue(h.Values(name)) && !hasValue(h[tenantKey]) {
-			return refusal.Invalid.Errorf("the header %s is not supported: name the tenant in %s", name, HeaderTenant)
+		if slices.ContainsFunc(h.Values(header.name), chooses) && !hasValue(h[tenantKey]) {
+			return refusal.Invalid.Errorf("the header %s is not supported: name the tenant in %s", header.name, HeaderTenant)
 		}
 	}
 	return nil

@@ -67,3 +67,23 @@ func TestNoReadPassesOverAParameterOrAHeaderThatCouldChangeItsAnswer(t *testing.
 		assert.NotRegexp(t, "the (parameter|header) .* is not supported", w.Body.String(), route.Pattern)
 	}
 }
+
+func TestAnotherSystemsTenantHeaderIsRefusedUnlessItNamesThatOnesDefault(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		values  []string
+		refused bool
+	}{
+		{"Thanos-Tenant", []string{"default-tenant"}, false}, // its query frontend adds that to every request
+		{"Thanos-Tenant", []string{"acme"}, true},
+		{"Thanos-Tenant", []string{"default-tenant", "acme"}, true},
+		{"AccountID", []string{"0"}, false},
+		{"AccountID", []string{"7"}, true},
+		{"X-Tenant", []string{"default-tenant"}, true},
+	} {
+		r := httptest.NewRequest(http.MethodGet, "/api/v1/query", nil)
+		r.Header[http.CanonicalHeaderKey(c.name)] = c.values
+		err := new(api.Parameters).Check(r)
+		assert.Equal(t, c.refused, err != nil, "%s: %s gets %v", c.name, c.values, err)
+	}
+}

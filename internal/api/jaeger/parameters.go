@@ -25,9 +25,10 @@ const (
 )
 
 var parameters = api.Parameters{
-	Obeyed:   strings.Fields("service operation tag tags minDuration maxDuration start end lookback endTs limit traceID traceId spanKind span_kind"),
-	Harmless: strings.Fields("raw prettyPrint offset=0"),
-	Also:     func(name string) bool { return strings.HasPrefix(name, "ui") }, // Jaeger's page passes its own settings on
+	Obeyed: strings.Fields("service operation tag tags minDuration maxDuration start end lookback endTs limit traceID traceId spanKind span_kind"),
+	// Jaeger's page passes all of its address on to a search, with how it draws the results.
+	Harmless: strings.Fields("raw prettyPrint offset=0 view density showOp visEncoding decoration hash span spanLinks"),
+	Also:     func(name string) bool { return strings.HasPrefix(name, "ui") },
 	Advice:   "leave it out, or put it in tags",
 }
 
