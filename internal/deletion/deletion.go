@@ -103,8 +103,27 @@ func (s *Deleter) check(ctx context.Context, d *signal.Deletion, pay Payer) (err
 	if err := s.Signals.Price(*d, pay); err != nil {
 		return err
 	}
-	d.Keys, err = s.Signals[d.Kind].Reach(ctx, s.Hasher, *d)
-	return err
+	if d.Keys, err = s.Signals[d.Kind].Reach(ctx, s.Hasher, *d); err != nil {
+		return err
+	}
+	return s.checkOldRows(*d)
+}
+
+// checkOldRows refuses a deletion that would pass over rows only because they were stored before format 5.
+// It would be reported as done, and the older copy of a line that it covers would go on showing.
+func (s *Deleter) checkOldRows(d signal.Deletion) error {
+	enriched, ok := s.Signals[d.Kind].(signal.Enriched)
+	upgraded := s.Catalog.Current().Upgraded
+	if !ok || upgraded == 0 || d.Start > upgraded {
+		return nil
+	}
+	name, err := enriched.NewLabel(d)
+	if name == "" {
+		return err
+	}
+	start := time.Unix(0, upgraded).UTC().Truncate(time.Second).Add(time.Second)
+	return refusal.Invalid.Errorf("rows from before the store's upgrade to format 5 lack the label %.100s, and would stay: "+
+		"give the start %s, and delete earlier rows by the labels that a query shows for them", name, start.Format(time.RFC3339))
 }
 
 // checkRoom lets a tenant's deletions take as much as they leave free, so that no tenant can stop the others from deleting.

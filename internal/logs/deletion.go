@@ -12,6 +12,7 @@ import (
 	"pail/internal/logs/block"
 	"pail/internal/logs/group"
 	"pail/internal/logs/logql"
+	"pail/internal/logs/logql/pipeline"
 	"pail/internal/logs/logql/syntax"
 	"pail/internal/sched"
 	"pail/internal/sched/regex"
@@ -39,6 +40,24 @@ func (logs) Price(d signal.Deletion, pay func(bytes int64) error) error {
 		}
 	}
 	return nil
+}
+
+// NewLabel implements signal.Enriched.
+func (logs) NewLabel(d signal.Deletion) (string, error) {
+	q, err := syntax.ParseLogQuery(d.Selectors[0])
+	if err != nil {
+		return "", err
+	}
+	p, err := pipeline.Compile(q.Stages)
+	if err != nil {
+		return "", err
+	}
+	for _, name := range p.Reads {
+		if group.IsOriginal([]byte(name)) {
+			return name, nil
+		}
+	}
+	return "", nil
 }
 
 // Purge implements signal.Signal.

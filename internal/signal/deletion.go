@@ -95,6 +95,12 @@ func (s Set) Price(d Deletion, pay func(bytes int64) error) error {
 	return nil
 }
 
+// Enriched is a Signal whose rows have labels that they lack if they were stored before format 5.
+type Enriched interface {
+	// NewLabel returns such a label by which a deletion selects, or nothing. It comes after Reach.
+	NewLabel(d Deletion) (string, error)
+}
+
 // Loan adds up what a scan borrows for its compiled deletions. It is safe for concurrent use.
 type Loan struct {
 	From  *View

@@ -71,6 +71,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
+- [inputs-3](inputs-3-a-deletion-passed-over-older-lines.md): a deletion by a name in another script passed over lines from before the upgrade
 - [K1](k1-a-block-that-is-lost-with-the-catalog.md): a block that is lost with the catalog and the witness cannot be named
 - [K10](k10-a-retry-without-times.md): a retried log write with neither times nor a key counts twice
 - [K11](k11-lines-that-may-be-real-repeats.md): some lines that are sent again in another batch count twice
@@ -339,6 +340,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [import-7](import-7-a-dead-node-hides-a-rate-limit.md): under a rate limit, an import fails if one of its nodes is down
 - [import-8](import-8-a-small-import-asks-for-everything.md): an import of one series asks its source for all of them
 - [import-9](import-9-a-reload-keeps-a-revoked-tenants-views.md): if a reload finds a secret revoked, the next tenant gets its views
+- [inputs-1, inputs-2](inputs-1-harmless-requests-were-refused.md): Thanos's query frontend and Jaeger's page got 400
 - [K16, E2](k16-colliding-senders-retry-across-the-upgrade.md): colliding senders that retry across the upgrade count twice
 - [K20, core-17](k20-listings-outside-their-range.md): a listing names streams, services or operations that have no row in its range
 - [K22](k22-traceql-across-tenants.md): across tenants, TraceQL sees each tenant's part of a trace alone

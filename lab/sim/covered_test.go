@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"pail/internal/api"
 	"pail/internal/signal"
+	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/lab/check"
 )
@@ -97,5 +99,39 @@ func TestANodeThatMissedALiftRejectsNoRowForGood(t *testing.T) {
 		sent, _, _ := s.Client.Do(s.life, cutOff.Door(), http.MethodPost, plainWrite(rowNow(signal.Metrics)))
 		require.Equal(t, http.StatusServiceUnavailable, sent.Status)
 		require.Contains(t, sent.Text, "whether the tenant's deletions still stand")
+	})
+}
+
+func TestADeletionByANameThatOlderLinesLackMustStartAfterTheUpgrade(t *testing.T) {
+	play(t, func(s *stage) {
+		h := s.start(both)
+		refusal := func(route, filter string, more ...string) string {
+			params := append(more, "signal=logs", `match[]={service_name="s0"} | `+filter)
+			exchange, _, _ := s.insist(h, "default", http.MethodPost, check.Request{Path: withParams(route, params...)})
+			return exchange.Text
+		}
+		require.Empty(t, refusal(deletionsPath+"/preview", `имя="Иван"`), "in a store that began in format 5")
+
+		s.killAll()
+		upgraded := time.Now()
+		operator := bucket.NewClient(s.Store, bucket.ClientOptions{NoHedging: true})
+		defer operator.Close()
+		cat, err := catalog.Open(s.life, operator)
+		require.NoError(t, err)
+		next := catalog.Amend(cat.Current(), cat.Current().Leader, rand.Uint64)
+		next.Upgraded = upgraded.UnixNano()
+		_, err = cat.Replace(s.life, cat.Current(), next)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		h = s.start(both)
+
+		after := "start=" + upgraded.Add(time.Second).UTC().Format(time.RFC3339)
+		for _, route := range []string{deletionsPath + "/preview", deletionsPath} {
+			for _, filter := range []string{`имя="Иван"`, `café!="x"`, `logfmt | a="b" or имя=~"И.*"`, `pail_base64_id="/w=="`} {
+				require.Contains(t, refusal(route, filter), strings.TrimPrefix(after, "start="), filter)
+				require.Empty(t, refusal(route, filter, after), filter)
+			}
+			require.Empty(t, refusal(route, `___="Иван"`))
+		}
 	})
 }
