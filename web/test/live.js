@@ -42,7 +42,8 @@ pageTest("the live view misses no old line across a break, and keeps the reader'
   await open('logs', { token: await write([{ line: 'first' }]), q: '{service_name="tap"}', live: 1 }, proxy);
   await texts(lines(page), ['first']);
   // A new tail would not go back as far as these.
-  const old = Array.from({ length: 100 }, (_, i) => ({ line: `old ${i}`, at: Date.now() - 350_000 - i }));
+  const newest = Date.now() - 350_000;
+  const old = Array.from({ length: 100 }, (_, i) => ({ line: `old ${i}`, at: newest - i }));
   await write(old);
   const row = page.getByText('old 60');
   await row.scrollIntoViewIfNeeded();
