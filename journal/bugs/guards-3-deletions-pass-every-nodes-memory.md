@@ -15,3 +15,5 @@ A store in which 872a33df had accepted 393 such deletions was served by a node o
 **Test.** `TestATenantsDeletionsAreBoundedByWhatTheyCompileTo`, `TestAScanPaysForTheDeletionsThatItCompiles` and `TestDearDeletionsArePurgedAFewAtATime`.
 
 **Cost.** That tenant's queries are refused while they may meet the rows and the node lacks the memory. In the run above its queries of metrics were still refused after four minutes, probably because the cache of recent samples had the deleted one.
+
+**The script was replaced** when covered rows came to be rejected, since it demanded 204 for one. The one in lab/bugs sends the line beside another, so that it is stored all the same. It demands the 400, a purge, and the same bound on memory.

@@ -1,0 +1,15 @@
+//go:build bugs
+
+package bugs
+
+import "testing"
+
+func TestALiftShowsNoSampleThatAnUnawareIngesterHeld(t *testing.T) {
+	t.Parallel()
+	script(t, "operator-7-a-lift-shows-an-earlier-write.py")
+}
+
+func TestDearDeletionsKeepAWriteAndAPurgeWithinTheNodesMemory(t *testing.T) {
+	t.Parallel()
+	script(t, "guards-3-deletions-pass-every-nodes-memory.py")
+}
