@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"pail/internal/inspect"
+	"pail/internal/node"
 	"pail/internal/store/bucket"
 )
 
@@ -14,6 +15,6 @@ type filesCommand struct {
 
 func (c *filesCommand) Run(ctx context.Context) error {
 	return c.show(ctx, func(ctx context.Context, client *bucket.Client) (printable, error) {
-		return inspect.Files(ctx, client, c.Bucket, c.Signal)
+		return inspect.Files(ctx, client, node.Signals, c.Bucket, c.Signal)
 	})
 }

@@ -5,9 +5,14 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"slices"
 	"time"
 
+	"pail/internal/base/keys"
 	"pail/internal/base/report"
+	"pail/internal/base/round"
+	"pail/internal/signal"
+	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 )
@@ -28,8 +33,10 @@ type File struct {
 // FileList is the live blocks of one checkpoint.
 type FileList []File
 
+const searchesAtOnce = 16
+
 // Files returns the live blocks of a signal, or of "all", in the bucket with the URL address.
-func Files(ctx context.Context, client *bucket.Client, address, signal string) (FileList, error) {
+func Files(ctx context.Context, client *bucket.Client, signals func(*keys.Hasher) signal.Set, address, kind string) (FileList, error) {
 	root, err := url.Parse(address)
 	if err != nil {
 		return nil, err
@@ -38,18 +45,36 @@ func Files(ctx context.Context, client *bucket.Client, address, signal string) (
 	if err != nil {
 		return nil, err
 	}
-	files := FileList{}
 	cp := cat.Current()
-	for b := range cp.Blocks() {
+	blocks := slices.DeleteFunc(slices.Collect(cp.Blocks()), func(b *catalog.Block) bool { return kind != "all" && kind != b.Kind.String() })
+	set := signals(keys.NewHasher(cat.Secret))
+	files := make(FileList, len(blocks))
+	searches, ctx := round.NewGroup(ctx)
+	searches.SetLimit(searchesAtOnce)
+	for i, b := range blocks {
 		location := path.Join(root.Host, root.Path, b.ID.Key())
 		if root.Scheme != "file" {
 			location = root.Scheme + "://" + location
 		}
-		if signal == "all" || signal == b.Kind.String() {
-			files = append(files, File{location, b.Kind.String(), b.Rows, b.Size, report.Time(b.MinTime), report.Time(b.MaxTime), len(cp.Deletions.Unpurged(b)) > 0})
+		files[i] = File{Location: location, Signal: b.Kind.String(), Rows: b.Rows, Bytes: b.Size, Oldest: report.Time(b.MinTime), Newest: report.Time(b.MaxTime)}
+		if deletions := cp.Deletions.Unpurged(b); len(deletions) > 0 {
+			searches.Go(func() error {
+				files[i].Unpurged = mayHoldDeleted(ctx, set[b.Kind], block.OpenUncached(client, b.Meta), deletions)
+				return nil
+			})
 		}
 	}
-	return files, nil
+	return files, searches.Wait()
+}
+
+// mayHoldDeleted is asked about a block that has yet to be purged of some deletions.
+// Those of a trace or a tenant have no end, so that goes for each new block for as long as they stand. The block's index tells whether it has their rows.
+func mayHoldDeleted(ctx context.Context, s signal.Signal, b signal.Block, deletions []signal.Deletion) bool {
+	if slices.ContainsFunc(deletions, func(d signal.Deletion) bool { return d.Kind != signal.Traces && d.Kind != signal.WholeTenant }) {
+		return true
+	}
+	covers, err := signal.Covers(ctx, s, b, deletions)
+	return covers || err != nil
 }
 
 // WriteText writes one location on each line.
