@@ -14,4 +14,7 @@ At first this ignored the witness's lifts too, so a lifted deletion stood again 
 
 **Test.** `TestANodeThatSleptThroughARestoreBringsBackNoDeletion` and `TestALiftOutlastsARestoreAndNoDeletedRowComesBack`.
 
+The finder's script wanted the second repair to succeed, and 204 for a retry of the deleted line. Such a store is now salvaged into a new prefix, and a covered row is rejected.
+So lab/bugs `TestANodeThatWakesAfterARollbackBringsBackNoDeletion` replaces it. It demands the same rows after the salvage, a 400 that names the deletion, and that a tenant whose deletion was undone can write.
+
 **Cost.** Letting a lifted deletion stand again caused [again-4](again-4-a-cut-deletion-shows-rows-ahead.md) and [again-5](again-5-a-repair-deletes-rows-since-a-lift.md), whose fix has replaced it. That a second repair is needed at all is [BUC-18](buc-18-a-node-that-slept-through-a-restore.md).
