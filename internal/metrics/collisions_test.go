@@ -174,7 +174,7 @@ func TestWhatNothingTellsApartIsWarnedOfInEveryAnswer(t *testing.T) {
 	}
 }
 
-// The first is a series as b2bf69e stored it, without a source.
+// The first is a series as format 2 stored it, without a source.
 func TestASeriesGoesOnWhenItGetsASource(t *testing.T) {
 	var old []row
 	for at := int64(begin); at < epoch-5*minute; at += 10 * second {

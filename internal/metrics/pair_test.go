@@ -295,7 +295,7 @@ func TestAFailoverKeepsATrueResetAndHidesUnrelatedTotals(t *testing.T) {
 	b.requireSteady("rate(higher_total[1m])", 10, 0.01, epoch+5*interval, epoch+19*interval, second)
 }
 
-// The chunk is from b2bf69e: two minutes of 12 counters from two servers, whose label was part of each series' key.
+// The chunk is of format 2: two minutes of 12 counters from two servers, whose label was part of each series' key.
 func TestAPairThatWasStoredInFormat2CountsOnce(t *testing.T) {
 	data, err := os.ReadFile("testdata/pair-of-format-2.chunk")
 	require.NoError(t, err)
