@@ -113,6 +113,7 @@ func (r *runner) offer(ctx context.Context, to int, batch []Alert) error {
 		r.meters.notificationFailures.Inc()
 		return err
 	}
+	r.noteHidden(ctx, to, batch)
 	r.outbox.accepted(to, batch, r.latestNow())
 	if complaint, rejected := errors.AsType[invalidAlerts](err); rejected {
 		r.outbox.noteUntold(to, batch, &loss{reason: reasonRejected, err: fmt.Errorf("some of its alerts were rejected by Alertmanager: %w", complaint)})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"pail/internal/store/catalog"
@@ -25,9 +26,6 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 	if again := r.outbox.announcedAgain(to, alerts); len(again) > 0 && m.startedAt(ctx, r.group.Load().Tenant).IsZero() && m.hidesStart.Load() {
 		r.outbox.mark(to, alerts, again)
 	}
-	if !sure && m.hidesStart.Load() {
-		r.outbox.noteUntold(to, ends, &loss{reason: reasonHidden, err: errHiddenStatus})
-	}
 	alerts, unconfirmed := r.confirm(ctx, p)
 	if err := cmp.Or(r.send(ctx, to, alerts), unconfirmed); err != nil || sure {
 		return err
@@ -39,6 +37,18 @@ func (r *runner) sendUnlessRestarted(ctx context.Context, p parcel) error {
 		})
 	}
 	return nil
+}
+
+// noteHidden has the young ends in a batch written off, if the Alertmanager has taken it between two failures of its status. One failure
+// may only mean that it was down. This must come before the receipts, or a state could drop the ends and write nothing off.
+func (r *runner) noteHidden(ctx context.Context, to int, batch []Alert) {
+	m, tenant := r.Alertmanagers[to], r.group.Load().Tenant
+	if !m.startOf(tenant).withheld.Load() {
+		return
+	}
+	if ends := r.outbox.youngEnds(to, batch, r.latestNow()); len(ends) > 0 && m.startedAt(ctx, tenant).IsZero() {
+		r.outbox.noteUntold(to, ends, &loss{reason: reasonHidden, err: errHiddenStatus})
+	}
 }
 
 var errHiddenStatus = errors.New("Alertmanager does not say when it started, so it may have restarted unseen and told nobody of a short alert: let /api/v2/status through its proxy") //nolint:staticcheck // it begins with a name
@@ -174,6 +184,13 @@ func isAnotherStart(started, known time.Time, a Alert) bool {
 type knownStart struct {
 	turn             lock
 	started, askedAt time.Time
+	// withheld says that the last request that did not run out of time got no start. One that did may only have waited for its turn.
+	withheld atomic.Bool
+}
+
+func (m *Alertmanager) startOf(tenant string) *knownStart {
+	found, _ := m.starts.LoadOrStore(tenant, &knownStart{turn: newLock(1)})
+	return found.(*knownStart)
 }
 
 // startedAt returns when the Alertmanager started, or zero if it does not say so within askWait.
@@ -181,8 +198,7 @@ func (m *Alertmanager) startedAt(ctx context.Context, tenant string) time.Time {
 	wanted := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
-	found, _ := m.starts.LoadOrStore(tenant, &knownStart{turn: newLock(1)})
-	known := found.(*knownStart)
+	known := m.startOf(tenant)
 	release, err := known.turn.take(ctx)
 	if err != nil {
 		return time.Time{}
@@ -191,6 +207,9 @@ func (m *Alertmanager) startedAt(ctx context.Context, tenant string) time.Time {
 	if known.askedAt.Before(wanted) {
 		known.askedAt = time.Now()
 		known.started = m.readStart(ctx, tenant)
+		if ctx.Err() == nil {
+			known.withheld.Store(known.started.IsZero())
+		}
 	}
 	return known.started
 }

@@ -2,7 +2,9 @@ package rules
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -331,5 +333,56 @@ func TestANodeThatHasNeverReadATenantsRulesSaysSoFromMemory(t *testing.T) {
 		until(t0, 500)
 		all := r.builtInAlerts()
 		assert.False(r.t, all[len(all)-1].firing())
+	})
+}
+
+// proxy is a way to the rig's Alertmanager. It answers itself if its function gives a reply or an error.
+type proxy struct {
+	*rig
+	answer func(*http.Request) (*http.Response, error)
+}
+
+func (p proxy) RoundTrip(request *http.Request) (*http.Response, error) {
+	if response, err := p.answer(request); response != nil || err != nil {
+		return response, err
+	}
+	return p.rig.RoundTrip(request)
+}
+
+// playShortAlertBehind sends an alert from 10 s to 60 s through a proxy.
+func playShortAlertBehind(r *rig, answer func(since time.Duration, method string) (*http.Response, error)) time.Time {
+	t0 := r.load(hot)
+	r.heatFor(t0, 50)
+	node := r.newRuler()
+	node.Alertmanagers[0].Through(proxy{r, func(request *http.Request) (*http.Response, error) { return answer(time.Since(t0), request.Method) }})
+	r.run(node)
+	until(t0, 600)
+	return t0
+}
+
+// The proxy answers 502 to everything while the end is due. It lets the status through, which then tells of any restart.
+func TestAnAlertmanagerThatIsDownBehindAProxyHidesNoStatus(t *testing.T) {
+	withRig(t, func(r *rig) {
+		playShortAlertBehind(r, func(since time.Duration, _ string) (*http.Response, error) {
+			if since < 55*time.Second || since > 85*time.Second {
+				return nil, nil
+			}
+			return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
+		})
+		assert.Equal(r.t, []string{"Hot true", "Hot false"}, slices.Compact(r.story()))
+		assert.Empty(r.t, r.blind())
+	})
+}
+
+func TestAProxyThatHangsUpOnTheStatusHidesIt(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.allowBlind(reasonHidden)
+		t0 := playShortAlertBehind(r, func(_ time.Duration, method string) (*http.Response, error) {
+			if method == http.MethodGet {
+				return nil, io.ErrUnexpectedEOF
+			}
+			return nil, nil
+		})
+		assert.True(r.t, r.wasBlindAt(plus(t0, 10)) && r.wasBlindAt(plus(t0, 59)))
 	})
 }
