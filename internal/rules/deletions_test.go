@@ -160,3 +160,23 @@ func TestALateRowJustBeforeADeletionFiresAnAggregate(t *testing.T) {
 		assert.Equal(r.t, []string{doubtDeleted}, doubtsOf(r.take()))
 	})
 }
+
+// The target is down from 55 s to 70 s, which pages. Without the next 130 s of samples, it seems to have stayed down.
+func TestAnAlertThatADeletionMakesLongerNamesTheDeletion(t *testing.T) {
+	withRig(t, func(r *rig) {
+		t0 := r.load("alert: A, expr: up == 0")
+		r.write(plus(t0, 55), 0, "up")
+		r.write(plus(t0, 70), 1, "up")
+		change := r.startDeleting()
+		until(t0, 211)
+		change(func(ds *catalog.Deletions) {
+			ds.Add(deletionOf(signal.Metrics, "up", plus(t0, 60).UnixNano(), plus(t0, 199).UnixNano()))
+		})
+		r.forget(signal.Metrics)
+		r.write(plus(t0, 55), 0, "up")
+		r.write(plus(t0, 200), 1, "up")
+		until(t0, 1500)
+		doubts := doubtsOf(r.take())
+		assert.Equal(r.t, []string{"", doubtLonger + ", or " + doubtDeleted}, doubts)
+	})
+}

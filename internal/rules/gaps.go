@@ -37,10 +37,14 @@ func (s *state) gapsOf(key string) []gap {
 	return append([]gap{{To: s.LostAt, doubt: doubtLost}, {To: s.RepairedAt, doubt: doubtRepaired}}, s.Gaps[key]...)
 }
 
-// mark puts the doubt on those of a replay's findings that begin in the gap.
+// mark puts the doubt on those of a replay's findings that begin in the gap. Those that reach into it may be longer for it.
 func (g gap) mark(found []finding) {
 	for i, e := range found {
-		if g.From <= e.from && e.from <= g.To {
+		if e.to <= g.From || e.from > g.To {
+			continue
+		}
+		found[i].longerBy = cmp.Or(e.longerBy, g.doubt, doubtDeleted)
+		if e.from >= g.From {
 			found[i].alert.Doubt = cmp.Or(e.alert.Doubt, g.doubt, doubtDeleted)
 		}
 	}

@@ -128,6 +128,8 @@ type finding struct {
 	// inherited says that it is of an ancestor, and cut that it lasts until that left. seen is what the ledgers that the follower read had of it.
 	inherited, cut bool
 	seen           span
+	// longerBy is the doubt of a gap that some of it lies in, or empty.
+	longerBy string
 	// results are those of the sources that it was found with, until its look is over.
 	results *query.Overlay
 	// longestHold is how long an alert must fire for every route to have looked at it.
@@ -322,6 +324,8 @@ func (c claim) isHeld(end Alert) bool {
 
 func (c claim) doubt() string {
 	switch {
+	case c.known.told != 0 && c.longerBy != "":
+		return doubtLonger + ", or " + c.longerBy
 	case c.known.told != 0:
 		return doubtLonger
 	case c.firedSince:

@@ -112,6 +112,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [reference-7](reference-7-rare-worlds-that-disagree.md): rare worlds of several edits disagree with the plain reference
 - [RES-3](res-3-a-node-that-stays-open.md): a node that had lost the bucket never learnt that authentication was on, and served strangers through its peers
 - [RUL-9](rul-9-lines-acknowledged-late.md): a line that was acknowledged a few seconds late never tripped its alert
+- [rules-10, operator-8, operator-9](rules-10-a-deletion-paged-for-the-past.md): a deletion fires alerts for a time that has passed
 - [rules-5](rules-5-an-outage-paged-for-rows-on-their-way.md): after an outage, rules paged and resolved for the rows that it had held up
 - [senders-1](senders-1-a-series-beside-its-successor.md): a healthy pair shows a series beside its successor
 - [senders-5](senders-5-one-process-counts-twice.md): one process counts twice when a Collector varies its attributes
@@ -221,6 +222,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [audit-4](audit-4-a-large-metric-lost-its-places.md): a new series limit refused the established series of a metric that was too large to list
 - [audit-5](audit-5-a-fast-keeper-freed-all-places.md): a keeper with a fast clock freed all places under a series limit
 - [audit-6](audit-6-remote-write-refused-a-content-type.md): remote write got 415 under some content types
+- [blind-1, blind-2](blind-1-a-restart-behind-a-proxy-pages.md): a proxy's 502 was taken for a hidden status, and its hanging up was not
 - [bounds-1](bounds-1-the-bound-paged-falsely.md): after 6 minutes of flapping, rules paged falsely and without a mark
 - [bounds-3](bounds-3-probes-made-outages.md): a node's own slow probes passed for outages
 - [BUC-10](buc-10-a-removed-folder-of-drafts.md): a local store took no writes once its folder of drafts was removed
@@ -599,7 +601,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [RUL-7](rul-7-ended-alerts-and-memory.md): while Alertmanager was down, one tenant's ended alerts took a node past its memory
 - [RUL-8](rul-8-one-long-value-silenced-a-rule.md): one long value in a log line kept a rule from firing for anybody
 - [rules-1](rules-1-a-namesakes-move-stopped-repeats.md): after a rule moved, its namesake's alerts were no longer repeated
-- [rules-10, operator-8, operator-9](rules-10-a-deletion-paged-for-the-past.md): a deletion fired alerts for a time that had passed
 - [rules-12](rules-12-a-late-alerts-value.md): a late alert had the value of another time
 - [rules-14](rules-14-a-new-slow-group-stopped-readers.md): a new slow group stopped every rule that read its metric
 - [rules-15, rules-19, rules-20](rules-15-an-edit-waited-for-a-slow-group.md): an edit waited for a slow or paused group's next evaluation

@@ -182,7 +182,7 @@ func (r *run) judgeSilence(name string, tenures int) {
 	for i, p := range pages {
 		holes := slices.DeleteFunc(slices.Clone(r.world.deletions), func(d deletion) bool { return d.oven != steady || d.at > p.from })
 		switch {
-		case len(holes) == 0 || !strings.Contains(p.mark, "deleted") && (i == 0 || !strings.Contains(p.mark, "longer")):
+		case len(holes) == 0 || !strings.Contains(p.mark, "deleted"):
 			r.find("a false page", "%s has the pages %v", name, pages)
 		case i >= 2*len(holes)*tenures:
 			r.find("pages repeat", "%s has the pages %v", name, pages)
