@@ -9,6 +9,9 @@ import (
 // blindAlert is the built-in alert by which Pail says that it has not evaluated a rule.
 const blindAlert = "PailRuleBlind"
 
+// blindAfter is how late a group must be before that alert says so.
+const blindAfter = 5 * time.Minute
+
 // writeOffReasons are the reasons which say that an evaluation will never be made. The others say that one is still
 // owed, or concern replays or the Alertmanager, and so account for no page whose rows had come in time.
 var writeOffReasons = []string{"failed", "overflow", "too_slow", "too_late", "text_gone", "damaged"}
@@ -77,7 +80,14 @@ func (h History) calmUntil() time.Duration {
 	return until
 }
 
-// checkBlindness wants no built-in alert while nothing has failed, but for the rules that can never be evaluated.
+// mayFollowFaults reports whether a run's faults can be the cause of a built-in alert for a sound rule. They can only make a group late,
+// and by minutes: no rule is edited or over a limit, no object stays damaged, and the receiver takes all alerts and shows its status.
+func (b Blindness) mayFollowFaults() bool {
+	isLate := b.Reason == "overdue" || b.Reason == "stalled" || b.Reason == "too_slow"
+	return isLate && b.Times != nil && b.At-b.Times.Start >= blindAfter
+}
+
+// checkBlindness wants no built-in alert without a cause, or an engine that wrote everything off would pass.
 func (r *Report) checkBlindness(h History) {
 	calmUntil := h.calmUntil()
 	for _, b := range h.Blind {
@@ -86,7 +96,7 @@ func (r *Report) checkBlindness(h History) {
 			continue
 		}
 		r.Evidence["built-in alerts for other causes: "+b.Reason]++
-		if b.At < calmUntil {
+		if b.At < calmUntil || !b.mayFollowFaults() {
 			r.fail(AlertBlind, fmt.Sprintf("at %s came %s for the rule %q of the group %q, with the reason %q\n", clock(b.At), blindAlert, b.Rule, b.Group, b.Reason))
 		}
 	}

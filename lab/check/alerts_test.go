@@ -101,20 +101,22 @@ func TestADuePageIsSentOrItsTimeIsInABuiltInAlert(t *testing.T) {
 		change func(*History, *Blindness)
 		want   Rule
 	}{
-		"its rule and time":    {func(*History, *Blindness) {}, ""},
-		"its whole group":      {func(_ *History, b *Blindness) { b.Rule = "" }, ""},
-		"another rule":         {func(_ *History, b *Blindness) { b.Rule = brokenRule }, AlertLost},
-		"another group":        {func(_ *History, b *Blindness) { b.Group = "g2" }, AlertLost},
-		"no group":             {func(_ *History, b *Blindness) { b.Group, b.Rule = "", "" }, AlertLost},
-		"no time":              {func(_ *History, b *Blindness) { b.Times = nil }, AlertLost},
-		"an earlier time":      {func(_ *History, b *Blindness) { b.Times = &Span{0, 9 * time.Second} }, AlertLost},
-		"a later time":         {func(_ *History, b *Blindness) { b.Times = &Span{15 * time.Second, time.Minute} }, AlertLost},
-		"owed, and never made": {func(_ *History, b *Blindness) { b.Reason = "overdue" }, AlertLost},
-		"only a replay":        {func(_ *History, b *Blindness) { b.Reason = "replay_failed" }, AlertLost},
-		"it did fire":          {func(h *History, _ *Blindness) { h.Trips[1].Shown = true }, AlertLost},
+		"its rule and time":       {func(*History, *Blindness) {}, ""},
+		"its whole group":         {func(_ *History, b *Blindness) { b.Rule = "" }, ""},
+		"another rule":            {func(_ *History, b *Blindness) { b.Rule = brokenRule }, AlertLost},
+		"another group":           {func(_ *History, b *Blindness) { b.Group = "g2" }, AlertLost},
+		"no group":                {func(_ *History, b *Blindness) { b.Group, b.Rule = "", "" }, AlertLost},
+		"no time":                 {func(_ *History, b *Blindness) { b.Times = nil }, AlertLost + AlertBlind},
+		"an earlier time":         {func(_ *History, b *Blindness) { b.Times = &Span{0, 9 * time.Second} }, AlertLost},
+		"a later time":            {func(_ *History, b *Blindness) { b.Times = &Span{15 * time.Second, time.Minute} }, AlertLost},
+		"owed, and never made":    {func(_ *History, b *Blindness) { b.Reason = "overdue" }, AlertLost},
+		"only a replay":           {func(_ *History, b *Blindness) { b.Reason = "replay_failed" }, AlertLost + AlertBlind},
+		"a rule that cannot fail": {func(_ *History, b *Blindness) { b.Reason = "failed" }, AlertBlind},
+		"given up too soon":       {func(_ *History, b *Blindness) { b.At = time.Minute }, AlertBlind},
+		"it did fire":             {func(h *History, _ *Blindness) { h.Trips[1].Shown = true }, AlertLost},
 	} {
 		h := withTrip(1, held)
-		h.Blind = []Blindness{{Group: "g1", Rule: trippedRule, Reason: "too_slow", Times: &Span{12 * time.Second, 14 * time.Second}}}
+		h.Blind = []Blindness{{At: 6 * time.Minute, Group: "g1", Rule: trippedRule, Reason: "too_slow", Times: &Span{12 * time.Second, 14 * time.Second}}}
 		c.change(&h, &h.Blind[0])
 		assert.Equal(t, c.want, brokenBy(h), name)
 	}
@@ -152,7 +154,7 @@ func TestWhileNothingFailsNoPageIsSpareOrMissing(t *testing.T) {
 	second.StartsAt, second.Doubt = 20*time.Second, lengthened
 	withBlindness := func(rule, reason string) History {
 		h := withTrip(0, held, fires, ends)
-		h.Blind = []Blindness{{At: 20 * time.Second, Group: "g0", Rule: rule, Reason: reason}}
+		h.Blind = []Blindness{{At: 20 * time.Second, Group: "g0", Rule: rule, Reason: reason, Times: &Span{-blindAfter, 0}}}
 		return h
 	}
 	for name, c := range map[string]struct {
@@ -166,7 +168,7 @@ func TestWhileNothingFailsNoPageIsSpareOrMissing(t *testing.T) {
 		"lengthened":           {withTrip(0, held, fires, ends, second, ends), AlertTwice},
 		"a late row unseen":    {withTrip(alertGroups, blip), AlertLost},
 		"the broken rule":      {withBlindness(brokenRule, "failed"), ""},
-		"a sound rule":         {withBlindness(trippedRule, "replay_failed"), AlertBlind},
+		"a sound rule":         {withBlindness(trippedRule, "overdue"), AlertBlind},
 		"a whole group":        {withBlindness("", "stalled"), AlertBlind},
 	} {
 		c.Healthy = true

@@ -36,7 +36,7 @@ const (
 	NoWarning    Rule = "no-warning"    // a read at the level `any` does not say how old it is
 	AlertLost    Rule = "alert-lost"    // an alert that had to fire was neither sent nor named by the built-in alert, or one that ALERTS shows was not sent
 	AlertTwice   Rule = "alert-twice"   // an alert paged again, or was marked as doubtful, though nothing had failed
-	AlertBlind   Rule = "alert-blind"   // the built-in alert fired for a sound rule, though nothing had failed
+	AlertBlind   Rule = "alert-blind"   // the built-in alert fired for a sound rule, and no fault explains that
 	AlertStuck   Rule = "alert-stuck"   // the last that was sent of an alert is that it fires
 	AlertFalse   Rule = "alert-false"   // an alert fired without cause, or ended while its cause held
 	AlertTimer   Rule = "alert-timer"   // an alert fired sooner or later than its `for` allows

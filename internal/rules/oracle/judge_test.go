@@ -245,7 +245,8 @@ func longestPage(a *alert, after, end time.Duration) (longest time.Duration) {
 	return longest
 }
 
-// isShown reports whether Alertmanager has had an alert for long enough, or a built-in alert has the time of its episode.
+// isShown reports whether Alertmanager has had an alert for long enough. A restart that nobody can see may swallow
+// a page that it falls in, and a built-in alert must then have the time of its episode.
 // An earlier episode's end that a paused node was sending may take a minute out of it.
 func (r *run) isShown(a *alert, e span, after, need time.Duration) bool {
 	var mended alert
@@ -259,7 +260,8 @@ func (r *run) isShown(a *alert, e span, after, need time.Duration) bool {
 			mended.pages = append(mended.pages, p)
 		}
 	}
-	return longestPage(&mended, after, r.world.lasts) >= need || r.wasBlind(a.rule, e)
+	isSwallowed := func(p page) bool { return p.until > after && r.world.had(span{p.from, p.until + 1}, restarting) }
+	return longestPage(&mended, after, r.world.lasts) >= need || slices.ContainsFunc(a.pages, isSwallowed) && r.wasBlind(a.rule, e)
 }
 
 // mayPageAgain gives the cases in which delivery is only at least once. Alertmanager may have forgotten the alert, which its next
