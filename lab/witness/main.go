@@ -102,6 +102,7 @@ type History struct {
 	Lives                          []*Life
 	Trips                          []*Trip
 	Notices                        []Notice
+	Blind                          []Blind
 	ClockMoved                     int64          // the largest jump of the machine's clock
 	Findings                       []Finding      // of the checks that are made on the spot
 	Counts                         map[string]int // of what was done, and of what the bucket saw
