@@ -17,6 +17,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -69,7 +70,7 @@ func goTest(t *testing.T, env []string, pkg, pattern, passed string, args ...str
 	require.Contains(t, out, "--- PASS: "+passed)
 }
 
-// testStore runs the bucket's conformance tests and the test that kills every node, on the bucket with the URL root?parameters.
+// testStore runs the bucket's conformance tests, the test that kills every node and a backup, on the bucket with the URL root?parameters.
 func testStore(t *testing.T, env []string, root, parameters string) {
 	t.Run("bucket", func(t *testing.T) {
 		goTest(t, env, "pail/internal/store/bucket", "TestConformance/other", "TestConformance/other/races", "-bucket", root+"?"+parameters)
@@ -80,6 +81,18 @@ func testStore(t *testing.T, env []string, root, parameters string) {
 		goTest(t, env, "pail/e2e", test, test, "-bucket", store)
 		pail, _ := launchtest.Binaries(t)
 		t.Log(run(t, env, pail, "fsck", "--bucket", store))
+	})
+	t.Run("backup", func(t *testing.T) {
+		pail, _ := launchtest.Binaries(t)
+		at := func(prefix string) string { return root + "/" + prefix + "?" + parameters }
+		rows := func(store string) []string {
+			return regexp.MustCompile(`\([\d,]+ rows`).FindAllString(run(t, env, pail, "fsck", "--bucket", store), -1)
+		}
+		backUp := []string{pail, "backup", "--bucket", at("kill"), "--to", at("backups"), "--keep-last=1"}
+		run(t, env, backUp...)
+		assert.Contains(t, run(t, env, append(backUp, "--verify")...), "copied 0 objects")
+		run(t, env, pail, "restore", "--from", at("backups"), "--bucket", at("restored"))
+		assert.Equal(t, rows(at("kill")), rows(at("restored")))
 	})
 }
 

@@ -58,3 +58,18 @@ What stops a writer from committing behind a fence stayed too. It reconciles not
 - A backup that was paused for 30 s in a read of the checkpoint gave up. It now reads again.
 - If the old prefix is emptied and restored into while an old node is frozen, a block that the node was uploading can land in the new store. No query reads it. fsck names its lane, and a repair has it swept.
   Letting the sweeper adopt such blocks was rejected, since a repair's own blocks look the same until its checkpoint is stored.
+
+Both then passed the 200 seeds from 7001, which had not been run before.
+
+## Measurements
+
+`pail-lab bench --backup-to --restore-to` backs up under load, and audits the restored store. All runs had four cores of a machine whose load was between 100 and 200.
+
+| Run | A backup took | The restore took | Rows missing of those just before it |
+|---|---|---|---|
+| Scale 0.01, a kill every 20 s, a backup every 30 s | 1.3 to 2.6 s | 0.7 s | 0 of 1,615,059 |
+| Scale 0.02, a backup every 15 s, twice | 1.5 to 3.9 s | 1.4 and 1.1 s | 0 of 3,230,754, and 0 of 3,228,153 |
+
+At scale 0.02 the p99 of write-then-read was 1,015 and 515 ms without backups, and 485 and 1,116 ms with them, by turns. That is the machine's noise, so it shows nothing about their cost.
+
+On MinIO, at scale 0.01, one backup was killed and two were then raced, eight times over. The last was restored after a killed restore, and counted the same 1,575,057 lines as the store.
