@@ -23,9 +23,11 @@ At 90,000 rules the evaluations alone fill nine tenths of those cores, and the r
 The last saved some CPU, but no time that could be measured. It also asks every shard of logs, and needs the whole answer in one query's memory. So it was undone.
 One service for each tenant would unpack least. But a node that takes groups over looks each up alone, and would then pass over all of the tenant's streams each time.
 
+On twelve cores of a quiet machine, by turns, with `--seconds 60` and 90,000 rules, the list took **1.25, 1.20 and 1.04 s**. At 9c8b5b76 it took 6.8, 5.3 and 5.2 s there.
+
 ## What is left
 
-**The aim of 2 s at 90,000 rules was not reached on these cores,** and no run had cores to spare. `group_limit` and the filters make a page cheap.
+**The aim of 2 s at 90,000 rules is met only with cores to spare.** `group_limit` and the filters make a page cheap.
 The next step would be to ask the nodes that evaluate the groups, which have the states in memory. That needs a new call, and a rule for when a node's memory counts as committed.
 
 ## Why the states of old formats are not migrated
