@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,8 +33,8 @@ var (
 	keptWords   = []string{"kept-series", "kept-beside-api", "kept-line", "kept-beside-loki", "kept-trace-id!!!"}
 )
 
-// sendWords stores two samples, two lines and a span.
-func (r rig) sendWords(p *launch.Process, tenant string, at time.Time, words []string) {
+// sendWords sends two samples, two lines and a span, and returns how many of the three writes had rows rejected for a deletion.
+func (r rig) sendWords(p *launch.Process, tenant string, at time.Time, words []string) (rejected int) {
 	const resource = `"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"shop"}}]}`
 	point := `{"attributes":[{"key":"word","value":{"stringValue":%q}}],"timeUnixNano":"TIME","asInt":"1"}`
 	line := `{"timeUnixNano":"TIME","body":{"stringValue":%q}}`
@@ -44,12 +45,32 @@ func (r rig) sendWords(p *launch.Process, tenant string, at time.Time, words []s
 	} {
 		body = strings.ReplaceAll(body, "TIME", fmt.Sprint(at.UnixNano()))
 		r.await(path+" took a write", func() bool {
-			e, _, _ := r.client.Do(r.t.Context(), node(p), http.MethodPost, check.Request{
+			e, _, reply := r.client.Do(r.t.Context(), node(p), http.MethodPost, check.Request{
 				Path: path, Header: http.Header{"Content-Type": {"application/json"}, "X-Scope-Orgid": {tenant}}, Body: []byte(body),
 			})
+			if e.OK() && bytes.Contains(reply, []byte("a standing deletion covers")) {
+				rejected++
+			}
 			return e.OK()
 		})
 	}
+	return rejected
+}
+
+// addUnaware starts an ingester that then reads no further checkpoint, so that it stores the rows of later deletions.
+func (r rig) addUnaware() *launch.Process {
+	var blind atomic.Bool
+	store := proxy(r.t, r.Store.URL)
+	link := serve(r.t, func(w http.ResponseWriter, request *http.Request) {
+		if blind.Load() && strings.HasSuffix(request.URL.Path, "/catalog/current") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(w, request)
+	})
+	p := r.add(launch.Ingest, "--bucket", launch.BucketAt(link))
+	blind.Store(true)
+	return p
 }
 
 // textOfBlocks returns every value of every block in the bucket, live or not, as another reader of Parquet finds them.
@@ -82,9 +103,10 @@ func TestDeletedRowsStayHiddenThroughKillsAndLeaveTheBucket(t *testing.T) {
 	t.Parallel()
 	r := start(t, launch.Config{Ingesters: 1, Combined: 2, NodeArgs: []string{"--compact-interval=4s"}})
 	nodes, at := r.Nodes(), time.Now()
+	urls := strings.Join(r.URLs(), ",")
 	binary, _ := launchtest.Binaries(t)
 	pail := func(tenant string, args ...string) string {
-		out, err := exec.CommandContext(t.Context(), binary, append(args, "--tenant", tenant, "--url", strings.Join(r.URLs(), ","))...).CombinedOutput()
+		out, err := exec.CommandContext(t.Context(), binary, append(args, "--tenant", tenant, "--url", urls)...).CombinedOutput()
 		return fmt.Sprint(string(out), err)
 	}
 	shows := func(tenant string, shown, hidden []string) {
@@ -123,6 +145,7 @@ func TestDeletedRowsStayHiddenThroughKillsAndLeaveTheBucket(t *testing.T) {
 	assert.Regexp(t, "(?s)give --tenant.*exit status", pail("", "delete", "--whole-tenant", "--apply"))
 	shows("acme", doomedWords, nil)
 
+	unaware := r.addUnaware()
 	killed := 0
 	for _, args := range deletions {
 		nodes[killed].Kill()
@@ -147,8 +170,9 @@ func TestDeletedRowsStayHiddenThroughKillsAndLeaveTheBucket(t *testing.T) {
 	loki(http.MethodPost, fmt.Sprintf("?start=%d&query=%s", at.Unix(), url.QueryEscape(`{service_name="shop"} |~ "doomed.*loki"`)))
 	shows("acme", keptWords, doomedWords)
 
-	r.sendWords(nodes[0], "acme", at, doomedWords)
-	for _, p := range nodes {
+	require.Equal(t, 3, r.sendWords(nodes[1], "acme", at, doomedWords), "by the node that made the last deletion")
+	require.Zero(t, r.sendWords(unaware, "acme", at, doomedWords))
+	for _, p := range r.Nodes() {
 		p.Kill()
 	}
 	for _, p := range nodes {
