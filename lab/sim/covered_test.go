@@ -94,11 +94,18 @@ func TestANodeThatMissedALiftRejectsNoRowForGood(t *testing.T) {
 	play(t, func(s *stage) {
 		h, cutOff := s.start(both), s.start(ingester)
 		s.must(cutOff, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0", "end=4e9")
-		defer s.Obstruct(Refuse, requests(cutOff, "get", catalog.CheckpointKey)).Lift()
+		cut := s.Obstruct(Refuse, requests(cutOff, "get", catalog.CheckpointKey))
 		s.awaitLift(h, 1)
 		sent, _, _ := s.Client.Do(s.life, cutOff.Door(), http.MethodPost, plainWrite(rowNow(signal.Metrics)))
 		require.Equal(t, http.StatusServiceUnavailable, sent.Status)
 		require.Contains(t, sent.Text, "whether the tenant's deletions still stand")
+
+		cut.Lift() // the node learns of the lift only after it has read the next write
+		sent, _, _ = s.Client.Do(s.life, cutOff.Door(), http.MethodPost, plainWrite(rowNow(signal.Metrics)))
+		require.Equal(t, http.StatusServiceUnavailable, sent.Status)
+		require.Contains(t, sent.Text, "a deletion was lifted")
+		s.sendRows(cutOff, "default", rowNow(signal.Metrics))
+		require.True(t, s.showsSamples(h, time.Now()))
 	})
 }
 
