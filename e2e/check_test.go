@@ -35,6 +35,12 @@ func TestShortCheck(t *testing.T) {
 	}
 }
 
+func TestShortCheckWithDamagedListings(t *testing.T) {
+	t.Parallel()
+	report := runCheck(t, "--seconds=20", "--profile=listings", "--faults=listings,kill,cut-peers,partition")
+	assert.Positive(t, report.Evidence["fault "+string(check.Listings)])
+}
+
 func TestShortCheckOfAlerts(t *testing.T) {
 	t.Parallel()
 	runCheck(t, "--seconds=20", "--alerts", "--faults=kill,kill-all,pause,isolate")

@@ -21,7 +21,7 @@ const checkZones = 2
 type checkCommand struct {
 	Seconds int           `help:"How long the load and the faults last, or longer if a fault has yet to come. The audit follows." default:"120"`
 	Seed    uint64        `help:"Chooses the load, the faults and the store's delays. Random by default."`
-	Faults  []string      `help:"The faults to inject, of: ${enum}." default:"all" enum:"all,none,kill,kill-all,term,pause,down,cut-bucket,cut-peers,partition,isolate,join,listings"`
+	Faults  []string      `help:"The faults to inject, of: ${enum}. All leaves out listings." default:"all" enum:"all,none,kill,kill-all,term,pause,down,cut-bucket,cut-peers,partition,isolate,join,listings"`
 	Longest time.Duration `help:"The longest that one fault lasts, if that is under a quarter of the run." default:"30s"`
 	Profile string        `help:"The stand-in's profile." default:"hostile" enum:"none,s3,stalls,hostile,together,narrow,listings"`
 	Rate    uint          `help:"New writes a second. Each brings about four reads." default:"30"`
@@ -100,8 +100,8 @@ func (c *checkCommand) config() (config check.Config, err error) {
 			slices.Repeat([]launch.Role{launch.Both}, int(c.Both)),
 		),
 	}
-	for _, fault := range check.Faults {
-		chosen := slices.Contains(c.Faults, "all") || slices.Contains(c.Faults, string(fault))
+	for _, fault := range slices.Concat(check.Faults, check.ExtraFaults) {
+		chosen := slices.Contains(c.Faults, "all") && slices.Contains(check.Faults, fault) || slices.Contains(c.Faults, string(fault))
 		if chosen && (len(c.URLs) == 0 || fault == check.Down) {
 			config.Faults = append(config.Faults, fault)
 		}

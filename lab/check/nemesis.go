@@ -35,8 +35,11 @@ const (
 	Started Fault = "started"
 )
 
-// Faults lists all that a nemesis can do.
-var Faults = []Fault{Kill, KillAll, Term, Pause, Down, CutBucket, CutPeers, Partition, Isolate, Join, Listings}
+// Faults is the usual deck. What a seed deals depends on its length and order, so a new fault goes to ExtraFaults.
+var Faults = []Fault{Kill, KillAll, Term, Pause, Down, CutBucket, CutPeers, Partition, Isolate, Join}
+
+// ExtraFaults are dealt only in runs that name them.
+var ExtraFaults = []Fault{Listings}
 
 // victim is a node and its links.
 type victim struct {
