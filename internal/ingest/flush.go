@@ -151,7 +151,7 @@ func (w *Writer) flushWhenDue(ctx context.Context) {
 		queued := w.queued.Next()
 		gathering := w.untilNextHandOver()
 		wait := w.step()
-		if !w.unsent.empty() {
+		if !w.unsent.empty() || !w.withheld.empty() {
 			wait = min(wait, lookAgain)
 			if gathering > 0 {
 				wait = min(wait, gathering)
@@ -164,7 +164,8 @@ func (w *Writer) flushWhenDue(ctx context.Context) {
 
 // step flushes if that is due, and returns the time until it should be called again. w.mu must be held.
 func (w *Writer) step() time.Duration {
-	grounded, full := !w.heedLifts() || w.grounded(), w.flights >= maxFlights
+	w.heedLifts()
+	grounded, full := w.grounded(), w.flights >= maxFlights
 	if grounded || full && w.stuckFor() > 0 {
 		w.unboard()
 	}

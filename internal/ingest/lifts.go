@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"slices"
 	"time"
 
 	"pail/internal/base/refusal"
@@ -17,12 +16,13 @@ const outlivesLift = 7 * time.Second
 
 var errLifted = refusal.Unavailable.Errorf("a deletion was lifted while the write was held up")
 
-// heedLifts drops the buffered writes that a lift may have overlooked, and reports whether the others may go on.
+// heedLifts drops the buffered writes that a lift may have overlooked.
 //
 // A lift must show no write that its deletion covered, so it waits for the ingesters' earlier buffered writes. But it cannot
-// wait for a node that was taken for dead. Such a node holds its old writes back until it has read the checkpoint. A lifted
-// deletion leaves no selector, so all of a signal's go. A node that is shutting down does not wait. w.mu must be held.
-func (w *Writer) heedLifts() bool {
+// wait for a node that was taken for dead. Such a node withholds its old writes until it has read the checkpoint, and all
+// other writes go on meanwhile. A lifted deletion leaves no selector, so all of a signal's go. A node that is shutting down
+// withholds nothing. w.mu must be held.
+func (w *Writer) heedLifts() {
 	var old []*write
 	for _, wr := range w.pending {
 		if time.Since(wr.arrived) < outlivesLift {
@@ -33,18 +33,27 @@ func (w *Writer) heedLifts() bool {
 		}
 	}
 	if len(old) == 0 {
-		return true
+		return
 	}
 	lifts, current := w.lifts()
-	old = slices.DeleteFunc(old, func(wr *write) bool { return !wr.precedes(lifts) })
+	dropped := 0
 	for _, wr := range old {
-		w.meter.lifted.Inc()
-		w.finish(wr, commit.ID{}, errLifted)
+		if wr.precedes(lifts) {
+			w.finish(wr, commit.ID{}, errLifted)
+			dropped++
+		}
 	}
-	if len(old) > 0 {
-		w.Log.Warn("dropped buffered writes that were held up while a deletion was lifted, since it may have covered them", "writes", len(old))
+	if dropped > 0 {
+		w.meter.lifted.Add(float64(dropped))
+		w.Log.Warn("dropped buffered writes that were held up while a deletion was lifted, since it may have covered them", "writes", dropped)
 	}
-	return current || w.draining
+	isOld := func(wr *write) bool { return wr.acknowledged && !wr.arrived.After(old[len(old)-1].arrived) }
+	if current || w.draining {
+		w.withheld.moveTo(&w.unsent, isOld)
+	} else {
+		w.boarded.moveTo(&w.withheld, isOld)
+		w.unsent.moveTo(&w.withheld, isOld)
+	}
 }
 
 func (w *Writer) lifts() (_ Lifts, current bool) {

@@ -40,6 +40,13 @@ func (q *queue) remove(test func(*write) bool) (removed []*write) {
 	return removed
 }
 
+// moveTo moves the writes that pass a test to the end of another queue.
+func (q *queue) moveTo(other *queue, test func(*write) bool) {
+	for _, wr := range q.remove(test) {
+		other.push(wr)
+	}
+}
+
 // batch is some writes that travel together.
 type batch struct {
 	writes []*write

@@ -46,13 +46,13 @@ func (w *Writer) room(tenant string) error {
 }
 
 // behind reports whether a write has waited for too long. That a large one
-// has says little about the bucket, so it counts only against its own tenant.
+// has says little about the bucket, so it counts only against its own tenant. A withheld one says nothing.
 func (w *Writer) behind(tenant string) bool {
 	for _, wr := range w.pending {
 		if time.Since(wr.arrived) <= refuseAfter {
 			break
 		}
-		if !wr.finished() && (!wr.large || wr.tenant == tenant) {
+		if !wr.finished() && wr.in != &w.withheld && (!wr.large || wr.tenant == tenant) {
 			return true
 		}
 	}

@@ -53,7 +53,7 @@ func (s *sender) alone() bool { return time.Now().Before(s.aloneUntil) }
 // until one does, or for this node's own flush if it has a lane. w.mu must be held.
 func (w *Writer) send() {
 	w.offer()
-	if !w.unsent.empty() {
+	if !w.unsent.empty() || !w.withheld.empty() {
 		w.queued.Notify()
 	}
 }
@@ -65,7 +65,8 @@ func (w *Writer) send() {
 // But all may be, so it reaches past them slowly.
 // While it is starved, those that are silent or late count too, until they fail or are dead. w.mu must be held.
 func (w *Writer) offer() (mayFlush bool) {
-	if !w.heedLifts() || w.unsent.empty() || w.life.Err() != nil {
+	w.heedLifts()
+	if w.unsent.empty() || w.life.Err() != nil {
 		return false
 	}
 	if w.draining || w.sender.alone() {

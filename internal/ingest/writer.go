@@ -103,6 +103,7 @@ type Writer struct {
 
 	mu       sync.Mutex
 	unsent   queue    // this node's own writes that need a flusher
+	withheld queue    // its old buffered writes, until it knows of every lift
 	pending  []*write // by arrival; the first is unfinished
 	queued   round.Broadcast
 	used     int64

@@ -17,7 +17,7 @@ A buffered write has no deadline, so a lift now first asks every ingester in the
 
 **An ingester that was taken for dead** (tools-9) is not asked, and to wait for it would hold up every lift after a crash, which looks the same.
 So a buffered write keeps the versions of the last lifts. Once it is older than a lift takes, it is sent on only by a node that has lately read the checkpoint, and is dropped if a deletion of its signal has been lifted since.
-That also takes rows that no deletion covered, since a lifted one leaves no selector. P6 allows it, and `pail_ingest_dropped_for_lifts_total` counts them.
+That also takes rows that no deletion covered, of any tenant, since a lifted one leaves no selector. P6 allows it, and `pail_ingest_dropped_for_lifts_total` counts them.
 A write that had already left for another flusher when its node was paused, or whose node shuts down before it has read the checkpoint, is not held back.
 
 **The script was replaced** when covered rows came to be rejected, since it demanded 204 for one. The one in lab/bugs demands the 400, and then has an ingester that cannot read the checkpoint hold the sample.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"pail/internal/signal"
+	"pail/internal/store/catalog"
 )
 
 func TestALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
@@ -41,4 +43,36 @@ func TestAnIngesterThatIsTakenForDeadKeepsTheBufferedWritesThatNoLiftConcerns(t 
 		time.Sleep(30 * time.Second)
 		require.True(t, s.showsSamples(h, time.Now()))
 	})
+}
+
+func TestABufferedWriteThatWaitsForTheCheckpointHoldsUpNoOther(t *testing.T) {
+	for name, lose := range map[string]func(*stage, *Host) (mend func()){
+		"the checkpoint cannot be read": func(s *stage, _ *Host) func() {
+			return s.Obstruct(Refuse, requests(nil, "get", catalog.CheckpointKey)).Lift
+		},
+		"the ingester alone lacks the bucket": func(s *stage, holder *Host) func() {
+			return s.Obstruct(Refuse, requests(holder, "", "")).Lift
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				h, holder := s.startIn("a", both), s.startIn("a", ingester)
+				time.Sleep(5 * time.Second)
+				outage := s.Obstruct(Refuse, requests(nil, "", ""))
+				mend := lose(s, holder)
+				write := plainWrite(rowNow(signal.Metrics))
+				write.Header.Set("X-Write-Mode", "buffered")
+				s.insist(holder, "default", http.MethodPost, write)
+				time.Sleep(time.Minute)
+				outage.Lift()
+				time.Sleep(30 * time.Second)
+				for i := range 5 {
+					require.True(t, bucketPush(s, holder, fmt.Sprint(i)))
+				}
+				mend()
+				time.Sleep(30 * time.Second)
+				require.True(t, s.showsSamples(h, time.Now()))
+			})
+		})
+	}
 }
