@@ -38,5 +38,5 @@ So it costs nothing while writers answer. A writer that is cut off has often tak
 Real nodes at scale 0.01 made 44 to 45 puts, 27 to 28 gets and under 2 listings a second, before and after.
 
 **What is left.** Each of these needs a second fault beside the listing's.
-A lane whose writer could not put it on the roll within 2 s rests on its two registrations until a checkpoint has it, and a listing that lacks both hides it.
+A lane whose writer could not put it on the roll within 2 s rests on its two registrations until a checkpoint has it, and a listing that lacks both [hides it](bugs/listings-1-a-listing-that-hides-a-new-lane.md), unless it lacks the roll too.
 A listing that lacks the slots beyond a deleted record hides that loss. Two listings that are damaged in the same way are believed, where Pail lists twice.

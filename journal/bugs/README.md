@@ -101,6 +101,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [lasts-2](lasts-2-short-stalls-page-falsely.md): stalls of puts of 9 s page for the rows that they held up
 - [lifts-3](lifts-3-a-lift-without-a-note.md): a backup that is copied over a lift of 872a33df costs the rows since
 - [lifts-6](lifts-6-notes-stay.md): the notes of lifts stay in the bucket for ever
+- [listings-1](listings-1-a-listing-that-hides-a-new-lane.md): a listing can hide a lane that no checkpoint has yet
 - [LOG-15](log-15-ipv6-beside-a-colon.md): `|= ip(...)` missed an IPv6 address beside a colon
 - [LOG-17](log-17-columns-differ-in-case.md): SQL could not find metadata whose names differed only in case
 - [LOG-7](log-7-large-traces.md): a large trace was acknowledged, could not be read, and failed the searches near it
@@ -767,6 +768,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [windows-4](windows-4-a-namesakes-note-lifts-a-deletion.md): repair took an undone history's note for the lift of a new deletion
 - [windows-5](windows-5-puts-fence-one-another.md): on a slow disk, puts on `file://` fenced one another again and again
 - [windows-6](windows-6-a-restored-copy-looks-newer-than-its-lift.md): a restored `deletions` looked newer than its lift
+- [withheld-1](withheld-1-one-buffered-write-stops-an-ingester.md): one buffered write that waited for the checkpoint stopped all writes of its ingester
 - [WRI-1, PRO-1](wri-1-sigterm-lost-buffered-writes.md): a rolling restart lost acknowledged buffered writes
 - [WRI-10](wri-10-keyed-retry-after-an-hour.md): a keyed log write without timestamps counted twice after an hour, or across a jump of the bucket's clock
 - [WRI-11](wri-11-unseen-rollbacks.md): two kinds of rollback went unseen, and lost rows

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,4 +156,20 @@ func TestAKeyThatIsOnlyListedDoesNotPutAnEmptyBucketInUse(t *testing.T) {
 	}}, bucket.ClientOptions{})
 	defer client.Close()
 	require.NoError(t, catalog.Create(t.Context(), client, rand.Uint64))
+}
+
+func TestAListingThatIsCutShortHidesNoLaneThatMissedTheRoll(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		var cut atomic.Bool
+		reader := r.openWithListings(func(prefix, _ string, entries []bucket.Entry) []bucket.Entry {
+			if prefix == commit.RegistrationsPrefix && cut.Swap(false) {
+				return nil
+			}
+			return entries
+		})
+		lane := r.lane(commit.Ingest)
+		r.write(lane, 3)
+		cut.Store(true)
+		requireExactSurvey(t, reader, []*commit.Lane{lane})
+	})
 }
