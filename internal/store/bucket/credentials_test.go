@@ -121,3 +121,31 @@ func TestANodeStartsWhileItsMachinesRoleCannotBeFetched(t *testing.T) {
 	require.NoError(t, err)
 	assert.False(t, client.LacksCredentials())
 }
+
+func TestAzureSaysWhetherItsIdentityGivesTokens(t *testing.T) {
+	var down atomic.Bool
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if down.Load() {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		_, _ = fmt.Fprintf(w, `{"access_token": "token", "token_type": "Bearer", "expires_on": "%d"}`, time.Now().Add(time.Minute).Unix())
+	}))
+	defer source.Close()
+	store := httptest.NewServer(http.NotFoundHandler()) // which fails each handshake, after the token has been fetched
+	defer store.Close()
+	for name, value := range map[string]string{
+		"AZURE_STORAGE_KEY": "", "AZURE_STORAGE_SAS_TOKEN": "", "AZURE_TOKEN_CREDENTIALS": "ManagedIdentityCredential",
+		"IDENTITY_ENDPOINT": source.URL, "IDENTITY_HEADER": "header",
+	} {
+		t.Setenv(name, value)
+	}
+	client := newClient(t, open(t, "azblob://pail?account=pail&endpoint=https://"+store.Listener.Addr().String()), bucket.ClientOptions{NoHedging: true})
+	for _, lacks := range []bool{true, false} {
+		down.Store(lacks)
+		_, err := client.Put(bucket.WithLimit(t.Context(), bucket.Limit{Failures: 1}), "key", nil, always)
+		require.Error(t, err)
+		assert.NotErrorIs(t, err, bucket.ErrDenied, "the token service's refusal is not the store's")
+		assert.Equal(t, lacks, client.LacksCredentials(), err)
+	}
+}
