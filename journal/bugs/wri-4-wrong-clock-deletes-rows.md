@@ -22,7 +22,8 @@ writer's clock is over a minute ahead of the bucket's. Older builds cannot read 
 The command raises a count in the checkpoint, and a node that sees it rise forgets its doubt. A stored time would not do: if the clocks went back, it would cover the next jump too.
 The steady clock goes on meanwhile, since a row that is too old by it is so in either history. Merges go by the clock that dates their blocks, so that a doubt of months does not leave them undone.
 `TestClocksThatAreAllFarAheadExpireNothingUntilTheyAreAccepted` took the place of the marked test.
+A rebuilt checkpoint takes the doubt over from the witness. At first it did not, so a repair accepted the jump: `TestARepairAcceptsNoJumpOfTheClocks`.
 
-**What is left.** Clocks that are all ahead by up to a day, for over an hour, expire rows early by as much. A store that was off for over a day keeps its expired rows until the command is given.
+**What is left.** Clocks that are all ahead by up to a day, for over an hour, expire rows early by as much. A store that was off for over a day keeps its expired rows until the command is given. A repair knows of no jump that came after the last checkpoint or witness that is left.
 
 **Why no fix is possible.** In one history the machines are off for a year, and in the other all their clocks are set a year ahead while they restart. Every clock and object reads the same afterwards. Only an operator knows which it was.

@@ -277,6 +277,48 @@ func TestAMonthWithoutNodesExpiresNothingUntilItIsAccepted(t *testing.T) {
 	})
 }
 
+func TestARepairAcceptsNoJumpOfTheClocks(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		s.ExpectDamage()
+		require.True(t, bucketPush(s, s.start(writeCalm()), "expires"))
+		s.rest()
+		old := s.Keys(block.Folder)
+		s.killAll()
+		time.Sleep(31 * writeDay)
+		s.start(writeCalm())
+		time.Sleep(5 * time.Minute)
+		s.killAll()
+		s.erase(catalog.CheckpointKey)
+		s.repair()
+		h := s.start(writeCalm())
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, old, s.Keys(block.Folder))
+
+		s.acceptClock(h)
+		time.Sleep(3 * time.Minute)
+		require.Empty(t, s.Keys(block.Folder))
+	})
+}
+
+func TestAJumpIsAcceptedForALeaderThatSleptThroughThat(t *testing.T) {
+	playDamaged(t, func(s *stage) {
+		require.True(t, bucketPush(s, s.start(writeCalm()), "expires"))
+		s.rest()
+		s.killAll()
+		time.Sleep(31 * writeDay)
+		leader := s.start(writeCalm())
+		time.Sleep(time.Minute)
+		successor := s.start(writeCalm())
+		paused := leader.Pause()
+		time.Sleep(4 * time.Second)
+		s.acceptClock(successor)
+		successor.Kill()
+		paused.Lift()
+		time.Sleep(5 * time.Minute)
+		require.Empty(t, s.Keys(block.Folder))
+	})
+}
+
 func TestLateRowsAreKeptByANodeThatStartsWhileTheBucketsClockIsBehind(t *testing.T) {
 	playDamaged(t, func(s *stage) {
 		h := s.start(writeCalm())

@@ -54,6 +54,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 		c.Upgraded = old.Upgraded
 		c.Shards = old.Shards
 		c.lag = old.lag
+		c.storedClock = old.storedClock // or a repair would accept a jump of the clocks
 	}
 	for kind, shards := range c.Shards {
 		c.Shards[kind] = nil
