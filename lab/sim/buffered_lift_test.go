@@ -29,6 +29,25 @@ func TestALiftShowsNoBufferedWriteOfAnIngesterThatIsTakenForDead(t *testing.T) {
 	})
 }
 
+func TestAnIngesterThatWakesSendsNoOldBufferedWriteBeforeItHasReadTheCheckpoint(t *testing.T) {
+	play(t, func(s *stage) {
+		h, holder := s.startIn("a", both), s.startIn("a", ingester)
+		write := plainWrite(rowNow(signal.Metrics))
+		write.Header.Set("X-Write-Mode", "buffered")
+		unread := s.Obstruct(Refuse, requests(holder, "get", catalog.CheckpointKey))
+		isolated := s.Obstruct(Refuse, func(hop Hop) bool { return requests(holder, "", "")(hop) || calls(holder)(hop) })
+		s.insist(holder, "default", http.MethodPost, write)
+		s.must(h, "default", http.MethodPost, deletionsPath, "signal=metrics", "match[]=m0")
+		var storedBy int64
+		s.until("the deletion is lifted", func() bool { return s.lift(h, 1, &storedBy) })
+		isolated.Lift()
+		time.Sleep(30 * time.Second)
+		unread.Lift()
+		time.Sleep(30 * time.Second)
+		require.False(t, s.showsSamples(h, time.Now()))
+	})
+}
+
 func TestAnIngesterThatIsTakenForDeadKeepsTheBufferedWritesThatNoLiftConcerns(t *testing.T) {
 	play(t, func(s *stage) {
 		h, holder := s.start(both), s.start(ingester)
