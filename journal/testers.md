@@ -39,6 +39,7 @@ Each tester was a model that had written none of the code, and that showed its f
 | sides | The fixes of deltas, tails, partitions and the series limit | 29 | 5 | 2 |
 | lasts | The fixes of what bounds, links and sides had found | 22 | 2 | 2 |
 | inputs | Format 5's rejections, names and lists of parameters across an upgrade, deltas and long steps beside 9c8b5b76, and the page | 25 | 3 | 3 |
+| listings, withheld | The fixes of listings, 409s, jumps of the clocks, readiness and buffered writes at a lift, and the marks | 35 | 6 | 3 |
 
 Most finds by testers of fixes came from the fixes themselves, though each of those had passed its script and a new test. Many were a new guess, such as whose a sample is or which history should win.
 Others showed only beside a node of 872a33df. The last column also counts what an earlier fix after 872a33df caused. Every tester found something, so there are surely more.

@@ -418,6 +418,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [logs-7](logs-7-late-lines-close-a-live-tail.md): a few late lines close a live tail, and its cursor never works again
 - [logs-8](logs-8-a-filter-counts-a-retry-twice.md): with a filter, a push that was retried across the upgrade counts twice
 - [logs-9](logs-9-a-call-that-never-was.md): the dependency graph shows a call that never was
+- [marks-1](marks-1-a-mark-hid-a-caught-panic.md): a mark hid a panic that Pail had caught, or that ended a node
 - [MEM-1](mem-1-a-large-write-beside-a-flush.md): the largest writes, one after another, took a small node past its memory
 - [MEM-9](mem-9-a-stuck-shard-held-up-other-signals.md): on a tiny node, a shard of logs that could not flush got other signals' writes and reads refused
 - [mends-1](mends-1-a-pairs-count-drifts.md): a pair's count drifts by more than one

@@ -104,7 +104,7 @@ func (r Report) Broken() map[Rule]int {
 	return broken
 }
 
-// String gives the evidence, and explains the first few violations of each rule.
+// String gives the evidence, and explains the first few violations of each rule. It tells every incident, since any may be a crash.
 func (r Report) String() string {
 	const examples = 3
 	var out strings.Builder
@@ -113,7 +113,7 @@ func (r Report) String() string {
 	}
 	broken, told := r.Broken(), map[Rule]int{}
 	for _, v := range r.Violations {
-		if told[v.Rule]++; told[v.Rule] <= examples {
+		if told[v.Rule]++; told[v.Rule] <= examples || v.Rule == Incident {
 			fmt.Fprintf(&out, "\nVIOLATION %s (%d of %d)\n%s", v.Rule, told[v.Rule], broken[v.Rule], v.Explanation)
 		}
 	}

@@ -49,8 +49,8 @@ var (
 	errMemory = errors.New("it took too much memory")
 )
 
-// crash is the line with which Go reports that a process has crashed.
-var crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
+// crash is a report of a crash, of a data race, or of a panic that Pail has caught. It may be of a node that the test has started.
+var crash = regexp.MustCompile(`\b(panic: |fatal error: |DATA RACE|a panic failed one request|this met a bug in Pail).*`)
 
 // Bug marks a test that always fails. It must be the first statement of a top-level test, but for t.Parallel. It reports
 // whether it has run the test, which must then return. The ids are those of journal/bugs, joined by commas.

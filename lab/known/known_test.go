@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/round"
 )
 
 const actVariable = "KNOWN_TEST_ACT"
@@ -104,6 +106,10 @@ func TestAFlakyTestMayPassButNotFailOtherwise(t *testing.T) {
 		{"the bug", "another", exit, false},
 		{"the bug", "the bug", errTime, false},
 		{"the bug", "the bug", errMemory, false},
+		{"the bug", "the bug\n2000/01/01 00:00:00 ERROR " + round.PanicMessage, exit, false},
+		{"the bug", "the bug\n\tMessages: " + round.Try(func() error { panic("in a test") }).Error(), exit, false},
+		{"the bug", "the bug\n\tat 3.2s: querier-1 logged: panic: a nil map", exit, false},
+		{"the bug", "WARNING: DATA RACE\nthe bug", exit, false},
 		{"took too long", "", errTime, true},
 		{"out of memory", "fatal error: out of memory", exit, true},
 	} {
