@@ -91,12 +91,13 @@ type backer struct {
 
 // attempt makes the backup with the next number, or returns errOvertaken.
 func (b *backer) attempt(ctx context.Context) (*Result, error) {
+	b.notes = nil // an attempt that was overtaken takes what its rival has dropped for damage
 	last, number, err := b.to.newest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if last != nil && last.image.Store.ID != b.catalog.ID {
-		return nil, errOtherStore(last.image.Store.ID, b.catalog.ID)
+	if err := b.checkHistory(ctx, last); err != nil {
+		return nil, err
 	}
 	if last != nil && last.own().Number != number {
 		b.notes = append(b.notes, fmt.Sprintf("The manifest of backup %d is damaged, so that backup is dropped.", number))
@@ -123,6 +124,27 @@ func (b *backer) attempt(ctx context.Context) (*Result, error) {
 		Store: fmt.Sprintf("%016x", b.catalog.ID), Backup: m.own(), Kept: m.kept,
 		Size: Amount{len(m.objects), m.bytes()}, Copied: b.meter.copied(), Notes: b.notes,
 	}, nil
+}
+
+// checkHistory fails unless the store has come from what the last backup holds, so that a bucket
+// which was rolled back cannot push out the backups of what it has lost.
+func (b *backer) checkHistory(ctx context.Context, last *manifest) error {
+	if last == nil {
+		return nil
+	}
+	if last.image.Store.ID != b.catalog.ID {
+		return errOtherStore(last.image.Store.ID, b.catalog.ID)
+	}
+	cp, err := b.refresh(ctx) // after the manifest was read, which a rival may just have made
+	if err == nil && !cp.Descends(last.image.Origin()) {
+		err = fmt.Errorf("no backup was made or dropped, since the store has been rolled back, and lacks some of %s: "+
+			"restore that, or give this store's backups a new prefix", last.own())
+	}
+	return err
+}
+
+func (b *backer) refresh(ctx context.Context) (*catalog.Checkpoint, error) {
+	return persist(ctx, func() (*catalog.Checkpoint, error) { return b.catalog.Refresh(ctx) })
 }
 
 // reusable returns the objects that backup number need not copy: those of the last one, and those that a killed run has left.
@@ -188,7 +210,8 @@ func (b *backer) round(ctx context.Context, c *copier, objects *pool) (*manifest
 	if err != nil {
 		return nil, err
 	}
-	own := Point{Number: objects.number, Time: time.Now().UTC().Truncate(time.Millisecond)}
+	now := slices.MaxFunc([]time.Time{time.Now(), image.Stored}, time.Time.Compare) // this machine's clock may be behind
+	own := Point{Number: objects.number, Time: now.UTC().Truncate(time.Millisecond)}
 	if err := c.copyRows(ctx, image); err != nil {
 		return nil, err
 	}
@@ -206,7 +229,7 @@ func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
 
 // judge returns the flawed objects that compaction has not swept. It fails if the round before could not read one of them either.
 func (b *backer) judge(ctx context.Context, flaws, earlier map[string]error) (suspects map[string]error, err error) {
-	cp, err := persist(ctx, func() (*catalog.Checkpoint, error) { return b.catalog.Refresh(ctx) })
+	cp, err := b.refresh(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -225,11 +248,14 @@ func (b *backer) chooseKept(ctx context.Context, m, last *manifest) (oldest *man
 		return m, nil
 	}
 	own := m.own()
-	if !own.Time.After(last.own().Time) { // the times stay in order, even if a clock goes back
-		own.Time = last.own().Time.Add(time.Millisecond)
+	m.kept = append(slices.Clone(last.kept), own)
+	for i, earlier := range m.kept {
+		if earlier.Time.After(own.Time) { // it was dated by a clock that was ahead
+			m.kept[i].Time = own.Time
+		}
 	}
-	for m.kept = append(slices.Clone(last.kept), own); len(m.kept) > 1; m.kept = m.kept[1:] {
-		if !b.keeps(len(m.kept), own.Time.Sub(m.kept[0].Time)) {
+	for ; len(m.kept) > 1; m.kept = m.kept[1:] {
+		if !b.keeps(len(m.kept), m.image.Passed().Sub(m.kept[0].Time)) { // backups age as rows do, so no wrong clock drops one
 			continue
 		}
 		if oldest, err = b.to.read(ctx, m.kept[0].Number); !errors.Is(err, errUnreadable) {
@@ -242,5 +268,5 @@ func (b *backer) chooseKept(ctx context.Context, m, last *manifest) (oldest *man
 
 // keeps reports whether the nth newest backup stays.
 func (opt Options) keeps(nth int, age time.Duration) bool {
-	return opt.KeepLast == 0 && opt.KeepFor == 0 || nth <= opt.KeepLast || age <= opt.KeepFor
+	return opt.KeepLast == 0 && opt.KeepFor == 0 || nth <= opt.KeepLast || opt.KeepFor > 0 && age <= opt.KeepFor
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"pail/internal/access"
 	"pail/internal/backup"
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
@@ -339,4 +340,73 @@ func TestOneDamagedListingSpoilsNoBackupOrRestore(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAStoreThatWasRolledBackDropsNoBackupOfWhatItHasLost(t *testing.T) {
+	for _, checkpointsSince := range []int{0, 20} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.fill()
+			rolledBack := r.empty()
+			for key, object := range contents(r.Node) {
+				rolledBack.Plant(key, []byte(object))
+			}
+			rows := r.fill()
+			r.backUp(backup.Options{})
+			require.NoError(t, rolledBack.Join())
+			for range checkpointsSince {
+				rolledBack.Write(rows[0])
+				rolledBack.Checkpoint()
+			}
+
+			_, err := r.tryBackUp(t.Context(), rolledBack, r.backups, backup.Options{KeepLast: 1})
+			require.ErrorContains(t, err, "rolled back")
+			require.Equal(t, rows, r.restore(backup.RestoreOptions{}).Rows())
+		})
+	}
+}
+
+// Each rig's clock begins at the same time, so the second is one whose clock has been put right.
+func TestABackupByAClockFarAheadDropsNoOtherAndMisdatesNoLaterOne(t *testing.T) {
+	week := backup.Options{KeepFor: 7 * 24 * time.Hour}
+	var store, backups bucket.Bucket
+	withRig(t, func(t *testing.T, r *rig) {
+		store, backups = r.Bucket, r.backups.Bucket
+		r.fill()
+		r.backUp(week)
+		time.Sleep(365 * 24 * time.Hour)
+		require.Len(t, r.backUp(week).Kept, 2)
+	})
+	withRig(t, func(t *testing.T, r *rig) {
+		r.seeds.Add(100)
+		r.Node, r.backups = r.connect(store), r.connect(backups)
+		time.Sleep(time.Hour)
+		require.NoError(t, r.Join())
+		r.backUp(week)
+		restored, err := r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{At: time.Now()})
+		require.NoError(t, err)
+		require.EqualValues(t, 3, restored.Backup.Number)
+
+		time.Sleep(8 * 24 * time.Hour)
+		r.fill()
+		require.Len(t, r.backUp(week).Kept, 1)
+	})
+}
+
+func TestABackupThatWasOvertakenCallsNoDroppedManifestDamaged(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		two := backup.Options{KeepLast: 2}
+		r.fill()
+		r.backUp(two)
+		var overtaken atomic.Bool
+		slow := r.connect(watched{r.Bucket, func(_, key string) {
+			if key == access.Key && !overtaken.Swap(true) {
+				r.backUp(two)
+				r.backUp(two)
+			}
+		}})
+		result, err := r.tryBackUp(t.Context(), slow, r.backups, two)
+		require.NoError(t, err)
+		require.EqualValues(t, 4, result.Backup.Number)
+		require.Empty(t, result.Notes)
+	})
 }

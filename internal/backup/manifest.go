@@ -25,7 +25,7 @@ var manifestFormat = wire.Format{Magic: "PailBackup", Version: 1}
 // Point is one backup.
 type Point struct {
 	Number uint64 `json:"number"`
-	// Time is by the clock of the machine that made the backup. It has nothing that was written or deleted later.
+	// Time is by the clock of the machine that made the backup, or by the bucket's if that is later. It has nothing that was written or deleted later.
 	Time time.Time `json:"time"`
 }
 

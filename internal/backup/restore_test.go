@@ -272,3 +272,26 @@ func TestASalvageSaysThatNodesAreStillAtWorkOnItsSource(t *testing.T) {
 		assert.Contains(t, result.Notes[0], "still writes to the source")
 	})
 }
+
+func TestWhatIsRestoredWeeksLaterExpiresNothingUntilTheClockIsAccepted(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.fill()
+		r.backUp(backup.Options{})
+		stopped := time.Now()
+		time.Sleep(21 * 24 * time.Hour)
+		stores := map[string]*compacttest.Node{"a restore": r.restore(backup.RestoreOptions{})}
+		for name, source := range map[string]*compacttest.Node{"a salvaged backup": r.backups, "a salvaged store": r.Node} {
+			to := r.empty()
+			_, err := r.trySalvage(t.Context(), source, to)
+			require.NoError(t, err)
+			stores[name] = r.open(to)
+		}
+		for name, n := range stores {
+			n.Checkpoint()
+			assert.WithinDuration(t, stopped, n.Refresh().Passed(), time.Hour, name)
+			_, err := n.Catalog.AcceptClock(t.Context(), n.Random)
+			require.NoError(t, err)
+			assert.WithinDuration(t, time.Now(), n.Refresh().Passed(), time.Hour, name)
+		}
+	})
+}

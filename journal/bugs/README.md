@@ -223,6 +223,9 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [audit-4](audit-4-a-large-metric-lost-its-places.md): a new series limit refused the established series of a metric that was too large to list
 - [audit-5](audit-5-a-fast-keeper-freed-all-places.md): a keeper with a fast clock freed all places under a series limit
 - [audit-6](audit-6-remote-write-refused-a-content-type.md): remote write got 415 under some content types
+- [backups-1](backups-1-a-rollback-pushes-out-the-backups.md): a bucket that was rolled back pushed out the backups of what it had lost
+- [backups-2](backups-2-one-wrong-clock-drops-all-backups.md): one run with a wrong clock dropped all earlier backups, and misdated all later ones
+- [backups-3](backups-3-a-salvage-believes-any-jump.md): a salvage of an old store expired its rows at once
 - [blind-1, blind-2](blind-1-a-restart-behind-a-proxy-pages.md): a proxy's 502 was taken for a hidden status, and its hanging up was not
 - [bounds-1](bounds-1-the-bound-paged-falsely.md): after 6 minutes of flapping, rules paged falsely and without a mark
 - [bounds-3](bounds-3-probes-made-outages.md): a node's own slow probes passed for outages

@@ -51,6 +51,13 @@ func (c *Catalog) Image(ctx context.Context, random func() uint64) (*Image, erro
 	return &Image{store, closed}, nil
 }
 
+// Origin returns the version of the stored checkpoint from which the image was made.
+func (im *Image) Origin() Version {
+	v := im.Version()
+	v.Generation = max(v.Generation, 1) - 1
+	return v
+}
+
 // Encode appends the image, with its pages.
 func (im *Image) Encode(w *wire.Writer) {
 	w.Bytes(im.Store.object())

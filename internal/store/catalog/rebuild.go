@@ -62,6 +62,7 @@ func (r *Remains) Rebuild(found Inventory, random func() uint64) *Checkpoint {
 			c.Shards[kind] = append(c.Shards[kind], Shard{Keys: s.Keys, Watermark: start})
 		}
 	}
+	c.storedClock = r.clock
 	c.Generation = start
 	c.Rebuilt = start
 	c.Floor = start

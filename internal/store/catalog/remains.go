@@ -59,6 +59,8 @@ type Remains struct {
 	AfterLift       *Remnant
 	copiedDeletions Deletions
 	etag            string
+	// clock is the steady clock at Stored, or the one that Witness has, so that a rebuild believes no jump that a node would doubt.
+	clock steadyClock
 }
 
 // Remnant is a checkpoint that may be an old one, and may lack pages.
@@ -97,10 +99,14 @@ func ReadRemains(ctx context.Context, client *bucket.Client) (*Remains, error) {
 		if r.Stored, err = loadRemnant(ctx, client, stored); err != nil {
 			return nil, err
 		}
+		r.clock = stored.storedClock.follow(object.Modified, thisMoment())
 	}
 	if w.checkpoint != nil {
 		if r.Witness, err = loadRemnant(ctx, client, w.checkpoint); err != nil {
 			return nil, err
+		}
+		if r.Stored == nil {
+			r.clock = w.checkpoint.storedClock
 		}
 	}
 	return r, r.readLifts(ctx, client)
