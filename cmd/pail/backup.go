@@ -26,13 +26,14 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	return c.copy(ctx, c.Bucket, c.To, func(ctx context.Context, store, to *bucket.Client) (printable, error) {
-		if err := c.check(ctx, store, needStore); err != nil {
-			return nil, err
-		}
-		return backup.Run(ctx, store, to, backup.Options{
-			KeepLast: int(c.KeepLast), KeepFor: time.Duration(c.KeepFor), Verify: c.Verify, Random: random, Progress: newProgress(),
+	return c.copy(ctx, c.Bucket, c.To, func(ctx context.Context, from connection, to *bucket.Client) (result printable, err error) {
+		err = c.enter(ctx, from, needStore, func(ctx context.Context, store *bucket.Client) (err error) {
+			result, err = backup.Run(ctx, store, to, backup.Options{
+				KeepLast: int(c.KeepLast), KeepFor: time.Duration(c.KeepFor), Verify: c.Verify, Random: random, Progress: newProgress(),
+			})
+			return err
 		})
+		return result, err
 	})
 }
 
@@ -47,21 +48,21 @@ type restoreCommand struct {
 
 func (c *restoreCommand) Run(ctx context.Context) error {
 	opt := backup.RestoreOptions{At: c.At, KeepCredentials: c.KeepCredentials, Random: random, Progress: newProgress()}
-	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from, to *bucket.Client) (printable, error) {
+	return c.copy(ctx, c.From, c.Bucket, func(ctx context.Context, from connection, to *bucket.Client) (printable, error) {
 		if c.Salvage {
 			fmt.Fprintln(os.Stderr, "pail: reading every object of the source, before any is copied")
-			return backup.Salvage(ctx, from, to, node.Signals, opt)
+			return backup.Salvage(ctx, from.client, to, node.Signals, opt)
 		}
-		return backup.Restore(ctx, from, to, opt)
+		return backup.Restore(ctx, from.client, to, opt)
 	})
 }
 
 // copy opens two buckets, and prints what do returns.
-func (f *inspectFlags) copy(ctx context.Context, fromURL, toURL string, do func(ctx context.Context, from, to *bucket.Client) (printable, error)) error {
+func (f *inspectFlags) copy(ctx context.Context, fromURL, toURL string, do func(ctx context.Context, from connection, to *bucket.Client) (printable, error)) error {
 	source, target := &bucketFlag{fromURL}, &bucketFlag{toURL}
 	return source.connect(ctx, func(ctx context.Context, from connection) error {
 		err := target.connect(ctx, func(ctx context.Context, to connection) error {
-			result, err := do(ctx, from.client, to.client)
+			result, err := do(ctx, from, to.client)
 			if errors.Is(err, bucket.ErrDenied) && to.watch.Trouble() == nil {
 				return final(source.explain(err))
 			} else if err != nil {

@@ -126,3 +126,14 @@ func TestTheTenantStarHasLimitsButNoRetention(t *testing.T) {
 	assert.NotContains(t, s.send(node+"/v1/metrics", two, "X-Scope-OrgID", "large").body, "series limit")
 	assert.Contains(t, s.refused("retention", "--tenant", "*", "1d", "--apply"), "leave out --tenant")
 }
+
+// A backup is the way back from an upgrade, and format 4 lists some credentials apart.
+func TestABackupFromBeforeAnUpgradeKeepsAllCredentials(t *testing.T) {
+	s, _ := withOldStore(t, "9c8b5b76")
+	backups, restored := "file://"+t.TempDir(), "file://"+t.TempDir()
+	s.pail("backup", "--to", backups)
+	s.pail("restore", "--from", backups, "--bucket", restored, "--keep-credentials")
+	listed := s.pail("access", "list", "--bucket", restored)
+	assert.Contains(t, listed, "manager")
+	assert.Equal(t, s.pail("access", "list"), listed)
+}

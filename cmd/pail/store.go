@@ -33,20 +33,25 @@ const (
 // open calls use with a client of the bucket, if that holds what is needed.
 func (f *bucketFlag) open(ctx context.Context, needed need, use func(context.Context, *bucket.Client) error) error {
 	return f.connect(ctx, func(ctx context.Context, to connection) error {
-		client := to.client
-		format, err := catalog.StoredFormat(ctx, client)
-		if err != nil {
-			return err
-		}
-		if format != 0 && format < catalog.FormatServed && needed != needRepair {
-			client = bucket.NewClient(readOnly{migrate.View{Bucket: to.bucket}, to.giveUp}, bucket.ClientOptions{Seed: random(), Watch: to.watch, Sound: wire.Sealed})
-			defer client.Close()
-		}
-		if err := f.check(ctx, client, needed); err != nil {
-			return err
-		}
-		return use(ctx, client)
+		return f.enter(ctx, to, needed, use)
 	})
+}
+
+// enter is open for a bucket that is connected. A store that has yet to be upgraded can only be read, and its policy looks as it will afterwards.
+func (f *bucketFlag) enter(ctx context.Context, to connection, needed need, use func(context.Context, *bucket.Client) error) error {
+	client := to.client
+	format, err := catalog.StoredFormat(ctx, client)
+	if err != nil {
+		return err
+	}
+	if format != 0 && format < catalog.FormatServed && needed != needRepair {
+		client = bucket.NewClient(readOnly{migrate.View{Bucket: to.bucket}, to.giveUp}, bucket.ClientOptions{Seed: random(), Watch: to.watch, Sound: wire.Sealed})
+		defer client.Close()
+	}
+	if err := f.check(ctx, client, needed); err != nil {
+		return err
+	}
+	return use(ctx, client)
 }
 
 // connection is a bucket that a command has opened, which may hold no store.
