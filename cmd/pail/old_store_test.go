@@ -11,6 +11,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"pail/internal/store/bucket"
+	"pail/internal/store/catalog"
 )
 
 // oldStore is what an earlier release answered about the store that it wrote, which testdata/old-stores/make.py describes.
@@ -136,4 +139,22 @@ func TestABackupFromBeforeAnUpgradeKeepsAllCredentials(t *testing.T) {
 	listed := s.pail("access", "list", "--bucket", restored)
 	assert.Contains(t, listed, "manager")
 	assert.Equal(t, s.pail("access", "list"), listed)
+}
+
+// The first put of an upgrade raises the identity, and the policy is rewritten later.
+func TestACommandDuringAnUpgradeThatWasKilledLosesNoCredential(t *testing.T) {
+	s, _ := withOldStore(t, "9c8b5b76")
+	listed := s.pail("access", "list")
+	files, err := bucket.Open(t.Context(), s.bucket)
+	require.NoError(t, err)
+	operator := bucket.NewClient(files, bucket.ClientOptions{})
+	defer operator.Close()
+	store, err := catalog.ReadStore(t.Context(), operator)
+	require.NoError(t, err)
+	require.NoError(t, catalog.RaiseIdentity(t.Context(), operator, store, catalog.FormatServed))
+
+	assert.Equal(t, listed, s.pail("access", "list"))
+	assert.Contains(t, s.refused("access", "limit", "drawn", "--rate", "5"), "has yet to be upgraded")
+	s.serve()
+	assert.Equal(t, listed, s.pail("access", "list"))
 }

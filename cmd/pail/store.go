@@ -40,11 +40,11 @@ func (f *bucketFlag) open(ctx context.Context, needed need, use func(context.Con
 // enter is open for a bucket that is connected. A store that has yet to be upgraded can only be read, and its policy looks as it will afterwards.
 func (f *bucketFlag) enter(ctx context.Context, to connection, needed need, use func(context.Context, *bucket.Client) error) error {
 	client := to.client
-	format, err := catalog.StoredFormat(ctx, client)
+	old, err := catalog.AwaitsUpgrade(ctx, client)
 	if err != nil {
 		return err
 	}
-	if format != 0 && format < catalog.FormatServed && needed != needRepair {
+	if old && needed != needRepair {
 		client = bucket.NewClient(readOnly{migrate.View{Bucket: to.bucket}, to.giveUp}, bucket.ClientOptions{Seed: random(), Watch: to.watch, Sound: wire.Sealed})
 		defer client.Close()
 	}

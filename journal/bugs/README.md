@@ -326,6 +326,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [fifth-1](fifth-1-a-tail-repeats-a-write-after-a-lift.md): a live tail repeated the lines of a write that was sent again after a lift
 - [fifth-2](fifth-2-the-default-query-size-stops-rules.md): the default query size kept rules from their states
 - [fifth-4](fifth-4-a-standing-deletion-stops-sql.md): while a trace's deletion stood, the SQL views failed most of the time
+- [fifth-5, fifth-6](fifth-5-commands-lose-credentials-of-format-4.md): commands lost credentials that the migration had yet to rewrite
 - [flaps-1](flaps-1-a-bucket-that-is-seldom-up.md): a bucket that is up for only a few seconds at a time stops all rules
 - [FLE-2](fle-2-ports-used-up.md): a thousand nodes on one machine used up the ports that lead to a slow store
 - [FLE-3](fle-3-a-cut-off-node-was-slow-to-refuse.md): a node that was cut off from a large cluster took up to 5.4 s to send its clients elsewhere

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +83,26 @@ func (f Format) check() error {
 // StoredFormat returns the highest format that the identity, the checkpoint or the witness states,
 // or ErrNewer. It passes over those that are missing or damaged, and returns zero if all are.
 func StoredFormat(ctx context.Context, client *bucket.Client) (Format, error) {
-	formats, err := round.Map(ctx, []string{StoreKey, CheckpointKey, WitnessKey}, func(ctx context.Context, key string) (Format, error) {
+	formats, err := statedFormats(ctx, client)
+	if err != nil {
+		return 0, err
+	}
+	return slices.Max(formats), nil
+}
+
+// AwaitsUpgrade reports whether a store has yet to reach FormatServed. The checkpoint decides if it can be read, since the identity rises before the migration.
+func AwaitsUpgrade(ctx context.Context, client *bucket.Client) (bool, error) {
+	formats, err := statedFormats(ctx, client)
+	if err != nil {
+		return false, err
+	}
+	format := cmp.Or(formats[0], slices.Max(formats))
+	return format != 0 && format < FormatServed, nil
+}
+
+// statedFormats returns those of the checkpoint, the identity and the witness, with zero for an object that is missing or damaged.
+func statedFormats(ctx context.Context, client *bucket.Client) ([]Format, error) {
+	return round.Map(ctx, []string{CheckpointKey, StoreKey, WitnessKey}, func(ctx context.Context, key string) (Format, error) {
 		object, err := client.Get(ctx, key, bucket.GetOptions{})
 		if errors.Is(err, bucket.ErrNotFound) {
 			return 0, nil
@@ -95,10 +115,6 @@ func StoredFormat(ctx context.Context, client *bucket.Client) (Format, error) {
 		}
 		return f, err
 	})
-	if err != nil {
-		return 0, err
-	}
-	return slices.Max(formats), nil
 }
 
 func formatOf(key string, object []byte) (Format, error) {
