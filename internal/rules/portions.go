@@ -177,7 +177,8 @@ func (s share) take(due portion, at int64) {
 		}
 	}
 	for i, a := range ceded.Alerts {
-		if s.rerun != nil && s.pass == s.rerun.judged.pass && a.FiredAt != 0 && a.Row > due.reached {
+		firedBetween := len(due.between) > 0 && a.Row >= due.between[0].row // that may be the very row that was reached
+		if s.rerun != nil && s.pass == s.rerun.judged.pass && a.FiredAt != 0 && (firedBetween || a.Row > due.reached) {
 			s.rerun.observeBegun(a, at)
 		}
 		if due.reached >= at {

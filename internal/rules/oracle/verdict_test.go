@@ -75,6 +75,7 @@ func TestBakeriesThatOnceDisagreedAgree(t *testing.T) {
 		"a slow heir took only what its bridge had":             {21882},
 		"a replay made an evaluation that was still owed":       {11698},
 		"a deletion of other rows dropped a late alert":         {33249},
+		"a late alert at the very time of a split was not seen": {581288},
 		"a pending series outlasted its late firing":            {10618},
 	} {
 		t.Run(fault, func(t *testing.T) {
