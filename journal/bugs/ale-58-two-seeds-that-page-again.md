@@ -24,6 +24,9 @@ In seed 3, a node took itself to have revived an alert that it had last sent bef
 
 **What is left.** The waits are bounded, or a node that cannot put would send nothing. A later sweep of seeds 0 to 1,499 had 16 failures, and most had no failing put. At 872a33df, 13 of those fail in each of 20 runs, and the marked test plays five of them. Alertmanager fences no sender, so no wait closes this altogether.
 
+Since the oracle's nodes wait for senders, siege 6000069 meets this in 19 of 64 runs, where it had in none of 32 (`TestBugASiegeWithASlowRivalCutsNoPage`). An episode of 50 s is cut after 1.5 s, and ends before its first repeat.
+A route with a `group_wait` then pages nobody, and no built-in alert says so. To have the slow node read the record again after its end, and announce what it has cut, was not tried.
+
 **Why no fix is possible.** A node's read of the record may be overtaken before its request arrives, and Alertmanager takes no condition. The node sees the same whether a rival has sent since or is dead. In the second case it must send.
 
 **Three sieges** announced an alert again minutes after Alertmanager had restarted.
