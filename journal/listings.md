@@ -39,4 +39,4 @@ Real nodes at scale 0.01 made 44 to 45 puts, 27 to 28 gets and under 2 listings 
 
 **What is left.** Each of these needs a second fault beside the listing's.
 A lane whose writer could not put it on the roll within 2 s rests on its two registrations until a checkpoint has it, and a listing that lacks both [hides it](bugs/listings-1-a-listing-that-hides-a-new-lane.md), unless it lacks the roll too.
-A listing that lacks the slots beyond a deleted record hides that loss. Two listings that are damaged in the same way are believed, where Pail lists twice.
+A listing that lacks the slots beyond a deleted record hides them from that survey. A fence first reads the next slot, so it cuts none off unless that is deleted too. Two listings that are damaged in the same way are believed, where Pail lists twice.

@@ -39,7 +39,7 @@ Each tester was a model that had written none of the code, and that showed its f
 | sides | The fixes of deltas, tails, partitions and the series limit | 29 | 5 | 2 |
 | lasts | The fixes of what bounds, links and sides had found | 22 | 2 | 2 |
 | inputs | Format 5's rejections, names and lists of parameters across an upgrade, deltas and long steps beside 9c8b5b76, and the page | 25 | 3 | 3 |
-| listings, withheld | The fixes of listings, 409s, jumps of the clocks, readiness and buffered writes at a lift, and the marks | 35 | 6 | 3 |
+| listings, withheld | The fixes of listings, 409s, jumps of the clocks, readiness and buffered writes at a lift, and the marks | 30 | 7 | 3 |
 | fifth | Upgrades to format 5 under load with kills, lifts beside a live tail, the default limits with 600 tenants, and SQL over old and new blocks | 30 | 6 | 6 |
 | blind | The built-in alert with a real Alertmanager behind proxies, kills, outages and an upgrade, and its three judges | 35 | 5 | 4 |
 

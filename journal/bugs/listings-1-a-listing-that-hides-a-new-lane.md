@@ -11,5 +11,7 @@ Status: limit
 
 **Fix.** A listing that was cut short did the second by itself. It also lacks the roll, which sorts last, so a survey now lists again if it does not find that. `TestAListingThatIsCutShortHidesNoLaneThatMissedTheRoll` failed without it. A sound store pays nothing.
 
+A fence also believed a listing that lacked the slots beyond a deleted record, and then cut those off for good. It now reads the next slot first, for one more get: `TestNoListingGetsAFenceIntoTheSlotOfALostRecord`.
+
 **What is left.** Neither listing can be told from a sound one. `TestBugAnOldListingHidesNoNewLane` and `TestBugAListingWithoutItsRegistrationsHidesNoLaneThatMissedTheRoll` show them.
 To read the roll in every survey would close the first, for [a third request in each](../listings.md). The second is the gap of [BUC-14](buc-14-both-registrations-vanish.md), which only stopping the writes would close.

@@ -173,3 +173,19 @@ func TestAListingThatIsCutShortHidesNoLaneThatMissedTheRoll(t *testing.T) {
 		requireExactSurvey(t, reader, []*commit.Lane{lane})
 	})
 }
+
+func TestNoListingGetsAFenceIntoTheSlotOfALostRecord(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		lane := r.lane(commit.Ingest)
+		r.write(lane, 3)
+		r.checkpoint()
+		r.write(lane, 3)
+		leader := r.openWithListings(func(_, _ string, _ []bucket.Entry) []bucket.Entry { return nil })
+		lost := commit.ID{Lane: lane.Lane, Seq: 3}
+		r.remove(lost.Key())
+		won, _ := leader.Fence(r.ctx, lost) // which may say that the store is damaged
+		require.False(t, won)
+		_, err := commit.ReadSlot(r.ctx, r.client, lost)
+		require.ErrorIs(t, err, bucket.ErrNotFound)
+	})
+}

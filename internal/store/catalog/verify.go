@@ -134,6 +134,10 @@ func (c *Catalog) Fence(ctx context.Context, slot commit.ID) (won bool, err erro
 		return false, err
 	}
 	taken, err := c.client.AnyStored(ctx, later.Entries)
+	if err == nil && !taken { // the listing may wrongly lack them, and a fence is for ever
+		later.Entries = []bucket.Entry{{Key: commit.ID{Lane: slot.Lane, Seq: slot.Seq + 1}.Key()}}
+		taken, err = c.client.AnyStored(ctx, later.Entries)
+	}
 	if err != nil {
 		return false, err
 	}
