@@ -107,6 +107,15 @@ func (a archive) newest(ctx context.Context) (m *manifest, highest uint64, err e
 	return nil, highest, nil
 }
 
+// checkKept fails if a later backup has dropped one that is being restored, whose objects would then look lost.
+func (a archive) checkKept(ctx context.Context, p Point) error {
+	newest, _, err := a.newest(ctx)
+	if err == nil && newest != nil && newest.kept[0].Number > p.Number {
+		return fmt.Errorf("%s has been dropped meanwhile: stop pail backup or have it keep more, empty the prefix, and restore again", p)
+	}
+	return err
+}
+
 func (a archive) read(ctx context.Context, number uint64) (*manifest, error) {
 	object, err := a.client.GetSound(ctx, manifestKey(number), bucket.GetOptions{}, wire.Sealed)
 	if err != nil && !errors.Is(err, bucket.ErrNotFound) {

@@ -49,6 +49,9 @@ func Restore(ctx context.Context, backups, target *bucket.Client, opt RestoreOpt
 	points := upTo(newest.kept, opt.At)
 	if earlier != nil && opt.At.IsZero() && termsOf(earlier).Source == newest.image.Store.ID { // newer backups may have been made since
 		points = []Point{termsOf(earlier).Backup}
+		if err := from.checkKept(ctx, points[0]); err != nil {
+			return nil, err
+		}
 	}
 	m, objects, err := r.choose(ctx, from, points, newest)
 	if err != nil {
@@ -64,6 +67,9 @@ func Restore(ctx context.Context, backups, target *bucket.Client, opt RestoreOpt
 		return nil, err
 	}
 	if len(flaws) > 0 {
+		if err := from.checkKept(ctx, m.own()); err != nil {
+			return nil, err
+		}
 		key := slices.Min(slices.Collect(maps.Keys(flaws)))
 		return nil, fmt.Errorf("%s is damaged in %d objects, such as %s (%w): add --salvage to restore the rest, or restore an earlier one to another prefix with --at",
 			m.own(), len(flaws), key, flaws[key])
@@ -193,7 +199,9 @@ func (r *restorer) finish(ctx context.Context, image *catalog.Image, exportedPol
 	if err := renamed.Install(ctx, r.to, r.claim); err != nil {
 		return nil, err
 	}
-	if policy.Authentication && len(policy.Credentials) == 0 {
+	if !policy.Authentication {
+		r.note("The store asks for no credentials. If the old one has done so since this copy, add one with pail access add before you start a node.")
+	} else if len(policy.Credentials) == 0 {
 		r.note("The store asks for credentials and has none. Add them with pail access add.")
 	}
 	if standing := len(image.Deletions.Standing); standing > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -293,5 +294,49 @@ func TestWhatIsRestoredWeeksLaterExpiresNothingUntilTheClockIsAccepted(t *testin
 			require.NoError(t, err)
 			assert.WithinDuration(t, time.Now(), n.Refresh().Passed(), time.Hour, name)
 		}
+	})
+}
+
+func TestABackupThatIsDroppedWhileItIsRestoredIsNotCalledDamaged(t *testing.T) {
+	for _, salvaged := range []bool{false, true} {
+		withRig(t, func(t *testing.T, r *rig) {
+			r.fill()
+			r.backUp(backup.Options{})
+			var dropping sync.Once
+			dropped := make(chan struct{})
+			from := r.connect(watched{r.backups.Bucket, func(_, key string) {
+				if !strings.Contains(key, segment.Folder) {
+					return
+				}
+				dropping.Do(func() {
+					go func() {
+						defer close(dropped)
+						r.churn()
+						r.churn()
+						r.backUp(backup.Options{KeepLast: 1})
+					}()
+				})
+				<-dropped
+			}})
+			to := r.empty()
+			var err error
+			if salvaged {
+				_, err = r.trySalvage(t.Context(), from, to)
+			} else {
+				_, err = backup.Restore(t.Context(), from.Client, to.Client, backup.RestoreOptions{Random: to.Random})
+			}
+			require.ErrorContains(t, err, "has been dropped meanwhile")
+			_, err = r.tryRestore(t.Context(), to, backup.RestoreOptions{})
+			require.ErrorContains(t, err, "empty the prefix")
+		})
+	}
+}
+
+func TestARestoreSaysThatItsStoreAsksForNoCredentials(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.backUp(backup.Options{})
+		result, err := r.tryRestore(t.Context(), r.empty(), backup.RestoreOptions{})
+		require.NoError(t, err)
+		assert.Contains(t, strings.Join(result.Notes, " "), "asks for no credentials")
 	})
 }

@@ -110,11 +110,11 @@ func (r *restorer) viewOf(ctx context.Context, source *bucket.Client) (*view, er
 	return v, nil
 }
 
-// checkStill looks whether nodes are still at work on a source that is a store.
-// Their new commits are not salvaged, and what they have swept meanwhile looks lost.
+// checkStill looks whether nodes or backups are still at work on the source.
+// New commits are not salvaged, and what has been swept or dropped meanwhile looks lost.
 func (r *restorer) checkStill(ctx context.Context, source *bucket.Client, plan *repair.Plan) error {
 	if r.listed == nil {
-		return nil
+		return archive{source}.checkKept(ctx, r.result.Backup)
 	}
 	now, err := list(ctx, source, "")
 	if err != nil {
