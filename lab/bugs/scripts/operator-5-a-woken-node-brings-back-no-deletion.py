@@ -3,15 +3,9 @@
 Two tenants are deleted by mistake. One node is frozen, and the bucket is put back from a snapshot. The tenants write again, and a password is deleted.
 The frozen node wakes, and the store is repaired, or salvaged if the repair says so. With --control the frozen node never wakes.
 """
-from rig import *
+from operator_lib import *
 
 FLAGS = "--compact-interval", "5s"
-
-
-def run(rig: Rig, *args: Any) -> str:
-    done = rig.pail(*args)
-    assert done.returncode == 0, done
-    return done.stdout
 
 
 def push(node: Node, tenant: str, line: str, at: int = 0) -> Reply:
@@ -21,11 +15,6 @@ def push(node: Node, tenant: str, line: str, at: int = 0) -> Reply:
         return None if reply.status in (0, 429, 503) else reply
 
     return until(send, 30)
-
-
-def lines_of(node: Node, tenant: str) -> list[str] | None:
-    reply = node.get("/loki/api/v1/query_range", {**STRONG, "X-Scope-OrgID": tenant}, query='{service_name=~".+"}')
-    return sorted(v[1] for s in reply.json()["data"]["result"] for v in s["values"]) if reply.status == 200 else None
 
 
 def show(rig: Rig) -> str | None:
