@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"pail/internal/base/keys"
+	"pail/internal/base/round"
 	"pail/internal/compact"
 	"pail/internal/signal"
 	"pail/internal/store/block"
@@ -151,19 +152,23 @@ func (p *repurger) flushLane(ctx context.Context, lane *catalog.FoundLane) error
 	var rows segment.Slice
 	var lifted []signal.Deletion
 	unread := false
-	for _, slot := range p.takeCommits(lane) {
-		next := p.liftedAfter(func(by *catalog.Checkpoint) bool { return slot.Seq < compact.Spent(by, slot.Lane).Next })
-		if len(next) != len(lifted) || rows.EncodedSize() > flushBytes {
-			if err := p.flush(ctx, rows, lifted); err != nil {
-				return err
-			}
-			rows, lifted = segment.Slice{}, next
-		}
-		whole, err := p.readCommit(ctx, slot, &rows)
+	for slots := range slices.Chunk(p.takeCommits(lane), labelsAtOnce) {
+		commits, err := p.readCommits(ctx, slots)
 		if err != nil {
 			return err
 		}
-		unread = unread || !whole
+		for _, c := range commits {
+			next := p.liftedAfter(func(by *catalog.Checkpoint) bool { return c.slot.Seq < compact.Spent(by, c.slot.Lane).Next })
+			if len(next) != len(lifted) || rows.EncodedSize() > flushBytes {
+				if err := p.flush(ctx, rows, lifted); err != nil {
+					return err
+				}
+				rows, lifted = segment.Slice{}, next
+			}
+			rows.Append(c.rows, segment.Everything)
+			p.inv.step.Losses = append(p.inv.step.Losses, c.losses...)
+			unread = unread || !c.whole
+		}
 	}
 	if unread {
 		p.inv.step.Losses = append(p.inv.step.Losses, Loss{What: "some writes of lane " + lane.Lane.Lane.String() + ", unless they are in blocks", OtherTenants: true})
@@ -197,23 +202,37 @@ func (p *repurger) takeCommits(lane *catalog.FoundLane) (slots []commit.ID) {
 	return slots
 }
 
-// readCommit adds what is intact of a commit to rows, and reports whether it is certain which segments that had.
-func (p *repurger) readCommit(ctx context.Context, slot commit.ID, rows *segment.Slice) (whole bool, err error) {
-	rec, ok, err := ReadSlot(ctx, p.client, slot)
+// intactCommit is what can be read of a commit.
+type intactCommit struct {
+	slot   commit.ID
+	rows   segment.Slice
+	losses []Loss
+	whole  bool // whether it is certain which segments it had
+}
+
+// readCommits reads some commits at once, and returns them in order.
+func (p *repurger) readCommits(ctx context.Context, slots []commit.ID) (commits []*intactCommit, err error) {
+	for _, slot := range slots {
+		commits = append(commits, &intactCommit{slot: slot})
+	}
+	return commits, round.Each(ctx, commits, len(commits), p.readCommit)
+}
+
+func (p *repurger) readCommit(ctx context.Context, c *intactCommit) error {
+	rec, ok, err := ReadSlot(ctx, p.client, c.slot)
 	if err != nil {
-		return false, err
+		return err
 	}
 	indexes, damage := segment.Indexes(rec)
-	named := segment.Recalled{ID: slot, Segments: slices.Collect(slices.Chunk(indexes, 1)), Whole: true}
+	named := segment.Recalled{ID: c.slot, Segments: slices.Collect(slices.Chunk(indexes, 1)), Whole: true}
 	if !ok || rec.Fence || damage != nil {
-		if named, err = recallTwice(ctx, p.client, slot, nil); err != nil {
-			return false, err
+		if named, err = recallTwice(ctx, p.client, c.slot, nil); err != nil {
+			return err
 		}
 	}
-	kept, losses, err := p.readRecalled(ctx, named)
-	rows.Append(kept, segment.Everything)
-	p.inv.step.Losses = append(p.inv.step.Losses, losses...)
-	return named.Whole, err
+	c.whole = named.Whole
+	c.rows, c.losses, err = p.readRecalled(ctx, named)
+	return err
 }
 
 // flush adds blocks of the rows that no deletion covers. The others are in no object that a later repair could find.

@@ -26,6 +26,7 @@ import (
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 	"pail/lab/check"
+	"pail/lab/faults"
 )
 
 // laterSink writes blocks of spans as a later build would: intact, but with one text in place of another.
@@ -316,9 +317,12 @@ func TestReadsWorkAtOnceAfterASalvageOfManyCommits(t *testing.T) {
 		s.rest()
 		s.reset(snapshot)
 		time.Sleep(15 * time.Second)
+		s.Model.SetProfile(faults.S3)
+		began := time.Now()
 		s.salvage()
 		lines, exchange := bucketLines(s, s.start(querier))
 		require.Len(t, lines, 500, exchange.Text)
+		require.Less(t, time.Since(began), time.Minute)
 	})
 }
 
