@@ -3,9 +3,11 @@ package backup_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,12 +19,14 @@ import (
 	"pail/internal/backup"
 	"pail/internal/base/keys"
 	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/compact/compacttest"
 	"pail/internal/store/block"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
 	"pail/internal/store/commit"
 	"pail/internal/store/segment"
+	"pail/internal/store/stamp"
 	"pail/lab/faults"
 )
 
@@ -409,4 +413,43 @@ func TestABackupThatWasOvertakenCallsNoDroppedManifestDamaged(t *testing.T) {
 		require.EqualValues(t, 4, result.Backup.Number)
 		require.Empty(t, result.Notes)
 	})
+}
+
+// slowLink is a bucket whose puts take turns on a link of some bytes a second.
+type slowLink struct {
+	bucket.Bucket
+	speed float64
+	mu    sync.Mutex
+	free  time.Time
+	// longest is the most that a put has taken.
+	longest time.Duration
+}
+
+func (l *slowLink) Put(ctx context.Context, key string, data []byte, cond bucket.Condition) (string, error) {
+	l.mu.Lock()
+	took := max(time.Until(l.free), 0) + time.Duration(float64(len(data))/l.speed*float64(time.Second))
+	l.free, l.longest = time.Now().Add(took), max(l.longest, took)
+	l.mu.Unlock()
+	if !round.Sleep(ctx, took+100*time.Millisecond) {
+		return "", ctx.Err()
+	}
+	return l.Bucket.Put(ctx, key, data, cond)
+}
+
+func TestABackupFillsItsLinkAndSendsNoMoreAtOnceThanThatCanTake(t *testing.T) {
+	const objects, size = 32, 4 << 20
+	object := wire.Format{Magic: "Large", Version: 1}.Seal(func(w *wire.Writer) { w.Bytes(make([]byte, size)) })
+	for _, speed := range []float64{500e3, 1e9} {
+		withRig(t, func(t *testing.T, r *rig) {
+			for i := range objects {
+				r.Plant(fmt.Sprintf("%s%032x", stamp.Folder, i), object)
+			}
+			link := &slowLink{Bucket: r.backups.Bucket, speed: speed}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second+time.Duration(1.5*objects*size/speed*float64(time.Second)))
+			defer cancel()
+			_, err := r.tryBackUp(ctx, r.Node, r.connect(link), backup.Options{})
+			require.NoError(t, err)
+			require.Less(t, link.longest, time.Minute, "a command gives up on such a put")
+		})
+	}
 }

@@ -48,6 +48,7 @@ type copier struct {
 	from, to *bucket.Client
 	layout   layout
 	meter    *meter
+	window   window
 
 	// blockBytes is the size of the blocks that the destination lacked.
 	blockBytes int64
@@ -104,6 +105,11 @@ func checkSeal(data []byte) error {
 
 // put never replaces an object, so a run that was paused cannot undo what a restored store has done since.
 func (c *copier) put(ctx context.Context, at string, data []byte) error {
+	leave, err := c.window.enter(ctx, int64(len(data)))
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if _, err := c.to.Create(ctx, 1, at, data); err != nil {
 		return fmt.Errorf("write %s: %w", at, err)
 	}
@@ -207,7 +213,13 @@ func (c *copier) copyBlock(ctx context.Context, m block.Meta) error {
 	at, _ := c.layout.place(m.ID.Key(), uint64(m.TrailerChecksum))
 	source := block.OpenUncached(c.from, m)
 	var unread error
-	err := c.to.PutInParts(ctx, at, m.Size, partSize, func(offset, length int64) ([]byte, error) {
+	leave := func() {}
+	defer func() { leave() }()
+	err := c.to.PutInParts(ctx, at, m.Size, partSize, func(offset, length int64) (_ []byte, err error) {
+		leave() // the part before has been put
+		if leave, err = c.window.enter(ctx, length); err != nil {
+			return nil, err
+		}
 		var spans [][]byte
 		if spans, unread = source.Read(ctx, signal.Span{Offset: offset, Length: length}); unread != nil {
 			return nil, unread

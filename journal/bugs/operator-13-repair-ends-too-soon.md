@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `TestRepairWaitsForTheNodesBeforeItsFirstStep`.
 
+The finder's script repaired the rollback in place, which is no longer promised. lab/bugs `TestARepairStraightAfterARollbackAsksForASalvage` demands that the repair notices, and that the salvage has the snapshot's lines and the later write, each once.
+
 **Cost.** Every `pail repair --apply` takes 15 s longer if there is damage.

@@ -12,4 +12,6 @@ Status: fixed
 
 **Test.** `TestARestoreUndoesARetentionThatWasTooShort` and `TestRepairNamesADeletionThatOutlastsACheckpointWhichWasPutBack`.
 
+The finder's script repaired the rollback in place, which is no longer promised. lab/bugs `TestASalvageKeepsTheBlocksThatARollbackBroughtBack` demands all five lines of a salvage, and accepts no loss.
+
 **Cost.** Every repair of a checkpoint that was put back waits a minute for deletions that are on their way.
