@@ -19,7 +19,7 @@ One flipped bit in one listing of a lane [made a strong read stale, and another 
 
 **Options that lost.**
 
-- *Read the roll in every survey,* in place of trusting the ETag that the listing gives for it. That would also outlast a listing that is whole but old. But it is a third request in each survey: 6,000 strong reads added 147 requests, where their test allows 120.
+- *Trust the ETag that the listing gives for the roll,* and read the roll only if that has changed. It saved a third request in each survey: 6,000 strong reads add 147 requests without it. It was kept at first, to stay within a test's budget of 120. But a listing that is whole and old then made a strong read stale, so the roll is now always read.
   No damage turns a new ETag into the known one, so the listing's will do. An old listing breaks the store's contract, and can hide a lane that no checkpoint has yet.
 - *Use the first listing to skip.* A survey lists beside its first read, and lists again if the lane has moved by two slots. With only the first, a busy lane took two or three round trips, and not four.
   It passed every test here. But the scripts of the two bugs find their listing by the second request, and could then show nothing. The gain is only for strong reads while a writer is silent, so the order of requests stayed.

@@ -13,5 +13,7 @@ Status: limit
 
 A fence also believed a listing that lacked the slots beyond a deleted record, and then cut those off for good. It now reads the next slot first, for one more get: `TestNoListingGetsAFenceIntoTheSlotOfALostRecord`.
 
-**What is left.** Neither listing can be told from a sound one. `TestBugAnOldListingHidesNoNewLane` and `TestBugAListingWithoutItsRegistrationsHidesNoLaneThatMissedTheRoll` show them.
-To read the roll in every survey would close the first, for [a third request in each](../listings.md). The second is the gap of [BUC-14](buc-14-both-registrations-vanish.md), which only stopping the writes would close.
+Every survey now reads the roll, beside its listing, which closes the first: `TestAnOldListingHidesNoNewLane`. That is one more get, at most every 150 ms, or $7 a month.
+The test of what strong reads cost allows four requests for each survey, where it allowed three.
+
+**What is left.** The second listing cannot be told from a sound one: `TestBugAListingWithoutItsRegistrationsHidesNoLaneThatMissedTheRoll`. It is the gap of [BUC-14](buc-14-both-registrations-vanish.md), which only stopping the writes would close.

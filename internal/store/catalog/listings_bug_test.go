@@ -11,10 +11,7 @@ import (
 	"pail/lab/known"
 )
 
-func TestBugAnOldListingHidesNoNewLane(t *testing.T) {
-	if known.Bug(t, "listings-1", `actual : map\[commit.LaneID\]uint64\{\}`) {
-		return
-	}
+func TestAnOldListingHidesNoNewLane(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		r.lanes.Enrol = r.catalog.Enrol
 		var first sync.Map

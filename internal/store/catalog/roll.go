@@ -16,8 +16,7 @@ import (
 
 // RollKey holds the roll: the lanes that took writes before any checkpoint had listed them. Only their registrations would show
 // those otherwise, and nobody can tell that a new object has been deleted. The roll always exists, so its loss does show,
-// and all slots are then listed in its place. It is listed with the registrations, and is read unless that listing has it with
-// the ETag that is known, which no damage can bring about. So a listing that lacks a new lane hides nothing.
+// and all slots are then listed in its place. Every survey reads it, so a listing that lacks a new lane hides nothing.
 const RollKey = commit.RegistrationsPrefix + "new"
 
 // enrolWithin is how long a lane's first write waits for the roll. By then a leader that works has listed the lane.
@@ -64,13 +63,11 @@ func (c *Catalog) readRoll(ctx context.Context) (*roll, error) {
 	return found, nil
 }
 
-// enrolled returns the lanes of the roll, given the listing of the registrations.
-func (c *Catalog) enrolled(ctx context.Context, listing []bucket.Entry) (ids []commit.LaneID, err error) {
-	known := c.roll.Load()
-	if known.lost || known.etag == "" || !slices.ContainsFunc(listing, func(e bucket.Entry) bool { return e.Key == RollKey && e.ETag == known.etag }) {
-		if known, err = c.readRoll(ctx); err != nil {
-			return nil, err
-		}
+// enrolled reads the lanes of the roll.
+func (c *Catalog) enrolled(ctx context.Context) (ids []commit.LaneID, err error) {
+	known, err := c.readRoll(ctx)
+	if err != nil {
+		return nil, err
 	}
 	for _, reg := range known.lanes {
 		ids = append(ids, reg.Lane)
