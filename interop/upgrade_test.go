@@ -107,7 +107,9 @@ func (u *upgraded) ask(path string, parameters url.Values, answer any) {
 // lines returns the time and the text of each line of a query, up to some time.
 func (u *upgraded) lines(query string, end time.Time) (lines []string) {
 	var answer struct {
-		Data struct{ Result []struct{ Values [][2]string } }
+		Data struct {
+			Result []struct{ Values [][2]string }
+		}
 	}
 	u.ask("/loki/api/v1/query_range", url.Values{"query": {query}, "start": {"1"}, "end": {fmt.Sprint(end.UnixNano())}, "limit": {"100000"}}, &answer)
 	for _, stream := range answer.Data.Result {

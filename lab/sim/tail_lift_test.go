@@ -47,5 +47,7 @@ func TestBugALiveTailSendsALineThatIsBackAfterALift(t *testing.T) {
 	if known.Bug(t, "fifth-3", `extra elements in list A: .{0,60}\(len=7\) "mistake" \} listA`) {
 		return
 	}
-	play(t, func(s *stage) { require.ElementsMatch(t, []string{"kept", "mistake"}, tailAcrossALift(s, "key", false)) })
+	play(t, func(s *stage) {
+		require.ElementsMatch(t, []string{"kept", "mistake"}, tailAcrossALift(s, "key", false))
+	})
 }
