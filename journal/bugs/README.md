@@ -7,7 +7,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
 - [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail does not send the lines that a retry brings back after a lift
-- [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
@@ -25,7 +24,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
-- [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
 - [FLE-1](fle-1-208-nodes-after-a-fault.md): 208 real nodes did not serve again within a minute of an outage of the store, or of a cut of every link
 - [OVE-8](ove-8-quick-reads-behind-slow-ones.md): a tenant's quick reads are refused beside its flood of slow ones of the same kind
@@ -67,6 +65,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [CHK-8](chk-8-a-second-burst-after-a-restart.md): a tenant gets a second burst when all nodes restart
 - [connect-2](connect-2-micrometers-last-delta.md): Micrometer's last delta is lost if it equals the one before
 - [copies-4](copies-4-a-line-deleted-by-its-level.md): a line that is deleted by its level comes back from its other copy
+- [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
@@ -84,6 +83,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [K19](k19-sql-differs-from-pail.md): the documented SQL does not count every row as Pail does
 - [K2](k2-a-rollback-beyond-the-known-terms.md): a node that sleeps through a rollback and 32 terms takes the checkpoint on trust
 - [K21](k21-lines-of-one-time-change-their-order.md): lines of one time can come back in another order than they were sent
+- [K23](k23-a-span-gains-an-empty-status.md): a span without a status comes back with an empty one
 - [K26](k26-sources-that-are-not-awaited.md): a template's query does not wait for the group that it reads
 - [K27](k27-a-paused-node-revives-an-alert.md): a paused node can revive an alert that has ended
 - [K29](k29-two-episodes-sent-as-one.md): two episodes can be sent as one, and a moved rule's alerts started anew

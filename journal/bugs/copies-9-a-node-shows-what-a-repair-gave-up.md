@@ -1,6 +1,6 @@
 # copies-9: a node goes on showing a sample that a repair has given up
 
-Status: partly fixed
+Status: limit
 
 **Found by** `TestRestoresAndRepairsLoseOnlyWhatTheySay`, with the seeds 9386, 9532 and 9767, in some of their runs.
 

@@ -1,6 +1,6 @@
 # K23: a span without a status comes back with an empty one
 
-Status: open
+Status: limit
 
 **Found by** reading the journal, which admitted it.
 
