@@ -73,19 +73,26 @@ func (c *checker) hasCause(b Blind) bool {
 		return hadFaults && (b.Tenant == edgeTenant || b.Tenant == lateTenant)
 	case "replay_failed":
 		edits := slices.DeleteFunc(slices.Clone(c.Faults), func(f *Fault) bool { return f.Kind != "edit" || f.From > b.At })
-		return b.Tenant == alertTenant && len(edits) > keptEdits
+		// An older build wrote off none of its failed evaluations, so their replays are the first to tell of them.
+		failedBeforeUpgrade := b.Rule == "Broken" && b.To <= c.upgradedAt()
+		return b.Tenant == alertTenant && (len(edits) > keptEdits || failedBeforeUpgrade)
 	}
 	return false
 }
 
-// firstUnnamedFailure returns a time by which a group's rule Broken must have failed once more than the built-in alerts say.
-func (c *checker) firstUnnamedFailure(group int) int64 {
-	named := c.Loaded
+// upgradedAt returns when the last node of an older build was gone, or 0. Those builds have no built-in alert.
+func (c *checker) upgradedAt() int64 {
 	for _, f := range c.Faults {
-		if f.Kind == "upgrade" { // older builds have no such alert
-			named = f.To
+		if f.Kind == "upgrade" {
+			return f.To
 		}
 	}
+	return 0
+}
+
+// firstUnnamedFailure returns a time by which a group's rule Broken must have failed once more than the built-in alerts say.
+func (c *checker) firstUnnamedFailure(group int) int64 {
+	named := max(c.Loaded, c.upgradedAt())
 	own := slices.DeleteFunc(slices.Clone(c.Blind), func(b Blind) bool { return !b.names(group, "Broken", "failed") })
 	slices.SortFunc(own, func(a, b Blind) int { return cmp.Compare(a.From, b.From) })
 	for _, b := range own {
@@ -98,11 +105,10 @@ func (c *checker) firstUnnamedFailure(group int) int64 {
 
 // hiddenEnds wants the built-in alert for each trip that has ended during the faults, since a restart of the receiver would not have shown.
 func (c *checker) hiddenEnds() {
-	upgrade := slices.IndexFunc(c.Faults, func(f *Fault) bool { return f.Kind == "upgrade" })
 	checked := map[int]bool{}
 	for _, n := range c.Notices {
 		t := c.Trips[n.Trip]
-		if n.Firing || n.At > c.Calm || checked[t.ID] || upgrade >= 0 && t.High < c.Faults[upgrade].To {
+		if n.Firing || n.At > c.Calm || checked[t.ID] || t.High < c.upgradedAt() {
 			continue
 		}
 		checked[t.ID] = true

@@ -14,6 +14,7 @@ func TestTheBuiltInAlertIsDemandedWhereItIsDueAndForbiddenElsewhere(t *testing.T
 	failed := of("Broken", "failed", loaded, calm)
 	for name, c := range map[string]struct {
 		hidden, faulty bool
+		upgradedAt     int64
 		blind          []Blind
 		broken         map[string]int
 	}{
@@ -28,6 +29,10 @@ func TestTheBuiltInAlertIsDemandedWhereItIsDueAndForbiddenElsewhere(t *testing.T
 		"a status that was shown":   {faulty: true, blind: []Blind{failed, of("Tripped", "status_hidden", 20_000, 30_000)}, broken: map[string]int{"P83": 1}},
 		"a hidden status":           {hidden: true, blind: []Blind{failed, of("Tripped", "status_hidden", 20_000, 30_000)}},
 		"hidden, with another time": {hidden: true, blind: []Blind{failed, of("Tripped", "status_hidden", 40_000, 50_000)}, broken: map[string]int{"P7": 1}},
+		"an older build's failures": {upgradedAt: 50_000, blind: []Blind{failed, of("Broken", "replay_failed", loaded, 49_000)}},
+		"and some of the new one":   {upgradedAt: 50_000, blind: []Blind{failed, of("Broken", "replay_failed", loaded, 51_000)}, broken: map[string]int{"P83": 1}},
+		"a sound rule's replay":     {upgradedAt: 50_000, blind: []Blind{failed, of("Tripped", "replay_failed", loaded, 49_000)}, broken: map[string]int{"P83": 1}},
+		"a replay with no upgrade":  {faulty: true, blind: []Blind{failed, of("Broken", "replay_failed", loaded, 49_000)}, broken: map[string]int{"P83": 1}},
 	} {
 		h := History{Seed: 1, Loaded: loaded, Calm: calm, Blind: c.blind, Trips: []*Trip{{High: 20_000}}, Notices: []Notice{{At: 31_000, EndsAt: 30_000}}}
 		for g := 1; g < groups; g++ {
@@ -40,6 +45,9 @@ func TestTheBuiltInAlertIsDemandedWhereItIsDueAndForbiddenElsewhere(t *testing.T
 		}
 		if c.faulty {
 			h.Faults = []*Fault{{Kind: "outage", From: loaded, To: calm}}
+		}
+		if c.upgradedAt != 0 {
+			h.Faults = []*Fault{{Kind: "upgrade", From: c.upgradedAt, To: c.upgradedAt}}
 		}
 		judge := newChecker(&h)
 		if judge.blindness(); !maps.Equal(judge.broken, c.broken) {
