@@ -87,7 +87,7 @@ func (c *checker) covered() {
 			c.counts["writes of "+w.Signal+" with rows rejected for a deletion"]++
 		}
 		if least > 0 && c.calm(w.Exchange) {
-			c.hold("P129", possible[told] >= least, about)
+			c.hold("P370", possible[told] >= least, about)
 		}
 	}
 }

@@ -17,7 +17,7 @@ func TestAWriteIsRejectedForJustTheRowsThatDeletionsCover(t *testing.T) {
 	}{
 		"for both deletions":                {400, five, token, false, ""},
 		"for all but the newest":            {400, two, token, false, ""},
-		"for none":                          {204, "", token, false, "P129"},
+		"for none":                          {204, "", token, false, "P370"},
 		"for none, after an outage":         {204, "", token, true, ""},
 		"for other rows":                    {400, three, token, true, "P29"},
 		"for another reason":                {400, "2 lines were rejected and 8 stored: too long", token, true, "P29"},
@@ -33,7 +33,7 @@ func TestAWriteIsRejectedForJustTheRowsThatDeletionsCover(t *testing.T) {
 			}
 			check := newChecker(h)
 			check.covered()
-			for _, promise := range []string{"P28", "P29", "P129"} {
+			for _, promise := range []string{"P28", "P29", "P370"} {
 				if broken := check.broken[promise] > 0; broken != (promise == c.broken) {
 					t.Errorf("%s: broken is %v", promise, broken)
 				}

@@ -224,7 +224,7 @@ func (l *Ledger) erase(ctx context.Context, d dice) {
 	if !lying("undelete") {
 		admin(ctx, d, "POST", path, form, &made)
 	}
-	if made.ID != 0 && l.Signal != "logs" {
+	if made.ID != 0 {
 		l.liftable = append(l.liftable, made.ID)
 	}
 	l.deleted, l.deletedAt = append(l.deleted, covers), append(l.deletedAt, now())
@@ -238,7 +238,7 @@ func (l *Ledger) lift(ctx context.Context, d dice) {
 	if len(l.liftable) > 0 && admin(ctx, d, "DELETE", fmt.Sprint("/api/v1/deletions/", l.liftable[0]), nil, &reply) && reply.Lifted {
 		l.note("lifted %d", l.liftable[0])
 		l.liftable = l.liftable[1:]
-		count("deletions lifted")
+		count("deletions of " + l.Signal + " lifted")
 	}
 }
 

@@ -35,6 +35,7 @@ var (
 	// The gain was not measured. See journal/format-version.md.
 	older   = flag.String("before", "", "the folder of an older pail, which runs for the first third of the faults")
 	dir     = flag.String("dir", "", "for logs and the history")
+	host    = flag.String("host", "127.0.0.1", "the loopback address on which everything listens")
 	port    = flag.Int("port", 11001, "the first of 400 ports, of which it takes free ones")
 	seed    = flag.Uint64("seed", 1, "chooses the writes, the faults and the store's delays, but not the timing")
 	seconds = flag.Int("seconds", 300, "how long the faults last")
