@@ -32,9 +32,12 @@ func TestACursorGoesOnOnlyInItsOwnStoreWhileThatHasItsCommits(t *testing.T) {
 		s := &session{cp: c.cp, store: c.store}
 		since, err := s.open(cursor{store: 1, Snapshot: catalog.Snapshot{Epoch: 7, Floor: 5, Frontier: c.commits}, counted: first.Version()}.encode())
 		if err == nil {
-			_, err = s.recount(since)
+			since, err = s.recount(since)
 		}
 		require.Equal(t, c.want, err, name)
+		if err == nil {
+			require.Equal(t, c.cp == rebuilt, since.Epoch == since.Floor, "%s: a rebuild numbers the epochs after the floor anew", name)
+		}
 	}
 }
 

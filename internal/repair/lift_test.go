@@ -240,3 +240,15 @@ func TestBugACopyThatLacksAPageAndTheNoteBringsNoRowOfALiftedDeletionBack(t *tes
 	}
 	salvagePagelessCopy(t, nil)
 }
+
+func TestADeletionStandsAgainIfTheNoteOfItsLiftIsDamaged(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		backup, _ := liftAndWrite(t, n)
+		noteLifts(t, n)
+		n.Sweep()
+		backup.copyOver(n)
+		flip(n, n.Keys(catalog.LiftsFolder)[0])
+		assert.Contains(t, textOf(t, salvage(t, n)), "stands though it may have been lifted")
+		assert.Len(t, n.Refresh().Deletions.Standing, 1)
+	})
+}
