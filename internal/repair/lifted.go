@@ -226,7 +226,11 @@ func (p *repurger) readCommit(ctx context.Context, c *intactCommit) error {
 	indexes, damage := segment.Indexes(rec)
 	named := segment.Recalled{ID: c.slot, Segments: slices.Collect(slices.Chunk(indexes, 1)), Whole: true}
 	if !ok || rec.Fence || damage != nil {
-		if named, err = recallTwice(ctx, p.client, c.slot, nil); err != nil {
+		var known []commit.Position // or it could take segments from before a lift, whose rows it would not purge
+		for _, lift := range p.inv.lifts {
+			known = append(known, compact.Spent(lift.By, c.slot.Lane))
+		}
+		if named, err = recallTwice(ctx, p.client, c.slot, known); err != nil {
 			return err
 		}
 	}

@@ -228,6 +228,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [backups-3](backups-3-a-salvage-believes-any-jump.md): a salvage of an old store expired its rows at once
 - [backups-4](backups-4-a-slow-link-moves-no-block.md): over a slow link, a backup copied no large block and blamed the bucket
 - [backups-5](backups-5-a-backup-that-is-dropped-during-its-restore.md): a backup that was dropped meanwhile was called damaged
+- [backups-6](backups-6-a-salvage-across-two-lifts.md): a salvage across several lifts brought deleted rows back
 - [blind-1, blind-2](blind-1-a-restart-behind-a-proxy-pages.md): a proxy's 502 was taken for a hidden status, and its hanging up was not
 - [blind-3](blind-3-a-late-alert-at-a-split.md): a late row's alert was lost if it fired only at the time of a split
 - [bounds-1](bounds-1-the-bound-paged-falsely.md): after 6 minutes of flapping, rules paged falsely and without a mark
