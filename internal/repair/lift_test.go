@@ -252,3 +252,42 @@ func TestADeletionStandsAgainIfTheNoteOfItsLiftIsDamaged(t *testing.T) {
 		assert.Len(t, n.Refresh().Deletions.Standing, 1)
 	})
 }
+
+func TestASweptCommitIsNotMadeOfSegmentsFromBeforeAnEarlierLift(t *testing.T) {
+	withNode(t, func(t *testing.T, n *compacttest.Node) {
+		kept := []compacttest.Row{{Tenant: "other", Key: 3, Time: time.Now().UnixMilli()}}
+		n.Write(kept[0])
+		claim := n.Ingest.Claim()
+		_, err := claim.Commit(t.Context(), upload(n, n.Ingest.Lane, claim, row(1)), nil)
+		require.NoError(t, err)
+		deleteTenant(t, n, "default")
+		deleteTenant(t, n, "second")
+		n.Sweep()
+		kept = append(kept, compacttest.Row{Tenant: "other", Key: 4, Time: time.Now().UnixMilli()})
+		n.Write(kept[1]) // no checkpoint counts this or the proposal, so the snapshot's looks recent
+		n.Flush()
+		early := snapshot{}.take(n, "")
+		n.Checkpoint()
+		for id := range uint64(2) {
+			for key := range uint64(3) {
+				kept = append(kept, compacttest.Row{Tenant: "other", Key: 10*(id+1) + key, Time: time.Now().UnixMilli()})
+				n.Write(kept[len(kept)-1])
+			}
+			n.Compact()
+			n.Propose(catalog.Proposal{Keys: keys.All, Inputs: n.Blocks(), Purged: n.Refresh().Deletions.Version}, kept)
+			require.Empty(t, n.Checkpoint())
+			n.Sweep()
+			lifted := n.Refresh().Deletions.Standing[0]
+			n.Checkpoint(func(c *catalog.Checkpoint) { c.Deletions.Lift(lifted.ID) })
+			require.NoError(t, catalog.Lift{Deletion: lifted, By: n.Refresh()}.Note(t.Context(), n.Client))
+		}
+		kept = append(kept, compacttest.Row{Tenant: "other", Key: 30, Time: time.Now().UnixMilli()})
+		n.Write(kept[len(kept)-1])
+		n.Compact()
+		n.Sweep()
+		early.copyOver(n)
+		salvage(t, n)
+		require.Empty(t, n.Refresh().Deletions.Standing)
+		assert.Equal(t, kept, slices.Compact(n.Rows()))
+	})
+}

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The search for a commit's segments is told how far the lane had been swept at each lift, so it takes none from before one.
 
-**Test.** None yet. The same bucket was salvaged again, and the four lines were gone. A test needs real segments with labels, two lifts, and a snapshot with commits and a proposal that its checkpoint does not count.
+**Test.** internal/repair: `TestASweptCommitIsNotMadeOfSegmentsFromBeforeAnEarlierLift`.
 
 **Cost.** None. Rows of a deletion that was both made and lifted after the snapshot still show, as the salvage says.
