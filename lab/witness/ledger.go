@@ -44,6 +44,7 @@ type Ledger struct {
 	deleted   []func(entry) bool
 	deletedAt []int64
 	liftable  []uint64
+	lifting   url.Values // what the first reply about liftable[0] said to ask again with
 }
 
 func (l *Ledger) note(format string, args ...any) {
@@ -234,12 +235,20 @@ func (l *Ledger) erase(ctx context.Context, d dice) {
 
 // lift ends a deletion if its bytes are gone. No row may come back.
 func (l *Ledger) lift(ctx context.Context, d dice) {
-	var reply struct{ Lifted bool }
-	if len(l.liftable) > 0 && admin(ctx, d, "DELETE", fmt.Sprint("/api/v1/deletions/", l.liftable[0]), nil, &reply) && reply.Lifted {
-		l.note("lifted %d", l.liftable[0])
-		l.liftable = l.liftable[1:]
-		count("deletions of " + l.Signal + " lifted")
+	var reply struct {
+		Lifted   bool
+		StoredBy int64 `json:"stored_by"`
 	}
+	if len(l.liftable) == 0 || !admin(ctx, d, "DELETE", fmt.Sprint("/api/v1/deletions/", l.liftable[0]), l.lifting, &reply) {
+		return
+	}
+	if !reply.Lifted { // without stored_by it would wait for ever newer writes
+		l.lifting = url.Values{"stored_by": {fmt.Sprint(reply.StoredBy)}}
+		return
+	}
+	l.note("lifted %d", l.liftable[0])
+	l.liftable, l.lifting = l.liftable[1:], nil
+	count("deletions of " + l.Signal + " lifted")
 }
 
 // keepLedger makes a ledger's changes, and asks its questions after each. It goes on asking in wg until ctx ends.
