@@ -266,3 +266,48 @@ These verdicts come from reading each beside its original.
 | `bucket`: conformance; SeaweedFS | As strict |
 | `rules`: the oracle's judge | **Looser by one case, which the manual calls for.** An alert that a restart of Alertmanager cut may be announced again within a minute of some node being able to send, where it had 2 minutes in all |
 | `e2e`: hazard 24 | The same, unless late rows have widened a merged block. **Its second merge is then not demanded,** but some merge still is |
+
+## Runs since 9c8b5b76
+
+These are all the runs, with seeds that were chosen beforehand. Up to three shared three cores of a crowded machine. All have `-across -profile stalls -writers 1 -reads 5 -roles "ingest ingest,query query"` unless they say otherwise.
+
+| Commit | Seed | Seconds | Flags | Faults | Writes | Reads | Alerts | Result |
+|---|---|---|---|---|---|---|---|---|
+| 3520fe87 | 26001 | 150 | `-ledgers 2 -gap 10s -longest 10s -faults "kill term pause cutpeers cutbucket isolate join leader latecommits"` | 28 | 2,655 | 4,065 | 285 | all held, through 70 deletions |
+| 3520fe87 | 26002 | 150 | `-gap 8s -longest 10s -roles "ingest query query ingest,query" -faults "latecauses receiver edit kill pause queriers cutbucket crash stutter"` | 28 | 2,977 | 4,353 | 435 | all held |
+| 3520fe87 | 26004 | 120 | `-ledgers 2 -before 9c8b5b76/bin -gap 10s -longest 10s -faults "kill term pause cutpeers queriers join"` | 22 | 2,296 | 3,483 | 294 | **P83 (52 of 2770)**: see j |
+| 3520fe87 | 26003 | 150 | `-ledgers 1 -gap 12s -longest 10s -compact 5s -faults "rollback rollback nocheckpoint kill pause late cutpeers"` | 15 | 2,593 | 3,826 | 286 | all held, but no rollback came: see k |
+| 6cd98991 | 26006 | 90 | `-ledgers 2 -faults none` | 0 | 2,162 | 3,228 | 291 | **P35 (5 of 3427)**: see l |
+| 6cd98991 | 26005 | 270 | `-ledgers 1 -gap 14s -longest 10s -faults "kill term pause cutpeers cutbucket isolate leader late spoil"` | 45 | 4,200 | 6,546 | 515 | all held, but nothing was lifted: see m |
+| 6cd98991 | 26007 | 170 | `-ledgers 1 -sequences 1 -gap 8s -longest 14s -faults "rollback rollback rollback kill pause"` | 5 | 3,501 | 3,257 | 395 | all held. Repair left three old checkpoints alone, and lost nothing once each was deleted |
+| 6cd98991 | 26006 | 90 | as before, with no other run beside it | 0 | 2,178 | 3,235 | 295 | all held: the control of l |
+| decd0e7f | 26008 | 330 | `-ledgers 1 -gap 14s -longest 10s -faults "kill term pause cutpeers cutbucket isolate leader latecauses receiver edit"` | 56 | 5,321 | 8,271 | 1,158 | all held, through 89 deletions and 20 lifts |
+| 9c8b5b76 | 26009 | 60 | `-ledgers 1 -faults none -roles ingest,query -zones 1`, without `-across` | 0 | 1,428 | 2,274 | 102 | P342 (8 of 8) and P370 (82 of 82), as a build without the built-in alert and the rejections must |
+
+- j. **The witness was at fault.** The rule that always fails had failed under the old build too, which has no built-in alert. The new build replayed those times, and named them with `replay_failed`, as the manual says.
+  The witness now accepts that for this rule alone, and only for times before the upgrade. The same record then passes. That change has had no second reader.
+- k. A rollback is left out in silence while another repair is on. So the suite now has seed 26007, which deals one fault at a time.
+- l. **The cores were full.** One node refused four writes for want of CPU within a second, and a fifth a minute later. Three runs then shared the cores. At the first time they were 1% idle, with 90 to 94% taken at normal priority. At the second none was idle, and the host stole 6 to 17%.
+  In the control, work at normal priority took 70% at most, and no write was refused.
+- m. The witness never sent `stored_by` again, so under load each lift waited for newer writes. It did not try to lift deletions of logs either. It now does both, which has had no second reader.
+
+By hand, on one node:
+
+- Fourteen read routes refused an unknown parameter by name, and eighteen refused `X-Prom-Label-Policy`. **Lists of rules and alerts pass over unknown parameters,** on purpose, which the manual had not said.
+- The built-in alert of a rule that had been mended kept its times through three kills. It still fired after 8 minutes while the receiver's status had no routes, and ended once it had.
+
+## What is promised since 9c8b5b76
+
+All 356 promises are still listed. Those that promise less are in the changelog, but for P188, which now lets limits.md hold a case that has no failing test. P172 now says that an open node on loopback goes on, which P39 had already promised.
+The built-in alert was in P7, P76, P82, P130 and P342, backups in P367 and P368, and reads under damaged listings in P139. Nothing promised rejected rows, refused parameters, `--at`, what a salvage keeps, or that the built-in alert outlasts a crash. P369 to P373 do now.
+
+## Checkers that changed since 9c8b5b76
+
+| Test | Verdict |
+|---|---|
+| The witness: rows that deletions reject | As strict. Any other 400 still breaks P29, and the counts must be exact. A rejection is owed only while all is calm, and the suite had no calm run with deletions, so it has one now |
+| The witness: the built-in alert | Stricter, and once too strict: see j. It excuses no page. That the built-in alert ends is not checked, since it outlasts a run |
+| The witness: `rollback` | As strict about losses, and the first repair's text is now checked too. It takes the manual's way of deleting the checkpoint, so no run of the witness meets a salvage, or a backup |
+| `lab/bugs`: operator-5, operator-7 and guards-3 | As strict. Each passes, and without its new demands on a write's status each still shows its bug on 872a33df |
+| `e2e`: deleted rows through kills | Stricter, by reading. The late copies are still stored, hidden and purged, and another node must reject them |
+| `lab/check`: the built-in alert | As strict, by reading. Only `too_slow` could excuse a lost page, and the ticks that it leaves out would still fail the run |
