@@ -106,6 +106,7 @@ That met TES-20 again and found [TES-21](bugs/tes-21-a-replica-fetched-before-it
 | `TestHazard24AMillionStreams` | On a crowded machine, it took twice its usual time. The ordinary tenant got a 429, and an extreme write passed its 20 s | The 429 is mended in b2ab35ee. The slow write is not explained |
 | `TestHazard24NumerousNames`, in which the ordinary tenant's read got 503 after 6 s | Other programs were pinned to its two cores, at a load near 100. That it was starved is not proven: beside up to six busy loops, the first 100 s of 45 runs had no such refusal, nor did those of 872a33df | |
 | `TestHazard24AMillionStreams` again, with a read that got 503, and a merge that passed its 90 s | The hour of alerts ran on five of the gate's cores. The test used about as much CPU as its three rounds need, in 272 s for 160, so it was probably starved. Five more runs of that build passed. That it had those cores is not proven | |
+| `TestAConnectionPaysForAsMuchOfItsWindowAsIsUnread`, in which a node took 23.4 MB for a bound of 22.4 | Not known. The machine's load was over 100, and 30 more runs passed | |
 | Three tests of `lab/bench` | They were starved, at a load of 100 on 32 cores | |
 
 Our first guess at the unmerged block was wrong. The tests take 10 quiet seconds for the end of merging, and we saw an idle node take 7.1 s to begin. It now plans with each checkpoint, and took 5.0 s at most, but the failure came again.

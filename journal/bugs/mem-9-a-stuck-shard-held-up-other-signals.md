@@ -17,6 +17,6 @@ In six a write got 429, "other work is using this node's memory". In three a rea
 **Fix.** A write of up to 1 MiB is never a large one (see MEM-1), and a signal may always take its own sixteenth (see OVE-2).
 
 **Tests.** That one then passed 28 runs of 28, seven at a time, with `GOMAXPROCS` of 2, 4 and 6. `TestASmallWriteThatIsAloneGoesOnBesideAFlushInAnyBudget` (internal/sched)
-and `TestASignalKeepsItsSixteenthWhenAnotherHasGonePastItsRoom` (internal/shard) each fail without their fix. The tests of REA-6, REA-9, SEC-18 and MEM-1 still pass.
+and `TestASignalKeepsSomeRoomWhenAnotherHasGonePastItsRoom` (internal/shard) each fail without their fix. The tests of REA-6, REA-9, SEC-18 and MEM-1 still pass.
 
 **Cost.** As under MEM-1 and OVE-2. The first fix changes nothing on a node of real size, where a write of more than an eighth of the memory can still get 429 while a flush runs and the tails are full.
