@@ -73,3 +73,10 @@ Both then passed the 200 seeds from 7001, which had not been run before.
 At scale 0.02 the p99 of write-then-read was 1,015 and 515 ms without backups, and 485 and 1,116 ms with them, by turns. That is the machine's noise, so it shows nothing about their cost.
 
 On MinIO, at scale 0.01, one backup was killed and two were then raced, eight times over. The last was restored after a killed restore, and counted the same 1,575,057 lines as the store.
+
+## What is left
+
+- A backup that compaction outran went on for 12 minutes, and neither ended nor said that it could not keep up.
+- A backup that is paused for about 30 s fails, and its message blames the store.
+- The salvage of a snapshot that was copied over a live store can say that it loses rows when it loses none.
+- Spans in a backup have no way back into a live store.
