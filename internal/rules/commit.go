@@ -27,7 +27,7 @@ func (r *runner) commit(ctx context.Context, p *pass, t ticket) (err error) {
 	next := r.record
 	next.contents = p.contents
 	next.state.Stamp = max(r.now().UnixMilli(), r.state.Stamp+1)
-	r.tried = next.state.Stamp
+	r.tried.Store(next.state.Stamp)
 	quiet := r.isQuiet(p)
 	began := time.Now()
 	if quiet {
@@ -234,7 +234,7 @@ func (r *runner) adopt(g *Group, found record) {
 	if r.state == nil || s.At != r.state.At {
 		r.refusedSince = time.Time{}
 	}
-	byRival := r.state != nil && (s.By != r.Node || s.Stamp != r.tried)
+	byRival := r.state != nil && (s.By != r.Node || s.Stamp != r.tried.Load())
 	isFirst := r.state == nil
 	r.record = found
 	r.fenced = false

@@ -20,7 +20,7 @@ func (r *runner) deliver(ctx context.Context, to int) {
 	for retry, patience := firstRetry, askWait; ctx.Err() == nil; {
 		posted := r.outbox.posted.Next()
 		nextLook := r.retract(ctx, to)
-		if r.moved.Load() && len(r.lastWords[to].firing) == 0 {
+		if r.moved.Load() && r.lastWords[to].isEmpty() {
 			return
 		}
 		if r.outbox.needsLongHold(to, r.latestNow()) {

@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -231,4 +232,35 @@ func TestASeriesThatOnlyARivalRecordedIsMarkedStale(t *testing.T) {
 		require.Empty(r.t, r.results()[0].Error)
 		assert.Empty(r.t, r.values("hot"))
 	})
+}
+
+// The first node sends the end at 20 s, and loses the group. Its requests take 9 s, and its successor has announced the next episode by 28 s.
+func TestANodeAnnouncesThePageThatItsOldEndHasCut(t *testing.T) {
+	for name, ends := range map[string]int{"it ends before its first repeat": 70, "it goes on": 200} {
+		t.Run(name, func(t *testing.T) {
+			withRig(t, func(r *rig) {
+				t0 := loadFile(r, ruleFile(groupWith("g", 2, 0, "{"+hotOnce+"}")))
+				r.heat("1", plus(t0, 5), plus(t0, 19))
+				r.heat("1", plus(t0, 25), plus(t0, ends))
+				first, second, view := r.newRuler(), r.newRuler(), &movable{}
+				view.evaluator.Store(uint64(first.Node))
+				first.Members = view
+				first.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 19)}
+				second.Alertmanagers[0].client.Transport = lingering{r, plus(t0, 1000)}
+				r.run(first)
+				until(t0, 21)
+				view.evaluator.Add(1)
+				view.changed.Notify()
+				r.run(second)
+				until(t0, 28)
+				require.Equal(r.t, []string{"Hot true", "Hot false", "Hot true"}, slices.Compact(r.story()))
+				until(t0, 40)
+				assert.Equal(r.t, []string{"Hot false", "Hot true"}, r.story())
+				until(t0, ends-1)
+				assert.NotContains(r.t, r.story(), "Hot false")
+				until(t0, ends+60)
+				assert.Equal(r.t, []string{"Hot false"}, slices.Compact(r.story()))
+			})
+		})
+	}
 }

@@ -49,6 +49,7 @@ type runner struct {
 	hasAlerts   atomic.Bool
 	outrankedAt time.Time
 	dueAt       atomic.Int64 // when its next evaluation should be made, in Unix milliseconds
+	tried       atomic.Int64 // the stamp of the last state that it tried to commit
 	// notReplayed counts its alerting rules that have no followers, and failing all whose last evaluation failed.
 	notReplayed, failing atomic.Int64
 	outbox               outbox
@@ -60,7 +61,6 @@ type runner struct {
 	record                 // the last one that is known to be published; its state is nil until it has been read
 	fenced         bool    // it stored that record itself, so no put that an earlier node sent can still land
 	inDoubt        bool    // its last commit failed, and may have landed
-	tried          int64   // the stamp of that commit's state
 	report         *report // of its followers, until a pass has committed it
 	startFollowers func(func(context.Context))
 	announced      *local // of the copy of its group that it last announced its state with

@@ -22,6 +22,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 
 ## Partly fixed
 
+- [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again or cut a page short
 - [audit-2](audit-2-one-commit-overfills-the-tails.md): one write of many jobs overfills the tails
 - [COL-2](col-2-surveys-without-peers.md): nodes that had lost their peers sent the store 60 times the usual requests, and went on after the links were back
 - [E6](e6-the-door-refuses-bursts.md): the door refuses half of a burst, and lets a new one in after a lull
@@ -50,7 +51,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [ALE-20](ale-20-a-node-killed-just-after-an-alert-ended.md): an alert pages nobody if Alertmanager loses it, and its node dies just after its end
 - [ALE-22](ale-22-a-comparison-tipped-on-the-last-bits.md): a replay pages when a comparison tips on the last bits of a sum
 - [ALE-42](ale-42-a-cause-whose-end-came-late-paged-twice.md): one unbroken cause was sent as two alerts if its last lines came late
-- [ALE-58](ale-58-two-seeds-that-page-again.md): a slow node's notification can cross its rival's, and page again
 - [alerts-1](alerts-1-a-deletion-lost-true-alerts.md): deleting other series lost the true alerts of a group that was behind
 - [bounds-2](bounds-2-a-move-into-a-namesakes-place.md): a rule that moves into a namesake's place skips the rows between two offsets
 - [bounds-4](bounds-4-a-node-without-the-bucket-pages-again.md): a node that alone lacks the bucket pages again for alerts that have ended

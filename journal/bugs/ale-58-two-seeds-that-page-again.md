@@ -1,8 +1,8 @@
-# ALE-58: a slow node's notification can cross its rival's, and page again
+# ALE-58: a slow node's notification can cross its rival's, and page again or cut a page short
 
-Status: limit
+Status: partly fixed
 
-**Why it is a limit.** [Pages come at least once](../saying-when-blind.md), so the behaviour stays.
+[Pages come at least once](../saying-when-blind.md), so the second pages stay. A page that is cut short is now announced again, though not in every case.
 
 **Found by** seed 5003259 and siege 12 of `internal/rules/oracle`. A node read the record, its rival replaced that and announced the next episode, and the first node's old end then cut the page. A repeat can revive an alert in the same way.
 
@@ -24,14 +24,31 @@ In seed 3, a node took itself to have revived an alert that it had last sent bef
 
 **What is left.** The waits are bounded, or a node that cannot put would send nothing. A later sweep of seeds 0 to 1,499 had 16 failures, and most had no failing put. At 872a33df, 13 of those fail in each of 20 runs, and the marked test plays five of them. Alertmanager fences no sender, so no wait closes this altogether.
 
-Since the oracle's nodes wait for senders, siege 6000069 meets this in 19 of 64 runs, where it had in none of 32 (`TestBugASiegeWithASlowRivalCutsNoPage`). An episode of 50 s is cut after 1.5 s, and ends before its first repeat.
-A route with a `group_wait` then pages nobody, and no built-in alert says so. To have the slow node read the record again after its end, and announce what it has cut, was not tried.
+**A lost page.** Once the oracle's nodes waited for senders, siege 6000069 had an episode of 50 s cut after 1.5 s, in 19 of 64 runs. A route with a `group_wait` then pages nobody.
+A standby had repeated the earlier episode at 150 s, and had left the group. Its retraction read the record just before the evaluation of 265 s, and had the answer just after it. Retractions wait for no evaluation, and their patience grows to 10 s.
+That code was as in format 4, and real nodes waited for senders then too. The test's wait only moved the retraction onto the evaluation.
 
-**Why no fix is possible.** A node's read of the record may be overtaken before its request arrives, and Alertmanager takes no condition. The node sees the same whether a rival has sent since or is dead. In the second case it must send.
+Now a node reads the record again after each end that it has sent, and announces a later episode that had begun by then. That costs one more get for each round of ends.
+And before it retracts or announces anything, it reads once more if an evaluation fell due during its read. The siege needs this second rule, since its judge allows no break in the page.
+
+| Attempt | Crossings that fail, from seed 77000000 |
+|---|---|
+| Before | 0 of 400 |
+| It announces any later episode | 1 of 200. It revived one that had begun 12 s after its end |
+| Only one that had begun by then, and it reads twice for that too | 2 of 400. The read had 1 s at first, so the page came 25 s late, in one of them after its episode |
+| That read has 10 s | 1 of 400. In 77000296 an end cut a page, which came again after 6 s. The judge rejects that second page. Before, that seed had no crossing |
+
+Siege 6000069 then passed 64 runs of 64. Of 400 sieges from seed 77000000, none failed before or after.
+Of 300 crossings from 78000000, 1 failed before and 4 after, all with second pages. Two of the three more also fail before, in 2 runs of 5. In the third, 78000258, a cut page came again after 5 s. So crossings have not become rarer.
+
+**What can still be lost.** The node may die or lose the bucket between its end and its read, or the episode may be over by then. The group's own node repeats the alert only after a minute.
+To have that one repeat a young episode early, if an end with its labels is recent, would cover most of this. It was not tried.
+
+**Why crossings stay.** A node's read of the record may be overtaken before its request arrives, and Alertmanager takes no condition. The node sees the same whether a rival has sent since or is dead. In the second case it must send.
 
 **Three sieges** announced an alert again minutes after Alertmanager had restarted.
 
 - In 7000037 new nodes could make no strong read for 200 s, and sent only alerts that still fired. They now also send the ends that the record owes.
 - In 6000133 and 9000404 every node was dead, paused or without the bucket for about 150 s, and the judge allowed only 120 s. It now also allows a page whose predecessor the restart cut, if nodes have had at most a minute to send since.
 
-**Test.** `TestNoOldEndCutsTheNextEpisode`, and for the rest `TestBugAnEndOnItsWayCutsNoLaterPageOfARival`, which sets the order of the requests, and `TestBugNoNotificationsOfRivalsCross`, which plays those seeds.
+**Test.** `TestNoOldEndCutsTheNextEpisode`, `TestANodeAnnouncesThePageThatItsOldEndHasCut` and `TestSiegesThatOncePagedAgainDoNot`, and for the rest `TestBugAnEndOnItsWayCutsNoLaterPageOfARival`, which sets the order of the requests, and `TestBugNoNotificationsOfRivalsCross`, which plays those seeds.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"pail/lab/known"
 )
 
 // Each of these seeds once disagreed, and lies beyond those that the other tests play.
@@ -67,16 +65,8 @@ func TestSeedsThatOnceDisagreedAgree(t *testing.T) {
 
 func TestSiegesThatOncePagedAgainDoNot(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{1000118, 1000141, 1000485, 1000494, 5000288, 6000133, 7000037, 9000404, 11000304} {
+	for _, seed := range []uint64{1000118, 1000141, 1000485, 1000494, 5000288, 6000069, 6000133, 7000037, 9000404, 11000304} {
 		playSeeds(t, drawSiege, seed, 1)
-	}
-}
-
-// This siege once paged again too, and that still fails it. But a node whose gets linger may send an old end just after its rival's next episode.
-func TestBugASiegeWithASlowRivalCutsNoPage(t *testing.T) {
-	t.Parallel()
-	if !known.Flaky(t, "ALE-58", `a page is too short: \{alertname=r00,oven=1\}: 265\.\.315`) {
-		playSeeds(t, drawSiege, 6000069, 1)
 	}
 }
 
