@@ -12,4 +12,6 @@ A tail that was open for the first write has sent them once already. A write tha
 **Why it was left.** The tail could send the difference of the two copies while both exist. But a merge keeps only the whole one, with the commits of both, so a tail that is behind would need to know which commit brought each line.
 Clients that resume also leave out a group that they have had. Both the blocks and that protocol would have to change.
 
+**A trial** of a fix [awaits a tester](../trials-not-in-the-product.md#a-tail-after-a-lift).
+
 **Test.** lab/sim `TestBugALiveTailSendsALineThatIsBackAfterALift` is marked.
