@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -105,12 +106,12 @@ func TestAnAlertFiresThoughItsTemplateIsStoppedUnlessTheGroupPassesItsLimit(t *t
 type flaky struct {
 	Backend
 	from, to time.Time
-	queries  int
+	queries  atomic.Int64
 }
 
 func (f *flaky) Read(ctx context.Context, q signal.Query, run func(context.Context, signal.Scanner) error) ([]string, error) {
 	if q.Tenant == tenant && time.Now().After(f.from) && time.Now().Before(f.to) {
-		if f.queries++; f.queries%2 == 0 {
+		if f.queries.Add(1)%2 == 0 {
 			return nil, errDown
 		}
 	}
