@@ -26,9 +26,16 @@ The hour of kills at 9b1a016c, with seed 1728552133 on six cores, had 1,002 kill
 | Check | Commit | Result |
 |---|---|---|
 | The hour of kills and clocks, seed 2336446547 | e30feb4e | no violation |
-| The hour of alerts, seed 410771474 | e30feb4e | **9 `incident`, 8 `rule-skipped`, 1 `too-few`**. Its four cores were full. It has not been examined |
+| The hour of alerts, seed 410771474 | e30feb4e | **9 `incident`, 8 `rule-skipped`, 1 `too-few`**. Its four cores were full. See [below](#the-hour-of-alerts-again) |
 | The witness's suite, with 420,000 added to each seed | 66448925 | 21 of 22 pass. Seed 420013 broke P35 and P39 by refusals for CPU, on shared cores, and had no control |
 | The 134 scripts | 7478ae4e | The same nine show known issues. One lacked a program, and passed with it |
 | Stores of all four formats, default settings, forty nodes with seed 942660116, and the simulation with seed 42001 | e986228d | pass |
 
 The calm check was not run.
+
+## The hour of alerts again
+
+Seed 410771474 passed on 32662158, with the same kinds of faults and no violation. It killed 300 nodes, and all 8,795 alerts that had to fire were sent. The audit took about 15 minutes.
+
+It had six cores of a crowded machine, where the failed run had four. So it does not show that nodes on four full cores now serve again within a minute.
+That build lacks the later fixes of alerts, and the checks that came with them. No hour has been run on those, or with a new seed.
