@@ -45,7 +45,7 @@ func TestANodeWhoseCredentialsAreRefusedIsNotReady(t *testing.T) {
 		}()
 		defer func() {
 			stop()
-			_ = <-ended             // it ends with its context
+			require.NoError(t, <-ended)
 			time.Sleep(time.Minute) // for the goroutines of its connections
 		}()
 		client := &http.Client{Transport: &http.Transport{DialContext: network.dial, DisableKeepAlives: true}}
