@@ -74,6 +74,22 @@ At scale 0.02 the p99 of write-then-read was 1,015 and 515 ms without backups, a
 
 On MinIO, at scale 0.01, one backup was killed and two were then raced, eight times over. The last was restored after a killed restore, and counted the same 1,575,057 lines as the store.
 
+### At a tenth of the fleet
+
+These runs had 32 cores, scale 0.1, three zones and a kill every 10 s. A run with backups to a folder and one without shared the machine.
+
+| Build and length | Write-then-read p99 of each run, ms | A backup took |
+|---|---|---|
+| a2a0e19d, 100 s, without backups | 279, 273, 278, 273, 279, 267 | |
+| a2a0e19d, 100 s, with one every 30 s | 280, 264, 271, 260, 260, 268 | 5.2 to 6.8 s |
+| 9c8b5b76, 330 s, two runs at once | 276, 267, 275, 271, and 1,020 and 1,731 while the host was short of cores | |
+
+So backups cost the p99 nothing that shows in 100 s. The old build's runs were longer, and not by turns with the others. They were meant to be, but a mistake in the build command ran a2a0e19d on both sides.
+
+**No run of five minutes has a result.** Three runs of 91bb45fc for 330 s passed their limit of 800 s, and printed nothing. The six runs above with backups passed theirs of 170 s while they audited the restored store, and so did one more of 70 s with a limit of 300.
+The likely cause is the count of missing rows, which makes two strong reads for each instance, eight at a time. In a run of 45 s that was given the time, the audit and the count took 4.6 minutes.
+That run restored in 1.6 s, and lacked 0 of 16,156,093 rows. The run of 70 s shared its machine with tests and had a p99 of 4.9 s, which was not explained.
+
 ## What is left
 
 - A backup that compaction outran went on for 12 minutes, and neither ended nor said that it could not keep up.
