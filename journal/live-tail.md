@@ -18,6 +18,9 @@ For each group a block lists the commits that brought its copies, with their epo
 its cursor first holds one of them. Flushes and merges join the lists of the copies that they drop, and keep the first commit of each lane, for the first 4,096 lanes.
 A cursor could hold a later one alone only if all those lanes had an unflushed copy at the same time.
 
+If a dropped copy had fewer rows than the one that is kept, its commits say how many they lacked, and a lane's later commit stays if it lacked fewer.
+That is how a tail knows that deleted lines have come back: see [fifth-3](bugs/fifth-3-a-tail-skips-lines-that-are-back.md).
+
 The lists are not a column. They lie beside the row groups, and the footer's key `pail.logs.origins` says where, and which epochs each row group spans.
 The catalog has that span for each block. So a tail that catches up opens only the blocks that may have something new, and no query reads the lists.
 

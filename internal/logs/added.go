@@ -20,6 +20,7 @@ const sameLookup = int64(time.Minute)
 
 // added is the groups that a step has brought: those with a copy inside its second cursor, and none inside its first.
 // That does not depend on where the copies lie, so flushes and merges do not change it.
+// After a lift it also has the rows that a retry has brought back: see comeback.
 type added struct {
 	*source // of a tail that has the step's commits alone
 	earlier *source
@@ -57,7 +58,7 @@ func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func
 	if err := a.checkOrigins(sel); err != nil {
 		return err
 	}
-	found := &candidates{groups: counted{charge: a.Charge}, retries: counted{charge: a.Charge}, shipped: map[uint64]span{}}
+	found := &candidates{groups: counted{charge: a.Charge}, retries: counted{charge: a.Charge}, shipped: map[uint64]span{}, masked: len(a.view.Deleted) > 0}
 	defer found.release()
 	if err := a.findCandidates(ctx, sel, found); err != nil || len(found.times) == 0 {
 		return err
@@ -70,10 +71,20 @@ func (a *added) Scan(ctx context.Context, sel *logql.Selection, newConsumer func
 		sel.AllMetadata = true
 	}
 	own := a.newScan(found.isNew, a.query(sel), newConsumer)
-	if found.resent == (span{}) {
-		return a.scanInTurn(ctx, own)
+	scans := []*scan{own}
+	if found.resent != (span{}) {
+		scans = []*scan{a.earlierLines(sel, found), own}
 	}
-	return a.scanInTurn(ctx, a.earlierLines(sel, found), own)
+	if !a.view.Lifted || len(found.uneven) == 0 {
+		return a.scanInTurn(ctx, scans...)
+	}
+	back := &comeback{added: a, found: found, had: counted{charge: a.Charge}}
+	defer back.had.release()
+	own.handed = back.note
+	if err := a.scanInTurn(ctx, scans...); err != nil {
+		return err
+	}
+	return back.scan(ctx, sel, newConsumer)
 }
 
 // earlierLines returns a scan that throws away the lines from before the step which a shipper may have sent again in it.
@@ -82,7 +93,7 @@ func (a *added) earlierLines(sel *logql.Selection, found *candidates) *scan {
 	lines.Window.Set(found.resent.minTime, found.resent.maxTime)
 	lines.Window.Narrow(sel.Window.Bounds())
 	discard := func(context.Context, *logql.Batch) error { return nil }
-	return a.earlier.newScan(found.retries.has, &block.Query{Selection: lines}, func() logql.Consumer { return discard })
+	return a.earlier.newScan(found.retries.has, a.earlierQuery(lines), func() logql.Consumer { return discard })
 }
 
 // span encloses some groups. Its zero value is empty.
@@ -107,20 +118,38 @@ func (a *added) checkOrigins(sel *logql.Selection) error {
 	return nil
 }
 
-// query wants the row groups that may have rows of the step.
+// query wants the row groups that may have rows of the step. After a lift copies may differ, so no later one stands for those of the step.
 func (a *added) query(sel *logql.Selection) *block.Query {
-	return &block.Query{Selection: sel, Step: a.view.Flushed, OnlyOfStep: a.view.Flushed != nil}
+	step := a.view.Flushed
+	q := &block.Query{Selection: sel, Step: step, OnlyOfStep: step != nil}
+	if step != nil && a.view.Lifted {
+		q.Copies = func(o block.Origins) bool { return !o.Inside(step.Since) && o.Inside(step.Until) }
+	}
+	return q
+}
+
+// earlierQuery is query for the rows from before the step.
+func (a *added) earlierQuery(sel *logql.Selection) *block.Query {
+	step := a.view.Flushed
+	q := &block.Query{Selection: sel, Step: step}
+	if step != nil && a.view.Lifted {
+		q.Copies = func(o block.Origins) bool { return o.Inside(step.Since) }
+	}
+	return q
 }
 
 // candidates is the groups that have a copy in the step. It is safe for concurrent use.
 type candidates struct {
 	// retries has the groups from before the step that are copies of those, or may share lines with them.
 	groups, retries counted
+	// masked means that copies with as many rows may yet show different ones.
+	masked bool
 
 	mu      sync.Mutex
 	times   []int64         // the MaxTime of each group, and the MinTime too if it is shipped
 	shipped map[uint64]span // by key
 	resent  span            // of the retries that may share lines
+	uneven  []int64         // the MaxTime of each copy whose rows may differ from those of another
 }
 
 const (
@@ -128,12 +157,22 @@ const (
 	keyBytes  = 64
 )
 
-func (c *candidates) add(h *group.Header) error {
-	if _, _, err := c.groups.add(h.ID, group.Rank{}); err != nil {
+// addCopy is told of each copy of a candidate, under the lock.
+func (c *candidates) addCopy(h *group.Header) error {
+	first, isNew, err := c.groups.add(h.ID, group.Rank{Worth: h.Worth()})
+	if err != nil || isNew || first.Rows() == h.Rows && !c.masked {
 		return err
 	}
+	c.uneven = append(c.uneven, h.MaxTime)
+	return c.groups.charge(timeBytes)
+}
+
+func (c *candidates) add(h *group.Header) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := c.addCopy(h); err != nil {
+		return err
+	}
 	room := cap(c.times)
 	c.times = append(c.times, h.MaxTime)
 	keys := len(c.shipped)
@@ -156,8 +195,12 @@ func (c *candidates) addEarlier(h *group.Header) (err error) {
 	if overlaps {
 		c.resent = c.resent.with(h)
 	}
-	if overlaps || c.groups.has(h.ID) {
+	isCopy := c.groups.has(h.ID)
+	if overlaps || isCopy {
 		_, _, err = c.retries.add(h.ID, group.Rank{})
+	}
+	if isCopy && err == nil {
+		return c.addCopy(h)
 	}
 	return err
 }
@@ -167,7 +210,7 @@ func (c *candidates) isNew(id group.ID) bool { return c.groups.has(id) && !c.ret
 func (c *candidates) release() {
 	c.groups.release()
 	c.retries.release()
-	_ = c.groups.charge(-int64(timeBytes*cap(c.times) + keyBytes*len(c.shipped))) // giving back cannot fail
+	_ = c.groups.charge(-int64(timeBytes*(cap(c.times)+len(c.uneven)) + keyBytes*len(c.shipped))) // giving back cannot fail
 }
 
 func (a *added) findCandidates(ctx context.Context, sel *logql.Selection, found *candidates) error {
@@ -178,7 +221,7 @@ func (a *added) findCandidates(ctx context.Context, sel *logql.Selection, found 
 	}
 	step := a.view.Flushed
 	return a.groupsInBlocks(ctx, a.query(streams), func(h *group.Header, origins block.Origins) error {
-		if origins.Inside(step.Since) || !origins.Inside(step.Until) {
+		if origins.Lacks(step.Until) >= origins.Lacks(step.Since) {
 			return nil
 		}
 		return found.add(h)
@@ -198,24 +241,33 @@ func (a *added) findRetries(ctx context.Context, sel *logql.Selection, found *ca
 		if step != nil && !origins.Inside(step.Since) {
 			return nil
 		}
+		if step != nil && a.view.Lifted && origins.Lacks(step.Since) > 0 && found.groups.has(h.ID) {
+			return signal.ErrLinesBack
+		}
 		return found.addEarlier(h)
 	}
 	var cut int64 // how much earlier a copy may end that a purge has taken rows from
 	if len(a.view.Deleted) > 0 || a.view.Lifted {
 		cut = group.MaxSpan
 	}
-	for len(times) > 0 {
-		n := 1
-		for n < len(times) && times[n]-times[n-1] < sameLookup {
-			n++
-		}
-		q := &block.Query{Selection: streamsBetween(sel, times[0]-cut, times[n-1]), Step: step}
+	for _, s := range lookupsOf(times) {
+		q := &block.Query{Selection: streamsBetween(sel, s.minTime-cut, s.maxTime), Step: step}
 		if err := a.earlier.groupsInBlocks(ctx, q, note); err != nil {
 			return err
 		}
-		times = times[n:]
 	}
 	return nil
+}
+
+// lookupsOf returns spans that enclose some sorted times.
+func lookupsOf(times []int64) (spans []span) {
+	for i, t := range times {
+		if i == 0 || t-times[i-1] >= sameLookup {
+			spans = append(spans, span{minTime: t})
+		}
+		spans[len(spans)-1].maxTime = t
+	}
+	return spans
 }
 
 // streamsBetween selects the streams of sel at some times, and no part of their rows.
@@ -237,11 +289,16 @@ func (s *source) groupsInTail(ctx context.Context, sel *logql.Selection, visit f
 }
 
 func (s *source) groupsInBlocks(ctx context.Context, q *block.Query, visit func(*group.Header, block.Origins) error) error {
+	return s.eachStretch(ctx, q, func(ctx context.Context, f block.Fetched) error { return f.EachGroup(ctx, s.view.Borrow, visit) })
+}
+
+// eachStretch reads the stretches that q wants, and lends use the memory to decode each.
+func (s *source) eachStretch(ctx context.Context, q *block.Query, use func(context.Context, block.Fetched) error) error {
 	decode := func(ctx context.Context, f block.Fetched) error {
 		if err := f.Read(ctx); err != nil {
 			return err
 		}
-		return s.borrowing(f.DecodedBytes, func() error { return f.EachGroup(ctx, s.view.Borrow, visit) })
+		return s.borrowing(f.DecodedBytes, func() error { return use(ctx, f) })
 	}
 	return runTasks(ctx, q.Selection, s.blockTasks(s.blocksOf(q.Selection), q, s.planBlock(decode)))
 }

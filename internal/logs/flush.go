@@ -34,9 +34,9 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 	}
 	var decoder group.Decoder
 	for rest := f.groups; len(rest) > 0; {
-		origins, copies := f.copiesOfFirst(rest)
-		ref := f.best(&decoder, rest[:copies])
-		rest = rest[copies:]
+		copies := f.copiesOfFirst(rest)
+		ref := f.best(&decoder, copies)
+		rest = rest[len(copies):]
 		labels, g := f.at(ref)
 		rows, err := decoder.Decode(&g, group.Whole)
 		if err != nil {
@@ -45,7 +45,7 @@ func (logs) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out 
 		_, instance := f.folder.Fold(labels)
 		rows.Shared = slices.Insert(rows.Shared, 0, instance...)
 		output := &outputs[signal.LatenessOf(group.Millis(g.MinTime), median)]
-		if err := output.Add(ctx, ref.stream, &g.Header, origins, rows); err != nil {
+		if err := output.Add(ctx, ref.stream, &g.Header, f.origins(copies, g.Rows), rows); err != nil {
 			return err
 		}
 	}
@@ -78,13 +78,23 @@ func (f *flush) at(ref groupRef) (labels group.Stream, g group.Group) {
 	return group.At(f.chunks[ref.chunk].Data, int(ref.offset))
 }
 
-// copiesOfFirst returns the origins of the first of some sorted groups, until the next call, and how many copies it has.
-func (f *flush) copiesOfFirst(groups []groupRef) (origins block.Origins, copies int) {
-	f.copies = append(f.copies[:0], f.originOf(groups[0]))
-	for copies = 1; copies < len(groups) && f.compare(groups[0], groups[copies]) == 0; copies++ {
-		f.copies = append(f.copies, f.originOf(groups[copies]))
+// copiesOfFirst returns those of the first of some sorted groups.
+func (f *flush) copiesOfFirst(groups []groupRef) []groupRef {
+	n := 1
+	for n < len(groups) && f.compare(groups[0], groups[n]) == 0 {
+		n++
 	}
-	return block.Join(f.copies), copies
+	return groups[:n]
+}
+
+// origins returns, until the next call, those of a group whose best copy has so many rows.
+func (f *flush) origins(copies []groupRef, rows int) block.Origins {
+	f.copies = f.copies[:0]
+	for _, ref := range copies {
+		_, g := f.at(ref)
+		f.copies = append(f.copies, block.Origins{f.originOf(ref)}.Lacking(rows-g.Rows)...)
+	}
+	return block.Join(f.copies)
 }
 
 // best returns the copy of a group that counts.

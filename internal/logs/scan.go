@@ -30,7 +30,9 @@ type scan struct {
 	sel         *logql.Selection // the query's
 	newConsumer func() logql.Consumer
 	// wanted, unless it is nil, chooses among the groups. The rows of shipped ones must then be whole.
-	wanted  func(group.ID) bool
+	wanted func(group.ID) bool
+	// handed, unless it is nil, is told of the chosen rows that are handed over.
+	handed  func(group.ID, *logql.Batch) error
 	once    *once
 	rivals  block.Rivals
 	resent  sync.Map // the ids of the groups in the tail whose lines may also be in another write
@@ -187,6 +189,11 @@ func (sc *scan) offer(ctx context.Context, w *worker, h *group.Header, b *logql.
 	b, err = sc.keep(w.visit, h, rank, b, prints)
 	if b == nil || err != nil {
 		return err
+	}
+	if sc.handed != nil {
+		if err := sc.handed(h.ID, b); err != nil {
+			return err
+		}
 	}
 	return w.consume(ctx, b)
 }
@@ -376,6 +383,6 @@ func (sc *scan) visitStretch(ctx context.Context, v *visit, f block.Fetched, wit
 		return err
 	}
 	return sc.work(ctx, v, func(w *worker) error {
-		return sc.borrowing(f.DecodedBytes, func() error { return f.Scan(ctx, sc.receiver(ctx, w)) })
+		return sc.borrowing(f.DecodedBytes, func() error { return f.ScanCopies(ctx, sc.view.Borrow, sc.receiver(ctx, w)) })
 	})
 }

@@ -96,6 +96,14 @@ func (s *session) dated(c cursor) cursor {
 // Now implements signal.History.
 func (s *session) Now() signal.Cursor { return s.dated(cursor{Snapshot: s.request.Snapshot}).encode() }
 
+// DeletionsVersion implements signal.History.
+func (s *session) DeletionsVersion() uint64 {
+	if s.cp.Deletions.Lifted[s.request.Kind] == 0 {
+		return 0
+	}
+	return s.cp.Deletions.Version
+}
+
 // Advance implements signal.History. The checkpoint forgets which commits an epoch
 // had once that is flushed. So a cursor moves by epochs that far, and by commits from there.
 func (s *session) Advance(from signal.Cursor, most int) (step signal.Step, err error) {

@@ -8,7 +8,11 @@ import (
 
 // Origin names the commit that brought some rows, and its epoch. Epochs begin at 1.
 // The zero Origin is that of rows whose commit is not known, and lies inside every cursor.
-type Origin struct{ Epoch, Lane, Seq uint64 }
+type Origin struct {
+	Epoch, Lane, Seq uint64
+	// Lacks, in a block, is how many rows fewer the commit had left than the copy that was kept in its place.
+	Lacks int
+}
 
 // Compare orders origins by epoch, and within one lane as they were committed.
 func (o Origin) Compare(p Origin) int {

@@ -88,6 +88,8 @@ type History interface {
 	Advance(from Cursor, most int) (Step, error)
 	// Repeat is Advance by the same commits as an earlier step.
 	Repeat(Step) error
+	// DeletionsVersion returns that of the snapshot, or zero until one of the signal is lifted, since no deleted row can be back before.
+	DeletionsVersion() uint64
 }
 
 // Step is the commits between two cursors.
@@ -98,6 +100,9 @@ type Step struct {
 	// Last means that To has all of the snapshot.
 	Last bool
 }
+
+// ErrLinesBack means that a retry has brought back deleted lines since a cursor, and a merge has left no way to tell which.
+var ErrLinesBack = refusal.Invalid.Errorf("deleted lines were sent again, and the tail cannot go on without a gap: query for them, and start a new one")
 
 // ErrGap means that rows without an Origin have been flushed since a cursor, so they cannot be told from those before it.
 // Or else an older checkpoint has been put back since, and the epochs have been counted twice.

@@ -6,7 +6,6 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 ## Open
 
 - [chart-1](chart-1-an-autoscaler-leaves-one-pod.md): turning an autoscaler on stops all pods but one
-- [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail does not send the lines that a retry brings back after a lift
 - [K44](k44-a-flood-gets-others-refused.md): one tenant's flood gets the others' writes refused
 - [K45](k45-tiny-blocks-with-far-times.md): tiny blocks with far times do not merge
 - [K47](k47-a-hole-fails-queries-of-any-time.md): a hole fails its tenant's queries of any time
@@ -68,6 +67,7 @@ One file for each: how it showed, its cause, its fix, its test and what the fix 
 - [copies-9](copies-9-a-node-shows-what-a-repair-gave-up.md): a node goes on showing a sample that a repair has given up
 - [drills-3](drills-3-a-copy-that-lacks-a-page.md): a copy that lacks a page of the catalog brings back rows whose deletion was lifted
 - [drills-6](drills-6-a-deletion-before-the-upgrade.md): a deletion under 872a33df still stops late rows from firing alerts after the upgrade
+- [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md): a live tail did not send the lines that a retry brings back after a lift
 - [import-12](import-12-a-series-that-resumes-counts-its-twins-growth.md): an imported series that resumes after its twin counts the twin's growth again
 - [import-13](import-13-a-backlog-after-an-import-counts-twice.md): what a sender without an instance id had queued during an import counts twice
 - [inputs-3](inputs-3-a-deletion-passed-over-older-lines.md): a deletion by a name in another script passed over lines from before the upgrade

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** It also allows for one after any lift of logs.
 
-**Test.** lab/sim `TestALiveTailRepeatsNoLineOfAWriteThatIsSentAgainAfterALift`.
+**Test.** lab/sim `TestALiveTailSendsOnlyTheLinesThatAreBackWhenAWriteIsSentAgainAfterALift`.
 
-**Cost.** After a lift, tails search 30 s more of the blocks' indexes at each step. The lines that are back are not sent: see [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md).
+**Cost.** After a lift, tails search 30 s more of the blocks' indexes at each step. For the lines that are back, see [fifth-3](fifth-3-a-tail-skips-lines-that-are-back.md).

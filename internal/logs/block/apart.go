@@ -14,8 +14,8 @@ import (
 
 // apart is what a merge knows of a group whose copies lie apart.
 type apart struct {
-	rank    group.Rank // the best is no worse
-	origins []signal.Origin
+	rank    group.Rank      // the best is no worse
+	origins []signal.Origin // as they are beside a copy of group.MaxRows
 	// isDue says that the merge has begun again, and has not yet written the best.
 	isDue bool
 }
@@ -38,7 +38,7 @@ func (r *recentGroups) worthOf(serial uint64) uint32 { return max(r.newer[serial
 
 // noteApart is told of a copy of a group of which one of at least some rank has been written.
 func (m *merge) noteApart(c *cursor, origins Origins, written group.Rank) {
-	m.apart[c.header.Serial] = &apart{rank: better(written, c.rank()), origins: origins.appendTo(nil)}
+	m.apart[c.header.Serial] = &apart{rank: better(written, c.rank()), origins: origins.Lacking(group.MaxRows - c.header.Rows).appendTo(nil)}
 	m.sink.isSpoilt = true
 }
 
@@ -48,13 +48,13 @@ func better(a, b group.Rank) group.Rank {
 
 // meet is told of each copy. It reports whether to write that one, and with which origins.
 func (a *apart) meet(rank group.Rank, origins Origins) (all Origins, write bool) {
-	a.origins = origins.appendTo(a.origins)
+	a.origins = origins.Lacking(group.MaxRows - rank.Rows()).appendTo(a.origins)
 	a.rank = better(a.rank, rank)
 	if !a.isDue || rank != a.rank {
 		return nil, false
 	}
 	a.isDue = false
-	return Join(Origins(a.origins).appendTo(nil)), true
+	return Join(Origins(a.origins).Lacking(rank.Rows() - group.MaxRows).appendTo(nil)), true
 }
 
 // draftSink finishes no block once it is spoilt.

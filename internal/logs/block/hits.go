@@ -34,7 +34,7 @@ type hit struct {
 // hitsName returns what stands for all that q's hits depend on, when these columns are read.
 // It is empty if they are not to be kept.
 func hitsName(q *Query, columns []int) string {
-	if !q.HasHints() || q.Uncached {
+	if !q.HasHints() || q.Uncached || q.Copies != nil { // hits have no origins
 		return ""
 	}
 	var w wire.Writer

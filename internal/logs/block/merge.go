@@ -183,7 +183,7 @@ func (m *merge) take(ctx context.Context, cursors []*cursor) error {
 		if other.whole || other.header.Compare(&c.header) != 0 {
 			break
 		}
-		m.copies = other.groupOrigins().appendTo(m.copies)
+		m.copies = other.groupOrigins().Lacking(c.header.Rows - other.header.Rows).appendTo(m.copies)
 	}
 	return m.rewriteGroup(ctx, c, Join(m.copies))
 }
@@ -236,7 +236,7 @@ func (m *merge) rewriteGroup(ctx context.Context, c *cursor, origins Origins) er
 		return nil
 	}
 	if isUnsorted {
-		if m.out.current.origins.addCopy(int(first.number), origins) {
+		if m.out.current.origins.addCopy(int(first.number), origins.Lacking(first.rank.Rows()-h.Rows)) {
 			return nil
 		}
 		// The copy that was written has no room for more origins. A block holds a group once.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"unsafe"
@@ -13,6 +14,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/columns"
 	"pail/internal/logs/group"
+	"pail/internal/logs/logql"
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/signal/pack"
@@ -38,7 +40,7 @@ var originsFormat = wire.Format{Magic: "origins", Version: 1}
 // Origins is the commits that brought the copies of a group. It is empty if one of them is not known.
 //
 // Commits of different lanes have no order, so a cursor may hold any of them without the others.
-// Of one lane the first is enough, since a cursor that holds a later one holds that too.
+// Of one lane the first is enough, since a cursor that holds a later one holds that too, unless the later one lacks fewer rows.
 type Origins []signal.Origin
 
 // Join returns the origins of a group, given those of its copies. A zero Origin stands for a copy that has none.
@@ -47,8 +49,15 @@ func Join(copies []signal.Origin) Origins {
 	if slices.Contains(copies, signal.Origin{}) {
 		return nil
 	}
-	slices.SortFunc(copies, func(a, b signal.Origin) int { return cmp.Or(cmp.Compare(a.Lane, b.Lane), a.Compare(b)) })
-	first := slices.CompactFunc(copies, func(a, b signal.Origin) bool { return a.Lane == b.Lane })
+	slices.SortFunc(copies, func(a, b signal.Origin) int {
+		return cmp.Or(cmp.Compare(a.Lane, b.Lane), a.Compare(b), cmp.Compare(a.Lacks, b.Lacks))
+	})
+	first := copies[:0]
+	for _, o := range copies {
+		if last := len(first) - 1; last < 0 || o.Lane != first[last].Lane || o.Lacks < first[last].Lacks {
+			first = append(first, o)
+		}
+	}
 	slices.SortFunc(first, signal.Origin.Compare)
 	return first[:min(len(first), maxOrigins)]
 }
@@ -61,6 +70,32 @@ func (o Origins) appendTo(copies []signal.Origin) []signal.Origin {
 	return append(copies, o...)
 }
 
+// Lacking returns the origins of a copy as they are beside one that has so many rows more.
+func (o Origins) Lacking(rows int) Origins {
+	if rows == 0 || slices.Contains(o, signal.Origin{}) {
+		return o
+	}
+	o = slices.Clone(o)
+	for i := range o {
+		o[i].Lacks += rows
+	}
+	return o
+}
+
+// Lacks returns how many of the group's rows the fullest copy inside a cursor lacked, or math.MaxInt if none is inside.
+func (o Origins) Lacks(cursor func(signal.Origin) bool) int {
+	if len(o) == 0 {
+		return 0
+	}
+	least := math.MaxInt
+	for _, origin := range o {
+		if cursor(origin) {
+			least = min(least, origin.Lacks)
+		}
+	}
+	return least
+}
+
 // Inside reports whether a cursor holds some copy.
 func (o Origins) Inside(cursor func(signal.Origin) bool) bool {
 	return len(o) == 0 || slices.ContainsFunc(o, cursor)
@@ -69,18 +104,23 @@ func (o Origins) Inside(cursor func(signal.Origin) bool) bool {
 // originList gathers the origins of a row group.
 type originList struct {
 	plain           wire.Writer
+	lacks           wire.Writer // follows plain, and has the number and the Lacks of each origin that has any
 	epochs          signal.Epochs
 	groups, origins int
 }
 
 func (l *originList) add(origins Origins) {
 	l.groups++
-	l.origins += len(origins)
 	l.plain.Count(len(origins))
 	for _, o := range origins {
 		l.plain.Uint(o.Epoch)
 		l.plain.Fixed(o.Lane)
 		l.plain.Uint(o.Seq)
+		if o.Lacks > 0 {
+			l.lacks.Uint(uint64(l.origins))
+			l.lacks.Uint(uint64(o.Lacks))
+		}
+		l.origins++
 		l.epochs = l.epochs.Hull(signal.Epochs{First: o.Epoch, Last: o.Epoch})
 	}
 }
@@ -89,7 +129,7 @@ func (l *originList) add(origins Origins) {
 func (l *originList) finish() storedOrigins {
 	stored := storedOrigins{epochs: l.epochs, groups: l.groups, origins: l.origins}
 	if l.epochs.Last != 0 {
-		stored.bytes = slices.Clone(pack.Compress(nil, l.plain.B))
+		stored.bytes = slices.Clone(pack.Compress(nil, append(l.plain.B, l.lacks.B...)))
 	}
 	*l = originList{plain: wire.Writer{B: l.plain.B[:0]}}
 	return stored
@@ -129,7 +169,18 @@ func (s storedOrigins) read(r *wire.Reader, lists []Origins) error {
 			}
 			all = append(all, o)
 		}
-		lists[i] = slices.Clip(all[first:])
+		lists[i] = all[first:]
+	}
+	for len(r.B) > 0 && r.Err() == nil {
+		number := r.Uint()
+		if number >= uint64(len(all)) {
+			return wire.ErrMalformed
+		}
+		all[number].Lacks = int(min(r.Uint(), math.MaxInt32))
+	}
+	for i, list := range lists { // all has moved as it grew
+		lists[i] = slices.Clip(all[:len(list)])
+		all = all[len(list):]
 	}
 	return r.Done()
 }
@@ -265,7 +316,7 @@ func (h heldOrigins) with(copies []laterCopy) (storedOrigins, error) {
 	return joined.finish(), nil
 }
 
-// EachGroup calls visit for the groups that the query wants, which must have no hints. It gives
+// EachGroup calls visit for the groups that the query wants, whose headers are whole only if it has no hints. It gives
 // their origins only if the query has a step, and they may not be inside the step's first cursor.
 func (f Fetched) EachGroup(ctx context.Context, borrow func(int64) error, visit func(*group.Header, Origins) error) error {
 	return f.withDecoder(ctx, func(d *Decoder) error { return f.eachGroup(ctx, d, borrow, visit) })
@@ -299,6 +350,27 @@ func (f Fetched) eachGroup(ctx context.Context, d *Decoder, borrow func(int64) e
 		}
 	}
 	return nil
+}
+
+// ScanCopies is Scan, for the groups that Query.Copies chooses.
+func (f Fetched) ScanCopies(ctx context.Context, borrow func(int64) error, to Receiver) error {
+	if f.query.Copies == nil {
+		return f.Scan(ctx, to)
+	}
+	chosen := map[group.ID]bool{}
+	err := f.EachGroup(ctx, borrow, func(h *group.Header, origins Origins) error {
+		chosen[h.ID] = chosen[h.ID] || f.query.Copies(origins)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return f.Scan(ctx, Receiver{Unchecked: func(h *group.Header, b *logql.Batch) error {
+		if !chosen[h.ID] {
+			return nil
+		}
+		return to.Unchecked(h, b)
+	}})
 }
 
 // originsOf returns the origins that EachGroup gives for d's row group.

@@ -29,6 +29,8 @@ type Query struct {
 	// Step is nil unless origins are needed. OnlyOfStep leaves out the row groups that have none of its epochs.
 	Step       *signal.Flushed
 	OnlyOfStep bool
+	// Copies, unless it is nil, chooses by their origins the groups that ScanCopies gives to Receiver.Unchecked. It needs Step.
+	Copies func(Origins) bool
 	// OnlyShipped leaves out the row groups that have no shipped group.
 	OnlyShipped bool
 	// Without has groups that count elsewhere.

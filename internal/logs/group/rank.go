@@ -33,6 +33,9 @@ func (r Rank) Compare(o Rank) int {
 	return cmp.Or(cmp.Compare(o.Worth, r.Worth), cmp.Compare(r.Arrival, o.Arrival))
 }
 
+// Rows returns how many the copy has.
+func (r Rank) Rows() int { return int(r.Worth >> (extraBits + 1)) }
+
 // Worth is that of the group's Rank, as far as the header tells.
 func (h *Header) Worth() uint32 {
 	worth := uint32(h.Rows) << 1

@@ -42,6 +42,7 @@ var errAhead = refusal.OverLimit.Errorf("more lines were stamped ahead than the 
 //
 // The shards leave out the retries of rows from before the step. The Follower also remembers
 // the last groups that it has returned, for the retries of rows that have expired or been lost.
+// But a group that deletions have taken whole may come back with other lines. So the groups get new numbers when the deletions change.
 type Follower struct {
 	query   *syntax.LogQuery
 	backlog Search // of the first poll, unless there is a cursor
@@ -55,6 +56,8 @@ type Follower struct {
 
 	returned recent.Set // the groups of the finished steps
 	pending  []uint64   // and the last of the present one
+
+	deletions uint64 // see signal.History.DeletionsVersion
 }
 
 // page is the first entries of a step from some time on, of some keys and groups or all.
@@ -128,6 +131,7 @@ func (f *Follower) Poll(ctx context.Context, read Read, now int64) ([]Entry, err
 		return nil, f.askForLess(p, err)
 	}
 	f.failed = 0
+	f.renumber(entries)
 	entries = slices.DeleteFunc(entries, f.hasReturned)
 	f.note(entries)
 	f.behind = len(f.paging) > 0 || !p.step.Last
@@ -155,6 +159,7 @@ func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, er
 		f.unsentFrom = later[len(later)-1].Time
 	}
 	entries := append(backlog, later...)
+	f.renumber(entries)
 	f.note(entries)
 	f.finish(cursor)
 	return entries, nil
@@ -164,7 +169,9 @@ func (f *Follower) begin(ctx context.Context, read Read, now int64) ([]Entry, er
 // With an error it returns those of the searches before the one that failed.
 func (f *Follower) search(ctx context.Context, read Read, searches ...Search) (found [][]Entry, cursor signal.Cursor, err error) {
 	err = read(ctx, func(ctx context.Context, r Reader) error {
-		cursor = r.Scanner.(signal.History).Now()
+		history := r.Scanner.(signal.History)
+		cursor = history.Now()
+		f.deletions = history.DeletionsVersion()
 		found = nil
 		for _, s := range searches {
 			entries, err := r.entries(ctx, askFollowed, f.query, s)
@@ -181,6 +188,13 @@ func (f *Follower) search(ctx context.Context, read Read, searches ...Search) (f
 	return found, cursor, err
 }
 
+func (f *Follower) renumber(entries []Entry) {
+	const scatter = 0x9e3779b97f4a7c15 // the groups of one write have consecutive numbers
+	for i := range entries {
+		entries[i].Group += f.deletions * scatter
+	}
+}
+
 func (f *Follower) hasReturned(e Entry) bool { return f.returned.Has(e.Group) }
 
 // readPage reads the next page of the present step, or the first of a new one.
@@ -191,6 +205,7 @@ func (f *Follower) readPage(ctx context.Context, read Read) (p page, entries []E
 	}
 	err = read(ctx, func(ctx context.Context, r Reader) (err error) {
 		history := r.Scanner.(signal.History)
+		f.deletions = history.DeletionsVersion()
 		if len(f.paging) > 0 {
 			err = history.Repeat(p.step)
 		} else {

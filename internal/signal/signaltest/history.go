@@ -39,6 +39,9 @@ func cursorOf(end int) signal.Cursor { return signal.Cursor(strconv.Itoa(end)) }
 
 func (s *scanner) Now() signal.Cursor { return cursorOf(s.fixEnd()) }
 
+// DeletionsVersion implements signal.History.
+func (s *scanner) DeletionsVersion() uint64 { return 0 }
+
 func (s *scanner) Advance(cursor signal.Cursor, most int) (signal.Step, error) {
 	end := s.fixEnd()
 	from, err := strconv.Atoi(string(cursor))
