@@ -21,7 +21,7 @@ const standardScale = 0.1
 
 type benchCommand struct {
 	Scale   float64       `help:"The fleet's size. 1 is 8,000 hosts. By default it is 0.1, or 0.04 with --uneven." placeholder:"F"`
-	Seconds int           `help:"How long to measure." default:"180"`
+	Seconds int           `help:"How long to measure. The rules' windows take 300 s to fill." default:"330"`
 	Warmup  time.Duration `help:"Load before that, which is checked but not measured." default:"5s"`
 	Profile string        `help:"The stand-in's profile: none, s3, stalls (the default), hostile, together, narrow or down."`
 	Seed    uint64        `help:"Chooses the fleet and its data. Random by default."`
@@ -97,6 +97,11 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	if c.Uneven.Uneven {
 		c.makeUneven()
+	}
+	if slices.Contains(c.Scenarios.Scenario, bench.Hot) {
+		if err := c.makeHot(); err != nil {
+			return err
+		}
 	}
 	c.Scale = cmp.Or(c.Scale, standardScale)
 	if c.Scenarios.any() {

@@ -26,6 +26,7 @@ type nodeFlags struct {
 	// See launch.Config.
 	firstEnv       []string
 	ingestersAfter time.Duration
+	queryCores     [][]int
 	roleMemory     map[launch.Role]int64
 }
 
@@ -46,6 +47,7 @@ func (f nodeFlags) config() (config launch.Config, err error) {
 	return launch.Config{
 		Pail: f.Pail, Lab: self, Zones: f.Zones, Logs: f.Logs, Memory: int64(memory),
 		NodeArgs: f.NodeArg, NodeEnv: f.NodeEnv, FirstEnv: f.firstEnv, RoleMemory: f.roleMemory, IngestersAfter: f.ingestersAfter,
+		QueryCores: f.queryCores,
 	}, nil
 }
 

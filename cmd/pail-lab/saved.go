@@ -45,6 +45,9 @@ func (c *benchCommand) runFromSavedStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if largest := c.Uneven.Largest; largest != 0 && largest != history.Fleet.Largest {
+		return fmt.Errorf("%s was aged with --largest %g, not %g: use another directory", c.Saved.SavedStore, history.Fleet.Largest, largest)
+	}
 	history.Settled = false // the new nodes' caches are empty
 	fmt.Fprintf(os.Stderr, "starting from the saved store, with every clock set back to %s\n", history.End().Format(time.DateTime))
 	clock.Set(time.Until(history.End()))
@@ -65,6 +68,7 @@ func (c *benchCommand) saveStore(ctx context.Context) (*bench.History, error) {
 		Scale: c.Scale, Seed: c.Seed, HotService: c.HotService, Signals: c.Signals, Seconds: 1, Profile: "none",
 		Ingesters: c.ingesters(), Queriers: c.queriers(), OneNode: c.OneNode, Nodes: c.Nodes,
 		Age:       ageFlags{Age: new(c.age()), AgeSignals: c.Age.AgeSignals},
+		Uneven:    unevenFlags{Largest: c.Uneven.Largest},
 		Scenarios: scenarioFlags{Minute: c.Scenarios.Minute},
 		storeArgs: []string{"--dir", c.Saved.objects()}, quiet: true,
 	}

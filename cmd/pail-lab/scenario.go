@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 type scenarioFlags struct {
 	// Scenario gives a verdict on whether an incident reaches the main job. It is off because it first ages a store by 70 minutes.
 	// Set it after a change to recovery or overload. The gain was not measured. See journal/scenarios.md.
-	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,capacity,day,all" placeholder:"NAME"`
+	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,hot,capacity,day,all" placeholder:"NAME"`
 	Episodes []bench.Episode `help:"What happens in a day, which lasts --seconds. The faults are yours to make." placeholder:"SECOND=NAME"`
 	Capacity float64         `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`
 	Wait     time.Duration   `help:"Measure this much longer, so that nodes can be killed from outside up to so much later."`
@@ -23,6 +24,24 @@ type scenarioFlags struct {
 }
 
 func (f scenarioFlags) any() bool { return len(f.Scenario) > 0 }
+
+// makeHot fills in what the flags leave open. The result fits on four cores.
+func (c *benchCommand) makeHot() error {
+	c.Scale = cmp.Or(c.Scale, 0.015)
+	c.Signals = []string{"metrics"}
+	c.Ingesters = cmp.Or(c.Ingesters, c.scaled(120, 3))
+	c.Queriers = cmp.Or(c.Queriers, 6)
+	c.Uneven.Largest = cmp.Or(c.Uneven.Largest, 0.5)
+	c.Age.Age = cmp.Or(c.Age.Age, new(time.Duration))
+	c.Warmup = max(c.Warmup, 20*time.Second) // for the first placement
+	cores, err := launch.OwnCores()
+	if err != nil {
+		return err
+	}
+	// After a restart of the query nodes, the leader would split nothing for two minutes.
+	c.Nodes.queryCores, err = bench.QueryCores(cores, c.Scale, c.Queriers)
+	return err
+}
 
 // runScenarios prints a report for each scenario. One that is not met is no error, but one without a score ends the list.
 func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) error {

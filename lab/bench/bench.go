@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"pail/lab/fleet"
@@ -105,7 +106,8 @@ type run struct {
 	backupReport              *BackupReport
 	audited                   bool
 	nodeTotals                nodeTotals
-	recorder                  *recorder // nil without a scenario
+	recorder                  *recorder                      // nil without a scenario
+	slowed                    atomic.Pointer[launch.Process] // by the scenario Hot
 
 	peers []*run     // of Pail's run
 	peer  *Peer      // nil in Pail's run

@@ -38,7 +38,9 @@ type request struct {
 
 // reply is the attempt that succeeded.
 type reply struct {
-	node           string
+	node string
+	// first is the node that was tried first.
+	first          string
 	sent, answered time.Time
 	status         int
 	header         http.Header
@@ -76,10 +78,12 @@ func (c *client) do(ctx context.Context, p *pool, q request) (reply, bool) {
 	if q.first != nil {
 		node = *q.first
 	}
+	first := p.urls[node]
 	for {
 		attempt, leave := p.links[node].join(ctx)
 		r, err := c.attempt(attempt, p.urls[node], q)
 		leave()
+		r.first = first
 		switch {
 		case err == nil && (r.status/100 == 2 || r.status == http.StatusNotFound && q.notFoundOK):
 			return r, true

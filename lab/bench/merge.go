@@ -167,7 +167,10 @@ func (out *Report) add(p *Report) {
 }
 
 func (l Load) plus(o Load) Load {
-	return Load{rounded(l.Writes + o.Writes), rounded(l.Samples + o.Samples), rounded(l.Lines + o.Lines), rounded(l.Spans + o.Spans), rounded(l.Queries + o.Queries)}
+	return Load{
+		rounded(l.Writes + o.Writes), rounded(l.Samples + o.Samples), rounded(l.Lines + o.Lines),
+		rounded(l.Spans + o.Spans), rounded(l.Queries + o.Queries), rounded(l.Series + o.Series),
+	}
 }
 
 func joined(a, b map[string]Notes) map[string]Notes {

@@ -77,16 +77,22 @@ func (r *run) ask(ctx context.Context, q asked, req request) {
 // read asks a query, times it and checks its answer.
 func (r *run) read(ctx context.Context, q asked, d demand, req request) (answer reply, ok bool) {
 	q.Query = r.translate(q.Query)
+	service, series, ofMetrics := fleet.Selection(q.Query)
 	if req.class.inMix() {
 		r.meters.queriesOffered.Add(1)
+		r.meters.seriesOffered.Add(int64(series))
 	}
 	if r.admit(r.readSlots) {
 		answer, ok = r.client.do(ctx, r.readers, d.request(q, req))
 		r.readSlots.release()
 	}
 	r.observe(req.class, req.due, answer.answered, ok)
+	if ofMetrics {
+		r.recorder.observeService(req.class, service, req.due, answer, ok)
+	}
 	if ok && req.class.inMix() {
 		r.meters.queriesAchieved.Add(1)
+		r.meters.seriesAchieved.Add(int64(series))
 	}
 	if ok {
 		r.check(req.class, q, d, answer)

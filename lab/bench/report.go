@@ -52,8 +52,10 @@ type Report struct {
 	Activity
 	Most Activity `json:"most"`
 
-	Scale         float64 `json:"scale"`
-	Seed          uint64  `json:"seed"`
+	Scale float64 `json:"scale"`
+	Seed  uint64  `json:"seed"`
+	// Largest is the share of the largest service, unless that is the standard fleet's.
+	Largest       float64 `json:"largest,omitempty"`
 	Profile       string  `json:"profile,omitempty"`
 	Zones         int     `json:"zones,omitempty"`
 	Uneven        *Uneven `json:"uneven,omitempty"`
@@ -96,6 +98,8 @@ type Load struct {
 	Lines   float64 `json:"lines_per_s"`
 	Spans   float64 `json:"spans_per_s"`
 	Queries float64 `json:"queries_per_s"`
+	// Series is how many the queries of metrics select. It grows with nearly the square of the scale.
+	Series float64 `json:"series_selected_per_s"`
 }
 
 // Latency sums up one class of operations.
@@ -161,7 +165,7 @@ func (r *run) report(ctx context.Context, s *samples, settled *Settled) *Report 
 		b = a // there is nothing to count from
 	}
 	out := &Report{
-		Scale: r.Fleet.Scale, Seed: r.Fleet.Seed, Seconds: r.Duration.Seconds(), WarmupSeconds: r.Warmup.Seconds(),
+		Scale: r.Fleet.Scale, Seed: r.Fleet.Seed, Largest: r.Fleet.Largest, Seconds: r.Duration.Seconds(), WarmupSeconds: r.Warmup.Seconds(),
 		Puts: rate(a.Put, b.Put), Lists: rate(a.List, b.List), Gets: rate(a.Get, b.Get), Deletes: rate(a.Delete, b.Delete),
 		Offered: to.offered.rateSince(from.offered, span), Achieved: to.achieved.rateSince(from.achieved, span),
 		Objects: to.store.Objects, StoredBytes: to.store.Bytes, Checked: r.meters.checked.Load(),
@@ -283,16 +287,18 @@ func (m *meters) load() (offered, achieved Load) {
 		offeredRows[i], achievedRows[i] = float64(s.offeredRows.Load()), float64(s.achievedRows.Load())
 		offeredWrites, achievedWrites = offeredWrites+s.offeredWrites.Load(), achievedWrites+s.achievedWrites.Load()
 	}
-	total := func(writes int64, rows [len(fleet.Signals)]float64, queries int64) Load {
-		return Load{float64(writes), rows[fleet.Metrics], rows[fleet.Logs], rows[fleet.Traces], float64(queries)}
+	total := func(writes int64, rows [len(fleet.Signals)]float64, queries, series int64) Load {
+		return Load{float64(writes), rows[fleet.Metrics], rows[fleet.Logs], rows[fleet.Traces], float64(queries), float64(series)}
 	}
-	return total(offeredWrites, offeredRows, m.queriesOffered.Load()), total(achievedWrites, achievedRows, m.queriesAchieved.Load())
+	offered = total(offeredWrites, offeredRows, m.queriesOffered.Load(), m.seriesOffered.Load())
+	achieved = total(achievedWrites, achievedRows, m.queriesAchieved.Load(), m.seriesAchieved.Load())
+	return offered, achieved
 }
 
 func (l Load) rateSince(from Load, span time.Duration) Load {
 	return Load{
 		perSecond(l.Writes-from.Writes, span), perSecond(l.Samples-from.Samples, span), perSecond(l.Lines-from.Lines, span),
-		perSecond(l.Spans-from.Spans, span), perSecond(l.Queries-from.Queries, span),
+		perSecond(l.Spans-from.Spans, span), perSecond(l.Queries-from.Queries, span), perSecond(l.Series-from.Series, span),
 	}
 }
 

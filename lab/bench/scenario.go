@@ -18,6 +18,8 @@ const (
 	Third    Event = "third"
 	Queriers Event = "queriers"
 	Overload Event = "overload"
+	// Hot is a hot service with one slow owner. It needs a fleet and nodes of its own, so it is not among the Events.
+	Hot Event = "hot"
 	// Capacity is the first half of Overload: the search for the highest load.
 	Capacity Event = "capacity"
 	// Day is one long run with several Episodes, for a cluster that is too dear to age and audit for each.
@@ -66,6 +68,8 @@ func (s *Scenario) lasts() int {
 		return s.Minute * 3 / 2
 	case Queriers:
 		return 0
+	case Hot: // until the rules' windows have filled
+		return s.Minute * 9 / 2
 	}
 	return s.Minute
 }
@@ -77,6 +81,8 @@ func (s *Scenario) aftermath() int {
 		return s.Minute / 2
 	case Queriers:
 		return s.Minute * 3 / 2
+	case Hot:
+		return 0
 	}
 	return s.Minute
 }
@@ -104,6 +110,9 @@ func RunScenario(ctx context.Context, c Config, s Scenario) (*Report, error) {
 	}
 	if s.Event.kills() && (c.Zones < 2 || min(len(c.Ingesters), len(c.Queriers)) < c.Zones) {
 		return nil, fmt.Errorf("%s needs several zones, with an ingester and a query node in each", s.Event)
+	}
+	if s.Event == Hot && (c.Cluster == nil || len(s.Cores) == 0) {
+		return nil, errors.New("hot rations the CPU of the query nodes, so the benchmark must launch them")
 	}
 	if err := s.validateDay(); err != nil {
 		return nil, err
@@ -173,6 +182,8 @@ func (r *run) startScenario(ctx, inFlight context.Context, halt func()) {
 	switch {
 	case len(s.incidents()) > 0:
 		r.background.Go(func() { r.investigate(ctx, inFlight) })
+	case s.Event == Hot:
+		r.background.Go(func() { r.slowAnOwner(ctx) })
 	case s.Event == Backfill:
 		r.background.Go(func() { r.backfill(ctx) })
 	case s.Event.kills() && r.Cluster != nil:

@@ -62,6 +62,12 @@ func planCores(cores []int, scale float64, queriers int, confineIngesters bool) 
 	return plan, err
 }
 
+// QueryCores returns the cores that a scenario gives each query node. One that starts on them need not be restarted.
+func QueryCores(cores []int, scale float64, queriers int) ([][]int, error) {
+	plan, err := planCores(cores, scale, queriers, false)
+	return plan.queriers, err
+}
+
 // confine puts every launched process on its cores. A node sizes itself by its cores when it starts, so one that moves is restarted.
 func (s *Scenario) confine(ctx context.Context, c Config) error {
 	if c.Cluster == nil || len(s.Cores) == 0 {

@@ -65,10 +65,26 @@ func TestLargeOverloadOfRealNodesIsOfferedAndNoAnswerIsWrong(t *testing.T) {
 }
 
 func TestLargeRunsStartFromOneSavedStoreAtTheSameAge(t *testing.T) {
-	const flags = "--scale 0.002 --age 10s --seconds 12 --saved-store"
+	const flags = "--scale 0.002 --age 10s --seconds 12 --largest 0.5 --saved-store"
 	dir := t.TempDir()
 	first := scenarios(t, flags, dir)[0]
 	second := scenarios(t, flags, dir)[0]
 	assert.Equal(t, first.Seed, second.Seed)
+	assert.Equal(t, 0.5, first.Largest)
+	assert.Equal(t, 0.5, second.Largest)
 	assert.InDelta(t, first.AgeSeconds, second.AgeSeconds, 10)
+}
+
+func TestLargeTheHotScenarioSlowsAnOwnerAndTellsItsQueriesApart(t *testing.T) {
+	report := scenarios(t, "--scale 0.002 --minute 6 --scenario", "hot")[0]
+	hot := report.Scenario.Hot
+	require.NotEmpty(t, hot.SlowNode, report.Table())
+	var slowed, held int
+	for _, w := range hot.Windows {
+		slowed += w.Slowed.Rules
+		held += w.Held
+	}
+	assert.Positive(t, slowed)
+	assert.Positive(t, held)
+	assert.Greater(t, report.Offered.Series, report.Offered.Queries)
 }

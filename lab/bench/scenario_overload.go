@@ -92,6 +92,8 @@ func (r *run) loadAt(t time.Time) float64 {
 	switch {
 	case r.overloaded(t):
 		return 2 * r.scenario.Capacity
+	case r.scenario != nil && r.scenario.Event == Hot && t.After(r.opens): // which sends no surplus of writes
+		return hotQueries
 	case r.scenario != nil && r.scenario.Event == Capacity && t.After(r.opens):
 		return stepLoad(int(t.Sub(r.opens) / seconds(r.scenario.step())))
 	}

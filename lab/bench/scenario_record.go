@@ -25,6 +25,7 @@ type record struct {
 	Deaths    []Death
 	Questions *QuestionsReport
 	Backfill  *BackfillReport
+	Hot       *hotRecord
 }
 
 // second holds the operations that were due in one second. So a wait counts where it began,
@@ -52,7 +53,11 @@ func newRecorder(s *Scenario, opens time.Time) *recorder {
 	if s == nil {
 		return nil
 	}
-	return &recorder{opens: opens, record: record{Scenario: *s, Seconds: make([]second, s.duration()/time.Second)}}
+	rec := &recorder{opens: opens, record: record{Scenario: *s, Seconds: make([]second, s.duration()/time.Second)}}
+	if s.Event == Hot {
+		rec.Hot = new(hotRecord)
+	}
+	return rec
 }
 
 // at returns a second that is thrown away if the time is not measured.
@@ -87,10 +92,7 @@ func (rec *recorder) observe(c class, due, done time.Time, ok bool) {
 	if rec == nil || c == audit {
 		return
 	}
-	bucket := uint16(buckets - 1)
-	if ok {
-		bucket = uint16(bucketOf(done.Sub(due)))
-	}
+	bucket := bucketFor(due, done, ok)
 	rec.mu.Lock()
 	defer rec.mu.Unlock()
 	s := rec.at(due)
@@ -113,6 +115,14 @@ func (rec *recorder) observe(c class, due, done time.Time, ok bool) {
 	case ok && c.inMix():
 		rec.at(done).Reads++
 	}
+}
+
+// bucketFor returns the last bucket for an operation that was given up.
+func bucketFor(due, done time.Time, ok bool) uint16 {
+	if !ok {
+		return buckets - 1
+	}
+	return uint16(bucketOf(done.Sub(due)))
 }
 
 // countRefusals records how the fleet's requests were refused from the event to the end of the load.

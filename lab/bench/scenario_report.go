@@ -53,6 +53,7 @@ type ScenarioReport struct {
 	Questions *QuestionsReport `json:"questions,omitempty"`
 	Backfill  *BackfillReport  `json:"backfill,omitempty"`
 	Overload  *OverloadReport  `json:"overload,omitempty"`
+	Hot       *HotReport       `json:"hot,omitempty"`
 }
 
 // Window describes the operations that were due in 10 s.
@@ -111,6 +112,8 @@ func (rec *record) assess(run *Report) *ScenarioReport {
 		out.require(out.GivenUp == 0, "%d operations were given up", out.GivenUp)
 	case Overload:
 		rec.assessOverload(out)
+	case Hot:
+		rec.assessHot(out)
 	}
 	if s.Event.kills() {
 		rec.verifyDeaths(out)

@@ -40,6 +40,7 @@ func (t *table) scenario(s *ScenarioReport) {
 		t.notes("rejected", b.Rejections)
 	}
 	t.overload(s.Overload)
+	t.hot(s.Hot)
 }
 
 func (t *table) questions(all *QuestionsReport) {

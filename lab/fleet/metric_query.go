@@ -46,6 +46,31 @@ func (q *metricQuery) URL() string {
 	return "/api/v1/query_range?" + v.Encode()
 }
 
+// Selection returns the one service whose metrics a query reads, or "" for all, and how many of
+// the series that are being scraped it selects. It reports false for any other kind of query.
+func Selection(query Query) (service string, series int, ok bool) {
+	q, ok := query.(*metricQuery)
+	if !ok {
+		return "", 0, false
+	}
+	for _, s := range q.services {
+		instances := len(s.instances)
+		if q.only != nil {
+			instances = 1
+		}
+		family := s.families[q.family]
+		for i := range family.series {
+			if family.series[i].name == family.name {
+				series += instances
+			}
+		}
+	}
+	if len(q.services) == 1 {
+		service = q.services[0].name
+	}
+	return service, series, true
+}
+
 func (q *metricQuery) Check(body []byte, h History) error {
 	e := evaluation{metricQuery: q, grid: grid{q.by, q.firstMs, stepMillis, q.steps, map[string][]bound{}}}
 	for _, s := range q.services {

@@ -2,7 +2,10 @@
 
 package launch
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 var errNoAffinity = errors.New("processes can be confined to cores only on Linux")
 
@@ -14,5 +17,8 @@ func CoresOf(int) ([]int, error) { return nil, errNoAffinity }
 
 // Pin fails, as it needs Linux.
 func Pin(int, []int) error { return errNoAffinity }
+
+// Ration does nothing, as it needs Linux.
+func Ration(context.Context, *Process, func() float64) {}
 
 func pinThread(int, []int) error { return errNoAffinity }

@@ -53,6 +53,8 @@ type Config struct {
 	Memory int64
 	// RoleMemory is that for the nodes of some roles, unless Memory is given.
 	RoleMemory map[Role]int64
+	// QueryCores confines the first so many query nodes.
+	QueryCores [][]int
 	// NodeArgs and NodeEnv are added to each node's; StoreArgs to the stand-in's.
 	NodeArgs, NodeEnv, StoreArgs []string
 	// FirstEnv is added to each node's environment until Renew.
@@ -179,6 +181,9 @@ func (c *Cluster) Define(role Role, args ...string) (*Process, error) {
 	if err == nil {
 		p.Zone = zone
 		p.firstEnv = c.config.FirstEnv
+		if role == Query && index < len(c.config.QueryCores) {
+			p.cores = c.config.QueryCores[index]
+		}
 		c.nodes = append(c.nodes, p)
 	}
 	return p, err
