@@ -51,13 +51,12 @@ type load struct {
 	heard    time.Time
 }
 
-// scans forgets a report soon, since a node that is passed over makes no new one. That of a long queue
-// lasts longer, or a caller that sends one scan at a time, with a rest between, would always join it.
+// scans forgets a report soon, since a node that is passed over makes no new one.
 func (l *load) scans() int64 {
 	if l == nil {
 		return 0
 	}
-	if time.Since(l.heard) > min(max(time.Duration(l.reported/4), 1)*health.SuspectAfter, health.DeadAfter) {
+	if time.Since(l.heard) > health.SuspectAfter {
 		return l.own
 	}
 	return max(l.own, l.reported)

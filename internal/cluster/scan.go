@@ -36,14 +36,25 @@ var errNoQueryNode = refusal.Unavailable.Errorf("no query node can be reached: t
 
 // Scan implements query.Shards. It asks the replicas that serve the keys. Only when none
 // can be reached does it turn to another node, since that has to load them from the bucket.
+// If all that are alive are full, the error is sched.ErrFull.
 func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 	request := appendFrame([]byte{byte(methodScan)}, scanMessage(req), nil)
-	var unreachable []commit.Writer
+	var passed []commit.Writer // as unreachable or full
+	full := false
 	tried := func(node commit.NodeID) bool {
-		return slices.ContainsFunc(unreachable, func(w commit.Writer) bool { return w.Node == node })
+		return slices.ContainsFunc(passed, func(w commit.Writer) bool { return w.Node == node })
 	}
 	for {
 		nodes := c.replicas(req, tried)
+		if full { // to wait for room is better than to wait for a node that may hang, or has yet to load
+			serving := c.Catalog.Roster().Replicas(req.Kind, req.Keys).Serving
+			nodes = slices.DeleteFunc(nodes, func(w commit.Writer) bool {
+				return !slices.Contains(serving, w.Node) || c.Health.State(w.Node) != health.Alive
+			})
+		}
+		if len(nodes) == 0 && full {
+			return nil, sched.ErrFull
+		}
 		if len(nodes) == 0 {
 			if err := c.CutOff(); err != nil {
 				return nil, err
@@ -65,10 +76,14 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			return nil, shard.ErrOvertaken
 		case err == nil && answer.Outcome == calls.Scanned_NOT_QUICK:
 			return nil, sched.ErrNotQuick
-		case !errors.Is(err, health.ErrUnreachable):
+		case err == nil && answer.Outcome == calls.Scanned_FULL:
+			passed = append(passed, answer.from)
+			full = true
+		case errors.Is(err, health.ErrUnreachable):
+			passed = append(passed, nodes...)
+		default:
 			return answer.reply, err
 		}
-		unreachable = append(unreachable, nodes...)
 	}
 }
 
@@ -105,6 +120,7 @@ func (c *Cluster) replicas(req shard.Request, tried func(commit.NodeID) bool) []
 // scanned is a replica's answer.
 type scanned struct {
 	*calls.Scanned
+	from  commit.Writer
 	reply []byte
 	// unpaid, unless it is nil, is why the caller would not take the reply. Another replica's would be as large.
 	unpaid error
@@ -140,7 +156,7 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 			}
 			return answer.unpaid
 		default:
-			answer = scanned{Scanned: got, reply: r.Take(len(r.B))}
+			answer = scanned{Scanned: got, from: to, reply: r.Take(len(r.B))}
 		}
 		return nil
 	})
@@ -180,6 +196,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		Long:               req.Sched.Long,
 		MaxBytes:           req.Sched.MaxBytes,
 		OnTrial:            req.Sched.OnTrial,
+		Begun:              req.Sched.Begun,
 		Uncached:           req.Uncached,
 		HoldNanoseconds:    int64(req.Hold),
 	}
@@ -199,7 +216,7 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Body:     in.Body,
 		Uncached: in.Uncached,
 		Hold:     time.Duration(in.HoldNanoseconds),
-		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, OnTrial: in.OnTrial, MaxBytes: in.MaxBytes},
+		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, OnTrial: in.OnTrial, Begun: in.Begun, MaxBytes: in.MaxBytes},
 	}
 	if len(snapshot.B) > 0 {
 		req.Step = shard.DecodeStep(snapshot)
@@ -260,6 +277,8 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		out.Outcome = calls.Scanned_OVERTAKEN
 	case errors.Is(err, sched.ErrNotQuick):
 		out.Outcome = calls.Scanned_NOT_QUICK
+	case errors.Is(err, sched.ErrFull):
+		out.Outcome = calls.Scanned_FULL
 	case isBehind:
 		out.Outcome = calls.Scanned_BEHIND
 		out.Has = message(behind.Has.Encode)

@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -14,6 +15,7 @@ import (
 	"pail/internal/base/round"
 	"pail/internal/cluster/calls"
 	"pail/internal/cluster/peer"
+	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/store/bucket"
 	"pail/internal/store/catalog"
@@ -25,17 +27,22 @@ type slowReplicas struct {
 	running bool // as opposed to waiting for the snapshot
 	scans   atomic.Int64
 	answer  calls.Scanned
+	// full are the nodes that refuse scans at once.
+	full []commit.NodeID
 }
 
 func (r *slowReplicas) Join(context.Context, commit.NodeID, []byte, peer.Handler) (peer.Transport, error) {
 	return r, nil
 }
 
-func (r *slowReplicas) Call(ctx context.Context, _ commit.Writer, request []byte, each func([]byte) error) error {
+func (r *slowReplicas) Call(ctx context.Context, to commit.Writer, request []byte, each func([]byte) error) error {
 	if method(request[0]) != methodScan {
 		return nil
 	}
 	r.scans.Add(1)
+	if slices.Contains(r.full, to.Node) {
+		return each(appendFrame(nil, &calls.Scanned{Outcome: calls.Scanned_FULL}, nil))
+	}
 	sign := newSign(each)
 	if r.running {
 		sign.sendAfter(signAfter)
@@ -78,6 +85,24 @@ func TestAReplicaSaysWhetherMemoryOvertookAScan(t *testing.T) {
 			replicas := &slowReplicas{running: true, answer: calls.Scanned{Outcome: calls.Scanned_OVERTAKEN, Reason: []byte(reason)}}
 			_, err := frontOf(t, replicas).Scan(t.Context(), shard.Request{Keys: keys.All})
 			require.Equal(t, want, err)
+		})
+	}
+}
+
+func TestAScanThatOneReplicaRefusesGoesToTheOtherAndToNoThirdNode(t *testing.T) {
+	for _, full := range [][]commit.NodeID{{1}, {2}, {1, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas := &slowReplicas{running: true, full: full}
+			front := frontOf(t, replicas)
+			for range 100 { // which no budget of retries would allow
+				_, err := front.Scan(t.Context(), shard.Request{Keys: keys.All})
+				if len(full) == 2 {
+					require.ErrorIs(t, err, sched.ErrFull)
+				} else {
+					require.NoError(t, err)
+				}
+				require.LessOrEqual(t, replicas.scans.Swap(0), int64(2))
+			}
 		})
 	}
 }

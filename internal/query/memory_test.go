@@ -25,7 +25,10 @@ const mib = 1 << 20
 type localShards struct{ sched *sched.Scheduler }
 
 func (s *localShards) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
-	ctx, task := req.Sched.Start(ctx, s.sched)
+	ctx, task, err := req.Sched.Accept(ctx, s.sched, sched.Route{})
+	if err != nil {
+		return nil, err
+	}
 	defer task.End()
 	return nil, task.Retry(ctx, func() error {
 		err := req.Sched.Charger(task)(int64(req.Body[0]) * mib)

@@ -166,7 +166,10 @@ func TestReadsThatWaitForAShardHoldUpNoOthers(t *testing.T) {
 type computingShards struct{ sched *sched.Scheduler }
 
 func (s computingShards) Scan(_ context.Context, req shard.Request) ([]byte, error) {
-	ctx, task := req.Sched.Start(context.Background(), s.sched)
+	ctx, task, err := req.Sched.Accept(context.Background(), s.sched, sched.Route{})
+	if err != nil {
+		return nil, err
+	}
 	defer func() {
 		task.End()
 		req.Spent(task.Usage())

@@ -29,7 +29,7 @@ const (
 
 var errOverloaded = refusal.Busy.Errorf("the tenant asks for more than the nodes have CPU for: try again, or add nodes")
 
-// door decides which of the clients' writes, or of their reads of one Route, this node begins. Nothing else refuses work for want of CPU.
+// door decides which of the clients' writes, or of their reads of one Route, this node begins. Nothing else refuses a client for want of CPU.
 //
 // Tenants share every node's cores equally, so only one that asks for more than its share is strained. The strained callers
 // share one limit on their requests under way, and the others pass freely. Each request with a strain above 1 lowers the limit,
@@ -115,7 +115,7 @@ func (s *Scheduler) Admit(ctx context.Context, p Priority, tenant string, route 
 	t.givenUp = ctx.Err
 	t.crowd = max(c.underWay, c.door.underWay)
 	if r.onTrial {
-		ctx = t.try(ctx)
+		ctx = t.try(ctx, ErrNotQuick)
 	}
 	return ctx, t, nil
 }

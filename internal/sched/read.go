@@ -19,6 +19,8 @@ type Read struct {
 	Long bool
 	// OnTrial means that it is to end with ErrNotQuick if it becomes one.
 	OnTrial bool
+	// Begun means that other shards have already worked for it, so that this scan must not be refused.
+	Begun bool
 	// MaxBytes, unless it is zero, is the tenant's limit on a query's memory.
 	MaxBytes int64
 }
@@ -39,14 +41,6 @@ func TailsOf(tenant string) string { return tenant + tailsSuffix }
 func (r Read) tenant() string {
 	tenant, _, _ := strings.Cut(r.Payer, "/")
 	return tenant
-}
-
-// Start begins the task of a scan.
-func (r Read) Start(ctx context.Context, s *Scheduler) (context.Context, *Task) {
-	if r.Long {
-		return s.Start(ctx, LongRead, r.Payer)
-	}
-	return s.start(ctx, ShortRead, r.Payer, r.OnTrial)
 }
 
 // Charger returns t.Charge, within the limits on one query's memory.

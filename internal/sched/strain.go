@@ -36,7 +36,8 @@ func (t *Task) strain() float64 {
 	if t.s.urgent > 0 && t.group != nil && t.group.priority == LongRead { // it waits for what will make reads short, and fewer would not help
 		t.stall.total = 0
 	}
-	return max(t.usage.Strain, float64(t.stall.total)/float64(patience+slowdown*t.own))
+	forRoom := float64(t.refusedFor) / float64(patience+slowdown*t.usage.CPU)
+	return max(t.usage.Strain, forRoom, float64(t.stall.total)/float64(patience+slowdown*t.own))
 }
 
 // A process is starved while its threads wait for the kernel starvedAt times as long as they run. Its peers, or the work

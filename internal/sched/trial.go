@@ -57,8 +57,9 @@ func KnownLong(ctx context.Context) context.Context {
 	return context.WithValue(ctx, knownLongKey{}, true)
 }
 
-// try returns a context that ends if the task becomes long. The scheduler's lock is held.
-func (t *Task) try(ctx context.Context) context.Context {
+// try returns a context that ends with notQuick if the task becomes long. The scheduler's lock is held.
+func (t *Task) try(ctx context.Context, notQuick error) context.Context {
+	t.notQuick = notQuick
 	ctx, t.failTrial = context.WithCancelCause(ctx)
 	return ctx
 }

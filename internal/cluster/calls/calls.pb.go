@@ -90,6 +90,8 @@ const (
 	Scanned_BEHIND    Scanned_Outcome = 2
 	// It was on trial, and has become long.
 	Scanned_NOT_QUICK Scanned_Outcome = 3
+	// The node holds as many scans as it may.
+	Scanned_FULL Scanned_Outcome = 4
 	// These three are no answers: more follows. The answer that follows LARGE has reply_bytes.
 	Scanned_LARGE Scanned_Outcome = 13
 	// This or STUCK comes for each second that the scan lasts.
@@ -105,6 +107,7 @@ var (
 		1:  "OVERTAKEN",
 		2:  "BEHIND",
 		3:  "NOT_QUICK",
+		4:  "FULL",
 		13: "LARGE",
 		14: "RUNNING",
 		15: "STUCK",
@@ -114,6 +117,7 @@ var (
 		"OVERTAKEN": 1,
 		"BEHIND":    2,
 		"NOT_QUICK": 3,
+		"FULL":      4,
 		"LARGE":     13,
 		"RUNNING":   14,
 		"STUCK":     15,
@@ -2193,8 +2197,10 @@ type Scan struct {
 	Uncached bool `protobuf:"varint,15,opt,name=uncached,proto3" json:"uncached,omitempty"`
 	// This is shard.Request's Hold.
 	HoldNanoseconds int64 `protobuf:"varint,20,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// This is sched.Read's.
+	Begun         bool `protobuf:"varint,21,opt,name=begun,proto3" json:"begun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Scan) Reset() {
@@ -2302,6 +2308,13 @@ func (x *Scan) GetHoldNanoseconds() int64 {
 		return x.HoldNanoseconds
 	}
 	return 0
+}
+
+func (x *Scan) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
 }
 
 // Scanned is followed by the signal's own reply, if the outcome is ANSWERED.
@@ -2578,7 +2591,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12&\n" +
 	"\x0frows_per_second\x18\x03 \x01(\x01R\rrowsPerSecond\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xcf\x02\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xe5\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2590,7 +2603,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\tmax_bytes\x18\b \x01(\x03R\bmaxBytes\x12\x19\n" +
 	"\bon_trial\x18\t \x01(\bR\aonTrial\x12\x1a\n" +
 	"\buncached\x18\x0f \x01(\bR\buncached\x12)\n" +
-	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\"\xc8\x02\n" +
+	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\x12\x14\n" +
+	"\x05begun\x18\x15 \x01(\bR\x05begun\"\xd2\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
@@ -2599,13 +2613,14 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12\x16\n" +
 	"\x06strain\x18\x06 \x01(\x01R\x06strain\x12\x1f\n" +
 	"\vreply_bytes\x18\r \x01(\x03R\n" +
-	"replyBytes\"d\n" +
+	"replyBytes\"n\n" +
 	"\aOutcome\x12\f\n" +
 	"\bANSWERED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\r\n" +
-	"\tNOT_QUICK\x10\x03\x12\t\n" +
+	"\tNOT_QUICK\x10\x03\x12\b\n" +
+	"\x04FULL\x10\x04\x12\t\n" +
 	"\x05LARGE\x10\r\x12\v\n" +
 	"\aRUNNING\x10\x0e\x12\t\n" +
 	"\x05STUCK\x10\x0fB\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
