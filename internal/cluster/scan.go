@@ -143,6 +143,9 @@ func (c *Cluster) scanAt(ctx context.Context, to commit.Writer, request []byte, 
 		if req.Spent != nil {
 			req.Spent(sched.Usage{CPU: time.Duration(got.CpuNanoseconds), Strain: got.Strain})
 		}
+		if got.Outcome == calls.Scanned_FULL || got.Strain > 1 {
+			c.balancer.noteQueue(to.Node)
+		}
 		switch got.Outcome {
 		case calls.Scanned_RUNNING:
 			worked = true
