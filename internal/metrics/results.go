@@ -35,6 +35,7 @@ type result struct {
 	resultKey
 	kept    *direct.Kept
 	unseen  tail.Arrival
+	until   int64 // up to which kept has read, but no later than when it did
 	asked   int64
 	askings int
 }
@@ -72,6 +73,7 @@ type keeper struct {
 	view   *signal.View
 	room   int64
 	unseen tail.Arrival
+	until  int64
 }
 
 // keeperOf returns nil if a view must not use results.
@@ -104,7 +106,10 @@ func (k *keeper) Recall(query, name string, minTime, maxTime int64) (kept *direc
 	}
 	r.recent.MoveToFront(found)
 	one := found.Value.(*result)
-	one.asked = k.now()
+	k.until = min(maxTime, k.now())
+	if k.until >= one.until { // or a result that only older graphs ask for would never make way for them
+		one.asked = k.now()
+	}
 	one.askings++
 	k.unseen, sameBefore = k.Changes(k.view, name, maxTime, one.unseen)
 	return one.kept, sameBefore, true
@@ -119,9 +124,13 @@ func (k *keeper) Keep(query string, kept *direct.Kept) {
 	if found == nil || kept.Bytes > k.room/2 {
 		return
 	}
-	if one := found.Value.(*result); one.askings > 1 || kept.Series >= manySeries {
+	one := found.Value.(*result)
+	if k.until < one.until { // a retry asks for an older graph, from which the next refresh would have more to compute
+		return
+	}
+	if one.askings > 1 || kept.Series >= manySeries {
 		before := one.size()
-		one.kept, one.unseen = kept, k.unseen
+		one.kept, one.unseen, one.until = kept, k.unseen, k.until
 		r.bytes.Add(one.size() - before)
 	}
 }
