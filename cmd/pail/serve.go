@@ -127,6 +127,7 @@ func (c *serveCommand) Run(ctx context.Context) error {
 	if exposed && secure == nil {
 		log.Warn("without --tls-cert or a proxy that ends TLS, credentials cross the network in the clear")
 	}
+	lateness, stopped := sched.WatchTimers(ctx, stolenShare("/proc/stat"))
 	return node.Serve(ctx, node.Config{
 		Bucket:          b,
 		Addr:            cmp.Or(c.Advertise, reachableAddr(addr)),
@@ -139,7 +140,8 @@ func (c *serveCommand) Run(ctx context.Context) error {
 		Cores:           cores,
 		CPUTime:         cpuClock(),
 		ThreadTimes:     threadTimes,
-		Lateness:        sched.WatchTimers(ctx, stolenShare("/proc/stat")),
+		Lateness:        lateness,
+		Stopped:         stopped,
 		CompactInterval: c.CompactInterval,
 		Sweep:           compact.DefaultSweepTimes,
 		Ingest:          slices.Contains(c.Roles, "ingest"),

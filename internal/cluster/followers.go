@@ -42,7 +42,7 @@ type follower struct {
 	scanning time.Duration
 	lateness time.Duration // of its timers
 	// These are as in placement.Node.
-	intake, linkSpeed float64
+	capacity, intake, linkSpeed float64
 
 	joined time.Time // zero if it was a member before
 	heard  time.Time // zero if it has yet to turn to this node
@@ -197,7 +197,8 @@ func (fs *followers) running(roster *catalog.Roster, self catalog.Member, detect
 			detector.Recheck(f.Writer)
 		}
 		nodes = append(nodes, placement.Node{
-			Member: f.Member, State: f.state(now), Reports: f.reports, Joined: f.joined, Lateness: f.lateness, Intake: f.intake, LinkSpeed: f.linkSpeed,
+			Member: f.Member, State: f.state(now), Reports: f.reports, Joined: f.joined, Lateness: f.lateness,
+			Capacity: f.capacity, Intake: f.intake, LinkSpeed: f.linkSpeed,
 		})
 	}
 	slices.SortFunc(nodes, func(a, b placement.Node) int { return cmp.Compare(a.Node, b.Node) })

@@ -11,6 +11,7 @@ import (
 	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/health"
+	"pail/internal/sched"
 	"pail/internal/shard"
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
@@ -196,6 +197,7 @@ func (c *Cluster) heartbeat() *calls.Heartbeat {
 		ScanNanoseconds: int64(c.oldestScan.age()),
 		Authenticated:   c.Guard.Authenticated(),
 		LateNanoseconds: int64(c.lateness()),
+		Capacity:        float32(sched.From(c.life).Capacity()),
 	}
 	if c.Shards != nil {
 		for _, r := range c.Shards.Reports() {
@@ -264,6 +266,7 @@ func followerOf(in *calls.Heartbeat) (*follower, error) {
 		lanes:     commit.DecodeFrontier(lanes),
 		scanning:  time.Duration(in.ScanNanoseconds),
 		lateness:  time.Duration(in.LateNanoseconds),
+		capacity:  float64(in.Capacity),
 		intake:    float64(in.Intake),
 		linkSpeed: float64(in.LinkSpeed),
 	}

@@ -25,9 +25,10 @@ func TestOnePauseIsNoLatenessButSteadyDelaysAreAndMayStarve(t *testing.T) {
 func TestStolenTimeIsLatenessThoughTimersArePrompt(t *testing.T) {
 	for share, want := range map[float64]time.Duration{0: 0, 0.5: stolenFrom, 1: 3 * stolenFrom} {
 		synctest.Test(t, func(t *testing.T) {
-			lateness := WatchTimers(t.Context(), func() float64 { return share })
+			lateness, stopped := WatchTimers(t.Context(), func() float64 { return share })
 			time.Sleep(5 * time.Second)
 			require.Equal(t, want, lateness())
+			require.Zero(t, stopped())
 		})
 	}
 }

@@ -44,6 +44,9 @@ func newMetrics(s *Scheduler, registry prometheus.Registerer) metrics {
 	for _, reason := range []string{"overload", "replica_full", "memory", "room", "tail_full", "connections"} {
 		m.refusals.WithLabelValues(reason)
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "pail_capacity_cores", Help: "The cores that this node gets when it wants them all. One that gets too few for its share is given fewer shards.",
+	}, s.Capacity)
 	if registry != nil {
 		registry.MustRegister(memoryCollector{s})
 	}

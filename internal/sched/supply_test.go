@@ -77,3 +77,46 @@ func TestAReadIsNotLongForTheTimeThatOtherProcessesHadItsCore(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeLearnsWhatItGetsWhileItIsFullAndForgetsThatSlowly(t *testing.T) {
+	withBench(t, 4, func(b *bench) {
+		m := b.onMachine(4, 8)
+		work := func(tasks int, span time.Duration) {
+			for range tasks {
+				ctx, task := b.Start(b.ctx, LongRead, "a")
+				ctx, cancel := context.WithTimeout(ctx, span)
+				b.jobs.Go(func() {
+					defer task.End()
+					defer cancel()
+					m.compute(ctx, time.Hour)
+				})
+			}
+			b.jobs.Wait()
+		}
+		work(1, 10*time.Second)
+		assert.InDelta(t, 4, b.Capacity(), 0.01, "it has not wanted more")
+		work(16, 10*time.Second)
+		assert.InDelta(t, 4./3, b.Capacity(), 0.1)
+		work(1, time.Minute)
+		assert.InDelta(t, 4./3, b.Capacity(), 0.2)
+		m.others.Store(0)
+		work(16, 10*time.Second)
+		assert.InDelta(t, 4, b.Capacity(), 0.1)
+	})
+}
+
+func TestANodeThatIsMostlyStoppedKnowsItsCapacityThoughItIsNotFull(t *testing.T) {
+	for lateOfFour, want := range map[int]float64{1: 4, 3: 1} {
+		withBench(t, 4, func(b *bench) {
+			var timers timers
+			for i := range latenessSamples {
+				timers.noteMiss(i%4 < lateOfFour)
+			}
+			m := b.onMachine(4, 0)
+			b.supply.stopped = timers.stopped
+			b.hogMachine(m, 1)
+			time.Sleep(10 * time.Second)
+			assert.InDelta(t, want, b.Capacity(), 0.1)
+		})
+	}
+}

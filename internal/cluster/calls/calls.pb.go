@@ -1319,6 +1319,8 @@ type Heartbeat struct {
 	// In bytes a second: what its clients write, and what it can upload, or 0 if it does not know.
 	Intake    float32 `protobuf:"fixed32,18,opt,name=intake,proto3" json:"intake,omitempty"`
 	LinkSpeed float32 `protobuf:"fixed32,19,opt,name=link_speed,json=linkSpeed,proto3" json:"link_speed,omitempty"`
+	// The cores that it really gets.
+	Capacity float32 `protobuf:"fixed32,40,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	// The newest format of the store that its build knows.
 	Format uint64 `protobuf:"varint,30,opt,name=format,proto3" json:"format,omitempty"`
 	// It has no Alertmanager.
@@ -1486,6 +1488,13 @@ func (x *Heartbeat) GetIntake() float32 {
 func (x *Heartbeat) GetLinkSpeed() float32 {
 	if x != nil {
 		return x.LinkSpeed
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetCapacity() float32 {
+	if x != nil {
+		return x.Capacity
 	}
 	return 0
 }
@@ -2492,7 +2501,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x11.pail.calls.RangeR\x06shards\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\"%\n" +
 	"\aAwaited\x12\x1a\n" +
-	"\bdeclined\x18\x01 \x01(\bR\bdeclined\"\xf6\x04\n" +
+	"\bdeclined\x18\x01 \x01(\bR\bdeclined\"\x92\x05\n" +
 	"\tHeartbeat\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.pail.calls.NodeR\x04node\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x16\n" +
@@ -2516,7 +2525,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x10late_nanoseconds\x18\x11 \x01(\x03R\x0flateNanoseconds\x12\x16\n" +
 	"\x06intake\x18\x12 \x01(\x02R\x06intake\x12\x1d\n" +
 	"\n" +
-	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12\x16\n" +
+	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12\x1a\n" +
+	"\bcapacity\x18( \x01(\x02R\bcapacity\x12\x16\n" +
 	"\x06format\x18\x1e \x01(\x04R\x06format\x12\x16\n" +
 	"\x06silent\x18\x1f \x01(\bR\x06silent\"\xd5\x01\n" +
 	"\aReplica\x12%\n" +

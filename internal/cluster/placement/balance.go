@@ -125,13 +125,17 @@ func (p *decision) settled(s *placed) bool {
 	return !slices.ContainsFunc(s.Owners, func(id commit.NodeID) bool { return !p.serves(id, s) })
 }
 
-// strain is a node's burden as it bears on one signal, which counts twice. The signals have their
+// strain is a node's burden for its power, as it bears on one signal, which counts twice. The signals have their
 // peaks at different times and differ much in what they take to load, so each is best spread evenly too.
-func (n *node) strain(kind signal.Kind) float64 { return n.burden + n.bySignal[kind] }
+func (n *node) strain(kind signal.Kind) float64 { return (n.burden + n.bySignal[kind]) / n.power }
 
 // receivers returns the nodes that may be given another replica of a signal, the least strained first.
+// A weak one must be well under its share, since loading would fill it, and it has work that no burden counts.
 func (p *decision) receivers(kind signal.Kind) []*node {
-	able := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool { return n.State != Present || n.loading >= loadsAtOnce })
+	fair := p.fairBurden()
+	able := slices.DeleteFunc(slices.Clone(p.holders), func(n *node) bool {
+		return n.State != Present || n.loading >= loadsAtOnce || n.weak() && (n.Slow() || n.burden > fair*n.power/clearly)
+	})
 	slices.SortStableFunc(able, func(a, b *node) int { return cmp.Compare(a.strain(kind), b.strain(kind)) })
 	return able
 }
@@ -179,12 +183,12 @@ func (p *decision) apply(m move) {
 }
 
 // rebalance lightens the most burdened node that can be lightened, again and again. It ends, since
-// each move clearly lowers the sum of the squares of the burdens and of their parts for each signal.
+// each move clearly lowers the sum of the squares of the burdens and of their parts for each signal, each over its node's power.
 func (p *decision) rebalance() {
 	b := newBalance(p)
 	givers := slices.Clone(p.holders)
 	for len(givers) > 0 {
-		from := slices.MaxFunc(givers, func(a, b *node) int { return cmp.Compare(a.burden, b.burden) })
+		from := slices.MaxFunc(givers, func(a, b *node) int { return cmp.Compare(a.burden/a.power, b.burden/b.power) })
 		best := b.bestMove(from)
 		if best.shard == nil {
 			givers = slices.DeleteFunc(givers, func(n *node) bool { return n == from })
@@ -209,10 +213,14 @@ func newBalance(p *decision) *balance {
 	if p.Phase != Steady {
 		b.slack *= 2
 	}
+	var power float64
+	for _, n := range p.holders {
+		power += n.power
+	}
 	for _, n := range p.holders {
 		b.trifle += n.burden / float64(replicas*len(p.shards)) / 4
 		for kind := range signal.Kinds {
-			b.mean[kind] += n.strain(kind) / float64(len(p.holders))
+			b.mean[kind] += n.strain(kind) * n.power / power
 		}
 	}
 	b.rankReceivers()
@@ -235,11 +243,14 @@ func (b *balance) bestMove(from *node) (best move) {
 		}
 	}
 	for _, s := range from.owns {
-		if len(s.Owners) < replicas || !b.settled(s) {
+		if len(s.Owners) < replicas {
 			continue
 		}
 		rank := slices.Index(s.Owners, from.id())
 		other := b.byID[s.Owners[1-rank]]
+		if !b.serves(other.id(), s) || !b.serves(from.id(), s) && !from.weak() { // a weak one may never catch up
+			continue
+		}
 		if rank == 0 {
 			consider(move{shard: s, to: other}, s.chores, 2)
 		}
@@ -256,9 +267,10 @@ func (b *balance) gain(from, to *node, kind signal.Kind, weight float64) float64
 	mean := b.mean[kind]
 	outOfBounds := from.strain(kind) > mean*(1+b.slack) || to.strain(kind) < mean*(1-b.slack)
 	if b.Phase == Recovering {
-		outOfBounds = to.strain(kind) < mean/2 // it is a new node, and no replacement
+		isNew := to.strain(kind) < mean/2 // and no replacement
+		outOfBounds = isNew || outOfBounds && from.weakness() > to.weakness()
 	}
-	margin := from.strain(kind) - to.strain(kind) - 2*weight
+	margin := from.strain(kind) - to.strain(kind) - weight/from.power - weight/to.power
 	if !outOfBounds || weight < b.trifle || margin < mean*b.slack {
 		return 0
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -73,6 +74,40 @@ func (p *decision) weigh() {
 		s.chores = guess/2 + cpuPart*s.measured.ChoreCPU/cpu
 	}
 }
+
+// weighNodes sets the power of each query node. All have the same that can do a mean node's work with two thirds of their capacity idle.
+func (p *decision) weighNodes() {
+	const headroom = 3
+	needed := slightCPU
+	for _, n := range p.holders {
+		for _, r := range n.Reports {
+			needed += headroom * (r.CPU + r.ChoreCPU) / float64(len(p.holders))
+		}
+	}
+	var strongest float64
+	for _, n := range p.holders {
+		n.power = min(max(cmp.Or(n.Capacity, needed), slightCPU), needed)
+		strongest = max(strongest, n.power)
+	}
+	for _, n := range p.holders {
+		n.power /= strongest
+	}
+}
+
+// fairBurden returns the share of a node with the full power.
+func (p *decision) fairBurden() float64 {
+	var burden, power float64
+	for _, n := range p.holders {
+		burden += n.burden
+		power += n.power
+	}
+	return burden / power
+}
+
+// weakness is 1 for a node with over half of the power, 2 for one with over a third, and so on.
+func (n *node) weakness() int { return int(1 / n.power) }
+
+func (n *node) weak() bool { return n.weakness() > 1 }
 
 // measure takes the highest figures, since a replica that is new has yet to show what it costs.
 func (s *placed) measure() {

@@ -18,6 +18,9 @@ func (n *node) siblings(s *placed) (count int) {
 	return count
 }
 
+// crowding is siblings, but on a node with half of the power each part counts twice, and so does s.
+func (n *node) crowding(s *placed) int { return (n.siblings(s)+1)*n.weakness() - 1 }
+
 func serviceOf(key uint64) uint64 { return key >> 32 }
 
 // farthest returns the first of the nodes that have fewest siblings of a shard, among those that pass a test, or nil.
@@ -27,7 +30,7 @@ func farthest(s *placed, nodes []*node, able func(*node) bool) (best *node) {
 		if !able(n) {
 			continue
 		}
-		if count := n.siblings(s); best == nil || count < fewest {
+		if count := n.crowding(s); best == nil || count < fewest {
 			best, fewest = n, count
 		}
 		if fewest == 0 {
@@ -37,7 +40,7 @@ func farthest(s *placed, nodes []*node, able func(*node) bool) (best *node) {
 	return best
 }
 
-func bySiblings(s *placed, a, b *node) int { return cmp.Compare(a.siblings(s), b.siblings(s)) }
+func bySiblings(s *placed, a, b *node) int { return cmp.Compare(a.crowding(s), b.crowding(s)) }
 
 // separateParts moves one owner of each shard to a node that has fewer of its siblings, if there is one.
 func (p *decision) separateParts() {

@@ -53,6 +53,8 @@ type Node struct {
 	Joined time.Time
 	// Lateness is that of its timers.
 	Lateness time.Duration
+	// Capacity is the cores that it really gets, or zero if it has not said.
+	Capacity float64
 	// Intake is the bytes a second that its clients write, and LinkSpeed those that it can upload, or zero if it does not know.
 	Intake, LinkSpeed float64
 }
@@ -110,6 +112,8 @@ type decision struct {
 
 type node struct {
 	Node
+	// power is its fair burden, as a part of that of the strongest node.
+	power    float64
 	owns     []*placed
 	burden   float64
 	bySignal [signal.Kinds]float64 // of its burden
@@ -139,7 +143,7 @@ type report struct {
 func newDecision(f Facts) *decision {
 	p := &decision{Facts: f, byID: make(map[commit.NodeID]*node, len(f.Nodes))}
 	for _, n := range f.Nodes {
-		p.nodes = append(p.nodes, &node{Node: n})
+		p.nodes = append(p.nodes, &node{Node: n, power: 1})
 		p.byID[n.Node] = p.nodes[len(p.nodes)-1]
 		if n.Query && n.State != Leaving {
 			p.holders = append(p.holders, p.byID[n.Node])
@@ -149,6 +153,7 @@ func newDecision(f Facts) *decision {
 		p.addShards(kind)
 	}
 	p.weigh()
+	p.weighNodes()
 	p.noteAbsences()
 	p.inherit()
 	for _, s := range p.shards {
@@ -217,7 +222,7 @@ func (p *decision) shortage() bool {
 func (p *decision) ownerMissing() bool {
 	missing := func(id commit.NodeID) bool {
 		n := p.byID[id]
-		return n == nil || n.State == Late || n.State == Leaving
+		return n == nil || n.State == Late && !n.weak() || n.State == Leaving // a weak one may be late until it is relieved
 	}
 	return slices.ContainsFunc(p.shards, func(s *placed) bool { return slices.ContainsFunc(s.Owners, missing) })
 }
