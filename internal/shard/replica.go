@@ -65,8 +65,9 @@ type replica struct {
 	adding lock // held across Tail.Add
 	queue  lock // taken before adding by the commits that fill gaps, so that a new commit waits for one of them at most
 
-	cpu, choreCPU atomic.Int64 // in nanoseconds
-	bytes         atomic.Int64 // of the chunks and the tail, as last counted
+	cpu, choreCPU   atomic.Int64 // in nanoseconds
+	scans, refusals atomic.Int64 // since the last report
+	bytes           atomic.Int64 // of the chunks and the tail, as last counted
 
 	mu        sync.Mutex
 	versions  []*version // oldest first: the tail is trimmed to the oldest, and the newest is current

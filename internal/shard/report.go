@@ -33,6 +33,8 @@ type Report struct {
 	State State
 	// CPU is the cores that the replica's scans and commits have lately used, and ChoreCPU those of its flushes and merges.
 	CPU, ChoreCPU float64
+	// Refused is the share of its scans that it has lately refused, since its node was full.
+	Refused float64
 	// Memory is the bytes of its tail and its cached rows, averaged likewise.
 	Memory int64
 	// Load is the bytes written to the range in the newest few epochs, but for bursts. The
@@ -71,12 +73,13 @@ func (s *Server) Meter(ctx context.Context, kind signal.Kind, span keys.Range) {
 
 // usage is what a replica's last report said.
 type usage struct {
-	born, sampled time.Time
-	cpu, choreCPU float64
-	memory        float64
-	epoch         uint64 // with which the load ends
-	load          int64
-	quantiles     []uint64
+	born, sampled   time.Time
+	cpu, choreCPU   float64
+	memory          float64
+	scans, refusals float64 // a second
+	epoch           uint64  // with which the load ends
+	load            int64
+	quantiles       []uint64
 }
 
 func (r *replica) report() Report {
@@ -89,12 +92,15 @@ func (r *replica) report() Report {
 		window := float64(max(min(time.Since(u.born), reportWindow), elapsed))
 		u.cpu += (float64(r.cpu.Swap(0)) - u.cpu*float64(elapsed)) / window
 		u.choreCPU += (float64(r.choreCPU.Swap(0)) - u.choreCPU*float64(elapsed)) / window
+		u.scans += (float64(r.scans.Swap(0))*float64(time.Second) - u.scans*float64(elapsed)) / window
+		u.refusals += (float64(r.refusals.Swap(0))*float64(time.Second) - u.refusals*float64(elapsed)) / window
 		u.memory += (float64(r.bytes.Load()) - u.memory) * float64(elapsed) / window
 		u.sampled = time.Now()
 	}
 	return Report{
 		Kind: r.kind, Keys: r.keys, State: r.State(), CPU: u.cpu, ChoreCPU: u.choreCPU, Memory: int64(u.memory),
 		Load: u.load, Quantiles: u.quantiles,
+		Refused: u.refusals / max(u.scans, 1), // so that it fades when scans stop
 	}
 }
 

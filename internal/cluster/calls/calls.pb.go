@@ -1523,6 +1523,7 @@ type Replica struct {
 	MemoryBytes   int64                  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	LoadBytes     int64                  `protobuf:"varint,6,opt,name=load_bytes,json=loadBytes,proto3" json:"load_bytes,omitempty"`
 	Quantiles     []uint64               `protobuf:"fixed64,7,rep,packed,name=quantiles,proto3" json:"quantiles,omitempty"`
+	Refused       float32                `protobuf:"fixed32,20,opt,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1605,13 @@ func (x *Replica) GetQuantiles() []uint64 {
 		return x.Quantiles
 	}
 	return nil
+}
+
+func (x *Replica) GetRefused() float32 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
 }
 
 type Lead struct {
@@ -2528,7 +2536,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"link_speed\x18\x13 \x01(\x02R\tlinkSpeed\x12\x1a\n" +
 	"\bcapacity\x18( \x01(\x02R\bcapacity\x12\x16\n" +
 	"\x06format\x18\x1e \x01(\x04R\x06format\x12\x16\n" +
-	"\x06silent\x18\x1f \x01(\bR\x06silent\"\xd5\x01\n" +
+	"\x06silent\x18\x1f \x01(\bR\x06silent\"\xef\x01\n" +
 	"\aReplica\x12%\n" +
 	"\x04keys\x18\x01 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x10\n" +
@@ -2537,7 +2545,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
 	"load_bytes\x18\x06 \x01(\x03R\tloadBytes\x12\x1c\n" +
-	"\tquantiles\x18\a \x03(\x06R\tquantiles\"\x9f\x01\n" +
+	"\tquantiles\x18\a \x03(\x06R\tquantiles\x12\x18\n" +
+	"\arefused\x18\x14 \x01(\x02R\arefused\"\x9f\x01\n" +
 	"\x04Lead\x12\x16\n" +
 	"\x06roster\x18\x01 \x01(\fR\x06roster\x12\x1e\n" +
 	"\n" +

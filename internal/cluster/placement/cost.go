@@ -110,7 +110,9 @@ func (n *node) weakness() int { return int(1 / n.power) }
 func (n *node) weak() bool { return n.weakness() > 1 }
 
 // measure takes the highest figures, since a replica that is new has yet to show what it costs.
+// A third replica must not hide what the shard would cost its two owners.
 func (s *placed) measure() {
+	var cpu float64
 	for _, r := range s.reports {
 		part := r.Report
 		if r.Keys != s.Keys {
@@ -121,8 +123,14 @@ func (s *placed) measure() {
 			s.measured.Quantiles = part.Quantiles
 		}
 		s.measured.CPU = max(s.measured.CPU, part.CPU)
+		if slices.Contains(s.Serving, r.from.id()) {
+			cpu += part.CPU
+		}
 		s.measured.ChoreCPU = max(s.measured.ChoreCPU, part.ChoreCPU)
 		s.measured.Memory = max(s.measured.Memory, part.Memory)
+	}
+	if len(s.Serving) > replicas {
+		s.measured.CPU = max(s.measured.CPU, cpu/replicas)
 	}
 }
 

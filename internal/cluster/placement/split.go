@@ -89,7 +89,7 @@ func (p *decision) excess(s *placed, meanBurden float64, shortage bool) float64 
 	switch {
 	case shortage || p.Phase == Recovering:
 		return ifClear(written)
-	case s.measured.CPU+s.measured.ChoreCPU <= slightCPU && s.measured.Memory <= slightMemory:
+	case s.measured.CPU+s.measured.ChoreCPU <= slightCPU && s.measured.Memory <= slightMemory, p.awaitsReplica(s):
 		return written
 	case p.Phase == Settling: // one flush is much of a young replica's life
 		return max(written, ifClear(s.each/(costlyShare*meanBurden)))

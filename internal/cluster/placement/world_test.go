@@ -35,8 +35,10 @@ type world struct {
 	// noise is by how much each figure that is reported may be off.
 	noise float64
 	// slow says which replicas do not finish loading.
-	slow   func(commit.NodeID, keys.Range) bool
-	shifts Shifts
+	slow func(commit.NodeID, keys.Range) bool
+	// refused, which may be nil, returns the share of its scans that a replica refuses.
+	refused func(commit.NodeID, signal.Kind, keys.Range) float64
+	shifts  Shifts
 }
 
 func newWorld(nodes, zones int) *world {
@@ -107,8 +109,11 @@ func (w *world) report(id commit.NodeID, kind signal.Kind, s catalog.Replicas) s
 		return each * w.effort(kind, s.Keys) * (1 + w.noise*(2*w.random.Float64()-1))
 	}
 	r.State = shard.Serving
+	if w.refused != nil {
+		r.Refused = w.refused(id, kind, s.Keys)
+	}
 	r.Load = int64(len(in)) << 14
-	r.CPU = measure(w.cpu[kind])
+	r.CPU = measure(w.cpu[kind]) * replicas / float64(max(len(s.Serving), replicas))
 	r.Memory = int64(measure(w.memory[kind]))
 	if s.Rank(id) == 0 {
 		r.ChoreCPU = measure(w.chores[kind])

@@ -1,0 +1,62 @@
+package placement
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// fill has the owners of one shard refuse scans, and returns it.
+func (w *world) fill() catalog.Replicas {
+	hot := w.roster.Shards[signal.Metrics][3]
+	w.refused = func(id commit.NodeID, kind signal.Kind, r keys.Range) float64 {
+		if kind == signal.Metrics && r == hot.Keys && hot.Rank(id) >= 0 {
+			return 0.3
+		}
+		return 0
+	}
+	return hot
+}
+
+func TestAFullShardHasAThirdReplicaForAsLongAsItIsFull(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	hot := w.fill()
+	require.Equal(t, 1, w.run(5*time.Minute))
+	now := w.roster.Replicas(signal.Metrics, hot.Keys)
+	require.Equal(t, hot.Owners, now.Owners)
+	require.Len(t, now.Serving, 3)
+
+	w.refused = nil
+	require.Zero(t, w.settle(t))
+	w.requireWhole(t)
+}
+
+func TestAFullShardIsSplitOnlyOnceItsThirdReplicaServes(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	hot := w.fill()
+	w.dear = hot.Keys
+	w.cpu = [signal.Kinds]float64{1e-3, 1e-5, 1e-5}
+	w.slow = func(id commit.NodeID, r keys.Range) bool { return r == hot.Keys && hot.Rank(id) < 0 }
+	w.run(20 * time.Second)
+	require.Equal(t, hot.Keys, w.roster.Replicas(signal.Metrics, hot.Keys).Keys)
+
+	w.slow = func(commit.NodeID, keys.Range) bool { return false }
+	w.settle(t)
+	require.NotEqual(t, hot.Keys, w.roster.Replicas(signal.Metrics, hot.Keys).Keys)
+	w.requireWhole(t)
+}
+
+func TestNoReplicaIsAddedWhileAllNodesAreFull(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	w.refused = func(commit.NodeID, signal.Kind, keys.Range) float64 { return 0.3 }
+	require.Zero(t, w.run(5*time.Minute))
+}
