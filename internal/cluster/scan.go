@@ -76,6 +76,8 @@ func (c *Cluster) Scan(ctx context.Context, req shard.Request) ([]byte, error) {
 			return nil, shard.ErrOvertaken
 		case err == nil && answer.Outcome == calls.Scanned_NOT_QUICK:
 			return nil, sched.ErrNotQuick
+		case err == nil && answer.Outcome == calls.Scanned_APART:
+			return nil, shard.ErrApart
 		case err == nil && answer.Outcome == calls.Scanned_FULL:
 			passed = append(passed, answer.from)
 			full = true
@@ -200,6 +202,7 @@ func scanMessage(req shard.Request) *calls.Scan {
 		MaxBytes:           req.Sched.MaxBytes,
 		OnTrial:            req.Sched.OnTrial,
 		Begun:              req.Sched.Begun,
+		Joined:             req.Joined,
 		Uncached:           req.Uncached,
 		HoldNanoseconds:    int64(req.Hold),
 	}
@@ -217,6 +220,7 @@ func scanOf(in *calls.Scan) (shard.Request, error) {
 		Snapshot: catalog.DecodeSnapshot(snapshot),
 		Timeout:  time.Duration(in.TimeoutNanoseconds),
 		Body:     in.Body,
+		Joined:   in.Joined,
 		Uncached: in.Uncached,
 		Hold:     time.Duration(in.HoldNanoseconds),
 		Sched:    sched.Read{Payer: string(in.Payer), Long: in.Long, OnTrial: in.OnTrial, Begun: in.Begun, MaxBytes: in.MaxBytes},
@@ -282,6 +286,8 @@ func (c *Cluster) serveScan(ctx context.Context, r *wire.Reader, reply func([]by
 		out.Outcome = calls.Scanned_NOT_QUICK
 	case errors.Is(err, sched.ErrFull):
 		out.Outcome = calls.Scanned_FULL
+	case errors.Is(err, shard.ErrApart):
+		out.Outcome = calls.Scanned_APART
 	case isBehind:
 		out.Outcome = calls.Scanned_BEHIND
 		out.Has = message(behind.Has.Encode)

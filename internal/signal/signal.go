@@ -325,7 +325,7 @@ type Scanner interface {
 	// Pieces returns the ranges, in order, into which Scan divides r.
 	// The division does not change during a query.
 	Pieces(r keys.Range) []keys.Range
-	// Scan has each piece of r answer request, and returns the replies in order.
+	// Scan has each piece of r answer request, and returns the replies in order. Neighbouring pieces of metrics may share one.
 	// Its error must be passed up, wrapped or not: it may restart the query.
 	Scan(ctx context.Context, r keys.Range, request []byte) ([][]byte, error)
 	// Charge is View's, for what the query makes of the replies.

@@ -92,6 +92,8 @@ const (
 	Scanned_NOT_QUICK Scanned_Outcome = 3
 	// The node holds as many scans as it may.
 	Scanned_FULL Scanned_Outcome = 4
+	// It is joined, and the node has no one replica for its keys.
+	Scanned_APART Scanned_Outcome = 5
 	// These three are no answers: more follows. The answer that follows LARGE has reply_bytes.
 	Scanned_LARGE Scanned_Outcome = 13
 	// This or STUCK comes for each second that the scan lasts.
@@ -108,6 +110,7 @@ var (
 		2:  "BEHIND",
 		3:  "NOT_QUICK",
 		4:  "FULL",
+		5:  "APART",
 		13: "LARGE",
 		14: "RUNNING",
 		15: "STUCK",
@@ -118,6 +121,7 @@ var (
 		"BEHIND":    2,
 		"NOT_QUICK": 3,
 		"FULL":      4,
+		"APART":     5,
 		"LARGE":     13,
 		"RUNNING":   14,
 		"STUCK":     15,
@@ -2215,7 +2219,9 @@ type Scan struct {
 	// This is shard.Request's Hold.
 	HoldNanoseconds int64 `protobuf:"varint,20,opt,name=hold_nanoseconds,json=holdNanoseconds,proto3" json:"hold_nanoseconds,omitempty"`
 	// This is sched.Read's.
-	Begun         bool `protobuf:"varint,21,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun bool `protobuf:"varint,21,opt,name=begun,proto3" json:"begun,omitempty"`
+	// This is shard.Request's.
+	Joined        bool `protobuf:"varint,22,opt,name=joined,proto3" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2330,6 +2336,13 @@ func (x *Scan) GetHoldNanoseconds() int64 {
 func (x *Scan) GetBegun() bool {
 	if x != nil {
 		return x.Begun
+	}
+	return false
+}
+
+func (x *Scan) GetJoined() bool {
+	if x != nil {
+		return x.Joined
 	}
 	return false
 }
@@ -2610,7 +2623,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06signal\x18\x02 \x01(\tR\x06signal\x12&\n" +
 	"\x0frows_per_second\x18\x03 \x01(\x01R\rrowsPerSecond\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xe5\x02\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x01R\x0ebytesPerSecond\"\xfd\x02\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12%\n" +
 	"\x04keys\x18\x02 \x01(\v2\x11.pail.calls.RangeR\x04keys\x12\x1a\n" +
@@ -2623,7 +2636,8 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\bon_trial\x18\t \x01(\bR\aonTrial\x12\x1a\n" +
 	"\buncached\x18\x0f \x01(\bR\buncached\x12)\n" +
 	"\x10hold_nanoseconds\x18\x14 \x01(\x03R\x0fholdNanoseconds\x12\x14\n" +
-	"\x05begun\x18\x15 \x01(\bR\x05begun\"\xd2\x02\n" +
+	"\x05begun\x18\x15 \x01(\bR\x05begun\x12\x16\n" +
+	"\x06joined\x18\x16 \x01(\bR\x06joined\"\xdd\x02\n" +
 	"\aScanned\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.pail.calls.Scanned.OutcomeR\aoutcome\x12\x10\n" +
 	"\x03has\x18\x02 \x01(\fR\x03has\x12\x16\n" +
@@ -2632,7 +2646,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x0fcpu_nanoseconds\x18\x05 \x01(\x03R\x0ecpuNanoseconds\x12\x16\n" +
 	"\x06strain\x18\x06 \x01(\x01R\x06strain\x12\x1f\n" +
 	"\vreply_bytes\x18\r \x01(\x03R\n" +
-	"replyBytes\"n\n" +
+	"replyBytes\"y\n" +
 	"\aOutcome\x12\f\n" +
 	"\bANSWERED\x10\x00\x12\r\n" +
 	"\tOVERTAKEN\x10\x01\x12\n" +
@@ -2640,6 +2654,7 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06BEHIND\x10\x02\x12\r\n" +
 	"\tNOT_QUICK\x10\x03\x12\b\n" +
 	"\x04FULL\x10\x04\x12\t\n" +
+	"\x05APART\x10\x05\x12\t\n" +
 	"\x05LARGE\x10\r\x12\v\n" +
 	"\aRUNNING\x10\x0e\x12\t\n" +
 	"\x05STUCK\x10\x0fB\x1dZ\x1bpail/internal/cluster/callsb\x06proto3"
