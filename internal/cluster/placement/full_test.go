@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -59,4 +60,36 @@ func TestNoReplicaIsAddedWhileAllNodesAreFull(t *testing.T) {
 	w.settle(t)
 	w.refused = func(commit.NodeID, signal.Kind, keys.Range) float64 { return 0.3 }
 	require.Zero(t, w.run(5*time.Minute))
+}
+
+func TestACostlyShardIsSplitOnlyIfThatCanEvenTheNodesOut(t *testing.T) {
+	const nodes = 8
+	splitsWith := func(dear bool) int {
+		w := newWorld(nodes, 2)
+		w.cpu = [signal.Kinds]float64{}
+		for kind := range w.writes {
+			for i := range w.writes[kind] {
+				w.writes[kind][i] = uint64(i) * (math.MaxUint64 / uint64(len(w.writes[kind])))
+			}
+		}
+		for kind := range signal.Kinds {
+			splitWidest(w.cp, kind, nodes)
+		}
+		w.run(5 * time.Second)
+		shards := w.roster.Shards[signal.Metrics]
+		require.Len(t, shards, nodes)
+		for i := range shards { // each is half of a node's burden
+			shards[i].Owners = []commit.NodeID{w.nodes[i].Node, w.nodes[(i+1)%nodes].Node}
+			shards[i].Serving, shards[i].Loading = shards[i].Owners, nil
+		}
+		w.cpu[signal.Metrics] = 1e-2
+		if dear {
+			w.dear = shards[0].Keys
+		}
+		w.shifts = Shifts{}
+		w.round()
+		return len(w.cp.Shards[signal.Metrics]) - nodes
+	}
+	require.Zero(t, splitsWith(false))
+	require.Positive(t, splitsWith(true))
 }

@@ -7,6 +7,7 @@ import (
 
 	"pail/internal/signal"
 	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
 )
 
 const (
@@ -40,6 +41,11 @@ func Split(f Facts) {
 		excess := p.excess(s, burden/float64(nodes), shortage)
 		if excess <= 1 {
 			continue
+		}
+		for rank, id := range s.Owners { // a part will move, so no more of their shards need be split for that
+			if n := p.byID[id]; n != nil {
+				n.burden -= s.weight(rank) / 2
+			}
 		}
 		quantiles := s.measured.Quantiles
 		parts := 2
@@ -89,12 +95,22 @@ func (p *decision) excess(s *placed, meanBurden float64, shortage bool) float64 
 	switch {
 	case shortage || p.Phase == Recovering:
 		return ifClear(written)
-	case s.measured.CPU+s.measured.ChoreCPU <= slightCPU && s.measured.Memory <= slightMemory, p.awaitsReplica(s):
+	case s.measured.CPU+s.measured.ChoreCPU <= slightCPU && s.measured.Memory <= slightMemory, p.awaitsReplica(s), !p.overburdens(s):
 		return written
 	case p.Phase == Settling: // one flush is much of a young replica's life
 		return max(written, ifClear(s.each/(costlyShare*meanBurden)))
 	}
 	return max(written, s.weight(0)/(costlyShare*meanBurden))
+}
+
+// overburdens reports whether an owner of a shard has more than its share. Otherwise a split would even nothing out,
+// and would only have busy nodes load the parts, and make each query of them dearer.
+func (p *decision) overburdens(s *placed) bool {
+	fair := p.fairBurden()
+	return slices.ContainsFunc(s.Owners, func(id commit.NodeID) bool {
+		n := p.byID[id]
+		return n != nil && !n.weak() && n.burden > (1+tolerance)*fair*n.power
+	})
 }
 
 // cutNear returns where to cut at the ith quantile. It keeps a service whole
