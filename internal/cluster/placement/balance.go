@@ -159,6 +159,9 @@ func (p *decision) separateZones() {
 func (p *decision) successor(s *placed, rank int, receivers []*node) *node {
 	from, other := p.byID[s.Owners[rank]], p.byID[s.Owners[1-rank]]
 	return farthest(s, receivers, func(n *node) bool {
+		if n.full() && !from.weak() { // to load the shard would take CPU that it lacks
+			return false
+		}
 		return n != other && n != from && (n.Zone != other.Zone || from.Zone == other.Zone)
 	})
 }

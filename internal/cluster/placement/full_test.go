@@ -93,3 +93,13 @@ func TestACostlyShardIsSplitOnlyIfThatCanEvenTheNodesOut(t *testing.T) {
 	require.Zero(t, splitsWith(false))
 	require.Positive(t, splitsWith(true))
 }
+
+func TestNothingIsMovedToANodeThatIsFull(t *testing.T) {
+	w := newWorld(12, 3)
+	w.settle(t)
+	w.dear = keys.Range{Hi: 1 << 61}
+	w.refused = func(commit.NodeID, signal.Kind, keys.Range) float64 { return 0.3 }
+	require.Zero(t, w.run(2*time.Minute))
+	w.refused = nil
+	require.Positive(t, w.run(2*time.Minute))
+}
