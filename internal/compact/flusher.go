@@ -22,10 +22,15 @@ import (
 // verdictWait is ample time for a proposal to be judged. It is also the rest after one that came to nothing.
 const verdictWait = 5 * CheckpointInterval
 
-// Tails is where a Flusher finds the rows that are not yet in blocks. It is implemented by shard.Server.
-type Tails interface {
+// Epochs is where a flush finds the rows that are not yet in blocks. See shard.Server.Finished.
+type Epochs interface {
 	Finished(ctx context.Context, kind signal.Kind, r keys.Range, from uint64, maxBytes int64,
 		write func(context.Context, []signal.Chunk) error) (to uint64, holes segment.Holes, err error)
+}
+
+// Tails is the Epochs of a node that has replicas. It is implemented by shard.Server.
+type Tails interface {
+	Epochs
 	Short(signal.Kind) bool
 }
 
@@ -119,7 +124,7 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 				f.HurryFirst(ctx, id.kind, id.keys, from)
 			}
 		}
-		wait += time.Duration(rank) * (f.Interval/2 + verdictWait)
+		wait += time.Duration(rank) * standbyDelay(f.Interval)
 		switch {
 		case due.IsZero():
 			round.Wait(ctx, changed, CheckpointInterval)
@@ -150,15 +155,27 @@ func (f *Flusher) due(epochs uint64, phase float64) time.Time {
 	}
 	now := time.Now()
 	earliest := now.Add(f.Interval/2 - time.Duration(epochs)*CheckpointInterval)
-	offset := time.Duration(phase * float64(f.Interval))
-	moment := earliest.Add(-offset).Truncate(f.Interval).Add(offset + f.Interval)
-	return now.Add(max(moment.Sub(now), 0))
+	return now.Add(max(nextMoment(earliest, f.Interval, phase).Sub(now), 0))
+}
+
+// nextMoment returns the first time after some other that lies at a phase of an interval, by the wall clock.
+func nextMoment(after time.Time, interval time.Duration, phase float64) time.Time {
+	offset := time.Duration(phase * float64(interval))
+	moment := after.Add(-offset).Truncate(interval).Add(offset + interval)
+	return after.Add(moment.Sub(after))
+}
+
+// standbyDelay is how much longer each of a shard's flushers waits than the one before it.
+func standbyDelay(interval time.Duration) time.Duration { return interval/2 + verdictWait }
+
+// late reports whether so many unflushed epochs are more than a shard has while its flushes keep up.
+func late(epochs uint64, interval time.Duration) bool {
+	return time.Duration(epochs)*CheckpointInterval > interval*3/2+verdictWait
 }
 
 // behind reports whether a flush of the epochs after from has reason to take more than one core.
 func (f *Flusher) behind(kind signal.Kind, from uint64) bool {
-	epochs := f.Catalog.Current().Epoch - from
-	return f.Tails.Short(kind) || time.Duration(epochs)*CheckpointInterval > f.Interval*3/2+verdictWait
+	return f.Tails.Short(kind) || late(f.Catalog.Current().Epoch-from, f.Interval)
 }
 
 // flush proposes the finished epochs after from, and returns when it is worth looking at the shard again.
@@ -206,18 +223,23 @@ func (f *Flusher) propose(ctx context.Context, id shardID, from uint64) (uint64,
 	if !f.behind(id.kind, from) {
 		ctx = sched.Unhurried(ctx)
 	}
-	p := catalog.Proposal{Keys: id.keys, From: from}
-	err := f.Proposer.Propose(ctx, id.kind, func(out signal.BlockSink) (_ catalog.Proposal, err error) {
-		p.To, p.Holes, err = f.Tails.Finished(ctx, id.kind, id.keys, from, f.MaxBytes, func(ctx context.Context, chunks []signal.Chunk) error {
-			return f.Proposer.flush(ctx, id.kind, id.keys, chunks, out)
+	return f.Proposer.proposeFlush(ctx, f.Tails, id, from, f.MaxBytes)
+}
+
+// proposeFlush proposes some of a shard's epochs after from, and returns the last of them, or from if it fails.
+func (p *Proposer) proposeFlush(ctx context.Context, epochs Epochs, id shardID, from uint64, maxBytes int64) (uint64, error) {
+	flush := catalog.Proposal{Keys: id.keys, From: from}
+	err := p.Propose(ctx, id.kind, func(out signal.BlockSink) (_ catalog.Proposal, err error) {
+		flush.To, flush.Holes, err = epochs.Finished(ctx, id.kind, id.keys, from, maxBytes, func(ctx context.Context, chunks []signal.Chunk) error {
+			return p.flush(ctx, id.kind, id.keys, chunks, out)
 		})
-		if err == nil && p.To == from {
+		if err == nil && flush.To == from {
 			err = errNotReady
 		}
-		return p, err
+		return flush, err
 	})
 	if err != nil {
 		return from, err
 	}
-	return p.To, nil
+	return flush.To, nil
 }

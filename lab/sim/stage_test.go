@@ -65,7 +65,15 @@ func role(ingest, query bool) Spec {
 	}}
 }
 
-var both, ingester, querier = role(true, true), role(true, false), role(false, true)
+var both, querier = role(true, true), role(false, true)
+
+// An ingester leaves compaction to the query nodes, so that a test can let a backlog form. A flushingIngester does not.
+var ingester, flushingIngester = seldomCompacting(role(true, false)), role(true, false)
+
+func seldomCompacting(spec Spec) Spec {
+	spec.CompactInterval = 30 * time.Minute
+	return spec
+}
 
 // start returns a host once it is ready. It has a zone to itself, so it commits its own writes.
 func (s *stage) start(spec Spec) *Host { return s.startIn(fmt.Sprint(s.Client.Now()), spec) }

@@ -1,0 +1,191 @@
+package compact_test
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/compact"
+	"pail/internal/compact/compacttest"
+	"pail/internal/sched"
+	"pail/internal/shard"
+	"pail/internal/signal"
+	"pail/internal/store/block"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+	"pail/internal/store/segment"
+)
+
+const ingesterID, querierID commit.NodeID = 1, 2
+
+// ingester runs a Fallback, while a leader writes and makes the checkpoints by hand.
+type ingester struct {
+	*node
+	leader   *node
+	lateness atomic.Int64
+	written  []row
+}
+
+// poisonedFlush panics at the rows of one tenant.
+type poisonedFlush struct{ signal.Signal }
+
+func (p poisonedFlush) Flush(ctx context.Context, r keys.Range, chunks []signal.Chunk, out signal.BlockSink) error {
+	if slices.ContainsFunc(chunks, func(c signal.Chunk) bool { return c.Tenant == "poison" }) {
+		panic("a bug in a flush")
+	}
+	return p.Signal.Flush(ctx, r, chunks, out)
+}
+
+func withIngester(t *testing.T, test func(t *testing.T, in *ingester)) {
+	twoNodes(t, func(t *testing.T, a, b *node) {
+		in := &ingester{node: a, leader: b}
+		in.place(catalog.Replicas{})
+		signals := compacttest.Signals
+		signals[compacttest.Kind] = poisonedFlush{signals[compacttest.Kind]}
+		scheduler := sched.New(sched.Config{Cores: 2, Memory: 1 << 30, Lateness: func() time.Duration { return time.Duration(in.lateness.Load()) }})
+		log := slog.New(slog.DiscardHandler)
+		backlog := shard.NewBacklog(scheduler.Context(t.Context()), a.Client, a.Catalog, log)
+		f := &compact.Fallback{
+			Node: ingesterID, Catalog: a.Catalog, Proposer: compact.NewProposer(a.Lanes, a.Client, a.Catalog, signals, nil),
+			Read: func(ctx context.Context, cp *catalog.Checkpoint, shards [signal.Kinds][]catalog.Shard, maxBytes int64) (compact.Batch, error) {
+				return backlog.Read(ctx, cp, shards, maxBytes)
+			},
+			Interval: flushInterval, MaxBytes: 1 << 20, Log: log,
+		}
+		f.Merger = compact.NewMerger(f.Proposer, signals, compact.MergerOptions{Mine: f.Merges})
+		background(t, func(ctx context.Context) { f.Run(scheduler.Context(ctx)) })
+		test(t, in)
+	})
+}
+
+// place gives all shards the same holders.
+func (in *ingester) place(holders catalog.Replicas) {
+	holders.Keys = keys.All
+	in.Enrol(func(r *catalog.Roster) {
+		r.Members = []catalog.Member{{Writer: commit.Writer{Node: ingesterID}, Ingest: true}}
+		for kind := range r.Shards {
+			r.Shards[kind] = []catalog.Replicas{holders}
+		}
+	})
+}
+
+var served = catalog.Replicas{Serving: []commit.NodeID{querierID}}
+
+// run writes a row in each epoch for some time, and returns the longest backlog that it has seen.
+func (in *ingester) run(d time.Duration) (longest time.Duration) {
+	for range d / compact.CheckpointInterval {
+		r := aged(in.leader.Random(), 0)
+		in.written = append(in.written, r)
+		in.leader.Write(r)
+		in.leader.Checkpoint()
+		cp := in.Refresh()
+		longest = max(longest, time.Duration(cp.Epoch-cp.LowWatermark())*compact.CheckpointInterval)
+		time.Sleep(compact.CheckpointInterval)
+	}
+	return longest
+}
+
+func (in *ingester) merged() bool {
+	return slices.ContainsFunc(slices.Collect(in.Refresh().Blocks()), func(b *catalog.Block) bool { return b.Level > 0 })
+}
+
+func TestAnIngesterFlushesAndMergesTheShardsThatNobodyHolds(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		for range 10 {
+			require.LessOrEqual(t, in.run(time.Minute), flushInterval*3/2)
+			in.leader.Checkpoint(func(cp *catalog.Checkpoint) { cp.Split(compacttest.Kind, in.leader.Random()/8) })
+			in.leader.Sweep()
+		}
+		require.True(t, in.merged())
+		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
+
+func TestAnIngesterFlushesAShardThatIsHeldOnlyOnceItIsBehindAndNeverMergesIt(t *testing.T) {
+	for name, holders := range map[string]catalog.Replicas{"served": served, "loading": {Loading: []commit.NodeID{querierID}}} {
+		t.Run(name, func(t *testing.T) {
+			withIngester(t, func(t *testing.T, in *ingester) {
+				in.place(holders)
+				in.run(3 * flushInterval)
+				require.Empty(t, in.Keys(block.Folder), "the replicas have yet to have their turns")
+				require.LessOrEqual(t, in.run(20*time.Minute), 130*time.Second)
+				require.False(t, in.merged())
+				require.Equal(t, in.written, in.leader.Rows())
+			})
+		})
+	}
+}
+
+func TestAStarvedIngesterLeavesItsCoresToTheWrites(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		in.lateness.Store(int64(time.Second))
+		in.run(10 * time.Minute)
+		require.Empty(t, in.Keys(block.Folder))
+		in.lateness.Store(0)
+		in.run(flushInterval)
+		require.LessOrEqual(t, in.run(time.Minute), flushInterval*3/2)
+		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
+
+func TestAnIngesterMakesNoFlushAgainThatHasNoVerdict(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		writeEpochs(in.leader, 20)
+		in.Refresh()
+		time.Sleep(time.Hour)
+		require.Len(t, in.Keys(block.Folder), 1)
+	})
+}
+
+func TestAnIngesterThatIsOvertakenAfterItsReadWritesNoBlock(t *testing.T) {
+	for name, overtake := range map[string]func(*node){
+		"by a flush": func(n *node) { n.Compact() },
+		"by a split": func(n *node) { n.Checkpoint(func(cp *catalog.Checkpoint) { cp.Split(compacttest.Kind, 1<<63) }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withIngester(t, func(t *testing.T, in *ingester) {
+				reading := in.HoldGets(segment.Folder)
+				writeEpochs(in.leader, 20)
+				in.Refresh()
+				reading.Reached()
+				overtake(in.leader)
+				blocks := in.leader.Keys(block.Folder)
+				reading.Release()
+				time.Sleep(flushInterval / 2)
+				require.Equal(t, blocks, in.leader.Keys(block.Folder))
+			})
+		})
+	}
+}
+
+func TestAChunkThatPanicsOnAnIngesterBecomesAHoleAndStopsNothing(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		poison := in.leader.Write(row{Tenant: "poison", Key: 1})
+		require.LessOrEqual(t, in.run(3*time.Minute), flushInterval*3/2)
+		holes := in.Refresh().Holes
+		require.Len(t, holes, 1)
+		require.Equal(t, poison, holes[0].Commit)
+		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
+
+func TestAnIngesterGivesUpNoRowsThatAReplicaMayStillHave(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		in.place(served)
+		in.leader.Write(aged(1, 0))
+		require.NoError(t, in.Client.Delete(t.Context(), in.Keys(segment.Folder)))
+		in.run(5 * time.Minute)
+		require.Empty(t, in.Refresh().Holes)
+
+		in.place(catalog.Replicas{})
+		in.run(time.Minute)
+		require.Len(t, in.Refresh().Holes, 1)
+		require.Equal(t, in.written, in.leader.Rows())
+	})
+}
