@@ -16,9 +16,10 @@ import (
 type scenarioFlags struct {
 	// Scenario gives a verdict on whether an incident reaches the main job. It is off because it first ages a store by 70 minutes.
 	// Set it after a change to recovery or overload. The gain was not measured. See journal/scenarios.md.
-	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,overload,hot,capacity,day,all" placeholder:"NAME"`
+	Scenario []bench.Event   `help:"Run these one after another on one aged cluster, with a report each: ${enum}." enum:"incident,backfill,zone,third,queriers,outage,overload,hot,capacity,day,all" placeholder:"NAME"`
 	Episodes []bench.Episode `help:"What happens in a day, which lasts --seconds. The faults are yours to make." placeholder:"SECOND=NAME"`
 	Capacity float64         `help:"Skip the search of overload, and double this multiple of the fleet's load." placeholder:"X"`
+	Away     time.Duration   `help:"How long the query nodes stay away in an outage. By default it is ten minutes."`
 	Wait     time.Duration   `help:"Measure this much longer, so that nodes can be killed from outside up to so much later."`
 	Minute   int             `help:"How many seconds each of a scenario's minutes has. Fewer are for a quick try." default:"60"`
 }
@@ -64,7 +65,7 @@ func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) er
 	}
 	var unfinished error
 	for _, event := range events {
-		scenario := bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Capacity: f.Capacity, Cores: cores, Caveats: slices.Clip(caveats)}
+		scenario := bench.Scenario{Event: event, Minute: f.Minute, Wait: f.Wait, Away: f.Away, Capacity: f.Capacity, Cores: cores, Caveats: slices.Clip(caveats)}
 		if event == bench.Day {
 			scenario.Seconds = c.Seconds
 			scenario.Episodes = f.Episodes
@@ -84,7 +85,7 @@ func (c *benchCommand) runScenarios(ctx context.Context, config bench.Config) er
 }
 
 type victimsCommand struct {
-	Scenario   bench.Event `arg:"" enum:"zone,third,queriers" help:"One of ${enum}."`
+	Scenario   bench.Event `arg:"" enum:"zone,third,queriers,outage" help:"One of ${enum}."`
 	IngestURLs []string    `name:"ingest-urls" required:"" help:"The ingesters, as the benchmark is given them."`
 	QueryURLs  []string    `name:"query-urls" required:"" help:"The query nodes, likewise."`
 	Zones      int         `default:"3" help:"Node i of each role is in zone i modulo this."`

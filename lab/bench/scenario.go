@@ -29,7 +29,7 @@ const (
 // Events lists the six scenarios. Those that leave more data in the store come last.
 var Events = []Event{Incident, Zone, Third, Queriers, Backfill, Overload}
 
-func (e Event) kills() bool { return e == Zone || e == Third || e == Queriers }
+func (e Event) kills() bool { return e == Zone || e == Third || e.killsQueriers() }
 
 // Scenario is a steady minute of the fleet's load, and then an event.
 type Scenario struct {
@@ -38,6 +38,8 @@ type Scenario struct {
 	Minute int
 	// Wait is added to a run whose nodes are killed from outside, so that this may happen later.
 	Wait time.Duration
+	// Away, unless it is zero, is how long an Outage lasts.
+	Away time.Duration
 	// Capacity is the multiple of the fleet's load that Overload doubles. If it is zero, it is searched for first.
 	Capacity float64
 	// A Day lasts for Seconds, and is steady until the first of its Episodes.
@@ -70,6 +72,8 @@ func (s *Scenario) lasts() int {
 		return 0
 	case Hot: // until the rules' windows have filled
 		return s.Minute * 9 / 2
+	case Outage:
+		return s.outageLasts()
 	}
 	return s.Minute
 }
@@ -83,6 +87,8 @@ func (s *Scenario) aftermath() int {
 		return s.Minute * 3 / 2
 	case Hot:
 		return 0
+	case Outage:
+		return s.Minute * minutesAfterOutage
 	}
 	return s.Minute
 }

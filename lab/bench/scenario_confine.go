@@ -10,7 +10,7 @@ import (
 	"pail/lab/launch"
 )
 
-// The cores at scale 1. The ingesters are confined only while the load is raised.
+// The cores at scale 1. The ingesters are confined only while the load is raised, or they do the query nodes' work.
 const (
 	queryCoresAtFullScale  = 120
 	ingestCoresAtFullScale = 60
@@ -75,7 +75,7 @@ func (s *Scenario) confine(ctx context.Context, c Config) error {
 		return nil
 	}
 	queriers := c.Cluster.Nodes(launch.Query, launch.Both)
-	plan, err := planCores(s.Cores, c.Fleet.Scale, len(queriers), s.Event == Overload || s.Event == Capacity)
+	plan, err := planCores(s.Cores, c.Fleet.Scale, len(queriers), s.Event == Overload || s.Event == Capacity || s.Event == Outage)
 	if err != nil {
 		return err
 	}

@@ -159,7 +159,7 @@ func (rec *record) verifyDeaths(out *ScenarioReport) {
 	}
 	out.require(early == 0, "%d nodes came back too soon", early)
 	out.require(late == 0, "%d nodes came back too late, or never", late)
-	out.require(leader || s.Event == Queriers, "no node that died had shown itself to be the leader")
+	out.require(leader || s.Event.killsQueriers(), "no node that died had shown itself to be the leader")
 
 	allDiedWhere := func(in func(Node) bool) bool {
 		return count(dead, in) == len(dead) && len(dead) == count(rec.Nodes, in)
@@ -167,7 +167,7 @@ func (rec *record) verifyDeaths(out *ScenarioReport) {
 	switch s.Event {
 	case Zone:
 		out.require(allDiedWhere(func(n Node) bool { return n.Zone == dead[0].Zone }), "the %d nodes that died are not one zone", len(dead))
-	case Queriers:
+	case Queriers, Outage:
 		out.require(allDiedWhere(hasRole(launch.Query)), "the %d nodes that died are not the query nodes", len(dead))
 	case Third:
 		for _, role := range []launch.Role{launch.Ingest, launch.Query} {

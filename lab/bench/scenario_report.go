@@ -19,7 +19,7 @@ const (
 )
 
 // recoveryTargets are in seconds.
-var recoveryTargets = map[Event]float64{Third: 20, Queriers: 15, Overload: 10}
+var recoveryTargets = map[Event]float64{Third: 20, Queriers: 15, Overload: 10, Outage: 60}
 
 // ScenarioReport says how a scenario went. lab/bench/README.md says how each figure is measured.
 type ScenarioReport struct {
@@ -114,6 +114,8 @@ func (rec *record) assess(run *Report) *ScenarioReport {
 		rec.assessOverload(out)
 	case Hot:
 		rec.assessHot(out)
+	case Outage:
+		rec.assessOutage(out, run, recoveryFrom)
 	}
 	if s.Event.kills() {
 		rec.verifyDeaths(out)
@@ -157,7 +159,7 @@ func (rec *record) times() (began, recoveryFrom float64) {
 	if s.Event == Overload {
 		recoveryFrom += float64(s.lasts())
 	}
-	if s.Event == Queriers {
+	if s.Event.killsQueriers() {
 		var starts []float64
 		for _, d := range rec.Deaths {
 			if d.Replaced != nil {
@@ -219,13 +221,17 @@ func worstOf(windows []Window) (p99, ruleP99 Millis) {
 
 // recovery returns the time after which every window up to a second is fast, whichever second it begins with. It is nil if the last is slow.
 func (rec *record) recovery(from float64, to int) *float64 {
+	return rec.recoveryBy((*second).p99, from, to)
+}
+
+func (rec *record) recoveryBy(p99 func(*second) Millis, from float64, to int) *float64 {
 	width := rec.Scenario.window()
 	last := to - width
 	if last < int(from) {
 		return nil
 	}
 	for first := last; first >= int(from); first-- {
-		if rec.sum(first, first+width).p99() >= recoveredUnder {
+		if p99(rec.sum(first, first+width)) >= recoveredUnder {
 			if first == last {
 				return nil
 			}

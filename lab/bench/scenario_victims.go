@@ -27,7 +27,7 @@ func chooseVictims(event Event, nodes []Node, leader Node, flushes map[string]fl
 	switch event {
 	case Zone:
 		return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Zone != leader.Zone })
-	case Queriers:
+	case Queriers, Outage:
 		return slices.DeleteFunc(slices.Clone(nodes), hasRole(launch.Ingest))
 	}
 	victims := []Node{leader}
