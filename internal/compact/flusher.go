@@ -45,7 +45,9 @@ type Flusher struct {
 	Rank func(signal.Kind, catalog.Shard) int
 	// HurryFirst, which may be nil, calls Hurry on the node of rank 0.
 	HurryFirst func(ctx context.Context, kind signal.Kind, r keys.Range, watermark uint64)
-	Interval   time.Duration
+	// PutsOff, which may be nil, reports whether a shard should be flushed later, unless memory or a new replica waits for that.
+	PutsOff  func(signal.Kind, keys.Range) bool
+	Interval time.Duration
 	// MaxBytes bounds the chunks that are made into blocks at once.
 	MaxBytes int64
 	Log      *slog.Logger
@@ -114,7 +116,8 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 			seen = time.Now()
 			due = f.due(cp.Epoch-from, phase(cp, id))
 		}
-		if soon := time.Now().Add(CheckpointInterval); t.awaited.Load() == from+1 && soon.Before(due) {
+		awaited := t.awaited.Load() == from+1
+		if soon := time.Now().Add(CheckpointInterval); awaited && soon.Before(due) {
 			due = soon
 		}
 		wait := time.Until(due)
@@ -126,7 +129,7 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 		}
 		wait += time.Duration(rank) * standbyDelay(f.Interval)
 		switch {
-		case due.IsZero():
+		case due.IsZero(), !awaited && f.putsOff(id, seen):
 			round.Wait(ctx, changed, CheckpointInterval)
 		case wait > 0:
 			round.Wait(ctx, changed, min(wait, CheckpointInterval))
@@ -137,6 +140,11 @@ func (f *Flusher) tend(ctx context.Context, id shardID, t *tended) {
 			f.flush(ctx, id, from)
 		}
 	}
+}
+
+// putsOff reports whether a flush can wait for its turn. It waits for three intervals at most, or a shard that cannot load would stop all flushes.
+func (f *Flusher) putsOff(id shardID, seen time.Time) bool {
+	return f.PutsOff != nil && time.Since(seen) < 3*f.Interval && !f.Tails.Short(id.kind) && f.PutsOff(id.kind, id.keys)
 }
 
 // phase returns how far into each interval a shard is flushed, from 0 to 1. The store's shards are

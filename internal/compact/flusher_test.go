@@ -30,6 +30,7 @@ const flushInterval = 30 * time.Second
 type emptyTails struct {
 	rank           atomic.Int64
 	short, failing atomic.Bool
+	putOff         atomic.Bool
 	fenced         atomic.Bool      // for one call
 	calls          atomic.Int64     // for compacttest.Kind
 	cores          atomic.Int64     // that the last call could use
@@ -67,7 +68,8 @@ func flushingFrom(t *testing.T, n *node, tails *emptyTails, source compact.Tails
 	ctx, stop := context.WithCancel(tails.sched.Context(t.Context()))
 	f := &compact.Flusher{
 		Catalog: n.Catalog, Proposer: n.Proposer, Tails: source, Interval: flushInterval, Log: slog.New(slog.DiscardHandler),
-		Rank: func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
+		Rank:    func(signal.Kind, catalog.Shard) int { return int(tails.rank.Load()) },
+		PutsOff: func(signal.Kind, keys.Range) bool { return tails.putOff.Load() },
 	}
 	var running sync.WaitGroup
 	running.Go(func() { f.Run(ctx) })
@@ -315,4 +317,26 @@ func TestAFlushOfManyPartsStartsAgainWhenAnothersHasWon(t *testing.T) {
 		}
 		require.Equal(t, 1, rejected)
 	})
+}
+
+func TestAFlushThatIsPutOffIsMadeOnceItIsNeeded(t *testing.T) {
+	for name, need := range map[string]func(*compact.Flusher, *emptyTails){
+		"it is far behind": func(*compact.Flusher, *emptyTails) { time.Sleep(flushInterval) },
+		"its turn comes":   func(_ *compact.Flusher, tails *emptyTails) { tails.putOff.Store(false) },
+		"memory is short":  func(_ *compact.Flusher, tails *emptyTails) { tails.short.Store(true) },
+		"a replica waits":  func(f *compact.Flusher, _ *emptyTails) { f.Hurry(compacttest.Kind, keys.All, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			twoNodes(t, func(t *testing.T, a, _ *node) {
+				writeEpochs(a, 20)
+				tails := new(emptyTails)
+				tails.putOff.Store(true)
+				f := flushing(t, a, tails)
+				time.Sleep(2 * flushInterval)
+				require.Zero(t, tails.calls.Load())
+				need(f, tails)
+				require.LessOrEqual(t, untilFlushed(t, a), 3*compact.CheckpointInterval)
+			})
+		})
+	}
 }

@@ -35,6 +35,9 @@ func (s *Server) arrange() {
 			if parent != nil && s.Keeps != nil && !s.Keeps(kind, shard) {
 				continue // the replica of the whole serves this part until it has moved
 			}
+			if parent == nil && s.putsOff(kind, shard.Keys) {
+				continue
+			}
 			r := s.newReplica(cp, kind, shard.Keys)
 			r.waiting.Store(s.shouldWait(r, parent))
 			s.list(r)
@@ -44,6 +47,11 @@ func (s *Server) arrange() {
 	for _, run := range runs {
 		run()
 	}
+}
+
+// putsOff reports whether a new replica of some keys is not needed for reads, and must wait for its turn.
+func (s *Server) putsOff(kind signal.Kind, span keys.Range) bool {
+	return s.PutsOff != nil && s.Others.Served(kind, span) && s.PutsOff(kind, span)
 }
 
 // outlivesScansBy returns how long a replica that is not owned is kept after its last scan.

@@ -13,7 +13,7 @@ import (
 const awaitFlushFor = 30 * time.Second
 
 // soundBacklog is the most epochs that compaction is behind while it keeps up.
-const soundBacklog = 45
+const soundBacklog = 25
 
 // Others are the replicas on other nodes.
 type Others interface {

@@ -125,3 +125,22 @@ func TestANewReplicaWaitsForAllTheFlushesOfALongBacklog(t *testing.T) {
 		require.Zero(t, g.gets.records.Load())
 	})
 }
+
+func TestASecondReplicaThatIsPutOffIsBegunWhenItsTurnComesOrTheFirstIsGone(t *testing.T) {
+	for _, turn := range []bool{true, false} {
+		play(t, func(t *testing.T, g *rig) {
+			var itsTurn atomic.Bool
+			g.config.PutsOff = func(signal.Kind, keys.Range) bool { return !itsTurn.Load() }
+			o := g.startBeside(3)
+			time.Sleep(time.Minute)
+			require.Empty(t, g.states())
+			require.True(t, g.CaughtUp(), "the node can answer without it")
+
+			itsTurn.Store(turn)
+			o.gone.Store(!turn)
+			g.refresh()
+			require.Equal(t, []State{Serving}, g.states())
+			g.sees(1, 2, 3)
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package cluster
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"pail/internal/base/keys"
+	"pail/internal/cluster/placement"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+// A query node that has just started works in this order:
+//
+//  1. It loads the shards that nobody serves, since reads are waiting for them.
+//  2. Once every shard of the store is served, a few shards at a time are flushed and get their second replicas.
+//  3. A shard that has had its turn is flushed and merged as usual.
+//
+// The later steps take several times the work of the first, and share the bucket, the links and often the cores with it.
+// All nodes tell from the roster whose turn it is. A flush that memory or a new replica waits for is never put off.
+//
+// The order holds for as long after the node's start as a lost node keeps its place, and its first step comes only once.
+// So a shard that keeps falling behind, or never serves, does not stop the others' upkeep.
+type recovery struct {
+	began time.Time
+	// served means that this node has seen every shard served, and some by itself. Until then the roster may name replicas that are gone.
+	served atomic.Bool
+}
+
+// One in secondReplicasPart of the shards may be getting another replica at a time, and always leastSecondReplicas.
+const secondReplicasPart, leastSecondReplicas = 8, 3
+
+// PutsOff reports whether this node should leave a shard's second replica, flush and merges for later.
+func (c *Cluster) PutsOff(kind signal.Kind, span keys.Range) bool {
+	roster := c.Catalog.Roster()
+	return !c.apart(roster) && c.recovery.putsOff(roster, c.Self.Node, kind, span)
+}
+
+func (r *recovery) putsOff(roster *catalog.Roster, self commit.NodeID, kind signal.Kind, span keys.Range) bool {
+	if time.Since(r.began) > placement.AbsentFor {
+		return false
+	}
+	var all, ahead int
+	var queued, unserved, serves bool
+	for k, shards := range roster.Shards {
+		for _, s := range shards {
+			all++
+			unserved = unserved || len(s.Serving) == 0
+			serves = serves || slices.Contains(s.Serving, self)
+			switch {
+			case queued || len(s.Serving) == 0 || len(s.Loading) == 0:
+			case signal.Kind(k) == kind && s.Keys.Contains(span.Lo):
+				queued = true
+			default:
+				ahead++
+			}
+		}
+	}
+	if serves && !unserved {
+		r.served.Store(true)
+	}
+	return unserved && !r.served.Load() || queued && ahead >= max(all/secondReplicasPart, leastSecondReplicas)
+}

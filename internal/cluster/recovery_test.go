@@ -1,0 +1,57 @@
+package cluster
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"pail/internal/base/keys"
+	"pail/internal/cluster/placement"
+	"pail/internal/signal"
+	"pail/internal/store/catalog"
+	"pail/internal/store/commit"
+)
+
+func TestANewQueryNodeWaitsUntilAllIsServedAndThenForEachShardsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const self, other, dead commit.NodeID = 1, 2, 3
+		shards := make([]catalog.Replicas, 40)
+		roster := new(catalog.Roster)
+		roster.Shards[signal.Logs] = shards
+		hold := func(from, to int, serving, loading []commit.NodeID) {
+			for i := from; i < to; i++ {
+				shards[i] = catalog.Replicas{Keys: keys.One(uint64(i)), Serving: serving, Loading: loading}
+			}
+		}
+		r := &recovery{began: time.Now()}
+		free := func() (places []int) {
+			for i, s := range shards {
+				if !r.putsOff(roster, self, signal.Logs, s.Keys) {
+					places = append(places, i)
+				}
+			}
+			return places
+		}
+
+		hold(0, 40, []commit.NodeID{dead}, nil)
+		require.Len(t, free(), 40)
+		hold(0, 39, []commit.NodeID{self}, []commit.NodeID{other})
+		hold(39, 40, nil, []commit.NodeID{other})
+		require.Empty(t, free(), "a roster of replicas that were gone must not have ended the first step")
+
+		hold(39, 40, []commit.NodeID{other}, []commit.NodeID{self})
+		require.Equal(t, []int{0, 1, 2, 3, 4}, free())
+		hold(1, 3, []commit.NodeID{self, other}, nil)
+		require.Equal(t, []int{0, 1, 2, 3, 4, 5, 6}, free())
+
+		hold(39, 40, nil, []commit.NodeID{other, self})
+		require.Subset(t, free(), []int{0, 1, 2, 3, 4, 5, 6}, "a shard that falls behind stops no other")
+
+		r = &recovery{began: time.Now()}
+		require.Empty(t, free())
+		time.Sleep(placement.AbsentFor + time.Second)
+		require.Len(t, free(), 40, "nor does one that never serves, for long")
+	})
+}
