@@ -399,3 +399,34 @@ func TestAReportSaysWhatAReplicaCosts(t *testing.T) {
 		require.Less(t, g.Reports()[0].CPU, 0.01)
 	})
 }
+
+func TestAReplicaThatServesDoesNotFallBehindWithOneThatLoadsBesideIt(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		const half = 1 << 63
+		g.writer.Checkpoint(func(cp *catalog.Checkpoint) { cp.Split(kind, half) })
+		g.writeAs("a", 1)
+		g.writeAs("a", half)
+		var stuck atomic.Bool
+		released := make(chan struct{})
+		defer close(released)
+		g.signal.meet = func(method string) error {
+			if method == "Add" && stuck.CompareAndSwap(false, true) { // that of the first shard
+				<-released
+			}
+			return nil
+		}
+		var ownsFirst atomic.Bool
+		stuck.Store(true)
+		g.config.Owns = func(k signal.Kind, s catalog.Shard) bool { return k == kind && (s.Keys.Lo == half || ownsFirst.Load()) }
+		g.start()
+		stuck.Store(false)
+		ownsFirst.Store(true)
+		g.refresh()
+		require.Equal(t, []State{Serving, Loading}, g.states())
+
+		g.writeAs("a", half)
+		g.Learn(g.snapshot())
+		time.Sleep(2 * behindAfter)
+		require.Equal(t, []State{Serving, Loading}, g.states())
+	})
+}

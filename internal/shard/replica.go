@@ -122,6 +122,16 @@ func (r *replica) lacks(id commit.ID) bool {
 	return !r.commits.lane(id.Lane).has(id.Seq)
 }
 
+// untilItHas returns a channel that is closed when a commit's lane has grown, or nil if the replica has the commit.
+func (r *replica) untilItHas(id commit.ID) <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if l := r.commits.lane(id.Lane); !l.has(id.Seq) {
+		return l.grown.Next()
+	}
+	return nil
+}
+
 // missing returns up to limit commits of f that the replica lacks.
 func (r *replica) missing(f commit.Frontier, limit int) []commit.ID {
 	r.mu.Lock()
