@@ -33,6 +33,10 @@ type Tiers struct {
 	// Batch blocks of like size merge without waiting, if they hold at most Cheap bytes.
 	Batch int
 	Cheap int64
+	// EagerMetrics merges a few blocks of metrics as soon as there are so many, whatever their size. A new replica pays for
+	// each series in each recent block, so it then warms sooner. That takes more CPU than waiting, so it is
+	// only for shards whose next replica is sure to be a new one. See journal/no-backlog.md.
+	EagerMetrics bool
 }
 
 // DefaultTiers suit a flush every 30 seconds.
@@ -169,7 +173,7 @@ func (t Tiers) inputs(r run, complete bool) []*catalog.Block {
 	switch {
 	case complete || r.large:
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return largest <= tiny || all >= completeGrowth*largest })
-	case len(r.blocks) == t.Inputs:
+	case len(r.blocks) == t.Inputs, t.EagerMetrics && r.blocks[0].Kind == signal.Metrics:
 		return smallest(r.blocks, 2, func(largest, all float64) bool { return all >= growth*largest })
 	}
 	return smallest(r.blocks, t.Batch, func(largest, all float64) bool { return all >= growth*largest && all <= float64(t.Cheap) })

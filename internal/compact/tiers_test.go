@@ -29,3 +29,22 @@ func TestFlushesOfFiveMillionSeriesMerge(t *testing.T) {
 	require.Empty(t, mergesOf(signal.Metrics, 300_000_000))
 	require.Empty(t, mergesOf(signal.Logs, 10_000_000))
 }
+
+func TestOnlyEagerTiersMergeAFewLargeFlushesAndOnlyOfMetrics(t *testing.T) {
+	merges := func(tiers Tiers, kind signal.Kind, blocks int64) int {
+		var flushes []*catalog.Block
+		for i := range blocks {
+			b := new(catalog.Block)
+			b.Kind, b.Size, b.Rows = kind, 8<<20, 2_000_000
+			b.MinTime, b.MaxTime, b.Arrived = i*30_000, i*30_000+15_000, i*30+30
+			flushes = append(flushes, b)
+		}
+		return len(tiers.merges(flushes, moment{now: time.Unix(blocks*30, 0), retention: 720 * time.Hour}))
+	}
+	eager := DefaultTiers
+	eager.EagerMetrics = true
+	require.Equal(t, 1, merges(eager, signal.Metrics, 4))
+	require.Zero(t, merges(eager, signal.Metrics, 3))
+	require.Zero(t, merges(eager, signal.Logs, 12))
+	require.Zero(t, merges(DefaultTiers, signal.Metrics, 12))
+}
