@@ -277,3 +277,30 @@ func TestASignalIsServedHoweverFarAnotherHasGonePastItsRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestNoTenantIsNamedForABacklogThatATailIsStillLoading(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		flood := string(make([]byte, 20*rowBytes))
+		write := func(times int) {
+			for range times {
+				g.writeAs(flood, 1)
+			}
+			g.writer.Checkpoint()
+		}
+		g.config.TailBytes = 1000 * rowBytes
+		write(100)
+		g.start()
+		g.refresh()
+		require.Equal(t, []State{Loading}, g.states())
+		require.True(t, g.Short(kind))
+		require.Empty(t, g.Outrunning())
+
+		g.writer.Compact()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		write(25)
+		g.Learn(g.snapshot())
+		g.refresh()
+		require.Equal(t, []string{flood}, g.Outrunning(), "what it writes from now on counts")
+	})
+}
