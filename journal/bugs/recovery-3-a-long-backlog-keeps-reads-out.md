@@ -46,7 +46,11 @@ And the others stayed busy, with work that nobody needed yet:
 Second replicas still came to load after 10 to 30 s. Their servers were so short of CPU that a shard went for 30 s and more without a flush.
 The last row was not kept. Its first 30 s shared the cores with a compiler, but its slowest node still had 2,300 commits to load after 80 s. The nodes drift thousands of commits apart, so their readers no longer have what the slow ones ask for.
 
-**What is left.** [208 nodes on six cores](../recovery-under-load.md#ten-minutes-without-query-nodes), with three times that load, had not served after three minutes.
-The time grows with the outage, and falls with the spare CPU. So no build keeps P105's minute for every outage: a read must not be answered before its shard's commits have been read, and an hour of them may be waiting.
+[208 nodes on six cores](../recovery-under-load.md#ten-minutes-without-query-nodes), with three times that load, had not served after three minutes. The time grew with the outage, and fell with the spare CPU.
+
+**Second fix.** Ingesters now compact while the query nodes are away, so [no backlog forms](../no-backlog.md). On 21 nodes the rules were quick again 30 s after an outage of ten minutes.
+`TestNoBacklogFormsWhileEveryQueryNodeIsAway` in lab/sim shows it.
+
+**What is left.** The test below has not been run since. If the ingesters have no CPU to spare, a backlog still forms.
 
 **Test.** `PAIL_KNOWN_BUGS=fail go test -tags long -timeout 30m ./lab/check -run LongLossOfEveryQueryNode -nodes 20 -scale 0.005`.
