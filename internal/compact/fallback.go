@@ -30,7 +30,7 @@ type Batch interface {
 //  1. A few fit ingesters each have a share of the shards, which all compute from the roster (shareOf).
 //  2. Once in each interval, at a moment of its own, each looks for shards of its share that are due.
 //  3. It reads their commits from the bucket once for all of them, a batch at a time, and proposes each shard's blocks.
-//  4. Beside that, it merges.
+//  4. Beside that it merges, but only metrics while any shard's flushes are late.
 //
 // It keeps nothing from one turn to the next, and tells nobody what it does. It may race with a query node or another
 // ingester, which wastes work and is safe: the checkpoint takes a flush only if that starts at the watermark.
@@ -43,7 +43,7 @@ type Fallback struct {
 	Proposer *Proposer
 	// Read is shard.Backlog.Read.
 	Read func(ctx context.Context, cp *catalog.Checkpoint, shards [signal.Kinds][]catalog.Shard, maxBytes int64) (Batch, error)
-	// Merger must merge the shards that Merges names.
+	// Merger must have Merges as its Mine, and Defers as its Defers.
 	Merger *Merger
 	// Interval and MaxBytes are those of a Flusher.
 	Interval time.Duration
@@ -85,6 +85,13 @@ func (f *Fallback) awaitTurn(ctx context.Context, last time.Time) bool {
 func (f *Fallback) Merges(kind signal.Kind, s catalog.Shard) bool {
 	id := shardID{kind, s.Keys}
 	return !f.held(id) && shareOf(f.Catalog.Roster(), f.Node).has(f.Catalog.Current(), id)
+}
+
+// Defers reports whether a merge should leave the CPU to flushes, on this node or on others that share its cores.
+// Those of metrics go on, since they are cheap and shorten the query nodes' return.
+func (f *Fallback) Defers(m Merge) bool {
+	cp := f.Catalog.Current()
+	return m.Kind != signal.Metrics && late(cp.Epoch-cp.LowWatermark(), f.Interval)
 }
 
 // merge makes one pass, once the checkpoint shows what became of the last, and then closes done.

@@ -58,7 +58,7 @@ func withIngester(t *testing.T, test func(t *testing.T, in *ingester)) {
 			},
 			Interval: flushInterval, MaxBytes: 1 << 20, Log: log,
 		}
-		f.Merger = compact.NewMerger(f.Proposer, signals, compact.MergerOptions{Mine: f.Merges})
+		f.Merger = compact.NewMerger(f.Proposer, signals, compact.MergerOptions{Mine: f.Merges, Defers: f.Defers})
 		background(t, func(ctx context.Context) { f.Run(scheduler.Context(ctx)) })
 		test(t, in)
 	})
@@ -120,6 +120,21 @@ func TestAnIngesterFlushesAShardThatIsHeldOnlyOnceItIsBehindAndNeverMergesIt(t *
 			})
 		})
 	}
+}
+
+func TestAnIngesterMergesNoLogsWhileAnothersShardsAreBehind(t *testing.T) {
+	withIngester(t, func(t *testing.T, in *ingester) {
+		in.Enrol(func(r *catalog.Roster) { // the second has the traces, and does nothing
+			r.Members = append(slices.Clone(r.Members), catalog.Member{Writer: commit.Writer{Node: ingesterID + 1}, Ingest: true})
+		})
+		in.run(10 * time.Minute)
+		require.Greater(t, len(in.Blocks()), 15)
+		require.False(t, in.merged())
+
+		in.place(catalog.Replicas{})
+		in.run(2 * time.Minute)
+		require.True(t, in.merged())
+	})
 }
 
 func TestAStarvedIngesterLeavesItsCoresToTheWrites(t *testing.T) {

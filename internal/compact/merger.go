@@ -41,6 +41,8 @@ type MergerOptions struct {
 	Mine func(signal.Kind, catalog.Shard) bool
 	// Standby, which may be nil, says whether this node should merge a shard's blocks once nobody else does. It needs Mine.
 	Standby func(signal.Kind, catalog.Shard) bool
+	// Defers, which may be nil, is asked before each merge of a plan whether to leave it for a later one.
+	Defers func(Merge) bool
 	// Meter, which may be nil, is told of the task of each merge, so that its CPU counts towards a shard's cost.
 	Meter      func(context.Context, signal.Kind, keys.Range)
 	Tiers      Tiers // DefaultTiers if zero
@@ -134,7 +136,7 @@ func (m *Merger) Pass(ctx context.Context) (proposed int, failures error) {
 	var mu sync.Mutex
 	// Its error can only be that of ctx, or a panic.
 	err := round.Each(ctx, jobs, sched.Cores(ctx), func(ctx context.Context, j job) error {
-		if time.Since(began) > planLife {
+		if time.Since(began) > planLife || m.opt.Defers != nil && m.opt.Defers(j.Merge) {
 			return nil
 		}
 		done, err := m.try(ctx, cp, j)
