@@ -304,3 +304,17 @@ func TestNoTenantIsNamedForABacklogThatATailIsStillLoading(t *testing.T) {
 		require.Equal(t, []string{flood}, g.Outrunning(), "what it writes from now on counts")
 	})
 }
+
+func TestNoTenantIsNamedForABacklogFromBeforeItsTailThatHasLoaded(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		for range 25 {
+			g.writeAs(string(make([]byte, 20*rowBytes)), 1)
+		}
+		g.writer.Checkpoint()
+		g.start()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		require.Zero(t, len(g.Outrunning()))
+	})
+}
