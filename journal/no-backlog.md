@@ -21,7 +21,7 @@ In calm the ingesters took 1.0 cores and the query nodes 1.5. The store was a mi
 3. **A new query node works in one order** (`cluster/recovery.go`): the shards that nobody serves, and then an eighth of the shards at a time are flushed and get second replicas.
 4. **A replica that serves no longer waits for one that loads** beside it.
 5. **Ingesters merge metrics eagerly,** so that a new replica has few blocks to warm from.
-6. **A tail that is still loading refuses no write.**
+6. **No write is refused for the backlog that a new replica finds.**
 
 Nothing new is stored, and commits, tokens, proposals and the messages between nodes are as they were.
 
@@ -32,10 +32,20 @@ Nothing new is stored, and commits, tokens, proposals and the messages between n
 | And 3's first step | 200 | 50 | 17 | 0 | 163 |
 | And all of 3, and 4 | 360 | 50 | 36 | 0 | 208 |
 | And 5 | 600 | 30 | 24 | 0 | 661 |
-| All | 1,800 | @R@ | @S@ | @G@ | @P@ |
+| And 6, but only for tails that had yet to load | 1,800 | **over 180** | not in 180 | **16,021** | |
 
 In place of 6, the builds of the four middle rows had no refusal for full tails at all. In the first of them, ingesters also flushed the shards that were loading.
-No answer was wrong, and every audit ended but that of 9c8b5b76. The outages differ, and placement is partly chance, so the rows show no gain of under 20 s. The gains of 3's second step and of 4 were not measured apart.
+No answer was wrong, and every audit ended but those of the first and last rows. The outages differ, and placement is partly chance, so the rows show no gain of under 20 s. The gains of 3's second step and of 4 were not measured apart.
+
+## The run of 30 minutes failed
+
+The backlog stayed at about 20 epochs for 13 minutes. Then the first large merges of logs came due, the ingesters' two cores were full, and it wandered between 25 and 70. Merges and flushes had equal shares, and 600 MiB made each merge into many small ones.
+From minute 24 on, the hypervisor took up to 45% of those cores, and an acknowledgement's p99 was 2 to 5 s. The ingesters rightly stopped flushing, and the query nodes came back to 220 epochs, with a fifth of their cores stolen for the first minute.
+
+**With such a backlog the old collapse is still there:** 250 to 400 MB/s were read, for three minutes and more. Writes were refused 144,000 times, half for CPU and half for room. Most came from 110 s after the return on, which fits tails that had loaded the backlog and then blamed its tenant. The counters do not tell that from full write buffers.
+
+Two changes followed, and **neither has been measured on real processes.** Merges of logs and spans wait while any shard's flushes are late. Rows from before a replica began no longer count against their tenant.
+The run must be repeated. It also shows what packs would still be good for: a backlog that forms all the same.
 
 ## What an outage costs the ingesters
 
@@ -66,7 +76,7 @@ Flushes of single shards do need them, as the table shows: each makes two gets f
 So loading still goes through the zone's readers, and `shard/window.go`, the chaser in `shard/cover.go` and delivery's path for old commits stay. Packs would not have replaced the last of those: the newest commits are in no pack, and a node that has lost the bucket needs a reader.
 
 **When packs would win.** The gets grow with the square of the load, as the messages about commits do. There are four such ingesters for each flusher, so the whole fleet makes about 6,500 gets a second in an outage, under two prefixes, and S3 promises 5,500 for each.
-That was not run. Beyond it, or if reading the segments four times at most matters on the return, build packs.
+That was not run. Beyond it, for a backlog that forms all the same, or if reading the segments four times at most matters on the return, build packs.
 
 ## Full tails still refuse a flood
 
@@ -78,17 +88,16 @@ Three ingesters had three cores, and two query nodes of 512 MiB shared one. One 
 |---|---|---|---|---|---|
 | 9c8b5b76 | 19% refused, with the cause | all answered | all answered | all answered | 423 MiB |
 | No refusal for tails | all taken | 32 of 40 refused | **25 of 80 refused** | all answered | 417 MiB |
-| As it is now | @F@ |
 
 A full tail takes only the rows of tenants that write very little. So once a flood is let in, all others of any size lose their reads, for as long as it lasts. A backfill would likewise blind its own tenant's rules.
-What the outage needed was less: a tail that fills while it loads says nothing about any tenant, so it is no longer counted. That also spares the walk through a long backlog each second.
+So the refusal stays, and leaves out what says nothing about any tenant: tails that are loading, and rows from before a replica began. That build has not been run under this flood on real processes.
 
 ## Why the return took a minute with no backlog
 
 I expected 1 and 2 to be enough. But the query nodes' cores were full for 60 s, of which the first replicas needed a third. Nodes that had loaded their own shards went on to flushes, merges and second replicas, and the node with most to load got a quarter of a core.
 
 With that work put off, all shards were served after 17 s, and then reads of the hot service failed again for 20 s, on a replica that had never loaded. One fetch brings a commit to all replicas of a node, and the one that served waited for its end, and so for the loading ones' adds.
-After 3 s it stopped serving, and the roster then named the loading second replica first. The cause was read from the errors and the code, and a unit test shows it. No replica has fallen behind in a later run.
+After 3 s it stopped serving, and the roster then named the loading second replica first. The cause was read from the errors and the code, and a unit test shows it. No replica fell behind in the next two runs.
 
 Then warming was left. A flushed block of metrics has a row for each series, with two points, so a replica pays for series times blocks. Shards whose blocks were over 1 MB kept up to 32 of them unmerged.
 
@@ -113,4 +122,4 @@ The new thresholds are four ingesters for each flusher, an eighth of the shards 
 - Placement gives the first nodes to join up to four times their share, and moves shards that are nearly loaded. By the logs, that is much of why the run of 360 s took longer than that of 600.
 - Shares go by the number of shards and not by their bytes. A store that has never had three query nodes has three shards, so only three ingesters can help.
 - Ingesters do not purge deleted rows or mend holes. Those wait for a query node.
-- If the ingesters have no CPU to spare, a backlog forms as before. Writes then go on while it is loaded, but it drains no faster.
+- If the ingesters have no CPU to spare, a backlog forms as before, and it drains no faster. Query nodes that flush from the bucket still read for each shard by itself, and should share a batch as the ingesters do.
