@@ -273,7 +273,7 @@ func TestHundredsOfClientsThatComeAtOnceAreAllServed(t *testing.T) {
 							assert.NoError(t, reply.Body.Close())
 							if reply.StatusCode != http.StatusOK { // the cores may be short
 								assert.Equal(t, http.StatusServiceUnavailable, reply.StatusCode, "%s", said)
-								assert.Regexp(t, "CPU|memory|not keeping up", string(said), "only a want of room may refuse it")
+								assert.Regexp(t, "CPU|memory|writes faster|not keeping up", string(said), "only a want of room may refuse it")
 							}
 						}
 					}

@@ -24,6 +24,9 @@ func (d deliveries) Announce(ctx context.Context, to commit.Writer, a delivery.A
 	in := &calls.Announce{Commit: commitMessage(a.Outline.ID), Outline: a.Outline.Entries, Flusher: nodeMessage(a.Flusher), Zone: a.Zone}
 	var out calls.Announced
 	_, _ = d.invoke(ctx, to, methodAnnounce, in, nil, &out) // a node that misses it fetches the commit later
+	for _, tenant := range out.Outrunning {
+		d.suspectOutrunning(tenant, to)
+	}
 	return out.Lagging
 }
 
@@ -47,6 +50,7 @@ func (c *Cluster) serveAnnounce(ctx context.Context, r *wire.Reader, reply func(
 	default:
 	}
 	out.Lagging = c.lagging(behind)
+	out.Outrunning = c.outrunning()
 	return reply(appendFrame(nil, &out, nil))
 }
 

@@ -1,33 +1,44 @@
 package cluster
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"pail/internal/base/refusal"
+	"pail/internal/base/round"
+	"pail/internal/base/wire"
 	"pail/internal/cluster/calls"
 	"pail/internal/sched"
 	"pail/internal/signal"
+	"pail/internal/store/commit"
 	"pail/internal/store/segment"
 )
 
-// Query nodes must index every row, so only ingesters can relieve their cores. A query node names the tenants that cause
-// its trouble in its replies to announcements, and the flusher passes that on in its answers to hand-overs. Those tenants' writes
-// are slowed while most query nodes are behind with a commit, or keep up only by making the writers' own reads wait,
-// or flushes that should not wait.
+// Query nodes must index and compact every row, so only ingesters can relieve them. A query node
+// names the tenants that cause its trouble in its replies to announcements, and the flusher passes
+// that on in its answers to hand-overs. There are two kinds of trouble:
 //
-// A query node's memory is no reason to refuse a write. What a tail has no room for waits in the bucket, which is
-// safer than its sender, until the shard is so far behind that catalog.Checkpoint.CheckBacklog refuses.
+//   - Most query nodes are behind with a commit, or keep up only by making the writers' own reads wait, or flushes
+//     that should not wait. Those tenants' writes are slowed, for as long as the news keeps coming.
+//   - One is short of room for rows that wait to be flushed. Those tenants' writes are refused. That
+//     may stop the news, so each ingester asks the query node itself, until it names them no more.
 type pressure struct {
 	rates *sched.Rates // of the rows that come to this query node
 
-	mu     sync.Mutex
-	slowed map[string]time.Time
+	mu       sync.Mutex
+	slowed   map[string]time.Time
+	refused  map[string]commit.Writer // by which query node
+	watching map[commit.NodeID]bool
 }
 
 func newPressure() *pressure {
-	return &pressure{rates: sched.NewRates(), slowed: map[string]time.Time{}}
+	return &pressure{
+		rates: sched.NewRates(), slowed: map[string]time.Time{},
+		refused: map[string]commit.Writer{}, watching: map[commit.NodeID]bool{},
+	}
 }
 
 // received notes whose rows this query node has been given.
@@ -65,7 +76,7 @@ func thatPayAs(tenants, payers []string) []string {
 }
 
 // flushesStarve reports whether new rows take the cores from flushes that are needed to make room. Left alone,
-// that ends in full tails, whose reads are refused, perhaps long after the load has fallen again.
+// that ends in a backlog for which writes are refused outright, perhaps long after the load has fallen again.
 func (c *Cluster) flushesStarve() bool {
 	for kind := range signal.Kinds {
 		if c.Shards.Short(kind) {
@@ -73,6 +84,25 @@ func (c *Cluster) flushesStarve() bool {
 		}
 	}
 	return false
+}
+
+// outrunning returns the tenants whose writes this query node has no room for.
+func (c *Cluster) outrunning() []string {
+	if c.Shards == nil {
+		return nil
+	}
+	return c.pressure.rates.Blame(c.Shards.Outrunning())
+}
+
+// Room returns the error for a tenant whose writes the query nodes have no room for.
+func (c *Cluster) Room(tenant string) error {
+	c.pressure.mu.Lock()
+	_, refused := c.pressure.refused[tenant]
+	c.pressure.mu.Unlock()
+	if refused || slices.Contains(c.outrunning(), tenant) {
+		return refusal.Busy.Errorf("tenant %s writes faster than its rows can be compacted: try again, or add query nodes", tenant)
+	}
+	return nil
 }
 
 // slow is called when this flusher has seen that the query nodes are behind because of some tenants.
@@ -92,10 +122,64 @@ func (c *Cluster) addPressure(taken *calls.Taken) {
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.slowed, func(_ string, until time.Time) bool { return time.Now().After(until) })
 	taken.Slowed = slices.Sorted(maps.Keys(p.slowed))
+	for _, tenant := range slices.Sorted(maps.Keys(p.refused)) {
+		taken.Refused = append(taken.Refused, &calls.Refused{Tenant: tenant, By: nodeMessage(p.refused[tenant])})
+	}
 }
 
 func (c *Cluster) takePressure(taken *calls.Taken) {
 	for _, tenant := range taken.Slowed {
 		sched.From(c.life).SlowWrites(tenant, maxLag)
 	}
+	for _, refused := range taken.Refused {
+		c.suspectOutrunning(refused.Tenant, nodeOf(refused.By))
+	}
+}
+
+// suspectOutrunning starts to ask a query node whom it has no room for, unless the tenant is already refused.
+// Only the node's own word counts, or ingesters could keep telling each other what has ceased to be true.
+func (c *Cluster) suspectOutrunning(tenant string, node commit.Writer) {
+	p := c.pressure
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, refused := p.refused[tenant]
+	if refused || p.watching[node.Node] {
+		return
+	}
+	p.watching[node.Node] = true
+	go func() {
+		for c.askOutrunning(node) {
+			round.Sleep(c.life, maxLag)
+		}
+	}()
+}
+
+// askOutrunning reports whether the node is still the reason for a refusal.
+func (c *Cluster) askOutrunning(node commit.Writer) (still bool) {
+	ctx, cancel := context.WithTimeout(c.life, maxLag)
+	defer cancel()
+	var out calls.Announced
+	_, _ = c.invoke(ctx, node, methodOutrunning, new(calls.Empty), nil, &out) // one that does not answer names nobody
+
+	p := c.pressure
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.DeleteFunc(p.refused, func(_ string, by commit.Writer) bool { return by == node })
+	for _, tenant := range out.Outrunning {
+		if _, refused := p.refused[tenant]; !refused {
+			p.refused[tenant] = node
+			still = true
+		}
+	}
+	if !still {
+		delete(p.watching, node.Node)
+	}
+	return still
+}
+
+func (c *Cluster) serveOutrunning(_ context.Context, r *wire.Reader, reply func([]byte) error) error {
+	if _, err := readFrame(r, new(calls.Empty)); err != nil {
+		return err
+	}
+	return reply(appendFrame(nil, &calls.Announced{Outrunning: c.outrunning()}, nil))
 }

@@ -23,7 +23,7 @@ func (n *Node) Room(tenant string) error {
 }
 
 func (n *Node) room(tenant string) error {
-	if err := n.cluster.CutOffFromCrew(); err != nil || n.roles.Writer == nil {
+	if err := cmp.Or(n.cluster.CutOffFromCrew(), n.cluster.Room(tenant)); err != nil || n.roles.Writer == nil {
 		return err
 	}
 	return n.roles.Writer.Room(tenant)
@@ -52,6 +52,9 @@ func (n *Node) Write(ctx context.Context, w signal.Write, buffered bool) (string
 	}
 	return n.mint.Sign(token), nil
 }
+
+// RoomToRecord implements rules.Throttle.
+func (n *Node) RoomToRecord(tenant string) error { return n.cluster.Room(tenant) }
 
 // Commit implements rules.Backend. What rules write is not charged to the tenant's limits, and is left out if the tenant is deleted.
 func (n *Node) Commit(ctx context.Context, writes ...signal.Write) error {

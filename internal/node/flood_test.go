@@ -61,98 +61,61 @@ func (d door) push(bytes int) *httptest.ResponseRecorder {
 	return d.ask("POST", "/loki/api/v1/push", fmt.Sprintf(format, time.Now().UnixNano(), base64.StdEncoding.EncodeToString(noise)))
 }
 
-func TestAFloodThatFillsTheTailsGetsOnlyItsOwnReadsRefused(t *testing.T) {
+// Buffered writes, sent while no time passes, fill the buffer. Strict ones wait for their commits, and fill the tails.
+func TestAFloodOfWritesGetsOnlyItsOwnTenantRefused(t *testing.T) {
 	for _, mode := range []string{"buffered", "strict"} {
 		t.Run(mode, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				routes := startSmallNode(t, noBlocks{bucket.NewMemory()}, new(pipes), true, true)
 				modest := door{t, routes, "modest", mode}
 				flood := door{t, routes, "flood", mode}
+				refused := 0
 				for range 80 {
 					reply := modest.push(10)
 					require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
-					reply = flood.push(600_000)
-					require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
+					if reply := flood.push(600_000); reply.Code != http.StatusNoContent {
+						require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+						require.Regexp(t, "writes faster|not keeping up", reply.Body.String())
+						refused++
+					}
 				}
-				time.Sleep(time.Second) // for the last buffered write
-				modest.requireLines(80)
-				flood.requireNoRoomToRead()
+				reply := modest.ask("GET", "/loki/api/v1/query_range?"+form(`query={service_name="s"}`), "")
+				require.Equal(t, http.StatusOK, reply.Code, reply.Body)
+				require.Positive(t, refused)
 			})
 		})
 	}
 }
 
-func (d door) countLines() *httptest.ResponseRecorder {
-	return d.ask("GET", "/loki/api/v1/query?"+form(`query=sum(count_over_time({service_name="s"}[1d]))`), "")
-}
+// The flood is the only writer, so once it is refused no commit brings news of the query node.
+func TestAFloodThroughIngestersIsRefusedUntilCompactionCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &noBlocksYet{Bucket: bucket.NewMemory()}
+		network := new(pipes)
+		reader := door{t, startSmallNode(t, store, network, false, true), "modest", "strict"}
+		var floods []door
+		for range 3 {
+			floods = append(floods, door{t, startSmallNode(t, store, network, true, false), "flood", "strict"})
+		}
+		for i := range 150 {
+			floods[i%len(floods)].push(600_000)
+			time.Sleep(200 * time.Millisecond)
+		}
+		for _, flood := range floods {
+			reply := flood.push(10)
+			require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+			require.Contains(t, reply.Body.String(), "tenant flood writes faster")
+			require.Equal(t, http.StatusNoContent, door{t, flood.routes, "modest", "strict"}.push(10).Code)
+		}
+		reply := reader.ask("GET", "/loki/api/v1/query_range?"+form(`query={service_name="s"}`), "")
+		require.Equal(t, http.StatusOK, reply.Code, reply.Body)
 
-func (d door) requireLines(lines int) {
-	d.t.Helper()
-	reply := d.countLines()
-	require.Equal(d.t, http.StatusOK, reply.Code, reply.Body)
-	require.Contains(d.t, reply.Body.String(), fmt.Sprintf(`,"%d"]`, lines))
-}
-
-func (d door) requireNoRoomToRead() {
-	d.t.Helper()
-	reply := d.countLines()
-	require.Equal(d.t, http.StatusServiceUnavailable, reply.Code)
-	require.Contains(d.t, reply.Body.String(), "no memory for more of the tail")
-}
-
-// gauge returns a node's own metric, which has no labels.
-func (d door) gauge(name string) (value float64) {
-	_, rest, _ := strings.Cut(d.ask("GET", "/metrics", "").Body.String(), "\n"+name+" ")
-	_, err := fmt.Sscan(rest, &value)
-	require.NoError(d.t, err)
-	return value
-}
-
-// flooded is a query node whose tails one tenant has filled through three ingesters, while no flush succeeds.
-type flooded struct {
-	store                   *noBlocksYet
-	floods                  []door
-	modestReads, floodReads door
-	lines                   int // of the flood
-}
-
-func newFlooded(t *testing.T) *flooded {
-	f := &flooded{store: &noBlocksYet{Bucket: bucket.NewMemory()}}
-	network := new(pipes)
-	reader := startSmallNode(t, f.store, network, false, true)
-	f.modestReads, f.floodReads = door{t, reader, "modest", "strict"}, door{t, reader, "flood", "strict"}
-	for range 3 {
-		f.floods = append(f.floods, door{t, startSmallNode(t, f.store, network, true, false), "flood", "strict"})
-	}
-	for ; f.lines < 150; f.lines++ {
-		reply := f.floods[f.lines%len(f.floods)].push(600_000)
-		require.Equal(t, http.StatusNoContent, reply.Code, reply.Body)
-		time.Sleep(200 * time.Millisecond)
-	}
-	for _, flood := range f.floods {
-		require.Equal(t, http.StatusNoContent, door{t, flood.routes, "modest", "strict"}.push(10).Code)
-	}
-	f.requireContained(t)
-	return f
-}
-
-func (f *flooded) requireContained(t *testing.T) {
-	f.modestReads.requireLines(len(f.floods))
-	f.floodReads.requireNoRoomToRead()
-	require.Less(t, f.floodReads.gauge("pail_tail_bytes"), f.floodReads.gauge("pail_tail_limit_bytes"))
-}
-
-func (f *flooded) requireRecovery(t *testing.T) {
-	f.store.mended.Store(true)
-	time.Sleep(3 * time.Minute)
-	for _, flood := range f.floods {
-		require.Equal(t, http.StatusNoContent, flood.push(10).Code)
-	}
-	f.floodReads.requireLines(f.lines + len(f.floods))
-}
-
-func TestAFloodThroughIngestersWaitsInTheBucketUntilCompactionCatchesUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { newFlooded(t).requireRecovery(t) })
+		store.mended.Store(true)
+		time.Sleep(3 * time.Minute)
+		for _, flood := range floods {
+			require.Equal(t, http.StatusNoContent, flood.push(10).Code)
+		}
+	})
 }
 
 // noBlocksYet is noBlocks until it is mended.

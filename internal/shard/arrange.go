@@ -122,6 +122,7 @@ func (s *Server) restart(cp *catalog.Checkpoint, old *replica) {
 	r := s.newReplica(cp, old.kind, old.keys)
 	r.scanned = time.Now()
 	r.waiting.Store(old.waiting.Load())
+	r.firstEpoch = old.firstEpoch
 	r.awaitedEpoch = old.awaitedEpoch
 	if cp.Retention.Version == old.newest().cp.Retention.Version {
 		r.doubtedEpoch = old.doubtedEpoch

@@ -111,6 +111,15 @@ func (c *commits) chunks(id commit.ID) ([]signal.Chunk, bool) {
 	return chunks, ok
 }
 
+// between returns the chunks that the tail has of the commits in to but not in from.
+func (c *commits) between(from, to commit.Frontier) (all []signal.Chunk) {
+	for id := range to.Since(from) {
+		chunks, _ := c.chunks(id)
+		all = append(all, chunks...)
+	}
+	return all
+}
+
 // compact notes that the blocks of cp have the commits of f.
 func (c *commits) compact(cp *catalog.Checkpoint, f commit.Frontier) {
 	c.cp = cp

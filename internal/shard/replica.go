@@ -43,6 +43,8 @@ type replica struct {
 	keys   keys.Range
 	tail   signal.Tail
 	memory *memory
+	// firstEpoch was the newest when this node began to hold the keys.
+	firstEpoch uint64
 	// awaitedEpoch is how far flushes must come, at most, before a waiting replica fetches what it lacks.
 	awaitedEpoch uint64
 	// doubtedEpoch is the last whose commits a repair may have changed after some replicas had read them.
@@ -88,6 +90,7 @@ func (s *Server) newReplica(cp *catalog.Checkpoint, kind signal.Kind, span keys.
 	}
 	r.life, r.stop = context.WithCancel(s.life)
 	v := newVersion(cp, kind, span, cp.BlocksIn(kind, span))
+	r.firstEpoch = cp.Epoch
 	r.awaitedEpoch = max(cp.Epoch, v.low+1)
 	if cp.LossSince(v.low) {
 		r.doubtedEpoch = cp.Epoch

@@ -148,7 +148,7 @@ func TestAReplicaThatCannotBeFlushedLeavesRoomForOthers(t *testing.T) {
 	require.True(t, other.hasRoom())
 }
 
-func TestASignalIsShortUntilItsTailsAreFlushed(t *testing.T) {
+func TestTheTenantThatOutrunsCompactionIsNamedWhileThereIsRoom(t *testing.T) {
 	play(t, func(t *testing.T, g *rig) {
 		// A tenant's name is in each of its rows, so this one's chunks are large.
 		flood := string(make([]byte, 20*rowBytes))
@@ -168,14 +168,16 @@ func TestASignalIsShortUntilItsTailsAreFlushed(t *testing.T) {
 		require.True(t, g.Short(kind))
 		require.False(t, g.Short(signal.Metrics))
 		write(10)
+		require.Empty(t, g.Outrunning(), "without a checkpoint nothing can be flushed")
+
 		g.writer.Checkpoint()
 		g.refresh()
-		require.True(t, g.Short(kind))
+		require.Equal(t, []string{flood}, g.Outrunning())
 		require.Equal(t, []State{Serving}, g.states())
 
 		g.writer.Compact()
 		g.refresh()
-		require.False(t, g.Short(kind))
+		require.Empty(t, g.Outrunning())
 	})
 }
 
@@ -274,4 +276,45 @@ func TestASignalIsServedHoweverFarAnotherHasGonePastItsRoom(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoTenantIsNamedForABacklogThatATailIsStillLoading(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		flood := string(make([]byte, 20*rowBytes))
+		write := func(times int) {
+			for range times {
+				g.writeAs(flood, 1)
+			}
+			g.writer.Checkpoint()
+		}
+		g.config.TailBytes = 1000 * rowBytes
+		write(100)
+		g.start()
+		g.refresh()
+		require.Equal(t, []State{Loading}, g.states())
+		require.True(t, g.Short(kind))
+		require.Empty(t, g.Outrunning())
+
+		g.writer.Compact()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		write(25)
+		g.Learn(g.snapshot())
+		g.refresh()
+		require.Equal(t, []string{flood}, g.Outrunning(), "what it writes from now on counts")
+	})
+}
+
+func TestNoTenantIsNamedForABacklogFromBeforeItsTailThatHasLoaded(t *testing.T) {
+	play(t, func(t *testing.T, g *rig) {
+		g.config.TailBytes = 1000 * rowBytes
+		for range 25 {
+			g.writeAs(string(make([]byte, 20*rowBytes)), 1)
+		}
+		g.writer.Checkpoint()
+		g.start()
+		g.refresh()
+		require.Equal(t, []State{Serving}, g.states())
+		require.Zero(t, len(g.Outrunning()))
+	})
 }

@@ -29,7 +29,7 @@ func (s *stage) flood(h *Host, span time.Duration) int64 {
 		wg.Go(func() {
 			if reply := s.Client.Send(s.life, h.Door(), w, check.Encoding{}); reply.Refused() {
 				assert.Equal(s.t, http.StatusServiceUnavailable, reply.Status)
-				assert.Regexp(s.t, "CPU for|not keeping up", reply.Text, "only a want of room may refuse it")
+				assert.Regexp(s.t, "writes faster|CPU for|not keeping up", reply.Text, "only a want of room may refuse it")
 				refused.Add(1)
 			}
 		})

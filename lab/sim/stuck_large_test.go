@@ -3,7 +3,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,10 +25,15 @@ func TestLargeAShardThatCannotFlushHoldsUpOnlyItsOwnKeys(t *testing.T) {
 		h := s.start(spec)
 		stuck := s.Obstruct(Refuse, requests(nil, "put", "blocks/"))
 		defer stuck.Lift()
-		w := s.Client.NewWrite(check.Write{Tenant: "other", Book: s.books[1]})
-		refusal := s.Client.Send(s.life, h.Door(), w, check.Encoding{})
-		for ; refusal.OK(); refusal = s.Client.Send(s.life, h.Door(), w, check.Encoding{}) {
-			time.Sleep(compact.CheckpointInterval)
+		// A tenant whose rows fill the memory is refused long before the shard is. Another then takes its place.
+		var refusal check.Attempt
+		for tenant := 0; tenant == 0 || strings.Contains(refusal.Text, "writes faster"); tenant++ {
+			require.Less(s.t, tenant, 10)
+			w := s.Client.NewWrite(check.Write{Tenant: fmt.Sprint("other", tenant), Book: s.books[1]})
+			refusal = s.Client.Send(s.life, h.Door(), w, check.Encoding{})
+			for ; refusal.OK(); refusal = s.Client.Send(s.life, h.Door(), w, check.Encoding{}) {
+				time.Sleep(compact.CheckpointInterval)
+			}
 		}
 		require.Contains(s.t, refusal.Text, "compaction of logs")
 		low, _ := s.checkpoint().Watermarks(signal.Metrics, keys.All)

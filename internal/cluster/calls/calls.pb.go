@@ -79,7 +79,7 @@ func (x Borrow_Which) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Borrow_Which.Descriptor instead.
 func (Borrow_Which) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type Scanned_Outcome int32
@@ -152,7 +152,7 @@ func (x Scanned_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Scanned_Outcome.Descriptor instead.
 func (Scanned_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{31, 0}
 }
 
 type Empty struct {
@@ -761,7 +761,8 @@ type Taken struct {
 	Declined          bool    `protobuf:"varint,4,opt,name=declined,proto3" json:"declined,omitempty"`
 	UnableNanoseconds int64   `protobuf:"varint,5,opt,name=unable_nanoseconds,json=unableNanoseconds,proto3" json:"unable_nanoseconds,omitempty"`
 	// The tenants because of which most query nodes are behind with the flusher's commits.
-	Slowed        []string `protobuf:"bytes,6,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	Slowed        []string   `protobuf:"bytes,6,rep,name=slowed,proto3" json:"slowed,omitempty"`
+	Refused       []*Refused `protobuf:"bytes,7,rep,name=refused,proto3" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +839,66 @@ func (x *Taken) GetSlowed() []string {
 	return nil
 }
 
+func (x *Taken) GetRefused() []*Refused {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+// Refused is a tenant whose writes a query node has no room for.
+type Refused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	By            *Node                  `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refused) Reset() {
+	*x = Refused{}
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refused) ProtoMessage() {}
+
+func (x *Refused) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refused.ProtoReflect.Descriptor instead.
+func (*Refused) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Refused) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Refused) GetBy() *Node {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
 // Announce tells a query node of a record that is being put. It is answered
 // with Announced when the node has the rows, or has taken too long.
 type Announce struct {
@@ -853,7 +914,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +926,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[12]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +939,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Announce) GetCommit() *Commit {
@@ -912,14 +973,16 @@ func (x *Announce) GetZone() string {
 type Announced struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The tenants because of which the node is behind with the commit, if it is.
-	Lagging       []string `protobuf:"bytes,1,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	Lagging []string `protobuf:"bytes,1,rep,name=lagging,proto3" json:"lagging,omitempty"`
+	// The tenants whose writes it has no room for.
+	Outrunning    []string `protobuf:"bytes,2,rep,name=outrunning,proto3" json:"outrunning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Announced) Reset() {
 	*x = Announced{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +994,7 @@ func (x *Announced) String() string {
 func (*Announced) ProtoMessage() {}
 
 func (x *Announced) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[13]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,12 +1007,19 @@ func (x *Announced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announced.ProtoReflect.Descriptor instead.
 func (*Announced) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Announced) GetLagging() []string {
 	if x != nil {
 		return x.Lagging
+	}
+	return nil
+}
+
+func (x *Announced) GetOutrunning() []string {
+	if x != nil {
+		return x.Outrunning
 	}
 	return nil
 }
@@ -966,7 +1036,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1048,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[14]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1061,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Settle) GetCommit() *Commit {
@@ -1023,7 +1093,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1105,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[15]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1118,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetCommit() *Commit {
@@ -1089,7 +1159,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1171,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[16]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1184,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Fetched) GetEntries() [][]byte {
@@ -1135,7 +1205,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1217,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[17]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1230,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Await) GetShards() []*Range {
@@ -1187,7 +1257,7 @@ type Awaited struct {
 
 func (x *Awaited) Reset() {
 	*x = Awaited{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1269,7 @@ func (x *Awaited) String() string {
 func (*Awaited) ProtoMessage() {}
 
 func (x *Awaited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[18]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1282,7 @@ func (x *Awaited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Awaited.ProtoReflect.Descriptor instead.
 func (*Awaited) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Awaited) GetDeclined() bool {
@@ -1265,7 +1335,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1347,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[19]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1360,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1464,7 +1534,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1546,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[20]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1559,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Replica) GetKeys() *Range {
@@ -1566,7 +1636,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1648,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[21]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1661,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lead) GetRoster() []byte {
@@ -1640,7 +1710,7 @@ type PositionsWanted struct {
 
 func (x *PositionsWanted) Reset() {
 	*x = PositionsWanted{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1722,7 @@ func (x *PositionsWanted) String() string {
 func (*PositionsWanted) ProtoMessage() {}
 
 func (x *PositionsWanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[22]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1735,7 @@ func (x *PositionsWanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PositionsWanted.ProtoReflect.Descriptor instead.
 func (*PositionsWanted) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PositionsWanted) GetRebuilt() uint64 {
@@ -1686,7 +1756,7 @@ type Positions struct {
 
 func (x *Positions) Reset() {
 	*x = Positions{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1768,7 @@ func (x *Positions) String() string {
 func (*Positions) ProtoMessage() {}
 
 func (x *Positions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[23]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1781,7 @@ func (x *Positions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Positions.ProtoReflect.Descriptor instead.
 func (*Positions) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Positions) GetLanes() []byte {
@@ -1731,7 +1801,7 @@ type Borrow struct {
 
 func (x *Borrow) Reset() {
 	*x = Borrow{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1813,7 @@ func (x *Borrow) String() string {
 func (*Borrow) ProtoMessage() {}
 
 func (x *Borrow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[24]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1826,7 @@ func (x *Borrow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Borrow.ProtoReflect.Descriptor instead.
 func (*Borrow) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Borrow) GetWhich() Borrow_Which {
@@ -1777,7 +1847,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1859,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[25]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1872,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Proof) GetSnapshot() []byte {
@@ -1853,7 +1923,7 @@ type Vitals struct {
 
 func (x *Vitals) Reset() {
 	*x = Vitals{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +1935,7 @@ func (x *Vitals) String() string {
 func (*Vitals) ProtoMessage() {}
 
 func (x *Vitals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[26]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +1948,7 @@ func (x *Vitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
 func (*Vitals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Vitals) GetPuts() int64 {
@@ -2012,7 +2082,7 @@ type Complaint struct {
 
 func (x *Complaint) Reset() {
 	*x = Complaint{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2094,7 @@ func (x *Complaint) String() string {
 func (*Complaint) ProtoMessage() {}
 
 func (x *Complaint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[27]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2107,7 @@ func (x *Complaint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Complaint.ProtoReflect.Descriptor instead.
 func (*Complaint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Complaint) GetProblem() string {
@@ -2074,7 +2144,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2156,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[28]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2169,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Sender) GetTenant() string {
@@ -2158,7 +2228,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2240,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[29]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2253,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Scan) GetTenant() []byte {
@@ -2296,7 +2366,7 @@ type Scanned struct {
 
 func (x *Scanned) Reset() {
 	*x = Scanned{}
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2378,7 @@ func (x *Scanned) String() string {
 func (*Scanned) ProtoMessage() {}
 
 func (x *Scanned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_calls_calls_proto_msgTypes[30]
+	mi := &file_internal_cluster_calls_calls_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2391,7 @@ func (x *Scanned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scanned.ProtoReflect.Descriptor instead.
 func (*Scanned) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_calls_calls_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Scanned) GetOutcome() Scanned_Outcome {
@@ -2414,21 +2484,28 @@ const file_internal_cluster_calls_calls_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\"F\n" +
 	"\bHandOver\x12:\n" +
-	"\x19receipt_after_nanoseconds\x18\x01 \x01(\x03R\x17receiptAfterNanoseconds\"\xdb\x01\n" +
+	"\x19receipt_after_nanoseconds\x18\x01 \x01(\x03R\x17receiptAfterNanoseconds\"\x8a\x02\n" +
 	"\x05Taken\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\bR\areceipt\x12*\n" +
 	"\x06commit\x18\x02 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12)\n" +
 	"\x10held_nanoseconds\x18\x03 \x01(\x03R\x0fheldNanoseconds\x12\x1a\n" +
 	"\bdeclined\x18\x04 \x01(\bR\bdeclined\x12-\n" +
 	"\x12unable_nanoseconds\x18\x05 \x01(\x03R\x11unableNanoseconds\x12\x16\n" +
-	"\x06slowed\x18\x06 \x03(\tR\x06slowed\"\x90\x01\n" +
+	"\x06slowed\x18\x06 \x03(\tR\x06slowed\x12-\n" +
+	"\arefused\x18\a \x03(\v2\x13.pail.calls.RefusedR\arefused\"C\n" +
+	"\aRefused\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
+	"\x02by\x18\x02 \x01(\v2\x10.pail.calls.NodeR\x02by\"\x90\x01\n" +
 	"\bAnnounce\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x18\n" +
 	"\aoutline\x18\x02 \x03(\fR\aoutline\x12*\n" +
 	"\aflusher\x18\x03 \x01(\v2\x10.pail.calls.NodeR\aflusher\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"%\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"E\n" +
 	"\tAnnounced\x12\x18\n" +
-	"\alagging\x18\x01 \x03(\tR\alagging\"T\n" +
+	"\alagging\x18\x01 \x03(\tR\alagging\x12\x1e\n" +
+	"\n" +
+	"outrunning\x18\x02 \x03(\tR\n" +
+	"outrunning\"T\n" +
 	"\x06Settle\x12*\n" +
 	"\x06commit\x18\x01 \x01(\v2\x12.pail.calls.CommitR\x06commit\x12\x1e\n" +
 	"\n" +
@@ -2595,7 +2672,7 @@ func file_internal_cluster_calls_calls_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_cluster_calls_calls_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_cluster_calls_calls_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(Borrow_Which)(0),       // 0: pail.calls.Borrow.Which
 	(Scanned_Outcome)(0),    // 1: pail.calls.Scanned.Outcome
@@ -2611,51 +2688,54 @@ var file_internal_cluster_calls_calls_proto_goTypes = []any{
 	(*GiveBack)(nil),        // 11: pail.calls.GiveBack
 	(*HandOver)(nil),        // 12: pail.calls.HandOver
 	(*Taken)(nil),           // 13: pail.calls.Taken
-	(*Announce)(nil),        // 14: pail.calls.Announce
-	(*Announced)(nil),       // 15: pail.calls.Announced
-	(*Settle)(nil),          // 16: pail.calls.Settle
-	(*Fetch)(nil),           // 17: pail.calls.Fetch
-	(*Fetched)(nil),         // 18: pail.calls.Fetched
-	(*Await)(nil),           // 19: pail.calls.Await
-	(*Awaited)(nil),         // 20: pail.calls.Awaited
-	(*Heartbeat)(nil),       // 21: pail.calls.Heartbeat
-	(*Replica)(nil),         // 22: pail.calls.Replica
-	(*Lead)(nil),            // 23: pail.calls.Lead
-	(*PositionsWanted)(nil), // 24: pail.calls.PositionsWanted
-	(*Positions)(nil),       // 25: pail.calls.Positions
-	(*Borrow)(nil),          // 26: pail.calls.Borrow
-	(*Proof)(nil),           // 27: pail.calls.Proof
-	(*Vitals)(nil),          // 28: pail.calls.Vitals
-	(*Complaint)(nil),       // 29: pail.calls.Complaint
-	(*Sender)(nil),          // 30: pail.calls.Sender
-	(*Scan)(nil),            // 31: pail.calls.Scan
-	(*Scanned)(nil),         // 32: pail.calls.Scanned
-	nil,                     // 33: pail.calls.Vitals.AcknowledgementsEntry
-	nil,                     // 34: pail.calls.Vitals.BucketPutsEntry
+	(*Refused)(nil),         // 14: pail.calls.Refused
+	(*Announce)(nil),        // 15: pail.calls.Announce
+	(*Announced)(nil),       // 16: pail.calls.Announced
+	(*Settle)(nil),          // 17: pail.calls.Settle
+	(*Fetch)(nil),           // 18: pail.calls.Fetch
+	(*Fetched)(nil),         // 19: pail.calls.Fetched
+	(*Await)(nil),           // 20: pail.calls.Await
+	(*Awaited)(nil),         // 21: pail.calls.Awaited
+	(*Heartbeat)(nil),       // 22: pail.calls.Heartbeat
+	(*Replica)(nil),         // 23: pail.calls.Replica
+	(*Lead)(nil),            // 24: pail.calls.Lead
+	(*PositionsWanted)(nil), // 25: pail.calls.PositionsWanted
+	(*Positions)(nil),       // 26: pail.calls.Positions
+	(*Borrow)(nil),          // 27: pail.calls.Borrow
+	(*Proof)(nil),           // 28: pail.calls.Proof
+	(*Vitals)(nil),          // 29: pail.calls.Vitals
+	(*Complaint)(nil),       // 30: pail.calls.Complaint
+	(*Sender)(nil),          // 31: pail.calls.Sender
+	(*Scan)(nil),            // 32: pail.calls.Scan
+	(*Scanned)(nil),         // 33: pail.calls.Scanned
+	nil,                     // 34: pail.calls.Vitals.AcknowledgementsEntry
+	nil,                     // 35: pail.calls.Vitals.BucketPutsEntry
 }
 var file_internal_cluster_calls_calls_proto_depIdxs = []int32{
 	4,  // 0: pail.calls.Taken.commit:type_name -> pail.calls.Commit
-	4,  // 1: pail.calls.Announce.commit:type_name -> pail.calls.Commit
-	3,  // 2: pail.calls.Announce.flusher:type_name -> pail.calls.Node
-	4,  // 3: pail.calls.Settle.commit:type_name -> pail.calls.Commit
-	4,  // 4: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
-	5,  // 5: pail.calls.Fetch.want:type_name -> pail.calls.Range
-	5,  // 6: pail.calls.Await.shards:type_name -> pail.calls.Range
-	3,  // 7: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
-	22, // 8: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
-	5,  // 9: pail.calls.Replica.keys:type_name -> pail.calls.Range
-	0,  // 10: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
-	33, // 11: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
-	34, // 12: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
-	29, // 13: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
-	30, // 14: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
-	5,  // 15: pail.calls.Scan.keys:type_name -> pail.calls.Range
-	1,  // 16: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 1: pail.calls.Taken.refused:type_name -> pail.calls.Refused
+	3,  // 2: pail.calls.Refused.by:type_name -> pail.calls.Node
+	4,  // 3: pail.calls.Announce.commit:type_name -> pail.calls.Commit
+	3,  // 4: pail.calls.Announce.flusher:type_name -> pail.calls.Node
+	4,  // 5: pail.calls.Settle.commit:type_name -> pail.calls.Commit
+	4,  // 6: pail.calls.Fetch.commit:type_name -> pail.calls.Commit
+	5,  // 7: pail.calls.Fetch.want:type_name -> pail.calls.Range
+	5,  // 8: pail.calls.Await.shards:type_name -> pail.calls.Range
+	3,  // 9: pail.calls.Heartbeat.node:type_name -> pail.calls.Node
+	23, // 10: pail.calls.Heartbeat.replicas:type_name -> pail.calls.Replica
+	5,  // 11: pail.calls.Replica.keys:type_name -> pail.calls.Range
+	0,  // 12: pail.calls.Borrow.which:type_name -> pail.calls.Borrow.Which
+	34, // 13: pail.calls.Vitals.acknowledgements:type_name -> pail.calls.Vitals.AcknowledgementsEntry
+	35, // 14: pail.calls.Vitals.bucket_puts:type_name -> pail.calls.Vitals.BucketPutsEntry
+	30, // 15: pail.calls.Vitals.complaints:type_name -> pail.calls.Complaint
+	31, // 16: pail.calls.Vitals.senders:type_name -> pail.calls.Sender
+	5,  // 17: pail.calls.Scan.keys:type_name -> pail.calls.Range
+	1,  // 18: pail.calls.Scanned.outcome:type_name -> pail.calls.Scanned.Outcome
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_calls_calls_proto_init() }
@@ -2663,14 +2743,14 @@ func file_internal_cluster_calls_calls_proto_init() {
 	if File_internal_cluster_calls_calls_proto != nil {
 		return
 	}
-	file_internal_cluster_calls_calls_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_cluster_calls_calls_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_calls_calls_proto_rawDesc), len(file_internal_cluster_calls_calls_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
