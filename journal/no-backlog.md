@@ -88,9 +88,10 @@ Three ingesters had three cores, and two query nodes of 512 MiB shared one. One 
 |---|---|---|---|---|---|
 | 9c8b5b76 | 19% refused, with the cause | all answered | all answered | all answered | 423 MiB |
 | No refusal for tails | all taken | 32 of 40 refused | **25 of 80 refused** | all answered | 417 MiB |
+| As it is now | 15% refused, with the cause | all answered | all answered | all answered | 432 MiB |
 
 A full tail takes only the rows of tenants that write very little. So once a flood is let in, all others of any size lose their reads, for as long as it lasts. A backfill would likewise blind its own tenant's rules.
-So the refusal stays, and leaves out what says nothing about any tenant: tails that are loading, and rows from before a replica began. That build has not been run under this flood on real processes.
+So the refusal stays, and leaves out what says nothing about any tenant: tails that are loading, and rows from before a replica began.
 
 ## Why the return took a minute with no backlog
 
