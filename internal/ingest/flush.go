@@ -236,6 +236,7 @@ func (w *Writer) fly(b batch) {
 	now := time.Now()
 	for _, wr := range b.writes {
 		wr.flushed = now
+		w.meter.held.Observe(now.Sub(wr.queuedAt).Seconds())
 	}
 	if w.flights == 0 {
 		w.progressed = now

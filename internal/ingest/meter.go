@@ -9,6 +9,8 @@ import (
 
 type meter struct {
 	flushes, declined, resentBatches, resentWrites, lifted prometheus.Counter
+	// whole times a client's write until it is committed. The others time its steps, on its flusher.
+	whole, held, build, segment, record prometheus.Observer
 }
 
 func newMeter(w *Writer) meter {
@@ -28,7 +30,17 @@ func newMeter(w *Writer) meter {
 		return float64(len(w.Lanes.Positions(commit.Ingest)))
 	})
 	gauge("pail_ingest_intake_bytes_per_second", "What this node's clients write. The sum for a zone sets the size of its crew.", w.Intake)
+	steps := metrics.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "pail_ingest_step_seconds",
+		Help:    "The time until a write is committed (whole), and on its flusher the wait for a flush (held) and each flush's build, segment and record.",
+		Buckets: []float64{.001, .0025, .005, .01, .02, .035, .05, .075, .1, .125, .15, .2, .25, .3, .4, .5, .75, 1, 2.5, 5},
+	}, []string{"step"})
 	return meter{
+		whole:         steps.WithLabelValues("whole"),
+		held:          steps.WithLabelValues("held"),
+		build:         steps.WithLabelValues("build"),
+		segment:       steps.WithLabelValues("segment"),
+		record:        steps.WithLabelValues("record"),
 		flushes:       counter("pail_ingest_flushes_total", "Segments in which this node flushed its zone's writes."),
 		declined:      counter("pail_ingest_declined_total", "Hand-overs of this node's writes that a flusher had no room for."),
 		resentBatches: counter("pail_ingest_resent_batches_total", "Batches sent again on another lane because theirs was stuck or fenced."),

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"pail/internal/sched"
 	"pail/internal/signal"
 	"pail/internal/store/commit"
@@ -100,6 +102,7 @@ func (w *Writer) storeOnNewLane(ctx context.Context, rows segment.Slice) (commit
 
 // build packs rows into fewer bytes, and makes them a segment.
 func (w *Writer) build(ctx context.Context, rows segment.Slice) built {
+	defer prometheus.NewTimer(w.meter.build).ObserveDuration()
 	ctx, task := sched.Start(ctx, sched.Fresh, "")
 	defer task.End()
 	_ = sched.Yield(ctx) // if ctx has ended, the upload says so
@@ -130,11 +133,16 @@ func (w *Writer) try(ctx context.Context, lane *commit.Lane, seg built, progress
 		report(attempt{lane: lane, err: fmt.Errorf("upload a segment: %w", err)})
 		return
 	}
-	claim.Copies = w.recordCopies(claim.Copies, size, time.Since(began))
+	took := time.Since(began)
+	w.meter.segment.Observe(took.Seconds())
+	claim.Copies = w.recordCopies(claim.Copies, size, took)
 	report(attempt{lane: lane, uploaded: true})
 	index := segment.Index{Number: winner.Number, Sections: seg.sections}
 	seg.outline.Number = winner.Number
 	id, err := claim.Commit(ctx, index.Encode(), note{seg.outline, seg.rows})
+	if err == nil {
+		w.meter.record.Observe((time.Since(began) - took).Seconds())
+	}
 	if !claim.MayBeCommitted() { // on an idle lane, nothing else would ever show it to be garbage
 		w.losers.add([]segment.ID{winner})
 	}

@@ -262,6 +262,7 @@ func (w *Writer) finish(wr *write, id commit.ID, err error) {
 	close(wr.done)
 	if err == nil && !wr.handed {
 		w.committed.add(wr.size)
+		w.meter.whole.Observe(time.Since(wr.arrived).Seconds())
 	}
 	if wr.acknowledged {
 		w.owedBytes -= wr.size
