@@ -13,8 +13,8 @@ import (
 )
 
 // A doubt alone can be judged only if none of the writes that it rests on was
-// late. A part that has room also hands on the doubted answers themselves, and
-// when each of its writes was acknowledged. The merge then checks those answers
+// late. So each part also hands on when each of its writes was acknowledged, the doubted
+// counts that it made for all parts and, if it has room, other doubted answers. The merge then checks those answers
 // again, with what all the parts know.
 
 // answerOverhead is about what a keptAnswer takes besides its body.
@@ -30,7 +30,9 @@ type keptAnswer struct {
 	// Doubt is the doubt's number within its part.
 	Doubt    int64
 	Question question
-	Node     string
+	// Steps, if not nil, marks the doubted ones.
+	Steps []bool
+	Node  string
 	// Token, if not nil, is the write whose token the query carried.
 	Token                      *fleet.Write
 	Sent, OwedBefore, Answered int32  // stamps
@@ -61,7 +63,7 @@ func (s *answers) add(a keptAnswer, room int64) {
 	}
 }
 
-func (a keptAnswer) size() int64 { return int64(len(a.Body)) + answerOverhead }
+func (a keptAnswer) size() int64 { return int64(len(a.Body)+len(a.Steps)) + answerOverhead }
 
 // acks holds, for each write of a part, within how many seconds of the start of
 // its second it was acknowledged: at least promptSeconds, or else neverAcked.
@@ -98,15 +100,17 @@ func (a *keptAnswer) history(parts []*acks) fleet.History {
 }
 
 // checkAgain returns, for each part and each answer that it kept, what is wrong with that, if anything.
-// It returns nil unless every part has handed on its acks.
 func checkAgain(tallies []*tally) ([][]error, error) {
 	var all []*acks
+	kept := 0
 	for _, t := range tallies {
-		if all = append(all, t.Acks); t.Acks == nil {
-			return nil, nil
-		}
+		all, kept = append(all, t.Acks), kept+len(t.Answers)
+	}
+	if kept == 0 {
+		return nil, nil
 	}
 	f, wrong := fleet.New(tallies[0].Fleet), make([][]error, len(tallies))
+	var memo fleet.Memo
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, t := range tallies {
@@ -119,8 +123,8 @@ func checkAgain(tallies []*tally) ([][]error, error) {
 						return fmt.Errorf("read an answer of part %d: %w", i, err)
 					}
 				}
-				q := a.Question.query(f)
-				if err := q.Check(body, a.history(all)); err != nil {
+				q, settled := fleet.AtSteps(a.Question.query(f), a.Steps), int(a.OwedBefore)/1000-neverAcked-skewSeconds
+				if err := memo.Check(q, body, a.history(all), settled); err != nil {
 					wrong[i][j] = fmt.Errorf("at %.3f s, %s%s: %w", float64(a.Sent)/1000, a.Node, q.URL(), err)
 				}
 				return nil

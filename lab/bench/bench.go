@@ -105,6 +105,9 @@ type run struct {
 	backups                   []period
 	backupReport              *BackupReport
 	audited                   bool
+	stopped                   time.Time // when the load did
+	checksAfterLoad           time.Duration
+	auditTook                 time.Duration
 	nodeTotals                nodeTotals
 	recorder                  *recorder                      // nil without a scenario
 	slowed                    atomic.Pointer[launch.Process] // by the scenario Hot
@@ -188,10 +191,12 @@ func Run(ctx context.Context, c Config) (*Report, error) {
 		r.startScenario(load, inFlight, halt)
 	}
 	samples := r.monitor(load)
+	r.stopped = time.Now()
 	r.background.Wait()
 	for _, p := range r.peers {
 		p.background.Wait()
 	}
+	r.checksAfterLoad = time.Since(r.stopped)
 	if r.History != nil {
 		*r.History = r.history()
 	}

@@ -69,32 +69,36 @@ type doubts struct {
 	count   int64
 	kept    []doubt
 	answers answers
+	// shared has every doubted count that this part made for all.
+	shared []keptAnswer
 
 	rechecking sync.Mutex
 }
 
-// recheck judges an answer on what this part knows. That takes up to 64 times as long as the first check, and one late part
-// makes most answers need it. So they wait their turn for one core, if need be until after the load.
+// recheck judges an answer on what this part knows. That takes several times as long for each step as the first check, and one
+// late part makes most answers need it. So they wait their turn for one core.
 func (r *run) recheck(q asked, d demand, answer reply) error {
 	r.doubts.rechecking.Lock()
 	defer r.doubts.rechecking.Unlock()
-	return q.Check(answer.body, r.ledger.history(d, answer.sent, answer.answered))
+	memos := r.ledger.memos.Load()
+	known := r.ledger.history(d, answer.sent, answer.answered)
+	return memos.known.Check(q.Query, answer.body, known, memos.settled(r.ledger.owedBefore(d, answer.sent)))
 }
 
-// doubt records an answer that passed on what this part knows, and failed on what it presumes.
-func (r *run) doubt(c class, q asked, d demand, answer reply) {
+// doubt records an answer that passed on what this part knows, and failed at some steps on what it presumes.
+func (r *run) doubt(c class, q asked, steps []bool, d demand, answer reply) {
 	one := doubt{Class: c.String(), Sent: r.ledger.stamp(answer.sent), OwedBefore: r.ledger.owedBefore(d, answer.sent), Hosts: new(big.Int), First: math.MaxInt}
 	var place int64
-	if one.Number, place = r.doubts.enter(); place < keptDoubts { // a check can take a third of a second
+	if one.Number, place = r.doubts.enter(); place < keptDoubts {
 		err := q.Check(answer.body, r.ledger.presuming(d, answer.sent, answer.answered, one.rests))
 		one.What = fmt.Sprintf("%.800s", r.describe(q, d, answer, err))
 		r.doubts.keep(place, one)
 	}
-	if r.AnswerBytes <= 0 {
+	if r.AnswerBytes <= 0 && !q.question.Shared {
 		return
 	}
 	kept := keptAnswer{
-		Doubt: one.Number, Question: q.question, Node: answer.node, Token: d.write,
+		Doubt: one.Number, Question: q.question, Steps: steps, Node: answer.node, Token: d.write,
 		Sent: one.Sent, OwedBefore: one.OwedBefore, Answered: r.ledger.stamp(answer.answered),
 	}
 	if answer.body != nil {
@@ -102,7 +106,11 @@ func (r *run) doubt(c class, q asked, d demand, answer reply) {
 	}
 	r.doubts.mu.Lock()
 	defer r.doubts.mu.Unlock()
-	r.doubts.answers.add(kept, r.AnswerBytes)
+	if q.question.Shared {
+		r.doubts.shared = append(r.doubts.shared, kept)
+	} else {
+		r.doubts.answers.add(kept, r.AnswerBytes)
+	}
 }
 
 // enter counts a doubt, and draws its place in the sample, which may be past the end.

@@ -1,14 +1,19 @@
 package bench
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
 	"pail/lab/fleet"
 )
 
-// visibleWithin is how soon after its acknowledgement a write must show without a token.
-const visibleWithin = 10 * time.Second
+const (
+	// visibleWithin is how soon after its acknowledgement a write must show without a token.
+	visibleWithin = 10 * time.Second
+	// settleSeconds after its second a write has been sent again and given up, unless the generator is late.
+	settleSeconds = 155
+)
 
 // ledger records when each write was first sent and first acknowledged.
 type ledger struct {
@@ -21,6 +26,22 @@ type ledger struct {
 	entries     []entry
 	// first is each signal's first second. It is not 0 if only others have a past.
 	first [len(fleet.Signals)]int
+	memos atomic.Pointer[memos]
+}
+
+// memos hold the bounds that follow from settled writes: by what this part presumes, and by what it knows.
+type memos struct {
+	presumed, known fleet.Memo
+	// since is the stamp of the last change to a write that should have been settled.
+	since int32
+}
+
+// settled returns the second before which all reads that use these memos are owed the same writes.
+func (m *memos) settled(owedBefore int32) int {
+	if owedBefore <= m.since {
+		return math.MinInt
+	}
+	return int(owedBefore)/1000 - settleSeconds - 1
 }
 
 // entry holds stamps. Zero means not yet.
@@ -31,6 +52,7 @@ func newLedger(r *run) *ledger {
 	l.hosts = (r.fleet.Hosts() + r.Parts - 1) / r.Parts
 	l.entries = make([]entry, len(fleet.Signals)*l.hosts*l.seconds)
 	l.enter(r.past)
+	l.memos.Store(&memos{since: l.stamp(r.begins)})
 	return l
 }
 
@@ -41,8 +63,15 @@ func (l *ledger) entry(w fleet.Write) *entry {
 	return &l.entries[(int(w.Signal)*l.hosts+w.Host/l.parts)*l.seconds+w.Second]
 }
 
-func (l *ledger) noteSent(w fleet.Write)  { l.entry(w).sent.CompareAndSwap(0, l.stamp(time.Now())) }
-func (l *ledger) noteAcked(w fleet.Write) { l.entry(w).acked.CompareAndSwap(0, l.stamp(time.Now())) }
+func (l *ledger) noteSent(w fleet.Write)  { l.note(w, &l.entry(w).sent) }
+func (l *ledger) noteAcked(w fleet.Write) { l.note(w, &l.entry(w).acked) }
+
+func (l *ledger) note(w fleet.Write, event *atomic.Int32) {
+	now := l.stamp(time.Now())
+	if event.CompareAndSwap(0, now) && int(now)/1000 >= w.Second+settleSeconds {
+		l.memos.Store(&memos{since: now})
+	}
+}
 
 // demand is what a read asks to see, besides what is owed to every read.
 type demand struct {

@@ -11,6 +11,9 @@ import (
 	"pail/lab/fleet"
 )
 
+// censusReads are in flight. Most are small, and spend their time waiting to be strong.
+const censusReads = 64
+
 // Loss counts the acknowledged samples and lines of the load's last seconds, and those that a kill took away.
 type Loss struct {
 	Acknowledged int `json:"rows_acknowledged"`
@@ -54,7 +57,7 @@ func (r *run) countLoss(ctx context.Context, end time.Time) *Loss {
 	var mu sync.Mutex
 	var loss Loss
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
+	group.SetLimit(censusReads)
 	for _, q := range r.fleet.Census(r.Fleet.Start.Truncate(time.Second).Add(end.Sub(r.start))) {
 		if !r.takes(fleet.SignalOf(q)) {
 			continue

@@ -31,10 +31,9 @@ type tally struct {
 	Timeline []spell
 	Delays   delays
 	Doubts   []doubt
-	// These are there only if the part had room for answers.
-	Fleet   fleet.Config
-	Acks    *acks
-	Answers []keptAnswer
+	Fleet    fleet.Config
+	Acks     *acks
+	Answers  []keptAnswer
 	// Record is nil without a scenario.
 	Record *record
 }
@@ -47,13 +46,17 @@ type Generator struct {
 	Writes   float64 `json:"writes_per_s"`
 	LagP99   Millis  `json:"lag_p99_ms"`
 	LagMax   Millis  `json:"lag_max_ms"`
+	// Stolen is the share of its machine's time that the hypervisor took, and WorstStolen that of the worst point of the timeline.
+	Stolen      float64 `json:"stolen_share"`
+	WorstStolen float64 `json:"worst_stolen_share"`
+	// ChecksSeconds is how long after the load it still checked answers, and AuditSeconds how long its audit then took.
+	ChecksSeconds float64 `json:"checks_after_load_s"`
+	AuditSeconds  float64 `json:"audit_s"`
 }
 
 func (r *run) part(timeline []spell) *Part {
 	t := &tally{Timeline: timeline, Delays: r.ledger.delays(), Doubts: r.doubts.kept}
-	if r.AnswerBytes > 0 {
-		t.Fleet, t.Acks, t.Answers = r.Fleet, r.ledger.acks(), r.doubts.answers.kept
-	}
+	t.Fleet, t.Acks, t.Answers = r.Fleet, r.ledger.acks(), slices.Concat(r.doubts.shared, r.doubts.answers.kept)
 	if r.recorder != nil {
 		t.Record = &r.recorder.record
 	}
@@ -221,7 +224,7 @@ func (out *Report) judge(parts []*Report, tallies []*tally) error {
 			}
 		}
 		for j, a := range t.Answers {
-			if wrong == nil || decided[a.Doubt] {
+			if decided[a.Doubt] {
 				continue
 			} else if decided[a.Doubt] = true; wrong[i][j] != nil {
 				out.addViolation(a.Question.Class.String(), fmt.Sprintf("%.800s", wrong[i][j]), a.Sent)

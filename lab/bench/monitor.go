@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"pail/lab/launch"
 )
 
@@ -18,6 +20,28 @@ type sample struct {
 	traffic                     trafficSample
 	offered, achieved           Load
 	latencies                   *spell
+	machine                     machineTime
+}
+
+// machineTime is the seconds of all cores of the generator's machine.
+type machineTime struct{ all, stolen float64 }
+
+// readMachineTime returns zeros where there is no /proc.
+func readMachineTime() machineTime {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return machineTime{}
+	}
+	stat, _ := fs.Stat()
+	t := stat.CPUTotal
+	return machineTime{t.User + t.Nice + t.System + t.Idle + t.Iowait + t.IRQ + t.SoftIRQ + t.Steal, t.Steal}
+}
+
+func (t machineTime) stolenSince(earlier machineTime) float64 {
+	if t.all <= earlier.all {
+		return 0
+	}
+	return rounded((t.stolen - earlier.stolen) / (t.all - earlier.all))
 }
 
 // storeSample is the stand-in's counters, and when they were read.
@@ -60,12 +84,13 @@ type samples struct {
 	spells   []spell // one for each point
 	// The resident bytes, each second.
 	ingestRSS, queryRSS []int64
+	worstStolen         float64
 }
 
 // sample takes the totals. A stand-in that hangs takes seconds to ask, so it is asked only if need be.
 func (r *run) sample(ctx context.Context, askStore bool) sample {
 	m := &r.meters
-	s := sample{at: time.Now(), lab: launch.OwnUsage(), latencies: new(spell)}
+	s := sample{at: time.Now(), lab: launch.OwnUsage(), latencies: new(spell), machine: readMachineTime()}
 	for i, c := range timelineClasses {
 		s.latencies[i] = *m.classes[c].latency.read()
 	}
@@ -116,6 +141,7 @@ func (r *run) monitor(ctx context.Context) *samples {
 		if isPoint {
 			p, latencies := newPoint(elapsed, previous, s.last), s.last.latencies.since(previous.latencies)
 			p.addLatencies(&latencies)
+			s.worstStolen = max(s.worstStolen, s.last.machine.stolenSince(previous.machine))
 			_, p.Violations = r.meters.violations.read()
 			r.say("%4.0f s  p99 ms: ack %s, write-read %s, visible %s, rule %s  |  %.0f writes/s, %d in flight, %.1f cores, %.2f GB, %d objects of %s, segments read %s times, %s MB/s between zones, $%s a month, %d violations",
 				p.Second, p.AckP99, p.WriteReadP99, p.VisibleP99, p.RuleP99, p.Writes, len(r.writeSlots)+len(r.readSlots), p.Cores, p.MemoryGB, p.Objects, size(p.StoredBytes),

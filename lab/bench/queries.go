@@ -6,13 +6,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"reflect"
-	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"pail/lab/fleet"
 )
@@ -24,13 +19,6 @@ const (
 	// Rules with a token follow writes, so they are not in the mix.
 	tokenRuleShare  = ruleShare / 4
 	strongRuleShare = ruleShare * 0.03
-
-	auditedServices = 100
-	auditedWrites   = 300
-	// auditTimeout bounds the whole audit.
-	auditTimeout = 5 * time.Minute
-	// scenarioAuditSeconds of the past are counted in a scenario's audit, since many scenarios share one long past.
-	scenarioAuditSeconds = 600
 )
 
 // mix is the queries that arrive on their own, with their shares of queriesPerSecond.
@@ -116,10 +104,15 @@ func (d demand) request(q fleet.Query, req request) request {
 // check reports whether an answer is right, and records it if it is not.
 func (r *run) check(c class, q asked, d demand, answer reply) bool {
 	r.meters.checked.Add(1)
-	err := q.Check(answer.body, r.ledger.presuming(d, answer.sent, answer.answered, nil))
+	memos := r.ledger.memos.Load()
+	presumed := r.ledger.presuming(d, answer.sent, answer.answered, nil)
+	err := memos.presumed.Check(q.Query, answer.body, presumed, memos.settled(r.ledger.owedBefore(d, answer.sent)))
 	if err != nil && r.Parts > 1 {
+		// A step that is right by what this part presumes is also right by what any part knows.
+		steps := fleet.WrongSteps(err)
+		q.Query = fleet.AtSteps(q.Query, steps)
 		if err = r.recheck(q, d, answer); err == nil {
-			r.doubt(c, q, d, answer)
+			r.doubt(c, q, steps, d, answer)
 		}
 	}
 	if err != nil {
@@ -137,66 +130,4 @@ func (r *run) violation(c class, what string) {
 	if r.meters.violations.note(c.String(), what) && r.peer == nil {
 		r.say("VIOLATION in %s: %s", c, what)
 	}
-}
-
-// audit makes strong reads once no write is in flight, when every acknowledged
-// row is owed and the counts are exact. It takes the busiest services, a
-// sample of the rest, and a sample of single writes. The counts are by host,
-// so a part's own are exact whatever the other parts are still doing.
-// It reports whether every read was answered.
-func (r *run) audit(ctx context.Context) bool {
-	if ctx.Err() != nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
-	defer cancel()
-	now := time.Now()
-	since := 0
-	if r.scenario != nil {
-		since = max(0, r.past.seconds-scenarioAuditSeconds)
-	}
-	var queries []asked
-	for service := range min(auditedServices, r.fleet.Services()) {
-		if service >= auditedServices/2 {
-			service = rand.IntN(r.fleet.Services())
-		}
-		draw := rand.Uint64()
-		for i, q := range r.fleet.AuditSince(draw, service, since, now) {
-			queries = append(queries, asked{q, question{Class: audit, Draw: draw, At: now, Service: service, Nth: i, Since: since}})
-		}
-	}
-	ownHosts := (r.fleet.Hosts() - r.Part + r.Parts - 1) / r.Parts
-	for i := range auditedWrites {
-		w := fleet.Write{Signal: fleet.Signals[i%len(fleet.Signals)], Host: r.Part + r.Parts*rand.IntN(ownHosts), Second: rand.IntN(max(1, r.ledger.seconds-1))}
-		if q := r.draw(question{Class: audit, Draw: rand.Uint64(), About: &w}); q.Query != nil {
-			queries = append(queries, q)
-		}
-	}
-	queries = slices.DeleteFunc(queries, func(q asked) bool { return !r.takes(fleet.SignalOf(q.Query)) })
-	// The parts all ask about the busiest services. They must not do so all at once.
-	rand.Shuffle(len(queries), reflect.Swapper(queries))
-	r.say("auditing with %d strong reads", len(queries))
-	// One query that is given up ends the audit, as the rest would each take as long.
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(16, max(2, 32/r.Parts)))
-	var answered atomic.Int64
-	for _, q := range queries {
-		group.Go(func() error {
-			due := time.Now()
-			if ctx.Err() != nil {
-				return nil
-			} else if _, ok := r.read(ctx, q, demand{strong: true}, request{class: audit, due: due}); ok {
-				answered.Add(1)
-			} else if time.Since(due) >= giveUpAfter {
-				return context.DeadlineExceeded
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // the count says it all
-	whole := int(answered.Load()) == len(queries)
-	if !whole {
-		r.meters.errors.note(audit.String(), fmt.Sprintf("only %d of %d reads were answered, so the audit is incomplete", answered.Load(), len(queries)))
-	}
-	return whole
 }

@@ -15,6 +15,9 @@ type question struct {
 	About *fleet.Write
 	// Service and Nth choose among the counts of an audit, which begin at second Since.
 	Service, Nth, Since int
+	// The count is cut into Slices. If it is Shared, only one part asks for each.
+	Slice, Slices int
+	Shared        bool
 }
 
 // query returns nil if the write that it is about has no suitable rows.
@@ -26,7 +29,7 @@ func (q question) query(f *fleet.Fleet) fleet.Query {
 	}
 	switch {
 	case q.About == nil:
-		return f.AuditSince(q.Draw, q.Service, q.Since, q.At)[q.Nth]
+		return fleet.Slice(f.AuditSince(q.Draw, q.Service, q.Since, q.At)[q.Nth], q.Slice, max(1, q.Slices))
 	case q.Class == probePoll || q.Class == audit:
 		return f.Probe(q.Draw, *q.About)
 	}

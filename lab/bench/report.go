@@ -266,7 +266,11 @@ func (out *Report) addCosts(r *run, s *samples) {
 	out.Cores = rounded(ingest.Cores + query.Cores)
 	out.addEfficiency()
 	own, late := out.Processes["generator"], out.Classes[lag.String()]
-	out.Generators = []Generator{{own.Cores, runtime.GOMAXPROCS(0), own.MemoryGB, out.Achieved.Writes, late.P99, late.Max}}
+	out.Generators = []Generator{{
+		Cores: own.Cores, CPUs: runtime.GOMAXPROCS(0), MemoryGB: own.MemoryGB, Writes: out.Achieved.Writes, LagP99: late.P99, LagMax: late.Max,
+		Stolen: to.machine.stolenSince(from.machine), WorstStolen: s.worstStolen,
+		ChecksSeconds: rounded(r.checksAfterLoad.Seconds()), AuditSeconds: rounded(r.auditTook.Seconds()),
+	}}
 	for i := range s.ingestRSS {
 		out.MemoryGB = max(out.MemoryGB, gigabytes(s.ingestRSS[i]+s.queryRSS[i]))
 	}

@@ -48,7 +48,8 @@ func (out *Report) Table() string {
 	t.line("%.0f rows a core-second", out.RowsPerCoreSecond)
 	t.nodes(out)
 	for i, g := range out.Generators {
-		t.line("generator %d: %.0f writes/s on %.2f of %d cores, lag p99 %s ms and at most %s", i, g.Writes, g.Cores, g.CPUs, g.LagP99, g.LagMax)
+		t.line("generator %d: %.0f writes/s on %.2f of %d cores, lag p99 %s ms and at most %s, %.0f%% stolen and at most %.0f%%, audit %.0f s",
+			i, g.Writes, g.Cores, g.CPUs, g.LagP99, g.LagMax, 100*g.Stolen, 100*g.WorstStolen, g.AuditSeconds)
 	}
 	t.line("flushers %s (at most %s), open lanes %s (%s), epochs of backlog %s (%s)",
 		figure("%d", out.Flushers), figure("%d", out.Most.Flushers), figure("%d", out.OpenLanes), figure("%d", out.Most.OpenLanes),

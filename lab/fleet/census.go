@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"net/url"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -13,6 +15,8 @@ const (
 	// CensusSeconds is how far back a census looks.
 	CensusSeconds = 30
 	censusLines   = 5000
+	// A query of a census is for about this many lines, or the samples of this many instances.
+	linesAtOnce, instancesAtOnce = censusLines / 2, 8
 )
 
 // Census is a query for single rows, which can count those that its answer
@@ -23,14 +27,18 @@ type Census interface {
 	Count(body []byte, h History) (owed, missing int, err error)
 }
 
-// Census returns, for each instance, a query for its samples and one for its
-// lines that have a time in the CensusSeconds before end.
+// Census returns queries for all samples and lines that have a time in the CensusSeconds before end.
+// A service's lines are divided by time, since a query for one instance would read those of all.
 func (f *Fleet) Census(end time.Time) (all []Census) {
-	toNs := end.Truncate(time.Millisecond).UnixNano()
+	const spanMs = CensusSeconds * secondMillis
 	for _, s := range f.services {
-		for _, in := range s.instances {
-			lines := &logSearch{fleet: f, service: s, only: in, fromNs: toNs - CensusSeconds*int64(time.Second), toNs: toNs, limit: censusLines}
-			all = append(all, &rawSamples{f, in, end.UnixMilli()}, lines)
+		for instances := range slices.Chunk(s.instances, instancesAtOnce) {
+			all = append(all, &rawSamples{f, instances, end.UnixMilli()})
+		}
+		n := int64(math.Ceil(s.linesPerSecond() * CensusSeconds / linesAtOnce))
+		edge := func(i int64) int64 { return (end.UnixMilli() - spanMs*i/n) * int64(time.Millisecond) }
+		for i := range n {
+			all = append(all, &logSearch{fleet: f, service: s, fromNs: edge(i + 1), toNs: edge(i), limit: censusLines})
 		}
 	}
 	return all
@@ -54,22 +62,31 @@ func (q *logSearch) Count(body []byte, h History) (owed, missing int, err error)
 	return owed, missing, err
 }
 
-// rawSamples asks for an instance's last samples as they are.
+// rawSamples asks for the last samples of some instances of a service, as they are.
 type rawSamples struct {
-	fleet *Fleet
-	in    *instance
-	atMs  int64
+	fleet     *Fleet
+	instances []*instance
+	atMs      int64
 }
 
-// reading is the samples of one metric name at one time.
+// reading is the samples of one instance and metric name at one time.
 type reading struct {
-	name string
-	ms   int64
+	instance, name string
+	ms             int64
 }
 
 func (q *rawSamples) URL() string {
-	query := fmt.Sprintf("{job=%q,instance=%q}[%ds]", q.in.service.name, q.in.address, CensusSeconds)
+	query := fmt.Sprintf("{job=%q,instance=~%q}[%ds]", q.instances[0].service.name, anyAddress(q.instances), CensusSeconds)
 	return "/api/v1/query?" + url.Values{"query": {query}, "time": {formatSeconds(q.atMs)}}.Encode()
+}
+
+// anyAddress returns a regular expression for those of some instances.
+func anyAddress(instances []*instance) string {
+	var addresses []string
+	for _, in := range instances {
+		addresses = append(addresses, regexp.QuoteMeta(in.address))
+	}
+	return strings.Join(addresses, "|")
 }
 
 func (q *rawSamples) Check(body []byte, h History) error {
@@ -85,22 +102,31 @@ func (q *rawSamples) Count(body []byte, h History) (owed, missing int, err error
 	if err != nil {
 		return 0, 0, err
 	}
+	for _, in := range q.instances {
+		o, m := q.strikeOut(in, got, h)
+		owed, missing = owed+o, missing+m
+	}
+	return owed, missing, nil
+}
+
+// strikeOut takes an instance's certain samples from those that were returned.
+func (q *rawSamples) strikeOut(in *instance, got map[reading]int, h History) (owed, missing int) {
 	fromMs := q.atMs - CensusSeconds*secondMillis
 	for second := q.fleet.secondAt(fromMs); second <= q.fleet.secondAt(q.atMs); second++ {
-		ms := q.fleet.dueMs(q.in.host, second)
-		for i, fam := range q.in.service.families {
-			if ms <= fromMs || ms > q.atMs || q.in.slot(i) != slotOf(second) || h.of(Metrics, q.in, q.in.scrapeSent(fam, second)) != Certain {
+		ms := q.fleet.dueMs(in.host, second)
+		for i, fam := range in.service.families {
+			if ms <= fromMs || ms > q.atMs || in.slot(i) != slotOf(second) || h.of(Metrics, in, in.scrapeSent(fam, second)) != Certain {
 				continue
 			}
 			for _, s := range fam.series {
-				r := reading{s.name, ms}
+				r := reading{in.address, s.name, ms}
 				if owed, got[r] = owed+1, got[r]-1; got[r] < 0 {
 					missing++
 				}
 			}
 		}
 	}
-	return owed, missing, nil
+	return owed, missing
 }
 
 // parseReadings counts the different series of each reading in a matrix.
@@ -109,7 +135,10 @@ func parseReadings(body []byte) (map[reading]int, error) {
 		Status string
 		Data   struct {
 			Result []struct {
-				Metric map[string]string
+				Metric struct {
+					Name     string `json:"__name__"`
+					Instance string
+				}
 				Values [][2]any
 			}
 		}
@@ -122,7 +151,7 @@ func parseReadings(body []byte) (map[reading]int, error) {
 		var previous float64
 		for _, p := range r.Values {
 			if seconds, _ := p[0].(float64); seconds != previous {
-				got[reading{r.Metric["__name__"], int64(math.Round(seconds * secondMillis))}]++
+				got[reading{r.Metric.Instance, r.Metric.Name, int64(math.Round(seconds * secondMillis))}]++
 				previous = seconds
 			}
 		}

@@ -15,6 +15,8 @@ type batch struct {
 	rare  *template // if not nil, that of the last line
 }
 
+func (s *service) linesPerSecond() float64 { return s.instances[0].lines * float64(len(s.instances)) }
+
 func (f *Fleet) batch(in *instance, second int) batch {
 	b := batch{key: in.key.with(4).with(second), in: in, endNs: f.dueMs(in.host, second) * int64(time.Millisecond)}
 	r := b.key
@@ -34,6 +36,11 @@ func (b *batch) timeNs(i int) int64 {
 		ns -= lateSeconds * int64(time.Second)
 	}
 	return ns | 1
+}
+
+// punctualBetween reports whether any line but the late ones can have a time in a range.
+func (b *batch) punctualBetween(fromNs, toNs int64) bool {
+	return b.endNs >= fromNs && b.endNs-int64(time.Second) <= toNs
 }
 
 // line returns the i-th line's template and what fills it.

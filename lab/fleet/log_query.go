@@ -118,6 +118,8 @@ func (q *logSearch) eachMatch(fromNs int64, h History, visit func(int64, string,
 			first, end = q.needle.index, q.needle.index+1
 		} else if rare && b.rare == nil {
 			return nil
+		} else if !b.punctualBetween(fromNs, q.toNs) {
+			end = b.late
 		}
 		for i := first; i < end; i++ {
 			if ns := b.timeNs(i); ns < fromNs || ns >= q.toNs {
@@ -179,7 +181,7 @@ func (q *logCount) URL() string {
 }
 
 func (q *logCount) Check(body []byte, h History) error {
-	g := grid{"host_name", q.atMs, 1, 1, map[string][]bound{}}
+	g := newGrid("host_name", q.atMs, 1, 1)
 	fromNs, toNs := (q.atMs-q.windowMs)*int64(time.Millisecond), q.atMs*int64(time.Millisecond)
 	first, last := q.fleet.secondsHolding(fromNs, toNs)
 	_ = q.fleet.eachBatch(q.service.instances, first, last, h, func(b *batch, presence Presence) error {
@@ -198,7 +200,11 @@ func (b *batch) countBetween(fromNs, toNs int64) (count int) {
 	if b.endNs <= toNs && b.endNs-(lateSeconds+1)*int64(time.Second) >= fromNs {
 		return b.count
 	}
-	for i := range b.count {
+	end := b.count
+	if !b.punctualBetween(fromNs, toNs) {
+		end = b.late
+	}
+	for i := range end {
 		if ns := b.timeNs(i); ns > fromNs && ns <= toNs {
 			count++
 		}

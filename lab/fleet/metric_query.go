@@ -18,6 +18,9 @@ type metricQuery struct {
 	windowMs int64
 	firstMs  int64
 	steps    int
+	// repeats is set on a graph that differs from any other of its services and family only by whole steps.
+	repeats bool
+	checked []bool // if not nil, the only steps that Check looks at
 }
 
 const (
@@ -26,7 +29,7 @@ const (
 	maxDoubtful = 6
 )
 
-func (q *metricQuery) lastMs() int64 { return q.firstMs + int64(q.steps-1)*stepMillis }
+func (q *metricQuery) timeOf(step int) int64 { return q.firstMs + int64(step)*stepMillis }
 
 func (q *metricQuery) URL() string {
 	selector := q.services[0].families[q.family].name
@@ -41,7 +44,7 @@ func (q *metricQuery) URL() string {
 		return "/api/v1/query?" + v.Encode()
 	}
 	v.Set("start", formatSeconds(q.firstMs))
-	v.Set("end", formatSeconds(q.lastMs()))
+	v.Set("end", formatSeconds(q.timeOf(q.steps-1)))
 	v.Set("step", formatSeconds(stepMillis))
 	return "/api/v1/query_range?" + v.Encode()
 }
@@ -72,21 +75,35 @@ func Selection(query Query) (service string, series int, ok bool) {
 }
 
 func (q *metricQuery) Check(body []byte, h History) error {
-	e := evaluation{metricQuery: q, grid: grid{q.by, q.firstMs, stepMillis, q.steps, map[string][]bound{}}}
-	for _, s := range q.services {
-		for _, in := range s.instances {
-			if q.only == nil || q.only == in {
-				e.addInstance(in, h)
-			}
-		}
-	}
-	return e.grid.check(body)
+	g := q.newGrid()
+	q.addBounds(g, h, g.checks)
+	return g.check(body)
 }
 
-// evaluation adds up the bounds of every series that a query selects.
+func (q *metricQuery) newGrid() *grid {
+	g := newGrid(q.by, q.firstMs, stepMillis, q.steps)
+	g.checked = q.checked
+	return g
+}
+
+// addBounds computes the steps that are wanted, one unbroken run of them at a time.
+func (q *metricQuery) addBounds(g *grid, h History, wanted func(step int) bool) {
+	e := evaluation{metricQuery: q, grid: g}
+	for ; e.first < q.steps; e.first = e.end + 1 {
+		for e.end = e.first; e.end < q.steps && wanted(e.end); {
+			e.end++
+		}
+		if e.end > e.first {
+			e.addInstances(h)
+		}
+	}
+}
+
+// evaluation adds up the bounds of every series that a query selects, at the steps from first up to end.
 type evaluation struct {
 	*metricQuery
-	grid grid
+	grid       *grid
+	first, end int
 	// One pod's scrapes of the family, and for each a row of values.
 	scrapes []scrape
 	values  []float64
@@ -101,6 +118,16 @@ type scrape struct {
 	presence Presence
 }
 
+func (e *evaluation) addInstances(h History) {
+	for _, s := range e.services {
+		for _, in := range s.instances {
+			if e.only == nil || e.only == in {
+				e.addInstance(in, h)
+			}
+		}
+	}
+}
+
 func (e *evaluation) addInstance(in *instance, h History) {
 	f, fam := e.fleet, in.service.families[e.family]
 	e.groups = e.groups[:0]
@@ -111,10 +138,10 @@ func (e *evaluation) addInstance(in *instance, h History) {
 		}
 		e.groups = append(e.groups, group)
 	}
-	second := max(f.secondAt(e.firstMs-e.windowMs), -lateSeconds)
+	second := max(f.secondAt(e.timeOf(e.first)-e.windowMs), -lateSeconds)
 	second += slotOf(in.slot(e.family) - second)
 	pod, _ := in.pod(second)
-	for ; f.dueMs(in.host, second) <= e.lastMs(); second += scrapeSeconds {
+	for ; f.dueMs(in.host, second) <= e.timeOf(e.end-1); second += scrapeSeconds {
 		if generation, _ := in.pod(second); generation != pod {
 			e.addPod()
 			pod = generation
@@ -142,8 +169,8 @@ func (s *series) label(in *instance, name string) string {
 // addPod adds the gathered scrapes to every step whose window holds some, and forgets them.
 func (e *evaluation) addPod() {
 	from, to := 0, 0
-	for step := range e.steps {
-		at := e.firstMs + int64(step)*stepMillis
+	for step := e.first; step < e.end; step++ {
+		at := e.timeOf(step)
 		for to < len(e.scrapes) && e.scrapes[to].ms <= at {
 			to++
 		}
@@ -164,8 +191,8 @@ func (e *evaluation) addPod() {
 }
 
 // boundWindow finds each series' least and greatest result over the subsets of
-// the possible scrapes. If there are too many, it tries none and all, which
-// bound a count or a sum, and leaves other functions unbounded.
+// the possible scrapes. None and all of them bound a count or a sum. Other
+// functions are left unbounded if there are too many.
 func (e *evaluation) boundWindow(from, to int, at int64) {
 	doubtful := 0
 	for _, s := range e.scrapes[from:to] {
@@ -175,14 +202,17 @@ func (e *evaluation) boundWindow(from, to int, at int64) {
 	}
 	initial := bound{low: math.Inf(1), presence: Absent}
 	last := 1<<min(doubtful, maxDoubtful) - 1
-	if doubtful > maxDoubtful && e.function != "count_over_time" && e.function != "sum_over_time" {
-		initial = bound{high: math.Inf(1)}
+	stride := 1
+	if adds := e.function == "count_over_time" || e.function == "sum_over_time"; adds {
+		stride = max(1, last)
+	} else if doubtful > maxDoubtful {
+		initial, stride = bound{high: math.Inf(1)}, last
 	}
 	e.window = e.window[:0]
 	for range e.groups {
 		e.window = append(e.window, initial)
 	}
-	for subset := 0; subset <= last; subset++ {
+	for subset := 0; subset <= last; subset += stride {
 		e.choose(from, to, subset)
 		enough := len(e.chosen) > 1 || len(e.chosen) == 1 && e.function != "rate"
 		for i := range e.window {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -68,7 +69,15 @@ type grid struct {
 	stepMs  int64
 	steps   int
 	groups  map[string][]bound
+	// checked, if not nil, marks the only steps whose bounds are known.
+	checked []bool
 }
+
+func newGrid(by string, firstMs, stepMs int64, steps int) *grid {
+	return &grid{by: by, firstMs: firstMs, stepMs: stepMs, steps: steps, groups: map[string][]bound{}}
+}
+
+func (g *grid) checks(step int) bool { return g.checked == nil || g.checked[step] }
 
 func (g *grid) group(value string) []bound {
 	if g.groups[value] == nil {
@@ -95,32 +104,46 @@ func (g *grid) check(body []byte) error {
 	if err := json.Unmarshal(body, &answer); err != nil || answer.Status != "success" {
 		return malformed(body, err)
 	}
+	wrong := wrongSteps{steps: make([]bool, g.steps)}
 	for _, r := range answer.Data.Result {
 		if r.Value != nil {
 			r.Values = append(r.Values, *r.Value)
 		}
 		for _, p := range r.Values {
-			if err := g.take(r.Metric[g.by], p); err != nil {
-				return fmt.Errorf("%v at %s: %w", r.Metric, p[0], err)
+			step, onGrid := g.stepOf(p)
+			if !onGrid {
+				return fmt.Errorf("%v has a point at %s, which is on no step", r.Metric, p[0])
+			}
+			if err := g.take(r.Metric[g.by], step, p); err != nil && wrong.add(step) {
+				wrong.first = fmt.Errorf("%v at %s: %w", r.Metric, p[0], err)
 			}
 		}
 	}
 	for value, bounds := range g.groups {
 		for step, b := range bounds {
-			if b.presence == Certain {
-				return fmt.Errorf("rows are missing: no point for %s=%q at %d ms, want %v to %v", g.by, value, g.firstMs+int64(step)*g.stepMs, b.low, b.high)
+			if b.presence == Certain && g.checks(step) && wrong.add(step) {
+				wrong.first = fmt.Errorf("rows are missing: no point for %s=%q at %d ms, want %v to %v", g.by, value, g.firstMs+int64(step)*g.stepMs, b.low, b.high)
 			}
 		}
+	}
+	if wrong.first != nil {
+		return wrong
 	}
 	return nil
 }
 
-// take checks one point and strikes it out.
-func (g *grid) take(group string, p point) error {
+func (g *grid) stepOf(p point) (step int, onGrid bool) {
 	seconds, _ := p[0].Float64() // zero is on no step
 	offset := int64(math.Round(seconds*secondMillis)) - g.firstMs
-	step, bounds := offset/g.stepMs, g.groups[group]
-	if offset < 0 || offset%g.stepMs != 0 || step >= int64(len(bounds)) || bounds[step].presence == Absent {
+	return int(offset / g.stepMs), offset >= 0 && offset%g.stepMs == 0 && offset/g.stepMs < int64(g.steps)
+}
+
+// take checks one point and strikes it out.
+func (g *grid) take(group string, step int, p point) error {
+	bounds := g.groups[group]
+	if !g.checks(step) {
+		return nil
+	} else if bounds == nil || bounds[step].presence == Absent {
 		return fmt.Errorf("the point %s is repeated or comes from no row that was sent", p[1])
 	}
 	b := bounds[step]
@@ -129,6 +152,38 @@ func (g *grid) take(group string, p point) error {
 		return fmt.Errorf("got %s, want %v to %v", p[1], b.low, b.high)
 	}
 	return nil
+}
+
+// wrongSteps is the error of an answer that is right at all its other steps.
+type wrongSteps struct {
+	first error
+	steps []bool
+}
+
+func (w wrongSteps) Error() string { return w.first.Error() }
+
+// add marks a step, and reports whether the first error is still to be described.
+func (w *wrongSteps) add(step int) bool {
+	w.steps[step] = true
+	return w.first == nil
+}
+
+// WrongSteps marks the steps at which a check found an answer wrong. It returns nil if the error is not one of some steps.
+func WrongSteps(err error) []bool {
+	var wrong wrongSteps
+	errors.As(err, &wrong)
+	return wrong.steps
+}
+
+// AtSteps returns the same query, whose check may pass over the steps that are not marked.
+func AtSteps(query Query, steps []bool) Query {
+	q, ok := query.(*metricQuery)
+	if !ok {
+		return query
+	}
+	narrowed := *q
+	narrowed.checked = steps
+	return &narrowed
 }
 
 func malformed(body []byte, err error) error {

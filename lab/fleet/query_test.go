@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -95,6 +97,32 @@ func TestChecksAgreeWithANaiveStore(t *testing.T) {
 		t.Logf("%s: of 40 queries, %d notice lost writes and %d unsent ones", name, lost, invented)
 		assert.Greater(t, lost, 8, name)
 		assert.Greater(t, invented, 12, name)
+	}
+}
+
+func TestTheSlicesOfACountHoldEachRowOnce(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, seconds, func(fleet.Write) int { return 1 })
+	total := func(body []byte) (rows int) {
+		for _, match := range regexp.MustCompile(`,"(\d+)"]`).FindAllSubmatch(body, -1) {
+			n, _ := strconv.Atoi(string(match[1]))
+			rows += n
+		}
+		return rows
+	}
+	for _, count := range w.Audit(1, 0, start.Add(seconds*time.Second+321*time.Millisecond)) {
+		whole := total(w.ask(t, count))
+		require.Positive(t, whole)
+		for _, n := range []int{1, 2, 7, seconds} {
+			rows := 0
+			for i := range n {
+				slice := fleet.Slice(count, i, n)
+				answer := w.ask(t, slice)
+				require.NoError(t, slice.Check(answer, w.history(fleet.Certain, fleet.Absent)), slice.URL())
+				rows += total(answer)
+			}
+			assert.Equal(t, whole, rows, count.URL())
+		}
 	}
 }
 

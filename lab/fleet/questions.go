@@ -32,6 +32,7 @@ func (f *Fleet) Panel(draw uint64, at time.Time, allServices bool) Query {
 	}
 	q.windowMs, q.steps = 4*stepMillis, historyMillis/stepMillis+1
 	q.firstMs = at.UnixMilli()/stepMillis*stepMillis - historyMillis
+	q.repeats = true
 	return q
 }
 
@@ -181,4 +182,29 @@ func (f *Fleet) AuditSince(draw uint64, service, second int, at time.Time) []Que
 	q.function, q.by, q.firstMs, q.steps = "count_over_time", "instance", at.UnixMilli(), 1
 	q.windowMs = int64(f.secondAt(q.firstMs)-second+lateSeconds+3) * secondMillis
 	return []Query{q, &logCount{f, f.services[service], q.firstMs, q.windowMs}}
+}
+
+// Rows returns about how many rows one of an audit's counts reads.
+func Rows(count Query) float64 {
+	if q, ok := count.(*logCount); ok {
+		return q.service.linesPerSecond() * float64(q.windowMs/secondMillis)
+	}
+	_, series, _ := Selection(count)
+	return float64(series) * float64(count.(*metricQuery).windowMs/stepMillis)
+}
+
+// Slice returns the i-th of n counts that divide the time of one of an audit's counts, in whole seconds.
+func Slice(count Query, i, n int) Query {
+	cut := func(atMs, windowMs int64) (int64, int64) {
+		back := func(i int) int64 { return windowMs / secondMillis * int64(i) / int64(n) * secondMillis }
+		return atMs - back(i), back(i+1) - back(i)
+	}
+	if q, ok := count.(*logCount); ok {
+		slice := *q
+		slice.atMs, slice.windowMs = cut(q.atMs, q.windowMs)
+		return &slice
+	}
+	slice := *count.(*metricQuery)
+	slice.firstMs, slice.windowMs = cut(slice.firstMs, slice.windowMs)
+	return &slice
 }
