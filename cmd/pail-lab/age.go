@@ -2,11 +2,9 @@ package main
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"pail/lab/bench"
-	"pail/lab/fleet"
 )
 
 // scenarioAge is a scenario's --age unless it is given.
@@ -82,11 +80,7 @@ func (f ageFlags) apply(config *bench.Config, age time.Duration, exact bool, pro
 	}
 	config.Age.Least = age
 	config.Age.Settle = min(bench.SettleFor, age/2)
-	for _, signal := range fleet.Signals {
-		if slices.Contains(f.AgeSignals, signal.String()) {
-			config.Age.Signals = append(config.Age.Signals, signal)
-		}
-	}
+	config.Age.Signals = signalsNamed(f.AgeSignals)
 	if !exact && !f.RushOnly {
 		// The store also grows older while it is loaded, which takes about this long at best.
 		const bestSpeed = 20

@@ -103,13 +103,13 @@ func (c *benchCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	c.Scale = cmp.Or(c.Scale, standardScale)
 	if c.Scenarios.any() {
 		c.Nodes.Zones = cmp.Or(c.Nodes.Zones, 3)
 	}
 	if c.Saved.SavedStore != "" {
 		return c.runFromSavedStore(ctx)
 	}
+	c.Scale = cmp.Or(c.Scale, standardScale)
 	_, err := c.run(ctx, nil)
 	return err
 }
@@ -200,11 +200,7 @@ func (c *benchCommand) config() (bench.Config, error) {
 		Backups:     bench.Backups{To: c.BackupTo, RestoreTo: c.RestoreTo, Every: c.BackupEvery},
 		AnswerBytes: c.AnswersMB * 1e6, Zones: c.Nodes.Zones, TrafficURLs: c.TrafficURLs,
 	}
-	for _, signal := range fleet.Signals {
-		if slices.Contains(c.Signals, signal.String()) {
-			config.Signals = append(config.Signals, signal)
-		}
-	}
+	config.Signals = signalsNamed(c.Signals)
 	switch {
 	case !(c.Scale > 0) || c.Seconds <= 0 || c.Warmup < 0 || c.age() < 0 || c.Ingesters < 0 || c.Queriers < 0:
 		return config, errors.New("--scale and --seconds must be positive, and no count or time negative")
@@ -227,6 +223,15 @@ func (c *benchCommand) config() (bench.Config, error) {
 		return config, fmt.Errorf("--part is %q: write I/N, with I from 0 to N-1", c.Part)
 	}
 	return config, nil
+}
+
+func signalsNamed(names []string) (signals []fleet.Signal) {
+	for _, signal := range fleet.Signals {
+		if slices.Contains(names, signal.String()) {
+			signals = append(signals, signal)
+		}
+	}
+	return signals
 }
 
 func (c *benchCommand) ingesters() int { return cmp.Or(c.Ingesters, c.scaled(200, 1)) }

@@ -1,16 +1,21 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"pail/lab/bench"
+	"pail/lab/fleet"
 	"pail/lab/launch"
 )
 
@@ -28,8 +33,8 @@ func (f savedFlags) objects() string { return filepath.Join(f.SavedStore, "objec
 func (f savedFlags) history() string { return filepath.Join(f.SavedStore, "history.json") }
 
 func (c *benchCommand) runFromSavedStore(ctx context.Context) error {
-	if len(c.IngestURLs) > 0 || c.Nodes.Pail != "" || c.Start != 0 {
-		return errors.New("--saved-store goes with none of --ingest-urls, --start and --pail: use --source for another version")
+	if len(c.IngestURLs) > 0 || c.Nodes.Pail != "" || c.Start != 0 || c.Age.History != "" || c.Age.RushOnly {
+		return errors.New("--saved-store goes with none of --ingest-urls, --start, --history, --rush-only and --pail: use --source for another version")
 	}
 	clock, err := launch.OwnClock()
 	if err != nil {
@@ -40,20 +45,44 @@ func (c *benchCommand) runFromSavedStore(ctx context.Context) error {
 	}
 	history, err := bench.LoadHistory(c.Saved.history(), 0, 1)
 	if err == nil && !history.Begun() {
+		c.Scale = cmp.Or(c.Scale, standardScale)
 		history, err = c.saveStore(ctx)
 	}
 	if err != nil {
 		return err
 	}
-	if largest := c.Uneven.Largest; largest != 0 && largest != history.Fleet.Largest {
-		return fmt.Errorf("%s was aged with --largest %g, not %g: use another directory", c.Saved.SavedStore, history.Fleet.Largest, largest)
+	if flags := c.unlike(history); len(flags) > 0 {
+		return fmt.Errorf("%s was aged with %s: leave out the flags that differ, or use another directory", c.Saved.SavedStore, strings.Join(flags, ", "))
 	}
+	c.Scale = history.Fleet.Scale
 	history.Settled = false // the new nodes' caches are empty
 	fmt.Fprintf(os.Stderr, "starting from the saved store, with every clock set back to %s\n", history.End().Format(time.DateTime))
 	clock.Set(time.Until(history.End()))
 	c.storeArgs = []string{"--from", c.Saved.objects()}
 	_, err = c.run(ctx, history)
 	return err
+}
+
+// unlike returns what a store was aged with, for each flag that is given and says otherwise.
+func (c *benchCommand) unlike(h *bench.History) (flags []string) {
+	differs := func(flag string, given bool, asked, saved any) {
+		if given && !reflect.DeepEqual(asked, saved) {
+			flags = append(flags, fmt.Sprintf("%s %v and not %v", flag, saved, asked))
+		}
+	}
+	differs("--scale", c.Scale != 0, c.Scale, h.Fleet.Scale)
+	differs("--seed", c.Seed != 0, c.Seed, h.Fleet.Seed)
+	differs("--largest", c.Uneven.Largest != 0, c.Uneven.Largest, h.Fleet.Largest)
+	differs("--hot-service", c.HotService, c.HotService, h.Fleet.HotService)
+	signals := signalsNamed(c.Signals)
+	differs("--signals", len(signals) < len(fleet.Signals), signals, h.Signals)
+	aged := signalsNamed(c.Age.AgeSignals)
+	given := len(aged) < len(fleet.Signals)
+	aged = slices.DeleteFunc(aged, func(s fleet.Signal) bool { return !slices.Contains(h.Signals, s) })
+	differs("--age-signals", given, aged, slices.DeleteFunc(slices.Clone(h.Signals), func(s fleet.Signal) bool { return h.First[s] > 0 }))
+	age := time.Duration(h.Seconds) * time.Second
+	differs("--age", c.Age.Age != nil && (c.age() > age || c.age() == 0), c.age(), age)
+	return flags
 }
 
 // saveStore ages a store on disk. Its history is written last, so one that is unfinished is never used.
@@ -66,7 +95,7 @@ func (c *benchCommand) saveStore(ctx context.Context) (*bench.History, error) {
 	}
 	ageing := benchCommand{
 		Scale: c.Scale, Seed: c.Seed, HotService: c.HotService, Signals: c.Signals, Seconds: 1, Profile: "none",
-		Ingesters: c.ingesters(), Queriers: c.queriers(), OneNode: c.OneNode, Nodes: c.Nodes,
+		Ingesters: c.ingesters(), Queriers: c.queriers(), OneNode: c.OneNode, StoreMemory: c.StoreMemory, Nodes: c.Nodes,
 		Age:       ageFlags{Age: new(c.age()), AgeSignals: c.Age.AgeSignals},
 		Uneven:    unevenFlags{Largest: c.Uneven.Largest},
 		Scenarios: scenarioFlags{Minute: c.Scenarios.Minute},
